@@ -1,0 +1,172 @@
+package disk
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	defaultCounterDirectory = "/dev/shm"
+	counterSize             = 8
+)
+
+// System is the FileSystem of the operating system.
+type System struct {
+	// CounterDirectory is a tmpfs directory for counters. The default is /dev/shm.
+	CounterDirectory string
+}
+
+type systemFile struct{ *os.File }
+
+func (f systemFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func (f systemFile) WriteDurably(data []byte, offset int64) error {
+	_, err := f.WriteAt(data, offset)
+	return err
+}
+
+// Create implements FileSystem.
+func (System) Create(path string) (File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return systemFile{file}, nil
+}
+
+// Open implements FileSystem.
+func (System) Open(path string) (File, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	return systemFile{file}, nil
+}
+
+// OpenLog implements FileSystem. A write is one system call, and bypasses the page cache where the
+// file system supports that (journal/wal-design.md).
+func (System) OpenLog(path string) (LogFile, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|unix.O_DSYNC|unix.O_DIRECT, 0)
+	if errors.Is(err, unix.EINVAL) {
+		file, err = os.OpenFile(path, os.O_WRONLY|unix.O_DSYNC, 0)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return systemFile{file}, nil
+}
+
+// Rename implements FileSystem.
+func (System) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+
+// RemoveAll implements FileSystem.
+func (System) RemoveAll(path string) error { return os.RemoveAll(path) }
+
+// MakeDirectory implements FileSystem.
+func (s System) MakeDirectory(path string) error {
+	path = filepath.Clean(path)
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return nil
+	}
+	parent := filepath.Dir(path)
+	if parent != path {
+		if err := s.MakeDirectory(parent); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return s.SyncDirectory(parent)
+}
+
+// SyncDirectory implements FileSystem.
+func (System) SyncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return directory.Sync()
+}
+
+// List implements FileSystem.
+func (System) List(path string) ([]string, error) {
+	entries, err := os.ReadDir(path)
+	names := make([]string, len(entries))
+	for i, entry := range entries {
+		names[i] = entry.Name()
+	}
+	return names, err
+}
+
+// Lock implements FileSystem.
+func (System) Lock(path string) (io.Closer, error) {
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		directory.Close()
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			err = ErrLocked
+		}
+		return nil, &fs.PathError{Op: "flock", Path: path, Err: err}
+	}
+	return directory, nil
+}
+
+// OpenCounter implements FileSystem with a shared mapping of a tmpfs file.
+func (s System) OpenCounter(directory string, storeID uint64) (Counter, error) {
+	absolute, err := filepath.Abs(directory)
+	if err != nil {
+		return nil, err
+	}
+	if s.CounterDirectory == "" {
+		s.CounterDirectory = defaultCounterDirectory
+	}
+	digest := sha256.Sum256([]byte(absolute))
+	path := filepath.Join(s.CounterDirectory, fmt.Sprintf("rangefs-v1-%016x-%x", storeID, digest[:8]))
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	// Without an allocated page, the first access on a full tmpfs would raise SIGBUS.
+	if err := unix.Fallocate(int(file.Fd()), 0, 0, counterSize); err != nil {
+		return nil, &fs.PathError{Op: "fallocate", Path: path, Err: err}
+	}
+	memory, err := unix.Mmap(int(file.Fd()), 0, counterSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, &fs.PathError{Op: "mmap", Path: path, Err: err}
+	}
+	return &systemCounter{path: path, memory: memory}, nil
+}
+
+type systemCounter struct {
+	path   string
+	memory []byte
+}
+
+func (c *systemCounter) Value() *atomic.Uint64 {
+	return (*atomic.Uint64)(unsafe.Pointer(&c.memory[0]))
+}
+
+func (c *systemCounter) Close() error { return unix.Munmap(c.memory) }
+
+func (c *systemCounter) Remove() error { return errors.Join(c.Close(), os.Remove(c.path)) }
