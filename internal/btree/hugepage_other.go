@@ -1,0 +1,5 @@
+//go:build !linux
+
+package btree
+
+func adviseHugePages([]byte, bool) {}

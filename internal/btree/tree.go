@@ -1,0 +1,163 @@
+package btree
+
+import "fmt"
+
+// Limits on the arguments of Put.
+const (
+	MaxKeyLength   = 600
+	MaxValueLength = 600
+)
+
+// Tree is an ordered map of byte keys to byte values. The zero value is an empty tree.
+//
+// Concurrent readers are safe. The caller excludes all other use during Put, Delete, Free and
+// Snapshot. No method retains its arguments.
+type Tree struct {
+	root       *page // nil if the tree is empty
+	entryCount int
+	pageCount  int
+	version    uint64 // incremented by each mutation, to invalidate cursors
+}
+
+// New returns an empty tree, which holds no page.
+func New() *Tree { return &Tree{} }
+
+// Len returns the number of entries.
+func (t *Tree) Len() int { return t.entryCount }
+
+// SizeBytes returns the memory of the tree's pages, including those that it shares with snapshots.
+func (t *Tree) SizeBytes() int64 { return int64(t.pageCount) * pageSize }
+
+// Free releases the pages and leaves the tree empty. Snapshots stay valid until they are released.
+func (t *Tree) Free() {
+	if t.root != nil {
+		t.root.release()
+	}
+	*t = Tree{version: t.version + 1}
+}
+
+// Get returns the value of key. The value aliases a page: it is read-only, and valid until the next mutation.
+func (t *Tree) Get(key []byte) (value []byte, found bool) {
+	p := t.root
+	if p == nil {
+		return nil, false
+	}
+	head := computeHead(key)
+	for p.level > 0 {
+		p = p.child(p.findBlock(head, key))
+	}
+	position := p.searchBlock(p.findBlock(head, key), key)
+	if !position.found {
+		return nil, false
+	}
+	data := p.data()
+	return decodeEntry(data, position.offset).value(data), true
+}
+
+// Put sets the value of key, and reports whether key existed. The arguments may alias a value of
+// the tree. Put panics if they exceed MaxKeyLength or MaxValueLength.
+func (t *Tree) Put(key, value []byte) (replaced bool) {
+	if len(key) > MaxKeyLength || len(value) > MaxValueLength {
+		panic(fmt.Sprintf("btree: Put with key length %d (limit %d) and value length %d (limit %d)",
+			len(key), MaxKeyLength, len(value), MaxValueLength))
+	}
+	if t.root == nil {
+		t.root, t.pageCount = newPage(0), 1
+	}
+	var path treePath
+	leaf := path.descend(t.root, key)
+	position := leaf.searchBlock(path.index(0), key)
+	if !position.found {
+		t.entryCount++
+	}
+
+	// The arguments are copied before any page changes, because they may alias one.
+	var buffer [maxEntryLength + maxEntryHeaderLength]byte
+	replacement := appendEntry(buffer[:0], position.previousCommon, key, value)
+	data, endOffset := leaf.data(), position.offset
+	switch {
+	case position.found:
+		endOffset = decodeEntry(data, position.offset).endOffset
+	case t.needsNewBlock(&path, position.offset, len(replacement)):
+		blocks := newPage(0)
+		blocks.appendBlock(key, value)
+		t.beginMutation(&path)
+		t.appendBlocks(&path, blocks)
+		return false
+	case position.offset < leaf.blockOffset(path.index(0)+1):
+		// The next entry may share a longer prefix with key than with its present predecessor.
+		next := decodeEntry(data, position.offset)
+		gain := position.nextCommon - next.sharedLength
+		replacement = appendEntryHeader(replacement, position.nextCommon, next.suffixLength()-gain, next.valueLength())
+		endOffset = next.suffixOffset + gain
+	}
+	t.beginMutation(&path)
+	t.spliceLeaf(&path, position.offset, endOffset, replacement)
+	return position.found
+}
+
+// needsNewBlock reports whether an entry to be inserted at offset of the leaf is the first of that
+// leaf, or is the last of the tree and does not fit in the last block.
+func (t *Tree) needsNewBlock(path *treePath, offset, entryLength int) bool {
+	leaf := path.pages[0]
+	if leaf.blockCount() == 0 {
+		return true
+	}
+	if offset < len(leaf.data()) || leaf.canGrowBlock(path.index(0), entryLength) {
+		return false
+	}
+	for level := 1; level <= int(t.root.level); level++ {
+		if path.index(level) != path.pages[level].blockCount()-1 {
+			return false
+		}
+	}
+	return true
+}
+
+// Delete removes key, and reports whether it existed.
+func (t *Tree) Delete(key []byte) (found bool) {
+	if t.root == nil {
+		return false
+	}
+	var path treePath
+	leaf := path.descend(t.root, key)
+	position := leaf.searchBlock(path.index(0), key)
+	if !position.found {
+		return false
+	}
+	if t.entryCount--; t.entryCount == 0 {
+		t.Free()
+		return true
+	}
+
+	var buffer [maxEntryHeaderLength + MaxKeyLength]byte
+	data := leaf.data()
+	deleted := decodeEntry(data, position.offset)
+	replacement, endOffset := buffer[:0], deleted.endOffset
+	if endOffset < leaf.blockOffset(path.index(0)+1) {
+		// The next entry takes over the bytes that it shared only with the deleted key.
+		next := decodeEntry(data, endOffset)
+		if loss := next.sharedLength - deleted.sharedLength; loss > 0 {
+			replacement = appendEntryHeader(replacement, deleted.sharedLength, next.suffixLength()+loss, next.valueLength())
+			replacement = append(replacement, deleted.suffix(data)[:loss]...)
+			endOffset = next.suffixOffset
+		}
+	}
+	t.beginMutation(&path)
+	t.spliceLeaf(&path, position.offset, endOffset, replacement)
+	return true
+}
+
+// beginMutation invalidates cursors and makes every page of path private.
+func (t *Tree) beginMutation(path *treePath) {
+	t.version++
+	if t.root.isShared() {
+		t.root = t.root.unshare()
+		path.pages[t.root.level] = t.root
+	}
+	for level := int(t.root.level); level > 0; level-- {
+		if path.pages[level-1].isShared() {
+			path.pages[level-1] = path.pages[level].unshareChild(path.index(level))
+		}
+	}
+}
