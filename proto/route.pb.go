@@ -176,7 +176,9 @@ type RouteRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	FileSystemId uint64                 `protobuf:"varint,1,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`
 	// Zero requests the whole route.
-	SinceVersion  uint64 `protobuf:"varint,2,opt,name=since_version,json=sinceVersion,proto3" json:"since_version,omitempty"`
+	SinceVersion uint64 `protobuf:"varint,2,opt,name=since_version,json=sinceVersion,proto3" json:"since_version,omitempty"`
+	// The next_start of the previous page, or zero.
+	FirstStart    uint64 `protobuf:"varint,3,opt,name=first_start,json=firstStart,proto3" json:"first_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,13 +227,23 @@ func (x *RouteRequest) GetSinceVersion() uint64 {
 	return 0
 }
 
+func (x *RouteRequest) GetFirstStart() uint64 {
+	if x != nil {
+		return x.FirstStart
+	}
+	return 0
+}
+
 // RouteDelta holds every entry whose version is above since_version.
 type RouteDelta struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FileSystemId  uint64                 `protobuf:"varint,1,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`
-	SinceVersion  uint64                 `protobuf:"varint,2,opt,name=since_version,json=sinceVersion,proto3" json:"since_version,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	Entries       []*RouteEntry          `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	FileSystemId uint64                 `protobuf:"varint,1,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`
+	SinceVersion uint64                 `protobuf:"varint,2,opt,name=since_version,json=sinceVersion,proto3" json:"since_version,omitempty"`
+	Version      uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Entries      []*RouteEntry          `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	// If not zero, this is one page of a delta that exceeds a frame, and the next page begins at this
+	// inode number. route.Fetch assembles the pages.
+	NextStart     uint64 `protobuf:"varint,5,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,6 +304,13 @@ func (x *RouteDelta) GetEntries() []*RouteEntry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *RouteDelta) GetNextStart() uint64 {
+	if x != nil {
+		return x.NextStart
+	}
+	return 0
 }
 
 // PartitionIdentity is the context in the descriptor of a partition's group.
@@ -561,16 +580,20 @@ const file_route_proto_rawDesc = "" +
 	"\breplicas\x18\x05 \x03(\v2\x14.rangefs.GroupMemberR\breplicas\x12*\n" +
 	"\x11leader_replica_id\x18\x06 \x01(\x04R\x0fleaderReplicaId\x12\x1f\n" +
 	"\vleader_term\x18\a \x01(\x04R\n" +
-	"leaderTerm\"Y\n" +
+	"leaderTerm\"z\n" +
 	"\fRouteRequest\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12#\n" +
-	"\rsince_version\x18\x02 \x01(\x04R\fsinceVersion\"\xa0\x01\n" +
+	"\rsince_version\x18\x02 \x01(\x04R\fsinceVersion\x12\x1f\n" +
+	"\vfirst_start\x18\x03 \x01(\x04R\n" +
+	"firstStart\"\xbf\x01\n" +
 	"\n" +
 	"RouteDelta\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12#\n" +
 	"\rsince_version\x18\x02 \x01(\x04R\fsinceVersion\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12-\n" +
-	"\aentries\x18\x04 \x03(\v2\x13.rangefs.RouteEntryR\aentries\"c\n" +
+	"\aentries\x18\x04 \x03(\v2\x13.rangefs.RouteEntryR\aentries\x12\x1d\n" +
+	"\n" +
+	"next_start\x18\x05 \x01(\x04R\tnextStart\"c\n" +
 	"\x11PartitionIdentity\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12(\n" +
 	"\x10file_system_name\x18\x02 \x01(\tR\x0efileSystemName\"\xa5\x02\n" +

@@ -55,6 +55,7 @@ func (m *RouteRequest) CloneVT() *RouteRequest {
 	r := new(RouteRequest)
 	r.FileSystemId = m.FileSystemId
 	r.SinceVersion = m.SinceVersion
+	r.FirstStart = m.FirstStart
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -74,6 +75,7 @@ func (m *RouteDelta) CloneVT() *RouteDelta {
 	r.FileSystemId = m.FileSystemId
 	r.SinceVersion = m.SinceVersion
 	r.Version = m.Version
+	r.NextStart = m.NextStart
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*RouteEntry, len(rhs))
 		for k, v := range rhs {
@@ -220,6 +222,9 @@ func (this *RouteRequest) EqualVT(that *RouteRequest) bool {
 	if this.SinceVersion != that.SinceVersion {
 		return false
 	}
+	if this.FirstStart != that.FirstStart {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -261,6 +266,9 @@ func (this *RouteDelta) EqualVT(that *RouteDelta) bool {
 				return false
 			}
 		}
+	}
+	if this.NextStart != that.NextStart {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -476,6 +484,11 @@ func (m *RouteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstStart != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstStart))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.SinceVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SinceVersion))
 		i--
@@ -518,6 +531,11 @@ func (m *RouteDelta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NextStart != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextStart))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Entries) > 0 {
 		for iNdEx := len(m.Entries) - 1; iNdEx >= 0; iNdEx-- {
@@ -781,6 +799,9 @@ func (m *RouteRequest) SizeVT() (n int) {
 	if m.SinceVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SinceVersion))
 	}
+	if m.FirstStart != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstStart))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -805,6 +826,9 @@ func (m *RouteDelta) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.NextStart != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextStart))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1174,6 +1198,25 @@ func (m *RouteRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstStart", wireType)
+			}
+			m.FirstStart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstStart |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1324,6 +1367,25 @@ func (m *RouteDelta) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextStart", wireType)
+			}
+			m.NextStart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextStart |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

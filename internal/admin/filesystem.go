@@ -1,0 +1,101 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/mulberry-render-works/rangefs/internal/route"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// fetchResult calls method and returns its decoded result.
+func fetchResult[Result any, Pointer interface {
+	*Result
+	rpc.Decodable
+}](ctx context.Context, c *Client, method pb.ManagerMethod, request rpc.Message) (*Result, error) {
+	result := new(Result)
+	if err := c.Call(ctx, method, request, Pointer(result)); err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+func newRequestID() uint64 { return rand.Uint64() | 1 }
+
+// CreateFileSystem creates a file system and returns once its root serves. settings may be nil;
+// a zero field selects its default.
+func (c *Client) CreateFileSystem(ctx context.Context, name string, settings *pb.FileSystemSettings) (*pb.FileSystemInfo, error) {
+	return fetchResult[pb.FileSystemInfo](ctx, c, pb.ManagerMethod_MANAGER_METHOD_CREATE_FILE_SYSTEM,
+		&pb.FileSystemRequest{Name: name, Settings: settings, RequestId: newRequestID()})
+}
+
+// GetFileSystem describes the file system called name.
+func (c *Client) GetFileSystem(ctx context.Context, name string) (*pb.FileSystemInfo, error) {
+	return fetchResult[pb.FileSystemInfo](ctx, c, pb.ManagerMethod_MANAGER_METHOD_GET_FILE_SYSTEM, &pb.FileSystemRequest{Name: name})
+}
+
+// SetFileSystem changes the settings that are not zero in settings. resetOpenPartitions makes the
+// count of open partitions follow the load again.
+func (c *Client) SetFileSystem(ctx context.Context, name string, settings *pb.FileSystemSettings, resetOpenPartitions bool) (*pb.FileSystemInfo, error) {
+	return fetchResult[pb.FileSystemInfo](ctx, c, pb.ManagerMethod_MANAGER_METHOD_SET_FILE_SYSTEM,
+		&pb.FileSystemRequest{Name: name, Settings: settings, ResetOpenPartitions: resetOpenPartitions})
+}
+
+// DeleteFileSystem deletes a file system with all its contents. The servers delete the replicas
+// in the background.
+func (c *Client) DeleteFileSystem(ctx context.Context, name string) error {
+	return c.Call(ctx, pb.ManagerMethod_MANAGER_METHOD_DELETE_FILE_SYSTEM, &pb.FileSystemRequest{Name: name, RequestId: newRequestID()}, nil)
+}
+
+// ListFileSystems returns the file systems that the caller may access, sorted by name.
+func (c *Client) ListFileSystems(ctx context.Context) ([]*pb.FileSystemInfo, error) {
+	var fileSystems []*pb.FileSystemInfo
+	for request := new(pb.PageRequest); ; {
+		page, err := fetchResult[pb.FileSystemList](ctx, c, pb.ManagerMethod_MANAGER_METHOD_LIST_FILE_SYSTEMS, request)
+		if err != nil {
+			return nil, err
+		}
+		fileSystems = append(fileSystems, page.FileSystems...)
+		if request.FirstId = page.NextId; page.NextId == 0 {
+			slices.SortFunc(fileSystems, func(a, b *pb.FileSystemInfo) int { return cmp.Compare(a.Name, b.Name) })
+			return fileSystems, nil
+		}
+	}
+}
+
+// GetRoute returns the changes to a route since sinceVersion, or the whole route if that is 0.
+func (c *Client) GetRoute(ctx context.Context, fileSystemID, sinceVersion uint64) (*pb.RouteDelta, error) {
+	return route.Fetch(fileSystemID, sinceVersion, func(request *pb.RouteRequest) (*pb.RouteDelta, error) {
+		return fetchResult[pb.RouteDelta](ctx, c, pb.ManagerMethod_MANAGER_METHOD_GET_ROUTE, request)
+	})
+}
+
+// ListPartitions returns the partitions of a file system that have a range, in the order of their
+// ranges. The ranges are contiguous and end with one tail.
+func (c *Client) ListPartitions(ctx context.Context, fileSystemName string) (*pb.PartitionList, error) {
+	list := new(pb.PartitionList)
+	for request := (&pb.PartitionListRequest{FileSystemName: fileSystemName}); ; {
+		page, err := fetchResult[pb.PartitionList](ctx, c, pb.ManagerMethod_MANAGER_METHOD_LIST_PARTITIONS, request)
+		if err != nil {
+			return nil, err
+		}
+		if request.FirstId != 0 && page.FileSystemId != list.FileSystemId {
+			return nil, NewError(pb.ManagerCode_MANAGER_CODE_NOT_FOUND, "file system %q was deleted during the listing", fileSystemName)
+		}
+		list.FileSystemId, list.RouteVersion = page.FileSystemId, page.RouteVersion
+		list.Partitions = append(list.Partitions, page.Partitions...)
+		if request.FirstId = page.NextId; page.NextId == 0 {
+			return list, nil
+		}
+	}
+}
+
+// RecoverPartition restarts a partition that has lost its majority for good from its most advanced
+// live replica. Unless acceptDataLoss is set, it only describes what it would do.
+func (c *Client) RecoverPartition(ctx context.Context, fileSystemName string, partitionID uint64, acceptDataLoss bool) (*pb.PartitionRecovery, error) {
+	return fetchResult[pb.PartitionRecovery](ctx, c, pb.ManagerMethod_MANAGER_METHOD_RECOVER_PARTITION,
+		&pb.PartitionRecoveryRequest{FileSystemName: fileSystemName, PartitionId: partitionID, AcceptDataLoss: acceptDataLoss})
+}
