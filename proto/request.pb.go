@@ -249,10 +249,8 @@ type Response struct {
 	Deleted       []*DeletedInode `protobuf:"bytes,16,rep,name=deleted,proto3" json:"deleted,omitempty"`
 	IntentIndex   uint64          `protobuf:"varint,17,opt,name=intent_index,json=intentIndex,proto3" json:"intent_index,omitempty"`
 	Participants  []*Participant  `protobuf:"bytes,18,rep,name=participants,proto3" json:"participants,omitempty"`
-	// The mutation waited for path-cache leases to be revoked.
-	WaitedForLeases bool `protobuf:"varint,19,opt,name=waited_for_leases,json=waitedForLeases,proto3" json:"waited_for_leases,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -411,13 +409,6 @@ func (x *Response) GetParticipants() []*Participant {
 	return nil
 }
 
-func (x *Response) GetWaitedForLeases() bool {
-	if x != nil {
-		return x.WaitedForLeases
-	}
-	return false
-}
-
 var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
@@ -433,7 +424,7 @@ const file_request_proto_rawDesc = "" +
 	"\x04read\x18\x06 \x01(\v2\r.rangefs.ReadR\x04read\x12*\n" +
 	"\asession\x18\a \x01(\v2\x10.rangefs.SessionR\asession\x12-\n" +
 	"\bmutation\x18\b \x01(\v2\x11.rangefs.MutationR\bmutation\x12=\n" +
-	"\vtransaction\x18\t \x01(\v2\x1b.rangefs.TransactionRequestR\vtransaction\"\xaa\x05\n" +
+	"\vtransaction\x18\t \x01(\v2\x1b.rangefs.TransactionRequestR\vtransaction\"\xfe\x04\n" +
 	"\bResponse\x12'\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x0f.rangefs.StatusR\x06status\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12#\n" +
@@ -456,8 +447,7 @@ const file_request_proto_rawDesc = "" +
 	"\amessage\x18\x0f \x01(\tR\amessage\x12/\n" +
 	"\adeleted\x18\x10 \x03(\v2\x15.rangefs.DeletedInodeR\adeleted\x12!\n" +
 	"\fintent_index\x18\x11 \x01(\x04R\vintentIndex\x128\n" +
-	"\fparticipants\x18\x12 \x03(\v2\x14.rangefs.ParticipantR\fparticipants\x12*\n" +
-	"\x11waited_for_leases\x18\x13 \x01(\bR\x0fwaitedForLeases*\x8e\x02\n" +
+	"\fparticipants\x18\x12 \x03(\v2\x14.rangefs.ParticipantR\fparticipants*\x8e\x02\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x01\x12\x15\n" +

@@ -25,19 +25,17 @@ type StepKind int32
 
 const (
 	StepKind_STEP_KIND_UNSPECIFIED StepKind = 0
-	// Checks that the inode exists with this mode, uid and gid.
+	// Checks that the fingerprint of the inode is attributes; empty means that it is absent.
 	StepKind_STEP_KIND_CHECK_INODE StepKind = 1
 	// Checks that the dentry (inode, name) refers to child; zero means that it is absent.
 	StepKind_STEP_KIND_CHECK_DENTRY StepKind = 2
 	// Checks that the directory has no entry.
 	StepKind_STEP_KIND_CHECK_EMPTY StepKind = 3
-	// Checks that the parent of the directory is child.
-	StepKind_STEP_KIND_CHECK_PARENT StepKind = 4
-	// Takes the rename lock. The inode is the root.
-	StepKind_STEP_KIND_LOCK_RENAME StepKind = 5
+	// Checks that the directory has an entry.
+	StepKind_STEP_KIND_CHECK_NOT_EMPTY StepKind = 4
 	// Stores a new inode: attributes, value (the target of a symbolic link) and layout.
 	StepKind_STEP_KIND_CREATE_INODE StepKind = 6
-	// Points the dentry (inode, name) at child, whose type is in mode; zero deletes the dentry.
+	// Points the dentry (inode, name) at child, which has this type; zero deletes the dentry.
 	StepKind_STEP_KIND_SET_DENTRY StepKind = 7
 	// Updates the times of a directory whose entries changed, and adds link_delta to its link count.
 	StepKind_STEP_KIND_TOUCH_DIRECTORY StepKind = 8
@@ -57,8 +55,7 @@ var (
 		1:  "STEP_KIND_CHECK_INODE",
 		2:  "STEP_KIND_CHECK_DENTRY",
 		3:  "STEP_KIND_CHECK_EMPTY",
-		4:  "STEP_KIND_CHECK_PARENT",
-		5:  "STEP_KIND_LOCK_RENAME",
+		4:  "STEP_KIND_CHECK_NOT_EMPTY",
 		6:  "STEP_KIND_CREATE_INODE",
 		7:  "STEP_KIND_SET_DENTRY",
 		8:  "STEP_KIND_TOUCH_DIRECTORY",
@@ -72,8 +69,7 @@ var (
 		"STEP_KIND_CHECK_INODE":     1,
 		"STEP_KIND_CHECK_DENTRY":    2,
 		"STEP_KIND_CHECK_EMPTY":     3,
-		"STEP_KIND_CHECK_PARENT":    4,
-		"STEP_KIND_LOCK_RENAME":     5,
+		"STEP_KIND_CHECK_NOT_EMPTY": 4,
 		"STEP_KIND_CREATE_INODE":    6,
 		"STEP_KIND_SET_DENTRY":      7,
 		"STEP_KIND_TOUCH_DIRECTORY": 8,
@@ -119,9 +115,7 @@ type Step struct {
 	Inode         uint64 `protobuf:"varint,2,opt,name=inode,proto3" json:"inode,omitempty"`
 	Name          []byte `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	Child         uint64 `protobuf:"varint,4,opt,name=child,proto3" json:"child,omitempty"`
-	Mode          uint32 `protobuf:"varint,5,opt,name=mode,proto3" json:"mode,omitempty"`
-	Uid           uint32 `protobuf:"varint,6,opt,name=uid,proto3" json:"uid,omitempty"`
-	Gid           uint32 `protobuf:"varint,7,opt,name=gid,proto3" json:"gid,omitempty"`
+	Type          uint32 `protobuf:"varint,5,opt,name=type,proto3" json:"type,omitempty"`
 	LinkDelta     int32  `protobuf:"zigzag32,8,opt,name=link_delta,json=linkDelta,proto3" json:"link_delta,omitempty"`
 	Attributes    []byte `protobuf:"bytes,9,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	Value         []byte `protobuf:"bytes,10,opt,name=value,proto3" json:"value,omitempty"`
@@ -190,23 +184,9 @@ func (x *Step) GetChild() uint64 {
 	return 0
 }
 
-func (x *Step) GetMode() uint32 {
+func (x *Step) GetType() uint32 {
 	if x != nil {
-		return x.Mode
-	}
-	return 0
-}
-
-func (x *Step) GetUid() uint32 {
-	if x != nil {
-		return x.Uid
-	}
-	return 0
-}
-
-func (x *Step) GetGid() uint32 {
-	if x != nil {
-		return x.Gid
+		return x.Type
 	}
 	return 0
 }
@@ -499,7 +479,8 @@ type TransactionRequest struct {
 	// Asks the coordinator for the outcome. Returns participants, which is empty if the transaction aborted,
 	// or STATUS_RETRY while it is pending.
 	Query *TransactionID `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
-	// Reads an inode, or with a name a dentry, without a permission check. Returns attributes, or inode and type.
+	// Reads an inode, or with a name a dentry, without a permission check. Returns attributes and has_more
+	// (the directory has an entry), or inode and type.
 	Fetch         *LeaseKey `protobuf:"bytes,4,opt,name=fetch,proto3" json:"fetch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -838,15 +819,13 @@ var File_transaction_proto protoreflect.FileDescriptor
 
 const file_transaction_proto_rawDesc = "" +
 	"\n" +
-	"\x11transaction.proto\x12\arangefs\x1a\vlease.proto\x1a\x0fnamespace.proto\"\xcd\x02\n" +
+	"\x11transaction.proto\x12\arangefs\x1a\vlease.proto\"\xa9\x02\n" +
 	"\x04Step\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.rangefs.StepKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12\x14\n" +
 	"\x05child\x18\x04 \x01(\x04R\x05child\x12\x12\n" +
-	"\x04mode\x18\x05 \x01(\rR\x04mode\x12\x10\n" +
-	"\x03uid\x18\x06 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\a \x01(\rR\x03gid\x12\x1d\n" +
+	"\x04type\x18\x05 \x01(\rR\x04type\x12\x1d\n" +
 	"\n" +
 	"link_delta\x18\b \x01(\x11R\tlinkDelta\x12\x1e\n" +
 	"\n" +
@@ -899,14 +878,13 @@ const file_transaction_proto_rawDesc = "" +
 	"\x04time\x18\x05 \x01(\x10R\x04time\"D\n" +
 	"\aRevoked\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12%\n" +
-	"\x04keys\x18\x02 \x03(\v2\x11.rangefs.LeaseKeyR\x04keys*\xf2\x02\n" +
+	"\x04keys\x18\x02 \x03(\v2\x11.rangefs.LeaseKeyR\x04keys*\xda\x02\n" +
 	"\bStepKind\x12\x19\n" +
 	"\x15STEP_KIND_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15STEP_KIND_CHECK_INODE\x10\x01\x12\x1a\n" +
 	"\x16STEP_KIND_CHECK_DENTRY\x10\x02\x12\x19\n" +
-	"\x15STEP_KIND_CHECK_EMPTY\x10\x03\x12\x1a\n" +
-	"\x16STEP_KIND_CHECK_PARENT\x10\x04\x12\x19\n" +
-	"\x15STEP_KIND_LOCK_RENAME\x10\x05\x12\x1a\n" +
+	"\x15STEP_KIND_CHECK_EMPTY\x10\x03\x12\x1d\n" +
+	"\x19STEP_KIND_CHECK_NOT_EMPTY\x10\x04\x12\x1a\n" +
 	"\x16STEP_KIND_CREATE_INODE\x10\x06\x12\x18\n" +
 	"\x14STEP_KIND_SET_DENTRY\x10\a\x12\x1d\n" +
 	"\x19STEP_KIND_TOUCH_DIRECTORY\x10\b\x12\x1a\n" +
@@ -971,7 +949,6 @@ func file_transaction_proto_init() {
 		return
 	}
 	file_lease_proto_init()
-	file_namespace_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

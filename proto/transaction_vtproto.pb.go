@@ -28,9 +28,7 @@ func (m *Step) CloneVT() *Step {
 	r.Kind = m.Kind
 	r.Inode = m.Inode
 	r.Child = m.Child
-	r.Mode = m.Mode
-	r.Uid = m.Uid
-	r.Gid = m.Gid
+	r.Type = m.Type
 	r.LinkDelta = m.LinkDelta
 	r.HasLayout = m.HasLayout
 	r.Retainer = m.Retainer
@@ -285,13 +283,7 @@ func (this *Step) EqualVT(that *Step) bool {
 	if this.Child != that.Child {
 		return false
 	}
-	if this.Mode != that.Mode {
-		return false
-	}
-	if this.Uid != that.Uid {
-		return false
-	}
-	if this.Gid != that.Gid {
+	if this.Type != that.Type {
 		return false
 	}
 	if this.LinkDelta != that.LinkDelta {
@@ -683,18 +675,8 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.Gid != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Gid))
-		i--
-		dAtA[i] = 0x38
-	}
-	if m.Uid != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Uid))
-		i--
-		dAtA[i] = 0x30
-	}
-	if m.Mode != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Mode))
+	if m.Type != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Type))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -1272,14 +1254,8 @@ func (m *Step) SizeVT() (n int) {
 	if m.Child != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Child))
 	}
-	if m.Mode != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Mode))
-	}
-	if m.Uid != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Uid))
-	}
-	if m.Gid != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Gid))
+	if m.Type != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Type))
 	}
 	if m.LinkDelta != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.LinkDelta))
@@ -1637,9 +1613,9 @@ func (m *Step) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Mode", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Type", wireType)
 			}
-			m.Mode = 0
+			m.Type = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1649,45 +1625,7 @@ func (m *Step) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Mode |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Uid", wireType)
-			}
-			m.Uid = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Uid |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Gid", wireType)
-			}
-			m.Gid = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Gid |= uint32(b&0x7F) << shift
+				m.Type |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,145 @@
+package namespace
+
+import (
+	"syscall"
+
+	"github.com/mulberry-render-works/rangefs/internal/inode"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+const (
+	permissionBits = 0o7777
+	privilegeBits  = syscall.S_ISUID | syscall.S_ISGID
+
+	ownerFields        = pb.AttributeField_ATTRIBUTE_FIELD_UID | pb.AttributeField_ATTRIBUTE_FIELD_GID
+	contentFields      = pb.AttributeField_ATTRIBUTE_FIELD_SIZE | pb.AttributeField_ATTRIBUTE_FIELD_LAYOUT
+	explicitTimeFields = pb.AttributeField_ATTRIBUTE_FIELD_ACCESS_TIME | pb.AttributeField_ATTRIBUTE_FIELD_MODIFY_TIME
+	currentTimeFields  = pb.AttributeField_ATTRIBUTE_FIELD_ACCESS_TIME_NOW | pb.AttributeField_ATTRIBUTE_FIELD_MODIFY_TIME_NOW
+)
+
+// hasField reports whether the change sets any of the fields.
+func hasField(change *pb.AttributeChange, fields pb.AttributeField) bool {
+	return change.GetFields()&uint32(fields) != 0
+}
+
+func (p *Planner) planSetAttributes(view LocalView) syscall.Errno {
+	operation := &p.operation
+	number := operation.Inode
+	if len(operation.Name) > 0 {
+		named, errno := p.findEntry(operation.Inode, operation.Name)
+		if errno != 0 || !named.exists() {
+			return getFirstErrno(errno, syscall.ENOENT)
+		}
+		if number = named.target.Number; named.target.Type == inode.TypeSymlink || !view.Owns(number) {
+			p.Result.IsIndirect = true
+			return 0
+		}
+	}
+	attributes, found := view.GetInode(number)
+	if !found {
+		return syscall.ESTALE
+	}
+	advanceChangeTime(&attributes, operation.Time)
+	isOpenForWrite := hasField(operation.Change, pb.AttributeField_ATTRIBUTE_FIELD_OPEN_FOR_WRITE)
+	if errno := changeAttributes(&attributes, operation.Change, operation.Caller, attributes.ChangeTime, isOpenForWrite); errno != 0 {
+		return errno
+	}
+	p.Result = Result{Inode: number, Attributes: attributes}
+	p.addInodeStep(pb.StepKind_STEP_KIND_SET_ATTRIBUTES, number)
+	return 0
+}
+
+// changeAttributes applies the rules of truncate, chown, chmod and utimensat, in that order.
+func changeAttributes(attributes *inode.Attributes, change *pb.AttributeChange, caller *pb.Credentials, now int64, isOpenForWrite bool) syscall.Errno {
+	if errno := checkAttributeChange(attributes, change, caller, isOpenForWrite); errno != 0 {
+		return errno
+	}
+	if hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_SIZE) {
+		attributes.Size, attributes.ModifyTime = change.Size, now
+		if !isRoot(caller) {
+			dropPrivileges(attributes, caller)
+		}
+	}
+	if hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_LAYOUT) {
+		attributes.HasLayout = len(change.Layout) > 0
+	}
+	if hasField(change, ownerFields) && !attributes.IsDirectory() {
+		dropPrivileges(attributes, caller)
+	}
+	if hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_UID) {
+		attributes.UID = change.Uid
+	}
+	if hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_GID) {
+		attributes.GID = change.Gid
+	}
+	if hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_MODE) {
+		attributes.Mode = attributes.Mode&syscall.S_IFMT | change.Mode&permissionBits
+		if !maySetGroupID(caller, attributes.GID) {
+			attributes.Mode &^= syscall.S_ISGID
+		}
+	}
+	if hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_ACCESS_TIME_NOW) {
+		attributes.AccessTime = now
+	} else if hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_ACCESS_TIME) {
+		attributes.AccessTime = change.AccessTime
+	}
+	if hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_MODIFY_TIME_NOW) {
+		attributes.ModifyTime = now
+	} else if hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_MODIFY_TIME) {
+		attributes.ModifyTime = change.ModifyTime
+	}
+	return 0
+}
+
+func checkAttributeChange(attributes *inode.Attributes, change *pb.AttributeChange, caller *pb.Credentials, isOpenForWrite bool) syscall.Errno {
+	isOwner := isOwnerOrRoot(caller, attributes)
+	mayWrite := isOpenForWrite || attributes.Permits(caller, inode.PermissionWrite)
+	if hasField(change, contentFields) {
+		if errno := getFirstErrno(
+			errnoUnless(!attributes.IsDirectory(), syscall.EISDIR),
+			errnoUnless(attributes.Type() == inode.TypeFile, syscall.EINVAL),
+			errnoUnless(mayWrite, syscall.EACCES)); errno != 0 {
+			return errno
+		}
+	}
+	if hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_UID) && !isRoot(caller) && (!isOwner || change.Uid != attributes.UID) {
+		return syscall.EPERM
+	}
+	if hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_GID) &&
+		(!isOwner || change.Gid != attributes.GID && !maySetGroupID(caller, change.Gid)) {
+		return syscall.EPERM
+	}
+	if hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_MODE) {
+		if attributes.Type() == inode.TypeSymlink {
+			return syscall.EOPNOTSUPP
+		}
+		// A writer who is not the owner may only clear the set-user-ID and set-group-ID bits.
+		mode := change.Mode & permissionBits
+		onlyDropsPrivileges := mode&^attributes.Mode == 0 && attributes.Mode&permissionBits&^mode&^privilegeBits == 0
+		if !isOwner && (!isOpenForWrite || !onlyDropsPrivileges) {
+			return syscall.EPERM
+		}
+	}
+	switch currentTimes := pb.AttributeField(change.GetFields()) & currentTimeFields; {
+	case isOwner:
+		return 0
+	case hasField(change, explicitTimeFields):
+		return syscall.EPERM
+	case currentTimes == currentTimeFields:
+		return errnoUnless(mayWrite, syscall.EACCES)
+	default:
+		return errnoUnless(currentTimes == 0 || isOpenForWrite, syscall.EPERM)
+	}
+}
+
+func maySetGroupID(caller *pb.Credentials, gid uint32) bool {
+	return isRoot(caller) || inode.IsGroupMember(caller, gid)
+}
+
+// dropPrivileges clears the set-user-ID and set-group-ID bits as Linux does after a write or a chown.
+func dropPrivileges(attributes *inode.Attributes, caller *pb.Credentials) {
+	attributes.Mode &^= syscall.S_ISUID
+	if attributes.Mode&syscall.S_IXGRP != 0 || !maySetGroupID(caller, attributes.GID) {
+		attributes.Mode &^= syscall.S_ISGID
+	}
+}

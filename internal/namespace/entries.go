@@ -1,0 +1,161 @@
+package namespace
+
+import (
+	"syscall"
+
+	"github.com/mulberry-render-works/rangefs/internal/inode"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// The rules of this file and of rename.go test their conditions in the order of Linux, so that a call with
+// several faults fails with the same errno.
+
+const emptyDirectoryLinkCount = 2
+
+// entry is a name in a directory that the caller may search.
+type entry struct {
+	parentNumber uint64
+	parent       inode.Attributes
+	name         []byte
+	target       inode.Reference
+}
+
+func (e *entry) exists() bool      { return e.target.Number != 0 }
+func (e *entry) isDirectory() bool { return e.target.Type == inode.TypeDirectory }
+
+// countSubdirectory returns what an entry of this type adds to the link count of its parent.
+func countSubdirectory(entryType inode.Type) int32 {
+	if entryType == inode.TypeDirectory {
+		return 1
+	}
+	return 0
+}
+
+func (p *Planner) findEntry(parent uint64, name []byte) (found entry, errno syscall.Errno) {
+	found = entry{parentNumber: parent, name: name}
+	if found.parent, errno = getSearchableDirectory(p.view, p.operation.Caller, parent); errno == 0 {
+		found.target = p.view.GetDentry(parent, name)
+	}
+	return found, errno
+}
+
+// findVacantEntry returns the entry that the mutation names, if the caller may create it.
+func (p *Planner) findVacantEntry() (entry, syscall.Errno) {
+	vacant, errno := p.findEntry(p.operation.Inode, p.operation.Name)
+	return vacant, getFirstErrno(errno,
+		errnoUnless(!vacant.exists(), syscall.EEXIST),
+		checkPermission(&vacant.parent, p.operation.Caller, inode.PermissionWrite))
+}
+
+// checkRemoval returns the inode of an existing entry, if the caller may remove it or replace it.
+func (p *Planner) checkRemoval(removed *entry, expectDirectory bool) (inode.Attributes, syscall.Errno) {
+	caller := p.operation.Caller
+	attributes, found := p.view.GetInode(removed.target.Number)
+	isSticky := removed.parent.Mode&syscall.S_ISVTX != 0
+	return attributes, getFirstErrno(
+		errnoUnless(found, syscall.ENOENT),
+		checkPermission(&removed.parent, caller, inode.PermissionWrite),
+		errnoUnless(!isSticky || isOwnerOrRoot(caller, &attributes) || isOwnerOrRoot(caller, &removed.parent), syscall.EPERM),
+		errnoUnless(removed.isDirectory() || !expectDirectory, syscall.ENOTDIR),
+		errnoUnless(expectDirectory || !removed.isDirectory(), syscall.EISDIR))
+}
+
+// dropLink removes the link that an entry gives its inode. A directory must be empty.
+func (p *Planner) dropLink(removed *entry) syscall.Errno {
+	if removed.isDirectory() && !p.view.IsEmpty(removed.target.Number) {
+		return syscall.ENOTEMPTY
+	}
+	step := p.addStep(pb.StepKind_STEP_KIND_RELINK_INODE, removed.target.Number)
+	step.LinkDelta = -1
+	if removed.isDirectory() {
+		step.LinkDelta = -emptyDirectoryLinkCount
+	} else if p.operation.RetainInode == removed.target.Number {
+		step.Retainer = p.operation.ClientID
+	}
+	return 0
+}
+
+func (p *Planner) planRemove(expectDirectory bool) syscall.Errno {
+	removed, errno := p.findEntry(p.operation.Inode, p.operation.Name)
+	if errno != 0 || !removed.exists() {
+		return getFirstErrno(errno, syscall.ENOENT)
+	}
+	if _, errno := p.checkRemoval(&removed, expectDirectory); errno != 0 {
+		return errno
+	}
+	p.setDentry(removed.parentNumber, removed.name, inode.Reference{})
+	p.touchDirectory(removed.parentNumber, -countSubdirectory(removed.target.Type))
+	return p.dropLink(&removed)
+}
+
+func (p *Planner) planLink() syscall.Errno {
+	number := p.operation.TargetInode
+	attributes, found := p.view.GetInode(number)
+	if !found {
+		return syscall.ESTALE
+	}
+	vacant, errno := p.findVacantEntry()
+	if errno = getFirstErrno(errno,
+		errnoUnless(!attributes.IsDirectory(), syscall.EPERM),
+		errnoUnless(attributes.LinkCount > 0, syscall.ENOENT),
+		errnoUnless(attributes.LinkCount < inode.MaxLinkCount, syscall.EMLINK)); errno != 0 {
+		return errno
+	}
+	p.addStep(pb.StepKind_STEP_KIND_RELINK_INODE, number).LinkDelta = 1
+	p.setDentry(vacant.parentNumber, vacant.name, inode.Reference{Number: number, Type: attributes.Type()})
+	p.touchDirectory(vacant.parentNumber, 0)
+	attributes.LinkCount++
+	advanceChangeTime(&attributes, p.operation.Time)
+	p.Result = Result{Inode: number, Attributes: attributes}
+	return 0
+}
+
+func (p *Planner) planCreate() syscall.Errno {
+	vacant, errno := p.findVacantEntry()
+	if errno != 0 {
+		return errno
+	}
+	attributes := &p.Result.Attributes
+	if errno := p.initializeInode(attributes, &vacant); errno != 0 {
+		return errno
+	}
+	if change := p.operation.Change; change.GetFields() != 0 {
+		// As with open(2), the creator may write the file whatever its mode.
+		if errno := changeAttributes(attributes, change, p.operation.Caller, p.operation.Time, true); errno != 0 {
+			return errno
+		}
+	}
+	p.addInodeStep(pb.StepKind_STEP_KIND_CREATE_INODE, 0).Value = p.operation.Value
+	p.setDentry(vacant.parentNumber, vacant.name, inode.Reference{Number: unallocated, Type: attributes.Type()})
+	p.touchDirectory(vacant.parentNumber, countSubdirectory(attributes.Type()))
+	return 0
+}
+
+func (p *Planner) initializeInode(attributes *inode.Attributes, vacant *entry) syscall.Errno {
+	operation := &p.operation
+	*attributes = inode.Attributes{
+		Mode: operation.Mode & (syscall.S_IFMT | permissionBits), UID: operation.Caller.GetUid(), GID: operation.Caller.GetGid(),
+		LinkCount: 1, AccessTime: operation.Time, ModifyTime: operation.Time, ChangeTime: operation.Time,
+	}
+	inheritedSetgid := vacant.parent.Mode & syscall.S_ISGID
+	if inheritedSetgid != 0 {
+		attributes.GID = vacant.parent.GID
+	}
+	switch attributes.Type() {
+	case inode.TypeDirectory:
+		attributes.Mode = attributes.Mode&^(syscall.S_ISUID|syscall.S_ISGID) | inheritedSetgid
+		attributes.LinkCount, attributes.Parent = emptyDirectoryLinkCount, vacant.parentNumber
+		return 0
+	case inode.TypeSymlink:
+		attributes.Mode, attributes.Size = syscall.S_IFLNK|0o777, uint64(len(operation.Value))
+	case inode.TypeCharacterDevice, inode.TypeBlockDevice:
+		if !isRoot(operation.Caller) {
+			return syscall.EPERM
+		}
+		attributes.Device = operation.Device
+	}
+	if attributes.Mode&syscall.S_IXGRP != 0 && !maySetGroupID(operation.Caller, attributes.GID) {
+		attributes.Mode &^= syscall.S_ISGID
+	}
+	return 0
+}

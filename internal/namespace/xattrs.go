@@ -1,0 +1,68 @@
+package namespace
+
+import (
+	"bytes"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/internal/inode"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// maxXattrListSize is the longest list of names that listxattr(2) can return.
+const maxXattrListSize = 64 << 10
+
+// checkXattrAccess applies the rules of xattr(7). The system namespace, and so POSIX ACLs, is not supported.
+func checkXattrAccess(attributes *inode.Attributes, caller *pb.Credentials, name []byte, required inode.Permission) syscall.Errno {
+	isWrite := required == inode.PermissionWrite
+	refusal := syscall.ENODATA
+	if isWrite {
+		refusal = syscall.EPERM
+	}
+	class, suffix, hasSeparator := bytes.Cut(name, []byte("."))
+	if !hasSeparator {
+		return syscall.EOPNOTSUPP
+	}
+	hasSuffix := errnoUnless(len(suffix) > 0, syscall.EINVAL)
+	switch string(class) {
+	case "user":
+		isStickyDirectory := attributes.IsDirectory() && attributes.Mode&syscall.S_ISVTX != 0
+		return getFirstErrno(
+			errnoUnless(attributes.IsDirectory() || attributes.Type() == inode.TypeFile, refusal),
+			errnoUnless(!isWrite || !isStickyDirectory || isOwnerOrRoot(caller, attributes), refusal),
+			checkPermission(attributes, caller, required), hasSuffix)
+	case "trusted":
+		return getFirstErrno(errnoUnless(isRoot(caller), refusal), hasSuffix)
+	case "security":
+		return getFirstErrno(errnoUnless(!isWrite || isRoot(caller), refusal), hasSuffix)
+	default:
+		return syscall.EOPNOTSUPP
+	}
+}
+
+func isXattrListed(caller *pb.Credentials, name []byte) bool {
+	return isRoot(caller) || !bytes.HasPrefix(name, []byte("trusted."))
+}
+
+func (p *Planner) planXattrChange(view LocalView) syscall.Errno {
+	operation := &p.operation
+	attributes, found := view.GetInode(operation.Inode)
+	if !found {
+		return syscall.ESTALE
+	}
+	if errno := checkXattrAccess(&attributes, operation.Caller, operation.Name, inode.PermissionWrite); errno != 0 {
+		return errno
+	}
+	exists, listSize := view.GetXattrUsage(operation.Inode, operation.Name)
+	if operation.Kind == pb.MutationKind_MUTATION_KIND_REMOVE_XATTR {
+		p.addStep(pb.StepKind_STEP_KIND_REMOVE_XATTR, operation.Inode).Name = operation.Name
+		return errnoUnless(exists, syscall.ENODATA)
+	}
+	step := p.addStep(pb.StepKind_STEP_KIND_SET_XATTR, operation.Inode)
+	step.Name, step.Value = operation.Name, operation.Value
+	return getFirstErrno(
+		errnoUnless(!exists || operation.Flags&unix.XATTR_CREATE == 0, syscall.EEXIST),
+		errnoUnless(exists || operation.Flags&unix.XATTR_REPLACE == 0, syscall.ENODATA),
+		errnoUnless(exists || listSize+len(operation.Name) < maxXattrListSize, syscall.ENOSPC))
+}

@@ -1,0 +1,200 @@
+package partition
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/mulberry-render-works/rangefs/internal/namespace"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// Disposition says whether a command or a read was executed. With any value but Done it had no effect.
+type Disposition uint8
+
+// The dispositions.
+const (
+	Done Disposition = iota
+	// NoRange means that the partition has not committed its range yet.
+	NoRange
+	// Redirect means that the partition does not own the inode number.
+	Redirect
+	// Locked means that an intent holds something that the command reads or writes.
+	Locked
+	// Outdated means that a precondition of a transaction no longer holds, or that its term has ended.
+	Outdated
+	// NeedsTransaction means that the mutation involves another partition.
+	NeedsTransaction
+	// NeedsRevocation means that the command changes the leasable data in Outcome.LeaseKeys.
+	NeedsRevocation
+	// NotOpen means that the partition takes no new inode from another partition.
+	NotOpen
+	// SessionExpired means that the stored result of an earlier attempt may have expired.
+	SessionExpired
+	// SequenceFinished means that the client has already declared the sequence finished.
+	SequenceFinished
+	// SessionFull means that the client has MaxStoredResults unfinished mutations.
+	SessionFull
+)
+
+// Entry identifies the log entry of a command.
+type Entry struct {
+	Index, Term uint64
+	// Time is the wall time of the proposer, in nanoseconds since the Unix epoch.
+	Time int64
+}
+
+// Outcome is what applying a command returns to its proposer.
+type Outcome struct {
+	Disposition Disposition
+	// Result is the result of a mutation or a decision. For a prepare, Result.Inode is the allocated number.
+	Result namespace.Result
+	// IsCommitted reports that a decision was applied, rather than answered with a stored result.
+	IsCommitted bool
+	IntentIndex uint64
+	LeaseKeys   []*pb.LeaseKey
+}
+
+// Applier applies commands. It holds the buffers that make this free of allocations, so that an idle
+// partition holds none. The zero value is ready for use.
+type Applier struct {
+	command     pb.PartitionCommand
+	mutation    pb.Mutation
+	change      pb.AttributeChange
+	credentials pb.Credentials
+	session     pb.Session
+	planner     namespace.Planner
+	view        View
+}
+
+// BeginEntry records that the commands of entry follow. It is called for entries without commands too.
+func (p *Partition) BeginEntry(entry Entry) { p.appliedIndex = entry.Index }
+
+// Apply decodes and applies one command. It fails only if encoded is not a command.
+func (a *Applier) Apply(p *Partition, entry Entry, encoded []byte) (outcome Outcome, err error) {
+	if err := a.decode(encoded); err != nil {
+		return outcome, fmt.Errorf("decode a command of entry %d: %w", entry.Index, err)
+	}
+	switch command := &a.command; {
+	case a.mutation.Kind != pb.MutationKind_MUTATION_KIND_UNSPECIFIED:
+		outcome = a.applyMutation(p, entry)
+	case command.Decision != nil:
+		outcome, err = p.applyDecision(entry, command)
+	case command.Prepare != nil:
+		outcome = p.applyPrepare(entry, command)
+	case command.Resolve != nil:
+		p.applyResolve(entry, command.Resolve)
+	case command.Assignment != nil:
+		p.applyAssignment(entry, command.Assignment)
+	case command.AgeSessions:
+		p.sessions.age()
+		p.tables.ReleaseAbandoned(p.sessions.isExpired)
+	default:
+		p.forgetDecisions(command.Forget)
+	}
+	p.updateSeal()
+	return outcome, err
+}
+
+func (a *Applier) decode(encoded []byte) error {
+	a.change = pb.AttributeChange{}
+	a.mutation = pb.Mutation{Name: a.mutation.Name[:0], NewName: a.mutation.NewName[:0], Change: &a.change}
+	a.credentials = pb.Credentials{Groups: a.credentials.Groups[:0]}
+	a.session = pb.Session{}
+	a.command = pb.PartitionCommand{Mutation: &a.mutation, Credentials: &a.credentials, Session: &a.session}
+	return a.command.UnmarshalVT(encoded)
+}
+
+func (a *Applier) applyMutation(p *Partition, entry Entry) Outcome {
+	if disposition := p.checkOwnership(a.mutation.Inode); disposition != Done {
+		return Outcome{Disposition: disposition}
+	}
+	if outcome, isAnswered := p.CheckSession(&a.session); isAnswered {
+		return outcome
+	}
+	outcome := a.executeMutation(p, entry)
+	if outcome.Disposition == Done {
+		p.sessions.storeResult(&a.session, entry.Index, &outcome.Result)
+	}
+	return outcome
+}
+
+func (a *Applier) executeMutation(p *Partition, entry Entry) Outcome {
+	if errno := namespace.ValidateMutation(&a.mutation); errno != 0 {
+		return Outcome{Result: namespace.Result{Errno: errno}}
+	}
+	switch a.mutation.Kind {
+	case pb.MutationKind_MUTATION_KIND_RENEW_RETAINED:
+		return Outcome{}
+	case pb.MutationKind_MUTATION_KIND_RELEASE_RETAINED:
+		p.tables.ReleaseRetained(a.mutation.Inode, a.session.ClientId)
+		return Outcome{}
+	case pb.MutationKind_MUTATION_KIND_ACKNOWLEDGE_DELETED:
+		p.tables.AcknowledgeDeleted(a.mutation.Inode)
+		return Outcome{}
+	}
+
+	planner := &a.planner
+	operation := namespace.Operation{Mutation: &a.mutation, Caller: &a.credentials, ClientID: a.session.ClientId, Time: entry.Time}
+	a.view = p.NewView()
+	if namespace.ChangesEntries(a.mutation.Kind) {
+		planner.PlanEntryChange(&a.view, operation)
+	} else {
+		planner.PlanInodeChange(&a.view, operation)
+	}
+	if a.view.Disposition != Done {
+		return Outcome{Disposition: a.view.Disposition}
+	}
+	if outcome := p.checkSteps(entry, planner.Steps, a.command.Revoked); outcome.Disposition != Done {
+		return outcome
+	}
+	if namespace.FindCreation(planner.Steps) != nil {
+		if !p.HasNumbers() || p.GetState() == pb.PartitionState_PARTITION_STATE_FULL && !a.command.ExceedSizeLimit {
+			return Outcome{Disposition: NeedsTransaction}
+		}
+		planner.SetNewInode(p.allocateInode())
+	}
+	p.applySteps(entry.Index, planner.Steps, entry.Time)
+	return Outcome{Result: planner.Result}
+}
+
+// checkSteps tests whether steps may be applied or prepared in entry.
+func (p *Partition) checkSteps(entry Entry, steps []*pb.Step, revoked *pb.Revoked) Outcome {
+	for _, step := range steps {
+		switch {
+		case step.Kind != pb.StepKind_STEP_KIND_CREATE_INODE && !p.Owns(step.Inode):
+			return Outcome{Disposition: Redirect}
+		case p.locks.conflictsWith(step):
+			return Outcome{Disposition: Locked}
+		case !p.tables.Check(step):
+			return Outcome{Disposition: Outdated}
+		}
+	}
+	// A name can become a directory between propose and apply, and a revocation by the leader of another
+	// term says nothing about the grants of this one.
+	keys := p.GetLeaseKeys(steps)
+	for _, key := range keys {
+		if revoked.GetTerm() != entry.Term || !slices.ContainsFunc(revoked.GetKeys(), key.EqualVT) {
+			return Outcome{Disposition: NeedsRevocation, LeaseKeys: keys}
+		}
+	}
+	return Outcome{}
+}
+
+// GetLeaseKeys returns the leasable data that steps would change in the current state.
+func (p *Partition) GetLeaseKeys(steps []*pb.Step) (keys []*pb.LeaseKey) {
+	for _, step := range steps {
+		if key := p.tables.GetLeaseKey(step); key != nil {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+func (p *Partition) applySteps(index uint64, steps []*pb.Step, now int64) {
+	for _, step := range steps {
+		if step.Retainer != 0 {
+			p.sessions.touch(step.Retainer, index)
+		}
+		p.tables.Apply(step, now)
+	}
+}

@@ -1,0 +1,103 @@
+package partition
+
+import pb "github.com/mulberry-render-works/rangefs/proto"
+
+// lockMode is a set of ways in which intents hold an inode or a dentry.
+type lockMode uint8
+
+const (
+	// lockInodeRead holds the fingerprint of an inode.
+	lockInodeRead lockMode = 1 << iota
+	// lockInodeTouch is a pending update of the times and the link count of a directory. Such updates commute.
+	lockInodeTouch
+	lockInodeWrite
+	// lockEntriesRead holds the emptiness of a directory.
+	lockEntriesRead
+	// lockEntriesWrite is a pending change of some entry of a directory.
+	lockEntriesWrite
+	lockDentryRead
+	lockDentryWrite
+
+	lockModeCount = iota
+)
+
+// lockRule is what a kind of step holds and what it conflicts with, on its inode and on its dentry.
+type lockRule struct{ inodeHolds, inodeConflicts, dentryHolds, dentryConflicts lockMode }
+
+func getLockRule(kind pb.StepKind) lockRule {
+	switch kind {
+	case pb.StepKind_STEP_KIND_CHECK_INODE:
+		return lockRule{inodeHolds: lockInodeRead, inodeConflicts: lockInodeWrite}
+	case pb.StepKind_STEP_KIND_CHECK_DENTRY:
+		return lockRule{dentryHolds: lockDentryRead, dentryConflicts: lockDentryWrite}
+	case pb.StepKind_STEP_KIND_CHECK_EMPTY, pb.StepKind_STEP_KIND_CHECK_NOT_EMPTY:
+		return lockRule{inodeHolds: lockEntriesRead, inodeConflicts: lockEntriesWrite}
+	case pb.StepKind_STEP_KIND_SET_DENTRY:
+		return lockRule{
+			inodeHolds: lockEntriesWrite, inodeConflicts: lockEntriesRead,
+			dentryHolds: lockDentryWrite, dentryConflicts: lockDentryRead | lockDentryWrite,
+		}
+	case pb.StepKind_STEP_KIND_TOUCH_DIRECTORY:
+		return lockRule{inodeHolds: lockInodeTouch, inodeConflicts: lockInodeWrite}
+	default:
+		return lockRule{inodeHolds: lockInodeWrite, inodeConflicts: lockInodeRead | lockInodeTouch | lockInodeWrite}
+	}
+}
+
+// lockKey names a dentry, or with an empty name an inode.
+type lockKey struct {
+	inode uint64
+	name  string
+}
+
+// lockCounts is the number of steps that hold each mode.
+type lockCounts [lockModeCount]int32
+
+// lockTable is derived from the intents.
+type lockTable map[lockKey]lockCounts
+
+func (t lockTable) isHeld(number uint64, name []byte, modes lockMode) bool {
+	if len(t) == 0 || modes == 0 {
+		return false
+	}
+	for bit, count := range t[lockKey{number, string(name)}] {
+		if count > 0 && modes&(1<<bit) != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (t lockTable) conflictsWith(step *pb.Step) bool {
+	if len(t) == 0 {
+		return false
+	}
+	rule := getLockRule(step.Kind)
+	return t.isHeld(step.Inode, nil, rule.inodeConflicts) || t.isHeld(step.Inode, step.Name, rule.dentryConflicts)
+}
+
+// adjust acquires the locks of steps with a delta of 1, and releases them with -1.
+func (t *lockTable) adjust(steps []*pb.Step, delta int32) {
+	for _, step := range steps {
+		rule := getLockRule(step.Kind)
+		t.adjustKey(lockKey{inode: step.Inode}, rule.inodeHolds, delta)
+		t.adjustKey(lockKey{step.Inode, string(step.Name)}, rule.dentryHolds, delta)
+	}
+}
+
+func (t *lockTable) adjustKey(key lockKey, modes lockMode, delta int32) {
+	if modes == 0 {
+		return
+	}
+	counts := (*t)[key]
+	for bit := range counts {
+		if modes&(1<<bit) != 0 {
+			counts[bit] += delta
+		}
+	}
+	if counts == (lockCounts{}) {
+		deleteFromMap(t, key)
+	} else {
+		putInMap(t, key, counts)
+	}
+}

@@ -1,0 +1,111 @@
+package partition
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/mulberry-render-works/rangefs/internal/namespace"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+const (
+	// MaxStoredResults bounds the unfinished mutations of one client in one partition.
+	MaxStoredResults = 4096
+	// SessionEpochCount is the number of age_sessions commands after which an idle session expires.
+	SessionEpochCount = 3
+)
+
+type storedResult struct {
+	sequence uint64
+	result   namespace.Result
+}
+
+// session is the record of one client.
+type session struct {
+	lowestUnfinished uint64
+	lastIndex        uint64
+	lastEpoch        uint64
+	// watermark is that of the table when the record was created. An earlier record of the same client may
+	// have held results up to that index.
+	watermark uint64
+	// results is sorted by sequence.
+	results []storedResult
+}
+
+func (s *session) findResult(sequence uint64) (index int, found bool) {
+	if count := len(s.results); count == 0 || s.results[count-1].sequence < sequence {
+		return count, false
+	}
+	return slices.BinarySearchFunc(s.results, sequence, func(stored storedResult, sequence uint64) int {
+		return cmp.Compare(stored.sequence, sequence)
+	})
+}
+
+type sessionTable struct {
+	byClient map[uint64]*session
+	epoch    uint64
+	// watermark is the highest log index at which an expired record stored a result.
+	watermark uint64
+}
+
+// CheckSession returns the stored result or the refusal for a mutation, unless it has yet to be executed.
+func (p *Partition) CheckSession(request *pb.Session) (outcome Outcome, isAnswered bool) {
+	watermark := p.sessions.watermark
+	if record := p.sessions.byClient[request.ClientId]; record != nil {
+		if request.Sequence < record.lowestUnfinished {
+			return Outcome{Disposition: SequenceFinished}, true
+		}
+		if index, found := record.findResult(request.Sequence); found {
+			return Outcome{Result: record.results[index].result}, true
+		}
+		// The lowest unfinished sequence is always admitted, since only its end frees the others.
+		finishedCount, _ := record.findResult(request.LowestUnfinishedSequence)
+		if len(record.results)-finishedCount >= MaxStoredResults && request.Sequence > request.LowestUnfinishedSequence {
+			return Outcome{Disposition: SessionFull}, true
+		}
+		watermark = record.watermark
+	}
+	if request.ObservedIndex < watermark {
+		return Outcome{Disposition: SessionExpired}, true
+	}
+	return Outcome{}, false
+}
+
+// HasSessions reports whether any session has yet to expire.
+func (p *Partition) HasSessions() bool { return len(p.sessions.byClient) > 0 }
+
+// touch returns the record of a client, which it creates or keeps alive.
+func (t *sessionTable) touch(clientID, index uint64) *session {
+	record := t.byClient[clientID]
+	if record == nil {
+		record = &session{watermark: t.watermark}
+		putInMap(&t.byClient, clientID, record)
+	}
+	record.lastIndex, record.lastEpoch = index, t.epoch
+	return record
+}
+
+func (t *sessionTable) storeResult(request *pb.Session, index uint64, result *namespace.Result) {
+	record := t.touch(request.ClientId, index)
+	record.lowestUnfinished = max(record.lowestUnfinished, min(request.LowestUnfinishedSequence, request.Sequence))
+	finishedCount, _ := record.findResult(record.lowestUnfinished)
+	if finishedCount == len(record.results) && cap(record.results) <= 4 {
+		record.results = record.results[:0]
+	} else if record.results = record.results[finishedCount:]; len(record.results) == 0 {
+		record.results = nil
+	}
+	position, _ := record.findResult(request.Sequence)
+	record.results = slices.Insert(record.results, position, storedResult{request.Sequence, *result})
+}
+
+func (t *sessionTable) age() {
+	t.epoch++
+	for clientID, record := range t.byClient {
+		if t.epoch-record.lastEpoch >= SessionEpochCount {
+			t.watermark = max(t.watermark, record.lastIndex)
+			deleteFromMap(&t.byClient, clientID)
+		}
+	}
+}
+
+func (t *sessionTable) isExpired(clientID uint64) bool { return t.byClient[clientID] == nil }

@@ -1,0 +1,112 @@
+package partition
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"maps"
+
+	"github.com/mulberry-render-works/rangefs/internal/namespace"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// TransactionKey is a pb.TransactionID as a comparable value.
+type TransactionKey struct{ Coordinator, Term, Counter uint64 }
+
+// GetTransactionKey converts an id.
+func GetTransactionKey(id *pb.TransactionID) TransactionKey {
+	return TransactionKey{id.GetCoordinator(), id.GetTerm(), id.GetCounter()}
+}
+
+// ID converts the key back.
+func (k TransactionKey) ID() *pb.TransactionID {
+	return &pb.TransactionID{Coordinator: k.Coordinator, Term: k.Term, Counter: k.Counter}
+}
+
+func (k TransactionKey) compare(other TransactionKey) int {
+	return cmp.Or(cmp.Compare(k.Coordinator, other.Coordinator), cmp.Compare(k.Term, other.Term), cmp.Compare(k.Counter, other.Counter))
+}
+
+// Intents iterates over the unresolved intents, which are immutable.
+func (p *Partition) Intents() iter.Seq2[TransactionKey, *pb.Intent] { return maps.All(p.intents) }
+
+// Decisions iterates over the committed transactions that some participant may not have resolved.
+func (p *Partition) Decisions() iter.Seq2[TransactionKey, []*pb.Participant] {
+	return maps.All(p.decisions)
+}
+
+// GetDecision returns the participants of a committed transaction, or nil.
+func (p *Partition) GetDecision(key TransactionKey) []*pb.Participant { return p.decisions[key] }
+
+// HasTransactions reports whether the partition has an intent or a decision.
+func (p *Partition) HasTransactions() bool { return len(p.intents)+len(p.decisions) > 0 }
+
+func (p *Partition) applyPrepare(entry Entry, command *pb.PartitionCommand) Outcome {
+	prepare := command.Prepare
+	intent := p.intents[GetTransactionKey(prepare.Id)]
+	if intent == nil {
+		if p.assignment == nil {
+			return Outcome{Disposition: NoRange}
+		}
+		if outcome := p.checkSteps(entry, prepare.Steps, command.Revoked); outcome.Disposition != Done {
+			return outcome
+		}
+		if namespace.FindCreation(prepare.Steps) != nil {
+			if !p.HasNumbers() || p.GetState() != pb.PartitionState_PARTITION_STATE_OPEN && !prepare.ExceedSizeLimit {
+				return Outcome{Disposition: NotOpen}
+			}
+			namespace.SetNewInode(prepare.Steps, p.allocateInode())
+		}
+		intent = &pb.Intent{Prepare: prepare, Index: entry.Index}
+		p.addIntent(intent)
+	}
+	return Outcome{IntentIndex: intent.Index, Result: namespace.Result{Inode: namespace.FindCreation(intent.Prepare.Steps).GetInode()}}
+}
+
+func (p *Partition) addIntent(intent *pb.Intent) {
+	putInMap(&p.intents, GetTransactionKey(intent.GetPrepare().GetId()), intent)
+	p.locks.adjust(intent.GetPrepare().GetSteps(), 1)
+}
+
+// applyResolve ends an intent. One whose index is not the committed one comes from a duplicate of the
+// prepare that arrived after the transaction had been resolved, and is discarded.
+func (p *Partition) applyResolve(entry Entry, resolve *pb.Resolve) {
+	key := GetTransactionKey(resolve.Id)
+	intent := p.intents[key]
+	if intent == nil {
+		return
+	}
+	deleteFromMap(&p.intents, key)
+	p.locks.adjust(intent.Prepare.Steps, -1)
+	if intent.Index == resolve.CommittedIntentIndex {
+		p.applySteps(entry.Index, intent.Prepare.Steps, intent.Prepare.Time)
+	}
+}
+
+func (p *Partition) applyDecision(entry Entry, command *pb.PartitionCommand) (Outcome, error) {
+	decision := command.Decision
+	result, err := namespace.DecodeResult(decision.Result)
+	if err != nil {
+		return Outcome{}, fmt.Errorf("decode the result of a decision in entry %d: %w", entry.Index, err)
+	}
+	if outcome, isAnswered := p.CheckSession(command.Session); isAnswered {
+		return outcome, nil
+	}
+	// The leader of a later term may already have told a participant that the transaction aborted.
+	if decision.Id.GetTerm() != entry.Term {
+		return Outcome{Disposition: Outdated}, nil
+	}
+	if outcome := p.checkSteps(entry, decision.Steps, command.Revoked); outcome.Disposition != Done {
+		return outcome, nil
+	}
+	p.applySteps(entry.Index, decision.Steps, decision.Time)
+	p.sessions.storeResult(command.Session, entry.Index, &result)
+	putInMap(&p.decisions, GetTransactionKey(decision.Id), decision.Participants)
+	return Outcome{Result: result, IsCommitted: true}, nil
+}
+
+func (p *Partition) forgetDecisions(ids []*pb.TransactionID) {
+	for _, id := range ids {
+		deleteFromMap(&p.decisions, GetTransactionKey(id))
+	}
+}
