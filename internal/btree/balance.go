@@ -3,13 +3,13 @@ package btree
 const (
 	// windowSize is the number of adjacent pages whose blocks are redistributed together. It must not
 	// exceed 4, so that the lower bounds of maxOutputPages pages fit in one page.
-	windowSize = 3
+	windowSize = 4
 	// maxOutputPages suffices because the overflowing page can always become three: the blocks before
 	// the replaced ones, their replacement, and the blocks after them.
 	maxOutputPages = windowSize + 2
 	// maxAverageBytes is the highest average fill of redistributed pages. The remainder absorbs
 	// insertions until the next redistribution.
-	maxAverageBytes = pageCapacity * 90 / 100
+	maxAverageBytes = pageCapacity * 95 / 100
 	// mergeThresholdBytes is the fill below which a page tries to merge with its siblings.
 	mergeThresholdBytes = maxAverageBytes * (windowSize - 1) / windowSize
 )
@@ -58,6 +58,7 @@ func (t *Tree) replaceBlocks(path *treePath, from, to int, replacement *page) {
 		sequence.addRange(replacement.allBlocks())
 		sequence.addRange(blockRange{p, to, p.blockCount()})
 	}
+	sequence.endsLevel = window.to == window.page.blockCount() && t.isLastPage(path, level+1)
 	children := sequence.distributeBlocks(window, (sequence.totalBytes+maxAverageBytes-1)/maxAverageBytes)
 	replacement.free()
 	t.replaceWindow(path, window, children)
@@ -145,6 +146,9 @@ type blockSequence struct {
 	rangeCount int
 	blockCount int
 	totalBytes int
+	// endsLevel is set if the sequence includes the last page of its level. Free space then goes to
+	// that page, where ascending keys use it.
+	endsLevel bool
 }
 
 func (s *blockSequence) addRange(r blockRange) {
@@ -191,6 +195,9 @@ func (s *blockSequence) distributeBlocks(window blockRange, minPageCount int) *p
 	from, remainingBytes := 0, s.totalBytes
 	for laterPages := max(pageCount, minPageCount) - 1; laterPages >= 0; laterPages-- {
 		targetBytes := remainingBytes / (laterPages + 1)
+		if s.endsLevel {
+			targetBytes = max(targetBytes, maxAverageBytes)
+		}
 		to, usedBytes := from, 0
 		for ; to < s.blockCount-laterPages; to++ {
 			size := s.blockBytes(to)

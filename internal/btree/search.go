@@ -5,11 +5,8 @@ import (
 	"math/bits"
 )
 
-const (
-	cacheLineSize = 64
-	// maxHeight is out of reach: an interior page splits only if it has more than six children.
-	maxHeight = 24
-)
+// maxHeight is out of reach: an interior page splits only if it has more than six children.
+const maxHeight = 24
 
 // treePath records, by level, the pages from a leaf to the root and the block index in each.
 type treePath struct {
@@ -32,7 +29,7 @@ func (path *treePath) descend(p *page, key []byte) *page {
 		if p.level == 0 {
 			return p
 		}
-		p = p.child(index)
+		p = p.prefetchChild(index)
 	}
 }
 
@@ -42,8 +39,8 @@ func (p *page) findBlock(head uint64, key []byte) int {
 	if count <= 1 {
 		return 0
 	}
-	if p.level == 1 {
-		prefetchBytes(p.body[:count*slotSize])
+	if head > p.head(count-1) { // Ascending keys take this branch on every level.
+		return count - 1
 	}
 	high := p.findHead(head, count)
 	if high == 0 || p.head(high) != head {
@@ -100,7 +97,6 @@ func (p *page) searchBlock(index int, key []byte) position {
 	}
 	offset := p.blockOffset(index)
 	data := p.data()[:p.blockOffset(index+1)]
-	prefetchBytes(data[offset:])
 	common := 0
 	for offset < len(data) {
 		e, ok := decodeShortEntry(data, offset)
@@ -127,13 +123,13 @@ func (p *page) searchBlock(index int, key []byte) position {
 	return position{offset: offset, previousCommon: common}
 }
 
-// prefetchBytes loads every cache line of data, so that the misses overlap. Go has no prefetch
-// intrinsic; the result and the directive keep the compiler from removing the loads.
-//
-//go:noinline
-func prefetchBytes(data []byte) (checksum byte) {
-	for offset := len(data) - 1; offset >= 0; offset -= cacheLineSize {
-		checksum ^= data[offset]
+// prefetchChild returns child index, and prefetches all of it if it is on one of the two lowest
+// levels. That is faster than the four or more dependent cache misses of a search in a cold page.
+// The higher levels are small enough to stay in the cache.
+func (p *page) prefetchChild(index int) *page {
+	child := p.child(index)
+	if p.level <= 2 {
+		prefetchPage(child)
 	}
-	return checksum
+	return child
 }

@@ -44,7 +44,7 @@ func (t *Tree) Get(key []byte) (value []byte, found bool) {
 	}
 	head := computeHead(key)
 	for p.level > 0 {
-		p = p.child(p.findBlock(head, key))
+		p = p.prefetchChild(p.findBlock(head, key))
 	}
 	position := p.searchBlock(p.findBlock(head, key), key)
 	if !position.found {
@@ -103,10 +103,12 @@ func (t *Tree) needsNewBlock(path *treePath, offset, entryLength int) bool {
 	if leaf.blockCount() == 0 {
 		return true
 	}
-	if offset < len(leaf.data()) || leaf.canGrowBlock(path.index(0), entryLength) {
-		return false
-	}
-	for level := 1; level <= int(t.root.level); level++ {
+	return offset == len(leaf.data()) && !leaf.canGrowBlock(path.index(0), entryLength) && t.isLastPage(path, 0)
+}
+
+// isLastPage reports whether the page at level of path is the last of that level.
+func (t *Tree) isLastPage(path *treePath, level int) bool {
+	for level++; level <= int(t.root.level); level++ {
 		if path.index(level) != path.pages[level].blockCount()-1 {
 			return false
 		}

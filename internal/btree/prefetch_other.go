@@ -1,0 +1,5 @@
+//go:build !amd64
+
+package btree
+
+func prefetchPage(*page) {}
