@@ -1,0 +1,149 @@
+package localcluster
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// terminateTimeout is the time between SIGTERM and SIGKILL.
+	terminateTimeout = 30 * time.Second
+	// logTailSize bounds the part of a log that is searched for its last line.
+	logTailSize = 4096
+)
+
+// process is one run of a node.
+type process struct {
+	node           Node
+	handle         *os.Process
+	isExitExpected atomic.Bool
+	exited         chan struct{}
+	exitError      error // valid once exited is closed
+}
+
+func startProcess(node Node, environment []string, cpus []int, onExit func(Node, error)) (*process, error) {
+	log, err := os.OpenFile(node.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	command := exec.Command(node.Args[0], node.Args[1:]...)
+	command.Env, command.Stdout, command.Stderr = environment, log, log
+	// In its own process group, the child does not receive the terminal's SIGINT.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+
+	p := &process{node: node, exited: make(chan struct{})}
+	started := make(chan error)
+	go func() {
+		// The child inherits this thread's affinity, and receives Pdeathsig when this thread ends.
+		// The thread stays locked, so that the runtime discards it with the goroutine.
+		runtime.LockOSThread()
+		err := setThreadAffinity(cpus)
+		if err == nil {
+			err = command.Start()
+		}
+		if err != nil {
+			started <- err
+			return
+		}
+		p.handle, p.node.PID = command.Process, command.Process.Pid
+		started <- nil
+		p.exitError = command.Wait()
+		close(p.exited)
+		if !p.isExitExpected.Load() {
+			onExit(p.describeNode(), p.describeExit())
+		}
+	}()
+	return p, <-started
+}
+
+func setThreadAffinity(cpus []int) error {
+	if len(cpus) == 0 {
+		return nil
+	}
+	var set unix.CPUSet
+	for _, cpu := range cpus {
+		set.Set(cpu)
+	}
+	if err := unix.SchedSetaffinity(0, &set); err != nil {
+		return fmt.Errorf("set CPU affinity to %v: %w", cpus, err)
+	}
+	return nil
+}
+
+func (p *process) hasExited() bool {
+	select {
+	case <-p.exited:
+		return true
+	default:
+		return false
+	}
+}
+
+func (p *process) describeNode() Node {
+	node := p.node
+	node.IsRunning = !p.hasExited()
+	return node
+}
+
+// describeExit returns the exit status and, unless a signal caused it, the last line of the log.
+func (p *process) describeExit() error {
+	status := "exit status 0"
+	if p.exitError != nil {
+		status = p.exitError.Error()
+	}
+	if exit := (*exec.ExitError)(nil); errors.As(p.exitError, &exit) && exit.Exited() {
+		status += ": " + readLastLine(p.node.LogPath)
+	}
+	return fmt.Errorf("%s exited (log %s): %s", p.node.Name, p.node.LogPath, status)
+}
+
+func readLastLine(path string) string {
+	file, err := os.Open(path)
+	if err != nil {
+		return err.Error()
+	}
+	defer file.Close()
+	_, _ = file.Seek(-logTailSize, io.SeekEnd) // A shorter file is read from its start.
+	tail, _ := io.ReadAll(file)
+	tail = bytes.TrimSpace(tail)
+	return string(tail[bytes.LastIndexByte(tail, '\n')+1:])
+}
+
+func (p *process) kill() error {
+	p.isExitExpected.Store(true)
+	if err := p.handle.Kill(); err != nil && !errors.Is(err, os.ErrProcessDone) {
+		return fmt.Errorf("kill %s: %w", p.node.Name, err)
+	}
+	<-p.exited
+	return nil
+}
+
+func (p *process) terminate() error {
+	if p.isExitExpected.Swap(true) || p.hasExited() {
+		<-p.exited
+		return nil
+	}
+	// Signal fails only if the process has exited. SIGCONT lets a paused process handle SIGTERM.
+	_ = p.handle.Signal(syscall.SIGTERM)
+	_ = p.handle.Signal(syscall.SIGCONT)
+	select {
+	case <-p.exited:
+		if p.exitError != nil {
+			return p.describeExit()
+		}
+		return nil
+	case <-time.After(terminateTimeout):
+		return errors.Join(fmt.Errorf("%s did not exit within %s of SIGTERM and was killed", p.node.Name, terminateTimeout), p.kill())
+	}
+}
