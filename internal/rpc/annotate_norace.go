@@ -1,0 +1,7 @@
+//go:build !race && linux
+
+package rpc
+
+func annotateSend() {}
+
+func annotateReceive() {}

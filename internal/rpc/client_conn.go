@@ -1,0 +1,265 @@
+package rpc
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxPendingCallCount bounds the calls of one connection that have no reply.
+	maxPendingCallCount = 1 << 16
+
+	// Silence is counted in checks, not in elapsed time, so that a pause of this process is not taken
+	// for a failure of the peer.
+	checksPerFailureTimeout = 4
+	checksBeforePing        = 2
+)
+
+// clientConn is the entry of one address in a Pool: a dial in progress, an established connection, or
+// a recent dial failure.
+type clientConn struct {
+	pool          *Pool
+	address       string
+	lastUsedEpoch uint64 // guarded by pool.mutex
+	dialDone      chan struct{}
+	// connection is nil until the handshake has succeeded. It is set under mutex.
+	connection atomic.Pointer[connection]
+
+	// isAwaitingInput means that nothing has arrived since the last request, which may be cancelled.
+	isAwaitingInput  atomic.Bool
+	silentCheckCount atomic.Int32
+
+	mutex         sync.Mutex
+	calls         map[uint64]*call
+	lastRequestID uint64
+	// unsentSize is the size of the requests that wait for the dial.
+	unsentSize int64
+	err        error
+}
+
+func (c *clientConn) getError() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.err
+}
+
+func (c *clientConn) hasCalls() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.calls) > 0
+}
+
+func (c *clientConn) flush() {
+	if established := c.connection.Load(); established != nil {
+		established.flush()
+	}
+}
+
+// submit registers pending and queues its request. After an error it has done neither.
+func (c *clientConn) submit(pending *call, request Message) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.err != nil {
+		return c.err
+	}
+	if len(c.calls) >= maxPendingCallCount {
+		return fmt.Errorf("%w: %d calls to %s are pending", ErrOverloaded, len(c.calls), c.address)
+	}
+	c.lastRequestID++
+	pending.requestID = c.lastRequestID
+	var err error
+	if established := c.connection.Load(); established != nil {
+		err = c.queueRequestLocked(established, pending, request)
+	} else {
+		err = c.holdRequestLocked(pending, request)
+	}
+	if err == nil {
+		c.calls[pending.requestID] = pending
+	}
+	return err
+}
+
+func (c *clientConn) queueRequestLocked(established *connection, pending *call, request Message) error {
+	err := established.queueFrame(frameHeader{kind: frameRequest, code: uint8(pending.method), requestID: pending.requestID}, request)
+	if err == nil {
+		pending.mayExecute = true
+		c.isAwaitingInput.Store(true)
+	}
+	return err
+}
+
+// holdRequestLocked keeps the request with its call during the dial, so that a call that ends before
+// the dial does is certainly not sent.
+func (c *clientConn) holdRequestLocked(pending *call, request Message) error {
+	payloadSize, err := measurePayload(request)
+	if err != nil {
+		return err
+	}
+	if c.unsentSize+int64(frameHeaderSize+payloadSize) > maxQueuedSize {
+		return newQueueFullError(c.unsentSize)
+	}
+	encoded, err := appendFrame(nil, frameHeader{}, request, payloadSize)
+	if err != nil {
+		return err
+	}
+	pending.heldFrame = encoded
+	c.unsentSize += int64(len(encoded))
+	return nil
+}
+
+// withdraw removes pending if it has not completed, and otherwise consumes its signal.
+func (c *clientConn) withdraw(pending *call) (wasComplete bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	select {
+	case <-pending.done:
+		return true
+	default:
+		delete(c.calls, pending.requestID)
+		c.unsentSize -= int64(len(pending.heldFrame))
+		return false
+	}
+}
+
+// connect dials, and leaves an established connection to a new goroutine, whose stack the handshake
+// has not grown.
+func (c *clientConn) connect() {
+	pool := c.pool
+	established, err := pool.transport.dial(pool.ctx, c.address, streamNone)
+	if err != nil {
+		if pool.ctx.Err() != nil {
+			err = ErrClosed
+		}
+		pool.evictIdleConnections(isOutOfDescriptors(err))
+		c.failCalls(err)
+		close(c.dialDone)
+		select {
+		case <-time.After(dialRetryDelay):
+		case <-pool.ctx.Done():
+		}
+		pool.removeConnection(c)
+		return
+	}
+	pool.evictIdleConnections(established.socket.isNearDescriptorLimit())
+	c.sendHeldRequests(established)
+	close(c.dialDone)
+	if pool.ctx.Err() != nil { // Pool.Close may have missed the connection.
+		_ = established.close(ErrClosed)
+	}
+	pool.armMonitor()
+	pool.goroutines.Go(func() { c.receiveReplies(established) })
+}
+
+func (c *clientConn) sendHeldRequests(established *connection) {
+	c.mutex.Lock()
+	for _, requestID := range slices.Sorted(maps.Keys(c.calls)) {
+		pending := c.calls[requestID]
+		request := Bytes(pending.heldFrame[frameHeaderSize:])
+		pending.heldFrame = nil
+		if err := c.queueRequestLocked(established, pending, request); err != nil {
+			delete(c.calls, requestID)
+			pending.complete(wrapNotSent(err))
+		}
+	}
+	c.connection.Store(established)
+	c.mutex.Unlock()
+	established.flush()
+}
+
+func (c *clientConn) receiveReplies(established *connection) {
+	cause := established.receive(c)
+	if c.pool.config.OnDisconnect != nil {
+		c.pool.config.OnDisconnect(c.address)
+	}
+	c.pool.removeConnection(c)
+	if IsConfigurationError(cause) || cause == ErrClosed { //nolint:errorlint // Only Pool.Close passes this value.
+		c.failCalls(fmt.Errorf("%w to %s: %w", ErrConnectionLost, c.address, cause))
+	} else { // The cause is not wrapped, so that it cannot be taken for the io.EOF or errno of a file operation.
+		c.failCalls(fmt.Errorf("%w to %s: %s", ErrConnectionLost, c.address, cause.Error()))
+	}
+}
+
+func (c *clientConn) failCalls(cause error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.err = cause
+	for _, pending := range c.calls {
+		if pending.mayExecute {
+			pending.complete(cause)
+		} else {
+			pending.complete(wrapNotSent(cause))
+		}
+	}
+	clear(c.calls)
+}
+
+func (c *clientConn) beginBatch() error {
+	c.isAwaitingInput.Store(false)
+	c.silentCheckCount.Store(0)
+	return c.pool.transport.checkCluster(c.connection.Load().peer.ClusterID)
+}
+
+func (c *clientConn) handleFrame(received frame) error {
+	switch received.kind {
+	case frameReply:
+		return c.handleReply(received)
+	case framePush:
+		if c.pool.config.OnPush != nil {
+			c.pool.config.OnPush(c.address, received.payload)
+		}
+		return nil
+	case framePong:
+		return nil
+	}
+	return newUnexpectedFrameError(received.kind)
+}
+
+func (c *clientConn) endBatch() {}
+
+func (c *clientConn) handleReply(reply frame) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	pending := c.calls[reply.requestID]
+	if pending == nil { // It was cancelled.
+		return nil
+	}
+	var err error
+	switch outcome := status(reply.code); outcome {
+	case statusOK:
+		pending.payload = acquireBuffer()
+		pending.payload.data = append(pending.payload.data, reply.payload...)
+	case statusHandlerError:
+		err = &RemoteError{Message: string(reply.payload)}
+	case statusNoHandler, statusOverloaded, statusPermissionDenied:
+		pending.mayExecute = false
+		err = wrapNotSent(getRefusalError(outcome, fmt.Sprintf("method %d at %s", pending.method, c.address)))
+	default:
+		return fmt.Errorf("%w: unknown reply status %d", errProtocol, outcome)
+	}
+	delete(c.calls, reply.requestID)
+	pending.complete(err)
+	return nil
+}
+
+// checkLiveness pings a silent peer, and closes the connection if the silence lasts. It reports
+// whether another check is needed.
+func (c *clientConn) checkLiveness() bool {
+	established := c.connection.Load()
+	if established == nil || !c.isAwaitingInput.Load() && !c.hasCalls() {
+		return false
+	}
+	switch count := c.silentCheckCount.Add(1); {
+	case count > checksPerFailureTimeout:
+		_ = established.close(fmt.Errorf("no response for %s", c.pool.transport.failureTimeout))
+		return false
+	case count == checksBeforePing:
+		c.isAwaitingInput.Store(true)
+		_ = established.queueFrame(frameHeader{kind: framePing}, nil) // A full queue is silence too.
+		established.flush()
+	}
+	return true
+}

@@ -1,0 +1,303 @@
+package rpc
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	minAcceptBackoff = 5 * time.Millisecond
+	maxAcceptBackoff = 500 * time.Millisecond
+	// warningInterval limits each kind of warning that a peer can cause.
+	warningInterval = 5 * time.Second
+)
+
+// Server accepts connections and dispatches their requests. Handlers may be registered, replaced or
+// removed (with nil) at any time.
+type Server struct {
+	transport *Transport
+	listener  net.Listener
+
+	methods   [256]atomic.Pointer[methodHandler]
+	drainHook atomic.Pointer[connectionHook]
+	closeHook atomic.Pointer[connectionHook]
+	// acceptCount is the epoch of idleConnection.
+	acceptCount atomic.Uint64
+
+	acceptWarning, evictionWarning, handshakeWarning, connectionWarning rate.Sometimes
+
+	closed     chan struct{}
+	goroutines sync.WaitGroup
+
+	mutex       sync.Mutex
+	streams     map[StreamKind]streamHandler
+	connections map[*ServerConn]struct{}
+	isStarted   bool
+	isClosed    bool
+}
+
+type methodHandler struct {
+	allowed roleSet
+	handle  func(conn *ServerConn, requestID uint64, payload []byte)
+}
+
+type streamHandler struct {
+	allowed roleSet
+	handle  func(*Stream)
+}
+
+type connectionHook func(conn *ServerConn)
+
+// Listen binds address. Without TLS it refuses an address other than loopback, unless insecure is set.
+func (t *Transport) Listen(address string, insecure bool) (*Server, error) {
+	listener, err := t.bindListener(address, insecure)
+	if errors.Is(err, syscall.EADDRINUSE) {
+		return nil, fmt.Errorf("listen on %s: %w: stop the process that has this port, or choose another port", address, syscall.EADDRINUSE)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("listen on %s: %w", address, err)
+	}
+	s := &Server{
+		transport:   t,
+		listener:    listener,
+		closed:      make(chan struct{}),
+		streams:     map[StreamKind]streamHandler{},
+		connections: map[*ServerConn]struct{}{},
+	}
+	for _, warning := range []*rate.Sometimes{&s.acceptWarning, &s.evictionWarning, &s.handshakeWarning, &s.connectionWarning} {
+		warning.Interval = warningInterval
+	}
+	return s, nil
+}
+
+func (t *Transport) bindListener(address string, insecure bool) (net.Listener, error) {
+	if t.tls != nil {
+		expected := RoleServer
+		if t.Local().Role == RoleManager {
+			expected = RoleManager
+		}
+		if role := t.tls.Role(); role != expected && role != RoleManager {
+			return nil, fmt.Errorf("the certificate has role %s, expected %s", role, expected)
+		}
+	}
+	if t.tls != nil || insecure {
+		return t.network.Listen(address)
+	}
+	host, _, err := net.SplitHostPort(address)
+	if ip, parseErr := netip.ParseAddr(host); err == nil && (host == "" || parseErr == nil && !ip.IsLoopback()) {
+		return nil, ErrInsecureListen
+	}
+	listener, err := t.network.Listen(address)
+	if err != nil {
+		return nil, err
+	}
+	// The address of a host name is known only now.
+	if bound, ok := listener.Addr().(*net.TCPAddr); ok && !bound.IP.IsLoopback() {
+		_ = listener.Close()
+		return nil, ErrInsecureListen
+	}
+	return listener, nil
+}
+
+// Address returns the bound address.
+func (s *Server) Address() string { return s.listener.Addr().String() }
+
+// ConnectionCount returns the number of open connections, streams included.
+func (s *Server) ConnectionCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.connections)
+}
+
+// Handle sets the handler of method. It runs on the connection's goroutine and must not block;
+// payload is valid only during the call. Each request needs exactly one reply, from any goroutine.
+func (s *Server) Handle(method Method, allowed []Role, handler func(conn *ServerConn, requestID uint64, payload []byte)) {
+	s.methods[method].Store(&methodHandler{allowed: newRoleSet(allowed), handle: handler})
+}
+
+// HandleStream sets the handler of kind. It runs on the stream's own goroutine, and the stream is
+// closed when it returns. It must return once the stream fails.
+func (s *Server) HandleStream(kind StreamKind, allowed []Role, handler func(*Stream)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.streams[kind] = streamHandler{allowed: newRoleSet(allowed), handle: handler}
+}
+
+// HandleDrain sets the hook that runs on a connection's goroutine after the last request of each
+// read, even if the connection then fails. It must not block.
+func (s *Server) HandleDrain(hook func(conn *ServerConn)) { storeHook(&s.drainHook, hook) }
+
+// HandleClose sets the hook that runs on a connection's goroutine after its last request.
+func (s *Server) HandleClose(hook func(conn *ServerConn)) { storeHook(&s.closeHook, hook) }
+
+func storeHook(slot *atomic.Pointer[connectionHook], hook connectionHook) {
+	if hook == nil {
+		slot.Store(nil)
+	} else {
+		slot.Store(&hook)
+	}
+}
+
+// Start begins to accept connections. Later calls have no effect.
+func (s *Server) Start() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isStarted && !s.isClosed {
+		s.isStarted = true
+		s.goroutines.Go(s.acceptConnections)
+	}
+}
+
+// Close closes the listener and every connection, and waits for all handlers to return.
+func (s *Server) Close() error {
+	s.mutex.Lock()
+	wasClosed := s.isClosed
+	s.isClosed = true
+	s.mutex.Unlock()
+	var err error
+	if !wasClosed {
+		close(s.closed)
+		if err = s.listener.Close(); errors.Is(err, net.ErrClosed) {
+			err = nil
+		}
+		s.CloseConnections()
+	}
+	s.goroutines.Wait()
+	return err
+}
+
+// CloseConnections closes every current connection, so that each peer repeats the handshake. It does
+// not wait for handlers.
+func (s *Server) CloseConnections() {
+	for _, conn := range s.listConnections() {
+		conn.Close()
+	}
+}
+
+func (s *Server) listConnections() []*ServerConn {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	conns := make([]*ServerConn, 0, len(s.connections))
+	for conn := range s.connections {
+		conns = append(conns, conn)
+	}
+	return conns
+}
+
+func (s *Server) acceptConnections() {
+	backoff := minAcceptBackoff
+	for {
+		conn, err := s.listener.Accept()
+		if err == nil {
+			backoff = minAcceptBackoff
+			s.addConnection(newConnection(conn))
+			continue
+		}
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		s.logWarning(&s.acceptWarning, "accept failed; retrying", "error", err)
+		if isOutOfDescriptors(err) && s.evictIdleConnections() > 0 {
+			backoff = minAcceptBackoff
+		}
+		select {
+		case <-s.closed:
+			return
+		case <-time.After(backoff):
+			backoff = min(2*backoff, maxAcceptBackoff)
+		}
+	}
+}
+
+func (s *Server) addConnection(c *connection) {
+	if isFull := s.ConnectionCount() >= s.transport.maxConnections; isFull || c.socket.isNearDescriptorLimit() {
+		if s.evictIdleConnections() == 0 && isFull {
+			s.logWarning(&s.acceptWarning, "refused a connection: all are in use", "limit", s.transport.maxConnections)
+			c.socket.close()
+			return
+		}
+	}
+	conn := &ServerConn{server: s, connection: c}
+	conn.lastUsedEpoch.Store(s.acceptCount.Add(1))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		c.socket.close()
+		return
+	}
+	s.connections[conn] = struct{}{}
+	// The handshake has a goroutine of its own, so that the deep stack of TLS is freed after it.
+	s.goroutines.Go(func() { s.runHandshake(conn) })
+}
+
+func (s *Server) removeConnection(conn *ServerConn) {
+	conn.Close()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.connections, conn)
+}
+
+func (s *Server) evictIdleConnections() int {
+	var candidates []idleConnection
+	for _, conn := range s.listConnections() {
+		if conn.isIdle() {
+			candidates = append(candidates, idleConnection{conn.connection, conn.lastUsedEpoch.Load()})
+		}
+	}
+	closedCount := evictConnections(candidates)
+	s.logWarning(&s.evictionWarning, "near the connection or descriptor limit; closing idle connections (raise ulimit -n)", "closed_count", closedCount)
+	return closedCount
+}
+
+func (s *Server) runHandshake(conn *ServerConn) {
+	var stream streamHandler
+	err := s.transport.runListenerHandshake(conn.connection, func(kind StreamKind, peer *Peer) status {
+		if kind == streamNone {
+			return statusOK
+		}
+		s.mutex.Lock()
+		stream = s.streams[kind]
+		s.mutex.Unlock()
+		switch {
+		case stream.handle == nil:
+			return statusNoHandler
+		case !stream.allowed.allowsPeer(peer):
+			return statusPermissionDenied
+		}
+		return statusOK
+	})
+	if err != nil {
+		// A port check, or a peer that dials before the handlers are set, is not worth a warning.
+		if !conn.IsClosed() && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, ErrNoHandler) {
+			s.logWarning(&s.handshakeWarning, "handshake failed", "remote_address", conn.connection.socket.conn.RemoteAddr().String(), "error", err)
+		}
+		s.removeConnection(conn)
+		return
+	}
+	s.goroutines.Go(func() {
+		defer s.removeConnection(conn)
+		if stream.handle == nil {
+			conn.serveRequests()
+			return
+		}
+		conn.activeCount.Add(1) // A stream is never idle.
+		stream.handle(&Stream{transport: s.transport, connection: conn.connection})
+	})
+}
+
+func (s *Server) logWarning(limiter *rate.Sometimes, message string, attributes ...any) {
+	isDue := false
+	limiter.Do(func() { isDue = true })
+	if isDue {
+		s.transport.logger.Warn(message, attributes...)
+	}
+}

@@ -1,0 +1,139 @@
+package rpc
+
+import (
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxRawWriteSize bounds the time in one system call that the Go scheduler does not know about.
+const maxRawWriteSize = 256 << 10
+
+// rawSocket issues the system calls of a TCP socket itself, and leaves only the waiting to the Go
+// runtime. The calls never block, so they bypass the scheduler's bookkeeping (RawSyscall).
+// See journal/rpc-transport.md.
+type rawSocket struct {
+	conn       syscall.RawConn
+	descriptor int
+
+	// The argument and the results of send, which is bound once so that TryWrite does not allocate.
+	send      func(descriptor uintptr)
+	sendData  []byte
+	sentSize  int
+	sendErrno syscall.Errno
+}
+
+// newRawSocket returns nil if conn is not a TCP socket.
+func newRawSocket(conn net.Conn) *rawSocket {
+	tcpConn, ok := conn.(*net.TCPConn)
+	if !ok {
+		return nil
+	}
+	rawConn, err := tcpConn.SyscallConn()
+	if err != nil {
+		return nil
+	}
+	s := &rawSocket{conn: rawConn}
+	s.send = s.sendOnce
+	_ = rawConn.Control(func(descriptor uintptr) {
+		s.descriptor = int(descriptor)
+		// If the kernel lacks TCP_INQ, receiveOnce gets no control message and reads until EAGAIN.
+		_ = unix.SetsockoptInt(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INQ, 1)
+	})
+	return s
+}
+
+// receive stays inside one RawConn.Read for the life of the connection. Each new Read would discard
+// the poller's readiness flag and so would have to begin with a read that returns EAGAIN.
+func (s *rawSocket) receive(consume func(chunk []byte) error) error {
+	var failure error
+	err := s.conn.Read(func(descriptor uintptr) (isDone bool) {
+		destination := acquireReadBuffer()
+		defer destination.release()
+		for {
+			size, isDrained, errno := receiveOnce(descriptor, destination)
+			switch {
+			case errno == syscall.EAGAIN:
+				return false
+			case errno == syscall.EINTR:
+				continue
+			case errno != 0:
+				failure = os.NewSyscallError("recvmsg", errno)
+			case size == 0:
+				failure = io.EOF
+			default:
+				annotateReceive()
+				failure = consume(destination[:size])
+			}
+			if failure != nil || isDrained {
+				return failure != nil
+			}
+		}
+	})
+	if failure != nil {
+		return failure
+	}
+	return err
+}
+
+// receiveOnce reads into destination. isDrained means that the next read would return EAGAIN. A short
+// read does not prove that: a FIN that arrived with the data raises no second edge in the poller.
+// TCP_INQ reports a pending FIN as one remaining byte.
+func receiveOnce(descriptor uintptr, destination *readBuffer) (size int, isDrained bool, errno syscall.Errno) {
+	var control struct {
+		header        unix.Cmsghdr
+		remainingSize int32
+	}
+	vector := unix.Iovec{Base: &destination[0]}
+	vector.SetLen(len(destination))
+	message := unix.Msghdr{Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control))}
+	message.SetControllen(int(unsafe.Sizeof(control)))
+	result, _, errno := syscall.RawSyscall(unix.SYS_RECVMSG, descriptor, uintptr(unsafe.Pointer(&message)), unix.MSG_DONTWAIT)
+	hasRemainingSize := control.header.Level == unix.IPPROTO_TCP && control.header.Type == unix.TCP_CM_INQ
+	return int(result), hasRemainingSize && control.remainingSize == 0, errno
+}
+
+// TryWrite implements NonBlockingWriter for one goroutine at a time.
+func (s *rawSocket) TryWrite(data []byte) (int, error) {
+	annotateSend()
+	s.sendData = data[:min(len(data), maxRawWriteSize)]
+	err := s.conn.Control(s.send)
+	s.sendData = nil
+	switch {
+	case err != nil:
+		return 0, err
+	case s.sendErrno == 0:
+		return s.sentSize, nil
+	case s.sendErrno == syscall.EAGAIN || s.sendErrno == syscall.EINTR:
+		return 0, nil
+	}
+	return 0, os.NewSyscallError("sendto", s.sendErrno)
+}
+
+func (s *rawSocket) sendOnce(descriptor uintptr) {
+	result, _, errno := syscall.RawSyscall6(unix.SYS_SENDTO, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(s.sendData))),
+		uintptr(len(s.sendData)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	s.sentSize, s.sendErrno = int(result), errno
+}
+
+func (s *rawSocket) setUserTimeout(timeout time.Duration) error {
+	var optionErr error
+	if err := s.conn.Control(func(descriptor uintptr) {
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+	}); err != nil {
+		return err
+	}
+	return os.NewSyscallError("setsockopt TCP_USER_TIMEOUT", optionErr)
+}
+
+// isNearDescriptorLimit relies on the kernel assigning the lowest free descriptor, so all lower
+// ones were open. The last sixteenth of the limit is reserved for files and for new connections.
+func (s *rawSocket) isNearDescriptorLimit() bool {
+	var limit unix.Rlimit
+	return unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) == nil && uint64(s.descriptor) >= limit.Cur-limit.Cur/16
+}

@@ -1,0 +1,122 @@
+package rpc
+
+import (
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/certificate"
+)
+
+// tlsReloadInterval is the least time between two checks of the certificate files.
+const tlsReloadInterval = time.Second
+
+// TLSConfig is the certificate of a process and the authorities that it trusts. Transports may share one.
+type TLSConfig struct {
+	directory     string // empty if the credentials are fixed
+	current       atomic.Pointer[tlsState]
+	lastCheckTime atomic.Int64
+}
+
+// tlsState is one immutable version of the credentials.
+type tlsState struct {
+	bundle      certificate.Bundle
+	credentials *certificate.Credentials
+	client      *tls.Config
+	server      *tls.Config
+}
+
+// LoadTLSConfig reads ca.crt, node.crt and node.key from directory. When the files change, new
+// connections use the new contents; while they are invalid, the previous contents stay in use.
+func LoadTLSConfig(directory string) (*TLSConfig, error) {
+	bundle, err := certificate.ReadBundle(directory)
+	if err != nil {
+		return nil, err
+	}
+	config, err := NewTLSConfig(bundle)
+	if err != nil {
+		return nil, fmt.Errorf("certificate directory %q: %w", directory, err)
+	}
+	config.directory = directory
+	return config, nil
+}
+
+// NewTLSConfig returns a configuration with fixed credentials.
+func NewTLSConfig(bundle certificate.Bundle) (*TLSConfig, error) {
+	state, err := newTLSState(bundle)
+	if err != nil {
+		return nil, err
+	}
+	config := &TLSConfig{}
+	config.current.Store(state)
+	return config, nil
+}
+
+// Role returns the role in the local certificate.
+func (c *TLSConfig) Role() Role { return c.current.Load().credentials.Identity.Role }
+
+func newTLSState(bundle certificate.Bundle) (*tlsState, error) {
+	credentials, err := bundle.Parse()
+	if err != nil {
+		return nil, err
+	}
+	server := &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{credentials.KeyPair},
+		ClientAuth:                  tls.RequireAndVerifyClientCert,
+		ClientCAs:                   credentials.Authorities,
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			_, err := certificate.ParseIdentity(state.PeerCertificates[0])
+			return err
+		},
+	}
+	client := &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		DynamicRecordSizingDisabled: true,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &credentials.KeyPair, nil
+		},
+		// A certificate names a role and no host, so VerifyConnection replaces the default verification.
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if err := credentials.VerifyDaemon(state.PeerCertificates); err != nil {
+				return fmt.Errorf("%w: %w", ErrCertificate, err)
+			}
+			return nil
+		},
+	}
+	return &tlsState{bundle: bundle, credentials: credentials, client: client, server: server}, nil
+}
+
+// getState returns the current credentials, after a check of the files if one is due.
+func (c *TLSConfig) getState(logger *slog.Logger) *tlsState {
+	now, lastCheckTime := time.Now().UnixNano(), c.lastCheckTime.Load()
+	if c.directory != "" && time.Duration(now-lastCheckTime).Abs() >= tlsReloadInterval &&
+		c.lastCheckTime.CompareAndSwap(lastCheckTime, now) {
+		if err := c.reloadFiles(logger); err != nil {
+			logger.Warn("certificate files are invalid; the previous certificate stays in use", "directory", c.directory, "error", err)
+		}
+	}
+	return c.current.Load()
+}
+
+func (c *TLSConfig) reloadFiles(logger *slog.Logger) error {
+	bundle, err := certificate.ReadBundle(c.directory)
+	if err != nil || bundle == c.current.Load().bundle {
+		return err
+	}
+	state, err := newTLSState(bundle)
+	if err != nil {
+		return err
+	}
+	if role := state.credentials.Identity.Role; role != c.Role() {
+		return fmt.Errorf("the new certificate has role %s, expected %s", role, c.Role())
+	}
+	c.current.Store(state)
+	logger.Info("reloaded certificate files", "directory", c.directory, "expires", state.credentials.KeyPair.Leaf.NotAfter)
+	return nil
+}
