@@ -76,6 +76,7 @@ type Log struct {
 	writeStart   time.Time
 	completed    []*batch // durable, with callbacks that have not started
 	isCompleting bool
+	pauseCount   int
 	unused       []*batch
 
 	writer segmentWriter // owned by the worker that set writing
@@ -141,6 +142,21 @@ func (l *Log) newBatch() *batch {
 	b := l.unused[len(l.unused)-1]
 	l.unused = l.unused[:len(l.unused)-1]
 	return b
+}
+
+// Pause delays new writes until Resume, so that the records appended in between share a sync.
+func (l *Log) Pause() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.pauseCount++
+}
+
+// Resume ends a Pause.
+func (l *Log) Resume() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.pauseCount--
+	l.hasWork.Signal()
 }
 
 // Notify runs done, as Append does, when all earlier records are durable. It causes no write.

@@ -47,7 +47,7 @@ func (l *Log) runWorker() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for l.err == nil {
-		canWrite := len(l.queued) > 0 && l.writing == nil
+		canWrite := len(l.queued) > 0 && l.writing == nil && l.pauseCount == 0
 		switch {
 		case len(l.completed) > 0 && !l.isCompleting:
 			if canWrite {

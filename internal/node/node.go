@@ -1,0 +1,205 @@
+// Package node is what the manager and the server have in common: a store, a listener, the old-disk
+// check, and the restart as a new store after a quarantine.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+
+	"github.com/mulberry-render-works/rangefs/internal/clock"
+	"github.com/mulberry-render-works/rangefs/internal/disk"
+	"github.com/mulberry-render-works/rangefs/internal/multiraft"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	"github.com/mulberry-render-works/rangefs/internal/store"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// maxQuarantines ends a process whose device keeps damaging new stores.
+const maxQuarantines = 3
+
+// Environment is the machine on which a node runs.
+type Environment struct {
+	Network    rpc.Network
+	FileSystem disk.FileSystem
+	Clock      clock.Clock
+	Logger     *slog.Logger
+}
+
+// SystemEnvironment returns the Environment of the operating system.
+func SystemEnvironment(logger *slog.Logger) Environment {
+	return Environment{Network: rpc.TCP{}, FileSystem: disk.System{}, Clock: clock.System{}, Logger: logger}
+}
+
+// Config configures a node.
+type Config struct {
+	Name          string
+	ListenAddress string
+	// AdvertiseAddress is the address at which others reach the node. The default is the bound address.
+	AdvertiseAddress string
+	DataDirectory    string
+	// Managers holds the addresses of the managers.
+	Managers []string
+	// TLS is nil for plaintext, which requires Insecure on an address other than loopback.
+	TLS      *rpc.TLSConfig
+	Insecure bool
+
+	// SkipManagerWitnesses lets a node start after a reboot without an answer from a majority of the
+	// managers. It is off because it weakens the old-disk check. Turn it on only to recover from the
+	// permanent loss of that majority (journal/old-disk-check.md).
+	SkipManagerWitnesses bool
+
+	// StoreTuning, DisableLeaderLeases and SnapshotBytesPerSecond are passed to store and multiraft.
+	StoreTuning            store.Tuning
+	DisableLeaderLeases    bool
+	SnapshotBytesPerSecond int
+}
+
+// Node is a listening process with a verified store. Its ListenAddress and AdvertiseAddress are resolved.
+type Node struct {
+	Config
+	Environment
+	Store     *store.Store
+	Transport *rpc.Transport
+	// Server is started; a method is refused with a retryable error until it has a handler.
+	Server *rpc.Server
+	Pool   *rpc.Pool
+
+	role rpc.Role
+}
+
+// Run opens the store, listens, answers witness queries and runs the old-disk check. Then it calls serve,
+// which blocks until its context ends and stops all use of the Node before it returns.
+//
+// If the disk is old or damaged, the context ends, the store is quarantined, and serve runs again with a
+// new Node and an empty store. After an I/O error Run returns that error. When ctx ends it returns nil.
+func Run(ctx context.Context, environment Environment, config Config, role rpc.Role, serve func(ctx context.Context, n *Node) error) error {
+	environment.Logger = cmp.Or(environment.Logger, slog.New(slog.DiscardHandler))
+	for quarantineCount := 0; ctx.Err() == nil; quarantineCount++ {
+		n := &Node{Config: config, Environment: environment, role: role}
+		err := n.run(ctx, serve)
+		if !store.NeedsQuarantine(err) || quarantineCount == maxQuarantines {
+			return err
+		}
+		report, quarantineErr := store.Quarantine(n.getStoreConfig(), err)
+		if quarantineErr != nil {
+			return errors.Join(err, quarantineErr)
+		}
+		environment.Logger.Error("quarantined the store; continuing as a new, empty store",
+			"reason", err, "store_id", report.StoreID, "group_count", len(report.GroupIDs))
+		config = n.Config // It has the port that was bound.
+	}
+	return nil
+}
+
+func (n *Node) getStoreConfig() store.Config {
+	return store.Config{
+		FileSystem:      n.FileSystem,
+		Directory:       n.DataDirectory,
+		Role:            n.role.String(),
+		Logger:          n.Logger,
+		AwaitsWitnesses: true,
+		Tuning:          n.StoreTuning,
+	}
+}
+
+// run is the life of one store.
+func (n *Node) run(parent context.Context, serve func(ctx context.Context, n *Node) error) (err error) {
+	if n.Store, err = store.Open(n.getStoreConfig()); err != nil {
+		return err
+	}
+	defer n.Store.Close()
+	if err := n.listen(); err != nil {
+		return err
+	}
+	defer n.Server.Close()
+	n.Pool = n.Transport.NewPool(rpc.PoolConfig{})
+	defer n.Pool.Close()
+
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, cancel := context.WithCancel(parent)
+	defer cancel()
+	background.Go(func() {
+		select {
+		case <-n.Store.Failed():
+			cancel()
+		case <-ctx.Done():
+		}
+	})
+
+	if n.checkDisk(ctx, &background) {
+		err = serve(ctx, n)
+	}
+	if storeErr := n.Store.Err(); storeErr != nil {
+		return fmt.Errorf("the store in %q has failed: %w", n.DataDirectory, storeErr)
+	}
+	if parent.Err() != nil && errors.Is(err, parent.Err()) {
+		return nil
+	}
+	return err
+}
+
+func (n *Node) listen() (err error) {
+	n.Transport = rpc.NewTransport(rpc.TransportConfig{
+		Network: n.Network,
+		TLS:     n.TLS,
+		Logger:  n.Logger,
+		Local: rpc.Peer{
+			Role:          n.role,
+			ClusterID:     n.Store.ClusterID(),
+			StoreID:       n.Store.StoreID(),
+			StartSequence: n.Store.StartSequence(),
+		},
+	})
+	if n.Server, err = n.Transport.Listen(n.ListenAddress, n.Insecure); err != nil {
+		return err
+	}
+	n.ListenAddress = n.Server.Address()
+	n.AdvertiseAddress = cmp.Or(n.AdvertiseAddress, n.ListenAddress)
+	if err := checkAdvertiseAddress(n.AdvertiseAddress); err != nil {
+		return errors.Join(err, n.Server.Close())
+	}
+	n.Transport.UpdateLocal(func(local *rpc.Peer) { local.Address = n.AdvertiseAddress })
+	n.Server.Handle(rpc.Method(pb.Method_METHOD_QUERY_WITNESS), rpc.DaemonRoles(), n.handleWitnessQuery)
+	n.Server.Start()
+	return nil
+}
+
+func checkAdvertiseAddress(address string) error {
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		return fmt.Errorf("invalid advertise address %q: %w", address, err)
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("other nodes cannot connect to %q: set an advertise address that names this host", address)
+	}
+	return nil
+}
+
+// NewHost returns a Raft host, not yet started, on the node's store and transport.
+func (n *Node) NewHost(factory func(*multiraft.Group, *pb.GroupDescriptor) multiraft.StateMachine) *multiraft.Host {
+	return multiraft.NewHost(multiraft.Config{
+		Store:                  n.Store,
+		Transport:              n.Transport,
+		Server:                 n.Server,
+		Clock:                  n.Clock,
+		Logger:                 n.Logger,
+		NewStateMachine:        factory,
+		DisableLeaderLeases:    n.DisableLeaderLeases,
+		SnapshotBytesPerSecond: n.SnapshotBytesPerSecond,
+	})
+}
+
+// SetClusterID durably binds the store, and then the transport, to a cluster.
+func (n *Node) SetClusterID(clusterID uint64) error {
+	if err := n.Store.SetClusterID(clusterID); err != nil {
+		return err
+	}
+	n.Transport.SetClusterID(clusterID)
+	return nil
+}

@@ -1,0 +1,168 @@
+package node
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+const (
+	// counterWitnessTimeout bounds the wait for peers when the tmpfs counter vouches for the disk.
+	counterWitnessTimeout = 100 * time.Millisecond
+	// rebootWitnessTimeout is the wait for silent witnesses when there is no counter.
+	rebootWitnessTimeout = 20 * time.Second
+
+	queryTimeout = 2 * time.Second
+	// The delay between queries to a silent witness doubles. It stays short while the start waits for it.
+	initialQueryDelay     = 20 * time.Millisecond
+	maxCheckingQueryDelay = 250 * time.Millisecond
+	maxServingQueryDelay  = 5 * time.Second
+)
+
+func (n *Node) handleWitnessQuery(conn *rpc.ServerConn, requestID uint64, payload []byte) {
+	var request pb.WitnessRequest
+	if err := request.UnmarshalVT(payload); err != nil {
+		conn.ReplyError(requestID, err)
+		return
+	}
+	conn.Reply(requestID, &pb.WitnessResponse{Sequences: n.Store.GetTestimony(request.StoreId)})
+}
+
+// witness is the state of the queries to one address.
+type witness struct {
+	isManager   bool
+	hasAnswered bool
+	lastErr     error
+}
+
+// queryResult is the outcome of one query that did not fail the store.
+type queryResult struct {
+	address string
+	err     error
+}
+
+// listWitnesses returns the managers and the peers in the stored descriptors, by address.
+func (n *Node) listWitnesses() map[string]*witness {
+	witnesses := map[string]*witness{}
+	for _, replica := range n.Store.Replicas() {
+		for _, member := range replica.Descriptor().GetMembers() {
+			if member.StoreId != n.Store.StoreID() && member.Address != "" && witnesses[member.Address] == nil {
+				witnesses[member.Address] = &witness{}
+			}
+		}
+	}
+	for _, address := range n.Managers {
+		witnesses[address] = &witness{isManager: true}
+	}
+	if n.role == rpc.RoleManager {
+		witnesses[n.AdvertiseAddress] = &witness{isManager: true, hasAnswered: true}
+	}
+	return witnesses
+}
+
+// checkDisk asks the witnesses whether the disk is old, and marks the store as verified unless the store
+// fails or ctx ends first. Silent witnesses are asked until ctx ends, so they can still object later.
+func (n *Node) checkDisk(ctx context.Context, background *sync.WaitGroup) (isVerified bool) {
+	if !n.Store.IsNew() {
+		witnesses, results, checked := n.listWitnesses(), make(chan queryResult), make(chan struct{})
+		for address, w := range witnesses {
+			if !w.hasAnswered {
+				background.Go(func() { n.queryUntilAnswered(ctx, address, results, checked) })
+			}
+		}
+		n.waitForWitnesses(ctx, witnesses, results)
+		close(checked)
+	}
+	if ctx.Err() != nil {
+		return false
+	}
+	n.Store.MarkVerified()
+	return n.Store.Err() == nil
+}
+
+func (n *Node) waitForWitnesses(ctx context.Context, witnesses map[string]*witness, results <-chan queryResult) {
+	hasCounter, timeout := n.Store.HasCounter(), rebootWitnessTimeout
+	if hasCounter {
+		timeout = counterWitnessTimeout
+	}
+	ticker := time.NewTicker(timeout)
+	defer ticker.Stop()
+	for hasTimedOut := false; ; {
+		var silentCount, untriedPeerCount, managerCount, silentManagerCount int
+		for _, w := range witnesses {
+			if w.isManager {
+				managerCount++
+			}
+			if w.hasAnswered {
+				continue
+			}
+			silentCount++
+			if w.isManager {
+				silentManagerCount++
+			} else if w.lastErr == nil {
+				untriedPeerCount++
+			}
+		}
+		hasManagerMajority := 2*silentManagerCount < managerCount || managerCount == 0 || n.SkipManagerWitnesses
+		if silentCount == 0 || hasCounter && (untriedPeerCount == 0 || hasTimedOut) || hasTimedOut && hasManagerMajority {
+			return
+		}
+		select {
+		case result := <-results:
+			w := witnesses[result.address]
+			if w.lastErr == nil && result.err != nil && !hasCounter {
+				n.Logger.Info("first start since a reboot: waiting for a witness to confirm that the disk is current",
+					"witness", result.address, "timeout", timeout, "error", result.err)
+			}
+			w.hasAnswered, w.lastErr = result.err == nil, result.err
+		case <-ticker.C:
+			hasTimedOut = true
+			if !hasCounter && !hasManagerMajority {
+				n.logSilentManagers(witnesses)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (n *Node) logSilentManagers(witnesses map[string]*witness) {
+	for _, address := range slices.Sorted(maps.Keys(witnesses)) {
+		if w := witnesses[address]; w.isManager && !w.hasAnswered {
+			n.Logger.Warn("cannot serve until a majority of the managers confirms that the disk is current",
+				"manager", address, "error", w.lastErr)
+		}
+	}
+}
+
+// queryUntilAnswered sends the result of each query to results until checked is closed.
+func (n *Node) queryUntilAnswered(ctx context.Context, address string, results chan<- queryResult, checked <-chan struct{}) {
+	for delay := initialQueryDelay; ; delay *= 2 {
+		var response pb.WitnessResponse
+		queryContext, cancel := context.WithTimeout(ctx, queryTimeout)
+		err := n.Pool.Call(queryContext, address, rpc.Method(pb.Method_METHOD_QUERY_WITNESS), &pb.WitnessRequest{StoreId: n.Store.StoreID()}, &response)
+		cancel()
+		if err == nil && n.Store.CheckTestimony(address, response.Sequences) != nil {
+			return
+		}
+		select {
+		case results <- queryResult{address, err}:
+			delay = min(delay, maxCheckingQueryDelay)
+		case <-checked:
+			delay = min(delay, maxServingQueryDelay)
+		}
+		if err == nil {
+			return
+		}
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
