@@ -90,6 +90,9 @@ func (c *connection) receive(handler frameHandler) error {
 		} else {
 			err = c.session.decrypt(chunk, dispatch)
 		}
+		if err != nil {
+			err = c.close(err)
+		}
 		handler.endBatch()
 		return err
 	}
