@@ -1,0 +1,164 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/agent"
+	"github.com/mulberry-render-works/rangefs/internal/transaction"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+const (
+	// refusalDuration is how long a partition that was unreachable or not open is avoided.
+	refusalDuration = 2 * time.Second
+	// exhaustionDuration is the same for a partition without numbers, whose limit the manager may raise.
+	exhaustionDuration = 200 * time.Millisecond
+	// directoryLoad is the load, in requests per second, that a new directory is expected to bring. It decays
+	// with directoryLoadHalfLife, while the manager's figures catch up.
+	directoryLoad         = 100
+	directoryLoadHalfLife = time.Second
+	// maxFallbackCandidates bounds the newest partitions that are asked to exceed their size limit.
+	maxFallbackCandidates = 32
+	// With Config.KeepDirectoriesWithParent, a directory leaves its parent's partition when the parent has
+	// maxKeptSiblings subdirectories, or the partition has maxKeptLoadRatio times the load of another.
+	maxKeptSiblings  = 8
+	maxKeptLoadRatio = 1.25
+)
+
+var errNoInodeNumbers = fmt.Errorf("%w: no reachable partition has an unused inode number", transaction.ErrRetry)
+
+// candidate is what a server has recently learned about a partition as the home of new inodes.
+type candidate struct {
+	// closedUntil excludes it from the open partitions, and unusableUntil from the fallbacks too.
+	closedUntil, unusableUntil time.Duration
+	addedLoad                  float64
+	addedAt                    time.Duration
+}
+
+func (c candidate) getAddedLoad(now time.Duration) float64 {
+	if c.addedLoad == 0 {
+		return 0
+	}
+	return c.addedLoad * math.Exp2(-float64(now-c.addedAt)/float64(directoryLoadHalfLife))
+}
+
+type candidateTable struct {
+	mutex     sync.Mutex
+	byID      map[uint64]candidate
+	nextPrune time.Duration
+}
+
+// update changes the record of one partition. The caller holds the mutex.
+func (t *candidateTable) update(partitionID uint64, now time.Duration, change func(*candidate)) {
+	if t.byID == nil {
+		t.byID = map[uint64]candidate{}
+	}
+	if now >= t.nextPrune {
+		t.nextPrune = now + time.Minute
+		maps.DeleteFunc(t.byID, func(_ uint64, record candidate) bool { return record.closedUntil < now && record.getAddedLoad(now) < 1 })
+	}
+	record := t.byID[partitionID]
+	change(&record)
+	t.byID[partitionID] = record
+}
+
+// ReportRefusal implements transaction.Peers.
+func (f *fileSystem) ReportRefusal(placement transaction.Placement, isUnreachable bool) {
+	now := f.server.clock.Now()
+	f.candidates.mutex.Lock()
+	defer f.candidates.mutex.Unlock()
+	f.candidates.update(placement.PartitionID, now, func(record *candidate) {
+		record.closedUntil = now + refusalDuration
+		if isUnreachable {
+			record.unusableUntil = now + refusalDuration
+		} else if placement.ExceedSizeLimit {
+			record.unusableUntil = now + exhaustionDuration
+		}
+	})
+}
+
+// ChoosePartition implements transaction.Peers. Size limits are soft: without an open partition, any that
+// has a number takes the inode.
+func (f *fileSystem) ChoosePartition(_ context.Context, request transaction.PlacementRequest) (transaction.Placement, error) {
+	if !request.IsDirectory && request.State != pb.PartitionState_PARTITION_STATE_FULL {
+		return transaction.Placement{PartitionID: request.PartitionID}, nil
+	}
+	now := f.server.clock.Now()
+	f.candidates.mutex.Lock()
+	chosen := transaction.Placement{PartitionID: f.chooseOpenPartition(request, now)}
+	if chosen.PartitionID == 0 {
+		chosen = transaction.Placement{PartitionID: f.chooseFallback(request, now), ExceedSizeLimit: true}
+	}
+	f.candidates.mutex.Unlock()
+	if chosen.ExceedSizeLimit {
+		f.server.agent.Notify()
+	}
+	if chosen.PartitionID == 0 {
+		return chosen, errNoInodeNumbers
+	}
+	return chosen, nil
+}
+
+// chooseOpenPartition returns an open partition, or zero.
+func (f *fileSystem) chooseOpenPartition(request transaction.PlacementRequest, now time.Duration) uint64 {
+	open := f.routes.GetOpenPartitions()
+	isUsable := func(partition agent.OpenPartition) bool {
+		if partition.ID == request.PartitionID {
+			return request.State == pb.PartitionState_PARTITION_STATE_OPEN
+		}
+		return f.candidates.byID[partition.ID].closedUntil <= now
+	}
+	// findUsable returns the first usable partition at or after a position in the list.
+	findUsable := func(position uint64) agent.OpenPartition {
+		for offset := range uint64(len(open)) {
+			if partition := open[(position+offset)%uint64(len(open))]; isUsable(partition) {
+				partition.Load += f.candidates.byID[partition.ID].getAddedLoad(now)
+				return partition
+			}
+		}
+		return agent.OpenPartition{}
+	}
+	if !request.IsDirectory {
+		// The overflow of one directory stays together, so its commits batch and its listings need few requests.
+		return findUsable(request.Parent + request.PartitionID).ID
+	}
+	chosen, other := findUsable(uint64(rand.Uint32())), findUsable(uint64(rand.Uint32()))
+	if chosen.ID == 0 {
+		return 0
+	}
+	if other.Load < chosen.Load {
+		chosen, other = other, chosen
+	}
+	if f.server.config.KeepDirectoriesWithParent && request.SiblingCount < maxKeptSiblings {
+		if index := slices.IndexFunc(open, func(partition agent.OpenPartition) bool { return partition.ID == request.PartitionID }); index >= 0 {
+			if own := findUsable(uint64(index)); own.ID == request.PartitionID && own.Load <= maxKeptLoadRatio*other.Load+maxKeptSiblings*directoryLoad {
+				chosen = own
+			}
+		}
+	}
+	f.candidates.update(chosen.ID, now, func(record *candidate) {
+		record.addedLoad, record.addedAt = record.getAddedLoad(now)+directoryLoad, now
+	})
+	return chosen.ID
+}
+
+// chooseFallback returns a partition that may have a number left, or zero.
+func (f *fileSystem) chooseFallback(request transaction.PlacementRequest, now time.Duration) uint64 {
+	if request.HasNumbers {
+		return request.PartitionID
+	}
+	entries := f.routes.GetRoute().Entries()
+	for _, entry := range slices.Backward(entries[max(0, len(entries)-maxFallbackCandidates):]) {
+		if entry.PartitionId != request.PartitionID && f.candidates.byID[entry.PartitionId].unusableUntil <= now {
+			return entry.PartitionId
+		}
+	}
+	return 0
+}

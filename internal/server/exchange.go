@@ -1,0 +1,169 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/mulberry-render-works/rangefs/internal/multiraft"
+	"github.com/mulberry-render-works/rangefs/internal/partition"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// maxRequestSize bounds a request of a client. The largest valid one has a value of 64 KiB and 65,536 groups.
+const maxRequestSize = 512 << 10
+
+// exchange is one request and its response. Its messages keep their buffers between uses.
+type exchange struct {
+	server    *server
+	conn      *rpc.ServerConn
+	requestID uint64
+	replica   *replica
+
+	request     pb.Request
+	credentials pb.Credentials
+	read        pb.Read
+	session     pb.Session
+	mutation    pb.Mutation
+	response    pb.Response
+	view        partition.View
+}
+
+func (s *server) newExchange(conn *rpc.ServerConn, requestID uint64) *exchange {
+	e := s.exchanges.get()
+	e.server, e.conn, e.requestID, e.replica = s, conn, requestID, nil
+	e.request.RouteVersion = 0
+	e.resetResponse()
+	return e
+}
+
+func (e *exchange) resetResponse() {
+	e.response = pb.Response{Attributes: e.response.Attributes[:0], Value: e.response.Value[:0]}
+}
+
+// accept decodes a request for a partition that this server leads. Otherwise it replies and returns nil.
+func (s *server) accept(conn *rpc.ServerConn, requestID uint64, payload []byte) *exchange {
+	s.requestCount.Add(1)
+	e := s.newExchange(conn, requestID)
+	if err := e.decode(payload); err != nil {
+		e.refuse(pb.Status_STATUS_INVALID, "malformed request: "+err.Error())
+		return nil
+	}
+	target := s.getReplica(e.request.PartitionId)
+	switch {
+	case target == nil:
+		e.refuse(pb.Status_STATUS_NO_REPLICA, "")
+	case target.fileSystem.id != e.request.FileSystemId || !conn.Peer().CanAccessFileSystem(target.fileSystem.name):
+		e.refuse(pb.Status_STATUS_INVALID, fmt.Sprintf(
+			"partition %d is not part of file system %d, or the certificate does not cover it", e.request.PartitionId, e.request.FileSystemId))
+	case target.servingTerm.Load() == 0 && !target.group.Status().IsLeader:
+		e.replica = target
+		target.group.Wake()
+		e.fail(multiraft.ErrNotLeader)
+	default:
+		e.replica = target
+		target.requestCount.Add(1)
+		return e
+	}
+	return nil
+}
+
+func (e *exchange) decode(payload []byte) error {
+	if len(payload) > maxRequestSize {
+		return fmt.Errorf("%d bytes exceed the limit of %d", len(payload), maxRequestSize)
+	}
+	e.credentials = pb.Credentials{Groups: e.credentials.Groups[:0]}
+	e.read = pb.Read{Path: e.read.Path[:0]}
+	e.session = pb.Session{}
+	e.mutation = pb.Mutation{Name: e.mutation.Name[:0], NewName: e.mutation.NewName[:0]}
+	e.request = pb.Request{Credentials: &e.credentials, Read: &e.read, Session: &e.session, Mutation: &e.mutation}
+	return e.request.UnmarshalVT(payload)
+}
+
+// reply sends the response and ends the exchange.
+func (e *exchange) reply() {
+	conn := e.conn
+	e.queueReply()
+	conn.Flush()
+}
+
+// queueReply is reply without the write.
+func (e *exchange) queueReply() {
+	if e.replica != nil {
+		e.response.AppliedIndex = e.replica.appliedIndex.Load()
+		if version := e.replica.fileSystem.routes.GetRoute().Version(); version > e.request.RouteVersion {
+			e.response.RouteVersion = version
+		}
+	}
+	e.conn.QueueReply(e.requestID, &e.response)
+	e.release()
+}
+
+func (e *exchange) release() {
+	e.conn, e.replica, e.view = nil, nil, partition.View{}
+	e.server.exchanges.put(e)
+}
+
+func (e *exchange) refuse(status pb.Status, message string) {
+	e.resetResponse()
+	e.response.Status, e.response.Message = status, message
+	e.reply()
+}
+
+func (e *exchange) refuseOverloaded() {
+	e.refuse(pb.Status_STATUS_OVERLOADED, "too many requests are waiting")
+}
+
+// fail replies with the status of an error. Only ErrLeadershipLost leaves the outcome open.
+func (e *exchange) fail(err error) {
+	switch {
+	case errors.Is(err, multiraft.ErrLeadershipLost):
+		e.refuse(pb.Status_STATUS_UNKNOWN_OUTCOME, err.Error())
+	case errors.Is(err, multiraft.ErrNotLeader), errors.Is(err, multiraft.ErrClosed):
+		status := e.replica.group.Status()
+		e.resetResponse()
+		e.response.Status, e.response.LeaderTerm = pb.Status_STATUS_NOT_LEADER, status.Term
+		if !status.IsLeader && status.Leader != nil {
+			e.response.LeaderAddress = e.replica.getAddress(status.Leader)
+		}
+		e.reply()
+	case errors.Is(err, multiraft.ErrOverloaded):
+		e.refuse(pb.Status_STATUS_OVERLOADED, err.Error())
+	default:
+		e.refuse(pb.Status_STATUS_RETRY, err.Error())
+	}
+}
+
+// getAddress prefers the route's address of a member, which follows a server that has moved.
+func (r *replica) getAddress(member *pb.GroupMember) string {
+	for _, routed := range r.fileSystem.routes.GetRoute().GetPartition(r.group.ID()).GetReplicas() {
+		if routed.StoreId == member.StoreId {
+			return routed.Address
+		}
+	}
+	return member.Address
+}
+
+// setDisposition sets the status that reports a disposition, and discards the results unless it is Done.
+func (e *exchange) setDisposition(disposition partition.Disposition) {
+	if disposition == partition.Done {
+		return
+	}
+	e.resetResponse()
+	status, message := pb.Status_STATUS_RETRY, "a transaction holds a lock"
+	switch disposition {
+	case partition.NoRange:
+		message = "the partition has no range yet"
+	case partition.Redirect:
+		status, message = pb.Status_STATUS_REDIRECT, ""
+	case partition.NotOpen:
+		status, message = pb.Status_STATUS_NOT_OPEN, ""
+	case partition.SessionExpired:
+		status, message = pb.Status_STATUS_SESSION_EXPIRED, ""
+	case partition.SequenceFinished:
+		status, message = pb.Status_STATUS_INVALID, "the client has declared this sequence finished"
+	case partition.SessionFull:
+		status, message = pb.Status_STATUS_OVERLOADED, "the client has too many unfinished mutations"
+	}
+	e.response.Status, e.response.Message = status, message
+}

@@ -1,0 +1,60 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/transaction"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// sessionAgingInterval is the serving time between two age_sessions commands. An idle session expires after
+// partition.SessionEpochCount of them, which is 60 to 90 s.
+const sessionAgingInterval = 30 * time.Second
+
+func (s *server) setLeader(target *replica, isServing bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if isServing {
+		s.leaders[target] = struct{}{}
+	} else {
+		delete(s.leaders, target)
+	}
+}
+
+// runMaintenance recovers transactions and expires sessions in the partitions that this server leads.
+func (s *server) runMaintenance(ctx context.Context) {
+	ticker := time.NewTicker(transaction.RecoveryInterval)
+	defer ticker.Stop()
+	var due []*replica
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		now := s.clock.Now()
+		s.mutex.Lock()
+		for leader := range s.leaders {
+			if leader.hasTransactions.Load() || leader.hasSessions.Load() {
+				due = append(due, leader)
+			}
+		}
+		s.mutex.Unlock()
+		for _, leader := range due {
+			leader.maintain(now)
+		}
+		clear(due)
+		due = due[:0]
+	}
+}
+
+func (r *replica) maintain(now time.Duration) {
+	if r.hasTransactions.Load() {
+		r.driver.Recover()
+	}
+	if r.hasSessions.Load() && int64(now) >= r.nextSessionAging.Load() {
+		r.nextSessionAging.Store(int64(now + sessionAgingInterval))
+		r.server.tasks.spawn(func(context.Context) { _, _ = r.Commit(&pb.PartitionCommand{AgeSessions: true}) })
+	}
+}

@@ -1,0 +1,160 @@
+package server
+
+import (
+	"context"
+	"slices"
+
+	"github.com/mulberry-render-works/rangefs/internal/inode"
+	"github.com/mulberry-render-works/rangefs/internal/multiraft"
+	"github.com/mulberry-render-works/rangefs/internal/namespace"
+	"github.com/mulberry-render-works/rangefs/internal/partition"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// maxInlineFlushes is the number of connections that the goroutine that applies an entry writes to itself.
+// More are written in parallel, so that one busy group is not bound by the kernel's cost per reply.
+const maxInlineFlushes = 32
+
+// mutationProposal is a mutation that is proposed without a plan, which is right for almost all.
+type mutationProposal struct {
+	exchange *exchange
+	command  pb.PartitionCommand
+	encoded  []byte
+}
+
+func (p *mutationProposal) Command() []byte { return p.encoded }
+
+func (p *mutationProposal) Fail(err error) { p.finish().fail(err) }
+
+// finish recycles the proposal and returns its exchange.
+func (p *mutationProposal) finish() *exchange {
+	e := p.exchange
+	p.exchange, p.command = nil, pb.PartitionCommand{}
+	e.server.proposals.put(p)
+	return e
+}
+
+func (s *server) handleMutation(conn *rpc.ServerConn, requestID uint64, payload []byte) {
+	e := s.accept(conn, requestID, payload)
+	if e == nil {
+		return
+	}
+	if e.session.ClientId == 0 || e.session.Sequence == 0 || e.mutation.Kind == pb.MutationKind_MUTATION_KIND_UNSPECIFIED {
+		e.refuse(pb.Status_STATUS_INVALID, "a mutation needs a kind, a client_id and a sequence")
+		return
+	}
+	if e.needsPlan() {
+		e.executeWithDriver()
+		return
+	}
+	proposal := s.proposals.get()
+	proposal.exchange = e
+	e.initializeCommand(&proposal.command)
+	size := proposal.command.SizeVT()
+	proposal.encoded = slices.Grow(proposal.encoded[:0], size)[:size]
+	if _, err := proposal.command.MarshalToSizedBufferVT(proposal.encoded); err != nil {
+		proposal.Fail(err)
+		return
+	}
+	getConnection(conn).enqueue(e.replica.group, proposal)
+}
+
+func (e *exchange) initializeCommand(command *pb.PartitionCommand) {
+	*command = pb.PartitionCommand{Mutation: &e.mutation, Credentials: &e.credentials, Session: &e.session}
+}
+
+// needsPlan predicts whether the mutation involves another partition or a lease. A wrong "no" costs one commit.
+func (e *exchange) needsPlan() bool {
+	mutation := &e.mutation
+	switch mutation.Kind {
+	case pb.MutationKind_MUTATION_KIND_CREATE:
+		return inode.TypeOf(mutation.Mode) == inode.TypeDirectory || e.replica.getCapacity() == pb.PartitionState_PARTITION_STATE_FULL
+	case pb.MutationKind_MUTATION_KIND_RMDIR:
+		return true
+	case pb.MutationKind_MUTATION_KIND_RENAME:
+		return mutation.NewParent != mutation.Inode && !e.replica.owns(mutation.NewParent)
+	case pb.MutationKind_MUTATION_KIND_LINK:
+		return !e.replica.owns(mutation.TargetInode)
+	default:
+		return false
+	}
+}
+
+func (r *replica) owns(number uint64) bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.state.Owns(number)
+}
+
+// executeWithDriver gives the mutation a goroutine, and replies when it has an outcome.
+func (e *exchange) executeWithDriver() {
+	isSpawned := e.server.tasks.spawnWaiter(&e.server.clientWaiters, func(ctx context.Context) {
+		command := &pb.PartitionCommand{}
+		e.initializeCommand(command)
+		outcome, err := e.replica.driver.Execute(ctx, command)
+		if err != nil {
+			e.fail(err)
+			return
+		}
+		e.setOutcome(&outcome)
+		e.reply()
+	})
+	if !isSpawned {
+		e.refuseOverloaded()
+	}
+}
+
+func (e *exchange) setOutcome(outcome *partition.Outcome) {
+	e.setResult(&outcome.Result)
+	e.setDisposition(outcome.Disposition)
+}
+
+func (e *exchange) setResult(result *namespace.Result) {
+	response := &e.response
+	response.Errno = uint32(result.Errno)
+	if result.IsIndirect {
+		response.Status = pb.Status_STATUS_INDIRECT
+	} else if result.Inode != 0 {
+		response.Inode, response.Type = result.Inode, uint32(result.Attributes.Type())
+		response.Attributes = result.Attributes.Append(response.Attributes)
+	}
+}
+
+// completeProposals answers the proposals of one entry, with one write per connection.
+func (s *server) completeProposals(proposals []multiraft.Proposal, outcomes []partition.Outcome) {
+	var buffer [maxInlineFlushes]*rpc.ServerConn
+	unflushed := buffer[:0]
+	for index, proposal := range proposals {
+		outcome := &outcomes[index]
+		switch proposal := proposal.(type) {
+		case *blockingProposal:
+			proposal.outcome = *outcome
+			proposal.done.Done()
+		case *mutationProposal:
+			e := proposal.finish()
+			switch outcome.Disposition {
+			case partition.Locked, partition.NeedsTransaction, partition.NeedsRevocation:
+				e.executeWithDriver()
+				continue
+			}
+			if len(unflushed) == 0 || unflushed[len(unflushed)-1] != e.conn {
+				if len(unflushed) == maxInlineFlushes {
+					conns := slices.Clone(unflushed)
+					s.tasks.spawn(func(context.Context) { flushConnections(conns) })
+					unflushed = unflushed[:0]
+				}
+				unflushed = append(unflushed, e.conn)
+			}
+			e.setOutcome(outcome)
+			e.queueReply()
+		}
+	}
+	flushConnections(unflushed)
+}
+
+func flushConnections(conns []*rpc.ServerConn) {
+	for _, conn := range conns {
+		conn.Flush()
+	}
+}

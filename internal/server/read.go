@@ -1,0 +1,93 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"github.com/mulberry-render-works/rangefs/internal/inode"
+	"github.com/mulberry-render-works/rangefs/internal/lease"
+	"github.com/mulberry-render-works/rangefs/internal/partition"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+func (s *server) handleRead(conn *rpc.ServerConn, requestID uint64, payload []byte) {
+	e := s.accept(conn, requestID, payload)
+	if e == nil {
+		return
+	}
+	if len(e.read.Path) > inode.MaxPathLength {
+		e.refuse(pb.Status_STATUS_INVALID, fmt.Sprintf("path of %d bytes exceeds the limit of %d", len(e.read.Path), inode.MaxPathLength))
+		return
+	}
+	var holder *lease.Holder
+	if e.read.RequestGrants || e.request.RenewLease {
+		holder = getConnection(conn).getHolder()
+	}
+	if e.replica.group.HasLease() {
+		e.serveRead(holder, lease.Confirmation{})
+		return
+	}
+	confirmation := lease.Confirmation{Tables: []*lease.Table{e.replica.leases}, Since: s.clock.Now()}
+	e.replica.group.ReadBarrier(func(err error) {
+		if err != nil {
+			e.fail(err)
+			return
+		}
+		e.serveRead(holder, confirmation)
+	})
+}
+
+// serveRead answers a read that has passed its barrier.
+func (e *exchange) serveRead(holder *lease.Holder, confirmation lease.Confirmation) {
+	if disposition := e.executeRead(holder, confirmation); disposition != partition.Locked {
+		e.setDisposition(disposition)
+		e.reply()
+		return
+	}
+	isSpawned := e.server.tasks.spawnWaiter(&e.server.clientWaiters, func(ctx context.Context) {
+		e.setDisposition(e.repeatWhileLocked(ctx, e.read.Inode, func() partition.Disposition { return e.executeRead(holder, confirmation) }))
+		e.reply()
+	})
+	if !isSpawned {
+		e.refuseOverloaded()
+	}
+}
+
+// repeatWhileLocked executes a read after each applied entry, until it meets no intent or ctx ends.
+func (e *exchange) repeatWhileLocked(ctx context.Context, number uint64, execute func() partition.Disposition) partition.Disposition {
+	contention := &e.replica.contention
+	changed := contention.enter(number)
+	defer contention.leave(number)
+	for {
+		e.resetResponse()
+		if disposition := execute(); disposition != partition.Locked || waitForSignal(ctx, changed) != nil {
+			return disposition
+		}
+		changed = contention.getSignal()
+	}
+}
+
+func (e *exchange) executeRead(holder *lease.Holder, confirmation lease.Confirmation) partition.Disposition {
+	var notices []lease.Notice
+	r := e.replica
+	r.mutex.RLock()
+	e.view = r.state.NewView()
+	disposition := e.view.Read(&e.credentials, &e.read, &e.response)
+	if disposition == partition.Done && len(e.response.Grants) > 0 {
+		notices = e.grantLeases(holder, bytes.Split(e.read.Path, []byte("/")), confirmation)
+	}
+	r.mutex.RUnlock()
+	if disposition == partition.Done && e.request.RenewLease && e.response.Lease == nil {
+		e.grantLeases(holder, nil, confirmation)
+	}
+	lease.PushNotices(notices)
+	return disposition
+}
+
+func (e *exchange) grantLeases(holder *lease.Holder, names [][]byte, confirmation lease.Confirmation) []lease.Notice {
+	// The clock is read before leadership is confirmed, but after the request arrived, which is all that the
+	// expiry needs: the client counts from its send time.
+	return e.server.grantor.Grant(holder, e.replica.leases, names, e.request.RenewLease, confirmation, e.server.clock.Now(), &e.response)
+}

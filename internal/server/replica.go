@@ -1,0 +1,203 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/lease"
+	"github.com/mulberry-render-works/rangefs/internal/multiraft"
+	"github.com/mulberry-render-works/rangefs/internal/partition"
+	"github.com/mulberry-render-works/rangefs/internal/transaction"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// replica connects the state of one partition to its Raft group. It implements multiraft.StateMachine and
+// transaction.Replica.
+type replica struct {
+	server     *server
+	group      *multiraft.Group
+	fileSystem *fileSystem
+	leases     *lease.Table
+	driver     *transaction.Driver
+	contention contention
+
+	// mutex guards state.
+	mutex sync.RWMutex
+	state *partition.Partition
+
+	// These mirror the state for readers that take no lock.
+	appliedIndex    atomic.Uint64
+	servingTerm     atomic.Uint64
+	capacity        atomic.Int32
+	hasTransactions atomic.Bool
+	hasSessions     atomic.Bool
+	// nextSessionAging is a time of the server's clock.
+	nextSessionAging atomic.Int64
+	requestCount     atomic.Uint64
+}
+
+func (s *server) newReplica(group *multiraft.Group, descriptor *pb.GroupDescriptor) multiraft.StateMachine {
+	var identity pb.PartitionIdentity
+	if err := identity.UnmarshalVT(descriptor.Context); err != nil {
+		// The replica belongs to file system 0, which no request names.
+		s.node.Logger.Error("partition has a malformed identity", "partition", descriptor.GroupId, "error", err)
+	}
+	r := &replica{server: s, group: group, fileSystem: s.getFileSystem(&identity), state: partition.New()}
+	r.leases = s.grantor.NewTable(identity.FileSystemId, descriptor.GroupId, group.HasLease)
+	r.driver = transaction.NewDriver(descriptor.GroupId, r, r.fileSystem, s.tasks.spawn, s.clock.WallTime)
+	return r
+}
+
+// Apply implements multiraft.StateMachine.
+func (r *replica) Apply(batch *multiraft.Batch) {
+	buffers := r.server.appliers.get()
+	entry := partition.Entry{Index: batch.Index, Term: batch.Term, Time: batch.WallTime}
+	outcomes := buffers.outcomes[:0]
+	r.mutex.Lock()
+	r.state.BeginEntry(entry)
+	for _, command := range batch.Commands {
+		outcome, err := buffers.Apply(r.state, entry, command)
+		if err != nil {
+			// The entry passed its checksum. Skipping it would silently diverge from the other replicas.
+			panic(fmt.Sprintf("partition %d: %v", r.group.ID(), err))
+		}
+		outcomes = append(outcomes, outcome)
+	}
+	hasCapacityChanged := r.publishState()
+	r.mutex.Unlock()
+
+	r.contention.notify()
+	if hasCapacityChanged && r.servingTerm.Load() != 0 {
+		r.server.agent.Notify()
+	}
+	r.server.completeProposals(batch.Proposals, outcomes)
+	buffers.outcomes = outcomes
+	r.server.appliers.put(buffers)
+}
+
+// publishState updates the mirrors of the state, and reports whether the partition's capacity has changed.
+func (r *replica) publishState() (hasCapacityChanged bool) {
+	r.appliedIndex.Store(r.state.AppliedIndex())
+	r.hasTransactions.Store(r.state.HasTransactions())
+	r.hasSessions.Store(r.state.HasSessions())
+	capacity := int32(r.state.GetState())
+	return r.capacity.Swap(capacity) != capacity
+}
+
+func (r *replica) getCapacity() pb.PartitionState { return pb.PartitionState(r.capacity.Load()) }
+
+// Snapshot implements multiraft.StateMachine.
+func (r *replica) Snapshot() multiraft.Snapshot {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.state.Snapshot()
+}
+
+// Restore implements multiraft.StateMachine.
+func (r *replica) Restore(reader io.Reader) error {
+	state, err := partition.Read(reader)
+	if err == nil {
+		r.replaceState(state)
+	}
+	return err
+}
+
+func (r *replica) replaceState(state *partition.Partition) {
+	r.mutex.Lock()
+	previous := r.state
+	r.state = state
+	r.publishState()
+	r.mutex.Unlock()
+	previous.Free()
+	r.contention.notify()
+}
+
+// Close implements multiraft.StateMachine.
+func (r *replica) Close() {
+	r.ObserveStatus(multiraft.Status{})
+	r.replaceState(partition.New())
+}
+
+// ObserveStatus implements multiraft.StateMachine.
+func (r *replica) ObserveStatus(status multiraft.Status) {
+	var term uint64
+	if status.IsServing {
+		term = status.Term
+	}
+	if term == r.servingTerm.Load() {
+		return
+	}
+	s, now := r.server, r.server.clock.Now()
+	if notices := r.leases.SetTerm(term, now+r.getInheritedLeaseWait(status), now); len(notices) > 0 {
+		s.tasks.spawn(func(context.Context) { lease.PushNotices(notices) })
+	}
+	r.nextSessionAging.Store(int64(now + sessionAgingInterval))
+	r.servingTerm.Store(term)
+	s.setLeader(r, term != 0)
+	s.agent.Notify()
+}
+
+// getInheritedLeaseWait returns how long clients may still use the grants of earlier leaders.
+func (r *replica) getInheritedLeaseWait(status multiraft.Status) time.Duration {
+	if firstTerm := r.state.FirstTerm(); firstTerm == 0 || firstTerm == status.Term {
+		return 0
+	}
+	if remaining, isValid := decodeHandover(status.Handover, status.Term-1); isValid {
+		return remaining
+	}
+	return r.server.grantor.GetFullWait()
+}
+
+// GetServingTerm implements transaction.Replica.
+func (r *replica) GetServingTerm() uint64 { return r.servingTerm.Load() }
+
+// Inspect implements transaction.Replica.
+func (r *replica) Inspect(read func(*partition.Partition)) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	read(r.state)
+}
+
+// WaitReadBarrier implements transaction.Replica.
+func (r *replica) WaitReadBarrier(ctx context.Context) error { return r.group.WaitReadBarrier(ctx) }
+
+// WaitForUnlock implements transaction.Replica.
+func (r *replica) WaitForUnlock(ctx context.Context, number uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, unlockPollInterval)
+	defer cancel()
+	changed := r.contention.enter(number)
+	defer r.contention.leave(number)
+	return waitForSignal(ctx, changed)
+}
+
+// Commit implements transaction.Replica.
+func (r *replica) Commit(command *pb.PartitionCommand) (partition.Outcome, error) {
+	encoded, err := command.MarshalVT()
+	if err != nil {
+		return partition.Outcome{}, err
+	}
+	proposal := &blockingProposal{encoded: encoded}
+	proposal.done.Add(1)
+	r.group.Propose(proposal)
+	proposal.done.Wait()
+	return proposal.outcome, proposal.err
+}
+
+// blockingProposal is a proposal for which a goroutine waits.
+type blockingProposal struct {
+	encoded []byte
+	done    sync.WaitGroup
+	outcome partition.Outcome
+	err     error
+}
+
+func (p *blockingProposal) Command() []byte { return p.encoded }
+
+func (p *blockingProposal) Fail(err error) {
+	p.err = err
+	p.done.Done()
+}

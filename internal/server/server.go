@@ -1,0 +1,132 @@
+// Package server is the daemon that hosts replicas of partitions and handles requests for them.
+//
+// A read runs on its connection's goroutine. A mutation is proposed from there and answered by the goroutine
+// that applies it. Only what must wait (a transaction, a lock, a lease) gets a goroutine of its own.
+package server
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/agent"
+	"github.com/mulberry-render-works/rangefs/internal/clock"
+	"github.com/mulberry-render-works/rangefs/internal/lease"
+	"github.com/mulberry-render-works/rangefs/internal/multiraft"
+	"github.com/mulberry-render-works/rangefs/internal/node"
+	"github.com/mulberry-render-works/rangefs/internal/partition"
+	"github.com/mulberry-render-works/rangefs/internal/router"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	"github.com/mulberry-render-works/rangefs/internal/usage"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+const (
+	// LeaseDuration is the life of a path-cache lease. It is not a setting, because a new leader waits for
+	// the leases of its predecessor and so must know their duration.
+	LeaseDuration = 5 * time.Second
+	// waitTimeout bounds how long a request waits for locks, leases and other partitions.
+	waitTimeout = 700 * time.Millisecond
+	// maxWaitingRequests bounds the requests that have a goroutine, for clients and for peers separately:
+	// the requests of clients wait for those of peers.
+	maxWaitingRequests = 16384
+)
+
+// Config configures a server.
+type Config struct {
+	node.Config
+	// Zone and Host are the failure domains of the server.
+	Zone, Host string
+	// KeepDirectoriesWithParent allocates a new directory in the partition of its parent while that is open
+	// and not busier than average. See journal/directory-placement.md.
+	KeepDirectoriesWithParent bool
+}
+
+// Run runs a server until ctx ends.
+func Run(ctx context.Context, environment node.Environment, config Config) error {
+	return node.Run(ctx, environment, config.Config, rpc.RoleServer, func(ctx context.Context, process *node.Node) error {
+		return newServer(process, config).serve(ctx)
+	})
+}
+
+type server struct {
+	config  Config
+	node    *node.Node
+	clock   clock.Clock
+	host    *multiraft.Host
+	agent   *agent.Agent
+	caller  *router.Caller
+	grantor *lease.Grantor
+	tasks   taskGroup
+
+	clientWaiters, peerWaiters atomic.Int64
+	requestCount               atomic.Uint64
+	exchanges                  pool[exchange]
+	proposals                  pool[mutationProposal]
+	appliers                   pool[applier]
+
+	mutex       sync.Mutex
+	fileSystems map[uint64]*fileSystem
+	// leaders are the replicas that serve, for the maintenance loop.
+	leaders map[*replica]struct{}
+}
+
+// applier holds the buffers for applying one entry and answering its commands.
+type applier struct {
+	partition.Applier
+	outcomes []partition.Outcome
+}
+
+func newServer(process *node.Node, config Config) *server {
+	s := &server{
+		config: config, node: process, clock: process.Clock,
+		caller:      router.NewCaller(process.Pool, process.Clock),
+		grantor:     lease.NewGrantor(LeaseDuration, rand.Uint64()>>1),
+		fileSystems: map[uint64]*fileSystem{},
+		leaders:     map[*replica]struct{}{},
+	}
+	s.host = process.NewHost(s.newReplica)
+	s.agent = agent.New(agent.Config{Node: process, Host: s.host, Partitions: s, Zone: config.Zone, HostName: config.Host})
+	return s
+}
+
+func (s *server) serve(ctx context.Context) error {
+	s.tasks.start(ctx)
+	defer func() {
+		s.tasks.cancel()
+		// Closing the host fails the proposals that tasks wait for.
+		s.host.Close()
+		s.tasks.wait()
+	}()
+	s.registerHandlers()
+	if err := s.host.Start(); err != nil {
+		return err
+	}
+	s.tasks.spawn(s.runMaintenance)
+	return s.agent.Run(ctx)
+}
+
+func (s *server) registerHandlers() {
+	listener := s.node.Server
+	listener.Handle(rpc.Method(pb.Method_METHOD_READ), rpc.AllRoles(), s.handleRead)
+	listener.Handle(rpc.Method(pb.Method_METHOD_MUTATE), rpc.AllRoles(), s.handleMutation)
+	listener.Handle(rpc.Method(pb.Method_METHOD_TRANSACTION), []rpc.Role{rpc.RoleServer}, s.handleTransaction)
+	listener.Handle(rpc.Method(pb.Method_METHOD_RENEW_LEASE), rpc.AllRoles(), s.handleRenewal)
+	listener.Handle(rpc.Method(pb.Method_METHOD_ACKNOWLEDGE_REVOCATION), rpc.AllRoles(), s.handleAcknowledgement)
+	listener.Handle(rpc.Method(pb.Method_METHOD_RELEASE_LEASE), rpc.AllRoles(), s.handleRelease)
+	listener.HandleDrain(s.flushProposals)
+	listener.HandleClose(s.closeConnection)
+	usage.Register(s.node, s.host, s.requestCount.Load)
+}
+
+// getReplica returns the loaded replica of a partition, or nil.
+func (s *server) getReplica(partitionID uint64) *replica {
+	group := s.host.GetGroup(partitionID)
+	if group == nil {
+		return nil
+	}
+	loaded, _ := group.StateMachine().(*replica)
+	return loaded
+}

@@ -1,0 +1,220 @@
+package transaction
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/inode"
+	"github.com/mulberry-render-works/rangefs/internal/namespace"
+	"github.com/mulberry-render-works/rangefs/internal/partition"
+	"github.com/mulberry-render-works/rangefs/internal/router"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+const (
+	minConflictBackoff = 500 * time.Microsecond
+	maxConflictBackoff = 50 * time.Millisecond
+	// abortTimeout bounds the wait for an abort. An intent that it misses is left to recovery.
+	abortTimeout = 250 * time.Millisecond
+)
+
+var (
+	errNotServing = fmt.Errorf("%w: the replica does not serve as the leader", ErrRetry)
+	// errRefused means that the chosen partition did not take the new inode, and another may.
+	errRefused = fmt.Errorf("%w: the partition chosen for the new inode did not take it", ErrRetry)
+)
+
+// Execute runs the mutation of a command until it has an outcome for the client, or until ctx ends. The
+// error matches ErrRetry or is that of a proposal.
+func (d *Driver) Execute(ctx context.Context, command *pb.PartitionCommand) (partition.Outcome, error) {
+	guard := &leaseGuard{replica: d.replica}
+	defer guard.close()
+	for backoff := minConflictBackoff; ; {
+		outcome, err := d.attempt(ctx, command, guard)
+		if err == nil {
+			switch outcome.Disposition {
+			case partition.NeedsRevocation:
+				if err = guard.revoke(ctx, outcome.LeaseKeys); err == nil && ctx.Err() == nil {
+					continue
+				}
+				return outcome, cmp.Or(err, errConflict)
+			case partition.Locked:
+				err = errLocked
+			case partition.Outdated, partition.NeedsTransaction:
+				err = errConflict
+			default:
+				return outcome, nil
+			}
+		}
+		switch {
+		case ctx.Err() != nil:
+			return outcome, err
+		case errors.Is(err, errRefused):
+			continue
+		case errors.Is(err, errLocked):
+			_ = d.replica.WaitForUnlock(ctx, command.Mutation.Inode)
+		case errors.Is(err, errStaleRoute):
+			d.peers.RefreshRoute(ctx)
+		case !errors.Is(err, errConflict):
+			return outcome, err
+		}
+		if router.Sleep(ctx, rand.N(backoff)) != nil {
+			return outcome, err
+		}
+		backoff = min(2*backoff, maxConflictBackoff)
+	}
+}
+
+// transaction is one attempt at a mutation.
+type transaction struct {
+	planner    namespace.Planner
+	time       int64
+	localSteps []*pb.Step
+	// shares are the steps of the other participants.
+	shares    []*share
+	placement Placement
+}
+
+// share is the part of a transaction in one other partition.
+type share struct {
+	partitionID uint64
+	steps       []*pb.Step
+	response    *pb.Response
+	err         error
+}
+
+func (t *transaction) addRemoteStep(partitionID uint64, step *pb.Step) {
+	index := slices.IndexFunc(t.shares, func(candidate *share) bool { return candidate.partitionID == partitionID })
+	if index < 0 {
+		index, t.shares = len(t.shares), append(t.shares, &share{partitionID: partitionID})
+	}
+	t.shares[index].steps = append(t.shares[index].steps, step)
+}
+
+func (d *Driver) attempt(ctx context.Context, command *pb.PartitionCommand, guard *leaseGuard) (outcome partition.Outcome, err error) {
+	var isAnswered bool
+	d.replica.Inspect(func(state *partition.Partition) { outcome, isAnswered = state.CheckSession(command.Session) })
+	if isAnswered {
+		return outcome, nil
+	}
+	txn := &transaction{time: d.now().UnixNano()}
+	if namespace.ChangesEntries(command.Mutation.Kind) && namespace.ValidateMutation(command.Mutation) == 0 {
+		if err := d.plan(ctx, txn, command); err != nil {
+			return outcome, err
+		}
+		// Leases are revoked before any intent is taken, so that no lock is held during the wait.
+		var keys []*pb.LeaseKey
+		d.replica.Inspect(func(state *partition.Partition) { keys = state.GetLeaseKeys(txn.localSteps) })
+		if err := guard.revoke(ctx, keys); err != nil {
+			return outcome, err
+		}
+	}
+	if len(txn.shares) == 0 {
+		command.Revoked, command.ExceedSizeLimit = guard.revoked, txn.placement.ExceedSizeLimit
+		return d.replica.Commit(command)
+	}
+	return d.commit(ctx, txn, command.Session, guard.revoked)
+}
+
+// plan runs the POSIX rules and divides the checks and effects among the partitions.
+func (d *Driver) plan(ctx context.Context, txn *transaction, command *pb.PartitionCommand) error {
+	view := &recordingView{ctx: ctx, driver: d, inodes: map[uint64]*pb.Response{}}
+	txn.planner.PlanEntryChange(view, namespace.Operation{
+		Mutation: command.Mutation, Caller: command.Credentials, ClientID: command.Session.GetClientId(), Time: txn.time,
+	})
+	if view.err != nil {
+		return view.err
+	}
+	var remoteSteps []*pb.Step
+	request := PlacementRequest{PartitionID: d.partitionID, Parent: command.Mutation.Inode}
+	d.replica.Inspect(func(state *partition.Partition) {
+		request.State, request.HasNumbers = state.GetState(), state.HasNumbers()
+		for _, step := range slices.Concat(view.checks, txn.planner.Steps) {
+			if state.Owns(step.Inode) {
+				txn.localSteps = append(txn.localSteps, step)
+			} else if step.Kind != pb.StepKind_STEP_KIND_CREATE_INODE {
+				remoteSteps = append(remoteSteps, step)
+			}
+		}
+	})
+	for _, step := range remoteSteps {
+		owner, err := d.findRemoteOwner(step.Inode)
+		if err != nil {
+			return err
+		}
+		txn.addRemoteStep(owner, step)
+	}
+	creation := namespace.FindCreation(txn.planner.Steps)
+	if creation == nil {
+		return nil
+	}
+	parent, _ := view.GetInode(request.Parent)
+	request.IsDirectory, request.SiblingCount = inode.TypeOf(command.Mutation.Mode) == inode.TypeDirectory, int(parent.LinkCount)-2
+	var err error
+	if txn.placement, err = d.peers.ChoosePartition(ctx, request); err == nil && txn.placement.PartitionID != d.partitionID {
+		txn.addRemoteStep(txn.placement.PartitionID, creation)
+	}
+	return err
+}
+
+// commit runs the two phases.
+func (d *Driver) commit(ctx context.Context, txn *transaction, session *pb.Session, revoked *pb.Revoked) (outcome partition.Outcome, err error) {
+	term := d.replica.GetServingTerm()
+	if term == 0 {
+		return outcome, errNotServing
+	}
+	key := d.beginTransaction(term)
+	participants, err := d.prepare(ctx, txn, key)
+	if err == nil {
+		outcome, err = d.replica.Commit(&pb.PartitionCommand{Session: session, Revoked: revoked, Decision: &pb.Decision{
+			Id: key.ID(), Steps: txn.localSteps, Participants: participants, Result: txn.planner.Result.Encode(), Time: txn.time,
+		}})
+		if err != nil {
+			// The decision may still apply, so only a leader that has applied past it may abort.
+			d.endTransaction(key)
+			return outcome, err
+		}
+		if outcome.IsCommitted {
+			d.spawn(func(ctx context.Context) { d.resolveDecision(ctx, key, participants) })
+			return outcome, nil
+		}
+	}
+	d.endTransaction(key)
+	abortContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
+	defer cancel()
+	runInParallel(len(participants), func(index int) {
+		_, _ = d.call(abortContext, participants[index].PartitionId, &pb.TransactionRequest{Resolve: &pb.Resolve{Id: key.ID()}})
+	})
+	return outcome, err
+}
+
+// prepare asks each participant for an intent, and returns those that were granted.
+func (d *Driver) prepare(ctx context.Context, txn *transaction, key partition.TransactionKey) (participants []*pb.Participant, err error) {
+	runInParallel(len(txn.shares), func(index int) {
+		remote := txn.shares[index]
+		remote.response, remote.err = d.call(ctx, remote.partitionID, &pb.TransactionRequest{Prepare: &pb.Prepare{
+			Id: key.ID(), Steps: remote.steps, ExceedSizeLimit: txn.placement.ExceedSizeLimit, Time: txn.time,
+		}})
+	})
+	for _, remote := range txn.shares {
+		allocates := remote.partitionID == txn.placement.PartitionID
+		switch {
+		case remote.err == nil:
+			participants = append(participants, &pb.Participant{PartitionId: remote.partitionID, IntentIndex: remote.response.IntentIndex})
+			if allocates {
+				txn.planner.SetNewInode(remote.response.Inode)
+			}
+		case allocates:
+			d.peers.ReportRefusal(txn.placement, remote.response.GetStatus() != pb.Status_STATUS_NOT_OPEN)
+			err = errRefused
+		default:
+			err = remote.err
+		}
+	}
+	return participants, err
+}
