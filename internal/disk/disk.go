@@ -63,7 +63,8 @@ type Counter interface {
 	Remove() error
 }
 
-// IsFull reports whether err was caused by a lack of disk space or quota.
-func IsFull(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+// IsExhausted reports whether err was caused by a lack of disk space, quota or file descriptors.
+func IsExhausted(err error) bool {
+	var errno syscall.Errno
+	return errors.As(err, &errno) && (errno == syscall.ENOSPC || errno == syscall.EDQUOT || errno == syscall.EMFILE || errno == syscall.ENFILE)
 }

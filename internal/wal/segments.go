@@ -93,7 +93,7 @@ func (s *segmentSet) run() {
 		case <-s.log.failed:
 			return
 		}
-		if err := s.log.retryWhileFull(s.updateFiles); err != nil {
+		if err := s.log.retryWhileExhausted(s.updateFiles); err != nil {
 			s.log.Fail(fmt.Errorf("prepare a WAL segment: %w", err))
 		}
 	}
@@ -123,7 +123,7 @@ func (s *segmentSet) updateFiles() error {
 			return err
 		}
 		// One sync for each change keeps the numbers of the files consecutive after a crash.
-		if err := s.log.retryWhileFull(func() error { return s.config.FileSystem.SyncDirectory(s.config.Directory) }); err != nil {
+		if err := s.log.retryWhileExhausted(func() error { return s.config.FileSystem.SyncDirectory(s.config.Directory) }); err != nil {
 			return err
 		}
 

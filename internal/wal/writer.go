@@ -14,7 +14,7 @@ const (
 	// maxUnusedBatches and maxUnusedBufferSize bound the memory that an idle log keeps.
 	maxUnusedBatches    = 4
 	maxUnusedBufferSize = 1 << 20
-	fullDiskRetryDelay  = 250 * time.Millisecond
+	exhaustedRetryDelay = 250 * time.Millisecond
 )
 
 // batch is a frame under construction, with its callbacks.
@@ -73,7 +73,7 @@ func (l *Log) writeNextBatch() {
 	sealFrame(data, getSegmentTag(l.config.Salt, b.start.Segment()), b.sequence, b.firstSegment)
 	err := l.segments.waitForSegment(b.start.Segment(), b.getEnd().getOffset())
 	if err == nil {
-		err = l.retryWhileFull(func() error { return l.writer.write(l.segments, b) })
+		err = l.retryWhileExhausted(func() error { return l.writer.write(l.segments, b) })
 	}
 	if err != nil {
 		l.Fail(fmt.Errorf("write the WAL: %w", err))
@@ -111,22 +111,22 @@ func (l *Log) completeNextBatch() {
 	}
 }
 
-// retryWhileFull repeats action while the disk is full. action must rewrite all of its data, because
-// the kernel discards data that it failed to write.
-func (l *Log) retryWhileFull(action func() error) error {
+// retryWhileExhausted repeats action while it lacks disk space or a file descriptor. action must rewrite
+// all of its data, because the kernel discards data that it failed to write.
+func (l *Log) retryWhileExhausted(action func() error) error {
 	for attempt := 0; ; attempt++ {
 		err := action()
-		if !disk.IsFull(err) {
+		if !disk.IsExhausted(err) {
 			if err == nil && attempt > 0 {
-				l.config.Logger.Info("the disk has free space again", "directory", l.config.Directory)
+				l.config.Logger.Info("the WAL has resumed", "directory", l.config.Directory)
 			}
 			return err
 		}
 		if attempt == 0 {
-			l.config.Logger.Error("the disk is full; the WAL waits for free space", "error", err)
+			l.config.Logger.Error("the WAL waits for free disk space or a free file descriptor", "error", err)
 		}
 		select {
-		case <-time.After(fullDiskRetryDelay):
+		case <-time.After(exhaustedRetryDelay):
 		case <-l.failed:
 			return l.Err()
 		}
