@@ -1,0 +1,100 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"github.com/mulberry-render-works/rangefs/internal/inode"
+)
+
+// CreateBatch is [FileSystem.MknodAt] for each request. A batch is a pipeline of ordinary requests: its
+// elements succeed or fail independently and in no particular order, so none may depend on another.
+// The results are parallel to requests.
+func (f *FileSystem) CreateBatch(ctx context.Context, directory uint64, requests []CreateRequest) []Result {
+	o := f.newOperation(ctx)
+	results := make([]Result, len(requests))
+	o.runPipeline(len(requests), func(index int, x *exchange) error {
+		return o.prepareCreate(x, directory, requests[index].Path, &requests[index].Node)
+	}, func(index int, x *exchange, err error) {
+		var entry DirEntry
+		if err == nil {
+			entry, err = x.decodeEntry(0)
+		}
+		results[index] = newResult("create", requests[index].Path, entry, err)
+	})
+	return results
+}
+
+// UnlinkBatch is [FileSystem.UnlinkAt] for each path, pipelined as in [FileSystem.CreateBatch].
+func (f *FileSystem) UnlinkBatch(ctx context.Context, directory uint64, paths []string) []error {
+	o := f.newOperation(ctx)
+	results := make([]error, len(paths))
+	o.runPipeline(len(paths), func(index int, x *exchange) error {
+		return o.prepareUnlink(x, directory, paths[index])
+	}, func(index int, _ *exchange, err error) {
+		results[index] = wrapPathError("unlink", paths[index], err)
+	})
+	return results
+}
+
+// StatBatch is [FileSystem.StatAt] for each path, pipelined as in [FileSystem.CreateBatch].
+func (f *FileSystem) StatBatch(ctx context.Context, directory uint64, paths []string) []Result {
+	o := f.newOperation(ctx)
+	results := make([]Result, len(paths))
+	statAlone := func(index int) {
+		entry, err := o.stat(directory, paths[index], followSymlink)
+		results[index] = newResult("stat", paths[index], entry, err)
+	}
+	var remote []*DirEntry
+	var remoteIndexes []int
+	o.runPipeline(len(paths), func(index int, x *exchange) error {
+		return o.prepareLastLookup(x, directory, paths[index])
+	}, func(index int, x *exchange, err error) {
+		var entry DirEntry
+		if err == nil {
+			entry, err = x.decodeEntry(0)
+		}
+		switch {
+		case errors.Is(err, errIndirect) || entry.Attributes.Type() == inode.TypeSymlink:
+			statAlone(index)
+		case err == nil && !entry.HasAttributes:
+			remote, remoteIndexes = append(remote, new(entry)), append(remoteIndexes, index)
+		default:
+			results[index] = newResult("stat", paths[index], entry, err)
+		}
+	})
+	o.fetchAttributes(remote, func(position int, err error) {
+		if index := remoteIndexes[position]; errors.Is(err, syscall.ESTALE) {
+			statAlone(index)
+		} else {
+			results[index] = newResult("stat", paths[index], DirEntry{}, err)
+		}
+	})
+	for position, index := range remoteIndexes {
+		if remote[position].HasAttributes {
+			results[index] = newResult("stat", paths[index], *remote[position], nil)
+		}
+	}
+	return results
+}
+
+// prepareLastLookup returns errIndirect for a path that needs more than a lookup of its last component.
+func (o *operation) prepareLastLookup(x *exchange, directory uint64, path string) error {
+	if path == "" {
+		return errIndirect
+	}
+	last, err := o.resolveParent(directory, path)
+	if err != nil {
+		return err
+	}
+	if !last.isOrdinary() {
+		return errIndirect
+	}
+	o.setLookup(x, last.directory, last.name)
+	return nil
+}
+
+func newResult(operationName, path string, entry DirEntry, err error) Result {
+	return Result{Info: newFileInfo(path, entry, err), Err: wrapPathError(operationName, path, err)}
+}

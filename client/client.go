@@ -1,0 +1,340 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"net"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/admin"
+	"github.com/mulberry-render-works/rangefs/internal/clock"
+	"github.com/mulberry-render-works/rangefs/internal/lease"
+	"github.com/mulberry-render-works/rangefs/internal/route"
+	"github.com/mulberry-render-works/rangefs/internal/router"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// Defaults of [Config].
+const (
+	DefaultTimeout          = 30 * time.Second
+	DefaultPathCacheEntries = 16384
+)
+
+// Config configures a [Client]. Only Managers is required.
+type Config struct {
+	// Managers are the addresses of the managers, as host:port.
+	Managers []string
+	// TLSDirectory holds the client's certificate, its key and the certificate authority. Without it,
+	// connections are plaintext.
+	TLSDirectory string
+	// Credentials identify the caller. The default is the effective user and the groups of the process.
+	Credentials *Credentials
+	// Timeout bounds the retries of each request. The default is DefaultTimeout.
+	Timeout time.Duration
+	// DisablePathCache makes every call resolve its whole path on the servers, with one request per
+	// partition on the path. In return, no rename, rmdir, chmod or chown of a directory ever waits for
+	// this client. Set it for a client that is often suspended; see journal/client-path-cache.md.
+	DisablePathCache bool
+	// PathCacheEntries bounds the cached directories. The default is DefaultPathCacheEntries.
+	PathCacheEntries int
+	// Logger receives connection errors. The default discards them.
+	Logger *slog.Logger
+
+	// Network and Clock replace TCP and the system clock in the tests of this module.
+	Network rpc.Network
+	Clock   clock.Clock
+}
+
+// FileSystemOptions configure a new file system. A zero field selects its default.
+type FileSystemOptions struct {
+	// PartitionThreshold is the inode count at which a partition stops taking new directories.
+	PartitionThreshold uint64
+	// RangeSize is the count of inode numbers that a partition is granted at a time.
+	RangeSize uint64
+	// OpenPartitions fixes the count of partitions that take new directories. By default it follows the load.
+	OpenPartitions int
+}
+
+// Statistics count the work of a [Client] since Dial.
+type Statistics struct {
+	// RequestCount counts the reads, mutations and lease renewals sent to servers, retries included.
+	RequestCount uint64
+	// RetryCount counts the attempts after the first of a request, probes of other replicas included.
+	RetryCount uint64
+	// CacheHitCount counts the path components that the cache resolved, and CacheMissCount the lookups sent.
+	CacheHitCount  uint64
+	CacheMissCount uint64
+	// RenewalCount counts the requests sent only to renew an expired lease.
+	RenewalCount    uint64
+	RevocationCount uint64
+	// RouteRefreshCount counts the searches for a newer route.
+	RouteRefreshCount uint64
+	// CacheEntryCount is the current size of the path cache.
+	CacheEntryCount int
+}
+
+type counters struct {
+	requests, retries, cacheHits, cacheMisses, renewals, revocations, routeRefreshes atomic.Uint64
+}
+
+// Client holds the connections to one cluster and the path cache of all its file systems.
+type Client struct {
+	id          uint64
+	timeout     time.Duration
+	credentials Credentials
+	clock       clock.Clock
+	transport   *rpc.Transport
+	pool        *rpc.Pool
+	caller      *router.Caller
+	managers    *admin.Client
+	cache       *lease.Cache // nil if disabled
+	counters    counters
+	isPinned    atomic.Bool
+
+	// lifetime ends at Close, which then waits for the goroutines in tasks.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	tasks       sync.WaitGroup
+	isClosed    atomic.Bool
+
+	mutex         sync.Mutex
+	fileSystems   map[uint64]*fileSystemState
+	freeExchanges []*exchange
+}
+
+// Dial checks config and returns a client. Connections open on demand, so an unreachable cluster is
+// reported by the first call. The caller must call Close.
+func Dial(ctx context.Context, config Config) (*Client, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	managers, err := parseManagers(config.Managers)
+	if err != nil {
+		return nil, err
+	}
+	if config.Timeout < 0 || config.PathCacheEntries < 0 {
+		return nil, fmt.Errorf("Config.Timeout (%v) and Config.PathCacheEntries (%d) must not be negative: %w",
+			config.Timeout, config.PathCacheEntries, syscall.EINVAL)
+	}
+	c := &Client{
+		id: rand.Uint64() | 1, timeout: min(cmp.Or(config.Timeout, DefaultTimeout), math.MaxInt64/4),
+		clock: cmp.Or[clock.Clock](config.Clock, clock.System{}), fileSystems: map[uint64]*fileSystemState{},
+	}
+	if config.Credentials != nil {
+		c.credentials = *config.Credentials
+	} else if c.credentials, err = getProcessCredentials(); err != nil {
+		return nil, err
+	}
+	transportConfig := rpc.TransportConfig{
+		Network: config.Network, Local: rpc.Peer{Role: rpc.RoleClient, ClientID: c.id},
+		Logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+	}
+	if config.TLSDirectory != "" {
+		if transportConfig.TLS, err = rpc.LoadTLSConfig(config.TLSDirectory); err != nil {
+			return nil, err
+		}
+	}
+	var poolConfig rpc.PoolConfig
+	if !config.DisablePathCache {
+		c.cache = lease.NewCache(cmp.Or(config.PathCacheEntries, DefaultPathCacheEntries))
+		poolConfig.OnPush = c.handleRevocation
+	}
+	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
+	c.transport = rpc.NewTransport(transportConfig)
+	c.pool = c.transport.NewPool(poolConfig)
+	c.caller = router.NewCaller(c.pool, c.clock)
+	c.managers = admin.New(c.pool, managers)
+	return c, nil
+}
+
+// parseManagers ignores blank elements and the white space around an address.
+func parseManagers(addresses []string) (managers []string, err error) {
+	for _, address := range addresses {
+		if address = strings.TrimSpace(address); address == "" {
+			continue
+		}
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return nil, fmt.Errorf("manager address %q is not host:port: %w", address, syscall.EINVAL)
+		}
+		managers = append(managers, address)
+	}
+	if len(managers) == 0 {
+		return nil, fmt.Errorf("Config.Managers has no address: %w", syscall.EINVAL)
+	}
+	return managers, nil
+}
+
+func getProcessCredentials() (Credentials, error) {
+	credentials := Credentials{UID: uint32(os.Geteuid()), GID: uint32(os.Getegid())}
+	groups, err := os.Getgroups()
+	for _, group := range groups {
+		credentials.Groups = append(credentials.Groups, uint32(group))
+	}
+	return credentials, err
+}
+
+// Close returns the client's leases, so that nobody waits for them to expire, and closes its
+// connections. Calls in progress fail. The servers release retained inodes after their timeout.
+func (c *Client) Close() error {
+	c.mutex.Lock()
+	wasClosed := c.isClosed.Swap(true)
+	for _, state := range c.fileSystems {
+		state.stopRenewingRetained()
+	}
+	c.mutex.Unlock()
+	if wasClosed {
+		return nil
+	}
+	c.releaseLeases()
+	c.endLifetime()
+	c.pool.Close()
+	c.tasks.Wait()
+	return nil
+}
+
+// startTask runs task on a goroutine that Close interrupts and waits for, unless the client is closed.
+func (c *Client) startTask(timeout time.Duration, task func(ctx context.Context)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed.Load() {
+		return
+	}
+	c.tasks.Go(func() {
+		ctx, cancel := context.WithTimeout(c.lifetime, timeout)
+		defer cancel()
+		task(ctx)
+	})
+}
+
+// pinCluster ties the client to the cluster of the first server that responds. File system and partition
+// ids repeat between clusters, so another cluster at the same addresses must not be taken for this one.
+func (c *Client) pinCluster(ctx context.Context, address string) {
+	if c.isPinned.Load() {
+		return
+	}
+	if peer, err := c.pool.GetPeer(ctx, address); err == nil && !c.isPinned.Swap(true) {
+		c.transport.SetClusterID(peer.ClusterID)
+	}
+}
+
+// getInterruption returns the reason why a call must stop now, or nil.
+func (c *Client) getInterruption(ctx context.Context) error {
+	if c.isClosed.Load() {
+		return ErrClosed
+	}
+	return ctx.Err()
+}
+
+// Statistics returns the client's counters.
+func (c *Client) Statistics() Statistics {
+	statistics := Statistics{
+		RequestCount: c.counters.requests.Load(), RetryCount: c.counters.retries.Load(),
+		CacheHitCount: c.counters.cacheHits.Load(), CacheMissCount: c.counters.cacheMisses.Load(),
+		RenewalCount: c.counters.renewals.Load(), RevocationCount: c.counters.revocations.Load(),
+		RouteRefreshCount: c.counters.routeRefreshes.Load(),
+	}
+	if c.cache != nil {
+		statistics.CacheEntryCount = c.cache.Len()
+	}
+	return statistics
+}
+
+// Admin returns the client of the managers, for the commands of this module. It is not a stable API.
+func (c *Client) Admin() *admin.Client { return c.managers }
+
+// callManagers runs call with a context that also ends at the client's timeout and at Close.
+func (c *Client) callManagers(ctx context.Context, isMutation bool, call func(ctx context.Context) error) error {
+	if interruption := c.getInterruption(ctx); interruption != nil {
+		return newAbandonedError(false, nil, interruption)
+	}
+	bounded, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	defer context.AfterFunc(c.lifetime, cancel)()
+	return convertManagerError(ctx, isMutation, call(bounded))
+}
+
+// CreateFileSystem creates a file system whose root belongs to the client's user, and opens it.
+// It fails with EEXIST if the name is in use.
+func (c *Client) CreateFileSystem(ctx context.Context, name string, options FileSystemOptions) (*FileSystem, error) {
+	if options.OpenPartitions < 0 || options.OpenPartitions > math.MaxInt32 {
+		return nil, wrapPathError("create file system", name,
+			fmt.Errorf("FileSystemOptions.OpenPartitions (%d) is out of range: %w", options.OpenPartitions, syscall.EINVAL))
+	}
+	settings := &pb.FileSystemSettings{
+		ThresholdInodes: options.PartitionThreshold, RangeSize: options.RangeSize,
+		OpenPartitions: uint32(options.OpenPartitions), RootUid: c.credentials.UID, RootGid: c.credentials.GID,
+	}
+	var fileSystem *FileSystem
+	err := c.callManagers(ctx, true, func(ctx context.Context) error {
+		info, err := c.managers.CreateFileSystem(ctx, name, settings)
+		if err == nil {
+			fileSystem, err = c.attachFileSystem(ctx, info)
+		}
+		return err
+	})
+	return fileSystem, wrapPathError("create file system", name, err)
+}
+
+// OpenFileSystem returns the file system called name, or fails with ENOENT. It needs the managers;
+// calls on the result do not, except [FileSystem.StatFS].
+func (c *Client) OpenFileSystem(ctx context.Context, name string) (*FileSystem, error) {
+	var fileSystem *FileSystem
+	err := c.callManagers(ctx, false, func(ctx context.Context) error {
+		info, err := c.managers.GetFileSystem(ctx, name)
+		if err == nil {
+			fileSystem, err = c.attachFileSystem(ctx, info)
+		}
+		return err
+	})
+	return fileSystem, wrapPathError("open file system", name, err)
+}
+
+// attachFileSystem returns a handle on the one state that the client has for the file system.
+func (c *Client) attachFileSystem(ctx context.Context, info *pb.FileSystemInfo) (*FileSystem, error) {
+	c.mutex.Lock()
+	state := c.fileSystems[info.Id]
+	if state == nil {
+		state = &fileSystemState{client: c, id: info.Id, name: info.Name}
+		c.fileSystems[info.Id] = state
+	}
+	c.mutex.Unlock()
+	// A file system that is still being created has no route yet.
+	for table := (*route.Table)(nil); table.Version() == 0; table = state.route.Load() {
+		if err := state.fetchRouteFromManagers(ctx); err != nil {
+			return nil, err
+		}
+		if state.route.Load().Version() == 0 && router.Sleep(ctx, router.GetBackoff(0)) != nil {
+			return nil, fmt.Errorf("%w: the file system has no partition yet", admin.ErrUnavailable)
+		}
+	}
+	return newFileSystem(state, c.credentials), nil
+}
+
+// DeleteFileSystem deletes a file system with all its contents.
+func (c *Client) DeleteFileSystem(ctx context.Context, name string) error {
+	return wrapPathError("delete file system", name, c.callManagers(ctx, true, func(ctx context.Context) error {
+		return c.managers.DeleteFileSystem(ctx, name)
+	}))
+}
+
+// ListFileSystems returns the sorted names of the file systems that the client may access.
+func (c *Client) ListFileSystems(ctx context.Context) (names []string, err error) {
+	err = c.callManagers(ctx, false, func(ctx context.Context) error {
+		infos, err := c.managers.ListFileSystems(ctx)
+		for _, info := range infos {
+			names = append(names, info.Name)
+		}
+		return err
+	})
+	return names, err
+}

@@ -1,0 +1,53 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// deletedPageLimit keeps a page of the largest layouts within one frame.
+const deletedPageLimit = 100
+
+// ListDeleted iterates over the queue of deleted inodes that had a layout, in the order of their numbers.
+// An inode stays in the queue until [FileSystem.AcknowledgeDeleted]. A partition that fails yields an error,
+// and the iteration can continue with the next partition.
+func (f *FileSystem) ListDeleted(ctx context.Context) iter.Seq2[DeletedInode, error] {
+	return func(yield func(DeletedInode, error) bool) {
+		o := f.newOperation(ctx)
+		for next := RootInode; next != 0; {
+			deleted, hasMore, err := o.readDeleted(next)
+			if err != nil && (!yield(DeletedInode{}, wrapPathError("list deleted", o.name, err)) || o.client.getInterruption(ctx) != nil) {
+				return
+			}
+			for _, entry := range deleted {
+				if !yield(DeletedInode{Inode: entry.Inode, Layout: entry.Layout}, nil) {
+					return
+				}
+			}
+			if hasMore && len(deleted) > 0 {
+				next = deleted[len(deleted)-1].Inode + 1
+			} else {
+				entry, _ := o.findPartition(ctx, next)
+				next = entry.End
+			}
+		}
+	}
+}
+
+func (o *operation) readDeleted(first uint64) (deleted []*pb.DeletedInode, hasMore bool, err error) {
+	x := o.client.acquireExchange()
+	defer o.client.releaseExchange(x)
+	x.setRead(pb.ReadKind_READ_KIND_LIST_DELETED, first, "").Limit = deletedPageLimit
+	if err := o.execute(x); err != nil {
+		return nil, false, err
+	}
+	return x.response.Deleted, x.response.HasMore, nil
+}
+
+// AcknowledgeDeleted removes an inode from the queue of deleted inodes, once its contents are freed.
+func (f *FileSystem) AcknowledgeDeleted(ctx context.Context, number uint64) error {
+	o := f.newOperation(ctx)
+	return wrapPathError("acknowledge deleted", formatInode(number), o.mutateInode(pb.MutationKind_MUTATION_KIND_ACKNOWLEDGE_DELETED, number))
+}

@@ -1,0 +1,25 @@
+// Package client is the Go API of rangefs.
+//
+// [Dial] returns a [Client], and [Client.OpenFileSystem] a [FileSystem], whose methods follow package
+// os. Both are safe for concurrent use, and neither runs a goroutine while it is idle.
+//
+// # Paths
+//
+// Paths are resolved as on Linux. A name is up to 255 bytes other than '/' and NUL. Absolute paths and
+// absolute symbolic links start at the root of the file system. A method Xxx resolves a relative path
+// from the root, and XxxAt from the inode number in its directory argument. In an XxxAt call on an
+// existing inode, an empty path means that inode itself, whatever its type, as with AT_EMPTY_PATH.
+//
+// Directories on a path are cached under leases that the servers revoke before any change, so the
+// cache never gives a stale answer, and a call with a warm cache is one request at any depth.
+//
+// # Errors
+//
+// Errors are of type [*io/fs.PathError] or [*os.LinkError], and match one of these with [errors.Is]:
+//
+//   - a [syscall.Errno]: the final result. ESTALE means that an inode number no longer exists.
+//   - [ErrUnavailable]: the call had no effect and will have none. It is safe to repeat.
+//   - [ErrUnknownOutcome]: the mutation may have been applied, or may still be, at most once.
+//
+// The client retries through failovers by itself, until Config.Timeout or the end of the context.
+package client

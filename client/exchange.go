@@ -1,0 +1,135 @@
+package client
+
+import (
+	"math"
+	"syscall"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/inode"
+	"github.com/mulberry-render-works/rangefs/internal/router"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// maxFreeExchanges bounds the exchanges that a client keeps for reuse.
+const maxFreeExchanges = 16
+
+// exchange holds one request and its response, with every message that they refer to, so that a reused
+// exchange allocates nothing.
+type exchange struct {
+	request  pb.Request
+	read     pb.Read
+	session  pb.Session
+	mutation pb.Mutation
+	change   pb.AttributeChange
+	response pb.Response
+	// names is the storage of the request's names.
+	names []byte
+	// path is read.Path, to which grants refer.
+	path string
+
+	method pb.Method
+	// owner is the inode number that selects the partition.
+	owner  uint64
+	entry  *pb.RouteEntry
+	leader string
+	pass   router.Pass
+	// mayApply is set once an attempt of the mutation has ended without a definite answer.
+	mayApply bool
+}
+
+func (c *Client) acquireExchange() *exchange {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	last := len(c.freeExchanges) - 1
+	if last < 0 {
+		return new(exchange)
+	}
+	x := c.freeExchanges[last]
+	c.freeExchanges = c.freeExchanges[:last]
+	return x
+}
+
+// releaseExchange recycles x. Of its response, only Attributes is overwritten later.
+func (c *Client) releaseExchange(x *exchange) {
+	x.reset()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.freeExchanges) < maxFreeExchanges {
+		c.freeExchanges = append(c.freeExchanges, x)
+	}
+}
+
+func (x *exchange) reset() {
+	names, attributes := x.names[:0], x.response.Attributes[:0]
+	*x = exchange{}
+	x.names, x.response.Attributes = names, attributes
+}
+
+func (x *exchange) storeName(name string) []byte {
+	start := len(x.names)
+	x.names = append(x.names, name...)
+	return x.names[start:]
+}
+
+// setRead makes x a read, and returns it for further fields.
+func (x *exchange) setRead(kind pb.ReadKind, number uint64, path string) *pb.Read {
+	x.method, x.owner, x.path, x.request.Read = pb.Method_METHOD_READ, number, path, &x.read
+	x.read.Kind, x.read.Inode, x.read.Path = kind, number, x.storeName(path)
+	return &x.read
+}
+
+// setMutation makes x a mutation, and returns it for further fields.
+func (x *exchange) setMutation(kind pb.MutationKind, number uint64, name string) *pb.Mutation {
+	x.method, x.owner = pb.Method_METHOD_MUTATE, number
+	x.request.Mutation, x.request.Session = &x.mutation, &x.session
+	x.mutation.Kind, x.mutation.Inode, x.mutation.Name = kind, number, x.storeName(name)
+	return &x.mutation
+}
+
+func (x *exchange) isMutation() bool { return x.method == pb.Method_METHOD_MUTATE }
+
+// setChange adds the selected fields of change to the mutation.
+func (x *exchange) setChange(change *AttributeChange) error {
+	fields, encoded := change.Fields, &x.change
+	encoded.Fields, encoded.Mode, encoded.Uid, encoded.Gid = uint32(fields), change.Mode, change.UID, change.GID
+	encoded.Size = change.Size
+	if fields&FieldAccessTime != 0 {
+		encoded.AccessTime = toNanoseconds(change.AccessTime)
+	}
+	if fields&FieldModifyTime != 0 {
+		encoded.ModifyTime = toNanoseconds(change.ModifyTime)
+	}
+	if fields&FieldLayout != 0 {
+		if len(change.Layout) > inode.MaxValueLength {
+			return syscall.E2BIG
+		}
+		encoded.Layout = change.Layout
+	}
+	x.mutation.Change = encoded
+	return nil
+}
+
+// toNanoseconds clamps a time outside the years 1678 to 2262, as Linux does for the range of a file system.
+func toNanoseconds(instant time.Time) int64 {
+	switch {
+	case instant.Before(time.Unix(0, math.MinInt64)):
+		return math.MinInt64
+	case instant.After(time.Unix(0, math.MaxInt64)):
+		return math.MaxInt64
+	}
+	return instant.UnixNano()
+}
+
+// decodeEntry returns the inode of the response, or number if the response names none.
+func (x *exchange) decodeEntry(number uint64) (DirEntry, error) {
+	entry := DirEntry{Inode: x.response.Inode, HasAttributes: len(x.response.Attributes) > 0}
+	if entry.Inode == 0 {
+		entry.Inode = number
+	}
+	if !entry.HasAttributes {
+		entry.Attributes.Mode = inode.Type(x.response.Type).Mode()
+	} else if entry.Attributes.Decode(x.response.Attributes) != nil {
+		return DirEntry{}, errMalformedResponse
+	}
+	return entry, nil
+}

@@ -1,0 +1,96 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/route"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// FileSystem is a handle on one file system, with the credentials of one caller. It needs no Close.
+type FileSystem struct {
+	state       *fileSystemState
+	credentials pb.Credentials
+}
+
+// fileSystemState is shared by all handles that one client has on a file system.
+type fileSystemState struct {
+	client    *Client
+	id        uint64
+	name      string
+	route     atomic.Pointer[route.Table]
+	isDeleted atomic.Bool
+	// announcedVersion is the highest route version that a response has shown since the last refresh.
+	announcedVersion atomic.Uint64
+
+	mutex         sync.Mutex
+	refresh       refreshState
+	sessions      map[uint64]*session  // by partition id
+	retained      map[uint64]retention // by inode number
+	retainedTimer *time.Timer          // nil while retained is empty
+}
+
+func newFileSystem(state *fileSystemState, credentials Credentials) *FileSystem {
+	return &FileSystem{
+		state:       state,
+		credentials: pb.Credentials{Uid: credentials.UID, Gid: credentials.GID, Groups: credentials.Groups},
+	}
+}
+
+// Name returns the name of the file system.
+func (f *FileSystem) Name() string { return f.state.name }
+
+// ID returns the id of the file system, which its cluster never reuses.
+func (f *FileSystem) ID() uint64 { return f.state.id }
+
+// RouteVersion returns the version of the client's route. It never decreases.
+func (f *FileSystem) RouteVersion() uint64 { return f.state.route.Load().Version() }
+
+// Credentials returns the credentials of the calls through f. The caller must not modify Groups.
+func (f *FileSystem) Credentials() Credentials {
+	return Credentials{UID: f.credentials.Uid, GID: f.credentials.Gid, Groups: f.credentials.Groups}
+}
+
+// WithCredentials returns a handle whose calls are made with other credentials. It shares everything
+// else with f, and costs one small allocation.
+func (f *FileSystem) WithCredentials(credentials Credentials) *FileSystem {
+	return newFileSystem(f.state, credentials)
+}
+
+// StatFS returns the size of the file system. It asks the managers.
+func (f *FileSystem) StatFS(ctx context.Context) (usage Usage, err error) {
+	c := f.state.client
+	err = c.callManagers(ctx, false, func(ctx context.Context) error {
+		info, err := c.managers.GetFileSystem(ctx, f.state.name)
+		if err != nil {
+			return err
+		}
+		if info.Id != f.state.id {
+			return errFileSystemDeleted
+		}
+		usage = Usage{InodeCount: info.InodeCount, MetadataBytes: info.SizeBytes, PartitionCount: int(info.PartitionCount)}
+		return nil
+	})
+	return usage, wrapPathError("statfs", f.state.name, err)
+}
+
+// operation is the state of one call of the public API, which may take several requests.
+type operation struct {
+	*fileSystemState
+	ctx         context.Context
+	credentials *pb.Credentials
+	// symlinkCount counts the symbolic links followed in the current path.
+	symlinkCount int
+	bypassCache  bool
+	// lastParent is reused for the next path with the same parent, in a rename or a batch.
+	lastParent resolvedParent
+	// failures holds the partitions on which the call has given up, so that a batch waits for each only once.
+	failures map[uint64]error
+}
+
+func (f *FileSystem) newOperation(ctx context.Context) operation {
+	return operation{fileSystemState: f.state, ctx: ctx, credentials: &f.credentials}
+}

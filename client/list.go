@@ -1,0 +1,198 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"syscall"
+
+	"github.com/mulberry-render-works/rangefs/internal/inode"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+const defaultPageLimit = 1000
+
+// ReadDir returns every entry of a directory, sorted by name. Entries have attributes if the caller may
+// search the directory. For a large directory, use [FileSystem.List].
+func (f *FileSystem) ReadDir(ctx context.Context, path string) ([]DirEntry, error) {
+	return f.ReadDirAt(ctx, getStart(path), path)
+}
+
+// ReadDirAt is [FileSystem.ReadDir] relative to directory.
+func (f *FileSystem) ReadDirAt(ctx context.Context, directory uint64, path string) (entries []DirEntry, err error) {
+	for page, err := range f.listPages(ctx, directory, path, ListOptions{Limit: inode.MaxListingEntries}) {
+		if err != nil {
+			return entries, err
+		}
+		if entries == nil {
+			entries = page.Entries
+		} else {
+			entries = append(entries, page.Entries...)
+		}
+	}
+	return entries, nil
+}
+
+// List iterates over the entries of a directory in the order of their names, and holds one page at a
+// time. It yields exactly once each entry that exists throughout. An error is the last thing that it yields.
+func (f *FileSystem) List(ctx context.Context, path string, options ListOptions) iter.Seq2[DirEntry, error] {
+	return f.ListAt(ctx, getStart(path), path, options)
+}
+
+// ListAt is [FileSystem.List] relative to directory.
+func (f *FileSystem) ListAt(ctx context.Context, directory uint64, path string, options ListOptions) iter.Seq2[DirEntry, error] {
+	return func(yield func(DirEntry, error) bool) {
+		for page, err := range f.listPages(ctx, directory, path, options) {
+			if err != nil {
+				yield(DirEntry{}, err)
+				return
+			}
+			for _, entry := range page.Entries {
+				if !yield(entry, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// listPages resolves path once, so a listing continues if its directory is renamed.
+func (f *FileSystem) listPages(ctx context.Context, directory uint64, path string, options ListOptions) iter.Seq2[Page, error] {
+	return func(yield func(Page, error) bool) {
+		o := f.newOperation(ctx)
+		page, err := o.readPageAt(directory, path, options)
+		for yield(page, wrapPathError("readdir", path, err)) && err == nil && page.HasMore {
+			options.After = page.Next
+			page, err = o.readPage(page.Directory, options)
+		}
+	}
+}
+
+// ReadDirPage returns one page of a listing, with one request if all its inodes are in the directory's partition.
+func (f *FileSystem) ReadDirPage(ctx context.Context, path string, options ListOptions) (Page, error) {
+	return f.ReadDirPageAt(ctx, getStart(path), path, options)
+}
+
+// ReadDirPageAt is [FileSystem.ReadDirPage] relative to directory.
+func (f *FileSystem) ReadDirPageAt(ctx context.Context, directory uint64, path string, options ListOptions) (Page, error) {
+	o := f.newOperation(ctx)
+	page, err := o.readPageAt(directory, path, options)
+	return page, wrapPathError("readdir", path, err)
+}
+
+func (o *operation) readPageAt(directory uint64, path string, options ListOptions) (page Page, err error) {
+	err = o.applyToInode(directory, path, followSymlink, func(entry DirEntry) (err error) {
+		if path != "" && !entry.IsDir() {
+			return syscall.ENOTDIR
+		}
+		page, err = o.readPage(entry.Inode, options)
+		return err
+	})
+	return page, err
+}
+
+func (o *operation) readPage(directory uint64, options ListOptions) (Page, error) {
+	if len(options.After) > inode.MaxNameLength {
+		return Page{}, syscall.ENAMETOOLONG
+	}
+	kind, limit := pb.ReadKind_READ_KIND_LIST, min(options.Limit, inode.MaxListingEntries)
+	if options.NamesOnly {
+		kind = pb.ReadKind_READ_KIND_LIST_NAMES
+	}
+	if limit <= 0 {
+		limit = defaultPageLimit
+	}
+	x := o.client.acquireExchange()
+	defer o.client.releaseExchange(x)
+	x.setRead(kind, directory, options.After).Limit = uint32(limit)
+	if err := o.execute(x); err != nil {
+		return Page{}, err
+	}
+	entries, err := decodeListing(x.response.Value)
+	if err != nil || len(entries) == 0 {
+		return Page{Directory: directory, Next: options.After}, err
+	}
+	page := Page{Directory: directory, Entries: entries, HasMore: x.response.HasMore, Next: entries[len(entries)-1].name}
+	if !options.NamesOnly {
+		if err = o.addRemoteAttributes(&page); err != nil {
+			return Page{}, err
+		}
+	}
+	return page, nil
+}
+
+// decodeListing makes two allocations: the entries, and one string for all names.
+func decodeListing(listing []byte) ([]DirEntry, error) {
+	var encoded inode.ListingEntry
+	var err error
+	count := 0
+	for rest := listing; len(rest) > 0; count++ {
+		if rest, err = encoded.Decode(rest); err != nil {
+			return nil, errMalformedResponse
+		}
+	}
+	entries, text, rest := make([]DirEntry, count), string(listing), listing
+	for index := range entries {
+		nameStart := len(listing) - len(rest) + 1 // after the length byte
+		rest, _ = encoded.Decode(rest)
+		entry := &entries[index]
+		entry.name, entry.Inode = text[nameStart:nameStart+len(encoded.Name)], encoded.Number
+		entry.Attributes.Mode, entry.HasAttributes = encoded.Type.Mode(), len(encoded.Attributes) > 0
+		if entry.HasAttributes && entry.Attributes.Decode(encoded.Attributes) != nil {
+			return nil, errMalformedResponse
+		}
+	}
+	return entries, nil
+}
+
+// addRemoteAttributes completes the entries whose inodes are in other partitions, and removes those that
+// were unlinked meanwhile.
+func (o *operation) addRemoteAttributes(page *Page) error {
+	var remote []*DirEntry
+	for index := range page.Entries {
+		if !page.Entries[index].HasAttributes {
+			remote = append(remote, &page.Entries[index])
+		}
+	}
+	if len(remote) == 0 {
+		return nil
+	}
+	if len(remote) == len(page.Entries) && o.credentials.Uid != 0 {
+		// The server also omits attributes if the caller may read the directory but not search it.
+		if err := o.checkSearch(page.Directory); errors.Is(err, syscall.EACCES) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	var firstError error
+	o.fetchAttributes(remote, func(index int, err error) {
+		entry := remote[index]
+		if errors.Is(err, syscall.ESTALE) {
+			name := entry.name
+			*entry, err = o.stat(page.Directory, name, keepSymlink)
+			entry.name = name
+		}
+		if firstError == nil && !errors.Is(err, syscall.ENOENT) {
+			firstError = err
+		}
+	})
+	page.Entries = slices.DeleteFunc(page.Entries, func(entry DirEntry) bool { return !entry.HasAttributes })
+	return firstError
+}
+
+// fetchAttributes fills in the attributes of entries with pipelined requests, and reports each failure.
+func (o *operation) fetchAttributes(entries []*DirEntry, handleError func(index int, err error)) {
+	o.runPipeline(len(entries), func(index int, x *exchange) error {
+		x.setRead(pb.ReadKind_READ_KIND_GET_ATTRIBUTES, entries[index].Inode, "")
+		return nil
+	}, func(index int, x *exchange, err error) {
+		if err == nil && entries[index].Attributes.Decode(x.response.Attributes) != nil {
+			err = errMalformedResponse
+		}
+		if entries[index].HasAttributes = err == nil; err != nil {
+			handleError(index, err)
+		}
+	})
+}

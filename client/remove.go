@@ -1,0 +1,85 @@
+package client
+
+import (
+	"context"
+	"syscall"
+
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// Unlink removes a name that is not a directory.
+func (f *FileSystem) Unlink(ctx context.Context, path string) error {
+	return f.UnlinkAt(ctx, RootInode, path)
+}
+
+// UnlinkAt is [FileSystem.Unlink] relative to directory.
+func (f *FileSystem) UnlinkAt(ctx context.Context, directory uint64, path string) error {
+	return f.UnlinkAndRetain(ctx, directory, path, 0)
+}
+
+// UnlinkAndRetain is [FileSystem.UnlinkAt] for a file that the caller has open. If it removes the last link
+// of the inode number, that inode stays usable by number until [FileSystem.ReleaseInode], or until about
+// a minute after the client is gone.
+func (f *FileSystem) UnlinkAndRetain(ctx context.Context, directory uint64, path string, number uint64) error {
+	o := f.newOperation(ctx)
+	x := o.client.acquireExchange()
+	defer o.client.releaseExchange(x)
+	err := o.prepareUnlink(x, directory, path)
+	if err == nil {
+		err = o.executeRetaining(x, number)
+	}
+	return wrapPathError("unlink", path, err)
+}
+
+func (o *operation) prepareUnlink(x *exchange, directory uint64, path string) error {
+	last, err := o.resolveParent(directory, path)
+	switch {
+	case err != nil:
+		return err
+	case last.isOrdinary():
+		x.setMutation(pb.MutationKind_MUTATION_KIND_UNLINK, last.directory, last.name)
+		return nil
+	case last.isSpecial():
+		return o.failAfterParentSearch(last, syscall.EISDIR)
+	}
+	entry, err := o.lookupLast(last)
+	switch {
+	case err != nil:
+		return err
+	case entry.IsDir():
+		return syscall.EISDIR
+	}
+	return syscall.ENOTDIR
+}
+
+// Rmdir removes an empty directory.
+func (f *FileSystem) Rmdir(ctx context.Context, path string) error {
+	return f.RmdirAt(ctx, RootInode, path)
+}
+
+// RmdirAt is [FileSystem.Rmdir] relative to directory.
+func (f *FileSystem) RmdirAt(ctx context.Context, directory uint64, path string) error {
+	o := f.newOperation(ctx)
+	return wrapPathError("rmdir", path, o.removeDirectory(directory, path))
+}
+
+func (o *operation) removeDirectory(directory uint64, path string) error {
+	last, err := o.resolveParent(directory, path)
+	last.hasTrailingSlash = false
+	switch {
+	case err != nil:
+		return err
+	case last.name == "":
+		return syscall.EBUSY
+	case last.name == ".":
+		return o.failAfterSearch(last.directory, syscall.EINVAL)
+	case last.name == "..":
+		return o.failAfterSearch(last.directory, syscall.ENOTEMPTY)
+	case !last.isOrdinary():
+		return o.failAfterSearch(last.directory, syscall.ENAMETOOLONG)
+	}
+	x := o.client.acquireExchange()
+	defer o.client.releaseExchange(x)
+	x.setMutation(pb.MutationKind_MUTATION_KIND_RMDIR, last.directory, last.name)
+	return o.execute(x)
+}

@@ -1,0 +1,92 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// The flags of renameat2(2).
+const (
+	renameNoReplace = 1
+	renameExchange  = 2
+)
+
+// Rename moves oldPath to newPath atomically, replacing what is there, as rename(2) does.
+func (f *FileSystem) Rename(ctx context.Context, oldPath, newPath string) error {
+	return f.RenameAt(ctx, RootInode, oldPath, RootInode, newPath, RenameOptions{})
+}
+
+// RenameAt is [FileSystem.Rename] with each path relative to a directory, and with options.
+func (f *FileSystem) RenameAt(ctx context.Context, oldDirectory uint64, oldPath string, newDirectory uint64, newPath string, options RenameOptions) error {
+	o := f.newOperation(ctx)
+	return wrapLinkError("rename", oldPath, newPath, o.rename(oldDirectory, oldPath, newDirectory, newPath, options))
+}
+
+func (o *operation) rename(oldDirectory uint64, oldPath string, newDirectory uint64, newPath string, options RenameOptions) error {
+	if options.NoReplace && options.Exchange {
+		return syscall.EINVAL
+	}
+	source, err := o.resolveParent(oldDirectory, oldPath)
+	if err != nil {
+		return err
+	}
+	destination, err := o.resolveParent(newDirectory, newPath)
+	if err == nil && destination.directory == 0 {
+		err = syscall.ENOENT
+	}
+	if _, isErrno := errors.AsType[syscall.Errno](err); isErrno {
+		return o.failAfterParentSearch(source, err) // search permission on the source comes first
+	}
+	if err == nil && (!source.isOrdinary() || !destination.isOrdinary()) {
+		err = o.checkUnusualRename(source, destination, options)
+	}
+	if err != nil {
+		return err
+	}
+	x := o.client.acquireExchange()
+	defer o.client.releaseExchange(x)
+	mutation := x.setMutation(pb.MutationKind_MUTATION_KIND_RENAME, source.directory, source.name)
+	mutation.NewParent, mutation.NewName = destination.directory, x.storeName(destination.name)
+	if options.NoReplace {
+		mutation.Flags = renameNoReplace
+	} else if options.Exchange {
+		mutation.Flags = renameExchange
+	}
+	return o.executeRetaining(x, options.RetainInode)
+}
+
+// checkUnusualRename makes the checks of renameat2(2), in its order, up to those of trailing slashes.
+func (o *operation) checkUnusualRename(source, destination lastComponent, options RenameOptions) error {
+	for _, last := range [...]lastComponent{source, destination} {
+		if err := o.failAfterParentSearch(last, nil); err != nil {
+			return err
+		}
+	}
+	switch {
+	case source.isSpecial():
+		return syscall.EBUSY
+	case destination.isSpecial() && options.NoReplace:
+		return syscall.EEXIST
+	case destination.isSpecial():
+		return syscall.EBUSY
+	}
+	moved, err := o.lookupLast(source)
+	if err != nil {
+		return err
+	}
+	replaced, err := o.lookupLast(destination)
+	switch {
+	case err != nil && (options.Exchange || !errors.Is(err, syscall.ENOENT)):
+		return err
+	case err == nil && options.NoReplace:
+		return syscall.EEXIST
+	case options.Exchange && destination.hasTrailingSlash && !replaced.IsDir():
+		return syscall.ENOTDIR
+	case !moved.IsDir() && (source.hasTrailingSlash || destination.hasTrailingSlash && !options.Exchange):
+		return syscall.ENOTDIR
+	}
+	return nil
+}

@@ -1,0 +1,260 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"syscall"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/router"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+const (
+	// slowLeaderTimeout bounds the wait for one attempt while the other replicas still name its server
+	// as the leader. It exceeds the wait for a lease.
+	slowLeaderTimeout = 10 * time.Second
+	// After an overload refusal, the delay is the age of the request within these bounds, before jitter.
+	minOverloadBackoff = 50 * time.Millisecond
+	maxOverloadBackoff = time.Second
+	// routeSuspicionDelay is the age at which a request that a server keeps deferring checks the route.
+	routeSuspicionDelay = time.Second
+)
+
+var (
+	errWindowFull = fmt.Errorf("%d mutations of this client are unfinished in one partition", sessionWindow)
+	// errIndirect means that a mutation by name must be repeated by inode number.
+	errIndirect = fmt.Errorf("the name must be resolved by the client: %w", syscall.EIO)
+)
+
+// execute sends the request of x and retries it until it has a final result.
+func (o *operation) execute(x *exchange) error {
+	err := o.send(x, false)
+	if errors.Is(err, errWindowFull) {
+		err = o.waitAndSend(x)
+	}
+	if err != nil {
+		return err
+	}
+	return o.complete(x)
+}
+
+// waitAndSend polls for room in the session window, which is full only behind a stalled mutation.
+func (o *operation) waitAndSend(x *exchange) error {
+	startedAt := o.client.clock.Now()
+	for waited := time.Duration(0); waited < o.client.timeout; waited = o.client.clock.Now() - startedAt {
+		_ = router.Sleep(o.ctx, router.GetBackoff(waited)) // send reports the end of the context
+		if err := o.send(x, false); !errors.Is(err, errWindowFull) {
+			return err
+		}
+	}
+	return newAbandonedError(false, errWindowFull, nil)
+}
+
+// send routes x and starts a pass. Unless it fails, complete must follow. With isQueued, the write waits
+// for a flush of x.leader.
+func (o *operation) send(x *exchange, isQueued bool) error {
+	c := o.client
+	if interruption := c.getInterruption(o.ctx); interruption != nil {
+		return newAbandonedError(x.mayApply, nil, interruption)
+	}
+	if o.isDeleted.Load() {
+		return errFileSystemDeleted
+	}
+	entry, routeVersion := o.findPartition(o.ctx, x.owner)
+	if entry == nil {
+		return syscall.ENOENT // inode number 0
+	}
+	if x.entry != nil && x.entry.PartitionId != entry.PartitionId {
+		// Numbers never move, so the other partition never owned this one and applies no attempt.
+		o.endMutation(x)
+		x.mayApply = false
+	}
+	if cause := o.failures[entry.PartitionId]; cause != nil && x.entry == nil {
+		return newAbandonedError(false, cause, nil)
+	}
+	x.entry, x.leader = entry, c.caller.GetLeader(entry)
+	x.request.FileSystemId, x.request.RouteVersion, x.request.Credentials = o.id, routeVersion, o.credentials
+	if !x.isMutation() {
+		x.request.RenewLease = c.cache != nil && c.cache.NeedsRenewal(x.leader, c.clock.Now())
+	} else if x.session.Sequence == 0 && !o.beginSequence(entry.PartitionId, &x.session) {
+		return errWindowFull
+	}
+	c.counters.requests.Add(1)
+	if isQueued {
+		c.caller.Queue(&x.pass, x.leader, entry, x.method, &x.request, &x.response)
+	} else {
+		c.caller.Start(&x.pass, x.leader, entry, x.method, &x.request, &x.response)
+	}
+	return nil
+}
+
+func (o *operation) endMutation(x *exchange) {
+	if x.session.Sequence != 0 {
+		o.endSequence(x.entry.PartitionId, x.session.Sequence)
+		x.session.Sequence = 0
+	}
+}
+
+// complete waits for the final result of a request that was sent. An errno is returned as the error.
+func (o *operation) complete(x *exchange) error {
+	defer o.endMutation(x)
+	c := o.client
+	startedAt, timeout := x.pass.StartedAt(), c.timeout
+	if o.failures[x.entry.PartitionId] != nil {
+		timeout = 0
+	}
+	for {
+		outcome, cause := o.waitForPass(x, startedAt+timeout)
+		if cause == nil {
+			if isFinal, err := o.getResult(x); isFinal {
+				return err
+			}
+			cause = fmt.Errorf("partition %d at %s: %s", x.entry.PartitionId, outcome.Address, describeRefusal(&x.response))
+		} else if outcome.Address == "" && !x.mayApply && rpc.IsConfigurationError(cause) {
+			return cause
+		} else {
+			x.response.Status = pb.Status_STATUS_NOT_LEADER
+		}
+		for isSent := false; !isSent; {
+			age := c.clock.Now() - startedAt
+			if age < timeout && c.getInterruption(o.ctx) == nil {
+				delay := o.prepareRetry(x, outcome.Address, cause, age)
+				_ = router.Sleep(o.ctx, min(delay, timeout-age)) // the end of the context is checked next
+			}
+			if interruption := c.getInterruption(o.ctx); interruption != nil || c.clock.Now()-startedAt >= timeout {
+				return o.abandon(x, cause, interruption)
+			}
+			c.counters.retries.Add(1)
+			switch err := o.send(x, false); {
+			case errors.Is(err, errWindowFull):
+				cause, x.response.Status = err, pb.Status_STATUS_RETRY
+			case err != nil:
+				return err
+			default:
+				isSent = true
+			}
+		}
+	}
+}
+
+// waitForPass waits for a leader's response, and records what it shows.
+func (o *operation) waitForPass(x *exchange, deadline time.Duration) (router.Outcome, error) {
+	c := o.client
+	outcome, err := x.pass.Wait(o.ctx, min(deadline-x.pass.StartedAt(), slowLeaderTimeout))
+	if count := uint64(outcome.ExtraAttemptCount); count > 0 {
+		c.counters.requests.Add(count)
+		c.counters.retries.Add(count)
+	}
+	if x.isMutation() && (outcome.MayHaveExecuted || err == nil && x.response.Status == pb.Status_STATUS_UNKNOWN_OUTCOME) {
+		x.mayApply = true
+	}
+	if err == nil {
+		c.pinCluster(o.ctx, outcome.Address)
+		o.observeResponse(x.entry.PartitionId, outcome.Address, &x.response)
+		o.applyLeaseStatus(x, outcome)
+	}
+	return outcome, err
+}
+
+// getResult reports whether the response ends the request, and if so with which error.
+func (o *operation) getResult(x *exchange) (isFinal bool, err error) {
+	switch response := &x.response; response.Status {
+	case pb.Status_STATUS_OK:
+		if response.Errno != 0 {
+			return true, syscall.Errno(response.Errno)
+		}
+		return true, nil
+	case pb.Status_STATUS_INDIRECT:
+		return true, errIndirect
+	case pb.Status_STATUS_INVALID, pb.Status_STATUS_SESSION_EXPIRED:
+		if x.mayApply {
+			return true, newAbandonedError(true, errors.New(describeRefusal(response)), nil)
+		}
+		if response.Status == pb.Status_STATUS_INVALID {
+			return true, fmt.Errorf("%s: %w", describeRefusal(response), syscall.EINVAL)
+		}
+	}
+	return false, nil
+}
+
+// prepareRetry repairs what made an attempt fail, and returns the delay before the next.
+func (o *operation) prepareRetry(x *exchange, responder string, cause error, age time.Duration) time.Duration {
+	status, staleVersion := x.response.Status, x.request.RouteVersion
+	switch {
+	case status == pb.Status_STATUS_OVERLOADED || errors.Is(cause, rpc.ErrOverloaded):
+		limit := min(max(age, minOverloadBackoff), maxOverloadBackoff)
+		return limit - rand.N(limit/2)
+	case status == pb.Status_STATUS_SESSION_EXPIRED:
+		o.endMutation(x)
+		if x.response.AppliedIndex > x.session.ObservedIndex {
+			return 0
+		}
+	case status == pb.Status_STATUS_REDIRECT:
+		if o.refreshRoute(o.ctx, staleVersion, reasonRedirected, responder) {
+			return 0
+		}
+	case status == pb.Status_STATUS_NOT_LEADER || age >= routeSuspicionDelay:
+		if o.refreshRoute(o.ctx, staleVersion, reasonFailed, responder) {
+			return 0
+		}
+	}
+	return router.GetBackoff(age)
+}
+
+func (o *operation) abandon(x *exchange, cause, interruption error) error {
+	if o.failures == nil {
+		o.failures = map[uint64]error{}
+	}
+	if o.failures[x.entry.PartitionId] == nil {
+		o.failures[x.entry.PartitionId] = cause
+	}
+	return newAbandonedError(x.mayApply, cause, interruption)
+}
+
+func describeRefusal(response *pb.Response) string {
+	if response.Message != "" {
+		return response.Message
+	}
+	switch response.Status {
+	case pb.Status_STATUS_REDIRECT:
+		return "the partition does not own the inode number"
+	case pb.Status_STATUS_OVERLOADED:
+		return "the server is overloaded"
+	case pb.Status_STATUS_UNKNOWN_OUTCOME:
+		return "leadership was lost before the mutation committed"
+	case pb.Status_STATUS_SESSION_EXPIRED:
+		return "the session has expired"
+	default:
+		return "refused with " + response.Status.String()
+	}
+}
+
+// readValue executes a read whose result is Response.value.
+func (o *operation) readValue(kind pb.ReadKind, number uint64, name string) ([]byte, error) {
+	x := o.client.acquireExchange()
+	defer o.client.releaseExchange(x)
+	x.setRead(kind, number, name)
+	if err := o.execute(x); err != nil {
+		return nil, err
+	}
+	return x.response.Value, nil
+}
+
+// mutateInode executes a mutation that takes only an inode number.
+func (o *operation) mutateInode(kind pb.MutationKind, number uint64) error {
+	x := o.client.acquireExchange()
+	defer o.client.releaseExchange(x)
+	x.setMutation(kind, number, "")
+	return o.execute(x)
+}
+
+// executeForEntry executes a request that returns an inode. number is its inode number, if that is known.
+func (o *operation) executeForEntry(x *exchange, number uint64) (DirEntry, error) {
+	if err := o.execute(x); err != nil {
+		return DirEntry{}, err
+	}
+	return x.decodeEntry(number)
+}

@@ -1,0 +1,208 @@
+package client
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/mulberry-render-works/rangefs/internal/inode"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+const (
+	// maxSymlinkCount bounds the symbolic links that one path may follow, as on Linux.
+	maxSymlinkCount = 40
+	// maxStaleCount bounds the lookups of a name whose inode is deleted each time before it can be used.
+	maxStaleCount = 100
+)
+
+// symlinkPolicy says what a symbolic link in the last component stands for.
+type symlinkPolicy bool
+
+const (
+	followSymlink symlinkPolicy = true
+	keepSymlink   symlinkPolicy = false
+)
+
+// applyToInode resolves path and calls apply with its inode. It repeats both if the inode is deleted in
+// between, since the name may have been replaced. For an empty path, the entry has only the number.
+func (o *operation) applyToInode(directory uint64, path string, policy symlinkPolicy, apply func(DirEntry) error) error {
+	if path == "" {
+		return apply(DirEntry{Inode: directory})
+	}
+	for staleCount := 0; ; staleCount++ {
+		o.symlinkCount = 0
+		entry, err := o.resolve(directory, path, policy)
+		if err != nil {
+			return err
+		}
+		if err = apply(entry); !errors.Is(err, syscall.ESTALE) || staleCount == maxStaleCount {
+			o.bypassCache = false
+			return err
+		}
+		o.bypassCache = true
+	}
+}
+
+// resolve returns the inode of path. It has attributes only if the last lookup returned them.
+func (o *operation) resolve(directory uint64, path string, policy symlinkPolicy) (DirEntry, error) {
+	parsed, err := parsePath(directory, path)
+	if err != nil {
+		return DirEntry{}, err
+	}
+	if parsed.hasTrailingSlash {
+		return o.walkToDirectory(parsed.directory, parsed.components)
+	}
+	return o.walk(parsed.directory, parsed.components, policy)
+}
+
+func (o *operation) walkToDirectory(directory uint64, components string) (DirEntry, error) {
+	entry, err := o.walk(directory, components, followSymlink)
+	if err == nil && !entry.IsDir() {
+		return DirEntry{}, syscall.ENOTDIR
+	}
+	return entry, err
+}
+
+// walk alternates between the cache and lookups, each of which resolves the components of one partition.
+func (o *operation) walk(directory uint64, components string, policy symlinkPolicy) (DirEntry, error) {
+	for {
+		prefix := o.resolveCached(directory, components)
+		directory, components = prefix.Directory, prefix.Rest
+		if prefix.IsDenied {
+			return DirEntry{}, syscall.EACCES
+		}
+		if components == "" {
+			return DirEntry{Inode: directory, Attributes: Attributes{Mode: syscall.S_IFDIR}}, nil
+		}
+		step, err := o.lookup(directory, components)
+		if err != nil {
+			return DirEntry{}, err
+		}
+		entry := step.entry
+		resolved, rest := splitAfter(components, step.resolvedCount)
+		if entry.Attributes.Type() == inode.TypeSymlink && (rest != "" || policy == followSymlink) {
+			if parent, _ := splitLast(resolved); parent != "" {
+				// The target is relative to the directory of the link, which the response does not name.
+				if entry, err = o.walkToDirectory(directory, parent); err != nil {
+					return DirEntry{}, err
+				}
+				directory, components = entry.Inode, components[len(parent)+1:]
+				continue
+			}
+			entry, err = o.resolveSymlink(directory, step)
+			if errors.Is(err, syscall.ESTALE) && !o.isDeleted.Load() {
+				continue // the link was deleted after the lookup; symlinkCount bounds the repetitions
+			}
+			if err != nil {
+				return DirEntry{}, err
+			}
+		}
+		if rest == "" {
+			return entry, nil
+		}
+		if !entry.IsDir() {
+			return DirEntry{}, syscall.ENOTDIR
+		}
+		directory, components = entry.Inode, rest
+	}
+}
+
+// lookupStep is the result of one lookup request.
+type lookupStep struct {
+	entry         DirEntry
+	resolvedCount uint32
+	// target is set if entry is a symbolic link in the same partition.
+	target []byte
+}
+
+func (o *operation) lookup(directory uint64, components string) (lookupStep, error) {
+	if components = trimAtLongName(components); components == "" {
+		return lookupStep{}, o.failAfterSearch(directory, syscall.ENAMETOOLONG)
+	}
+	x := o.client.acquireExchange()
+	defer o.client.releaseExchange(x)
+	o.setLookup(x, directory, components)
+	entry, err := o.executeForEntry(x, 0)
+	if err == nil && (entry.Inode == 0 || x.response.ResolvedCount == 0) {
+		err = errMalformedResponse
+	}
+	return lookupStep{entry: entry, resolvedCount: x.response.ResolvedCount, target: x.response.Value}, err
+}
+
+func (o *operation) setLookup(x *exchange, directory uint64, components string) {
+	o.client.counters.cacheMisses.Add(1)
+	x.setRead(pb.ReadKind_READ_KIND_LOOKUP, directory, components).RequestGrants = o.client.cache != nil
+}
+
+func (o *operation) resolveSymlink(directory uint64, link lookupStep) (DirEntry, error) {
+	if o.symlinkCount++; o.symlinkCount > maxSymlinkCount {
+		return DirEntry{}, syscall.ELOOP
+	}
+	if len(link.target) == 0 {
+		var err error
+		if link.target, err = o.readValue(pb.ReadKind_READ_KIND_READ_LINK, link.entry.Inode, ""); err != nil {
+			return DirEntry{}, err
+		}
+	}
+	return o.resolve(directory, string(link.target), followSymlink)
+}
+
+// checkSearch fails unless directory is a directory that the caller may search.
+func (o *operation) checkSearch(directory uint64) error {
+	_, err := o.readValue(pb.ReadKind_READ_KIND_LOOKUP, directory, ".")
+	return err
+}
+
+// failAfterSearch returns err, unless the check that Linux makes before it looks at a name fails first.
+func (o *operation) failAfterSearch(directory uint64, err error) error {
+	if searchError := o.checkSearch(directory); searchError != nil {
+		return searchError
+	}
+	return err
+}
+
+// lastComponent is the name that a mutation acts on. The server checks search permission on directory.
+type lastComponent struct {
+	directory uint64
+	// name is empty for the root.
+	name             string
+	hasTrailingSlash bool
+}
+
+// isSpecial reports whether the component names no dentry.
+func (l lastComponent) isSpecial() bool { return l.name == "" || l.name == "." || l.name == ".." }
+
+// isOrdinary reports whether the server alone decides the result.
+func (l lastComponent) isOrdinary() bool {
+	return !l.isSpecial() && !l.hasTrailingSlash && len(l.name) <= inode.MaxNameLength
+}
+
+// resolvedParent records that components lead from start to directory.
+type resolvedParent struct {
+	start      uint64
+	components string
+	directory  uint64
+}
+
+// resolveParent resolves all but the last component of path.
+func (o *operation) resolveParent(directory uint64, path string) (lastComponent, error) {
+	parsed, err := parsePath(directory, path)
+	if err != nil {
+		return lastComponent{}, err
+	}
+	parent, name := splitLast(parsed.components)
+	if o.lastParent.start != parsed.directory || o.lastParent.components != parent {
+		o.symlinkCount = 0
+		entry, err := o.walkToDirectory(parsed.directory, parent)
+		if err != nil {
+			return lastComponent{}, err
+		}
+		o.lastParent = resolvedParent{start: parsed.directory, components: parent, directory: entry.Inode}
+	}
+	return lastComponent{directory: o.lastParent.directory, name: name, hasTrailingSlash: parsed.hasTrailingSlash}, nil
+}
+
+// lookupLast returns the inode of a component that is not special, without following a symbolic link.
+func (o *operation) lookupLast(last lastComponent) (DirEntry, error) {
+	return o.walk(last.directory, last.name, keepSymlink)
+}

@@ -1,0 +1,139 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// retainedRenewalInterval is a quarter of the time after which a partition releases a silent client's inodes.
+const retainedRenewalInterval = 15 * time.Second
+
+// executeRetaining executes an unlink or a rename that retains the inode number, unless that is zero.
+func (o *operation) executeRetaining(x *exchange, number uint64) error {
+	x.mutation.RetainInode = number
+	isNew := number != 0 && o.addRetained(number)
+	err := o.execute(x)
+	if isNew && err != nil && !errors.Is(err, ErrUnknownOutcome) {
+		o.removeRetained(number)
+	}
+	return err
+}
+
+// ReleaseInode ends the retention of an inode, which is deleted if it has no link. It sends nothing if
+// the inode is not retained. If it gives up, the client repeats the release in the background.
+func (f *FileSystem) ReleaseInode(ctx context.Context, number uint64) error {
+	o := f.newOperation(ctx)
+	o.mutex.Lock()
+	_, isRetained := o.retained[number]
+	if isRetained {
+		o.retained[number] = retentionReleasing
+	}
+	o.mutex.Unlock()
+	if !isRetained {
+		return nil
+	}
+	return wrapPathError("release", formatInode(number), o.releaseRetained(number))
+}
+
+func (o *operation) releaseRetained(number uint64) error {
+	err := o.mutateInode(pb.MutationKind_MUTATION_KIND_RELEASE_RETAINED, number)
+	if !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrUnknownOutcome) {
+		o.removeRetained(number)
+	}
+	return err
+}
+
+// retention is the state of one retained inode.
+type retention uint8
+
+const (
+	retentionHeld retention = iota
+	// retentionReleasing: the release has not been confirmed, so each renewal repeats it.
+	retentionReleasing
+)
+
+// addRetained reports whether number was not retained before.
+func (s *fileSystemState) addRetained(number uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, isRetained := s.retained[number]
+	if s.retained == nil {
+		s.retained = map[uint64]retention{}
+	}
+	s.retained[number] = retentionHeld
+	if s.retainedTimer == nil && !s.client.isClosed.Load() {
+		s.retainedTimer = time.AfterFunc(retainedRenewalInterval, func() {
+			s.client.startTask(retainedRenewalInterval, s.renewRetained)
+		})
+	}
+	return !isRetained
+}
+
+func (s *fileSystemState) removeRetained(number uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.retained, number)
+	if len(s.retained) == 0 {
+		s.stopRetainedTimer()
+	}
+}
+
+func (s *fileSystemState) stopRenewingRetained() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.stopRetainedTimer()
+}
+
+// stopRetainedTimer requires s.mutex.
+func (s *fileSystemState) stopRetainedTimer() {
+	if s.retainedTimer != nil {
+		s.retainedTimer.Stop()
+		s.retainedTimer = nil
+	}
+}
+
+// renewRetained renews in every partition at once, so that one which is down delays no other. A failure
+// is repaired by the next round.
+func (s *fileSystemState) renewRetained(ctx context.Context) {
+	s.mutex.Lock()
+	retained := maps.Clone(s.retained)
+	if s.retainedTimer != nil {
+		s.retainedTimer.Reset(retainedRenewalInterval)
+	}
+	s.mutex.Unlock()
+	byPartition := map[uint64][]uint64{}
+	for _, number := range slices.Sorted(maps.Keys(retained)) {
+		entry, _ := s.findPartition(ctx, number)
+		byPartition[entry.PartitionId] = append(byPartition[entry.PartitionId], number)
+	}
+	fileSystem := newFileSystem(s, s.client.credentials)
+	var group sync.WaitGroup
+	for _, numbers := range byPartition {
+		group.Go(func() {
+			o := fileSystem.newOperation(ctx)
+			var renewedPartition uint64
+			for _, number := range numbers {
+				// A stale tail may stand for several partitions, which the first redirect reveals.
+				if retained[number] == retentionHeld && s.route.Load().Lookup(number).PartitionId != renewedPartition {
+					_ = o.mutateInode(pb.MutationKind_MUTATION_KIND_RENEW_RETAINED, number)
+					renewedPartition = s.route.Load().Lookup(number).PartitionId
+				}
+			}
+			for _, number := range numbers {
+				if retained[number] == retentionReleasing {
+					_ = o.releaseRetained(number)
+				}
+			}
+		})
+	}
+	group.Wait()
+}
+
+func formatInode(number uint64) string { return "inode " + strconv.FormatUint(number, 10) }

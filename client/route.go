@@ -1,0 +1,175 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/route"
+	"github.com/mulberry-render-works/rangefs/internal/router"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+const (
+	// refreshInterval follows a refresh that found no newer route.
+	refreshInterval = 50 * time.Millisecond
+	// refreshServerCount bounds the servers that one refresh asks.
+	refreshServerCount = 3
+	// While refreshes find nothing, the interval between requests to the managers doubles up to
+	// maxManagerInterval, so that the clients of a lost partition do not overload them.
+	maxManagerInterval = 3 * time.Second
+	managerTimeout     = 3 * time.Second
+)
+
+// refreshState lets one call at a time refresh the route of a file system, at a bounded rate.
+type refreshState struct {
+	// announcer is the server that showed announcedVersion.
+	announcer string
+	// done is closed at the end of the refresh in progress, and nil without one.
+	done            chan struct{}
+	nextRefreshAt   time.Duration
+	nextManagerAt   time.Duration
+	managerInterval time.Duration
+}
+
+// refreshReason is the evidence that a route is stale.
+type refreshReason int
+
+const (
+	// reasonAnnounced: a response showed a newer version. Only its sender is asked.
+	reasonAnnounced refreshReason = iota
+	// reasonRedirected: a partition does not own an inode number.
+	reasonRedirected
+	// reasonFailed: a partition did not respond, perhaps because its replicas moved.
+	reasonFailed
+)
+
+// findPartition returns the entry that owns number, and the version of its route. Only the range of the
+// tail can shrink, so a newer route is fetched only before the tail is used.
+func (s *fileSystemState) findPartition(ctx context.Context, number uint64) (*pb.RouteEntry, uint64) {
+	table := s.route.Load()
+	entry := table.Lookup(number)
+	if entry != nil && entry.End == 0 && s.announcedVersion.Load() > table.Version() {
+		s.refreshRoute(ctx, table.Version(), reasonAnnounced, "")
+		table = s.route.Load()
+		entry = table.Lookup(number)
+	}
+	return entry, table.Version()
+}
+
+// refreshRoute looks for a route newer than staleVersion: at firstServer if that is not empty, at other
+// servers, and then at the managers. It reports whether the client now has one.
+func (s *fileSystemState) refreshRoute(ctx context.Context, staleVersion uint64, reason refreshReason, firstServer string) bool {
+	isFresh := func() bool { return s.route.Load().Version() > staleVersion }
+	now := s.client.clock.Now()
+	s.mutex.Lock()
+	state := s.refresh
+	isOwner := state.done == nil && now >= state.nextRefreshAt && !isFresh()
+	if isOwner {
+		s.refresh.done = make(chan struct{})
+	}
+	s.mutex.Unlock()
+	if !isOwner {
+		// Only a redirected call has nothing better to do than to wait.
+		if state.done != nil && reason == reasonRedirected && !isFresh() {
+			select {
+			case <-state.done:
+			case <-ctx.Done():
+			}
+		}
+		return isFresh()
+	}
+
+	s.client.counters.routeRefreshes.Add(1)
+	s.announcedVersion.Store(0)
+	servers := []string{state.announcer}
+	if reason != reasonAnnounced {
+		servers = s.chooseRouteServers(firstServer)
+	}
+	for _, address := range servers {
+		if !isFresh() {
+			s.fetchRouteFromServer(ctx, address)
+		}
+	}
+	asksManagers := !isFresh() && reason != reasonAnnounced && now >= state.nextManagerAt
+	if asksManagers {
+		bounded, cancel := context.WithTimeout(ctx, min(managerTimeout, s.client.timeout))
+		if err := s.fetchRouteFromManagers(bounded); errors.Is(err, syscall.ENOENT) {
+			s.isDeleted.Store(true)
+		}
+		cancel()
+	}
+	s.endRefresh(isFresh(), asksManagers)
+	return isFresh()
+}
+
+func (s *fileSystemState) endRefresh(isFresh, askedManagers bool) {
+	now := s.client.clock.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	state := &s.refresh
+	close(state.done)
+	state.done = nil
+	if isFresh {
+		*state = refreshState{announcer: state.announcer}
+		return
+	}
+	state.nextRefreshAt = now + refreshInterval
+	if askedManagers {
+		state.managerInterval = min(max(2*state.managerInterval, 2*refreshInterval), maxManagerInterval)
+		state.nextManagerAt = now + state.managerInterval
+	}
+}
+
+// chooseRouteServers returns firstServer, unless it is empty, and random servers of the file system.
+func (s *fileSystemState) chooseRouteServers(firstServer string) (servers []string) {
+	if firstServer != "" {
+		servers = append(servers, firstServer)
+	}
+	entries := s.route.Load().Entries()
+	for draw := 0; draw < 4*refreshServerCount && len(servers) < refreshServerCount; draw++ {
+		replicas := entries[rand.IntN(len(entries))].Replicas
+		if len(replicas) == 0 {
+			continue
+		}
+		if address := replicas[rand.IntN(len(replicas))].Address; !slices.Contains(servers, address) {
+			servers = append(servers, address)
+		}
+	}
+	return servers
+}
+
+// fetchRouteFromServer ignores errors, since the caller goes on to the next source.
+func (s *fileSystemState) fetchRouteFromServer(ctx context.Context, address string) {
+	delta, err := route.Fetch(s.id, s.route.Load().Version(), func(request *pb.RouteRequest) (*pb.RouteDelta, error) {
+		page := new(pb.RouteDelta)
+		call := s.client.pool.Start(address, rpc.Method(pb.Method_METHOD_GET_ROUTE), request, page)
+		defer call.Cancel()
+		return page, call.Wait(ctx, router.SilenceTimeout)
+	})
+	if err == nil {
+		_ = s.applyRouteDelta(delta)
+	}
+}
+
+func (s *fileSystemState) fetchRouteFromManagers(ctx context.Context) error {
+	delta, err := s.client.managers.GetRoute(ctx, s.id, s.route.Load().Version())
+	if err != nil {
+		return err
+	}
+	return s.applyRouteDelta(delta)
+}
+
+func (s *fileSystemState) applyRouteDelta(delta *pb.RouteDelta) error {
+	for {
+		table := s.route.Load()
+		next, err := table.Apply(delta)
+		if err != nil || s.route.CompareAndSwap(table, next) {
+			return err
+		}
+	}
+}

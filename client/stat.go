@@ -1,0 +1,90 @@
+package client
+
+import (
+	"context"
+	"path"
+	"syscall"
+
+	"github.com/mulberry-render-works/rangefs/internal/inode"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// Stat returns the attributes of path, following a symbolic link.
+func (f *FileSystem) Stat(ctx context.Context, path string) (FileInfo, error) {
+	return f.StatAt(ctx, getStart(path), path)
+}
+
+// StatAt is [FileSystem.Stat] relative to directory.
+func (f *FileSystem) StatAt(ctx context.Context, directory uint64, path string) (FileInfo, error) {
+	o := f.newOperation(ctx)
+	entry, err := o.stat(directory, path, followSymlink)
+	return newFileInfo(path, entry, err), wrapPathError("stat", path, err)
+}
+
+// Lstat returns the attributes of path, which may be a symbolic link.
+func (f *FileSystem) Lstat(ctx context.Context, path string) (FileInfo, error) {
+	return f.LstatAt(ctx, getStart(path), path)
+}
+
+// LstatAt is [FileSystem.Lstat] relative to directory.
+func (f *FileSystem) LstatAt(ctx context.Context, directory uint64, path string) (FileInfo, error) {
+	o := f.newOperation(ctx)
+	entry, err := o.stat(directory, path, keepSymlink)
+	return newFileInfo(path, entry, err), wrapPathError("lstat", path, err)
+}
+
+// LookupAt is [FileSystem.LstatAt], except that the result for a directory may lack attributes. It sends
+// no request for a cached directory.
+func (f *FileSystem) LookupAt(ctx context.Context, directory uint64, relativePath string) (DirEntry, error) {
+	o := f.newOperation(ctx)
+	var result DirEntry
+	err := o.applyToInode(directory, relativePath, keepSymlink, func(entry DirEntry) (err error) {
+		if result = entry; !entry.IsDir() {
+			result, err = o.ensureAttributes(entry)
+		}
+		return err
+	})
+	if err != nil {
+		return DirEntry{}, wrapPathError("lookup", relativePath, err)
+	}
+	result.name = path.Base(relativePath)
+	return result, nil
+}
+
+func (o *operation) stat(directory uint64, path string, policy symlinkPolicy) (result DirEntry, err error) {
+	err = o.applyToInode(directory, path, policy, func(entry DirEntry) (err error) {
+		result, err = o.ensureAttributes(entry)
+		return err
+	})
+	return result, err
+}
+
+// ensureAttributes fetches the attributes of entry if it has none.
+func (o *operation) ensureAttributes(entry DirEntry) (DirEntry, error) {
+	if entry.HasAttributes {
+		return entry, nil
+	}
+	x := o.client.acquireExchange()
+	defer o.client.releaseExchange(x)
+	x.setRead(pb.ReadKind_READ_KIND_GET_ATTRIBUTES, entry.Inode, "")
+	return o.executeForEntry(x, entry.Inode)
+}
+
+// Readlink returns the target of a symbolic link.
+func (f *FileSystem) Readlink(ctx context.Context, path string) (string, error) {
+	return f.ReadlinkAt(ctx, getStart(path), path)
+}
+
+// ReadlinkAt is [FileSystem.Readlink] relative to directory.
+func (f *FileSystem) ReadlinkAt(ctx context.Context, directory uint64, path string) (string, error) {
+	o := f.newOperation(ctx)
+	var target []byte
+	err := o.applyToInode(directory, path, keepSymlink, func(entry DirEntry) (err error) {
+		if path != "" && entry.Attributes.Type() != inode.TypeSymlink {
+			return syscall.EINVAL
+		}
+		target, err = o.readValue(pb.ReadKind_READ_KIND_READ_LINK, entry.Inode, "")
+		return err
+	})
+	return string(target), wrapPathError("readlink", path, err)
+}

@@ -1,0 +1,290 @@
+package lease
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/inode"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// renewalBackoff is how long the expired entries of a server count as absent after it failed to
+// answer a renewal, so that a dead server does not delay every path that it once served.
+const renewalBackoff = 5 * time.Second
+
+// Cache is the client end: the grants of one client from every server. It is safe for concurrent use.
+type Cache struct {
+	mutex    sync.RWMutex
+	capacity int
+	servers  map[string]*serverLease
+	entries  map[dentryKey]cachedDentry
+	// childCounts spares the revocation of a parent without entries a scan of the cache.
+	childCounts map[directoryKey]int
+}
+
+type directoryKey struct{ fileSystemID, inode uint64 }
+
+type dentryKey struct {
+	parent directoryKey
+	name   string
+}
+
+type cachedDentry struct {
+	server      *serverLease
+	partitionID uint64
+	inode       uint64
+	parentMode  uint32
+	parentUID   uint32
+	parentGID   uint32
+}
+
+// serverLease is the state shared by all grants of one server.
+type serverLease struct {
+	address        string
+	epoch          uint64
+	sequence       uint64
+	hasEpoch       bool
+	epochChangedAt time.Duration
+	expiresAt      time.Duration
+	// renewAt is the middle of the timer.
+	renewAt time.Duration
+	// suspectedUntil ends the backoff after a failed renewal.
+	suspectedUntil time.Duration
+	entryCount     int
+}
+
+// NewCache returns a cache that holds at most capacity entries.
+func NewCache(capacity int) *Cache {
+	return &Cache{
+		capacity: capacity, servers: map[string]*serverLease{},
+		entries: map[dentryKey]cachedDentry{}, childCounts: map[directoryKey]int{},
+	}
+}
+
+// CachedPrefix is the part of a path that the cache resolves.
+type CachedPrefix struct {
+	// Directory is the inode reached, and Rest the components that follow it.
+	Directory      uint64
+	Rest           string
+	ComponentCount int
+	// IsDenied is set if the caller may not search Directory.
+	IsDenied bool
+	// ExpiredServers are the addresses whose renewal would extend the prefix.
+	ExpiredServers []string
+}
+
+// Resolve follows the components of path, which single slashes separate, from directory for as long
+// as they have entries that are valid at now.
+func (c *Cache) Resolve(fileSystemID, directory uint64, path string, caller *pb.Credentials, now time.Duration) CachedPrefix {
+	prefix := CachedPrefix{Directory: directory, Rest: path}
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	for path != "" {
+		name, rest, _ := strings.Cut(path, "/")
+		entry, found := c.entries[dentryKey{directoryKey{fileSystemID, directory}, name}]
+		if !found {
+			break
+		}
+		if server := entry.server; now >= server.expiresAt {
+			if now < server.suspectedUntil {
+				break
+			}
+			if !slices.Contains(prefix.ExpiredServers, server.address) {
+				prefix.ExpiredServers = append(prefix.ExpiredServers, server.address)
+			}
+		}
+		directory, path = entry.inode, rest
+		if len(prefix.ExpiredServers) > 0 {
+			continue
+		}
+		parent := inode.Attributes{Mode: entry.parentMode | inode.TypeDirectory.Mode(), UID: entry.parentUID, GID: entry.parentGID}
+		if !parent.Permits(caller, inode.PermissionExecute) {
+			prefix.IsDenied = true
+			break
+		}
+		prefix.Directory, prefix.Rest = directory, path
+		prefix.ComponentCount++
+	}
+	return prefix
+}
+
+// NeedsRenewal reports whether the timer of the server at address is unknown or past its half.
+func (c *Cache) NeedsRenewal(address string, now time.Duration) bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	server := c.servers[address]
+	return server == nil || now >= server.renewAt
+}
+
+// CacheReply is the part of a response that concerns leases, with the context of its request.
+type CacheReply struct {
+	Address string
+	// SentAt is a time before the request was sent.
+	SentAt time.Duration
+	Status *pb.LeaseStatus
+	// The remaining fields are set for a lookup. Path holds the components that Grants index.
+	FileSystemID uint64
+	PartitionID  uint64
+	Path         string
+	Grants       []*pb.LeaseGrant
+}
+
+// ApplyReply records the renewal and the grants of a response.
+func (c *Cache) ApplyReply(reply CacheReply, now time.Duration) {
+	status := reply.Status
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	server := c.getServer(reply.Address)
+	if !server.hasEpoch || status.Epoch != server.epoch {
+		// Epochs have no order. Only a request sent after the last change is sure to report a later one.
+		if server.hasEpoch && reply.SentAt <= server.epochChangedAt {
+			return
+		}
+		c.changeEpoch(server, status.Epoch, now)
+	}
+	if status.RevocationSequence > server.sequence {
+		c.dropServer(server)
+		server.sequence = status.RevocationSequence
+	}
+	if duration := time.Duration(status.RenewedNanoseconds); duration > 0 && reply.SentAt+duration > server.expiresAt {
+		server.expiresAt, server.renewAt, server.suspectedUntil = reply.SentAt+duration, reply.SentAt+duration/2, 0
+	}
+	// A revocation that has overtaken the reply may have named its grants.
+	if status.RevocationSequence == server.sequence {
+		c.insertGrants(server, reply)
+	}
+}
+
+// ApplyRevocation drops the revoked entries. The caller sends the returned acknowledgement afterwards.
+func (c *Cache) ApplyRevocation(address string, revocation *pb.LeaseRevocation, now time.Duration) *pb.LeaseAcknowledgement {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	server := c.getServer(address)
+	if !server.hasEpoch || revocation.Epoch != server.epoch {
+		c.changeEpoch(server, revocation.Epoch, now)
+	}
+	if revocation.Sequence > server.sequence+1 {
+		c.dropServer(server)
+	}
+	server.sequence = max(server.sequence, revocation.Sequence)
+	if len(revocation.Keys) == 0 && server.entryCount > 0 {
+		c.dropMatching(func(_ dentryKey, entry cachedDentry) bool {
+			return entry.server == server && entry.partitionID == revocation.PartitionId
+		})
+	}
+	for _, key := range revocation.Keys {
+		parent := directoryKey{revocation.FileSystemId, key.Parent}
+		if len(key.Name) > 0 {
+			c.drop(dentryKey{parent, string(key.Name)})
+		} else if c.childCounts[parent] > 0 {
+			c.dropMatching(func(key dentryKey, _ cachedDentry) bool { return key.parent == parent })
+		}
+	}
+	return &pb.LeaseAcknowledgement{Epoch: revocation.Epoch, Sequence: revocation.Sequence}
+}
+
+// RecordRenewalFailure notes that the server at address did not renew its timer.
+func (c *Cache) RecordRenewalFailure(address string, now time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.getServer(address).suspectedUntil = now + renewalBackoff
+}
+
+// Close drops every entry and refuses later grants. It returns the addresses of the servers that may
+// still wait for this client, which the caller can then release.
+func (c *Cache) Close(now time.Duration) (addresses []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.capacity = 0
+	for address, server := range c.servers {
+		c.dropServer(server)
+		// The server's timer started after the client's and has a margin.
+		if now < server.expiresAt+2*(server.expiresAt-server.renewAt) || server.expiresAt == 0 {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
+// Len returns the number of entries, including expired ones.
+func (c *Cache) Len() int {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return len(c.entries)
+}
+
+func (c *Cache) getServer(address string) *serverLease {
+	server := c.servers[address]
+	if server == nil {
+		server = &serverLease{address: address}
+		c.servers[address] = server
+	}
+	return server
+}
+
+func (c *Cache) changeEpoch(server *serverLease, epoch uint64, now time.Duration) {
+	c.dropServer(server)
+	*server = serverLease{address: server.address, epoch: epoch, hasEpoch: true, epochChangedAt: now}
+}
+
+func (c *Cache) insertGrants(server *serverLease, reply CacheReply) {
+	if len(reply.Grants) == 0 || c.capacity == 0 {
+		return
+	}
+	names := strings.Split(reply.Path, "/")
+	for _, grant := range reply.Grants {
+		if int(grant.ComponentIndex) >= len(names) {
+			continue
+		}
+		key := dentryKey{directoryKey{reply.FileSystemID, grant.Parent}, strings.Clone(names[grant.ComponentIndex])}
+		if key.name == "." || key.name == ".." {
+			continue // no revocation names these
+		}
+		c.drop(key)
+		if len(c.entries) >= c.capacity {
+			c.evictEntry()
+		}
+		c.entries[key] = cachedDentry{
+			server: server, partitionID: reply.PartitionID, inode: grant.Inode,
+			parentMode: grant.ParentMode, parentUID: grant.ParentUid, parentGID: grant.ParentGid,
+		}
+		c.childCounts[key.parent]++
+		server.entryCount++
+	}
+}
+
+// evictEntry drops an arbitrary entry, so that a hit needs no write for a recency list.
+func (c *Cache) evictEntry() {
+	for key := range c.entries {
+		c.drop(key)
+		return
+	}
+}
+
+func (c *Cache) drop(key dentryKey) {
+	entry, found := c.entries[key]
+	if !found {
+		return
+	}
+	delete(c.entries, key)
+	entry.server.entryCount--
+	if c.childCounts[key.parent]--; c.childCounts[key.parent] == 0 {
+		delete(c.childCounts, key.parent)
+	}
+}
+
+func (c *Cache) dropServer(server *serverLease) {
+	if server.entryCount > 0 {
+		c.dropMatching(func(_ dentryKey, entry cachedDentry) bool { return entry.server == server })
+	}
+}
+
+func (c *Cache) dropMatching(matches func(dentryKey, cachedDentry) bool) {
+	for key, entry := range c.entries {
+		if matches(key, entry) {
+			c.drop(key)
+		}
+	}
+}

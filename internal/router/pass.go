@@ -1,0 +1,281 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// maxPassExtension bounds the time that a long outage adds to passTimeout. The extension lets a
+// request complete over a link so slow that no probe returns in time.
+const maxPassExtension = 4 * time.Second
+
+var (
+	errSilent    = errors.New("no response in time")
+	errNotLeader = errors.New("replica is not the leader")
+	errNoReplica = errors.New("server has no replica")
+)
+
+// attempt is one copy of the request. It is pending while call is not nil.
+type attempt struct {
+	call    *rpc.PendingCall
+	address string
+	sentAt  time.Duration
+}
+
+// Pass is one bounded search for the leader's response. It belongs to one goroutine.
+type Pass struct {
+	caller   *Caller
+	entry    *pb.RouteEntry
+	method   pb.Method
+	request  *pb.Request
+	response *pb.Response
+	isQueued bool
+
+	startedAt time.Duration
+	deadline  time.Duration
+	// knownLeader was the most likely leader when primary was sent.
+	knownLeader string
+	primary     attempt
+	probe       attempt
+	outcome     Outcome
+
+	// The current round tries each address once.
+	visited      []string
+	hasFollower  bool
+	isOverloaded bool
+
+	lastError   error
+	lastAddress string
+}
+
+// StartedAt returns the clock's time before the first attempt was sent.
+func (p *Pass) StartedAt() time.Duration { return p.startedAt }
+
+// Wait completes the pass, with the results of Caller.Call. It waits for a slow server for as long as
+// the other replicas name it as the leader, until timeout after the start of the pass.
+func (p *Pass) Wait(ctx context.Context, timeout time.Duration) (Outcome, error) {
+	p.deadline = p.startedAt + timeout
+	err := p.run(ctx)
+	p.cancel(&p.primary)
+	p.cancel(&p.probe)
+	return p.outcome, err
+}
+
+func (p *Pass) run(ctx context.Context) error {
+	timeout := min(SilenceTimeout, p.deadline-p.startedAt)
+	if p.isQueued && p.caller.GetLeader(p.entry) != p.knownLeader {
+		timeout = 0 // an earlier pass of the same batch has already waited for this server
+	}
+	for {
+		finished, err := p.waitForAttempt(ctx, max(timeout, time.Nanosecond))
+		switch {
+		case finished == nil:
+			err = p.handleSilence()
+		case err == nil && p.handleResponse(finished):
+			return nil
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case err != nil:
+			p.handleError(finished.address, err)
+			err = nil
+		}
+		if err == nil {
+			err = p.replacePrimary(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		now := p.caller.clock.Now()
+		timeout = min(max(p.primary.sentAt+SilenceTimeout-now, probeInterval), p.deadline-now)
+	}
+}
+
+// waitForAttempt ends and returns the first attempt that finishes, or returns nil after timeout.
+func (p *Pass) waitForAttempt(ctx context.Context, timeout time.Duration) (*attempt, error) {
+	finished := &p.primary
+	if p.probe.call != nil {
+		call, err := rpc.WaitEither(ctx, timeout, p.primary.call, p.probe.call)
+		switch {
+		case errors.Is(err, rpc.ErrTimeout):
+			return nil, nil
+		case err != nil:
+			return finished, err
+		case call == p.probe.call:
+			finished = &p.probe
+		}
+	}
+	resetResponse(p.response)
+	err := finished.call.Wait(ctx, timeout)
+	if err != nil {
+		if errors.Is(err, rpc.ErrTimeout) && !errors.Is(err, rpc.ErrNotSent) {
+			return nil, nil
+		}
+		p.outcome.MayHaveExecuted = p.outcome.MayHaveExecuted || !errors.Is(err, rpc.ErrNotSent)
+	}
+	finished.call = nil
+	return finished, err
+}
+
+// resetResponse keeps the capacity of an empty Attributes, which cannot be in use.
+func resetResponse(response *pb.Response) {
+	attributes := response.Attributes
+	*response = pb.Response{}
+	if len(attributes) == 0 {
+		response.Attributes = attributes
+	}
+}
+
+// handleResponse reports whether the response ends the pass.
+func (p *Pass) handleResponse(answered *attempt) bool {
+	p.outcome.Address, p.outcome.SentAt = answered.address, answered.sentAt
+	switch p.response.Status {
+	case pb.Status_STATUS_NO_REPLICA:
+		p.handleError(answered.address, errNoReplica)
+		return false
+	case pb.Status_STATUS_NOT_LEADER:
+		p.hasFollower = true
+		p.handleError(answered.address, errNotLeader)
+		now := p.caller.clock.Now()
+		p.caller.updateState(p.entry, func(state *leaderState) {
+			state.observeHint(p.response.LeaderAddress, p.response.LeaderTerm, now)
+		})
+		return false
+	case pb.Status_STATUS_OK, pb.Status_STATUS_INDIRECT:
+		// Only a leader gives these statuses.
+		if p.lastError != nil {
+			p.caller.updateState(p.entry, func(state *leaderState) {
+				*state = leaderState{address: answered.address, term: max(state.term, p.response.LeaderTerm)}
+			})
+		}
+	}
+	return true
+}
+
+func (p *Pass) handleError(address string, err error) {
+	p.lastError, p.lastAddress = err, address
+	p.isOverloaded = p.isOverloaded || errors.Is(err, rpc.ErrOverloaded)
+	if !slices.Contains(p.visited, address) {
+		p.visited = append(p.visited, address)
+	}
+}
+
+// handleSilence probes another replica if none was probed recently, or ends the pass.
+func (p *Pass) handleSilence() error {
+	p.lastError, p.lastAddress = errSilent, p.primary.address
+	now := p.caller.clock.Now()
+	if now-p.probe.sentAt >= SilenceTimeout {
+		p.cancel(&p.probe)
+	}
+	var target string
+	isExpired := now >= p.deadline
+	p.caller.updateState(p.entry, func(state *leaderState) {
+		limit := passTimeout + min(state.observeFailure(now), maxPassExtension)/2
+		if state.address != p.knownLeader || isExpired {
+			return
+		}
+		confirmedAt := p.startedAt
+		if state.address == p.primary.address {
+			confirmedAt = max(confirmedAt, state.confirmedAt)
+		}
+		isExpired = now-confirmedAt >= limit && len(p.entry.Replicas) > 1
+		if !isExpired && p.probe.call == nil {
+			target = state.claimProbe(p.entry, p.primary.address, now)
+		}
+	})
+	if isExpired {
+		return p.getError()
+	}
+	if target != "" {
+		p.probe = p.send(target, now)
+	}
+	return nil
+}
+
+// replacePrimary sends the next attempt if the primary one has failed or another leader has become known.
+func (p *Pass) replacePrimary(ctx context.Context) error {
+	leader := p.caller.GetLeader(p.entry)
+	if p.primary.call != nil && (leader == p.knownLeader || leader == p.primary.address) {
+		p.knownLeader = leader
+		return nil
+	}
+	if p.primary.call != nil {
+		// The new leader may have refused a probe before it won the election.
+		p.visited = p.visited[:0]
+	}
+	p.cancel(&p.primary)
+	p.knownLeader = leader
+	if p.probe.call != nil && p.probe.address == leader {
+		p.primary, p.probe = p.probe, attempt{}
+		return nil
+	}
+	target := p.getUnvisitedAddress()
+	if target == "" {
+		if err := p.waitForNextRound(ctx); err != nil {
+			return err
+		}
+		p.knownLeader = p.caller.GetLeader(p.entry)
+		target = p.knownLeader
+	}
+	now := p.caller.clock.Now()
+	if now >= p.deadline {
+		return p.getError()
+	}
+	p.primary = p.send(target, now)
+	return nil
+}
+
+func (p *Pass) getUnvisitedAddress() string {
+	if !slices.Contains(p.visited, p.knownLeader) {
+		return p.knownLeader
+	}
+	for _, replica := range p.entry.Replicas {
+		if !slices.Contains(p.visited, replica.Address) {
+			return replica.Address
+		}
+	}
+	return ""
+}
+
+// waitForNextRound waits for an election. It ends the pass instead if no replica was found, since the
+// route may be stale, or if a server is overloaded, since that needs a longer backoff.
+func (p *Pass) waitForNextRound(ctx context.Context) error {
+	now := p.caller.clock.Now()
+	if !p.hasFollower || p.isOverloaded || now >= min(p.startedAt+passTimeout, p.deadline) {
+		return p.getError()
+	}
+	var failureDuration time.Duration
+	p.caller.updateState(p.entry, func(state *leaderState) { failureDuration = state.observeFailure(now) })
+	p.visited, p.hasFollower = p.visited[:0], false
+	return Sleep(ctx, min(GetBackoff(failureDuration), p.deadline-now))
+}
+
+func (p *Pass) send(address string, now time.Duration) attempt {
+	p.outcome.ExtraAttemptCount++
+	call := p.caller.pool.Start(address, rpc.Method(p.method), p.request, p.response)
+	return attempt{call: call, address: address, sentAt: now}
+}
+
+func (p *Pass) cancel(pending *attempt) {
+	if pending.call != nil && pending.call.Cancel() {
+		p.outcome.MayHaveExecuted = true
+	}
+	pending.call = nil
+}
+
+// getError hides rpc.ErrNotSent if it is true only of the last attempt.
+func (p *Pass) getError() error {
+	cause := p.lastError
+	if p.isOverloaded {
+		return fmt.Errorf("partition %d: %w: %w", p.entry.PartitionId, ErrNoLeader, rpc.ErrOverloaded)
+	}
+	if p.outcome.MayHaveExecuted && errors.Is(cause, rpc.ErrNotSent) {
+		cause = errors.New(cause.Error())
+	}
+	return fmt.Errorf("partition %d: %w: %s: %w", p.entry.PartitionId, ErrNoLeader, p.lastAddress, cause)
+}

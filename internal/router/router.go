@@ -1,0 +1,112 @@
+// Package router delivers a request to the leader of a partition.
+//
+// A pass starts at the last known leader. A refusal or a lost connection moves it to the hinted
+// leader or to the next replica. A silent server keeps its attempt while the same request probes the
+// other replicas: a follower answers it with a hint, and a new leader executes it. So a paused leader
+// is replaced as soon as it has a successor, and a slow one receives no duplicate.
+//
+// Every request must be safe to execute twice.
+package router
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/clock"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+const (
+	// SilenceTimeout is how long a server may take to respond before it is suspected.
+	SilenceTimeout = 250 * time.Millisecond
+	// passTimeout bounds a pass in which no replica names the silent server as the leader.
+	passTimeout = time.Second
+	// minBackoff and maxBackoff bound the interval of GetBackoff before jitter.
+	minBackoff = 25 * time.Millisecond
+	maxBackoff = 500 * time.Millisecond
+)
+
+// ErrNoLeader means that a pass ended without a response from a leader.
+var ErrNoLeader = errors.New("no leader responded")
+
+// Outcome describes the attempts of one pass. It is valid with an error too.
+type Outcome struct {
+	// Address is the server that sent the response. With an error, it is the last server that
+	// responded at all, or empty.
+	Address string
+	// SentAt is the clock's time before the answered attempt was sent.
+	SentAt time.Duration
+	// MayHaveExecuted is set if an attempt without a response may have executed, or may still.
+	MayHaveExecuted bool
+	// ExtraAttemptCount counts the attempts after the first, probes included.
+	ExtraAttemptCount int
+}
+
+// Caller remembers the leaders of partitions. It is safe for concurrent use and has no goroutine.
+type Caller struct {
+	pool  *rpc.Pool
+	clock clock.Clock
+
+	mutex sync.RWMutex
+	// leaders holds only the partitions for which a route entry's hint has failed.
+	leaders map[uint64]leaderState
+}
+
+// NewCaller returns a Caller that sends through pool.
+func NewCaller(pool *rpc.Pool, source clock.Clock) *Caller {
+	return &Caller{pool: pool, clock: source, leaders: map[uint64]leaderState{}}
+}
+
+// Call makes one pass of about a second at most over the replicas of entry, and returns the first
+// response whose status is not STATUS_NOT_LEADER or STATUS_NO_REPLICA. It sets request.PartitionId
+// and resets response. The error is that of ctx, or it matches ErrNoLeader and the last cause.
+func (c *Caller) Call(ctx context.Context, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) (Outcome, error) {
+	var pass Pass
+	c.Start(&pass, c.GetLeader(entry), entry, method, request, response)
+	return pass.Wait(ctx, passTimeout)
+}
+
+// Start begins a pass by sending the request to leader, a result of GetLeader. Pass.Wait must follow.
+func (c *Caller) Start(pass *Pass, leader string, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) {
+	c.initializePass(pass, leader, entry, method, request, response)
+	pass.primary.call = c.pool.Start(leader, rpc.Method(method), request, response)
+}
+
+// Queue is Start without the write, which happens when the pool is flushed for leader or at Pass.Wait.
+func (c *Caller) Queue(pass *Pass, leader string, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) {
+	c.initializePass(pass, leader, entry, method, request, response)
+	pass.isQueued = true
+	pass.primary.call = c.pool.Queue(leader, rpc.Method(method), request, response)
+}
+
+func (c *Caller) initializePass(pass *Pass, leader string, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) {
+	request.PartitionId = entry.PartitionId
+	now := c.clock.Now()
+	*pass = Pass{
+		caller: c, entry: entry, method: method, request: request, response: response,
+		startedAt: now, knownLeader: leader, primary: attempt{address: leader, sentAt: now},
+	}
+}
+
+// GetBackoff returns a random delay before the next retry of something that has been failing for
+// failureDuration: 10 to 25 ms while an election may be in progress, and then longer.
+func GetBackoff(failureDuration time.Duration) time.Duration {
+	limit := min(max((failureDuration-passTimeout)/8, minBackoff), maxBackoff)
+	return limit - rand.N(limit*3/5)
+}
+
+// Sleep waits for duration, or returns the error of ctx if that ends first.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
