@@ -1,0 +1,245 @@
+package multiraft
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A frame of the Raft stream is the sender's synced WAL sequence (8 bytes) followed by records.
+// Integers are uvarints, and byte strings have a length prefix. The rpc handshake carries the version.
+//
+//	heartbeat: kindHeartbeat flags runID sentAt echo epoch
+//	message:   kind flags group to from term index logTerm commit rejectHint epoch
+//	           configurationVersion context entryCount {term type data}...
+const frameHeaderSize = 8
+
+// A record's kind is a raftpb.MessageType or one of these.
+const (
+	// kindQuery asks a leader for a heartbeat. Its term, if not 0, is the term in which the sender
+	// believes that the recipient leads.
+	kindQuery raftpb.MessageType = 100
+	// kindAbdicate tells the recipient that its support is no longer used in any term up to the
+	// message's term.
+	kindAbdicate raftpb.MessageType = 101
+	// kindHeartbeat is the heartbeat between two stores.
+	kindHeartbeat = 102
+)
+
+// Flags of a message.
+const (
+	flagReject = 1 << iota
+	// flagCommitOnly marks a MsgApp that only advances the commit index. It needs no acknowledgement.
+	flagCommitOnly
+	// flagQuiesce marks a MsgHeartbeat that stops the follower's ticks, and its response.
+	flagQuiesce
+)
+
+// Flags of a heartbeat.
+const (
+	flagRequestsSupport = 1 << iota
+	flagSharesGroups
+	flagDiskSlow
+)
+
+const (
+	// maxCounter bounds terms and indexes, so that arithmetic on them cannot overflow.
+	maxCounter = 1 << 62
+	// maxMessageEntries bounds the allocation for one message.
+	maxMessageEntries = 1 << 18
+)
+
+var errTruncated = errors.New("record is truncated")
+
+type heartbeat struct {
+	flags uint64
+	// runID changes when the sender restarts.
+	runID uint64
+	// sentAt is the sender's clock.
+	sentAt time.Duration
+	// echo is the sentAt of the last heartbeat that the sender answered with support under epoch.
+	// An epoch of 0 grants nothing.
+	echo  time.Duration
+	epoch uint64
+}
+
+// envelope holds what a message carries besides the fields of raftpb.Message.
+type envelope struct {
+	groupID uint64
+	flags   uint64
+	// epoch is, in a response, the support epoch under which it acknowledges the term, or 0.
+	epoch uint64
+	// configurationVersion is, in a response, the version that the sender has durably applied.
+	configurationVersion uint64
+}
+
+// message is a received message. The pointer fields of raft point to the fields below it, so that
+// decoding takes one allocation.
+type message struct {
+	envelope
+	sender *peer
+	raft   raftpb.Message
+
+	kind                                               raftpb.MessageType
+	to, from, term, index, logTerm, commit, rejectHint uint64
+	isRejection                                        bool
+}
+
+// decodedEntry does the same for a log entry.
+type decodedEntry struct {
+	entry       raftpb.Entry
+	term, index uint64
+	entryType   raftpb.EntryType
+}
+
+func (m *message) bindFields() {
+	r := &m.raft
+	r.Type, r.To, r.From, r.Term, r.Index = &m.kind, &m.to, &m.from, &m.term, &m.index
+	r.LogTerm, r.Commit, r.RejectHint, r.Reject = &m.logTerm, &m.commit, &m.rejectHint, &m.isRejection
+}
+
+func appendIntegers(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return buffer
+}
+
+func appendBytes(buffer, value []byte) []byte {
+	return append(binary.AppendUvarint(buffer, uint64(len(value))), value...)
+}
+
+func appendHeartbeat(buffer []byte, h heartbeat) []byte {
+	return appendIntegers(buffer, kindHeartbeat, h.flags, h.runID, uint64(h.sentAt), uint64(h.echo), h.epoch)
+}
+
+func appendMessage(buffer []byte, e envelope, m *raftpb.Message) []byte {
+	if m.GetReject() {
+		e.flags |= flagReject
+	}
+	buffer = appendIntegers(buffer, uint64(m.GetType()), e.flags, e.groupID, m.GetTo(), m.GetFrom(), m.GetTerm(),
+		m.GetIndex(), m.GetLogTerm(), m.GetCommit(), m.GetRejectHint(), e.epoch, e.configurationVersion)
+	buffer = appendIntegers(appendBytes(buffer, m.Context), uint64(len(m.Entries)))
+	for _, entry := range m.Entries {
+		buffer = appendBytes(appendIntegers(buffer, entry.GetTerm(), uint64(entry.GetType())), entry.Data)
+	}
+	return buffer
+}
+
+// decoder consumes a buffer. After an error every read returns zero.
+type decoder struct {
+	data []byte
+	err  error
+}
+
+func (d *decoder) readInteger() uint64 {
+	value, size := binary.Uvarint(d.data)
+	if size <= 0 {
+		d.data, d.err = nil, errTruncated
+		return 0
+	}
+	d.data = d.data[size:]
+	return value
+}
+
+// readBytes returns a slice of the buffer, or nil for an empty string.
+func (d *decoder) readBytes() []byte {
+	size := d.readInteger()
+	if size > uint64(len(d.data)) {
+		d.data, d.err = nil, errTruncated
+		return nil
+	}
+	if size == 0 {
+		return nil
+	}
+	value := d.data[:size:size]
+	d.data = d.data[size:]
+	return value
+}
+
+// readRecord returns the next record: a message, or else a heartbeat. Neither aliases the buffer.
+func (d *decoder) readRecord() (*message, heartbeat, error) {
+	kind := d.readInteger()
+	if kind == kindHeartbeat {
+		h := heartbeat{flags: d.readInteger(), runID: d.readInteger(), sentAt: time.Duration(d.readInteger()),
+			echo: time.Duration(d.readInteger()), epoch: d.readInteger()}
+		return nil, h, d.err
+	}
+	m, err := d.readMessage(raftpb.MessageType(min(kind, kindHeartbeat)))
+	return m, heartbeat{}, err
+}
+
+func (d *decoder) readMessage(kind raftpb.MessageType) (*message, error) {
+	m := &message{kind: kind}
+	m.flags, m.groupID, m.to, m.from = d.readInteger(), d.readInteger(), d.readInteger(), d.readInteger()
+	m.term, m.index, m.logTerm, m.commit = d.readInteger(), d.readInteger(), d.readInteger(), d.readInteger()
+	m.rejectHint, m.epoch, m.configurationVersion = d.readInteger(), d.readInteger(), d.readInteger()
+	m.isRejection = m.flags&flagReject != 0
+	m.raft.Context = bytes.Clone(d.readBytes())
+	m.bindFields()
+	entryCount := d.readInteger()
+	if d.err != nil {
+		return nil, d.err
+	}
+	switch kind {
+	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgPreVote,
+		raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow, kindQuery, kindAbdicate:
+	default:
+		return nil, fmt.Errorf("message kind %d is not allowed on a Raft stream", kind)
+	}
+	if err := m.validateHeader(); err != nil {
+		return nil, err
+	}
+	if entryCount == 0 {
+		return m, nil
+	}
+	if kind != raftpb.MsgApp || entryCount > min(maxMessageEntries, uint64(len(d.data))/3) {
+		return nil, fmt.Errorf("message of kind %d has an invalid entry count %d", kind, entryCount)
+	}
+	return m, d.readEntries(m, int(entryCount))
+}
+
+// validateHeader rejects the values that the Raft library reserves for local messages or panics on.
+func (m *message) validateHeader() error {
+	switch {
+	case !isValidReplicaID(m.from) || m.from == m.to:
+		return fmt.Errorf("message has an invalid sender id %d", m.from)
+	case m.term == 0 && m.kind != kindQuery:
+		return errors.New("message has term 0")
+	case max(m.term, m.index, m.logTerm, m.commit, m.rejectHint) > maxCounter:
+		return fmt.Errorf("message has a term or index above %d", uint64(maxCounter))
+	case m.kind == raftpb.MsgHeartbeatResp && len(m.raft.Context) != 0 && len(m.raft.Context) != 8:
+		return fmt.Errorf("read context has %d bytes, expected 8", len(m.raft.Context))
+	}
+	return nil
+}
+
+func isValidReplicaID(id uint64) bool { return id != raft.None && !raft.IsLocalMsgTarget(id) }
+
+func (d *decoder) readEntries(m *message, count int) error {
+	decoded := make([]decodedEntry, count)
+	m.raft.Entries = make([]*raftpb.Entry, count)
+	previousTerm := max(m.logTerm, 1)
+	for i := range decoded {
+		e := &decoded[i]
+		e.index, e.term = m.index+1+uint64(i), d.readInteger()
+		e.entryType = raftpb.EntryType(min(d.readInteger(), 0xff))
+		e.entry.Index, e.entry.Term, e.entry.Type, e.entry.Data = &e.index, &e.term, &e.entryType, bytes.Clone(d.readBytes())
+		if d.err != nil {
+			return d.err
+		}
+		if e.term < previousTerm || e.term > m.term {
+			return fmt.Errorf("entry %d has term %d, outside [%d, %d]", e.index, e.term, previousTerm, m.term)
+		}
+		if err := validateEntry(&e.entry); err != nil {
+			return fmt.Errorf("entry %d: %w", e.index, err)
+		}
+		previousTerm, m.raft.Entries[i] = e.term, &e.entry
+	}
+	return nil
+}

@@ -1,0 +1,17 @@
+// Package multiraft runs many Raft groups in one process, on one store and one stream per peer.
+//
+// Threads (scheduler.go). A group has no goroutine and no timer. Work is posted to its inbox, and
+// the goroutine that finds the group unowned runs it: a caller of Propose, a connection's reader or
+// the store's completion goroutine. A group with much work moves to a fixed worker pool. Each peer
+// is flushed once per burst of work.
+//
+// Liveness (liveness.go, connection.go) is tracked per pair of stores. Raft's own election timer
+// never runs: a follower keeps its leader until that leader's store is down, the leader abdicates,
+// or the group is awake and silent for several seconds (election.go). Idle groups do not tick
+// (quiescence.go).
+//
+// Leases (lease.go). The heartbeats between stores grant support under an epoch. A follower's
+// acknowledgement ties the group's term to that epoch, and the follower neither votes nor campaigns
+// until the epoch has ended. A leader with a majority of such followers reads without messages;
+// otherwise it uses ReadIndex (read.go).
+package multiraft

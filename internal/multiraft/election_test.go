@@ -1,0 +1,239 @@
+package multiraft
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The limits are in virtual time, so they do not depend on the machine.
+func TestFailoverTime(t *testing.T) {
+	const groupCount = 20
+	for _, test := range []struct {
+		name  string
+		limit time.Duration
+		fail  func(c *testCluster)
+	}{
+		{"kill", 500 * time.Millisecond, func(c *testCluster) { c.nodes[0].crash() }},
+		{"kill and restart", 500 * time.Millisecond, func(c *testCluster) { c.nodes[0].crash(); c.nodes[0].start() }},
+		{"pause", time.Second, func(c *testCluster) { c.nodes[0].pause() }},
+		{"isolation", time.Second, func(c *testCluster) { c.network.Isolate("node0") }},
+		{"cannot send", 1500 * time.Millisecond, func(c *testCluster) {
+			c.network.CutOneWay("node0", "node1")
+			c.network.CutOneWay("node0", "node2")
+		}},
+		{"cannot receive", 1500 * time.Millisecond, func(c *testCluster) {
+			c.network.CutOneWay("node1", "node0")
+			c.network.CutOneWay("node2", "node0")
+		}},
+		{"stalled disk", 1500 * time.Millisecond, func(c *testCluster) {
+			c.nodes[0].disk.SetStalled(true)
+			for _, g := range c.nodes[0].host.Load().Groups() {
+				c.startProposal(g, 10)
+			}
+		}},
+	} {
+		for phase := time.Duration(0); phase < tickInterval; phase += 33 * time.Millisecond {
+			t.Run(fmt.Sprintf("%s after %v", test.name, phase), func(t *testing.T) {
+				runCluster(t, 3, func(t *testing.T, c *testCluster) {
+					c.createGroups(groupCount, c.nodes...)
+					c.waitForQuiescence(c.nodes...)
+					time.Sleep(time.Second + phase)
+					terms := map[uint64]uint64{}
+					for _, g := range c.nodes[0].host.Load().Groups() {
+						terms[g.ID()] = g.Status().Term
+					}
+					start := time.Now()
+					test.fail(c)
+					for id, term := range terms {
+						c.waitUntil("a new leader serves", func() bool {
+							for _, n := range c.nodes {
+								if g := n.getGroup(id); g != nil && g.Status().IsServing && g.Status().Term > term {
+									return true
+								}
+							}
+							return false
+						})
+					}
+					t.Log(time.Since(start))
+					require.LessOrEqual(t, time.Since(start), test.limit)
+				})
+			})
+		}
+	}
+}
+
+func TestFollowerWithLongerLogCampaignsAtOnce(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.createGroups(1, c.nodes...)
+		c.nodes[1].crash()
+		c.mustIncrement(c.nodes[0], 3)
+		start := time.Now()
+		c.nodes[0].crash()
+		c.nodes[1].start()
+		require.Same(t, c.nodes[2], c.waitForLeader(c.nodes...))
+		require.Less(t, time.Since(start), 500*time.Millisecond)
+	})
+}
+
+func TestDisturbancesThatCauseNoElection(t *testing.T) {
+	pauseNodes := func(duration time.Duration, nodes ...*testNode) {
+		for _, n := range nodes {
+			n.pause()
+		}
+		time.Sleep(duration)
+		for _, n := range nodes {
+			n.resume()
+		}
+	}
+	for name, disturb := range map[string]func(c *testCluster){
+		"leader starves briefly": func(c *testCluster) { pauseNodes(500*time.Millisecond, c.nodes[0]) },
+		"follower pauses":        func(c *testCluster) { pauseNodes(5*time.Second, c.nodes[1]) },
+		"all nodes starve":       func(c *testCluster) { pauseNodes(5*time.Second, c.nodes...) },
+		"follower restarts":      func(c *testCluster) { c.nodes[1].crash(); c.nodes[1].start() },
+		"one link fails":         func(c *testCluster) { c.network.Cut("node0", "node1") },
+		"one direction fails":    func(c *testCluster) { c.network.CutOneWay("node0", "node1") },
+		"all disks are slow": func(c *testCluster) {
+			for _, n := range c.nodes {
+				n.disk.SetSyncLatency(2 * time.Second)
+			}
+		},
+		"all applies are slow": func(c *testCluster) {
+			for _, n := range c.nodes {
+				n.applyDelay.Store(int64(time.Second))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, func(t *testing.T, c *testCluster) {
+				c.createGroups(1, c.nodes...)
+				term := c.nodes[0].group().Status().Term
+				c.startProposal(c.nodes[0].group(), 10)
+				disturb(c)
+				for range 10 {
+					time.Sleep(time.Second)
+					c.mustIncrement(c.nodes[0], 1)
+				}
+				for _, n := range c.nodes {
+					require.Equal(t, term, n.group().Status().Term)
+				}
+			})
+		})
+	}
+}
+
+// Scenario: the new leader has a backlog of committed entries when it wins.
+func TestNewLeaderAppliesItsBacklogBeforeItServes(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.createGroups(1, c.nodes...)
+		c.nodes[1].applyDelay.Store(int64(20 * time.Millisecond))
+		c.nodes[2].applyDelay.Store(int64(20 * time.Millisecond))
+		c.nodes[0].disk.SetSyncLatency(0)
+		c.mustIncrement(c.nodes[0], 40)
+		c.nodes[0].crash()
+		var leader *testNode
+		c.waitUntil("a replica leads", func() bool {
+			for _, n := range c.nodes[1:] {
+				if n.group().Status().IsLeader {
+					leader = n
+				}
+			}
+			return leader != nil
+		})
+		count, err := readCount(leader.group())
+		require.NoError(t, err)
+		require.EqualValues(t, 40, count)
+		require.EqualValues(t, 45, c.mustIncrement(leader, 5))
+		for _, n := range c.nodes {
+			n.crash()
+		}
+		for _, n := range c.nodes {
+			n.start()
+		}
+		c.waitForCount(45, c.nodes...)
+	})
+}
+
+func TestGroupStartsWithoutItsFirstMember(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		descriptor := describeGroup(testGroupID, c.nodes...)
+		c.nodes[0].crash()
+		for _, n := range c.nodes[1:] {
+			require.NoError(t, n.createGroup(descriptor))
+		}
+		start := time.Now()
+		c.mustIncrement(c.waitForLeader(c.nodes...), 1)
+		require.Less(t, time.Since(start), 300*time.Millisecond)
+		c.nodes[0].start()
+		require.NoError(t, c.nodes[0].createGroup(descriptor))
+		c.waitForCount(1, c.nodes...)
+	})
+}
+
+func TestIdleGroupsSendNothing(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.createGroups(500, c.nodes...)
+		requireSilence := func(nodes ...*testNode) {
+			c.waitForQuiescence(nodes...)
+			before := countMessages(nodes...)
+			time.Sleep(10 * time.Second)
+			require.Equal(t, before, countMessages(nodes...))
+			require.True(t, c.nodes[0].group().HasLease())
+		}
+		requireSilence(c.nodes...)
+		c.nodes[2].crash()
+		time.Sleep(time.Second)
+		c.mustIncrement(c.nodes[0], 3)
+		requireSilence(c.nodes[:2]...)
+		c.nodes[2].start()
+		c.waitForCount(3, c.nodes...) // The leader wakes when the member returns.
+		time.Sleep(time.Second)
+		requireSilence(c.nodes...)
+		require.EqualValues(t, 500, countElections(c.nodes...))
+	})
+}
+
+func TestVoteRequestWakesQuiescentFollower(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.createGroups(1, c.nodes...)
+		c.waitForQuiescence(c.nodes...)
+		// The leader steps down, and its notification is lost. Its store stays live.
+		g := c.nodes[0].group()
+		require.NoError(t, g.execute(t.Context(), func(b *burst) error {
+			members := g.members
+			g.members = nil
+			g.stepDown()
+			g.advance(b)
+			g.members = members
+			return nil
+		}))
+		require.False(t, g.Status().IsLeader)
+		start := time.Now()
+		c.mustIncrement(c.waitForLeader(c.nodes...), 1)
+		require.Less(t, time.Since(start), time.Second)
+	})
+}
+
+func TestFollowersReplaceLeaderWhoseReplicaIsGone(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.createGroups(2, c.nodes...)
+		c.waitForQuiescence(c.nodes...)
+		// The replica vanishes without a message, while its store stays live.
+		host := c.nodes[0].host.Load()
+		g := host.GetGroup(testGroupID)
+		host.groupsMutex.Lock()
+		delete(host.groups, testGroupID)
+		host.groupsMutex.Unlock()
+		defer g.close()
+		c.nodes[1].group().Wake()
+		leader := c.waitForLeader(c.nodes[1:]...)
+		require.False(t, g.HasLease())
+		c.mustIncrement(leader, 1)
+		_, err := readCount(host.GetGroup(2))
+		require.NoError(t, err)
+		time.Sleep(2 * tickInterval)
+		require.True(t, host.GetGroup(2).HasLease(), "a read renews the lease under the new epoch")
+	})
+}

@@ -1,0 +1,189 @@
+package multiraft
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	tickInterval = 100 * time.Millisecond
+	// A connection that delivers nothing for silenceTimeout is closed, and its peer is down.
+	silenceTimeout = 700 * time.Millisecond
+	// After a reset, a peer is down when its support has expired, and no sooner than reconnectGracePeriod.
+	reconnectGracePeriod = 50 * time.Millisecond
+	// If this process has not run for starvationThreshold, its readers have not either. It then judges
+	// no peer for the same period.
+	starvationThreshold = 300 * time.Millisecond
+
+	// Peers are told when a sync has run for slowDiskThreshold. At stalledDiskThreshold, leaders yield
+	// to a majority that has not said so; a stall that all servers share causes no election.
+	slowDiskThreshold    = 300 * time.Millisecond
+	stalledDiskThreshold = time.Second
+)
+
+// signalLiveness makes the liveness goroutine examine the peers now.
+func (h *Host) signalLiveness() {
+	select {
+	case h.livenessSignal <- struct{}{}:
+	default:
+	}
+}
+
+// runLiveness sends the heartbeats, detects failed peers and posts ticks. It never runs a group,
+// so no load on the groups delays it.
+func (h *Host) runLiveness() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var peers []*peer
+	var tickAt, judgeAt time.Duration
+	previous := h.clock.Now()
+	for {
+		select {
+		case <-timer.C:
+		case <-h.livenessSignal:
+		case <-h.ctx.Done():
+			return
+		}
+		now := h.clock.Now()
+		if now-previous > starvationThreshold && previous >= judgeAt {
+			judgeAt = now + starvationThreshold
+		}
+		previous = now
+		isTick := now >= tickAt
+		if isTick {
+			tickAt = now + tickInterval
+			stall := h.store.GetSyncStall()
+			h.isDiskSlow.Store(stall >= slowDiskThreshold)
+			h.isDiskStalled.Store(stall >= stalledDiskThreshold)
+		}
+		h.mutex.Lock()
+		peers = slices.AppendSeq(clearSlice(peers), maps.Values(h.peers))
+		h.mutex.Unlock()
+		wakeAt := tickAt
+		for _, p := range peers {
+			wakeAt = min(wakeAt, p.examine(now, isTick, now >= judgeAt))
+		}
+		h.notifyGroups(peers, isTick)
+		timer.Reset(wakeAt - h.clock.Now())
+	}
+}
+
+// examine does what is due for the peer, and returns when to examine it again at the latest.
+func (p *peer) examine(now time.Duration, isTick, mayJudge bool) time.Duration {
+	p.mutex.Lock()
+	c := p.connection
+	if c != nil && isTick {
+		if count := c.readCount.Load(); count != c.heardReadCount || count%2 == 1 {
+			c.heardReadCount, c.heardAt = count, now
+		}
+		isSilent := mayJudge && now-c.heardAt >= silenceTimeout
+		if isSilent || !c.isNeededByPeer && !p.sharesGroups.Load() {
+			p.dropConnectionLocked(now, now)
+			defer c.stream.Close()
+		} else {
+			p.queueHeartbeatLocked(now)
+			defer p.flush()
+		}
+	}
+	p.completeWithdrawalLocked(now)
+	wakeAt := now + tickInterval
+	if p.isWithdrawing {
+		wakeAt = min(wakeAt, p.supportExpiry)
+	}
+	if mayJudge && p.state.Load() == peerConnecting {
+		if now < p.downAt {
+			wakeAt = min(wakeAt, p.downAt)
+		} else {
+			p.state.Store(peerDown)
+			p.hasChanged = true
+			if p.runID != 0 && p.sharesGroups.Load() {
+				defer p.host.logger.Warn("peer is down", "store", p.storeID, "address", p.address)
+			}
+		}
+	}
+	if p.connection == nil && !p.isDialing && p.sharesGroups.Load() {
+		if now < p.dialAt {
+			wakeAt = min(wakeAt, p.dialAt)
+		} else {
+			p.isDialing = true
+			defer p.host.startGoroutine(p.dial)
+		}
+	}
+	p.mutex.Unlock()
+	return wakeAt
+}
+
+// notifyGroups posts the changes of peers, and a tick if one is due. It also forgets unused peers.
+func (h *Host) notifyGroups(peers []*peer, isTick bool) {
+	var changed, ticking []*Group
+	h.mutex.Lock()
+	for _, p := range peers {
+		p.mutex.Lock()
+		hasChanged := p.hasChanged
+		p.hasChanged = false
+		if len(p.groups) == 0 && p.connection == nil && !p.isDialing {
+			delete(h.peers, p.storeID)
+		}
+		p.mutex.Unlock()
+		if hasChanged {
+			changed = slices.AppendSeq(changed, maps.Keys(p.groups))
+		}
+	}
+	if isTick {
+		ticking = slices.AppendSeq(ticking, maps.Keys(h.activeGroups))
+	}
+	h.mutex.Unlock()
+	h.postToGroups(changed, eventPeerChange)
+	h.postToGroups(ticking, eventTick)
+}
+
+func (h *Host) postToGroups(groups []*Group, e event) {
+	if len(groups) > 0 {
+		h.submit(slices.DeleteFunc(groups, func(g *Group) bool { return !g.postEvent(e) })...)
+	}
+}
+
+func (p *peer) queueHeartbeatLocked(now time.Duration) {
+	h := heartbeat{runID: p.host.runID, sentAt: now, echo: p.echo, epoch: p.echoEpoch}
+	if !p.host.config.DisableLeaderLeases {
+		h.flags |= flagRequestsSupport
+	}
+	if p.sharesGroups.Load() {
+		h.flags |= flagSharesGroups
+	}
+	if p.host.isDiskSlow.Load() {
+		h.flags |= flagDiskSlow
+	}
+	p.frame = appendHeartbeat(p.frame, h)
+}
+
+func (c *connection) handleHeartbeat(h heartbeat) {
+	p := c.peer
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.connection != c {
+		return
+	}
+	now := c.host.clock.Now()
+	if !c.hasHeartbeat {
+		c.hasHeartbeat = true
+		if p.runID != 0 && p.runID != h.runID {
+			// The new process must not prolong the support that its predecessor's leaders have.
+			p.isWithdrawing = true
+			p.restartCount.Add(1)
+		}
+		if p.state.Swap(peerLive) == peerDown && p.runID != 0 {
+			c.host.logger.Info("peer is up", "store", p.storeID, "address", p.address)
+		}
+		p.runID, p.hasChanged = h.runID, true
+		p.connectionCount.Add(1)
+		c.host.signalLiveness()
+	}
+	c.isNeededByPeer = h.flags&flagSharesGroups != 0
+	p.isDiskSlow.Store(h.flags&flagDiskSlow != 0)
+	if p.exchangeSupportLocked(h, now) {
+		p.queueHeartbeatLocked(now)
+		c.burst.markForFlush(p)
+	}
+}

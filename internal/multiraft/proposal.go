@@ -1,0 +1,132 @@
+package multiraft
+
+import "slices"
+
+const (
+	// maxUncommittedEntries bounds the entries in flight. Commands that arrive meanwhile share the
+	// next entry, so batches grow with the load.
+	maxUncommittedEntries = 3
+	// maxUnappliedEntries bounds how far followers can commit ahead of the leader's own disk.
+	maxUnappliedEntries = 64
+	// An entry takes no further command once it has maxEntryBytes.
+	maxEntryBytes = 256 << 10
+
+	maxQueuedProposals     = 32768
+	maxQueuedProposalBytes = 32 << 20
+)
+
+type queuedProposal struct {
+	proposal Proposal
+	command  []byte
+}
+
+type inflightEntry struct {
+	index     uint64
+	proposals []Proposal
+}
+
+// Propose submits a command. It may call p.Fail before it returns.
+func (g *Group) Propose(p Proposal) {
+	g.Enqueue(p)
+	g.Flush()
+}
+
+// Enqueue is Propose without running the group, so that several commands share one entry. The caller
+// must call Flush afterwards. It may call p.Fail before it returns.
+func (g *Group) Enqueue(p Proposal) {
+	if !g.acceptsRequests.Load() {
+		g.mutex.Lock()
+		g.inbox.events |= eventWake
+		g.mutex.Unlock()
+		p.Fail(ErrNotLeader)
+		return
+	}
+	command := p.Command()
+	switch {
+	case len(command) > MaxCommandSize:
+		p.Fail(ErrCommandTooLarge)
+	case g.queuedProposalCount.Load() >= maxQueuedProposals || g.queuedProposalBytes.Load() >= maxQueuedProposalBytes ||
+		g.host.store.IsBacklogged():
+		p.Fail(ErrOverloaded)
+	default:
+		g.queuedProposalCount.Add(1)
+		g.queuedProposalBytes.Add(int64(len(command)))
+		g.mutex.Lock()
+		g.inbox.proposals = append(g.inbox.proposals, queuedProposal{p, command})
+		g.mutex.Unlock()
+	}
+}
+
+// Flush proposes the enqueued commands.
+func (g *Group) Flush() {
+	if g.postEvent(0) {
+		g.runInline()
+	}
+}
+
+// acceptRequests moves the proposals and reads of input to the leader's queues, or fails them.
+func (g *Group) acceptRequests(input *inbox) {
+	if l := g.leadership; l != nil {
+		l.waiting = moveElements(l.waiting, &input.proposals)
+		l.reads.waiting = moveElements(l.reads.waiting, &input.reads)
+		return
+	}
+	g.failProposals(&input.proposals, ErrNotLeader)
+	g.finishReads(&input.reads, ErrNotLeader)
+}
+
+func (g *Group) failProposals(queue *[]queuedProposal, err error) {
+	for _, queued := range *queue {
+		g.queuedProposalCount.Add(-1)
+		g.queuedProposalBytes.Add(-int64(len(queued.command)))
+		queued.proposal.Fail(err)
+	}
+	*queue = clearSlice(*queue)
+}
+
+// proposeWaiting packs the waiting commands into entries.
+func (g *Group) proposeWaiting(b *burst) {
+	l := g.leadership
+	if len(l.waiting) == 0 || g.transfer != nil {
+		return
+	}
+	if !g.hasLiveQuorum() {
+		g.failProposals(&l.waiting, ErrNoQuorum)
+		return
+	}
+	for len(l.waiting) > 0 && g.lastIndex < g.commitIndex+maxUncommittedEntries && len(l.inflight) < maxUnappliedEntries {
+		b.entryData = appendEntryHeader(b.entryData[:0], g.host.clock.WallTime().UnixNano())
+		count, commandBytes := 0, 0
+		for ; count < len(l.waiting) && len(b.entryData) < maxEntryBytes; count++ {
+			b.entryData = appendBytes(b.entryData, l.waiting[count].command)
+			commandBytes += len(l.waiting[count].command)
+		}
+		// The library copies the data. It drops the proposal if a message of this round deposed the leader.
+		if err := g.raw.Propose(b.entryData); err != nil {
+			g.failProposals(&l.waiting, ErrNotLeader)
+			return
+		}
+		proposals := make([]Proposal, count)
+		for i := range proposals {
+			proposals[i] = l.waiting[i].proposal
+		}
+		g.lastIndex++
+		l.inflight = append(l.inflight, inflightEntry{g.lastIndex, proposals})
+		l.waiting = slices.Delete(l.waiting, 0, count)
+		g.queuedProposalCount.Add(-int64(count))
+		g.queuedProposalBytes.Add(-int64(commandBytes))
+		g.host.counters.entriesProposed.Add(1)
+		g.host.counters.commandsProposed.Add(uint64(count))
+	}
+}
+
+// takeProposals returns the proposals of a committed entry, if this leader proposed it.
+func (g *Group) takeProposals(index, term uint64) []Proposal {
+	l := g.leadership
+	if l == nil || term != g.term || len(l.inflight) == 0 || l.inflight[0].index != index {
+		return nil
+	}
+	proposals := l.inflight[0].proposals
+	l.inflight = slices.Delete(l.inflight, 0, 1)
+	return proposals
+}

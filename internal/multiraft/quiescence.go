@@ -1,0 +1,72 @@
+package multiraft
+
+import "go.etcd.io/raft/v3"
+
+// isIdle reports whether the leader has no work, and every live member has its whole log and its
+// configuration. The heartbeats of an idle leader tell the followers to stop ticking.
+func (g *Group) isIdle() bool {
+	l := g.leadership
+	if l == nil || g.appliedIndex != g.lastIndex || g.transfer != nil || l.change != nil || l.retainedIndex != 0 ||
+		len(l.waiting)+len(l.reads.waiting)+len(l.reads.inflight) > 0 || !g.hasLiveQuorum() {
+		return false
+	}
+	for _, m := range g.members {
+		if m.needsReplication() && (m.matchIndex != g.lastIndex || m.durableVersion < g.descriptor.ConfigurationVersion) {
+			return false
+		}
+	}
+	return true
+}
+
+// needsTicks reports whether anything in the group depends on time. Whatever changes the answer
+// without a tick (a request, a message, a peer that fails or returns) runs the group.
+func (g *Group) needsTicks() bool {
+	e := &g.election
+	switch {
+	case g.transfer != nil || e.deferredVote != nil:
+		return true
+	case g.leadership != nil:
+		for _, m := range g.members {
+			if m.needsReplication() && !m.isQuiescent {
+				return true
+			}
+		}
+		return !g.isIdle()
+	case g.leaderID != raft.None:
+		return !e.isQuiescent || e.suspectsLeader
+	default:
+		return g.isVoter && g.hasLiveQuorum()
+	}
+}
+
+func (g *Group) updateActivity() {
+	isActive := g.needsTicks()
+	if isActive == g.isActive {
+		return
+	}
+	g.setActive(isActive)
+	if l := g.leadership; l != nil && !isActive {
+		l.waiting, l.inflight, l.reads.waiting, l.reads.inflight = nil, nil, nil, nil
+		g.releaseEntries()
+	}
+}
+
+func (g *Group) setActive(isActive bool) {
+	g.isActive = isActive
+	g.host.mutex.Lock()
+	defer g.host.mutex.Unlock()
+	if isActive {
+		g.host.activeGroups[g] = struct{}{}
+	} else {
+		delete(g.host.activeGroups, g)
+	}
+}
+
+// wakeFollower makes a quiescent follower verify its leader. Without ticks it would keep a leader
+// that has stepped down, and ignore vote requests, for ever.
+func (g *Group) wakeFollower(b *burst) {
+	if g.leadership == nil && g.election.isQuiescent {
+		g.election.isQuiescent = false
+		g.queryLeader(b)
+	}
+}

@@ -1,0 +1,123 @@
+package multiraft
+
+import (
+	"context"
+	"encoding/binary"
+
+	"go.etcd.io/raft/v3"
+)
+
+const (
+	maxQueuedReads   = 65536
+	readTimeoutTicks = 20
+)
+
+// readState batches read barriers. One ReadIndex request is in flight at a time, and a read never
+// joins a request that began before it.
+type readState struct {
+	waiting, inflight []func(error)
+	// requestID identifies the request of inflight.
+	requestID uint64
+	// confirmedIndex is the result of that request, or 0.
+	confirmedIndex uint64
+	// stalledTicks counts the ticks since reads last made progress.
+	stalledTicks int
+	// lastContext is the highest read counter that the library has sent. It panics on a higher one.
+	lastContext uint64
+}
+
+// ReadBarrier calls done(nil) when a read of the applied state is linearizable. It calls done with
+// ErrNotLeader, ErrNoQuorum (also after a timeout) or ErrOverloaded otherwise. done may run before
+// ReadBarrier returns, and must not block.
+func (g *Group) ReadBarrier(done func(error)) {
+	switch {
+	case g.HasLease():
+		done(nil)
+	case !g.acceptsRequests.Load():
+		g.Wake()
+		done(ErrNotLeader)
+	case g.queuedReadCount.Load() >= maxQueuedReads:
+		done(ErrOverloaded)
+	default:
+		g.queuedReadCount.Add(1)
+		g.mutex.Lock()
+		g.inbox.reads = append(g.inbox.reads, done)
+		if g.claimAndUnlock() {
+			g.runInline()
+		}
+	}
+}
+
+// WaitReadBarrier is the blocking form of ReadBarrier.
+func (g *Group) WaitReadBarrier(ctx context.Context) error {
+	if g.HasLease() {
+		return nil
+	}
+	result := make(chan error, 1)
+	g.ReadBarrier(func(err error) { result <- err })
+	return waitForResult(ctx, result)
+}
+
+func waitForResult(ctx context.Context, result <-chan error) error {
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (g *Group) advanceReads() {
+	r := &g.leadership.reads
+	if r.confirmedIndex != 0 && r.confirmedIndex <= g.appliedIndex {
+		r.confirmedIndex, r.stalledTicks = 0, 0
+		g.finishReads(&r.inflight, nil)
+	}
+	switch {
+	case len(r.waiting) == 0:
+	case g.HasLease():
+		g.finishReads(&r.waiting, nil)
+	case !g.hasLiveQuorum():
+		g.finishReads(&r.waiting, ErrNoQuorum)
+	case len(r.inflight) == 0 && g.isServing():
+		// Waiting for isServing also covers a sole voter, whom the library would let answer before it
+		// has committed an entry of its term.
+		r.waiting, r.inflight = r.inflight, r.waiting
+		r.requestID++
+		r.stalledTicks = 0
+		g.raw.ReadIndex(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(make([]byte, 0, 16), g.term), r.requestID))
+		g.host.counters.readIndexRounds.Add(1)
+	}
+}
+
+func (g *Group) confirmReads(state raft.ReadState) {
+	if g.leadership == nil {
+		return
+	}
+	r := &g.leadership.reads
+	term, requestID := binary.LittleEndian.Uint64(state.RequestCtx), binary.LittleEndian.Uint64(state.RequestCtx[8:])
+	if term == g.term && requestID == r.requestID && len(r.inflight) > 0 {
+		r.confirmedIndex = state.Index
+	}
+}
+
+func (g *Group) tickReads() {
+	r := &g.leadership.reads
+	r.stalledTicks++
+	if r.stalledTicks > readTimeoutTicks || len(r.waiting)+len(r.inflight) == 0 {
+		r.confirmedIndex, r.stalledTicks = 0, 0
+		g.finishReads(&r.inflight, ErrNoQuorum)
+		g.finishReads(&r.waiting, ErrNoQuorum)
+	}
+}
+
+func (g *Group) finishReads(queue *[]func(error), err error) {
+	if len(*queue) == 0 {
+		return
+	}
+	g.queuedReadCount.Add(-int64(len(*queue)))
+	for _, done := range *queue {
+		done(err)
+	}
+	*queue = clearSlice(*queue)
+}

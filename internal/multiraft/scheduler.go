@@ -1,0 +1,288 @@
+package multiraft
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// A goroutine runs at most maxRounds rounds of one group before it queues the group for a worker.
+	maxRounds = 3
+	// A group whose last apply took longer than maxInlineDuration, or that has more than
+	// maxInlineBytes to apply, runs on a worker. It would delay the other groups of a connection or sync.
+	maxInlineDuration = time.Millisecond
+	maxInlineBytes    = 8 << 10
+	// A burst with more than maxInlineGroups groups gives the rest to the workers.
+	maxInlineGroups = 64
+	// A worker flushes after groupsPerFlush groups, and one worker is woken per that many groups.
+	groupsPerFlush = 32
+)
+
+// event is a set of notifications to a group. Repeated notifications coalesce.
+type event uint8
+
+const (
+	eventTick event = 1 << iota
+	eventWake
+	eventPeerChange
+)
+
+// inbox is the input of one round.
+type inbox struct {
+	messages     []*message
+	proposals    []queuedProposal
+	reads        []func(error)
+	durableCount int
+	events       event
+}
+
+func moveElements[T any](destination []T, source *[]T) []T {
+	destination = append(destination, *source...)
+	*source = clearSlice(*source)
+	return destination
+}
+
+func clearSlice[T any](slice []T) []T {
+	clear(slice)
+	return slice[:0]
+}
+
+// burst is the context of one goroutine while it runs groups. It defers network writes to its end,
+// and holds the scratch buffers, so that groups need none.
+type burst struct {
+	// isInline is true on a goroutine that has other duties.
+	isInline bool
+	groups   []*Group
+	peers    []*peer
+
+	input     inbox
+	entryData []byte
+	batch     Batch
+}
+
+func (h *Host) startBurst(isInline bool) *burst {
+	b := h.bursts.Get().(*burst)
+	b.isInline = isInline
+	return b
+}
+
+func (h *Host) endBurst(b *burst) {
+	b.finish()
+	h.bursts.Put(b)
+}
+
+func (b *burst) markForFlush(p *peer) {
+	if !slices.Contains(b.peers, p) {
+		b.peers = append(b.peers, p)
+	}
+}
+
+func (b *burst) flush() {
+	for _, p := range b.peers {
+		p.flush()
+	}
+	b.peers = clearSlice(b.peers)
+}
+
+// finish runs the groups that the burst has claimed, and flushes each peer once.
+func (b *burst) finish() {
+	inline := b.groups
+	if len(inline) > maxInlineGroups {
+		inline[0].host.submit(inline[maxInlineGroups:]...)
+		inline = inline[:maxInlineGroups]
+	}
+	for _, g := range inline {
+		g.run(b)
+	}
+	b.groups = clearSlice(b.groups)
+	b.flush()
+}
+
+// claimAndUnlock records that the inbox has work and releases g.mutex. If it returns true, the
+// caller has become the owner and must run or submit the group.
+func (g *Group) claimAndUnlock() bool {
+	isClaimed := !g.isOwned
+	g.hasWork, g.isOwned = true, true
+	g.mutex.Unlock()
+	return isClaimed
+}
+
+// postEvent returns the result of claimAndUnlock.
+func (g *Group) postEvent(e event) bool {
+	g.mutex.Lock()
+	g.inbox.events |= e
+	return g.claimAndUnlock()
+}
+
+func (g *Group) runInline() {
+	b := g.host.startBurst(true)
+	g.run(b)
+	g.host.endBurst(b)
+}
+
+// run processes the inbox. The caller owns the group, and no longer does when run returns.
+func (g *Group) run(b *burst) {
+	for round := 0; ; round++ {
+		g.mutex.Lock()
+		if len(g.waiters) > 0 {
+			waiter := g.waiters[0]
+			g.waiters = slices.Delete(g.waiters, 0, 1)
+			g.mutex.Unlock()
+			close(waiter)
+			return
+		}
+		if !g.hasWork && len(g.committed) == 0 {
+			if !g.isActive && len(g.inbox.proposals) == 0 {
+				g.inbox = inbox{events: g.inbox.events}
+			}
+			g.isOwned = false
+			g.mutex.Unlock()
+			return
+		}
+		if round == maxRounds || b.isInline && (g.isSlow || len(g.committed) > 0) {
+			g.mutex.Unlock()
+			g.host.submit(g)
+			return
+		}
+		input := &b.input
+		input.messages = moveElements(input.messages, &g.inbox.messages)
+		input.proposals = moveElements(input.proposals, &g.inbox.proposals)
+		input.reads = moveElements(input.reads, &g.inbox.reads)
+		input.durableCount, input.events = g.inbox.durableCount, g.inbox.events
+		g.inbox.durableCount, g.inbox.events, g.inboxBytes, g.hasWork = 0, 0, 0, false
+		g.mutex.Unlock()
+		g.runRound(b, input)
+		input.messages = clearSlice(input.messages)
+	}
+}
+
+// acquire waits until the caller owns the group.
+func (g *Group) acquire(ctx context.Context) error {
+	g.mutex.Lock()
+	if !g.isOwned {
+		g.isOwned = true
+		g.mutex.Unlock()
+		return nil
+	}
+	waiter := make(chan struct{})
+	g.waiters = append(g.waiters, waiter)
+	g.mutex.Unlock()
+	select {
+	case <-waiter:
+		return nil
+	case <-ctx.Done():
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	index := slices.Index(g.waiters, waiter)
+	if index < 0 {
+		return nil // Ownership arrived first.
+	}
+	g.waiters = slices.Delete(g.waiters, index, index+1)
+	return ctx.Err()
+}
+
+// execute calls operation as the owner of the group, and then processes what it caused.
+func (g *Group) execute(ctx context.Context, operation func(b *burst) error) error {
+	if err := g.acquire(ctx); err != nil {
+		return err
+	}
+	b := g.host.startBurst(true)
+	err := ErrClosed
+	if !g.isStopped.Load() {
+		g.guard(b, func() {
+			err = operation(b)
+			g.finishRound(b)
+		})
+	}
+	g.run(b)
+	g.host.endBurst(b)
+	return err
+}
+
+// workerPool queues owned groups. A group is queued at most once, which bounds the queue.
+type workerPool struct {
+	mutex    sync.Mutex
+	queue    []*Group
+	isClosed bool
+	// signals has one slot per worker.
+	signals chan struct{}
+}
+
+// submit passes the ownership of groups to the workers.
+func (h *Host) submit(groups ...*Group) {
+	w := &h.workers
+	w.mutex.Lock()
+	if w.isClosed {
+		w.mutex.Unlock()
+		for _, g := range groups {
+			b := h.startBurst(false)
+			g.run(b)
+			h.endBurst(b)
+		}
+		return
+	}
+	w.queue = append(w.queue, groups...)
+	wakeCount := (len(w.queue) + groupsPerFlush - 1) / groupsPerFlush
+	w.mutex.Unlock()
+	for range min(wakeCount, cap(w.signals)) {
+		w.wakeWorker()
+	}
+}
+
+func (w *workerPool) wakeWorker() {
+	select {
+	case w.signals <- struct{}{}:
+	default:
+	}
+}
+
+func (w *workerPool) takeGroup() (g *Group, hasMore bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(w.queue) == 0 {
+		return nil, false
+	}
+	g, w.queue[0] = w.queue[0], nil
+	w.queue = w.queue[1:]
+	return g, len(w.queue) > 0
+}
+
+func (h *Host) runWorker() {
+	b := &burst{}
+	for {
+		select {
+		case <-h.workers.signals:
+			h.drainQueue(b)
+		case <-h.ctx.Done():
+			return
+		}
+	}
+}
+
+func (h *Host) drainQueue(b *burst) {
+	defer b.flush()
+	for count := 1; ; count++ {
+		g, hasMore := h.workers.takeGroup()
+		if g == nil {
+			return
+		}
+		if hasMore && (g.isSlow || len(g.committed) > 0) {
+			h.workers.wakeWorker()
+		}
+		g.run(b)
+		if count%groupsPerFlush == 0 {
+			b.flush()
+		}
+	}
+}
+
+// closeWorkers runs what the stopped workers have left, and makes submit run groups directly.
+func (h *Host) closeWorkers() {
+	h.workers.mutex.Lock()
+	h.workers.isClosed = true
+	h.workers.mutex.Unlock()
+	h.drainQueue(&burst{})
+}

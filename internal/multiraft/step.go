@@ -1,0 +1,158 @@
+package multiraft
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// The inbox of a group that is loading or busy drops messages beyond these limits. Raft repairs the loss.
+const (
+	maxInboxMessages = 4096
+	maxInboxBytes    = 16 << 20
+)
+
+// deliver posts a received message of size bytes to its group, which b runs when it finishes.
+func (h *Host) deliver(b *burst, m *message, size int) {
+	h.counters.messagesReceived.Add(1)
+	g := h.GetGroup(m.groupID)
+	if g == nil || g.replicaID != m.to {
+		return
+	}
+	g.mutex.Lock()
+	if len(g.inbox.messages) >= maxInboxMessages || g.inboxBytes >= maxInboxBytes {
+		g.mutex.Unlock()
+		return
+	}
+	g.inbox.messages = append(g.inbox.messages, m)
+	g.inboxBytes += size
+	if g.claimAndUnlock() {
+		b.groups = append(b.groups, g)
+	}
+}
+
+// step processes one received message.
+func (g *Group) step(b *burst, m *message) {
+	sender := g.resolveSender(m)
+	if sender == nil {
+		g.host.counters.messagesRejected.Add(1)
+		return
+	}
+	switch m.kind {
+	case raftpb.MsgApp, raftpb.MsgSnap, raftpb.MsgHeartbeat:
+		g.stepFromLeader(b, m)
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		g.stepResponse(sender, m)
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		g.stepVoteRequest(b, sender, m)
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		g.stepRaft(&m.raft)
+		g.advance(b) // A new leader must know its role before it examines a response.
+	case raftpb.MsgTimeoutNow:
+		g.stepTimeoutNow(b, m)
+	case kindQuery:
+		g.stepQuery(b, sender, m)
+	case kindAbdicate:
+		g.stepAbdicate(m)
+	}
+}
+
+// stepRaft ignores the library's errors, which only say that it dropped a message from a non-member.
+func (g *Group) stepRaft(m *raftpb.Message) { _ = g.raw.Step(m) }
+
+func (g *Group) stepFromLeader(b *burst, m *message) {
+	if m.kind == raftpb.MsgHeartbeat && g.hasSteppedAppend {
+		g.advance(b)
+	}
+	if m.term >= g.term {
+		g.observeLeader(m.flags&flagQuiesce != 0)
+		if m.kind == raftpb.MsgHeartbeat && m.commit > g.lastIndex {
+			// The commit index of a heartbeat is at most what this replica has acknowledged as durable.
+			g.host.store.ReportOldDisk(fmt.Sprintf("replica %d of group %d acknowledged log index %d, but its log ends at %d",
+				g.replicaID, g.id, m.commit, g.lastIndex))
+			return
+		}
+	}
+	if m.kind != raftpb.MsgHeartbeat {
+		if len(m.raft.Entries) > 0 && g.host.store.IsBacklogged() {
+			return
+		}
+		g.hasSteppedAppend = true
+		g.owesAppendResponse = g.owesAppendResponse || m.flags&flagCommitOnly == 0
+	}
+	g.stepRaft(&m.raft)
+}
+
+func (g *Group) stepResponse(sender *member, m *message) {
+	if g.leadership != nil && m.term == g.term && !sender.isGuest {
+		context := m.raft.Context
+		if m.index > g.lastIndex || len(context) == 8 && binary.LittleEndian.Uint64(context) > g.leadership.reads.lastContext {
+			g.host.counters.messagesRejected.Add(1)
+			return
+		}
+		if m.kind == raftpb.MsgAppResp && !m.isRejection {
+			sender.matchIndex = max(sender.matchIndex, m.index)
+		} else {
+			g.isRepairing = true
+		}
+		sender.hasResponded, sender.isQuiescent = true, m.flags&flagQuiesce != 0
+		sender.durableVersion = max(sender.durableVersion, m.configurationVersion)
+		if m.epoch != 0 && m.epoch != sender.epoch {
+			sender.epoch = m.epoch
+			g.publishLease()
+		}
+	}
+	g.stepRaft(&m.raft)
+}
+
+// send queues a message of the library. The cached role must be current.
+func (g *Group) send(b *burst, m *raftpb.Message) {
+	recipient := g.getMember(m.GetTo())
+	if recipient == nil {
+		return
+	}
+	e, isUrgent := envelope{groupID: g.id}, true
+	switch m.GetType() {
+	case raftpb.MsgApp:
+		recipient.isQuiescent = false
+		if len(m.Entries) == 0 && !g.isRepairing {
+			e.flags, isUrgent = flagCommitOnly, false
+		}
+	case raftpb.MsgHeartbeat:
+		recipient.isQuiescent = false
+		if len(m.Context) == 8 && g.leadership != nil {
+			g.leadership.reads.lastContext = binary.LittleEndian.Uint64(m.Context)
+		} else if g.isIdle() {
+			e.flags = flagQuiesce
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if m.GetTerm() == g.term && m.GetTo() == g.leaderID {
+			e.epoch, e.configurationVersion = g.promiseSupport(recipient), g.getDurableVersion()
+			if g.election.isQuiescent && m.GetType() == raftpb.MsgHeartbeatResp {
+				e.flags = flagQuiesce
+			}
+		}
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		g.observeOwnVote(!m.GetReject())
+	case raftpb.MsgTimeoutNow:
+		if g.transfer == nil {
+			return
+		}
+		m.Context = g.transfer.handover
+	case raftpb.MsgSnap:
+		g.queueSnapshot(recipient)
+		return
+	}
+	recipient.peer.queueMessage(e, m)
+	if isUrgent {
+		b.markForFlush(recipient.peer)
+	}
+}
+
+// sendControl queues a kindQuery or kindAbdicate message.
+func (g *Group) sendControl(b *burst, recipient *member, kind raftpb.MessageType, term uint64) {
+	recipient.peer.queueMessage(envelope{groupID: g.id},
+		&raftpb.Message{Type: &kind, To: &recipient.id, From: &g.replicaID, Term: &term})
+	b.markForFlush(recipient.peer)
+}
