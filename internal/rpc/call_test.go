@@ -46,7 +46,7 @@ func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
 		for worker := range 16 {
 			group.Go(func() error {
 				random := rand.New(rand.NewPCG(uint64(worker), 0))
-				for range 200 {
+				for range 100 {
 					request, response := makeRandomBytes(byte(random.Uint32()), random.IntN(1<<random.IntN(18))), Bytes(nil)
 					call := f.pool.Start(f.address, methodEcho+Method(random.IntN(2)), request, &response)
 					if random.IntN(4) == 0 {

@@ -144,7 +144,7 @@ func (c *clientConn) connect() {
 		pool.removeConnection(c)
 		return
 	}
-	pool.evictIdleConnections(established.socket.isNearDescriptorLimit())
+	pool.evictIdleConnections(established.socket.hasReservedDescriptor)
 	c.sendHeldRequests(established)
 	close(c.dialDone)
 	if pool.ctx.Err() != nil { // Pool.Close may have missed the connection.

@@ -17,12 +17,15 @@ type idleConnection struct {
 }
 
 // evictConnections closes the least recently used candidates. It closes about 3% of them, so that
-// the cost of collecting and sorting is shared by many new connections.
+// the cost of collecting and sorting is shared by many new connections. It also closes those with a
+// reserved descriptor, or else each eviction would leave one more of the reserve in use.
 func evictConnections(candidates []idleConnection) (closedCount int) {
 	slices.SortFunc(candidates, func(a, b idleConnection) int { return cmp.Compare(a.lastUsedEpoch, b.lastUsedEpoch) })
-	closedCount = (len(candidates) + 31) / 32
-	for _, candidate := range candidates[:closedCount] {
-		_ = candidate.connection.close(errIdleConnection)
+	for index, candidate := range candidates {
+		if index <= len(candidates)/32 || candidate.connection.socket.hasReservedDescriptor {
+			_ = candidate.connection.close(errIdleConnection)
+			closedCount++
+		}
 	}
 	return closedCount
 }

@@ -219,7 +219,7 @@ func (s *Server) acceptConnections() {
 }
 
 func (s *Server) addConnection(c *connection) {
-	if isFull := s.ConnectionCount() >= s.transport.maxConnections; isFull || c.socket.isNearDescriptorLimit() {
+	if isFull := s.ConnectionCount() >= s.transport.maxConnections; isFull || c.socket.hasReservedDescriptor {
 		if s.evictIdleConnections() == 0 && isFull {
 			s.logWarning(&s.acceptWarning, "refused a connection: all are in use", "limit", s.transport.maxConnections)
 			c.socket.close()

@@ -15,6 +15,8 @@ type socket struct {
 	conn   net.Conn
 	raw    *rawSocket        // nil unless conn is a Linux TCP socket
 	writer NonBlockingWriter // nil if conn has only a blocking Write
+	// hasReservedDescriptor means that the process was near its descriptor limit when it opened conn.
+	hasReservedDescriptor bool
 
 	mutex          sync.Mutex
 	isClosed       bool
@@ -24,7 +26,7 @@ type socket struct {
 func newSocket(conn net.Conn) *socket {
 	s := &socket{conn: conn, raw: newRawSocket(conn)}
 	if s.raw != nil {
-		s.writer = s.raw
+		s.writer, s.hasReservedDescriptor = s.raw, s.raw.isNearDescriptorLimit()
 	} else {
 		s.writer, _ = conn.(NonBlockingWriter)
 	}
@@ -105,9 +107,6 @@ func (s *socket) setReadDeadline(deadline time.Time) error {
 	}
 	return s.conn.SetReadDeadline(deadline)
 }
-
-// isNearDescriptorLimit reports whether the process had few free descriptors when it opened s.
-func (s *socket) isNearDescriptorLimit() bool { return s.raw != nil && s.raw.isNearDescriptorLimit() }
 
 // close ends the connection. It may be called from the callback of receive.
 func (s *socket) close() {

@@ -15,12 +15,19 @@ func TestIdleConnectionsCloseNearTheDescriptorLimit(t *testing.T) {
 	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 256, Max: original.Max}))
 	defer func() { require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &original)) }()
 	for range 400 {
-		pool := f.newPool(t, PoolConfig{})
-		waitUntil(t, func() bool { return callEcho(pool, f.address, nil) == nil })
+		require.NoError(t, callEcho(f.newPool(t, PoolConfig{}), f.address, nil))
+		// A closed connection releases its descriptor on its own goroutine.
+		waitUntil(t, func() bool { return canOpenFiles(8) })
 	}
-	require.Less(t, f.server.ConnectionCount(), 128)
-	waitUntil(t, func() bool { // A closed connection releases its descriptor on its own goroutine.
+}
+
+func canOpenFiles(fileCount int) bool {
+	for range fileCount {
 		file, err := os.Open(os.DevNull)
-		return err == nil && file.Close() == nil
-	})
+		if err != nil {
+			return false
+		}
+		defer file.Close()
+	}
+	return true
 }
