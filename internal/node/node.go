@@ -184,14 +184,15 @@ func checkAdvertiseAddress(address string) error {
 // NewHost returns a Raft host, not yet started, on the node's store and transport.
 func (n *Node) NewHost(factory func(*multiraft.Group, *pb.GroupDescriptor) multiraft.StateMachine) *multiraft.Host {
 	return multiraft.NewHost(multiraft.Config{
-		Store:                  n.Store,
-		Transport:              n.Transport,
-		Server:                 n.Server,
-		Clock:                  n.Clock,
-		Logger:                 n.Logger,
-		NewStateMachine:        factory,
-		DisableLeaderLeases:    n.DisableLeaderLeases,
-		SnapshotBytesPerSecond: n.SnapshotBytesPerSecond,
+		Store:                    n.Store,
+		Transport:                n.Transport,
+		Server:                   n.Server,
+		Clock:                    n.Clock,
+		Logger:                   n.Logger,
+		NewStateMachine:          factory,
+		DisableLeaderLeases:      n.DisableLeaderLeases,
+		SnapshotBytesPerSecond:   n.SnapshotBytesPerSecond,
+		CheckpointBytesPerSecond: int(cmp.Or(n.StoreTuning.CheckpointBytesPerSecond, store.DefaultCheckpointBytesPerSecond)),
 	})
 }
 

@@ -59,7 +59,9 @@ func (p *process) cutPower() {
 	p.network.CrashSilently(p.name)
 	p.disk = p.disk.Crash()
 	p.cancel()
-	<-p.exited
+	if err := <-p.exited; err != nil {
+		require.ErrorIs(p.t, err, memorydisk.ErrCrashed)
+	}
 }
 
 // waitUntilServing returns the time until serve runs, and whether the store is still the same.

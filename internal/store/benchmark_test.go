@@ -46,7 +46,6 @@ func BenchmarkAppend(b *testing.B) {
 func BenchmarkRestart(b *testing.B) {
 	const groupCount = 256
 	config := newBenchmarkConfig(b)
-	config.CheckpointBytesPerSecond = math.MaxInt32
 	s := openStore(b, config)
 	replicas, payload := createReplicas(b, s, groupCount), string(make([]byte, 1<<30/groupCount))
 	for _, r := range replicas {

@@ -109,7 +109,7 @@ type CheckpointFile struct {
 
 // WriteCheckpoint lets write stream a payload, either local state or a received snapshot, into a synced
 // file. Pass the result to CommitCheckpoint or InstallCheckpoint, or Discard it. An error, such as a full
-// disk, leaves no file and does not fail the store.
+// disk, leaves no file and does not fail the store. The caller limits the rate.
 func (r *Replica) WriteCheckpoint(checkpoint Checkpoint, write func(io.Writer) error) (*CheckpointFile, error) {
 	if checkpoint.Descriptor == nil || checkpoint.Descriptor.GroupId != r.groupID {
 		return nil, fmt.Errorf("a checkpoint of group %d has no descriptor of that group", r.groupID)
@@ -134,21 +134,11 @@ func (s *Store) writeCheckpointFile(path string, stored *pb.StoredCheckpoint, wr
 		return 0, err
 	}
 	defer file.Close()
-	writer := &checkpointWriter{file: file, fileID: stored.FileId, throttle: s.throttleCheckpoint}
+	writer := &checkpointWriter{file: file, fileID: stored.FileId}
 	if err := writer.writeFile(stored, write); err != nil {
 		return 0, err
 	}
 	return writer.offset, s.config.FileSystem.SyncDirectory(s.getPath(storeDirectory, checkpointDirectory))
-}
-
-func (s *Store) throttleCheckpoint(size int) error {
-	if delay := s.checkpointLimiter.ReserveN(time.Now(), min(size, s.checkpointLimiter.Burst())).Delay(); delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-s.Failed():
-		}
-	}
-	return s.Err()
 }
 
 // Open streams the payload, as OpenCheckpoint does. After the file was discarded or replaced it may

@@ -2,6 +2,7 @@ package store
 
 import (
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -94,6 +95,29 @@ func TestRetainedEntriesOutliveCheckpoints(t *testing.T) {
 		cycleSegments()
 		firstIndex, _ := r.FirstIndex()
 		require.Equal(t, lastIndex+1, firstIndex)
+	})
+}
+
+func TestSnapshotDuringCopyDoesNotReviveEntries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := memorydisk.New(1)
+		s := openStore(t, newTestConfig(d))
+		r := createReplica(t, s, 1)
+		appendEntries(t, r, 10)
+		file, err := writeCheckpoint(r, 5, 2, "snapshot")
+		require.NoError(t, err)
+		install := sync.OnceFunc(func() { require.NoError(t, r.InstallCheckpoint(file, HardState{Term: 2}, nil)) })
+		d.SetFault(func(operation memorydisk.Operation, _ string) error {
+			if operation == memorydisk.OperationRead {
+				install()
+			}
+			return nil
+		})
+		require.NoError(t, r.evacuateSegment(1))
+		require.NoError(t, s.log.Flush())
+
+		lastIndex, _ := openStore(t, newTestConfig(d.Crash())).GetReplica(1).LastIndex()
+		require.EqualValues(t, 5, lastIndex)
 	})
 }
 

@@ -27,7 +27,6 @@ const (
 type checkpointWriter struct {
 	file         disk.File
 	fileID       uint64
-	throttle     func(size int) error
 	block        []byte // starts with room for the header
 	offset       int64
 	syncedOffset int64
@@ -77,9 +76,6 @@ func (w *checkpointWriter) flushBlock() {
 	binary.LittleEndian.PutUint32(w.block[4:], uint32(len(w.block)-blockHeaderSize))
 	binary.LittleEndian.PutUint64(w.block[8:], w.fileID+uint64(w.offset))
 	binary.LittleEndian.PutUint32(w.block, wal.Checksum(w.block[4:]))
-	if w.err == nil {
-		w.err = w.throttle(len(w.block))
-	}
 	if w.err == nil {
 		_, w.err = w.file.WriteAt(w.block, w.offset)
 	}

@@ -47,7 +47,7 @@ func FuzzCheckpointReader(f *testing.F) {
 	d := memorydisk.New(1)
 	file, err := d.Create("/file")
 	require.NoError(f, err)
-	writer := &checkpointWriter{file: file, fileID: 1, throttle: func(int) error { return nil }}
+	writer := &checkpointWriter{file: file, fileID: 1}
 	require.NoError(f, writer.writeFile(&pb.StoredCheckpoint{Index: 1}, func(w io.Writer) error {
 		_, err := io.WriteString(w, payload)
 		return err

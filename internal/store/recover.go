@@ -84,12 +84,7 @@ func (r *recovery) applyEntries(position wal.Position, record []byte) error {
 		return nil
 	}
 	appended := &replica.appended
-	if len(appended.references) == 0 || header.firstIndex < appended.getEndIndex() {
-		for i := range replica.copies {
-			replica.copies[i].truncate(header.firstIndex)
-		}
-		appended.truncate(header.firstIndex)
-	}
+	appended.truncate(header.firstIndex)
 	if len(appended.references) == 0 {
 		appended.firstIndex = header.firstIndex
 	} else if header.firstIndex != appended.getEndIndex() {
@@ -157,9 +152,10 @@ func (r *recovery) finish() error {
 	return nil
 }
 
-// joinRuns returns the longest run that ends at the last entry.
+// joinRuns returns the longest run that ends at the last entry. Copies count only below the first
+// appended entry: an append that replaced copied entries is later in the WAL, so it is still there.
 func (r *recoveredReplica) joinRuns() entryRun {
-	copies := slices.DeleteFunc(r.copies, func(run entryRun) bool { return len(run.references) == 0 })
+	copies := r.copies
 	slices.SortFunc(copies, func(a, b entryRun) int { return cmp.Compare(b.getEndIndex(), a.getEndIndex()) })
 	firstIndex, parts := r.appended.firstIndex, [][]entryReference{r.appended.references}
 	if len(r.appended.references) == 0 && len(copies) > 0 {

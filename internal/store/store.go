@@ -16,8 +16,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/mulberry-render-works/rangefs/internal/disk"
 	"github.com/mulberry-render-works/rangefs/internal/wal"
 	pb "github.com/mulberry-render-works/rangefs/proto"
@@ -55,6 +53,9 @@ type Config struct {
 	Tuning
 }
 
+// DefaultCheckpointBytesPerSecond is the default of Tuning.CheckpointBytesPerSecond.
+const DefaultCheckpointBytesPerSecond = 256 << 20
+
 // Tuning holds sizes that tests reduce. Zero values select the defaults.
 type Tuning struct {
 	// SegmentBytes is the size of the largest WAL segment. The default is 8 MiB.
@@ -64,7 +65,8 @@ type Tuning struct {
 	CheckpointLogBytes int64
 	// MaxLiveLogBytes bounds the log that a restart replays, over all replicas. The default is 128 MiB.
 	MaxLiveLogBytes int64
-	// CheckpointBytesPerSecond limits checkpoint writes. The default is 256 MiB.
+	// CheckpointBytesPerSecond is the rate to which the caller of NextCheckpoint limits its writes. The
+	// default is DefaultCheckpointBytesPerSecond.
 	CheckpointBytesPerSecond int64
 }
 
@@ -76,21 +78,19 @@ func (c *Config) applyDefaults() {
 	c.SegmentBytes = max(cmp.Or(c.SegmentBytes, 8<<20)/disk.BlockSize, 1) * disk.BlockSize
 	c.CheckpointLogBytes = cmp.Or(c.CheckpointLogBytes, 1<<20)
 	c.MaxLiveLogBytes = cmp.Or(c.MaxLiveLogBytes, 128<<20)
-	c.CheckpointBytesPerSecond = cmp.Or(c.CheckpointBytesPerSecond, 256<<20)
 }
 
 // Store is an open data directory. It is safe for concurrent use.
 type Store struct {
-	config            Config
-	identity          identity // ClusterID is as of Open
-	isNew             bool
-	lock              io.Closer
-	log               *wal.Log
-	checkpointLimiter *rate.Limiter
-	recordBuffers     sync.Pool // of *[]byte
-	completionHook    atomic.Pointer[func()]
-	background        sync.WaitGroup
-	closeOnce         func() error
+	config         Config
+	identity       identity // ClusterID is as of Open
+	isNew          bool
+	lock           io.Closer
+	log            *wal.Log
+	recordBuffers  sync.Pool // of *[]byte
+	completionHook atomic.Pointer[func()]
+	background     sync.WaitGroup
+	closeOnce      func() error
 
 	clusterID     atomic.Uint64
 	identityToken chan struct{} // held while the identity file is replaced
@@ -131,15 +131,14 @@ func Open(config Config) (*Store, error) {
 
 func newStore(config Config) *Store {
 	s := &Store{
-		config:            config,
-		checkpointLimiter: rate.NewLimiter(rate.Limit(config.CheckpointBytesPerSecond), checkpointBlockSize+blockHeaderSize),
-		identityToken:     make(chan struct{}, 1),
-		wakeUpCleaner:     make(chan struct{}, 1),
-		wakeUpCheckpoint:  make(chan struct{}, 1),
-		replicas:          map[uint64]*Replica{},
-		tombstones:        map[uint64]uint64{},
-		metadata:          map[string][]byte{},
-		witness:           witnessTable{stores: map[uint64]*witnessedStore{}, wakeUp: make(chan struct{}, 1)},
+		config:           config,
+		identityToken:    make(chan struct{}, 1),
+		wakeUpCleaner:    make(chan struct{}, 1),
+		wakeUpCheckpoint: make(chan struct{}, 1),
+		replicas:         map[uint64]*Replica{},
+		tombstones:       map[uint64]uint64{},
+		metadata:         map[string][]byte{},
+		witness:          witnessTable{stores: map[uint64]*witnessedStore{}, wakeUp: make(chan struct{}, 1)},
 	}
 	s.recordBuffers.New = func() any { return new([]byte) }
 	s.closeOnce = sync.OnceValue(s.close)

@@ -159,6 +159,32 @@ func TestRecycledSegmentsHideTheirOldFrames(t *testing.T) {
 	})
 }
 
+func TestOpenSyncsTheSegmentThatAKilledProcessAdded(t *testing.T) {
+	for seed := range uint64(20) {
+		d, killed := memorydisk.New(seed), make(chan *memorydisk.Disk, 1)
+		l := createLog(t, newTestConfig(d))
+		d.SetFault(func(operation memorydisk.Operation, _ string) error {
+			if operation == memorydisk.OperationSyncDirectory {
+				killed <- d.Kill()
+			}
+			return nil
+		})
+		l.Append(make([]byte, 3000), nil)
+		restarted := <-killed
+		l, _, err := Open(newTestConfig(restarted), ignoreRecord)
+		require.NoError(t, err)
+		for l.DurableEnd().Segment() < 2 {
+			commitRecords(t, l, 1)
+		}
+		l.Append([]byte("last"), nil)
+		require.NoError(t, l.Flush())
+		recovered, err := recoverRecords(newTestConfig(restarted.Crash()))
+		require.NoError(t, err)
+		require.Equal(t, "last", recovered[len(recovered)-1])
+		require.NoError(t, l.Close())
+	}
+}
+
 func TestFailedSyncStopsTheLog(t *testing.T) {
 	d := memorydisk.New(1)
 	l := createLog(t, newTestConfig(d))
