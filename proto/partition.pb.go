@@ -40,7 +40,8 @@ type PartitionCommand struct {
 	Forget     []*TransactionID     `protobuf:"bytes,9,rep,name=forget,proto3" json:"forget,omitempty"`
 	Assignment *PartitionAssignment `protobuf:"bytes,10,opt,name=assignment,proto3" json:"assignment,omitempty"`
 	// Advances the session epoch, and expires the sessions that have been idle for long enough.
-	AgeSessions   bool `protobuf:"varint,11,opt,name=age_sessions,json=ageSessions,proto3" json:"age_sessions,omitempty"`
+	AgeSessions   bool    `protobuf:"varint,11,opt,name=age_sessions,json=ageSessions,proto3" json:"age_sessions,omitempty"`
+	Freeze        *Freeze `protobuf:"bytes,12,opt,name=freeze,proto3" json:"freeze,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -150,6 +151,13 @@ func (x *PartitionCommand) GetAgeSessions() bool {
 		return x.AgeSessions
 	}
 	return false
+}
+
+func (x *PartitionCommand) GetFreeze() *Freeze {
+	if x != nil {
+		return x.Freeze
+	}
+	return nil
 }
 
 // Intent is a prepared transaction on a participant.
@@ -355,7 +363,10 @@ type PartitionCheckpoint struct {
 	Sessions         []*StoredSession       `protobuf:"bytes,8,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	Intents          []*Intent              `protobuf:"bytes,9,rep,name=intents,proto3" json:"intents,omitempty"`
 	// Only id and participants are set.
-	Decisions     []*Decision `protobuf:"bytes,10,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	Decisions []*Decision `protobuf:"bytes,10,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	// The running freeze, if any, and the time of its entry.
+	Freeze        *Freeze `protobuf:"bytes,11,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	FreezeTime    int64   `protobuf:"fixed64,12,opt,name=freeze_time,json=freezeTime,proto3" json:"freeze_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -460,11 +471,25 @@ func (x *PartitionCheckpoint) GetDecisions() []*Decision {
 	return nil
 }
 
+func (x *PartitionCheckpoint) GetFreeze() *Freeze {
+	if x != nil {
+		return x.Freeze
+	}
+	return nil
+}
+
+func (x *PartitionCheckpoint) GetFreezeTime() int64 {
+	if x != nil {
+		return x.FreezeTime
+	}
+	return 0
+}
+
 var File_partition_proto protoreflect.FileDescriptor
 
 const file_partition_proto_rawDesc = "" +
 	"\n" +
-	"\x0fpartition.proto\x12\arangefs\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\x95\x04\n" +
+	"\x0fpartition.proto\x12\arangefs\x1a\tcut.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\xbe\x04\n" +
 	"\x10PartitionCommand\x12-\n" +
 	"\bmutation\x18\x01 \x01(\v2\x11.rangefs.MutationR\bmutation\x126\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x14.rangefs.CredentialsR\vcredentials\x12*\n" +
@@ -479,7 +504,8 @@ const file_partition_proto_rawDesc = "" +
 	"assignment\x18\n" +
 	" \x01(\v2\x1c.rangefs.PartitionAssignmentR\n" +
 	"assignment\x12!\n" +
-	"\fage_sessions\x18\v \x01(\bR\vageSessions\"J\n" +
+	"\fage_sessions\x18\v \x01(\bR\vageSessions\x12'\n" +
+	"\x06freeze\x18\f \x01(\v2\x0f.rangefs.FreezeR\x06freeze\"J\n" +
 	"\x06Intent\x12*\n" +
 	"\aprepare\x18\x01 \x01(\v2\x10.rangefs.PrepareR\aprepare\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"S\n" +
@@ -494,7 +520,7 @@ const file_partition_proto_rawDesc = "" +
 	"\n" +
 	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\x12\x1c\n" +
 	"\twatermark\x18\x05 \x01(\x04R\twatermark\x12/\n" +
-	"\aresults\x18\x06 \x03(\v2\x15.rangefs.StoredResultR\aresults\"\xb5\x03\n" +
+	"\aresults\x18\x06 \x03(\v2\x15.rangefs.StoredResultR\aresults\"\xff\x03\n" +
 	"\x13PartitionCheckpoint\x12<\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1c.rangefs.PartitionAssignmentR\n" +
@@ -510,7 +536,10 @@ const file_partition_proto_rawDesc = "" +
 	"\bsessions\x18\b \x03(\v2\x16.rangefs.StoredSessionR\bsessions\x12)\n" +
 	"\aintents\x18\t \x03(\v2\x0f.rangefs.IntentR\aintents\x12/\n" +
 	"\tdecisions\x18\n" +
-	" \x03(\v2\x11.rangefs.DecisionR\tdecisionsB0Z.github.com/mulberry-render-works/rangefs/protob\x06proto3"
+	" \x03(\v2\x11.rangefs.DecisionR\tdecisions\x12'\n" +
+	"\x06freeze\x18\v \x01(\v2\x0f.rangefs.FreezeR\x06freeze\x12\x1f\n" +
+	"\vfreeze_time\x18\f \x01(\x10R\n" +
+	"freezeTimeB0Z.github.com/mulberry-render-works/rangefs/protob\x06proto3"
 
 var (
 	file_partition_proto_rawDescOnce sync.Once
@@ -540,7 +569,8 @@ var file_partition_proto_goTypes = []any{
 	(*Resolve)(nil),             // 11: rangefs.Resolve
 	(*TransactionID)(nil),       // 12: rangefs.TransactionID
 	(*PartitionAssignment)(nil), // 13: rangefs.PartitionAssignment
-	(*Result)(nil),              // 14: rangefs.Result
+	(*Freeze)(nil),              // 14: rangefs.Freeze
+	(*Result)(nil),              // 15: rangefs.Result
 }
 var file_partition_proto_depIdxs = []int32{
 	5,  // 0: rangefs.PartitionCommand.mutation:type_name -> rangefs.Mutation
@@ -552,18 +582,20 @@ var file_partition_proto_depIdxs = []int32{
 	11, // 6: rangefs.PartitionCommand.resolve:type_name -> rangefs.Resolve
 	12, // 7: rangefs.PartitionCommand.forget:type_name -> rangefs.TransactionID
 	13, // 8: rangefs.PartitionCommand.assignment:type_name -> rangefs.PartitionAssignment
-	10, // 9: rangefs.Intent.prepare:type_name -> rangefs.Prepare
-	14, // 10: rangefs.StoredResult.result:type_name -> rangefs.Result
-	2,  // 11: rangefs.StoredSession.results:type_name -> rangefs.StoredResult
-	13, // 12: rangefs.PartitionCheckpoint.assignment:type_name -> rangefs.PartitionAssignment
-	3,  // 13: rangefs.PartitionCheckpoint.sessions:type_name -> rangefs.StoredSession
-	1,  // 14: rangefs.PartitionCheckpoint.intents:type_name -> rangefs.Intent
-	9,  // 15: rangefs.PartitionCheckpoint.decisions:type_name -> rangefs.Decision
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // 9: rangefs.PartitionCommand.freeze:type_name -> rangefs.Freeze
+	10, // 10: rangefs.Intent.prepare:type_name -> rangefs.Prepare
+	15, // 11: rangefs.StoredResult.result:type_name -> rangefs.Result
+	2,  // 12: rangefs.StoredSession.results:type_name -> rangefs.StoredResult
+	13, // 13: rangefs.PartitionCheckpoint.assignment:type_name -> rangefs.PartitionAssignment
+	3,  // 14: rangefs.PartitionCheckpoint.sessions:type_name -> rangefs.StoredSession
+	1,  // 15: rangefs.PartitionCheckpoint.intents:type_name -> rangefs.Intent
+	9,  // 16: rangefs.PartitionCheckpoint.decisions:type_name -> rangefs.Decision
+	14, // 17: rangefs.PartitionCheckpoint.freeze:type_name -> rangefs.Freeze
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -571,6 +603,7 @@ func file_partition_proto_init() {
 	if File_partition_proto != nil {
 		return
 	}
+	file_cut_proto_init()
 	file_namespace_proto_init()
 	file_route_proto_init()
 	file_transaction_proto_init()

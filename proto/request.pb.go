@@ -127,7 +127,9 @@ type Request struct {
 	Session  *Session  `protobuf:"bytes,7,opt,name=session,proto3" json:"session,omitempty"`
 	Mutation *Mutation `protobuf:"bytes,8,opt,name=mutation,proto3" json:"mutation,omitempty"`
 	// For METHOD_TRANSACTION.
-	Transaction   *TransactionRequest `protobuf:"bytes,9,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Transaction *TransactionRequest `protobuf:"bytes,9,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// For METHOD_FREEZE.
+	Freeze        *Freeze `protobuf:"bytes,10,opt,name=freeze,proto3" json:"freeze,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +223,13 @@ func (x *Request) GetMutation() *Mutation {
 func (x *Request) GetTransaction() *TransactionRequest {
 	if x != nil {
 		return x.Transaction
+	}
+	return nil
+}
+
+func (x *Request) GetFreeze() *Freeze {
+	if x != nil {
+		return x.Freeze
 	}
 	return nil
 }
@@ -413,7 +422,7 @@ var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
 	"\n" +
-	"\rrequest.proto\x12\arangefs\x1a\vlease.proto\x1a\x0fnamespace.proto\x1a\x11transaction.proto\"\x8d\x03\n" +
+	"\rrequest.proto\x12\arangefs\x1a\tcut.proto\x1a\vlease.proto\x1a\x0fnamespace.proto\x1a\x11transaction.proto\"\xb6\x03\n" +
 	"\aRequest\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12#\n" +
@@ -424,7 +433,9 @@ const file_request_proto_rawDesc = "" +
 	"\x04read\x18\x06 \x01(\v2\r.rangefs.ReadR\x04read\x12*\n" +
 	"\asession\x18\a \x01(\v2\x10.rangefs.SessionR\asession\x12-\n" +
 	"\bmutation\x18\b \x01(\v2\x11.rangefs.MutationR\bmutation\x12=\n" +
-	"\vtransaction\x18\t \x01(\v2\x1b.rangefs.TransactionRequestR\vtransaction\"\xfe\x04\n" +
+	"\vtransaction\x18\t \x01(\v2\x1b.rangefs.TransactionRequestR\vtransaction\x12'\n" +
+	"\x06freeze\x18\n" +
+	" \x01(\v2\x0f.rangefs.FreezeR\x06freeze\"\xfe\x04\n" +
 	"\bResponse\x12'\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x0f.rangefs.StatusR\x06status\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12#\n" +
@@ -486,10 +497,11 @@ var file_request_proto_goTypes = []any{
 	(*Session)(nil),            // 5: rangefs.Session
 	(*Mutation)(nil),           // 6: rangefs.Mutation
 	(*TransactionRequest)(nil), // 7: rangefs.TransactionRequest
-	(*LeaseGrant)(nil),         // 8: rangefs.LeaseGrant
-	(*LeaseStatus)(nil),        // 9: rangefs.LeaseStatus
-	(*DeletedInode)(nil),       // 10: rangefs.DeletedInode
-	(*Participant)(nil),        // 11: rangefs.Participant
+	(*Freeze)(nil),             // 8: rangefs.Freeze
+	(*LeaseGrant)(nil),         // 9: rangefs.LeaseGrant
+	(*LeaseStatus)(nil),        // 10: rangefs.LeaseStatus
+	(*DeletedInode)(nil),       // 11: rangefs.DeletedInode
+	(*Participant)(nil),        // 12: rangefs.Participant
 }
 var file_request_proto_depIdxs = []int32{
 	3,  // 0: rangefs.Request.credentials:type_name -> rangefs.Credentials
@@ -497,16 +509,17 @@ var file_request_proto_depIdxs = []int32{
 	5,  // 2: rangefs.Request.session:type_name -> rangefs.Session
 	6,  // 3: rangefs.Request.mutation:type_name -> rangefs.Mutation
 	7,  // 4: rangefs.Request.transaction:type_name -> rangefs.TransactionRequest
-	0,  // 5: rangefs.Response.status:type_name -> rangefs.Status
-	8,  // 6: rangefs.Response.grants:type_name -> rangefs.LeaseGrant
-	9,  // 7: rangefs.Response.lease:type_name -> rangefs.LeaseStatus
-	10, // 8: rangefs.Response.deleted:type_name -> rangefs.DeletedInode
-	11, // 9: rangefs.Response.participants:type_name -> rangefs.Participant
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 5: rangefs.Request.freeze:type_name -> rangefs.Freeze
+	0,  // 6: rangefs.Response.status:type_name -> rangefs.Status
+	9,  // 7: rangefs.Response.grants:type_name -> rangefs.LeaseGrant
+	10, // 8: rangefs.Response.lease:type_name -> rangefs.LeaseStatus
+	11, // 9: rangefs.Response.deleted:type_name -> rangefs.DeletedInode
+	12, // 10: rangefs.Response.participants:type_name -> rangefs.Participant
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -514,6 +527,7 @@ func file_request_proto_init() {
 	if File_request_proto != nil {
 		return
 	}
+	file_cut_proto_init()
 	file_lease_proto_init()
 	file_namespace_proto_init()
 	file_transaction_proto_init()

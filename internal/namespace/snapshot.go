@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/mulberry-render-works/rangefs/internal/btree"
 )
 
@@ -57,4 +59,18 @@ func ReadTables(reader io.Reader) (*Tables, error) {
 		tables.trees[index] = tree
 	}
 	return tables, nil
+}
+
+// AddToChecksum hashes every key and value. Unlike WriteTo, it does not depend on the layout of the pages.
+func (s *Snapshot) AddToChecksum(digest *xxhash.Digest) {
+	var cursor btree.Cursor
+	var record []byte
+	for index, tree := range s.trees {
+		for cursor.SeekSnapshot(tree, nil); cursor.Valid(); cursor.Next() {
+			key, value := cursor.Key(), cursor.Value()
+			record = binary.LittleEndian.AppendUint64(record[:0], uint64(index<<32|len(key)<<16|len(value)))
+			record = append(append(record, key...), value...)
+			_, _ = digest.Write(record)
+		}
+	}
 }

@@ -50,6 +50,9 @@ type Outcome struct {
 	Result namespace.Result
 	// IsCommitted reports that a decision was applied, rather than answered with a stored result.
 	IsCommitted bool
+	// IsFreezeStart reports that the command froze the partition, whose replicas now keep a snapshot.
+	IsFreezeStart bool
+	// IntentIndex is the log index of an intent or of a freeze.
 	IntentIndex uint64
 	LeaseKeys   []*pb.LeaseKey
 }
@@ -75,6 +78,12 @@ func (a *Applier) Apply(p *Partition, entry Entry, encoded []byte) (outcome Outc
 		return outcome, fmt.Errorf("decode a command of entry %d: %w", entry.Index, err)
 	}
 	switch command := &a.command; {
+	case command.Freeze != nil:
+		outcome = p.applyFreeze(entry, command.Freeze)
+	case command.Assignment != nil:
+		p.applyAssignment(entry, command.Assignment)
+	case p.isFrozen(entry):
+		outcome.Disposition = Locked
 	case a.mutation.Kind != pb.MutationKind_MUTATION_KIND_UNSPECIFIED:
 		outcome = a.applyMutation(p, entry)
 	case command.Decision != nil:
@@ -83,8 +92,6 @@ func (a *Applier) Apply(p *Partition, entry Entry, encoded []byte) (outcome Outc
 		outcome = p.applyPrepare(entry, command)
 	case command.Resolve != nil:
 		p.applyResolve(entry, command.Resolve)
-	case command.Assignment != nil:
-		p.applyAssignment(entry, command.Assignment)
 	case command.AgeSessions:
 		p.sessions.age()
 		p.tables.ReleaseAbandoned(p.sessions.isExpired)

@@ -8,6 +8,8 @@ import (
 	"io"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/mulberry-render-works/rangefs/internal/namespace"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -39,6 +41,7 @@ func (p *Partition) Snapshot() *Snapshot {
 		state: &pb.PartitionCheckpoint{
 			Assignment: p.assignment, NextInode: p.nextInode, IsSealed: p.isSealed, AppliedIndex: p.appliedIndex,
 			FirstTerm: p.firstTerm, SessionEpoch: p.sessions.epoch, SessionWatermark: p.sessions.watermark,
+			Freeze: p.freeze, FreezeTime: p.freezeTime,
 		},
 		sessions: make([]sessionCopy, 0, len(p.sessions.byClient)),
 	}
@@ -106,6 +109,7 @@ func Read(reader io.Reader) (*Partition, error) {
 	p := &Partition{
 		assignment: state.Assignment, nextInode: state.NextInode, isSealed: state.IsSealed, appliedIndex: state.AppliedIndex,
 		firstTerm: state.FirstTerm, sessions: sessionTable{epoch: state.SessionEpoch, watermark: state.SessionWatermark},
+		freeze: state.Freeze, freezeTime: state.FreezeTime,
 	}
 	for _, stored := range state.Sessions {
 		record := &session{
@@ -148,4 +152,13 @@ func readState(reader io.Reader) (*pb.PartitionCheckpoint, error) {
 	}
 	state := &pb.PartitionCheckpoint{}
 	return state, state.UnmarshalVT(encoded.Bytes())
+}
+
+// GetChecksum hashes the logical state, which is equal on all replicas at one log index.
+func (s *Snapshot) GetChecksum() (uint64, error) {
+	state, err := s.GetState().MarshalVT()
+	digest := xxhash.New()
+	_, _ = digest.Write(state)
+	s.Tables.AddToChecksum(digest)
+	return digest.Sum64(), err
 }

@@ -27,6 +27,9 @@ type Partition struct {
 	intents      map[TransactionKey]*pb.Intent
 	locks        lockTable
 	decisions    map[TransactionKey][]*pb.Participant
+	// freeze is nil unless the partition is frozen.
+	freeze     *pb.Freeze
+	freezeTime int64
 }
 
 // New returns a partition without a range.

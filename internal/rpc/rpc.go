@@ -56,6 +56,8 @@ const (
 	StreamRaft
 	// StreamSnapshot carries one snapshot.
 	StreamSnapshot
+	// StreamCut carries the state of one partition in a consistent cut.
+	StreamCut
 )
 
 // Role is the authority of a peer. Roles are enforced only under TLS: without certificates a peer

@@ -156,6 +156,8 @@ func (e *exchange) setDisposition(disposition partition.Disposition) {
 		message = "the partition has no range yet"
 	case partition.Redirect:
 		status, message = pb.Status_STATUS_REDIRECT, ""
+	case partition.Outdated, partition.NeedsRevocation:
+		status, message = pb.Status_STATUS_CONFLICT, ""
 	case partition.NotOpen:
 		status, message = pb.Status_STATUS_NOT_OPEN, ""
 	case partition.SessionExpired:

@@ -34,6 +34,7 @@ func (s *server) runMaintenance(ctx context.Context) {
 		case <-ticker.C:
 		}
 		now := s.clock.Now()
+		s.cuts.expire(now)
 		s.mutex.Lock()
 		for leader := range s.leaders {
 			if leader.hasTransactions.Load() || leader.hasSessions.Load() {

@@ -10,12 +10,17 @@ import (
 
 // handleTransaction answers a message from the leader of another partition.
 func (s *server) handleTransaction(conn *rpc.ServerConn, requestID uint64, payload []byte) {
+	s.handleBlocking(conn, requestID, payload, (*exchange).serveTransaction)
+}
+
+// handleBlocking serves a request of a peer or an administrator on its own goroutine.
+func (s *server) handleBlocking(conn *rpc.ServerConn, requestID uint64, payload []byte, serve func(*exchange, context.Context) error) {
 	e := s.accept(conn, requestID, payload)
 	if e == nil {
 		return
 	}
 	isSpawned := s.tasks.spawnWaiter(&s.peerWaiters, func(ctx context.Context) {
-		if err := e.serveTransaction(ctx); err != nil {
+		if err := serve(e, ctx); err != nil {
 			e.fail(err)
 			return
 		}
@@ -31,7 +36,7 @@ func (e *exchange) serveTransaction(ctx context.Context) (err error) {
 	case request.GetPrepare() != nil:
 		err = e.servePrepare(ctx, request.Prepare)
 	case request.GetResolve() != nil:
-		_, err = e.replica.Commit(&pb.PartitionCommand{Resolve: request.Resolve})
+		err = e.commit(&pb.PartitionCommand{Resolve: request.Resolve})
 	case request.GetQuery() != nil:
 		e.response.Participants, err = e.replica.driver.Query(ctx, request.Query)
 	case request.GetFetch() != nil:
@@ -42,16 +47,22 @@ func (e *exchange) serveTransaction(ctx context.Context) (err error) {
 	return err
 }
 
+// commit proposes a command and reports its disposition and its index.
+func (e *exchange) commit(command *pb.PartitionCommand) error {
+	outcome, err := e.replica.Commit(command)
+	e.response.IntentIndex = outcome.IntentIndex
+	e.setDisposition(outcome.Disposition)
+	return err
+}
+
 func (e *exchange) servePrepare(ctx context.Context, prepare *pb.Prepare) error {
 	e.replica.contention.yield(ctx, prepare.Steps)
 	outcome, err := e.replica.driver.Prepare(ctx, prepare)
-	switch outcome.Disposition {
-	case partition.Locked, partition.Outdated, partition.NeedsRevocation:
-		e.response.Status = pb.Status_STATUS_CONFLICT
-	default:
-		e.response.IntentIndex, e.response.Inode = outcome.IntentIndex, outcome.Result.Inode
-		e.setDisposition(outcome.Disposition)
+	if outcome.Disposition == partition.Locked {
+		outcome.Disposition = partition.Outdated
 	}
+	e.response.IntentIndex, e.response.Inode = outcome.IntentIndex, outcome.Result.Inode
+	e.setDisposition(outcome.Disposition)
 	return err
 }
 

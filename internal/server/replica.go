@@ -65,6 +65,9 @@ func (r *replica) Apply(batch *multiraft.Batch) {
 			// The entry passed its checksum. Skipping it would silently diverge from the other replicas.
 			panic(fmt.Sprintf("partition %d: %v", r.group.ID(), err))
 		}
+		if outcome.IsFreezeStart {
+			r.server.cuts.add(cutKey{r.group.ID(), batch.Index}, r.state.Snapshot(), r.server.clock.Now())
+		}
 		outcomes = append(outcomes, outcome)
 	}
 	hasCapacityChanged := r.publishState()

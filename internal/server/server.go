@@ -6,6 +6,7 @@ package server
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -60,6 +61,7 @@ type server struct {
 	caller  *router.Caller
 	grantor *lease.Grantor
 	tasks   taskGroup
+	cuts    cutTable
 
 	clientWaiters, peerWaiters atomic.Int64
 	requestCount               atomic.Uint64
@@ -99,6 +101,7 @@ func (s *server) serve(ctx context.Context) error {
 		// Closing the host fails the proposals that tasks wait for.
 		s.host.Close()
 		s.tasks.wait()
+		s.cuts.expire(math.MaxInt64)
 	}()
 	s.registerHandlers()
 	if err := s.host.Start(); err != nil {
@@ -116,6 +119,10 @@ func (s *server) registerHandlers() {
 	listener.Handle(rpc.Method(pb.Method_METHOD_RENEW_LEASE), rpc.AllRoles(), s.handleRenewal)
 	listener.Handle(rpc.Method(pb.Method_METHOD_ACKNOWLEDGE_REVOCATION), rpc.AllRoles(), s.handleAcknowledgement)
 	listener.Handle(rpc.Method(pb.Method_METHOD_RELEASE_LEASE), rpc.AllRoles(), s.handleRelease)
+	administrators := []rpc.Role{rpc.RoleAdmin}
+	listener.Handle(rpc.Method(pb.Method_METHOD_FREEZE), administrators, s.handleFreeze)
+	rpc.HandleCall(listener, rpc.Method(pb.Method_METHOD_INSPECT_CUT), administrators, s.inspectCut)
+	listener.HandleStream(rpc.StreamCut, administrators, s.sendCut)
 	listener.HandleDrain(s.flushProposals)
 	listener.HandleClose(s.closeConnection)
 	usage.Register(s.node, s.host, s.requestCount.Load)

@@ -1,0 +1,207 @@
+// Package fsck checks the file systems of a live cluster, each on one consistent cut.
+package fsck
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mulberry-render-works/rangefs/internal/cut"
+	"github.com/mulberry-render-works/rangefs/internal/inode"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+const (
+	// maxListedProblems bounds the problems that a report lists for one file system.
+	maxListedProblems = 1000
+	// partitionParallelism bounds the partitions that are in memory at a time.
+	partitionParallelism = 8
+)
+
+// Kind classifies a problem.
+type Kind string
+
+// The kinds of problem.
+const (
+	KindRange        Kind = "range"
+	KindInode        Kind = "inode"
+	KindDentry       Kind = "dentry"
+	KindLinkCount    Kind = "link_count"
+	KindOrphan       Kind = "orphan"
+	KindUnreachable  Kind = "unreachable"
+	KindReplica      Kind = "replica"
+	KindStrayReplica Kind = "stray_replica"
+)
+
+// Problem is one violated invariant.
+type Problem struct {
+	FileSystem string `json:"file_system,omitempty"`
+	Kind       Kind   `json:"kind"`
+	Message    string `json:"message"`
+}
+
+// Report is the result of a check.
+type Report struct {
+	Problems []Problem `json:"problems"`
+	// ProblemCount includes the problems past the limit of the list.
+	ProblemCount int `json:"problem_count"`
+	// Warnings name the replicas that could not be compared.
+	Warnings        []string `json:"warnings"`
+	FileSystemCount int      `json:"file_system_count"`
+	PartitionCount  int      `json:"partition_count"`
+	InodeCount      uint64   `json:"inode_count"`
+	DentryCount     uint64   `json:"dentry_count"`
+}
+
+// Options select what Check does.
+type Options struct {
+	// FileSystem limits the check to one file system. Empty checks all.
+	FileSystem string
+	// OnProgress, if set, is called with the inodes checked so far.
+	OnProgress func(inodeCount uint64)
+	// Timeout bounds each request to the managers. The default is 30 s.
+	Timeout time.Duration
+}
+
+func (o Options) getTimeout() time.Duration { return cmp.Or(o.Timeout, 30*time.Second) }
+
+// findings collects the results of one file system into a report.
+type findings struct {
+	fileSystem  string
+	mutex       sync.Mutex
+	report      *Report
+	listedCount int
+}
+
+func (f *findings) addProblem(kind Kind, format string, arguments ...any) {
+	f.update(func(report *Report) {
+		report.ProblemCount++
+		if f.listedCount++; f.listedCount <= maxListedProblems {
+			report.Problems = append(report.Problems, Problem{f.fileSystem, kind, fmt.Sprintf(format, arguments...)})
+		}
+	})
+}
+
+func (f *findings) update(change func(*Report)) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	change(f.report)
+}
+
+// Check checks ranges, dentries, link counts, reachability, replica equality and stray replicas. An error
+// means that the check is incomplete.
+func Check(ctx context.Context, cluster cut.Cluster, options Options) (*Report, error) {
+	fileSystems, err := listFileSystems(ctx, cluster, options)
+	if err != nil {
+		return nil, err
+	}
+	report := &Report{Problems: []Problem{}, Warnings: []string{}, FileSystemCount: len(fileSystems)}
+	for _, fileSystem := range fileSystems {
+		if err := checkFileSystem(ctx, cluster, fileSystem.Id, &findings{fileSystem: fileSystem.Name, report: report}, options); err != nil {
+			return nil, fmt.Errorf("check file system %q: %w", fileSystem.Name, err)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, options.getTimeout())
+	defer cancel()
+	strays, err := cluster.Admin.ListStrayReplicas(ctx)
+	if err != nil {
+		return nil, err
+	}
+	clusterFindings := &findings{report: report}
+	for _, stray := range strays {
+		clusterFindings.addProblem(KindStrayReplica, "server %q has a replica of partition %d that the managers do not list", stray.ServerName, stray.PartitionId)
+	}
+	return report, nil
+}
+
+func listFileSystems(ctx context.Context, cluster cut.Cluster, options Options) ([]*pb.FileSystemInfo, error) {
+	ctx, cancel := context.WithTimeout(ctx, options.getTimeout())
+	defer cancel()
+	if options.FileSystem == "" {
+		return cluster.Admin.ListFileSystems(ctx)
+	}
+	fileSystem, err := cluster.Admin.GetFileSystem(ctx, options.FileSystem)
+	return []*pb.FileSystemInfo{fileSystem}, err
+}
+
+func checkFileSystem(ctx context.Context, cluster cut.Cluster, id uint64, findings *findings, options Options) error {
+	taken, err := cut.Take(ctx, cluster, id)
+	if err != nil {
+		return err
+	}
+	defer taken.Close()
+	checkRanges(taken.Parts, findings)
+	checker := newNamespaceChecker(findings)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(partitionParallelism)
+	for _, part := range taken.Parts {
+		group.Go(func() error {
+			var comparison sync.WaitGroup
+			defer comparison.Wait()
+			comparison.Go(func() { compareReplicas(ctx, taken, part, findings) })
+			content, err := taken.Read(ctx, part)
+			if err != nil {
+				return err
+			}
+			defer content.Tables.Free()
+			checker.checkPartition(part.Entry, content)
+			findings.update(func(report *Report) {
+				report.PartitionCount++
+				report.InodeCount += content.Tables.InodeCount()
+				report.DentryCount += content.Tables.DentryCount()
+				if options.OnProgress != nil {
+					options.OnProgress(report.InodeCount)
+				}
+			})
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	checker.finish()
+	return nil
+}
+
+// checkRanges checks that the ranges are contiguous and cover every number from the root on.
+func checkRanges(parts []*cut.Part, findings *findings) {
+	expectedStart := uint64(inode.Root)
+	for _, part := range parts {
+		if entry := part.Entry; entry.Start != expectedStart || entry.End != 0 && entry.End <= entry.Start {
+			findings.addProblem(KindRange, "partition %d has range [%d, %d) where one that starts at %d is expected",
+				entry.PartitionId, entry.Start, entry.End, expectedStart)
+		}
+		expectedStart = part.Entry.End
+	}
+	if expectedStart != 0 {
+		findings.addProblem(KindRange, "no partition owns the numbers from %d on", expectedStart)
+	}
+}
+
+func compareReplicas(ctx context.Context, taken *cut.Cut, part *cut.Part, findings *findings) {
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	addressesByChecksum := map[uint64][]string{}
+	for _, replica := range part.Entry.Replicas {
+		calls.Go(func() {
+			checksum, err := taken.GetChecksum(ctx, part, replica.Address)
+			if err != nil {
+				findings.update(func(report *Report) {
+					report.Warnings = append(report.Warnings, fmt.Sprintf("partition %d at %s was not compared: %v", part.Entry.PartitionId, replica.Address, err))
+				})
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			addressesByChecksum[checksum] = append(addressesByChecksum[checksum], replica.Address)
+		})
+	}
+	calls.Wait()
+	if len(addressesByChecksum) > 1 {
+		findings.addProblem(KindReplica, "replicas of partition %d differ at log index %d; by checksum: %v", part.Entry.PartitionId, part.Index, addressesByChecksum)
+	}
+}

@@ -1,0 +1,154 @@
+package server
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/partition"
+	"github.com/mulberry-render-works/rangefs/internal/router"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+const (
+	// cutLifetime is how long the snapshot of a cut outlives the last request for it.
+	cutLifetime = time.Minute
+	// cutCatchUpTimeout bounds the wait for a follower to apply the entry of a freeze.
+	cutCatchUpTimeout = 2 * time.Second
+	cutFrameSize      = 256 << 10
+)
+
+type cutKey struct{ partitionID, index uint64 }
+
+type heldSnapshot struct {
+	*partition.Snapshot
+	expiry      time.Duration
+	readerCount int
+}
+
+// cutTable holds the snapshots that the replicas of this server took for consistent cuts.
+type cutTable struct {
+	mutex     sync.Mutex
+	snapshots map[cutKey]*heldSnapshot
+}
+
+func (t *cutTable) add(key cutKey, snapshot *partition.Snapshot, now time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.snapshots[key] != nil {
+		snapshot.Release()
+		return
+	}
+	if t.snapshots == nil {
+		t.snapshots = map[cutKey]*heldSnapshot{}
+	}
+	t.snapshots[key] = &heldSnapshot{Snapshot: snapshot, expiry: now + cutLifetime}
+}
+
+// update sets the expiry of a snapshot and adds to its readers. It returns nil if there is none.
+func (t *cutTable) update(key cutKey, expiry time.Duration, readerDelta int) *partition.Snapshot {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	held := t.snapshots[key]
+	if held == nil {
+		return nil
+	}
+	held.expiry, held.readerCount = expiry, held.readerCount+readerDelta
+	return held.Snapshot
+}
+
+func (t *cutTable) expire(now time.Duration) {
+	var expired []*heldSnapshot
+	t.mutex.Lock()
+	for key, held := range t.snapshots {
+		if held.expiry <= now && held.readerCount == 0 {
+			expired = append(expired, held)
+			delete(t.snapshots, key)
+		}
+	}
+	t.mutex.Unlock()
+	for _, held := range expired {
+		held.Release()
+	}
+}
+
+func (s *server) handleFreeze(conn *rpc.ServerConn, requestID uint64, payload []byte) {
+	s.handleBlocking(conn, requestID, payload, func(e *exchange, _ context.Context) error {
+		if e.request.Freeze.GetCutId() == 0 {
+			e.response.Status, e.response.Message = pb.Status_STATUS_INVALID, "a freeze needs a cut_id"
+			return nil
+		}
+		return e.commit(&pb.PartitionCommand{Freeze: e.request.Freeze})
+	})
+}
+
+// readCut calls read with the snapshot of a part, once the local replica has taken it.
+func (s *server) readCut(ctx context.Context, part *pb.CutPart, read func(*partition.Snapshot) error) error {
+	ctx, cancel := context.WithTimeout(ctx, cutCatchUpTimeout)
+	defer cancel()
+	for target := s.getReplica(part.PartitionId); target != nil && target.appliedIndex.Load() < part.Index; {
+		if router.Sleep(ctx, 10*time.Millisecond) != nil {
+			break
+		}
+	}
+	key := cutKey{part.PartitionId, part.Index}
+	snapshot := s.cuts.update(key, s.clock.Now()+cutLifetime, 1)
+	if snapshot == nil {
+		return fmt.Errorf("no snapshot of partition %d at log index %d", part.PartitionId, part.Index)
+	}
+	defer func() { s.cuts.update(key, s.clock.Now()+cutLifetime, -1) }()
+	return read(snapshot)
+}
+
+func (s *server) inspectCut(ctx context.Context, _ *rpc.Peer, request *pb.CutRequest) (*pb.CutResponse, error) {
+	response := &pb.CutResponse{}
+	for _, part := range request.Parts {
+		var err error
+		switch key := (cutKey{part.PartitionId, part.Index}); request.Action {
+		case pb.CutAction_CUT_ACTION_KEEP:
+			s.cuts.update(key, s.clock.Now()+cutLifetime, 0)
+		case pb.CutAction_CUT_ACTION_RELEASE:
+			s.cuts.update(key, 0, 0)
+		case pb.CutAction_CUT_ACTION_GET_DECISIONS:
+			err = s.readCut(ctx, part, func(snapshot *partition.Snapshot) error {
+				response.Decisions = append(response.Decisions, snapshot.GetState().Decisions...)
+				return nil
+			})
+		case pb.CutAction_CUT_ACTION_GET_CHECKSUM:
+			err = s.readCut(ctx, part, func(snapshot *partition.Snapshot) (err error) {
+				response.Checksum, err = snapshot.GetChecksum()
+				return err
+			})
+		default:
+			err = fmt.Errorf("unknown cut action %d", request.Action)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return response, nil
+}
+
+// sendCut reads one pb.CutPart from a stream and writes its checkpoint. After a failure the stream ends early.
+func (s *server) sendCut(stream *rpc.Stream) {
+	var part pb.CutPart
+	payload, err := stream.ReadFrame()
+	if err == nil {
+		err = part.UnmarshalVT(payload)
+	}
+	if err == nil {
+		err = s.readCut(s.tasks.ctx, &part, func(snapshot *partition.Snapshot) error {
+			writer := bufio.NewWriterSize(stream, cutFrameSize)
+			if _, err := snapshot.WriteTo(writer); err != nil {
+				return err
+			}
+			return writer.Flush()
+		})
+	}
+	if err != nil {
+		s.node.Logger.Warn("cannot send the snapshot of a cut", "partition", part.PartitionId, "error", err)
+	}
+}
