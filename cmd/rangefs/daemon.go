@@ -1,0 +1,174 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/mulberry-render-works/rangefs/internal/node"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+)
+
+// daemonOptions holds the flags that manager run and server run share.
+type daemonOptions struct {
+	config                 node.Config
+	httpAddress            string
+	logLevel, logFormat    string
+	snapshotBytesPerSecond int64
+}
+
+// runDaemonFunc runs a daemon until ctx ends.
+type runDaemonFunc func(ctx context.Context, environment node.Environment, config node.Config) error
+
+// completeDaemonCommand adds the shared flags to a daemon's command, and makes all its flags settings.
+func completeDaemonCommand(options *globalOptions, command *cobra.Command, run runDaemonFunc) *cobra.Command {
+	var daemon daemonOptions
+	config, tuning := &daemon.config, &daemon.config.StoreTuning
+	flags := command.Flags()
+	flags.StringVar(&config.Name, "name", "", "`NAME` of this node, unique in the cluster (default: the host name)")
+	flags.StringVar(&config.ListenAddress, "listen", "", "`HOST:PORT` to listen on (required)")
+	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "`HOST:PORT` at which others reach this node (default: --listen)")
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "`DIR` for the log and the checkpoints (required)")
+	flags.BoolVar(&config.Insecure, "insecure", false, "allow listening off loopback without authentication")
+	flags.StringVar(&daemon.httpAddress, "http-listen", "", "`HOST:PORT` on which to serve /debug/pprof/")
+	flags.StringVar(&daemon.logLevel, "log-level", "info", "`LEVEL`: debug, info, warn or error")
+	flags.StringVar(&daemon.logFormat, "log-format", "text", "`FORMAT`: text or json")
+	flags.Var((*byteSize)(&tuning.SegmentBytes), "wal-segment-size", "size of a WAL segment (default 8MiB)")
+	flags.Var((*byteSize)(&tuning.MaxLiveLogBytes), "wal-max-size", "bound on the log that a restart replays (default 128MiB)")
+	flags.Var((*byteSize)(&tuning.CheckpointLogBytes), "checkpoint-log-size", "least log of one replica that triggers its checkpoint (default 1MiB)")
+	flags.Var((*byteSize)(&tuning.CheckpointBytesPerSecond), "checkpoint-rate", "checkpoint writes per second (default 256MiB)")
+	flags.Var((*byteSize)(&daemon.snapshotBytesPerSecond), "snapshot-rate", "snapshots sent per second (default 200MiB)")
+	flags.BoolVar(&config.DisableLeaderLeases, "disable-leader-leases", false, "confirm every read with a majority; for machines whose clock can stop")
+	flags.BoolVar(&config.SkipManagerWitnesses, "skip-manager-witnesses", false, "start after a reboot without a majority of the managers; only for their recovery")
+	markSettings(flags)
+	_ = command.MarkFlagRequired("listen")
+	_ = command.MarkFlagRequired("data-dir")
+	_ = command.MarkFlagDirname("data-dir")
+	command.Args = cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return daemon.runDaemon(command.Context(), options, command.Parent().Name(), run)
+	}
+	return command
+}
+
+func (d *daemonOptions) runDaemon(ctx context.Context, options *globalOptions, role string, run runDaemonFunc) error {
+	logger, err := newLogger(options.stderr, d.logLevel, d.logFormat)
+	if err != nil {
+		return err
+	}
+	config, err := d.buildConfig(options)
+	if err != nil {
+		return err
+	}
+	if d.httpAddress != "" {
+		httpServer, err := startHTTPServer(d.httpAddress, config.Insecure, logger)
+		if err != nil {
+			return err
+		}
+		defer httpServer.Close()
+	}
+	logger.Info("starting", "role", role, "name", config.Name, "version", getBuildInfo().Version,
+		"listen", config.ListenAddress, "data_dir", config.DataDirectory, "tls", config.TLS != nil)
+	if err := run(ctx, node.SystemEnvironment(logger), config); err != nil {
+		return err
+	}
+	logger.Info("stopped")
+	return nil
+}
+
+func (d *daemonOptions) buildConfig(options *globalOptions) (config node.Config, err error) {
+	config = d.config
+	config.Managers, config.SnapshotBytesPerSecond = options.managers, int(d.snapshotBytesPerSecond)
+	if config.DataDirectory == "" {
+		return config, newUsageError("--data-dir is empty")
+	}
+	if err := validateAddress("--listen", config.ListenAddress); err != nil {
+		return config, err
+	}
+	if config.AdvertiseAddress != "" {
+		if err := validateAddress("--advertise", config.AdvertiseAddress); err != nil {
+			return config, err
+		}
+	}
+	// A manager finds its own address in Managers, which validateSettings converted to lower case.
+	config.ListenAddress, config.AdvertiseAddress = strings.ToLower(config.ListenAddress), strings.ToLower(config.AdvertiseAddress)
+	if config.Name == "" {
+		if config.Name, err = os.Hostname(); err != nil {
+			return config, fmt.Errorf("--name is not set: %w", err)
+		}
+	}
+	if options.tlsDirectory != "" {
+		config.TLS, err = rpc.LoadTLSConfig(options.tlsDirectory)
+	}
+	return config, err
+}
+
+func newLogger(output io.Writer, levelName, format string) (*slog.Logger, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(levelName)); err != nil {
+		return nil, newUsageError("invalid --log-level %q: expected debug, info, warn or error", levelName)
+	}
+	switch handlerOptions := (&slog.HandlerOptions{Level: level}); strings.ToLower(format) {
+	case "text":
+		return slog.New(slog.NewTextHandler(output, handlerOptions)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(output, handlerOptions)), nil
+	}
+	return nil, newUsageError("invalid --log-format %q: expected text or json", format)
+}
+
+// startHTTPServer serves the diagnostic endpoints. They have no authentication, so an address other
+// than loopback requires isInsecure.
+func startHTTPServer(address string, isInsecure bool, logger *slog.Logger) (*http.Server, error) {
+	if err := validateAddress("--http-listen", address); err != nil {
+		return nil, err
+	}
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("--http-listen: %w", err)
+	}
+	if !isInsecure && !resolved.IP.IsLoopback() {
+		return nil, fmt.Errorf("--http-listen %s has no authentication: use a loopback address or pass --insecure", address)
+	}
+	listener, err := net.ListenTCP("tcp", resolved)
+	if err != nil {
+		return nil, fmt.Errorf("--http-listen: %w", err)
+	}
+	routes := http.NewServeMux()
+	routes.HandleFunc("GET /debug/pprof/", pprof.Index)
+	routes.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	routes.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	server := &http.Server{Handler: routes, ReadHeaderTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn)}
+	go func() { _ = server.Serve(listener) }() // Serve retries temporary errors and returns on Close.
+	logger.Info("serving HTTP", "address", listener.Addr().String())
+	return server, nil
+}
+
+// byteSize is a flag whose value is a positive size with an optional unit. Zero means unset.
+type byteSize int64
+
+func (s *byteSize) Type() string { return "SIZE" }
+
+func (s *byteSize) String() string { return fmt.Sprint(int64(*s)) }
+
+func (s *byteSize) Set(text string) error {
+	size, err := humanize.ParseBytes(text)
+	// ParseBytes ignores commas, so it would read a decimal comma as a thousands separator.
+	if err != nil || size == 0 || size > math.MaxInt64 || strings.Contains(text, ",") {
+		return errors.New("expected a positive size, such as 65536 or 64MiB")
+	}
+	*s = byteSize(size)
+	return nil
+}

@@ -1,0 +1,94 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/mulberry-render-works/rangefs/internal/treewalk"
+)
+
+type duOptions struct {
+	maxDepth                                       uint
+	isSummary, printsBytes, printsInodes, isScaled bool
+}
+
+type usageDocument struct {
+	Path       string `json:"path"`
+	PathBase64 []byte `json:"path_base64,omitempty"`
+	Size       uint64 `json:"size"`
+	InodeCount uint64 `json:"inode_count"`
+}
+
+func newDuCommand(options *globalOptions) *cobra.Command {
+	var du duOptions
+	command := &cobra.Command{
+		Use:   "du [-s] FS:/PATH...",
+		Short: "Sum sizes and inodes per directory, in parallel",
+		Long: `Print the apparent size of each directory's subtree, in KiB by default, after its subdirectories.
+
+A file with several hard links is counted once. A directory counts as one inode of size 0.`,
+		Example: `  rangefs du -sh show1:/shots
+  rangefs du --inodes -d 1 show1:/ | sort -n`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	command.RunE = options.runWithSession(func(ctx context.Context, s *session, arguments []string) error {
+		if !du.isSummary && !command.Flags().Changed("max-depth") {
+			du.maxDepth = math.MaxUint
+		}
+		var counter treewalk.UsageCounter
+		stopProgress := s.startProgress(func(elapsed time.Duration) string {
+			return "listed " + formatRate(counter.EntryCount.Load(), elapsed)
+		})
+		err := s.applyToPaths(ctx, "du", arguments, func(target remotePath) error { return du.measurePath(ctx, s, &counter, target) })
+		stopProgress()
+		return s.finishRecords(err)
+	})
+	flags := command.Flags()
+	flags.BoolVarP(&du.isSummary, "summarize", "s", false, "print only the total of each argument")
+	flags.UintVarP(&du.maxDepth, "max-depth", "d", 0, "print directories at most `N` levels below an argument")
+	flags.BoolVarP(&du.printsBytes, "bytes", "b", false, "print sizes in bytes")
+	flags.BoolVarP(&du.isScaled, "human-readable", "h", false, "print sizes with a unit")
+	flags.BoolVar(&du.printsInodes, "inodes", false, "print inode counts instead of sizes")
+	flags.Bool("help", false, "help for du") // Cobra's own would take -h.
+	command.MarkFlagsMutuallyExclusive("summarize", "max-depth")
+	return command
+}
+
+func (o *duOptions) measurePath(ctx context.Context, s *session, counter *treewalk.UsageCounter, start remotePath) error {
+	info, err := statPath(ctx, start, false)
+	if err != nil {
+		return err
+	}
+	if !info.IsDir() {
+		return o.printUsage(s.console, start.String(), counter.MeasureInode(start.fileSystem, info.Inode, &info.Attributes))
+	}
+	return counter.MeasureTree(ctx, s.newTree(start, info.Inode), func(directory *treewalk.Directory, usage treewalk.Usage) error {
+		if uint(directory.Depth) > o.maxDepth {
+			return nil
+		}
+		return o.printUsage(s.console, start.joinName(directory.GetPath()).String(), usage)
+	})
+}
+
+func (o *duOptions) printUsage(console *console, path string, usage treewalk.Usage) error {
+	if console.isJSON {
+		return console.writeJSONRecord(usageDocument{path, getInvalidBytes(path), usage.Bytes, usage.InodeCount})
+	}
+	amount := fmt.Sprint((usage.Bytes + 1023) / 1024)
+	switch {
+	case o.printsInodes:
+		amount = fmt.Sprint(usage.InodeCount)
+	case o.isScaled:
+		amount = humanize.IBytes(usage.Bytes)
+	case o.printsBytes:
+		amount = fmt.Sprint(usage.Bytes)
+	}
+	var buffer recordBuffer
+	fmt.Fprintf(&buffer, "%s\t%s\n", amount, console.formatName(path))
+	return console.writeRecords(&buffer)
+}

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/admin"
+)
+
+// The exit codes.
+const (
+	exitSuccess     = 0
+	exitFailure     = 1
+	exitUsage       = 2
+	exitUnavailable = 75 // EX_TEMPFAIL
+)
+
+// usageError marks an error in the command line or the settings.
+type usageError struct{ error }
+
+func newUsageError(format string, arguments ...any) error {
+	return usageError{fmt.Errorf(format, arguments...)}
+}
+
+func getExitCode(err error) int {
+	switch {
+	case err == nil:
+		return exitSuccess
+	case errors.As(err, &usageError{}):
+		return exitUsage
+	case errors.Is(err, context.Canceled):
+		return exitFailure
+	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrUnknownOutcome), errors.Is(err, admin.ErrUnavailable):
+		return exitUnavailable
+	}
+	return exitFailure
+}
+
+// getErrnoName returns a name such as "ENOENT", or "" if err wraps no errno.
+func getErrnoName(err error) string {
+	if errno, found := errors.AsType[syscall.Errno](err); found && getExitCode(err) == exitFailure {
+		return unix.ErrnoName(errno)
+	}
+	return ""
+}
+
+func formatError(err error) string {
+	message := escapeMessage(err.Error())
+	if name := getErrnoName(err); name != "" {
+		return fmt.Sprintf("%s (%s)", message, name)
+	}
+	return message
+}
+
+// reportError prints err and makes the command fail once it returns. A command that continues after
+// a failed argument calls it. It is safe for concurrent use, and ignores a nil err.
+func (c *console) reportError(err error) {
+	if err == nil {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.clearProgress()
+	fmt.Fprintln(c.stderr, "rangefs:", formatError(err))
+	// The highest code applies, so that a retryable failure is not hidden by a permanent one.
+	if getExitCode(err) > getExitCode(c.failure) {
+		c.failure = err
+	}
+}
+
+type errorDocument struct {
+	Error    string `json:"error"`
+	Errno    string `json:"errno,omitempty"`
+	ExitCode int    `json:"exit_code"`
+}
+
+// finishCommand reports the result of a command and returns the exit code.
+func (c *console) finishCommand(commandPath string, err error) int {
+	c.reportError(err)
+	exitCode := getExitCode(c.failure)
+	if exitCode == exitUsage {
+		fmt.Fprintf(c.stderr, "Run '%s --help' for usage.\n", commandPath)
+	}
+	if c.failure != nil && c.isJSON && !c.stdout.hasOutput {
+		_ = c.printJSON(errorDocument{c.failure.Error(), getErrnoName(c.failure), exitCode}) // The exit code already reports a failure.
+	}
+	return exitCode
+}

@@ -1,0 +1,120 @@
+package main
+
+import (
+	"context"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/treewalk"
+)
+
+type findOptions struct {
+	namePattern, typeName string
+	maxDepth              int
+	endsWithNUL           bool
+}
+
+func newFindCommand(options *globalOptions) *cobra.Command {
+	var find findOptions
+	command := &cobra.Command{
+		Use:   "find FS:/PATH...",
+		Short: "List trees recursively, in parallel",
+		Long: `List every entry below each path, in parallel. Symbolic links are not followed.
+
+A directory precedes its entries; otherwise the order is unspecified. A path that is not a directory
+lists itself. With --json, "name" is the path below the argument.`,
+		Example: `  rangefs find show1:/shots --name '*.exr' --type f
+  rangefs find show1:/tmp --max-depth 1 --print0 | xargs -0 rangefs rm -r`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: options.runWithSession(func(ctx context.Context, s *session, arguments []string) error {
+			if err := find.normalizeFilters(); err != nil {
+				return err
+			}
+			return s.finishRecords(s.applyToPaths(ctx, "find", arguments, func(target remotePath) error {
+				return find.listTree(ctx, s, target)
+			}))
+		}),
+	}
+	flags := command.Flags()
+	flags.StringVar(&find.namePattern, "name", "", "list only names that match the shell `PATTERN`")
+	flags.StringVar(&find.typeName, "type", "", "list only this `TYPE`: f, d, l, p, s, c, b, or its name in JSON")
+	flags.IntVar(&find.maxDepth, "max-depth", 0, "descend at most `N` levels; 0 is unlimited")
+	flags.BoolVarP(&find.endsWithNUL, "print0", "0", false, "end each path with NUL instead of a newline")
+	return command
+}
+
+func (o *findOptions) normalizeFilters() error {
+	// The shell negates a character class with "!", and path.Match with "^".
+	o.namePattern = strings.NewReplacer(`\\`, `\\`, `\[`, `\[`, "[!", "[^").Replace(o.namePattern)
+	if _, err := path.Match(o.namePattern, ""); err != nil {
+		return newUsageError("invalid --name %q: %v", o.namePattern, err)
+	}
+	if o.maxDepth < 0 {
+		return newUsageError("--max-depth is %d: expected 0 or more", o.maxDepth)
+	}
+	if o.typeName == "" {
+		return nil
+	}
+	index := slices.IndexFunc(inodeTypes[:], func(t inodeType) bool { return o.typeName == t.name || o.typeName == string(t.findLetter) })
+	if index < 0 {
+		return newUsageError("invalid --type %q: expected f, d, l, p, s, c or b", o.typeName)
+	}
+	o.typeName = inodeTypes[index].name
+	return nil
+}
+
+func (o *findOptions) matchesEntry(name string, attributes *client.Attributes) bool {
+	if o.typeName != "" && o.typeName != inodeTypes[attributes.Type()].name {
+		return false
+	}
+	if o.namePattern == "" {
+		return true
+	}
+	isMatch, _ := path.Match(o.namePattern, name) // normalizeFilters validated the pattern.
+	return isMatch
+}
+
+func (o *findOptions) appendEntry(console *console, buffer *recordBuffer, e entry) {
+	switch {
+	case console.isJSON:
+		buffer.appendJSON(e.buildDocument())
+	case o.endsWithNUL:
+		buffer.WriteString(console.formatName(e.path))
+		buffer.WriteByte(0)
+	default:
+		buffer.WriteString(console.formatName(e.path))
+		buffer.WriteByte('\n')
+	}
+}
+
+func (o *findOptions) listTree(ctx context.Context, s *session, start remotePath) error {
+	info, err := statPath(ctx, start, false)
+	if err != nil {
+		return err
+	}
+	if !info.IsDir() {
+		var buffer recordBuffer
+		if o.matchesEntry(start.getBaseName(), &info.Attributes) {
+			o.appendEntry(s.console, &buffer, newEntry(start, info))
+		}
+		return s.writeRecords(&buffer)
+	}
+	tree := s.newTree(start, info.Inode)
+	options := treewalk.Options{NamesOnly: !s.isJSON, MaxDepth: o.maxDepth}
+	return treewalk.Walk(ctx, tree, options, func(directory *treewalk.Directory, page []client.DirEntry) error {
+		var buffer recordBuffer
+		relativeDirectory := directory.GetPath()
+		for index := range page {
+			if listed := &page[index]; o.matchesEntry(listed.Name(), &listed.Attributes) {
+				name := treewalk.JoinPath(relativeDirectory, listed.Name())
+				o.appendEntry(s.console, &buffer, entry{name: name, path: treewalk.JoinPath(tree.Path, name),
+					inode: listed.Inode, attributes: &listed.Attributes})
+			}
+		}
+		return s.writeRecords(&buffer)
+	})
+}

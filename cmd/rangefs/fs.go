@@ -1,0 +1,162 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/admin"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+type fileSystemDocument struct {
+	Name               string  `json:"name"`
+	ID                 uint64  `json:"id"`
+	PartitionThreshold uint64  `json:"partition_threshold"`
+	PartitionBytes     uint64  `json:"partition_bytes"`
+	RangeSize          uint64  `json:"range_size"`
+	OpenPartitions     uint32  `json:"open_partitions"`
+	RouteVersion       uint64  `json:"route_version"`
+	PartitionCount     uint64  `json:"partition_count"`
+	OpenPartitionCount uint64  `json:"open_partition_count"`
+	InodeCount         uint64  `json:"inode_count"`
+	MetadataBytes      uint64  `json:"metadata_bytes"`
+	RequestsPerSecond  float64 `json:"requests_per_second"`
+}
+
+func buildFileSystemDocument(info *pb.FileSystemInfo) fileSystemDocument {
+	settings := info.GetSettings()
+	return fileSystemDocument{
+		Name: info.Name, ID: info.Id, PartitionThreshold: settings.GetThresholdInodes(), PartitionBytes: settings.GetThresholdBytes(),
+		RangeSize: settings.GetRangeSize(), OpenPartitions: settings.GetOpenPartitions(), RouteVersion: info.RouteVersion,
+		PartitionCount: info.PartitionCount, OpenPartitionCount: info.OpenPartitionCount, InodeCount: info.InodeCount,
+		MetadataBytes: info.SizeBytes, RequestsPerSecond: info.RequestsPerSecond,
+	}
+}
+
+func newFsCommand(options *globalOptions) *cobra.Command {
+	return newParentCommand("fs", "Create, list, change and delete file systems",
+		newFsCreateCommand(options), newFsListCommand(options), newFsSetCommand(options), newFsDeleteCommand(options))
+}
+
+// addFileSystemFlags defines the flags that fs create and fs set share, and returns their names.
+func addFileSystemFlags(command *cobra.Command, settings *pb.FileSystemSettings) []string {
+	flags := command.Flags()
+	flags.Uint64Var(&settings.ThresholdInodes, "partition-threshold", 0, "seal a partition and start a successor at `N` inodes (initially 1000000)")
+	flags.Uint64Var(&settings.ThresholdBytes, "partition-bytes", 0, "the same at `N` bytes of metadata (initially 256 MiB)")
+	flags.Uint64Var(&settings.RangeSize, "range-size", 0, "grant `N` inode numbers to a partition at a time (initially 2^36)")
+	flags.Uint32Var(&settings.OpenPartitions, "open-partitions", 0, "keep `N` partitions open; 0 follows the load")
+	positiveFlags := []string{"partition-threshold", "partition-bytes", "range-size"}
+	command.PreRunE = func(*cobra.Command, []string) error {
+		for _, name := range positiveFlags {
+			if flag := flags.Lookup(name); flag.Changed && flag.Value.String() == "0" {
+				return newUsageError("--%s is 0: expected a positive number", name)
+			}
+		}
+		return nil
+	}
+	return append(positiveFlags, "open-partitions")
+}
+
+func newFsCreateCommand(options *globalOptions) *cobra.Command {
+	settings := &pb.FileSystemSettings{RootUid: uint32(os.Geteuid()), RootGid: uint32(os.Getegid())}
+	command := &cobra.Command{
+		Use:   "create NAME",
+		Short: "Create a file system",
+		Long:  "Create a file system, and wait until it serves. The caller owns its root directory.",
+		Example: `  rangefs fs create show1
+  rangefs fs create small --partition-threshold 1000 --open-partitions 2`,
+		Args: cobra.ExactArgs(1),
+		RunE: options.runWithAdmin(func(ctx context.Context, managers *admin.Client, arguments []string) error {
+			info, err := managers.CreateFileSystem(ctx, arguments[0], settings)
+			if err != nil {
+				return err
+			}
+			return options.printResult(buildFileSystemDocument(info), "Created file system %s.", info.Name)
+		}),
+	}
+	addFileSystemFlags(command, settings)
+	return command
+}
+
+func newFsSetCommand(options *globalOptions) *cobra.Command {
+	settings := &pb.FileSystemSettings{}
+	command := &cobra.Command{
+		Use:     "set NAME FLAG...",
+		Short:   "Change the settings of a file system",
+		Example: "  rangefs fs set show1 --open-partitions 64",
+		Args:    cobra.ExactArgs(1),
+	}
+	command.RunE = options.runWithAdmin(func(ctx context.Context, managers *admin.Client, arguments []string) error {
+		resetsOpenPartitions := command.Flags().Changed("open-partitions") && settings.OpenPartitions == 0
+		info, err := managers.SetFileSystem(ctx, arguments[0], settings, resetsOpenPartitions)
+		if err != nil {
+			return err
+		}
+		return options.printResult(buildFileSystemDocument(info), "Changed file system %s.", info.Name)
+	})
+	command.MarkFlagsOneRequired(addFileSystemFlags(command, settings)...)
+	return command
+}
+
+func newFsListCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:     "list",
+		Short:   "List the file systems",
+		Example: "  rangefs fs list --json | jq -r '.[].name'",
+		Args:    cobra.NoArgs,
+		RunE: options.runWithAdmin(func(ctx context.Context, managers *admin.Client, _ []string) error {
+			fileSystems, err := managers.ListFileSystems(ctx)
+			if err != nil {
+				return err
+			}
+			documents, rows := []fileSystemDocument{}, [][]string{}
+			for _, info := range fileSystems {
+				d := buildFileSystemDocument(info)
+				documents = append(documents, d)
+				rows = append(rows, []string{d.Name, fmt.Sprint(d.InodeCount), humanize.IBytes(d.MetadataBytes), fmt.Sprint(d.PartitionCount),
+					fmt.Sprint(d.OpenPartitionCount), fmt.Sprint(d.PartitionThreshold), fmt.Sprintf("%.0f", d.RequestsPerSecond)})
+			}
+			return options.printList(documents, []string{"NAME", "INODES", "METADATA", "PARTITIONS", "OPEN", "THRESHOLD", "REQUESTS/S"}, rows)
+		}),
+	}
+}
+
+type deletionDocument struct {
+	Name string `json:"name"`
+}
+
+func newFsDeleteCommand(options *globalOptions) *cobra.Command {
+	var isConfirmed bool
+	command := &cobra.Command{
+		Use:   "delete NAME",
+		Short: "Delete a file system and everything in it",
+		Long:  "Delete a file system and everything in it. This cannot be undone. Without a terminal, --yes is required.",
+		Example: `  rangefs fs delete show1
+  rangefs fs delete scratch --yes`,
+		Args: cobra.ExactArgs(1),
+		RunE: options.runWithClient(func(ctx context.Context, connection *client.Client, arguments []string) error {
+			name := arguments[0]
+			lookupContext, cancel := context.WithTimeout(ctx, options.timeout)
+			defer cancel()
+			info, err := connection.Admin().GetFileSystem(lookupContext, name)
+			if err != nil {
+				return err
+			}
+			warning := fmt.Sprintf("This deletes file system %s and its %d inodes for good.", name, info.InodeCount)
+			if err := options.confirmAction(ctx, isConfirmed, warning, name); err != nil {
+				return err
+			}
+			if err := connection.DeleteFileSystem(ctx, name); err != nil {
+				return err
+			}
+			return options.printResult(deletionDocument{name}, "Deleted file system %s.", name)
+		}),
+	}
+	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "do not ask for confirmation")
+	return command
+}

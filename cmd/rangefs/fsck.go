@@ -1,0 +1,78 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mulberry-render-works/rangefs/internal/clock"
+	"github.com/mulberry-render-works/rangefs/internal/cut"
+	"github.com/mulberry-render-works/rangefs/internal/fsck"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+)
+
+func newFsckCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "fsck [FS]",
+		Short: "Check one file system, or all, on a live cluster",
+		Long: `Check ranges, dentries, link counts, reachability, replica equality and stray replicas.
+
+Each file system is checked on one consistent cut, for which its mutations pause for a few
+milliseconds and never for more than a second. Nothing is changed. The exit code is 1 if there is a problem.`,
+		Example: `  rangefs fsck
+  rangefs fsck show1 --json`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: options.runWithCluster(func(ctx context.Context, cluster cut.Cluster, arguments []string) error {
+			var inodeCount atomic.Uint64
+			checkOptions := fsck.Options{OnProgress: inodeCount.Store, Timeout: options.timeout}
+			if len(arguments) > 0 {
+				checkOptions.FileSystem = arguments[0]
+			}
+			stopProgress := options.startProgress(func(elapsed time.Duration) string {
+				return "checked " + formatRate(inodeCount.Load(), elapsed)
+			})
+			report, err := fsck.Check(ctx, cluster, checkOptions)
+			stopProgress()
+			if err != nil {
+				return err
+			}
+			return printFsckReport(options.console, report)
+		}),
+	}
+}
+
+func printFsckReport(console *console, report *fsck.Report) error {
+	if !console.isJSON {
+		for _, warning := range report.Warnings {
+			console.printNotice("warning: %s", warning)
+		}
+		for _, problem := range report.Problems {
+			fmt.Fprintln(console.stdout, escapeMessage(fmt.Sprintf("%s: %s: %s", problem.FileSystem, problem.Kind, problem.Message)))
+		}
+	}
+	err := console.printResult(report, "%d problems in %d file systems, %d partitions, %d inodes and %d dentries",
+		report.ProblemCount, report.FileSystemCount, report.PartitionCount, report.InodeCount, report.DentryCount)
+	if err == nil && report.ProblemCount > 0 {
+		err = fmt.Errorf("found %d problems", report.ProblemCount)
+	}
+	return err
+}
+
+// runWithCluster returns a RunE function that calls run with an administrator's access to the servers.
+func (o *globalOptions) runWithCluster(run func(ctx context.Context, cluster cut.Cluster, arguments []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) (err error) {
+		config := rpc.TransportConfig{Logger: slog.New(slog.DiscardHandler)}
+		if o.tlsDirectory != "" {
+			if config.TLS, err = rpc.LoadTLSConfig(o.tlsDirectory); err != nil {
+				return err
+			}
+		}
+		cluster := cut.Connect(config, o.managers, clock.System{})
+		defer cluster.Pool.Close()
+		return run(command.Context(), cluster, arguments)
+	}
+}

@@ -1,0 +1,105 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"path"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mulberry-render-works/rangefs/client"
+)
+
+type lnOptions struct {
+	destinationRules
+	isSymbolic, isForced bool
+}
+
+func newLnCommand(options *globalOptions) *cobra.Command {
+	var ln lnOptions
+	command := &cobra.Command{
+		Use:   "ln [-s] TARGET... FS:/LINK",
+		Short: "Create hard or symbolic links",
+		Long: `Create LINK to TARGET, or a link to each TARGET in the directory LINK.
+
+The TARGET of a hard link is FS:/PATH in the same file system. That of a symbolic link is stored as
+typed, except that the link's own "FS:" prefix is removed from an absolute path.`,
+		Example: `  rangefs ln show1:/assets/tree.usd show1:/shots/010
+  rangefs ln -sfn v002 show1:/shots/010/latest`,
+		Args: cobra.MinimumNArgs(2),
+		RunE: options.runWithSession(func(ctx context.Context, s *session, arguments []string) error {
+			destination, err := s.openDestination(ctx, arguments, ln.destinationRules)
+			if err != nil {
+				return err
+			}
+			return s.finishRecords(ln.createLinks(ctx, s, arguments[:len(arguments)-1], destination))
+		}),
+	}
+	flags := command.Flags()
+	flags.BoolVarP(&ln.isSymbolic, "symbolic", "s", false, "create symbolic links")
+	flags.BoolVarP(&ln.isForced, "force", "f", false, "replace an existing LINK atomically")
+	flags.BoolVarP(&ln.noDereference, "no-dereference", "n", false, "treat LINK as a file if it is a symbolic link to a directory")
+	flags.BoolVarP(&ln.noTargetDirectory, "no-target-directory", "T", false, "treat LINK as the link's name even if it is a directory")
+	return command
+}
+
+// createFunc creates a link at linkPath.
+type createFunc func(linkPath string) (client.FileInfo, error)
+
+func (o *lnOptions) createLinks(ctx context.Context, s *session, targets []string, destination destination) error {
+	fileSystem := destination.fileSystem
+	if !o.isSymbolic {
+		return s.applyToPaths(ctx, "ln", targets, func(target remotePath) error {
+			return o.createLink(ctx, s, target.String(), destination.resolveSource(target.path), func(linkPath string) (client.FileInfo, error) {
+				if target.fileSystem != fileSystem {
+					return client.FileInfo{}, syscall.EXDEV
+				}
+				return fileSystem.Link(ctx, target.path, linkPath)
+			})
+		})
+	}
+	for _, target := range targets {
+		if rest, found := strings.CutPrefix(target, destination.fileSystemName+":/"); found {
+			target = "/" + rest
+		}
+		s.reportError(o.createLink(ctx, s, target, destination.resolveSource(target), func(linkPath string) (client.FileInfo, error) {
+			return fileSystem.Symlink(ctx, target, linkPath)
+		}))
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+func (o *lnOptions) createLink(ctx context.Context, s *session, target string, link remotePath, create createFunc) error {
+	info, err := create(link.path)
+	if o.isForced && errors.Is(err, syscall.EEXIST) {
+		info, err = replaceLink(ctx, link, create)
+	}
+	if err != nil {
+		return wrapTransferError("ln", target, link, err)
+	}
+	return s.writeJSONEntry(link, info)
+}
+
+// replaceLink creates the link under a temporary name and renames it, so that the name always exists.
+func replaceLink(ctx context.Context, link remotePath, create createFunc) (client.FileInfo, error) {
+	parent, _ := path.Split(link.path)
+	temporaryPath := parent + ".rangefs-ln-" + rand.Text()
+	if info, err := create(temporaryPath); err != nil {
+		return info, err
+	}
+	err := link.fileSystem.Rename(ctx, temporaryPath, link.path)
+	// The temporary name remains after a failure, and if both names are links to one inode.
+	if unlinkError := link.fileSystem.Unlink(ctx, temporaryPath); err == nil && !errors.Is(unlinkError, syscall.ENOENT) {
+		err = unlinkError
+	}
+	if err != nil {
+		return client.FileInfo{}, err
+	}
+	return statPath(ctx, link, false)
+}

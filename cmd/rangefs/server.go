@@ -1,0 +1,140 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/admin"
+)
+
+type serverDocument struct {
+	Name              string  `json:"name"`
+	Address           string  `json:"address"`
+	IsLive            bool    `json:"up"`
+	State             string  `json:"state"`
+	Zone              string  `json:"zone"`
+	Host              string  `json:"host"`
+	StoreID           string  `json:"store_id"`
+	ReplicaCount      uint64  `json:"replica_count"`
+	LeaderCount       uint64  `json:"leader_count"`
+	RequestsPerSecond float64 `json:"requests_per_second"`
+	SilenceSeconds    float64 `json:"silence_seconds"`
+}
+
+// serverChangeDocument is the result of server drain, remove and resume.
+type serverChangeDocument struct {
+	Servers []string `json:"servers"`
+	State   string   `json:"state"`
+}
+
+func newServerCommand(options *globalOptions) *cobra.Command {
+	drain := newServerChangeCommand(options, (*admin.Client).DrainServer, "draining", "drained", &cobra.Command{
+		Use:   "drain NAME...",
+		Short: "Move every replica off servers",
+		Long: `Move every replica off the servers and wait until none is left. They stay in the cluster and take no
+new replica until 'rangefs server resume'. Interrupting the command does not stop the drain.`,
+		Example: "  rangefs server drain meta07 meta08",
+	})
+	remove := newServerChangeCommand(options, (*admin.Client).RemoveServer, "removing", "removed", &cobra.Command{
+		Use:   "remove NAME...",
+		Short: "Drain servers and remove them from the cluster",
+		Long: `Drain the servers, or rebuild their replicas if they are down, and then remove them. A removed
+server exits, and can join again only with an empty data directory.`,
+		Example: "  rangefs server remove meta07",
+	})
+	resume := newServerChangeCommand(options, (*admin.Client).ResumeServer, "active", "", &cobra.Command{
+		Use:     "resume NAME...",
+		Short:   "Cancel a drain or an unfinished removal",
+		Example: "  rangefs server resume meta07",
+	})
+	return newParentCommand("server", "Run, list, drain and remove servers",
+		newServerRunCommand(options), newServerListCommand(options), drain, remove, resume)
+}
+
+func newServerListCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:     "list",
+		Short:   "List the servers",
+		Example: "  rangefs server list --json | jq -r '.[] | select(.up | not) | .name'",
+		Args:    cobra.NoArgs,
+		RunE: options.runWithAdmin(func(ctx context.Context, managers *admin.Client, _ []string) error {
+			list, err := managers.ListServers(ctx)
+			if err != nil {
+				return err
+			}
+			documents, rows := []serverDocument{}, [][]string{}
+			for _, s := range list.Servers {
+				silence, state := time.Duration(s.SilenceNanoseconds), formatEnum(s.State, "SERVER_STATE_")
+				documents = append(documents, serverDocument{
+					Name: s.Name, Address: s.Address, IsLive: s.IsLive, State: state, Zone: s.Zone, Host: s.Host, StoreID: formatID(s.StoreId),
+					ReplicaCount: s.ReplicaCount, LeaderCount: s.LeaderCount, RequestsPerSecond: s.RequestsPerSecond, SilenceSeconds: silence.Seconds(),
+				})
+				liveness := formatLiveness(s.IsLive)
+				if !s.IsLive {
+					liveness += " " + silence.Round(time.Second).String()
+				}
+				rows = append(rows, []string{s.Name, s.Address, liveness, state, s.Zone, s.Host,
+					fmt.Sprint(s.ReplicaCount), fmt.Sprint(s.LeaderCount), fmt.Sprintf("%.0f", s.RequestsPerSecond)})
+			}
+			return options.printList(documents, []string{"NAME", "ADDRESS", "STATUS", "STATE", "ZONE", "HOST", "REPLICAS", "LEADERS", "REQUESTS/S"}, rows)
+		}),
+	}
+}
+
+// newServerChangeCommand completes a command that applies change to each server, which puts it in
+// startState. Unless endState is empty, the command then waits until the servers have no replica.
+func newServerChangeCommand(options *globalOptions, change func(*admin.Client, context.Context, string) error,
+	startState, endState string, command *cobra.Command) *cobra.Command {
+	skipsWait := endState == ""
+	if !skipsWait {
+		command.Flags().BoolVar(&skipsWait, "no-wait", false, "return once the managers have recorded the request")
+	}
+	command.Args = cobra.MinimumNArgs(1)
+	command.RunE = options.runWithClient(func(ctx context.Context, connection *client.Client, names []string) error {
+		requestContext, cancel := context.WithTimeout(ctx, options.timeout)
+		defer cancel()
+		for _, name := range names {
+			if err := change(connection.Admin(), requestContext, name); err != nil {
+				return err
+			}
+		}
+		state := startState
+		if !skipsWait {
+			if command.Flags().Changed("timeout") {
+				ctx = requestContext // Only an explicit timeout bounds the wait.
+			}
+			if err := waitUntilDrained(ctx, options.console, connection.Admin(), names); err != nil {
+				return err
+			}
+			state = endState
+		}
+		if options.isJSON {
+			return options.printJSON(serverChangeDocument{names, state})
+		}
+		for _, name := range names {
+			fmt.Fprintf(options.stdout, "Server %s is %s.\n", escapeMessage(name), state)
+		}
+		return nil
+	})
+	return command
+}
+
+func waitUntilDrained(ctx context.Context, console *console, managers *admin.Client, names []string) error {
+	for _, name := range names {
+		var replicaCount atomic.Uint64
+		stopProgress := console.startProgress(func(time.Duration) string {
+			return fmt.Sprintf("%s has %d replicas left", escapeMessage(name), replicaCount.Load())
+		})
+		err := managers.WaitDrained(ctx, name, replicaCount.Store)
+		stopProgress()
+		if err != nil {
+			return fmt.Errorf("wait for server %q, whose drain continues: %w", name, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,34 @@
+package main
+
+import (
+	"context"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mulberry-render-works/rangefs/internal/node"
+	"github.com/mulberry-render-works/rangefs/internal/server"
+)
+
+func newServerRunCommand(options *globalOptions) *cobra.Command {
+	var config server.Config
+	command := &cobra.Command{
+		Use:   "run",
+		Short: "Run a server",
+		Long:  "Run a server until SIGINT or SIGTERM. It registers with the managers and receives its share of the replicas.",
+		Example: `  rangefs server run --listen meta04:7410 --data-dir /var/lib/rangefs/server --zone rack2 \
+      --managers meta01:7400,meta02:7400,meta03:7400 --tls-dir /etc/rangefs/server-tls
+  rangefs server run --config /etc/rangefs/rangefs.toml`,
+	}
+	flags := command.Flags()
+	flags.StringVar(&config.Zone, "zone", "", "`NAME` of the rack or room; replicas are spread over zones")
+	flags.StringVar(&config.Host, "host", "", "`NAME` of the machine; replicas are spread over hosts (default: the host name)")
+	return completeDaemonCommand(options, command, func(ctx context.Context, environment node.Environment, nodeConfig node.Config) (err error) {
+		if config.Config = nodeConfig; config.Host == "" {
+			if config.Host, err = os.Hostname(); err != nil {
+				return err
+			}
+		}
+		return server.Run(ctx, environment, config)
+	})
+}

@@ -1,0 +1,217 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// A setting is a flag that an environment variable or the configuration file can also set, in that
+// order of precedence after the command line. The global flags and the daemons' flags are settings.
+const (
+	settingAnnotation = "rangefs-setting"
+	maxConfigSize     = 1 << 20
+)
+
+// markSettings makes every flag that is currently in flags a setting.
+func markSettings(flags *pflag.FlagSet) {
+	flags.VisitAll(func(flag *pflag.Flag) { _ = flags.SetAnnotation(flag.Name, settingAnnotation, []string{}) })
+}
+
+func isSetting(flag *pflag.Flag) bool {
+	_, found := flag.Annotations[settingAnnotation]
+	return found
+}
+
+func getEnvironmentName(flagName string) string {
+	return "RANGEFS_" + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
+}
+
+// resolveSettings gives a value to each setting of command that the command line does not set.
+func (o *globalOptions) resolveSettings(command *cobra.Command, _ []string) error {
+	var file configFile
+	path := cmp.Or(o.configPath, os.Getenv(getEnvironmentName("config")))
+	if path != "" {
+		var err error
+		if file, err = readConfigFile(path, collectSettingNames(command.Root())); err != nil {
+			return fmt.Errorf("configuration file %q: %w", path, err)
+		}
+	}
+	var failure error
+	flags := command.Flags()
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if !isSetting(flag) || flag.Changed || failure != nil {
+			return
+		}
+		source := getEnvironmentName(flag.Name)
+		value := strings.TrimSpace(os.Getenv(source))
+		if value == "" {
+			source = fmt.Sprintf("configuration file %q", path)
+			value = cmp.Or(file[configKey{getTableName(command), flag.Name}], file[configKey{"", flag.Name}])
+		}
+		if flag.Value.Type() == "bool" {
+			value = strings.ToLower(value)
+		}
+		if value != "" {
+			if err := flags.Set(flag.Name, value); err != nil {
+				failure = fmt.Errorf("%s: %w", source, err)
+			}
+		}
+	})
+	return cmp.Or(failure, o.validateSettings())
+}
+
+func (o *globalOptions) validateSettings() error {
+	if o.timeout <= 0 {
+		return fmt.Errorf("--timeout is %s: expected a positive duration", o.timeout)
+	}
+	o.managers = strings.Fields(strings.ToLower(strings.Join(o.managers, " ")))
+	if len(o.managers) == 0 {
+		return errors.New("--managers is empty: expected HOST:PORT addresses")
+	}
+	for _, address := range o.managers {
+		if err := validateAddress("--managers", address); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func validateAddress(parameter, address string) error {
+	_, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	if err != nil {
+		return newUsageError("invalid address %q in %s: expected HOST:PORT", address, parameter)
+	}
+	return nil
+}
+
+// getTableName returns the table of the configuration file that applies to command: its first word.
+func getTableName(command *cobra.Command) string {
+	for command.HasParent() && command.Parent().HasParent() {
+		command = command.Parent()
+	}
+	return command.Name()
+}
+
+// configKey identifies a value of the configuration file. table is empty for the top level.
+type configKey struct{ table, name string }
+
+func (k configKey) String() string { return strings.TrimPrefix(k.table+"."+k.name, ".") }
+
+// configFile holds each value in the syntax of its flag.
+type configFile map[configKey]string
+
+// collectSettingNames returns the valid keys. The top level accepts every setting. A command that
+// has settings of its own has a table, which accepts those and the global ones.
+func collectSettingNames(root *cobra.Command) map[configKey]bool {
+	keys := map[configKey]bool{}
+	visitCommands(root, func(command *cobra.Command) {
+		addKey := func(flag *pflag.Flag) {
+			if isSetting(flag) {
+				keys[configKey{"", flag.Name}] = true
+				keys[configKey{getTableName(command), flag.Name}] = command != root
+			}
+		}
+		hasOwnSettings := false
+		command.LocalFlags().VisitAll(func(flag *pflag.Flag) { hasOwnSettings = hasOwnSettings || isSetting(flag) })
+		if hasOwnSettings {
+			command.LocalFlags().VisitAll(addKey)
+			root.PersistentFlags().VisitAll(addKey)
+		}
+	})
+	return keys
+}
+
+func readConfigFile(path string, validKeys map[configKey]bool) (configFile, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(file, maxConfigSize+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(content) > maxConfigSize {
+		return nil, fmt.Errorf("larger than the limit of %d bytes", maxConfigSize)
+	}
+	return parseConfigFile(content, validKeys)
+}
+
+func parseConfigFile(content []byte, validKeys map[configKey]bool) (configFile, error) {
+	var document map[string]any
+	if err := toml.Unmarshal(bytes.TrimPrefix(content, []byte("\uFEFF")), &document); err != nil {
+		if decodeError, found := errors.AsType[*toml.DecodeError](err); found {
+			line, column := decodeError.Position()
+			return nil, fmt.Errorf("line %d, column %d: %w (expected TOML in UTF-8)", line, column, err)
+		}
+		return nil, err
+	}
+	file := configFile{}
+	return file, file.addTable("", document, validKeys)
+}
+
+func (f configFile) addTable(table string, values map[string]any, validKeys map[configKey]bool) error {
+	for _, spelling := range slices.Sorted(maps.Keys(values)) {
+		key := configKey{table, strings.ToLower(strings.ReplaceAll(spelling, "_", "-"))}
+		if nested, isTable := values[spelling].(map[string]any); isTable && table == "" {
+			if !validKeys[configKey{key.name, "managers"}] {
+				return fmt.Errorf("unknown table %q: expected manager or server", spelling)
+			}
+			if err := f.addTable(key.name, nested, validKeys); err != nil {
+				return err
+			}
+			continue
+		}
+		if !validKeys[key] {
+			return fmt.Errorf("unknown key %q", configKey{table, spelling})
+		}
+		if _, isDuplicate := f[key]; isDuplicate {
+			return fmt.Errorf("key %q is set twice with different spellings", key)
+		}
+		value, err := formatConfigValue(values[spelling], key.name == "managers")
+		if err != nil {
+			return fmt.Errorf("key %q: %w", key, err)
+		}
+		f[key] = value
+	}
+	return nil
+}
+
+func formatConfigValue(value any, isListAllowed bool) (string, error) {
+	switch value := value.(type) {
+	case string:
+		return strings.TrimSpace(value), nil
+	case int64, float64, bool:
+		return fmt.Sprint(value), nil
+	case []any:
+		if !isListAllowed {
+			break
+		}
+		elements := make([]string, len(value))
+		for index, element := range value {
+			var err error
+			if elements[index], err = formatConfigValue(element, false); err != nil {
+				return "", err
+			}
+		}
+		// The trailing separator makes an empty list a value, which validation then rejects.
+		return strings.Join(elements, ",") + ",", nil
+	}
+	return "", fmt.Errorf("invalid value %v: expected a string, a number or a boolean", value)
+}

@@ -1,0 +1,99 @@
+// Package health turns the managers' view of a cluster into a verdict and a list of problems, each
+// with the action that an operator should take. It is pure.
+package health
+
+import (
+	"fmt"
+	"strings"
+
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// Level is the verdict on a cluster, or the severity of a problem.
+type Level string
+
+// The levels.
+const (
+	// LevelHealthy means that nothing needs attention.
+	LevelHealthy Level = "healthy"
+	// LevelDegraded means that every operation works, with less redundancy than intended.
+	LevelDegraded Level = "degraded"
+	// LevelUnavailable means that some operations fail.
+	LevelUnavailable Level = "unavailable"
+)
+
+const (
+	// replicaCount is the count of servers, or of managers, that tolerates one failure.
+	replicaCount = 3
+	// maxListedNames bounds the names in one problem.
+	maxListedNames = 8
+)
+
+// Problem is one finding.
+type Problem struct {
+	Level   Level  `json:"level"`
+	Summary string `json:"summary"`
+	Action  string `json:"action"`
+}
+
+// Diagnose returns the verdict and the problems, the most severe first. unavailableFileSystems names
+// the file systems that have a partition without a leader, if they are known.
+func Diagnose(status *pb.ClusterStatus, servers []*pb.ServerInfo, unavailableFileSystems []string) (Level, []Problem) {
+	problems := []Problem{}
+	addProblem := func(level Level, action, format string, arguments ...any) {
+		problems = append(problems, Problem{level, fmt.Sprintf(format, arguments...), action})
+	}
+	if count := status.UnavailablePartitionCount; count != 0 {
+		addProblem(LevelUnavailable, "Restart the servers that are down. 'rangefs partition list FS' shows which ones each partition needs. "+
+			"If their disks are lost for good, see 'rangefs partition recover --help'.",
+			"Partitions without a leader: %d%s. Operations on their directories fail with a retryable error.", count, formatNames(unavailableFileSystems))
+	}
+	if status.ServerCount == 0 {
+		addProblem(LevelUnavailable, "Start at least three with 'rangefs server run'.", "No server has registered.")
+	}
+	var downServers, downManagers []string
+	for _, server := range servers {
+		// A drained server may be stopped.
+		if !server.IsLive && (server.State == pb.ServerState_SERVER_STATE_ACTIVE || server.ReplicaCount != 0) {
+			downServers = append(downServers, server.Name)
+		}
+	}
+	if len(downServers) != 0 {
+		addProblem(LevelDegraded, "Restart each one, or run 'rangefs server remove NAME' if it will not return.",
+			"Servers down: %d of %d%s.", len(downServers), len(servers), formatNames(downServers))
+	}
+	for _, manager := range status.Managers {
+		if !manager.IsLive {
+			downManagers = append(downManagers, manager.Name)
+		}
+	}
+	if len(downManagers) != 0 {
+		addProblem(LevelDegraded, "Restart each one, or run 'rangefs manager remove NAME' and start a replacement.",
+			"Managers down: %d of %d%s.", len(downManagers), len(status.Managers), formatNames(downManagers))
+	}
+	if count := status.UnderReplicatedPartitionCount; count != 0 {
+		action := "None: the managers rebuild the replicas of a server that stays down."
+		if status.LiveServerCount < replicaCount+status.DrainingServerCount {
+			action = "Restart or add servers: repair needs three that are up and not draining."
+		}
+		addProblem(LevelDegraded, action, "Partitions with too few live replicas: %d.", count)
+	}
+	if status.ServerCount != 0 && status.ServerCount < replicaCount {
+		addProblem(LevelDegraded, "Start more with 'rangefs server run'.",
+			"Servers registered: %d. Tolerating one failure needs three.", status.ServerCount)
+	}
+	if len(problems) == 0 {
+		return LevelHealthy, problems
+	}
+	return problems[0].Level, problems
+}
+
+func formatNames(names []string) string {
+	switch {
+	case len(names) == 0:
+		return ""
+	case len(names) > maxListedNames:
+		return fmt.Sprintf(" (%s and %d more)", strings.Join(names[:maxListedNames], ", "), len(names)-maxListedNames)
+	}
+	return " (" + strings.Join(names, ", ") + ")"
+}

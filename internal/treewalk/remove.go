@@ -1,0 +1,61 @@
+package treewalk
+
+import (
+	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/mulberry-render-works/rangefs/client"
+)
+
+// maxPendingUnlinks bounds the unlinks in flight, so that one large directory does not fill the
+// queues of its partition.
+const maxPendingUnlinks = 4 * pageSize
+
+// RemoveContents removes everything below the start of tree, and adds each removed entry to
+// removedCount. It reports whether no removal failed. The ancestors of an entry that cannot be removed
+// stay, without an error of their own.
+func RemoveContents(ctx context.Context, tree Tree, removedCount *atomic.Uint64) (isComplete bool, err error) {
+	w := &walker{Tree: tree, Options: Options{NamesOnly: true}, forksPages: true}
+	recordResult := func(directory *Directory, name string, err error) error {
+		if err != nil {
+			return w.reportError(ctx, "remove", directory, name, err)
+		}
+		removedCount.Add(1)
+		return nil
+	}
+	pending := semaphore.NewWeighted(maxPendingUnlinks)
+	w.visitPage = func(directory *Directory, entries []client.DirEntry) error {
+		names := make([]string, 0, len(entries))
+		for index := range entries {
+			if !entries[index].Attributes.IsDirectory() {
+				names = append(names, entries[index].Name())
+			}
+		}
+		if len(names) == 0 {
+			return nil
+		}
+		if err := pending.Acquire(ctx, int64(len(names))); err != nil {
+			return err
+		}
+		defer pending.Release(int64(len(names)))
+		for index, err := range tree.FileSystem.UnlinkBatch(ctx, directory.Inode, names) {
+			if err := recordResult(directory, names[index], err); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	w.leaveDirectory = func(directory *Directory) error {
+		isEmpty := !directory.isIncomplete.Load()
+		if directory.Parent == nil {
+			isComplete = isEmpty
+		} else if isEmpty {
+			return recordResult(directory.Parent, directory.Name, tree.FileSystem.RmdirAt(ctx, directory.Parent.Inode, directory.Name))
+		}
+		return nil
+	}
+	err = w.walkTree(ctx)
+	return isComplete, err
+}
