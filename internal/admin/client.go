@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -173,7 +174,7 @@ func (c *Client) Call(ctx context.Context, method pb.ManagerMethod, request rpc.
 			cause = err
 		}
 		if attemptCount%(addressCount+1) == 0 {
-			sleepFor(ctx, backoff/2+rand.N(backoff/2))
+			_ = clock.Sleep(ctx, backoff/2+rand.N(backoff/2)) // ctx is checked below
 			backoff = min(2*backoff, maximumBackoff)
 		}
 		if ctx.Err() != nil {
@@ -197,13 +198,4 @@ func formatUnavailable(ctx context.Context, cause error) error {
 		message = ErrUnavailable.Error() + ": " + message
 	}
 	return &unavailableError{message: message, contextError: ctx.Err()}
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mulberry-render-works/rangefs/internal/clock"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -62,7 +63,7 @@ func (c *Client) WaitDrained(ctx context.Context, name string, onProgress func(r
 		case onProgress != nil:
 			onProgress(server.ReplicaCount)
 		}
-		if sleepFor(ctx, drainPollInterval); ctx.Err() != nil {
+		if clock.Sleep(ctx, drainPollInterval) != nil {
 			return &unavailableError{contextError: ctx.Err(),
 				message: fmt.Sprintf("server %q still has %d replicas; the drain continues", name, server.ReplicaCount)}
 		}

@@ -1,0 +1,214 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/mulberry-render-works/rangefs/internal/admin"
+	"github.com/mulberry-render-works/rangefs/internal/clock"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+const (
+	heartbeatInterval = time.Second
+	// heartbeatTimeout allows for one silent manager.
+	heartbeatTimeout = admin.AttemptTimeout + time.Second
+	// Scans for changes are limited to this rate per second, after a burst.
+	maxScanRate, maxScanBurst = 200, 32
+	// rescanDelay covers a Notify that is called just before its change becomes visible.
+	rescanDelay = 2 * time.Millisecond
+	// unchangedInterval is the least time between heartbeats after a Notify that changed no report.
+	unchangedInterval = 100 * time.Millisecond
+	// nameConflictTimeout is longer than the managers need to notice that a name's holder is gone.
+	nameConflictTimeout = 10 * time.Second
+	failureLogInterval  = 30 * time.Second
+
+	managersKey = "agent/managers/1"
+)
+
+// heartbeatLoop is the state of Agent.runHeartbeats.
+type heartbeatLoop struct {
+	*Agent
+	reporter        reporter
+	runID, sequence uint64
+	// isReset is true if the next reports start from nothing.
+	isReset              bool
+	term, addressVersion uint64
+	managers             []string
+	quarantinedIDs       []uint64
+	isRegistered         bool
+
+	updateInterval time.Duration
+	// sendTime is that of the last heartbeat. The next one is sent at dueTime even without changes.
+	sendTime, dueTime, periodicTime time.Duration
+	// conflictTime and logTime are zero while heartbeats succeed.
+	conflictTime, logTime time.Duration
+}
+
+func (a *Agent) runHeartbeats(ctx context.Context) error {
+	if len(a.Node.Managers) == 0 {
+		return errors.New("a server needs the address of at least one manager")
+	}
+	l := &heartbeatLoop{Agent: a, reporter: newReporter(a), runID: rand.Uint64() | 1, isReset: true}
+	if stored, found := a.Node.Store.GetMetadata(managersKey); found {
+		l.managers = strings.Fields(string(stored))
+		a.client.LearnManagers(l.managers)
+	}
+	quarantined, err := a.Node.Store.ListQuarantined()
+	if err != nil {
+		a.Node.Logger.Warn("cannot list the quarantined stores", "error", err)
+	}
+	for _, report := range quarantined {
+		l.quarantinedIDs = append(l.quarantinedIDs, report.StoreID)
+	}
+	limiter := rate.NewLimiter(maxScanRate, maxScanBurst)
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-a.wakeup:
+		case <-timer.C:
+		}
+		if err := clock.Sleep(ctx, limiter.Reserve().Delay()); err != nil {
+			return err
+		}
+		isNotified := a.isNotified.Swap(false)
+		if err := l.sendIfDue(ctx, isNotified); err != nil {
+			return err
+		}
+		delay := l.dueTime - a.Node.Clock.Now()
+		if isNotified {
+			delay = min(delay, rescanDelay)
+		}
+		timer.Reset(delay)
+	}
+}
+
+func (l *heartbeatLoop) sendIfDue(ctx context.Context, isNotified bool) error {
+	now := l.Node.Clock.Now()
+	if l.hasUrgentRequest.Swap(false) {
+		l.dueTime = now
+	}
+	if l.hasUpdateRequest.Swap(false) {
+		l.dueTime = min(l.dueTime, l.sendTime+l.updateInterval)
+	}
+	isPeriodic := now >= l.periodicTime
+	if isPeriodic {
+		// The jitter keeps servers that started together from sending together.
+		l.periodicTime = now + heartbeatInterval - rand.N(heartbeatInterval/10)
+	}
+	heartbeat := l.reporter.collectChanges(now, isPeriodic)
+	l.mutex.Lock()
+	heartbeat.CompletedDeletions, l.completedDeletions = l.completedDeletions, nil
+	l.mutex.Unlock()
+	if isNotified {
+		l.dueTime = min(l.dueTime, l.sendTime+max(l.updateInterval, unchangedInterval))
+	}
+	if !isPeriodic && now < l.dueTime && len(heartbeat.Reports) == 0 && len(heartbeat.CompletedDeletions) == 0 {
+		return nil
+	}
+	l.sendTime, l.dueTime = now, l.periodicTime
+	result, err := l.sendHeartbeat(ctx, heartbeat)
+	if err != nil {
+		return l.handleFailure(ctx, err)
+	}
+	if heartbeat.HasMore {
+		l.dueTime = now
+	}
+	return l.applyResult(ctx, result)
+}
+
+func (l *heartbeatLoop) sendHeartbeat(ctx context.Context, heartbeat *pb.ServerHeartbeat) (*pb.ServerHeartbeatResult, error) {
+	l.sequence++
+	address := l.Node.AdvertiseAddress
+	heartbeat.Server = &pb.ServerRecord{StoreId: l.Node.Store.StoreID(), Name: cmp.Or(l.Node.Name, address), Address: address, Zone: l.Zone, Host: l.HostName}
+	heartbeat.WalSequence, heartbeat.RunId, heartbeat.Sequence = l.Node.Store.SyncedSequence(), l.runID, l.sequence
+	heartbeat.IsReset, l.isReset = l.isReset, false
+	heartbeat.AddressVersion, heartbeat.QuarantinedStoreIds = l.addressVersion, l.quarantinedIDs
+	heartbeat.Subscriptions = l.reporter.listSubscriptions()
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	defer cancel()
+	result := new(pb.ServerHeartbeatResult)
+	return result, l.client.Call(ctx, pb.ManagerMethod_MANAGER_METHOD_SERVER_HEARTBEAT, heartbeat, result)
+}
+
+// handleFailure returns an error if the failure is fatal. A server that has registered outlives a
+// misconfiguration of the managers, since it can serve without them.
+func (l *heartbeatLoop) handleFailure(ctx context.Context, err error) error {
+	now := l.Node.Clock.Now()
+	if l.conflictTime = cmp.Or(l.conflictTime, now); !errors.Is(err, syscall.EEXIST) {
+		l.conflictTime = 0
+	}
+	isConflictPending := l.conflictTime != 0 && now-l.conflictTime < nameConflictTimeout
+	if ctx.Err() != nil || (admin.IsRefusal(err) && !isConflictPending) || (rpc.IsConfigurationError(err) && !l.isRegistered) {
+		return fmt.Errorf("register with the managers: %w", err)
+	}
+	if l.logTime == 0 || now-l.logTime >= failureLogInterval {
+		l.logTime = now
+		l.Node.Logger.Warn("heartbeat failed", "error", err)
+	}
+	// The manager may not have these reports. The gap in the sequence makes it ask for a reset.
+	l.sequence++
+	l.dueTime = now + unchangedInterval
+	l.reporter.refreshEmptyRoutes()
+	return nil
+}
+
+func (l *heartbeatLoop) applyResult(ctx context.Context, result *pb.ServerHeartbeatResult) error {
+	l.conflictTime, l.logTime = 0, 0
+	if l.Node.Store.ClusterID() != result.ClusterId {
+		if err := l.Node.SetClusterID(result.ClusterId); err != nil {
+			return err
+		}
+	}
+	if result.NeedsReset {
+		l.isReset, l.dueTime = true, 0
+		l.reporter.forgetBaseline()
+		return nil
+	}
+	if result.Term < l.term {
+		return nil
+	}
+	if !l.isRegistered {
+		l.Node.Logger.Info("registered with the managers", "cluster_id", result.ClusterId)
+	}
+	l.isRegistered, l.term, l.addressVersion = true, result.Term, result.AddressVersion
+	l.updateInterval = time.Duration(result.UpdateIntervalNanoseconds)
+	for _, member := range result.MovedStores {
+		l.Host.SetAddress(member.StoreId, member.Address)
+	}
+	// A partition gets its range only after the route that contains it.
+	for _, update := range result.FileSystems {
+		l.GetFileSystem(update.FileSystemId).applyUpdate(update)
+	}
+	l.startInstructions(ctx, result.Instructions)
+	l.releaseQuarantined(result.ReleasedStoreIds)
+	if !slices.Equal(l.managers, result.ManagerAddresses) {
+		l.managers = result.ManagerAddresses
+		l.client.LearnManagers(l.managers)
+		return l.Node.Store.PutMetadata(managersKey, []byte(strings.Join(l.managers, "\n")))
+	}
+	return nil
+}
+
+func (l *heartbeatLoop) releaseQuarantined(storeIDs []uint64) {
+	for _, storeID := range storeIDs {
+		l.quarantinedIDs = slices.DeleteFunc(l.quarantinedIDs, func(id uint64) bool { return id == storeID })
+		l.tasks.Go(func() {
+			err := l.Node.Store.DeleteQuarantined(storeID)
+			l.Node.Logger.Info("deleted the files of a quarantined store, whose groups are whole again", "store_id", storeID, "error", err)
+		})
+	}
+}

@@ -1,0 +1,105 @@
+package manager
+
+import (
+	"iter"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/manager/state"
+	"github.com/mulberry-render-works/rangefs/internal/placement"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+const (
+	// settleDuration is how long a server must be up before it takes part in balancing.
+	settleDuration = 5 * time.Second
+	// maxCandidates bounds the partitions of one server that a plan compares.
+	maxCandidates   = 128
+	transferTimeout = 5 * time.Second
+	// transferCooldown keeps a partition with its new leader, whose report of the load needs time.
+	transferCooldown = 30 * time.Second
+	// loadSmoothing is the weight of the latest second in the average load of a server.
+	loadSmoothing = 0.1
+)
+
+func (c *controller) isSettled(s *server) bool {
+	return s.isLive && s.isReported && s.isActive() && c.clock.Now()-s.livenessTime >= settleDuration
+}
+
+// isStable reports whether the partition has neither a fault nor a change in progress.
+func (c *controller) isStable(p *partition) bool {
+	if !p.canMove() || p.isQueued || p.transferTarget != 0 {
+		return false
+	}
+	liveCount, voterCount := c.countLiveVoters(p, 0)
+	return liveCount == voterCount
+}
+
+// listCandidates returns the stable partitions of a server that accept allows.
+func (c *controller) listCandidates(storeID uint64, accept func(*partition) bool) iter.Seq[placement.Candidate] {
+	return func(yield func(placement.Candidate) bool) {
+		count := 0
+		for id := range c.servers[storeID].Partitions {
+			p := c.partitions[id]
+			if !accept(p) || !c.isStable(p) {
+				continue
+			}
+			if count++; count > maxCandidates || !yield(placement.Candidate{PartitionID: id, Servers: p.countedSet, Load: float64(p.load)}) {
+				return
+			}
+		}
+	}
+}
+
+// balanceReplicas runs at every tick while it finds moves, and otherwise once per review.
+func (c *controller) balanceReplicas(plan *reservations) {
+	if c.moveCount == 0 && c.reviewTime != c.tickTime && !c.isBalancing {
+		return
+	}
+	isIdle := func(id uint64) bool {
+		return c.isSettled(c.servers[id]) && c.servers[id].incomingCount < maxIncomingPerServer/2
+	}
+	moves := c.placement.PlanReplicaMoves(isIdle, func(id uint64) iter.Seq[placement.Candidate] {
+		return c.listCandidates(id, func(p *partition) bool { return !plan.moved[p.record.Id] })
+	})
+	c.isBalancing = len(moves) > 0
+	for _, move := range moves {
+		p := c.partitions[move.PartitionID]
+		c.startMove(p, &pb.ReplicaMove{IncomingStoreId: move.To, OutgoingReplicaId: state.FindStore(p.record.Group, move.From).ReplicaId}, plan)
+	}
+}
+
+// balanceLeaders runs once per review. It uses average loads, so a short burst moves nothing.
+func (c *controller) balanceLeaders() {
+	now, loads := c.clock.Now(), map[uint64]float64{}
+	for id, s := range c.servers {
+		s.averageLoad += loadSmoothing * (float64(s.load) - s.averageLoad)
+		if c.isSettled(s) {
+			loads[id] = s.averageLoad
+		}
+	}
+	if c.config.DisableBalancing {
+		return
+	}
+	moves := c.placement.PlanLeaderTransfers(loads, func(id uint64) iter.Seq[placement.Candidate] {
+		return c.listCandidates(id, func(p *partition) bool {
+			return p.leader == c.servers[id] && (p.transferDeadline == 0 || now > p.transferDeadline+transferCooldown)
+		})
+	})
+	for _, move := range moves {
+		p := c.partitions[move.PartitionID]
+		p.transferTarget, p.transferDeadline = state.FindStore(p.record.Group, move.To).ReplicaId, now+transferTimeout
+		// The averages take the load along, or else the source would keep shedding until they catch up.
+		source, target := c.servers[move.From], c.servers[move.To]
+		shifted := min(float64(p.load), source.averageLoad)
+		source.averageLoad, target.averageLoad = source.averageLoad-shifted, target.averageLoad+shifted
+		c.countLeader(p)
+		c.changedPartitions[move.PartitionID] = p
+	}
+}
+
+func (c *controller) checkTransfer(p *partition) {
+	if p.transferTarget != 0 && c.clock.Now() >= p.transferDeadline {
+		p.transferTarget = 0
+		c.countLeader(p)
+	}
+}

@@ -1,0 +1,370 @@
+package manager
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/clock"
+	"github.com/mulberry-render-works/rangefs/internal/manager/state"
+	"github.com/mulberry-render-works/rangefs/internal/placement"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// controller is the soft state of the managers' leader for one term. It mirrors every committed
+// server, file system and partition. The manager's mutex guards it.
+type controller struct {
+	config    *Config
+	state     *state.State
+	clock     clock.Clock
+	logger    *slog.Logger
+	term      uint64
+	startTime time.Duration
+	// isInformed is true once every server has reported or has had the time to.
+	isInformed bool
+
+	servers         map[uint64]*server
+	fileSystems     map[uint64]*fileSystem
+	partitions      map[uint64]*partition
+	managerReports  map[uint64]managerReport
+	placement       *placement.Cluster
+	liveServerCount int
+	// load is the requests per second of all partitions.
+	load int64
+
+	// The reconciler examines only what is in these collections.
+	changedPartitions  partitionSet
+	changedFileSystems map[uint64]*fileSystem
+	// deferredFileSystems need more partitions than the current pass may create.
+	deferredFileSystems []*fileSystem
+	// waitingPartitions have a timeout running, and are examined at every tick.
+	waitingPartitions partitionSet
+	expiries          []expiry
+	repairs           repairQueue
+	sweep             []*partition
+
+	creatingCount, moveCount int
+	isBalancing              bool
+	openVersion              uint64
+	tickTime, reviewTime     time.Duration
+	// commands and pushes are the output of the next pass.
+	commands []*pb.ManagerCommand
+	pushes   []push
+}
+
+type partitionSet map[uint64]*partition
+
+type server struct {
+	*state.Server
+	// conn carried the last heartbeat. It is nil until the first one.
+	conn *rpc.ServerConn
+	// requested is the most urgent HeartbeatRequest since the last heartbeat.
+	requested       urgency
+	heartbeatTime   time.Duration
+	runID, sequence uint64
+	isLive, isDead  bool
+	// livenessTime is when isLive last changed.
+	livenessTime time.Duration
+	// isReported is true if hosted is complete.
+	isReported bool
+	// hosted maps a partition id to the id of the replica that the server has.
+	hosted map[uint64]uint64
+	led    partitionSet
+	// instructed holds the partitions that may have an instruction for the server.
+	instructed map[uint64]instructionKey
+	// confirmed holds the completed deletions whose confirmation is not committed yet.
+	confirmed map[uint64]uint64
+	load      int64
+	// averageLoad is load smoothed over several seconds.
+	averageLoad float64
+	// incomingCount is the count of moves to this server.
+	incomingCount int
+}
+
+func (s *server) getID() uint64  { return s.Record.StoreId }
+func (s *server) isActive() bool { return s.Record.State == pb.ServerState_SERVER_STATE_ACTIVE }
+
+type fileSystem struct {
+	*state.FileSystem
+	// classes holds the partitions of each class except classClosed.
+	classes [classCount]partitionSet
+	// open is the subset of the unsealed partitions that takes new inodes.
+	open       partitionSet
+	openTarget int
+	// openTargetTime is when the load last justified openTarget.
+	openTargetTime time.Duration
+	// openList is immutable. It is nil until this leader knows enough to replace the last one's.
+	openList    *pb.OpenPartitionList
+	subscribers map[*server]struct{}
+	// announcedVersion is the route version that the subscribers were last asked to fetch.
+	announcedVersion uint64
+	// lastDelta is shared by the subscribers, which mostly have the same version.
+	lastDelta *pb.RouteDelta
+	// abandonCount is the count of timeouts since a partition last got a range.
+	abandonCount          int
+	load                  int64
+	inodeCount, sizeBytes uint64
+}
+
+type partition struct {
+	// record is nil after the partition is deleted.
+	record     *pb.PartitionRecord
+	fileSystem *fileSystem
+
+	// The last report of a serving leader. leader is nil once that server has withdrawn it.
+	leader    *server
+	term      uint64
+	group     *pb.GroupDescriptor
+	isDurable bool
+	report    *pb.PartitionReport
+	load      int64
+
+	class partitionClass
+	// graceDeadline ends the time in which the partition counts as open without serving.
+	graceDeadline time.Duration
+	// stepTime is when the creation was dispatched, the range was assigned, or the move began.
+	stepTime time.Duration
+	// readyTime is when a creating partition first had a leader.
+	readyTime time.Duration
+	// transferTarget is the replica that should lead, until transferDeadline.
+	transferTarget   uint64
+	transferDeadline time.Duration
+	isQueued         bool
+
+	// What placement currently counts for this partition.
+	countedSet    []uint64
+	countedLeader uint64
+}
+
+func (p *partition) isCreating() bool { return p.record.Start == 0 }
+func (p *partition) hasLeader() bool  { return p.leader != nil && p.leader.isLive }
+func (p *partition) isServing() bool  { return p.hasLeader() && p.report.GetAssignmentVersion() > 0 }
+
+// isMoving reports whether the membership is between two stable configurations.
+func (p *partition) isMoving() bool {
+	return p.record.Incoming != nil || p.record.OutgoingReplicaId != 0 || len(p.record.Retired) > 0 ||
+		slices.ContainsFunc(p.record.Group.Members, (*pb.GroupMember).GetIsLearner)
+}
+
+func newController(config *Config, committed *state.State, clock clock.Clock, logger *slog.Logger, term uint64) *controller {
+	now := clock.Now()
+	c := &controller{config: config, state: committed, clock: clock, logger: logger, term: term, startTime: now, tickTime: now, reviewTime: now,
+		servers: map[uint64]*server{}, fileSystems: map[uint64]*fileSystem{}, partitions: map[uint64]*partition{},
+		managerReports: map[uint64]managerReport{}, placement: placement.NewCluster(), openVersion: term << 32,
+		changedPartitions: partitionSet{}, changedFileSystems: map[uint64]*fileSystem{}, waitingPartitions: partitionSet{}}
+	for id := range committed.Servers {
+		c.mirrorServer(id)
+	}
+	for id := range committed.FileSystems {
+		c.mirrorFileSystem(id)
+	}
+	for id := range committed.Partitions {
+		c.mirrorPartition(id)
+		c.partitions[id].stepTime = now
+	}
+	c.updateInformed()
+	return c
+}
+
+func (c *controller) observeChanges(changes state.Changes) {
+	for _, id := range changes.Servers {
+		c.mirrorServer(id)
+	}
+	for _, id := range changes.FileSystems {
+		c.mirrorFileSystem(id)
+	}
+	for _, id := range changes.Partitions {
+		c.mirrorPartition(id)
+	}
+}
+
+func (c *controller) mirrorServer(id uint64) {
+	s := c.servers[id]
+	if s == nil {
+		s = &server{Server: c.state.Servers[id], heartbeatTime: c.clock.Now(), livenessTime: c.clock.Now(), hosted: map[uint64]uint64{},
+			led: partitionSet{}, instructed: map[uint64]instructionKey{}, confirmed: map[uint64]uint64{}}
+		c.servers[id] = s
+	}
+	if len(s.Deletions) > 0 {
+		c.requestHeartbeat(s, urgencyInstruction)
+	}
+	c.updateLiveness(s)
+	c.updatePlacement(s)
+}
+
+// updatePlacement treats a server without a host name as a host of its own.
+func (c *controller) updatePlacement(s *server) {
+	description := placement.Server{ID: s.getID(), Zone: s.Record.Zone, Host: cmp.Or(s.Record.Host, "/"+s.Record.Name), IsActive: s.isActive(), IsLive: s.isLive}
+	if c.placement.PutServer(description) {
+		c.examineServer(s)
+	}
+}
+
+// examineServer schedules every partition that has a replica on the server.
+func (c *controller) examineServer(s *server) {
+	for id := range s.Partitions {
+		if p := c.partitions[id]; p != nil {
+			c.changedPartitions[id] = p
+		}
+	}
+}
+
+func (c *controller) mirrorFileSystem(id uint64) {
+	stored, f := c.state.FileSystems[id], c.fileSystems[id]
+	if stored == nil {
+		delete(c.fileSystems, id)
+		delete(c.changedFileSystems, id)
+		return
+	}
+	if f == nil {
+		f = &fileSystem{FileSystem: stored, open: partitionSet{}, subscribers: map[*server]struct{}{}}
+		for class := range f.classes {
+			f.classes[class] = partitionSet{}
+		}
+		c.fileSystems[id] = f
+	}
+	c.changedFileSystems[id] = f
+}
+
+func (c *controller) markFileSystem(f *fileSystem) {
+	if c.fileSystems[f.Record.Id] != nil {
+		c.changedFileSystems[f.Record.Id] = f
+	}
+}
+
+func (c *controller) mirrorPartition(id uint64) {
+	record, p := c.state.Partitions[id], c.partitions[id]
+	if p == nil {
+		p = &partition{fileSystem: c.fileSystems[record.FileSystemId]}
+		c.partitions[id] = p
+	}
+	old := p.record
+	c.countRecord(old, -1)
+	c.countRecord(record, 1)
+	if record == nil {
+		c.removePartition(p)
+		return
+	}
+	p.record = record
+	if record.Start != 0 && old.GetStart() == 0 {
+		p.stepTime, p.fileSystem.abandonCount = c.clock.Now(), 0
+		c.startGrace(p)
+	}
+	if record.Incoming != nil && record.Incoming.ReplicaId != old.GetIncoming().GetReplicaId() {
+		p.stepTime = c.clock.Now()
+	}
+	c.countReplicaSet(p, listIntendedStores(record))
+	c.countLeader(p)
+	c.classifyPartition(p)
+	c.changedPartitions[id] = p
+}
+
+func (c *controller) removePartition(p *partition) {
+	id := p.record.Id
+	c.storeReport(p, nil, nil, 0)
+	c.countReplicaSet(p, nil)
+	if p.countedLeader != 0 {
+		c.placement.CountLeader(p.countedLeader, -1)
+	}
+	delete(p.fileSystem.classes[p.class], id)
+	delete(c.partitions, id)
+	delete(c.changedPartitions, id)
+	delete(c.waitingPartitions, id)
+	c.markFileSystem(p.fileSystem)
+	p.record = nil
+}
+
+func (c *controller) countRecord(record *pb.PartitionRecord, delta int) {
+	if record != nil && record.Start == 0 {
+		c.creatingCount += delta
+	}
+	if incoming := record.GetIncoming(); incoming != nil {
+		c.moveCount += delta
+		c.servers[incoming.StoreId].incomingCount += delta
+	}
+}
+
+// listIntendedStores returns the stores of the voters as they will be after the move in progress.
+func listIntendedStores(record *pb.PartitionRecord) (storeIDs []uint64) {
+	for _, member := range record.Group.Members {
+		if !member.IsLearner && member.ReplicaId != record.OutgoingReplicaId {
+			storeIDs = append(storeIDs, member.StoreId)
+		}
+	}
+	if record.Incoming != nil {
+		storeIDs = append(storeIDs, record.Incoming.StoreId)
+	}
+	return storeIDs
+}
+
+func (c *controller) countReplicaSet(p *partition, storeIDs []uint64) {
+	if !slices.Equal(p.countedSet, storeIDs) {
+		c.placement.CountReplicaSet(p.countedSet, -1)
+		c.placement.CountReplicaSet(storeIDs, 1)
+		p.countedSet = storeIDs
+	}
+}
+
+// countLeader attributes the partition to the server that leads it or is about to.
+func (c *controller) countLeader(p *partition) {
+	var storeID uint64
+	switch target := state.FindReplica(p.record.Group, p.transferTarget); {
+	case target != nil:
+		storeID = target.StoreId
+	case p.leader != nil:
+		storeID = p.leader.getID()
+	case p.isCreating():
+		storeID = p.record.Group.Members[0].StoreId
+	}
+	if p.countedLeader != 0 {
+		c.placement.CountLeader(p.countedLeader, -1)
+	}
+	if p.countedLeader = storeID; storeID != 0 {
+		c.placement.CountLeader(storeID, 1)
+	}
+}
+
+// storeReport replaces the leader, report and load of a partition, and keeps the sums up to date.
+func (c *controller) storeReport(p *partition, leader *server, report *pb.PartitionReport, load int64) {
+	if p.leader != nil {
+		delete(p.leader.led, p.record.Id)
+		p.leader.load -= p.load
+	}
+	if leader != nil {
+		leader.led[p.record.Id] = p
+		leader.load += load
+	}
+	f := p.fileSystem
+	f.inodeCount += report.GetInodeCount() - p.report.GetInodeCount()
+	f.sizeBytes += report.GetSizeBytes() - p.report.GetSizeBytes()
+	f.load += load - p.load
+	c.load += load - p.load
+	p.leader, p.report, p.load = leader, report, load
+}
+
+// isReplicaLive reports whether the member's server is up and has its replica.
+func (c *controller) isReplicaLive(p *partition, member *pb.GroupMember) bool {
+	s := c.servers[member.StoreId]
+	return s.isLive && s.hosted[p.record.Id] == member.ReplicaId
+}
+
+// countLiveVoters ignores the replica whose id is exceptID.
+func (c *controller) countLiveVoters(p *partition, exceptID uint64) (liveCount, voterCount int) {
+	for _, member := range p.record.Group.Members {
+		if !member.IsLearner && member.ReplicaId != exceptID {
+			voterCount++
+			if c.isReplicaLive(p, member) {
+				liveCount++
+			}
+		}
+	}
+	return liveCount, voterCount
+}
+
+// isWhole reports whether the partition has as many live voters as it should.
+func (c *controller) isWhole(p *partition) bool {
+	liveCount, _ := c.countLiveVoters(p, 0)
+	return liveCount >= c.placement.GetReplicationFactor(p.record.IsRoot)
+}

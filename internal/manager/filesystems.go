@@ -1,0 +1,209 @@
+package manager
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/admin"
+	"github.com/mulberry-render-works/rangefs/internal/clock"
+	"github.com/mulberry-render-works/rangefs/internal/manager/state"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+const (
+	// pageLength keeps a page of partitions with five replicas and the longest names within a frame.
+	pageLength = 2000
+
+	creationPollInterval = 2 * time.Millisecond
+	// initialOpenTimeout is how long a create waits for the other open partitions once the root serves.
+	initialOpenTimeout = 500 * time.Millisecond
+)
+
+func (m *manager) createFileSystem(ctx context.Context, _ *rpc.Peer, request *pb.FileSystemRequest) (*pb.FileSystemInfo, error) {
+	request.Settings = state.MergeSettings(state.GetDefaultSettings(), request.Settings)
+	isCommitted := false
+	err := m.withController(func(c *controller) error {
+		if isCommitted = c.state.IsRequestCompleted(request.RequestId); isCommitted {
+			return nil
+		}
+		if err := c.state.CheckCreation(request); err != nil {
+			return err
+		}
+		if c.liveServerCount == 0 {
+			return admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY, "file system %q cannot be created while no server is up", request.Name)
+		}
+		return nil
+	})
+	if err == nil && !isCommitted {
+		err = m.commitCommands(ctx, &pb.ManagerCommand{Operation: &pb.ManagerCommand_CreateFileSystem{CreateFileSystem: request}})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return m.waitUntilServing(ctx, request)
+}
+
+func (m *manager) waitUntilServing(ctx context.Context, request *pb.FileSystemRequest) (*pb.FileSystemInfo, error) {
+	var info *pb.FileSystemInfo
+	for waited := time.Duration(0); ; {
+		isComplete := false
+		err := m.withController(func(c *controller) error {
+			stored := c.state.FileSystemsByName[request.Name]
+			if stored == nil || stored.Record.CreateRequestId != request.RequestId {
+				return admin.NewError(pb.ManagerCode_MANAGER_CODE_NOT_FOUND, "file system %q was deleted while it was being created", request.Name)
+			}
+			f := c.fileSystems[stored.Record.Id]
+			if root := c.partitions[stored.Route.Lookup(1).GetPartitionId()]; root != nil && root.isServing() {
+				info, isComplete = f.describe(), len(f.open) >= f.openTarget
+			}
+			return nil
+		})
+		if err != nil || isComplete || waited >= initialOpenTimeout {
+			return info, err
+		}
+		if info != nil {
+			waited += creationPollInterval
+		}
+		if clock.Sleep(ctx, creationPollInterval) != nil {
+			return nil, admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY,
+				"file system %q exists, but its root partition does not serve yet; a majority of its servers must be up", request.Name)
+		}
+	}
+}
+
+func (m *manager) setFileSystem(ctx context.Context, peer *rpc.Peer, request *pb.FileSystemRequest) (*pb.FileSystemInfo, error) {
+	if err := state.ValidateFileSystemName(request.Name); err != nil {
+		return nil, err
+	}
+	if err := m.commitCommands(ctx, &pb.ManagerCommand{Operation: &pb.ManagerCommand_SetFileSystem{SetFileSystem: request}}); err != nil {
+		return nil, err
+	}
+	return m.getFileSystem(ctx, peer, request)
+}
+
+func (m *manager) deleteFileSystem(ctx context.Context, _ *rpc.Peer, request *pb.FileSystemRequest) (*pb.Empty, error) {
+	if err := state.ValidateFileSystemName(request.Name); err != nil {
+		return nil, err
+	}
+	return &pb.Empty{}, m.commitCommands(ctx, &pb.ManagerCommand{Operation: &pb.ManagerCommand_DeleteFileSystem{DeleteFileSystem: request}})
+}
+
+// withFileSystem calls use with the mutex held, if this manager leads and peer may access the file system.
+func (m *manager) withFileSystem(peer *rpc.Peer, name string, use func(*controller, *fileSystem) error) error {
+	if err := checkAccess(peer, name); err != nil {
+		return err
+	}
+	return m.withController(func(c *controller) error {
+		stored, err := c.state.FindFileSystem(name)
+		if err != nil {
+			return err
+		}
+		return use(c, c.fileSystems[stored.Record.Id])
+	})
+}
+
+func (m *manager) getFileSystem(_ context.Context, peer *rpc.Peer, request *pb.FileSystemRequest) (info *pb.FileSystemInfo, err error) {
+	err = m.withFileSystem(peer, request.Name, func(_ *controller, f *fileSystem) error {
+		if f.Route == nil {
+			return admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY, "file system %q is still being created", request.Name)
+		}
+		info = f.describe()
+		return nil
+	})
+	return info, err
+}
+
+func (m *manager) listFileSystems(_ context.Context, peer *rpc.Peer, request *pb.PageRequest) (*pb.FileSystemList, error) {
+	list := new(pb.FileSystemList)
+	return list, m.withController(func(c *controller) error {
+		for _, id := range slices.Sorted(maps.Keys(c.fileSystems)) {
+			if len(list.FileSystems) == pageLength {
+				list.NextId = id
+				break
+			}
+			if f := c.fileSystems[id]; id >= request.FirstId && peer.CanAccessFileSystem(f.Record.Name) {
+				list.FileSystems = append(list.FileSystems, f.describe())
+			}
+		}
+		return nil
+	})
+}
+
+func (f *fileSystem) describe() *pb.FileSystemInfo {
+	return &pb.FileSystemInfo{Id: f.Record.Id, Name: f.Record.Name, Settings: f.Record.Settings, RouteVersion: f.Route.Version(),
+		PartitionCount: uint64(len(f.Route.Entries())), OpenPartitionCount: uint64(len(f.open)),
+		InodeCount: f.inodeCount, SizeBytes: f.sizeBytes, RequestsPerSecond: float64(f.load)}
+}
+
+// getRoute also works on a follower, whose route may be behind and has no leader hints.
+func (m *manager) getRoute(_ context.Context, peer *rpc.Peer, request *pb.RouteRequest) (*pb.RouteDelta, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	stored := m.state.FileSystems[request.FileSystemId]
+	if stored == nil {
+		return nil, fmt.Errorf("file system %d %w", request.FileSystemId, state.ErrNotFound)
+	}
+	if !peer.CanAccessFileSystem(stored.Record.Name) {
+		return nil, admin.NewError(pb.ManagerCode_MANAGER_CODE_PERMISSION_DENIED, "the certificate does not cover file system %d", request.FileSystemId)
+	}
+	page := stored.Route.GetPage(request)
+	if m.controller != nil {
+		m.controller.addLeaderHints(page)
+	}
+	return page, nil
+}
+
+func (c *controller) addLeaderHints(delta *pb.RouteDelta) {
+	for index, entry := range delta.Entries {
+		if p := c.partitions[entry.PartitionId]; p.leader != nil {
+			delta.Entries[index] = &pb.RouteEntry{PartitionId: entry.PartitionId, Start: entry.Start, End: entry.End, Version: entry.Version,
+				Replicas: entry.Replicas, LeaderReplicaId: p.leader.hosted[entry.PartitionId], LeaderTerm: p.term}
+		}
+	}
+}
+
+// listPartitions pages by the start of the range. Only the tail can change its range, and it is on
+// the last page, so the pages together are one version of the ranges.
+func (m *manager) listPartitions(_ context.Context, peer *rpc.Peer, request *pb.PartitionListRequest) (*pb.PartitionList, error) {
+	list := new(pb.PartitionList)
+	return list, m.withFileSystem(peer, request.FileSystemName, func(c *controller, f *fileSystem) error {
+		if err := c.checkReportsComplete(); err != nil {
+			return err
+		}
+		list.FileSystemId, list.RouteVersion = f.Record.Id, f.Route.Version()
+		entries := f.Route.Entries()
+		entries = entries[sort.Search(len(entries), func(i int) bool { return entries[i].Start >= request.FirstId }):]
+		if len(entries) > pageLength {
+			entries, list.NextId = entries[:pageLength], entries[pageLength].Start
+		}
+		for _, entry := range entries {
+			list.Partitions = append(list.Partitions, c.describePartition(c.partitions[entry.PartitionId]))
+		}
+		return nil
+	})
+}
+
+func (c *controller) describePartition(p *partition) *pb.PartitionInfo {
+	record := p.record
+	info := &pb.PartitionInfo{Id: record.Id, Start: record.Start, End: record.End, AllocationLimit: record.AllocationLimit,
+		State: p.report.GetState(), Report: p.report, RequestsPerSecond: float64(p.load), ConfigurationVersion: record.Group.ConfigurationVersion}
+	if p.report == nil {
+		info.Report, info.State = &pb.PartitionReport{}, pb.PartitionState_PARTITION_STATE_SEALED
+	}
+	if info.State == pb.PartitionState_PARTITION_STATE_OPEN && p.fileSystem.open[record.Id] == nil {
+		info.State = pb.PartitionState_PARTITION_STATE_SEALED
+	}
+	if p.hasLeader() {
+		info.LeaderName, info.LeaderAddress = p.leader.Record.Name, p.leader.Record.Address
+	}
+	for _, member := range record.Group.Members {
+		info.Replicas = append(info.Replicas, &pb.ReplicaInfo{Member: member,
+			ServerName: c.servers[member.StoreId].Record.Name, IsLive: c.isReplicaLive(p, member)})
+	}
+	return info
+}

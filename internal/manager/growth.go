@@ -1,0 +1,149 @@
+package manager
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+const (
+	// creationTimeout runs from the dispatch of a creation. It doubles after each timeout in a file
+	// system, up to maxCreationBackoffs times.
+	creationTimeout     = 5 * time.Second
+	maxCreationBackoffs = 4
+	// lateReplicaTimeout is how long a ready group waits for a live member that lacks its replica.
+	// Afterwards that member can be completed only by repair.
+	lateReplicaTimeout = 300 * time.Millisecond
+
+	maxCreationsPerPass  = 256
+	maxCreatingPerServer = 32
+)
+
+// reconcileCreation abandons a half-built group that is unlikely to become ready.
+func (c *controller) reconcileCreation(p *partition) {
+	now, f := c.clock.Now(), p.fileSystem
+	if p.hasLeader() {
+		if p.readyTime == 0 {
+			p.readyTime = now
+		}
+		c.markFileSystem(f)
+		return
+	}
+	liveCount := 0
+	for _, member := range p.record.Group.Members {
+		if c.servers[member.StoreId].isLive {
+			liveCount++
+		}
+	}
+	isLate := p.stepTime != 0 && now-p.stepTime > creationTimeout<<min(f.abandonCount, maxCreationBackoffs)
+	if !c.isInformed || (!isLate && liveCount > len(p.record.Group.Members)/2) {
+		return
+	}
+	if isLate {
+		f.abandonCount++
+	}
+	c.logger.Warn("abandoning a half-built partition", "file_system", f.Record.Name, "partition_id", p.record.Id, "live_server_count", liveCount)
+	c.addCommand(&pb.ManagerCommand{Operation: &pb.ManagerCommand_AbandonPartition{AbandonPartition: p.record.Id}})
+}
+
+func (c *controller) isReady(p *partition) bool {
+	isLate := func(member *pb.GroupMember) bool {
+		return c.servers[member.StoreId].isLive && !c.isReplicaLive(p, member)
+	}
+	return p.hasLeader() && p.readyTime != 0 &&
+		(c.clock.Now()-p.readyTime >= lateReplicaTimeout || !slices.ContainsFunc(p.record.Group.Members, isLate))
+}
+
+func (c *controller) reconcileFileSystem(f *fileSystem, plan *reservations) {
+	c.updateOpenTarget(f)
+	c.selectOpenPartitions(f)
+	if f.announcedVersion != f.Route.Version() {
+		f.announcedVersion = f.Route.Version()
+		c.notifySubscribers(f)
+	}
+	tail := c.partitions[f.GetTailID()]
+	if tail != nil && needsLimitRaise(tail) {
+		c.addCommand(&pb.ManagerCommand{Operation: &pb.ManagerCommand_RaiseLimit{
+			RaiseLimit: &pb.LimitRaise{PartitionId: tail.record.Id, ExpectedLimit: tail.record.AllocationLimit}}})
+	}
+	c.activatePartitions(f)
+	if c.isInformed {
+		c.createPartitions(f, tail, plan)
+	}
+}
+
+// needsLimitRaise reports whether the tail has less than half a grant left and room for more inodes.
+func needsLimitRaise(tail *partition) bool {
+	return tail.report.GetAssignmentVersion() > 0 && !isNearThreshold(tail) &&
+		countRemainingNumbers(tail) < (tail.fileSystem.Record.Settings.RangeSize+1)/2
+}
+
+func (c *controller) activatePartitions(f *fileSystem) {
+	var ready []uint64
+	hasRoot := f.Route != nil
+	for _, id := range slices.Sorted(maps.Keys(f.Creating)) {
+		switch p := c.partitions[id]; {
+		case !c.isReady(p):
+		case !p.record.IsRoot:
+			ready = append(ready, id)
+		case !hasRoot:
+			ready, hasRoot = slices.Insert(ready, 0, id), true
+		default: // a second root, left by a commit whose outcome was unknown
+			c.addCommand(&pb.ManagerCommand{Operation: &pb.ManagerCommand_AbandonPartition{AbandonPartition: id}})
+		}
+	}
+	if hasRoot && len(ready) > 0 {
+		c.addCommand(&pb.ManagerCommand{Operation: &pb.ManagerCommand_ActivatePartitions{
+			ActivatePartitions: &pb.PartitionActivation{FileSystemId: f.Record.Id, PartitionIds: ready}}})
+	}
+}
+
+// createPartitions starts the root, the successors that no reopened partition can replace, and a
+// fresh successor for a tail near its threshold.
+func (c *controller) createPartitions(f *fileSystem, tail *partition, plan *reservations) {
+	count := f.openTarget - len(f.classes[classFresh]) - len(f.classes[classExpected])
+	needsRoot := tail == nil
+	for id := range f.Creating {
+		needsRoot = needsRoot && !c.partitions[id].record.IsRoot
+	}
+	if needsRoot || (tail != nil && isNearThreshold(tail) && len(f.Creating) == 0) {
+		count = max(count, 1)
+	}
+	if !needsRoot {
+		count = min(count, maxCreatingPerServer*c.liveServerCount-c.creatingCount-plan.creationCount)
+	}
+	if count <= 0 {
+		return
+	}
+	openLeaders := countLeaders(f.open, f.classes[classExpected])
+	for ; count > 0; count, needsRoot = count-1, false {
+		if plan.creationCount >= maxCreationsPerPass {
+			c.deferredFileSystems = append(c.deferredFileSystems, f)
+			return
+		}
+		storeIDs := c.placement.ChooseReplicaSet(c.placement.GetReplicationFactor(needsRoot), openLeaders)
+		if storeIDs == nil && needsRoot {
+			storeIDs = c.placement.ChooseReplicaSet(c.placement.GetReplicationFactor(false), openLeaders)
+		}
+		if storeIDs == nil {
+			return
+		}
+		plan.reservePartition(storeIDs)
+		openLeaders[storeIDs[0]]++
+		c.addCommand(&pb.ManagerCommand{Operation: &pb.ManagerCommand_CreatePartition{
+			CreatePartition: &pb.PartitionCreation{FileSystemId: f.Record.Id, StoreIds: storeIDs, IsRoot: needsRoot}}})
+	}
+}
+
+// countLeaders counts the partitions of the sets per leading store.
+func countLeaders(sets ...partitionSet) map[uint64]int {
+	counts := map[uint64]int{}
+	for _, set := range sets {
+		for _, p := range set {
+			counts[p.countedLeader]++
+		}
+	}
+	return counts
+}

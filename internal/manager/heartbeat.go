@@ -1,0 +1,270 @@
+package manager
+
+import (
+	"context"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/admin"
+	"github.com/mulberry-render-works/rangefs/internal/manager/state"
+	"github.com/mulberry-render-works/rangefs/internal/route"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+const (
+	maxConcurrentHeartbeats = 8192
+	// updateIntervalPerServer limits the heartbeats that only fetch updates to 4,000 per second in
+	// the whole cluster.
+	updateIntervalPerServer = 250 * time.Microsecond
+	// maxUpdateSize limits the routes and open partitions in one reply, in bytes.
+	maxUpdateSize = 2 * route.MaxPageSize
+)
+
+// startHeartbeat runs on the connection's goroutine. The handler keeps conn to push to it.
+func (m *manager) startHeartbeat(ctx context.Context, conn *rpc.ServerConn, requestID uint64, payload []byte) {
+	heartbeat := new(pb.ServerHeartbeat)
+	if err := heartbeat.UnmarshalVT(payload); err != nil {
+		conn.ReplyError(requestID, err)
+		return
+	}
+	select {
+	case m.heartbeats <- struct{}{}:
+	default:
+		conn.ReplyOverloaded(requestID)
+		return
+	}
+	go func() {
+		defer func() { <-m.heartbeats }()
+		conn.Reply(requestID, m.serveOnLeader(ctx, func(ctx context.Context) (rpc.Message, error) {
+			return m.handleServerHeartbeat(ctx, conn, heartbeat)
+		}))
+	}()
+}
+
+// waitForHeartbeats fills the semaphore, so that no handler runs or starts afterwards.
+func (m *manager) waitForHeartbeats() {
+	for range cap(m.heartbeats) {
+		m.heartbeats <- struct{}{}
+	}
+}
+
+func (m *manager) handleServerHeartbeat(ctx context.Context, conn *rpc.ServerConn, heartbeat *pb.ServerHeartbeat) (*pb.ServerHeartbeatResult, error) {
+	if err := state.ValidateServer(heartbeat.Server); err != nil {
+		return nil, err
+	}
+	if err := m.observeSequence(conn.Peer(), heartbeat.Server.StoreId, heartbeat.WalSequence); err != nil {
+		return nil, err
+	}
+	clusterID := m.node.Store.ClusterID()
+	for {
+		var result *pb.ServerHeartbeatResult
+		err := m.withController(func(c *controller) error {
+			isRegistered, err := c.checkRegistration(heartbeat)
+			if isRegistered {
+				result = c.processHeartbeat(conn, heartbeat)
+				result.ClusterId = clusterID
+				for _, record := range m.listManagers() {
+					result.ManagerAddresses = append(result.ManagerAddresses, record.Address)
+				}
+				if c.hasWork() {
+					m.wakeReconciler()
+				}
+			}
+			return err
+		})
+		if err != nil || result != nil {
+			return result, err
+		}
+		if err := m.commitCommands(ctx, &pb.ManagerCommand{Operation: &pb.ManagerCommand_RegisterServer{RegisterServer: heartbeat.Server}}); err != nil {
+			return nil, err
+		}
+		m.node.Logger.Info("server registered", "server", heartbeat.Server.Name, "address", heartbeat.Server.Address, "store_id", heartbeat.Server.StoreId)
+	}
+}
+
+// checkRegistration reports whether the sender's record is up to date, and fails if another running
+// process has its name or its store. A process at the same address cannot be running any more.
+func (c *controller) checkRegistration(heartbeat *pb.ServerHeartbeat) (bool, error) {
+	sender := heartbeat.Server
+	own := c.servers[sender.StoreId]
+	if own != nil && own.IsCurrent() && own.Record.Name == sender.Name && own.Record.Address == sender.Address &&
+		own.Record.Zone == sender.Zone && own.Record.Host == sender.Host {
+		return true, nil
+	}
+	rivals := []*server{own}
+	if holder := c.state.ServersByName[sender.Name]; holder != nil {
+		rivals = append(rivals, c.servers[holder.Record.StoreId])
+	}
+	for _, rival := range rivals {
+		if rival == nil || rival.Record.Address == sender.Address {
+			continue
+		}
+		if c.updateLiveness(rival); rival.isLive {
+			return false, admin.NewError(pb.ManagerCode_MANAGER_CODE_EXISTS,
+				"server %q at %s is running with the same name or with a copy of this data directory", rival.Record.Name, rival.Record.Address)
+		}
+		if rival != own {
+			if err := c.checkReportsComplete(); err != nil {
+				return false, err
+			}
+		}
+	}
+	return false, nil
+}
+
+func (c *controller) processHeartbeat(conn *rpc.ServerConn, heartbeat *pb.ServerHeartbeat) *pb.ServerHeartbeatResult {
+	s := c.servers[heartbeat.Server.StoreId]
+	result := &pb.ServerHeartbeatResult{Term: c.term}
+	isSameRun := heartbeat.RunId == s.runID
+	isNext := isSameRun && heartbeat.Sequence == s.sequence+1
+	if isLaterReset := heartbeat.IsReset && (!isSameRun || heartbeat.Sequence > s.sequence); !isNext && !isLaterReset {
+		result.NeedsReset = true
+		return result
+	}
+	s.conn, s.heartbeatTime, s.runID, s.sequence = conn, c.clock.Now(), heartbeat.RunId, heartbeat.Sequence
+	s.requested = urgencyInstruction // this reply has everything, so no push is needed
+	c.updateLiveness(s)
+	c.applyReports(s, heartbeat)
+	for _, deletion := range heartbeat.CompletedDeletions {
+		if scheduled := s.Deletions[deletion.PartitionId]; scheduled != 0 && scheduled <= deletion.ReplicaId {
+			s.confirmed[deletion.PartitionId] = deletion.ReplicaId
+			c.addCommand(&pb.ManagerCommand{Operation: &pb.ManagerCommand_ConfirmDeletion{
+				ConfirmDeletion: &pb.ReplicaDeletion{StoreId: s.getID(), PartitionId: deletion.PartitionId, ReplicaId: deletion.ReplicaId}}})
+		}
+	}
+	result.Instructions = c.collectInstructions(s)
+	result.FileSystems = c.collectUpdates(s, heartbeat.Subscriptions)
+	result.UpdateIntervalNanoseconds = int64(c.liveServerCount) * int64(updateIntervalPerServer)
+	c.collectMovedStores(result, heartbeat.AddressVersion)
+	for _, storeID := range heartbeat.QuarantinedStoreIds {
+		if old := c.servers[storeID]; old != nil && len(old.Partitions) == 0 && c.isInformed && c.areAllWhole(s) {
+			result.ReleasedStoreIds = append(result.ReleasedStoreIds, storeID)
+		}
+	}
+	s.requested = urgencyNone
+	return result
+}
+
+func (c *controller) areAllWhole(s *server) bool {
+	for id := range s.Partitions {
+		if !c.isWhole(c.partitions[id]) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *controller) applyReports(s *server, heartbeat *pb.ServerHeartbeat) {
+	if heartbeat.IsReset {
+		s.isReported = false
+		clear(s.hosted)
+		for _, p := range s.led {
+			c.withdrawLeader(p)
+		}
+	}
+	for _, report := range heartbeat.Reports {
+		c.applyReport(s, report)
+	}
+	if !heartbeat.HasMore && !s.isReported {
+		s.isReported = true
+		c.examineServer(s)
+	}
+}
+
+func (c *controller) applyReport(s *server, report *pb.ReplicaReport) {
+	id, p := report.PartitionId, c.partitions[report.PartitionId]
+	isChanged := s.hosted[id] != report.ReplicaId
+	if s.hosted[id] = report.ReplicaId; report.ReplicaId == 0 {
+		delete(s.hosted, id)
+	}
+	if p == nil {
+		return
+	}
+	if c.isLeaderReport(s, p, report) {
+		isChanged = isChanged || p.leader != s || report.Group != nil || p.isDurable != report.IsConfigurationDurable ||
+			p.report.GetAssignmentVersion() != report.Partition.AssignmentVersion
+		if report.Group != nil {
+			p.group = report.Group
+		}
+		if p.term != report.Term {
+			p.transferTarget = 0
+		}
+		p.term, p.isDurable = report.Term, report.IsConfigurationDurable
+		c.storeReport(p, s, report.Partition, int64(min(max(report.RequestsPerSecond, 0), 1e9)))
+		c.countLeader(p)
+		c.classifyPartition(p)
+	} else if p.leader == s {
+		c.withdrawLeader(p)
+	}
+	if isChanged {
+		c.changedPartitions[id] = p
+	}
+}
+
+// isLeaderReport rejects the reports of deposed leaders, and of replicas that a recovery discarded.
+func (c *controller) isLeaderReport(s *server, p *partition, report *pb.ReplicaReport) bool {
+	if report.Term == 0 || report.Partition == nil {
+		return false
+	}
+	if report.Group == nil {
+		return p.leader == s && p.term == report.Term
+	}
+	version := report.Group.ConfigurationVersion
+	return report.Group.GroupId == p.record.Id && version >= p.record.Group.ConfigurationVersion &&
+		(report.Term >= p.term || version > p.group.GetConfigurationVersion())
+}
+
+func (c *controller) withdrawLeader(p *partition) {
+	c.storeReport(p, nil, p.report, 0)
+	c.startGrace(p)
+	c.countLeader(p)
+	c.classifyPartition(p)
+}
+
+func (c *controller) collectUpdates(s *server, subscriptions []*pb.RouteSubscription) (updates []*pb.FileSystemUpdate) {
+	size := 0
+	for _, subscription := range subscriptions {
+		f := c.fileSystems[subscription.FileSystemId]
+		if f == nil {
+			continue
+		}
+		f.subscribers[s] = struct{}{}
+		hasRoute, hasOpen := f.Route.Version() > subscription.RouteVersion, f.openList != nil && f.openList.Version != subscription.OpenVersion
+		if !hasRoute && !hasOpen {
+			continue
+		}
+		update := &pb.FileSystemUpdate{FileSystemId: f.Record.Id}
+		if hasOpen && size < maxUpdateSize {
+			update.Open = f.openList
+			size += 8 * len(f.openList.PartitionIds)
+		}
+		if hasRoute && size < maxUpdateSize {
+			if page := c.getFirstPage(f, subscription.RouteVersion); page.NextStart == 0 {
+				update.Route = page
+				size += page.SizeVT()
+			}
+		}
+		update.IsRouteOmitted = hasRoute && update.Route == nil
+		updates = append(updates, update)
+	}
+	return updates
+}
+
+func (c *controller) getFirstPage(f *fileSystem, sinceVersion uint64) *pb.RouteDelta {
+	if f.lastDelta.GetVersion() != f.Route.Version() || f.lastDelta.SinceVersion != sinceVersion {
+		f.lastDelta = f.Route.GetPage(&pb.RouteRequest{FileSystemId: f.Record.Id, SinceVersion: sinceVersion})
+		c.addLeaderHints(f.lastDelta)
+	}
+	return f.lastDelta
+}
+
+func (c *controller) collectMovedStores(result *pb.ServerHeartbeatResult, sinceVersion uint64) {
+	if result.AddressVersion = c.state.Counters.AddressVersion; result.AddressVersion <= sinceVersion {
+		return
+	}
+	for _, stored := range c.state.ServersByName {
+		if record := stored.Record; record.AddressVersion > sinceVersion {
+			result.MovedStores = append(result.MovedStores, &pb.GroupMember{StoreId: record.StoreId, Address: record.Address})
+		}
+	}
+}

@@ -1,0 +1,160 @@
+package manager
+
+import (
+	"github.com/mulberry-render-works/rangefs/internal/manager/state"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// maxInstructions bounds, separately, the deletions and the other instructions in one reply.
+const maxInstructions = 256
+
+// instructionKey tells a new instruction for a partition from a repeated one.
+type instructionKey struct {
+	kind               pb.InstructionKind
+	replicaID, version uint64
+}
+
+func getInstructionKey(instruction *pb.Instruction) instructionKey {
+	return instructionKey{instruction.Kind, instruction.Member.GetReplicaId(), instruction.Assignment.GetVersion()}
+}
+
+// announceInstructions asks the servers that have a new instruction about p to fetch it.
+func (c *controller) announceInstructions(p *partition) {
+	announce := func(s *server) {
+		if instruction := c.getInstruction(p, s); instruction != nil && s.instructed[p.record.Id] != getInstructionKey(instruction) {
+			s.instructed[p.record.Id] = getInstructionKey(instruction)
+			c.requestHeartbeat(s, urgencyInstruction)
+		}
+	}
+	if p.isCreating() {
+		for _, member := range p.record.Group.Members {
+			announce(c.servers[member.StoreId])
+		}
+		return
+	}
+	if p.record.Incoming != nil {
+		announce(c.servers[p.record.Incoming.StoreId])
+	}
+	if p.leader != nil {
+		announce(p.leader)
+	}
+}
+
+func (c *controller) collectInstructions(s *server) (instructions []*pb.Instruction) {
+	for id := range s.instructed {
+		var instruction *pb.Instruction
+		p := c.partitions[id]
+		if p != nil {
+			instruction = c.getInstruction(p, s)
+		}
+		if instruction == nil {
+			delete(s.instructed, id)
+			continue
+		}
+		if p.isCreating() && p.stepTime == 0 {
+			p.stepTime = c.clock.Now()
+		}
+		s.instructed[id] = getInstructionKey(instruction)
+		if instructions = append(instructions, instruction); len(instructions) == maxInstructions {
+			break
+		}
+	}
+	for id := range s.confirmed {
+		if s.Deletions[id] != s.confirmed[id] {
+			delete(s.confirmed, id)
+		}
+	}
+	limit := len(instructions) + maxInstructions
+	for id, replicaID := range s.Deletions {
+		if len(instructions) == limit {
+			break
+		}
+		if s.confirmed[id] != replicaID {
+			instructions = append(instructions, &pb.Instruction{Kind: pb.InstructionKind_INSTRUCTION_KIND_DELETE_REPLICA,
+				PartitionId: id, Member: &pb.GroupMember{ReplicaId: replicaID}})
+		}
+	}
+	return instructions
+}
+
+// getInstruction returns the next step that the server has to take for p, or nil.
+func (c *controller) getInstruction(p *partition, s *server) *pb.Instruction {
+	record := p.record
+	if !s.isLive || !s.isReported {
+		return nil
+	}
+	if p.isCreating() {
+		if member := state.FindStore(record.Group, s.getID()); member != nil && s.hosted[record.Id] != member.ReplicaId {
+			return &pb.Instruction{Kind: pb.InstructionKind_INSTRUCTION_KIND_CREATE_REPLICA, PartitionId: record.Id, Group: record.Group}
+		}
+		return nil
+	}
+	if incoming := record.Incoming; incoming.GetStoreId() == s.getID() && s.hosted[record.Id] != incoming.ReplicaId {
+		return &pb.Instruction{Kind: pb.InstructionKind_INSTRUCTION_KIND_JOIN_GROUP, PartitionId: record.Id,
+			Group: addLearner(record.Group, incoming), Member: incoming}
+	}
+	if p.leader != s {
+		return nil
+	}
+	if p.report.AssignmentVersion < record.AssignmentVersion {
+		return &pb.Instruction{Kind: pb.InstructionKind_INSTRUCTION_KIND_ASSIGN, PartitionId: record.Id, Assignment: c.state.GetAssignment(record)}
+	}
+	// Each step is based on a committed configuration, so that the state has seen every member.
+	if p.group.ConfigurationVersion != record.Group.ConfigurationVersion {
+		return nil
+	}
+	kind, member := c.getMembershipStep(p)
+	if member == nil {
+		return nil
+	}
+	return &pb.Instruction{Kind: kind, PartitionId: record.Id, Member: member, ConfigurationVersion: record.Group.ConfigurationVersion}
+}
+
+// getMembershipStep orders a move: add a learner, promote it, move the leadership away from the
+// outgoing replica, remove that replica. It returns a nil member if there is no step to take now.
+func (c *controller) getMembershipStep(p *partition) (pb.InstructionKind, *pb.GroupMember) {
+	record := p.record
+	for _, member := range record.Group.Members {
+		if member.IsLearner && member.ReplicaId != record.Incoming.GetReplicaId() {
+			return pb.InstructionKind_INSTRUCTION_KIND_REMOVE_MEMBER, member
+		}
+	}
+	if incoming := record.Incoming; incoming != nil {
+		switch {
+		case !c.isReplicaLive(p, incoming):
+			return 0, nil
+		case state.FindReplica(record.Group, incoming.ReplicaId) == nil:
+			return pb.InstructionKind_INSTRUCTION_KIND_ADD_LEARNER, incoming
+		default:
+			return pb.InstructionKind_INSTRUCTION_KIND_PROMOTE_LEARNER, incoming
+		}
+	}
+	if outgoing := state.FindReplica(record.Group, record.OutgoingReplicaId); outgoing != nil {
+		if liveCount, voterCount := c.countLiveVoters(p, outgoing.ReplicaId); liveCount <= voterCount/2 {
+			return 0, nil
+		}
+		if outgoing.StoreId != p.leader.getID() {
+			return pb.InstructionKind_INSTRUCTION_KIND_REMOVE_MEMBER, outgoing
+		}
+		return pb.InstructionKind_INSTRUCTION_KIND_TRANSFER_LEADERSHIP, c.chooseNextLeader(p)
+	}
+	return pb.InstructionKind_INSTRUCTION_KIND_TRANSFER_LEADERSHIP, state.FindReplica(record.Group, p.transferTarget)
+}
+
+// chooseNextLeader prefers an active server, then the one with the fewest leaders.
+func (c *controller) chooseNextLeader(p *partition) (best *pb.GroupMember) {
+	bestCost := 0
+	for _, member := range state.ListVoters(p.record.Group) {
+		if member.StoreId == p.leader.getID() || !c.isReplicaLive(p, member) {
+			continue
+		}
+		cost := c.placement.GetLeaderCount(member.StoreId)
+		if !c.servers[member.StoreId].isActive() {
+			cost += len(c.partitions)
+		}
+		if best == nil || cost < bestCost {
+			best, bestCost = member, cost
+		}
+	}
+	return best
+}

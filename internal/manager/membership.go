@@ -1,0 +1,281 @@
+package manager
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/admin"
+	"github.com/mulberry-render-works/rangefs/internal/clock"
+	"github.com/mulberry-render-works/rangefs/internal/manager/state"
+	"github.com/mulberry-render-works/rangefs/internal/multiraft"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+const (
+	managerHeartbeatInterval = time.Second
+	membershipInterval       = 200 * time.Millisecond
+	membershipTimeout        = 3 * time.Second
+	maxManagerCount          = 9
+)
+
+// managerReport is the last heartbeat of a manager.
+type managerReport struct {
+	time       time.Duration
+	hasReplica bool
+}
+
+// sendHeartbeats registers this manager with the leader, which may be itself, and joins the group
+// if this store has no replica. It fails if this manager has been removed.
+func (m *manager) sendHeartbeats(ctx context.Context) error {
+	for {
+		heartbeat := &pb.ManagerHeartbeat{WalSequence: m.node.Store.SyncedSequence(),
+			Manager: &pb.ManagerRecord{StoreId: m.node.Store.StoreID(), Name: cmp.Or(m.node.Config.Name, m.getAddress()), Address: m.getAddress()}}
+		if group := m.host.GetGroup(GroupID); group != nil {
+			heartbeat.Manager.ReplicaId = group.ReplicaID()
+			m.learnManagers(group.Status().Descriptor.GetMembers())
+		}
+		var result pb.ManagerHeartbeatResult
+		callContext, cancel := context.WithTimeout(ctx, membershipTimeout)
+		err := m.client.Call(callContext, pb.ManagerMethod_MANAGER_METHOD_MANAGER_HEARTBEAT, heartbeat, &result)
+		cancel()
+		if admin.IsRefusal(err) {
+			return err
+		}
+		if err == nil {
+			m.learnManagers(result.Managers)
+			for _, member := range result.Managers {
+				m.host.SetAddress(member.StoreId, member.Address)
+			}
+		}
+		if result.Group != nil {
+			m.node.Logger.Info("joining the managers' group as a learner")
+			if err := m.host.JoinGroup(result.Group); err != nil {
+				return fmt.Errorf("join the managers' group: %w", err)
+			}
+		} else if err := clock.Sleep(ctx, managerHeartbeatInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func (m *manager) learnManagers(members []*pb.GroupMember) {
+	var addresses []string
+	for _, member := range members {
+		addresses = append(addresses, member.Address)
+	}
+	m.client.LearnManagers(addresses)
+}
+
+// listManagers returns the members of the group and the managers that are about to join it. A member
+// that has never sent a heartbeat has its address as its name.
+func (m *manager) listManagers() []*pb.ManagerRecord {
+	var records []*pb.ManagerRecord
+	for _, member := range m.status.Descriptor.GetMembers() {
+		if m.state.Managers[member.StoreId] == nil {
+			records = append(records, &pb.ManagerRecord{StoreId: member.StoreId, Name: member.Address, Address: member.Address, ReplicaId: member.ReplicaId})
+		}
+	}
+	for _, record := range m.state.Managers {
+		if !record.IsRemoved {
+			records = append(records, record)
+		}
+	}
+	slices.SortFunc(records, func(a, b *pb.ManagerRecord) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ReplicaId, b.ReplicaId))
+	})
+	return records
+}
+
+func (c *controller) isManagerLive(storeID uint64) bool {
+	return c.clock.Now()-max(c.managerReports[storeID].time, c.startTime) < serverTimeout
+}
+
+func newPutManagerCommand(record *pb.ManagerRecord) *pb.ManagerCommand {
+	return &pb.ManagerCommand{Operation: &pb.ManagerCommand_PutManager{PutManager: record}}
+}
+
+func newRemoveManagerCommand(record *pb.ManagerRecord) *pb.ManagerCommand {
+	record = record.CloneVT()
+	record.IsRemoved = true
+	return newPutManagerCommand(record)
+}
+
+// planManagerRegistration returns the commands that make the state agree with a heartbeat. A new
+// store replaces the manager at its address, or a silent one of its name.
+func (m *manager) planManagerRegistration(c *controller, sender *pb.ManagerRecord) ([]*pb.ManagerCommand, error) {
+	record := &pb.ManagerRecord{StoreId: sender.StoreId, Name: sender.Name, Address: sender.Address}
+	old := m.state.Managers[sender.StoreId]
+	if old.GetIsRemoved() {
+		return nil, admin.NewError(pb.ManagerCode_MANAGER_CODE_INVALID,
+			"manager %q was removed or replaced; it can join again with an empty data directory", sender.Name)
+	}
+	if old != nil && old.Name == record.Name && old.Address == record.Address {
+		return nil, nil
+	}
+	record.ReplicaId = state.FindStore(m.status.Descriptor, sender.StoreId).GetReplicaId()
+	var commands []*pb.ManagerCommand
+	if old == nil && record.ReplicaId == 0 {
+		managers := m.listManagers()
+		for _, other := range managers {
+			if other.Address == record.Address || (other.Name == record.Name && !c.isManagerLive(other.StoreId)) {
+				commands = append(commands, newRemoveManagerCommand(other))
+			} else if other.Name == record.Name {
+				return nil, admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY, "the name %q is in use by the manager at %s", record.Name, other.Address)
+			}
+		}
+		if len(managers)-len(commands) >= maxManagerCount {
+			return nil, admin.NewError(pb.ManagerCode_MANAGER_CODE_INVALID, "the cluster has the maximum of %d managers", maxManagerCount)
+		}
+	}
+	return append(commands, newPutManagerCommand(record)), nil
+}
+
+func (m *manager) handleManagerHeartbeat(ctx context.Context, peer *rpc.Peer, heartbeat *pb.ManagerHeartbeat) (*pb.ManagerHeartbeatResult, error) {
+	sender := heartbeat.Manager
+	if err := state.ValidateServer(&pb.ServerRecord{StoreId: sender.GetStoreId(), Name: sender.GetName(), Address: sender.GetAddress()}); err != nil {
+		return nil, err
+	}
+	if err := m.observeSequence(peer, sender.StoreId, heartbeat.WalSequence); err != nil {
+		return nil, err
+	}
+	var commands []*pb.ManagerCommand
+	err := m.withController(func(c *controller) (err error) {
+		commands, err = m.planManagerRegistration(c, sender)
+		return err
+	})
+	if err == nil && len(commands) > 0 {
+		err = m.commitCommands(ctx, commands...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	result := new(pb.ManagerHeartbeatResult)
+	return result, m.withController(func(c *controller) error {
+		record := m.state.Managers[sender.StoreId]
+		c.managerReports[sender.StoreId] = managerReport{time: c.clock.Now(), hasReplica: sender.ReplicaId == record.GetReplicaId()}
+		for _, other := range m.listManagers() {
+			result.Managers = append(result.Managers, &pb.GroupMember{StoreId: other.StoreId, Address: other.Address})
+		}
+		if sender.ReplicaId == 0 && record != nil {
+			result.Group = addLearner(m.status.Descriptor, newManagerLearner(record))
+		}
+		return nil
+	})
+}
+
+func newManagerLearner(record *pb.ManagerRecord) *pb.GroupMember {
+	return &pb.GroupMember{ReplicaId: record.ReplicaId, StoreId: record.StoreId, Address: record.Address, IsLearner: true}
+}
+
+// addLearner returns the descriptor with which a learner creates its empty replica.
+func addLearner(group *pb.GroupDescriptor, learner *pb.GroupMember) *pb.GroupDescriptor {
+	if state.FindReplica(group, learner.ReplicaId) != nil {
+		return group
+	}
+	group = group.CloneVT()
+	group.Members = append(group.Members, learner)
+	return group
+}
+
+func (m *manager) removeManager(ctx context.Context, _ *rpc.Peer, request *pb.ManagerInfo) (*pb.Empty, error) {
+	var commands []*pb.ManagerCommand
+	err := m.withController(func(c *controller) error {
+		voterCount, liveCount := 0, 0
+		for _, record := range m.listManagers() {
+			if record.Name == request.Name && len(commands) == 0 {
+				commands = append(commands, newRemoveManagerCommand(record))
+			} else if member := state.FindStore(m.status.Descriptor, record.StoreId); member != nil && !member.IsLearner {
+				voterCount++
+				if c.isManagerLive(record.StoreId) {
+					liveCount++
+				}
+			}
+		}
+		if len(commands) == 0 {
+			return m.checkManagerWasRemoved(request.Name)
+		}
+		if liveCount <= voterCount/2 {
+			return admin.NewError(pb.ManagerCode_MANAGER_CODE_INVALID,
+				"without manager %q, %d of the %d remaining voters are live, which is no majority", request.Name, liveCount, voterCount)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.Empty{}, m.commitCommands(ctx, commands...)
+}
+
+// checkManagerWasRemoved lets the retry of a removal succeed.
+func (m *manager) checkManagerWasRemoved(name string) error {
+	for _, record := range m.state.Managers {
+		if record.Name == name {
+			return nil
+		}
+	}
+	return fmt.Errorf("manager %.255q %w", name, state.ErrNotFound)
+}
+
+// runMembership makes the members of the managers' group follow the records, one change at a time.
+func (m *manager) runMembership(ctx context.Context) error {
+	for {
+		if err := clock.Sleep(ctx, membershipInterval); err != nil {
+			return err
+		}
+		var descriptor *pb.GroupDescriptor
+		var change multiraft.MemberChange
+		_ = m.withController(func(c *controller) error { // a follower has no change to make
+			descriptor, change = m.status.Descriptor, m.planManagerChange(c)
+			return nil
+		})
+		if change.Member == nil {
+			continue
+		}
+		changeContext, cancel := context.WithTimeout(ctx, membershipTimeout)
+		err := m.changeManagers(changeContext, descriptor, change)
+		cancel()
+		m.node.Logger.Debug("attempted a change of the managers' group", "type", change.Type, "address", change.Member.Address, "error", err)
+	}
+}
+
+// planManagerChange removes a member before it adds one, since a replaced member is known to be
+// gone and only raises the majority.
+func (m *manager) planManagerChange(c *controller) multiraft.MemberChange {
+	descriptor := m.status.Descriptor
+	for _, member := range descriptor.Members {
+		if m.state.Managers[member.StoreId].GetIsRemoved() {
+			return multiraft.MemberChange{Type: multiraft.RemoveMember, Member: member}
+		}
+	}
+	for _, record := range m.listManagers() {
+		if !c.managerReports[record.StoreId].hasReplica || !c.isManagerLive(record.StoreId) {
+			continue
+		}
+		if member := state.FindStore(descriptor, record.StoreId); member == nil {
+			return multiraft.MemberChange{Type: multiraft.AddLearner, Member: newManagerLearner(record)}
+		} else if member.IsLearner {
+			return multiraft.MemberChange{Type: multiraft.PromoteLearner, Member: member}
+		}
+	}
+	return multiraft.MemberChange{}
+}
+
+func (m *manager) changeManagers(ctx context.Context, descriptor *pb.GroupDescriptor, change multiraft.MemberChange) error {
+	group := m.host.GetGroup(GroupID)
+	if group == nil {
+		return errNotLeader
+	}
+	if change.Member.ReplicaId != group.ReplicaID() {
+		return group.ChangeMembers(ctx, descriptor.ConfigurationVersion, change)
+	}
+	for _, progress := range group.GetProgress().Members {
+		if progress.IsCaughtUp && !progress.Member.IsLearner && progress.Member.ReplicaId != group.ReplicaID() {
+			return group.TransferLeadership(ctx, progress.Member.ReplicaId, nil)
+		}
+	}
+	return multiraft.ErrNotCaughtUp
+}

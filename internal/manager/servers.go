@@ -1,0 +1,143 @@
+package manager
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/mulberry-render-works/rangefs/internal/admin"
+	"github.com/mulberry-render-works/rangefs/internal/manager/state"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// checkReportsComplete keeps a new leader from describing servers as down before they could report.
+func (c *controller) checkReportsComplete() error {
+	if !c.isInformed {
+		return admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY, "the managers' new leader is waiting for the servers' reports")
+	}
+	return nil
+}
+
+func (m *manager) describeManagers(c *controller) (managers []*pb.ManagerInfo) {
+	for _, record := range m.listManagers() {
+		member := state.FindStore(m.status.Descriptor, record.StoreId)
+		managers = append(managers, &pb.ManagerInfo{Name: record.Name, StoreId: record.StoreId, Address: record.Address,
+			IsLeader: record.StoreId == m.node.Store.StoreID(), IsLive: c.isManagerLive(record.StoreId), IsVoter: member != nil && !member.IsLearner})
+	}
+	return managers
+}
+
+func (m *manager) listServers(context.Context, *rpc.Peer, *pb.Empty) (*pb.ServerList, error) {
+	list := new(pb.ServerList)
+	err := m.withController(func(c *controller) error {
+		list.Managers = m.describeManagers(c)
+		for _, stored := range c.state.ServersByName {
+			record, s := stored.Record, c.servers[stored.Record.StoreId]
+			info := &pb.ServerInfo{Name: record.Name, StoreId: record.StoreId, Address: record.Address, Zone: record.Zone, Host: record.Host,
+				State: record.State, IsLive: s.isLive, ReplicaCount: uint64(len(s.Partitions)), SilenceNanoseconds: int64(c.clock.Now() - s.heartbeatTime)}
+			if s.isLive {
+				info.ReplicaCount += uint64(len(s.Deletions))
+				info.LeaderCount, info.RequestsPerSecond = uint64(len(s.led)), float64(s.load)
+			}
+			list.Servers = append(list.Servers, info)
+		}
+		return c.checkReportsComplete()
+	})
+	slices.SortFunc(list.Servers, func(a, b *pb.ServerInfo) int { return cmp.Compare(a.Name, b.Name) })
+	return list, err
+}
+
+func (m *manager) getStatus(context.Context, *rpc.Peer, *pb.Empty) (*pb.ClusterStatus, error) {
+	status := &pb.ClusterStatus{ClusterId: m.node.Store.ClusterID()}
+	return status, m.withController(func(c *controller) error {
+		if err := c.checkReportsComplete(); err != nil {
+			return err
+		}
+		status.Managers = m.describeManagers(c)
+		status.ServerCount, status.FileSystemCount = uint64(len(c.state.ServersByName)), uint64(len(c.fileSystems))
+		for _, stored := range c.state.ServersByName {
+			if c.servers[stored.Record.StoreId].isLive {
+				status.LiveServerCount++
+				status.DeletingReplicaCount += uint64(len(stored.Deletions))
+			}
+			if stored.Record.State != pb.ServerState_SERVER_STATE_ACTIVE {
+				status.DrainingServerCount++
+			}
+		}
+		for _, f := range c.fileSystems {
+			status.InodeCount += f.inodeCount
+			status.SizeBytes += f.sizeBytes
+			status.RequestsPerSecond += float64(f.load)
+		}
+		for _, p := range c.partitions {
+			c.countPartition(status, p)
+		}
+		return nil
+	})
+}
+
+func (c *controller) countPartition(status *pb.ClusterStatus, p *partition) {
+	status.PartitionCount++
+	if p.isCreating() {
+		status.CreatingPartitionCount++
+		return
+	}
+	if !p.isServing() {
+		status.UnavailablePartitionCount++
+	}
+	if !c.isWhole(p) {
+		status.UnderReplicatedPartitionCount++
+	}
+	if p.isMoving() {
+		status.MovingPartitionCount++
+	}
+}
+
+func (m *manager) setServerState(ctx context.Context, _ *rpc.Peer, request *pb.ServerStateRequest) (*pb.Empty, error) {
+	if request.State > pb.ServerState_SERVER_STATE_REMOVING {
+		return nil, fmt.Errorf("%w: a server cannot be set to state %v", state.ErrInvalid, request.State)
+	}
+	change := &pb.ServerStateChange{State: request.State}
+	err := m.withController(func(c *controller) error {
+		if stored := c.state.ServersByName[request.Name]; stored != nil {
+			change.StoreId = stored.Record.StoreId
+			return nil
+		}
+		for _, stored := range c.state.Servers {
+			if stored.Record.Name == request.Name && request.State == pb.ServerState_SERVER_STATE_REMOVING {
+				return nil // a retry of a removal that has finished
+			}
+		}
+		return fmt.Errorf("server %.255q %w", request.Name, state.ErrNotFound)
+	})
+	if err != nil || change.StoreId == 0 {
+		return &pb.Empty{}, err
+	}
+	return &pb.Empty{}, m.commitCommands(ctx, &pb.ManagerCommand{Operation: &pb.ManagerCommand_SetServerState{SetServerState: change}})
+}
+
+// listStrayReplicas pages by store id.
+func (m *manager) listStrayReplicas(_ context.Context, _ *rpc.Peer, request *pb.PageRequest) (*pb.StrayReplicaList, error) {
+	list := new(pb.StrayReplicaList)
+	return list, m.withController(func(c *controller) error {
+		for _, storeID := range slices.Sorted(maps.Keys(c.servers)) {
+			if len(list.Replicas) >= pageLength {
+				list.NextId = storeID
+				break
+			}
+			s := c.servers[storeID]
+			if storeID < request.FirstId || !s.isLive {
+				continue
+			}
+			for partitionID, replicaID := range s.hosted {
+				if _, isAssigned := s.Partitions[partitionID]; !isAssigned && s.Deletions[partitionID] < replicaID {
+					list.Replicas = append(list.Replicas, &pb.StrayReplica{ServerName: s.Record.Name, PartitionId: partitionID, ReplicaId: replicaID})
+				}
+			}
+		}
+		return c.checkReportsComplete()
+	})
+}

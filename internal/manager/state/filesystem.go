@@ -1,0 +1,118 @@
+package state
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// completedRequestLimit is the count of creates and deletes whose retries are recognized.
+const completedRequestLimit = 4096
+
+// FindFileSystem returns the file system called name.
+func (s *State) FindFileSystem(name string) (*FileSystem, error) {
+	fileSystem := s.FileSystemsByName[name]
+	if fileSystem == nil {
+		return nil, fmt.Errorf("file system %.255q %w", name, ErrNotFound)
+	}
+	return fileSystem, nil
+}
+
+// IsRequestCompleted reports whether the create or delete with this id has been applied.
+func (s *State) IsRequestCompleted(requestID uint64) bool {
+	return requestID != 0 && slices.Contains(s.completedRequestIDs, requestID)
+}
+
+func (s *State) completeRequest(requestID uint64) {
+	s.completedRequestIDs = append(s.completedRequestIDs, requestID)
+	if len(s.completedRequestIDs) > completedRequestLimit {
+		s.completedRequestIDs = s.completedRequestIDs[1:]
+	}
+}
+
+func (s *State) addFileSystem(record *pb.FileSystemRecord) {
+	fileSystem := &FileSystem{Record: record, Creating: map[uint64]struct{}{}}
+	s.FileSystems[record.Id], s.FileSystemsByName[record.Name] = fileSystem, fileSystem
+	s.changes.FileSystems = append(s.changes.FileSystems, record.Id)
+}
+
+// CheckCreation returns the reason, if any, why a new request to create a file system would fail.
+func (s *State) CheckCreation(request *pb.FileSystemRequest) error {
+	if err := ValidateFileSystemName(request.Name); err != nil {
+		return err
+	}
+	if err := validateSettings(request.Settings); err != nil {
+		return err
+	}
+	if s.FileSystemsByName[request.Name] != nil {
+		return fmt.Errorf("file system %q %w", request.Name, ErrExists)
+	}
+	if len(s.FileSystems) >= MaxFileSystemCount {
+		return fmt.Errorf("%w: the cluster has the maximum of %d file systems", ErrInvalid, MaxFileSystemCount)
+	}
+	return nil
+}
+
+func (s *State) createFileSystem(request *pb.FileSystemRequest) error {
+	if s.IsRequestCompleted(request.RequestId) {
+		return nil
+	}
+	if err := s.CheckCreation(request); err != nil {
+		return err
+	}
+	s.Counters.FileSystemId++
+	s.addFileSystem(&pb.FileSystemRecord{Id: s.Counters.FileSystemId, Name: request.Name,
+		Settings: request.Settings, CreateRequestId: request.RequestId})
+	s.completeRequest(request.RequestId)
+	return nil
+}
+
+func (s *State) setFileSystem(request *pb.FileSystemRequest) error {
+	fileSystem, err := s.FindFileSystem(request.Name)
+	if err != nil {
+		return err
+	}
+	old := fileSystem.Record.Settings
+	settings := MergeSettings(old, request.Settings)
+	settings.RootUid, settings.RootGid = old.RootUid, old.RootGid
+	if request.ResetOpenPartitions {
+		settings.OpenPartitions = 0
+	}
+	if err := validateSettings(settings); err != nil {
+		return err
+	}
+	fileSystem.Record = fileSystem.Record.CloneVT()
+	fileSystem.Record.Settings = settings
+	s.changes.FileSystems = append(s.changes.FileSystems, fileSystem.Record.Id)
+	if settings.ThresholdInodes != old.ThresholdInodes || settings.ThresholdBytes != old.ThresholdBytes {
+		for _, entry := range fileSystem.Route.Entries() {
+			record := s.Partitions[entry.PartitionId].CloneVT()
+			record.AssignmentVersion++
+			s.putPartition(record.Id, record)
+		}
+	}
+	return nil
+}
+
+func (s *State) deleteFileSystem(request *pb.FileSystemRequest) error {
+	if s.IsRequestCompleted(request.RequestId) {
+		return nil
+	}
+	fileSystem, err := s.FindFileSystem(request.Name)
+	if err != nil {
+		return err
+	}
+	for _, id := range slices.Sorted(maps.Keys(fileSystem.Creating)) {
+		s.deletePartition(s.Partitions[id])
+	}
+	for _, entry := range fileSystem.Route.Entries() {
+		s.deletePartition(s.Partitions[entry.PartitionId])
+	}
+	delete(s.FileSystems, fileSystem.Record.Id)
+	delete(s.FileSystemsByName, request.Name)
+	s.changes.FileSystems = append(s.changes.FileSystems, fileSystem.Record.Id)
+	s.completeRequest(request.RequestId)
+	return nil
+}

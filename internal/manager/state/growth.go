@@ -1,0 +1,120 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+func (s *State) createPartition(creation *pb.PartitionCreation) error {
+	fileSystem := s.FileSystems[creation.FileSystemId]
+	if fileSystem == nil || len(creation.StoreIds) == 0 || (creation.IsRoot && fileSystem.Route != nil) {
+		return ErrObsolete
+	}
+	identity, err := (&pb.PartitionIdentity{FileSystemId: creation.FileSystemId, FileSystemName: fileSystem.Record.Name}).MarshalVT()
+	if err != nil {
+		return err
+	}
+	group := &pb.GroupDescriptor{GroupId: s.Counters.PartitionId + 1, ConfigurationVersion: 1, Context: identity}
+	for index, storeID := range creation.StoreIds {
+		server := s.Servers[storeID]
+		if server == nil || server.Record.State != pb.ServerState_SERVER_STATE_ACTIVE || FindStore(group, storeID) != nil {
+			return ErrObsolete
+		}
+		group.Members = append(group.Members, &pb.GroupMember{ReplicaId: uint64(index + 1), StoreId: storeID, Address: server.Record.Address})
+	}
+	s.Counters.PartitionId++
+	s.putPartition(group.GroupId, &pb.PartitionRecord{Id: group.GroupId, FileSystemId: creation.FileSystemId,
+		Group: group, IsRoot: creation.IsRoot, NextReplicaId: uint64(len(group.Members) + 1)})
+	return nil
+}
+
+// activatePartitions caps the tail at the highest limit that it was ever granted. The tail cannot
+// have issued a number at or above that limit, whatever it has reported, so it takes no part.
+func (s *State) activatePartitions(activation *pb.PartitionActivation) error {
+	fileSystem := s.FileSystems[activation.FileSystemId]
+	if fileSystem == nil || len(activation.PartitionIds) == 0 {
+		return ErrObsolete
+	}
+	var records []*pb.PartitionRecord
+	start, rangeSize := uint64(1), fileSystem.Record.Settings.RangeSize
+	if tail := s.Partitions[fileSystem.GetTailID()]; tail != nil {
+		records, start = append(records, tail.CloneVT()), tail.AllocationLimit
+	}
+	for index, id := range activation.PartitionIds {
+		_, isCreating := fileSystem.Creating[id]
+		if !isCreating || s.Partitions[id].IsRoot != (start == 1) || slices.Contains(activation.PartitionIds[:index], id) {
+			return ErrObsolete
+		}
+		if start > maxInode-rangeSize {
+			return formatExhaustion(fileSystem)
+		}
+		if len(records) > 0 {
+			records[len(records)-1].End = start
+		}
+		record := s.Partitions[id].CloneVT()
+		record.Start, record.AllocationLimit, record.AssignmentVersion = start, start+rangeSize, 1
+		records, start = append(records, record), record.AllocationLimit
+	}
+	return s.publishRoute(fileSystem, records...)
+}
+
+func formatExhaustion(fileSystem *FileSystem) error {
+	return fmt.Errorf("%w: file system %q has no range of %d inode numbers left",
+		ErrInvalid, fileSystem.Record.Name, fileSystem.Record.Settings.RangeSize)
+}
+
+func (s *State) raiseLimit(raise *pb.LimitRaise) error {
+	old := s.Partitions[raise.PartitionId]
+	if old == nil || old.Start == 0 || old.End != 0 || old.AllocationLimit != raise.ExpectedLimit {
+		return ErrObsolete
+	}
+	fileSystem := s.FileSystems[old.FileSystemId]
+	if old.AllocationLimit > maxInode-fileSystem.Record.Settings.RangeSize {
+		return formatExhaustion(fileSystem)
+	}
+	record := old.CloneVT()
+	record.AllocationLimit += fileSystem.Record.Settings.RangeSize
+	record.AssignmentVersion++
+	s.putPartition(record.Id, record)
+	return nil
+}
+
+// skipGrantedRange forbids every number that a partition may have issued in entries that are lost.
+func (s *State) skipGrantedRange(id uint64) error {
+	old := s.Partitions[id]
+	if old == nil || old.Start == 0 {
+		return fmt.Errorf("partition %d %w", id, ErrNotFound)
+	}
+	record := old.CloneVT()
+	record.AllocationFloor = record.AllocationLimit
+	record.AssignmentVersion++
+	s.cancelMove(record)
+	s.putPartition(id, record)
+	return nil
+}
+
+func (s *State) abandonPartition(id uint64) error {
+	record := s.Partitions[id]
+	if record == nil || record.Start != 0 {
+		return ErrObsolete
+	}
+	s.deletePartition(record)
+	return nil
+}
+
+// GetAssignment returns what the group of a partition with a range has to commit.
+func (s *State) GetAssignment(record *pb.PartitionRecord) *pb.PartitionAssignment {
+	settings := s.FileSystems[record.FileSystemId].Record.Settings
+	return &pb.PartitionAssignment{
+		Version:         record.AssignmentVersion,
+		Start:           record.Start,
+		AllocationLimit: record.AllocationLimit,
+		AllocationFloor: record.AllocationFloor,
+		ThresholdInodes: settings.ThresholdInodes,
+		ThresholdBytes:  settings.ThresholdBytes,
+		RootUid:         settings.RootUid,
+		RootGid:         settings.RootGid,
+	}
+}

@@ -1,0 +1,166 @@
+package placement
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+)
+
+const (
+	// These bound the work of one plan.
+	maxBalanceTargets = 32
+	maxBalanceSources = 16
+	maxLeaderSources  = 64
+
+	// A server sheds leaders if its load is above both hotLoadRatio times the mean and minimumHotLoad.
+	hotLoadRatio   = 1.5
+	minimumHotLoad = 1000
+)
+
+// Candidate is a partition that may be moved.
+type Candidate struct {
+	PartitionID uint64
+	Servers     []uint64
+	// Load is in requests per second.
+	Load float64
+}
+
+// listAvailable returns the available servers that accept allows, in increasing order of count.
+func (c *Cluster) listAvailable(accept func(id uint64) bool, count func(*member) float64) []*member {
+	servers := slices.DeleteFunc(slices.Clone(c.ordered), func(m *member) bool { return !m.isAvailable() || !accept(m.ID) })
+	slices.SortStableFunc(servers, func(a, b *member) int { return cmp.Compare(count(a), count(b)) })
+	return servers
+}
+
+// PlanReplicaMoves returns moves, at most one per target, that bring the replica counts towards
+// their mean and share no further failure domain. isIdle selects the servers that may take part,
+// and listCandidates returns the movable partitions of one.
+func (c *Cluster) PlanReplicaMoves(isIdle func(id uint64) bool, listCandidates func(id uint64) iter.Seq[Candidate]) []Move {
+	servers := c.listAvailable(isIdle, func(m *member) float64 { return float64(m.replicaCount) })
+	mean := c.getMeanReplicaCount()
+	var moves []Move
+	deltas := map[*member]int{}
+	for _, target := range servers[:min(len(servers), maxBalanceTargets)] {
+		sources := slices.Clone(servers[max(0, len(servers)-maxBalanceSources):])
+		slices.SortStableFunc(sources, func(a, b *member) int { return cmp.Compare(b.replicaCount+deltas[b], a.replicaCount+deltas[a]) })
+		for _, source := range sources {
+			high, low := float64(source.replicaCount+deltas[source]), float64(target.replicaCount+deltas[target])
+			if high-low < 2 || (high <= mean*(1+balanceTolerance) && low >= mean*(1-balanceTolerance)) {
+				break
+			}
+			if id := c.chooseMovedPartition(source, target, listCandidates(source.ID), moves); id != 0 {
+				moves = append(moves, Move{PartitionID: id, From: source.ID, To: target.ID})
+				deltas[source], deltas[target] = deltas[source]-1, deltas[target]+1
+				break
+			}
+		}
+	}
+	return moves
+}
+
+// chooseMovedPartition prefers a move into an existing copyset, then one out of the smallest
+// copyset, which disappears first.
+func (c *Cluster) chooseMovedPartition(source, target *member, candidates iter.Seq[Candidate], planned []Move) (partitionID uint64) {
+	var best score
+	for candidate := range candidates {
+		before := c.findMembers(candidate.Servers)
+		if slices.Contains(before, target) || containsPartition(planned, candidate.PartitionID) {
+			continue
+		}
+		after := append(slices.DeleteFunc(slices.Clone(before), func(m *member) bool { return m == source }), target)
+		if rateRisk(before).isBelow(rateRisk(after)) {
+			continue
+		}
+		candidateScore := score{countTrue(c.copysets[encodeSet(listIDs(after))] == nil)}
+		if set := c.copysets[encodeSet(candidate.Servers)]; set != nil {
+			candidateScore[1] = set.partitionCount
+		}
+		if partitionID == 0 || candidateScore.isBelow(best) {
+			partitionID, best = candidate.PartitionID, candidateScore
+		}
+	}
+	return partitionID
+}
+
+func containsPartition(moves []Move, partitionID uint64) bool {
+	return slices.ContainsFunc(moves, func(move Move) bool { return move.PartitionID == partitionID })
+}
+
+// leaderPlan is the expected effect of the transfers that are planned so far.
+type leaderPlan struct {
+	cluster *Cluster
+	// loads has the servers that take part.
+	loads  map[uint64]float64
+	deltas map[uint64]int
+	moves  []Move
+}
+
+func (p *leaderPlan) getLeaderCount(id uint64) int {
+	return p.cluster.servers[id].leaderCount + p.deltas[id]
+}
+
+// addTransfers plans, up to limit times, the transfer from source with the highest positive gain.
+func (p *leaderPlan) addTransfers(source uint64, candidates []Candidate, limit int, getGain func(candidate Candidate, target uint64) float64) {
+	for range limit {
+		var best Move
+		var bestGain, bestLoad float64
+		for _, candidate := range candidates {
+			for _, target := range candidate.Servers {
+				if _, takesPart := p.loads[target]; !takesPart || target == source {
+					continue
+				}
+				if gain := getGain(candidate, target); gain > bestGain && !containsPartition(p.moves, candidate.PartitionID) {
+					best, bestGain, bestLoad = Move{candidate.PartitionID, source, target}, gain, candidate.Load
+				}
+			}
+		}
+		if bestGain == 0 {
+			return
+		}
+		p.moves = append(p.moves, best)
+		p.deltas[source], p.deltas[best.To] = p.deltas[source]-1, p.deltas[best.To]+1
+		p.loads[source], p.loads[best.To] = p.loads[source]-bestLoad, p.loads[best.To]+bestLoad
+	}
+}
+
+// PlanLeaderTransfers returns transfers that relieve servers with a high load, and that even out
+// the leader counts without creating such a server. loads holds the persistent load, in requests
+// per second, of each server that may take part; the plan modifies it. listLed returns the movable
+// partitions that a server leads.
+func (c *Cluster) PlanLeaderTransfers(loads map[uint64]float64, listLed func(id uint64) iter.Seq[Candidate]) []Move {
+	plan := &leaderPlan{cluster: c, loads: loads, deltas: map[uint64]int{}}
+	takesPart := func(id uint64) bool { _, found := loads[id]; return found }
+	servers := c.listAvailable(takesPart, func(m *member) float64 { return -loads[m.ID] })
+	var meanLoad, meanCount float64
+	for _, m := range servers {
+		meanLoad += loads[m.ID] / float64(len(servers))
+		meanCount += float64(m.leaderCount) / float64(len(servers))
+	}
+	hotLoad := max(hotLoadRatio*meanLoad, minimumHotLoad)
+	for _, source := range servers[:min(len(servers), maxLeaderSources)] {
+		if loads[source.ID] <= hotLoad {
+			break
+		}
+		plan.addTransfers(source.ID, slices.Collect(listLed(source.ID)), 1, func(candidate Candidate, target uint64) float64 {
+			// The gain is the decrease of the higher of the two loads, less a margin for noise.
+			return min(candidate.Load, loads[source.ID]-loads[target]-candidate.Load) - balanceTolerance*meanLoad
+		})
+	}
+
+	minimumDifference := max(2, int(balanceTolerance*meanCount))
+	servers = c.listAvailable(takesPart, func(m *member) float64 { return -float64(m.leaderCount) })
+	for _, source := range servers[:min(len(servers), maxLeaderSources)] {
+		if source.leaderCount-servers[len(servers)-1].leaderCount < minimumDifference {
+			break
+		}
+		plan.addTransfers(source.ID, slices.Collect(listLed(source.ID)), 8, func(candidate Candidate, target uint64) float64 {
+			difference := plan.getLeaderCount(source.ID) - plan.getLeaderCount(target)
+			if difference < minimumDifference || (candidate.Load > 0 && loads[target]+candidate.Load > hotLoad*(1-balanceTolerance)) {
+				return 0
+			}
+			// Among equal differences, the load goes to the server that has less of it.
+			return float64(difference) + min(candidate.Load, loads[source.ID]-loads[target]-candidate.Load)/(2*hotLoad+candidate.Load+loads[target])/2
+		})
+	}
+	return plan.moves
+}
