@@ -45,7 +45,7 @@ func (o *operation) execute(x *exchange) error {
 func (o *operation) waitAndSend(x *exchange) error {
 	startedAt := o.client.clock.Now()
 	for waited := time.Duration(0); waited < o.client.timeout; waited = o.client.clock.Now() - startedAt {
-		_ = router.Sleep(o.ctx, router.GetBackoff(waited)) // send reports the end of the context
+		_ = router.WaitToRetry(o.ctx, router.GetBackoff(waited)) // send reports the end of the context
 		if err := o.send(x, false); !errors.Is(err, errWindowFull) {
 			return err
 		}
@@ -122,7 +122,7 @@ func (o *operation) complete(x *exchange) error {
 			age := c.clock.Now() - startedAt
 			if age < timeout && c.getInterruption(o.ctx) == nil {
 				delay := o.prepareRetry(x, outcome.Address, cause, age)
-				_ = router.Sleep(o.ctx, min(delay, timeout-age)) // the end of the context is checked next
+				_ = router.WaitToRetry(o.ctx, min(delay, timeout-age)) // the end of the context is checked next
 			}
 			if interruption := c.getInterruption(o.ctx); interruption != nil || c.clock.Now()-startedAt >= timeout {
 				return o.abandon(x, cause, interruption)

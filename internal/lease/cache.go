@@ -47,7 +47,9 @@ type serverLease struct {
 	sequence       uint64
 	hasEpoch       bool
 	epochChangedAt time.Duration
-	expiresAt      time.Duration
+	// isEpochFromPush means that sequence may be below one that was acknowledged before the change.
+	isEpochFromPush bool
+	expiresAt       time.Duration
 	// renewAt is the middle of the timer.
 	renewAt time.Duration
 	// suspectedUntil ends the backoff after a failed renewal.
@@ -137,11 +139,11 @@ func (c *Cache) ApplyReply(reply CacheReply, now time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	server := c.getServer(reply.Address)
+	// Epochs have no order. Only a request sent after the last change is sure to report a later state.
+	if server.hasEpoch && reply.SentAt <= server.epochChangedAt && (status.Epoch != server.epoch || server.isEpochFromPush) {
+		return
+	}
 	if !server.hasEpoch || status.Epoch != server.epoch {
-		// Epochs have no order. Only a request sent after the last change is sure to report a later one.
-		if server.hasEpoch && reply.SentAt <= server.epochChangedAt {
-			return
-		}
 		c.changeEpoch(server, status.Epoch, now)
 	}
 	if status.RevocationSequence > server.sequence {
@@ -164,6 +166,7 @@ func (c *Cache) ApplyRevocation(address string, revocation *pb.LeaseRevocation, 
 	server := c.getServer(address)
 	if !server.hasEpoch || revocation.Epoch != server.epoch {
 		c.changeEpoch(server, revocation.Epoch, now)
+		server.isEpochFromPush = true
 	}
 	if revocation.Sequence > server.sequence+1 {
 		c.dropServer(server)

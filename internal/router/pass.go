@@ -30,12 +30,13 @@ type attempt struct {
 
 // Pass is one bounded search for the leader's response. It belongs to one goroutine.
 type Pass struct {
-	caller   *Caller
-	entry    *pb.RouteEntry
-	method   pb.Method
-	request  *pb.Request
-	response *pb.Response
-	isQueued bool
+	caller    *Caller
+	entry     *pb.RouteEntry
+	method    pb.Method
+	request   *pb.Request
+	response  *pb.Response
+	isQueued  bool
+	isAwaited bool
 
 	startedAt time.Duration
 	deadline  time.Duration
@@ -54,13 +55,20 @@ type Pass struct {
 	lastAddress string
 }
 
-// StartedAt returns the clock's time before the first attempt was sent.
-func (p *Pass) StartedAt() time.Duration { return p.startedAt }
+// StartedAt returns the clock's time from which the timeout of Wait counts. A queued pass starts when
+// its caller turns to it, so that it is not charged for the passes before it.
+func (p *Pass) StartedAt() time.Duration {
+	if p.isQueued && !p.isAwaited {
+		p.startedAt, p.isAwaited = p.caller.clock.Now(), true
+	}
+	return p.startedAt
+}
 
 // Wait completes the pass, with the results of Caller.Call. It waits for a slow server for as long as
-// the other replicas name it as the leader, until timeout after the start of the pass.
+// the other replicas name it as the leader, until timeout after the start of the pass. The last attempt
+// gets SilenceTimeout regardless, since an unread refusal would count as an unknown outcome.
 func (p *Pass) Wait(ctx context.Context, timeout time.Duration) (Outcome, error) {
-	p.deadline = p.startedAt + timeout
+	p.deadline = p.StartedAt() + timeout
 	err := p.run(ctx)
 	p.cancel(&p.primary)
 	p.cancel(&p.probe)
@@ -68,15 +76,15 @@ func (p *Pass) Wait(ctx context.Context, timeout time.Duration) (Outcome, error)
 }
 
 func (p *Pass) run(ctx context.Context) error {
-	timeout := min(SilenceTimeout, p.deadline-p.startedAt)
-	if p.isQueued && p.caller.GetLeader(p.entry) != p.knownLeader {
+	timeout := SilenceTimeout
+	if p.isQueued && (p.deadline <= p.startedAt || p.caller.GetLeader(p.entry) != p.knownLeader) {
 		timeout = 0 // an earlier pass of the same batch has already waited for this server
 	}
 	for {
 		finished, err := p.waitForAttempt(ctx, max(timeout, time.Nanosecond))
 		switch {
 		case finished == nil:
-			err = p.handleSilence()
+			err = p.handleSilence(ctx)
 		case err == nil && p.handleResponse(finished):
 			return nil
 		case ctx.Err() != nil:
@@ -92,7 +100,7 @@ func (p *Pass) run(ctx context.Context) error {
 			return err
 		}
 		now := p.caller.clock.Now()
-		timeout = min(max(p.primary.sentAt+SilenceTimeout-now, probeInterval), p.deadline-now)
+		timeout = max(p.primary.sentAt+SilenceTimeout-now, probeInterval)
 	}
 }
 
@@ -149,8 +157,9 @@ func (p *Pass) handleResponse(answered *attempt) bool {
 	case pb.Status_STATUS_OK, pb.Status_STATUS_INDIRECT:
 		// Only a leader gives these statuses.
 		if p.lastError != nil {
+			now := p.caller.clock.Now()
 			p.caller.updateState(p.entry, func(state *leaderState) {
-				*state = leaderState{address: answered.address, term: max(state.term, p.response.LeaderTerm)}
+				*state = leaderState{address: answered.address, term: max(state.term, p.response.LeaderTerm), confirmedAt: now}
 			})
 		}
 	}
@@ -166,7 +175,7 @@ func (p *Pass) handleError(address string, err error) {
 }
 
 // handleSilence probes another replica if none was probed recently, or ends the pass.
-func (p *Pass) handleSilence() error {
+func (p *Pass) handleSilence(ctx context.Context) error {
 	p.lastError, p.lastAddress = errSilent, p.primary.address
 	now := p.caller.clock.Now()
 	if now-p.probe.sentAt >= SilenceTimeout {
@@ -184,7 +193,7 @@ func (p *Pass) handleSilence() error {
 			confirmedAt = max(confirmedAt, state.confirmedAt)
 		}
 		isExpired = now-confirmedAt >= limit && len(p.entry.Replicas) > 1
-		if !isExpired && p.probe.call == nil {
+		if !isExpired && p.probe.call == nil && !isNearDeadline(ctx, 0) {
 			target = state.claimProbe(p.entry, p.primary.address, now)
 		}
 	})
@@ -252,7 +261,7 @@ func (p *Pass) waitForNextRound(ctx context.Context) error {
 	var failureDuration time.Duration
 	p.caller.updateState(p.entry, func(state *leaderState) { failureDuration = state.observeFailure(now) })
 	p.visited, p.hasFollower = p.visited[:0], false
-	return Sleep(ctx, min(GetBackoff(failureDuration), p.deadline-now))
+	return WaitToRetry(ctx, min(GetBackoff(failureDuration), p.deadline-now))
 }
 
 func (p *Pass) send(address string, now time.Duration) attempt {

@@ -25,6 +25,9 @@ const (
 	SilenceTimeout = 250 * time.Millisecond
 	// passTimeout bounds a pass in which no replica names the silent server as the leader.
 	passTimeout = time.Second
+	// deadlineMargin is the time before the deadline of a context in which no retry starts. An attempt
+	// that the deadline cuts off would turn a certain failure into an unknown outcome.
+	deadlineMargin = 50 * time.Millisecond
 	// minBackoff and maxBackoff bound the interval of GetBackoff before jitter.
 	minBackoff = 25 * time.Millisecond
 	maxBackoff = 500 * time.Millisecond
@@ -97,6 +100,24 @@ func (c *Caller) initializePass(pass *Pass, leader string, entry *pb.RouteEntry,
 func GetBackoff(failureDuration time.Duration) time.Duration {
 	limit := min(max((failureDuration-passTimeout)/8, minBackoff), maxBackoff)
 	return limit - rand.N(limit*3/5)
+}
+
+func isNearDeadline(ctx context.Context, delay time.Duration) bool {
+	deadline, hasDeadline := ctx.Deadline()
+	return hasDeadline && time.Until(deadline) < delay+deadlineMargin
+}
+
+// WaitToRetry is Sleep before a retry. If the retry would be too close to the deadline of ctx to get its
+// response, it waits for that deadline instead.
+func WaitToRetry(ctx context.Context, delay time.Duration) error {
+	if delay <= 0 {
+		return ctx.Err()
+	}
+	if isNearDeadline(ctx, delay) {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return Sleep(ctx, delay)
 }
 
 // Sleep waits for duration, or returns the error of ctx if that ends first.
