@@ -1,0 +1,78 @@
+// Package harness runs the rangefs binary and clusters of real processes from tests. A test package
+// that uses it declares:
+//
+//	func TestMain(m *testing.M) { harness.Main(m) }
+package harness
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"testing"
+)
+
+// binaryPath is set by Main.
+var binaryPath string
+
+// Main builds the binary once, with the race detector if the tests have it, runs the tests and exits.
+// RANGEFS_TEST_BINARY names a binary to use instead.
+func Main(m *testing.M) {
+	exitCode, err := runTests(m)
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+	}
+	os.Exit(exitCode)
+}
+
+func runTests(m *testing.M) (exitCode int, err error) {
+	// By default a program with the race detector sleeps for a second when it exits.
+	if err := os.Setenv("GORACE", "atexit_sleep_ms=0 "+os.Getenv("GORACE")); err != nil {
+		return 1, err
+	}
+	if binaryPath = os.Getenv("RANGEFS_TEST_BINARY"); binaryPath != "" {
+		return m.Run(), nil
+	}
+	directory, err := os.MkdirTemp("", "rangefs-binary-")
+	if err != nil {
+		return 1, err
+	}
+	defer os.RemoveAll(directory)
+	binaryPath = filepath.Join(directory, "rangefs")
+	build, _ := debug.ReadBuildInfo()
+	hasRaceDetector := slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	command := exec.Command("go", "build", fmt.Sprint("-race=", hasRaceDetector), "-buildvcs=false", "-o", binaryPath, "./cmd/rangefs")
+	command.Dir = getModuleDirectory()
+	if output, err := command.CombinedOutput(); err != nil {
+		return 1, fmt.Errorf("build rangefs: %w\n%s", err, output)
+	}
+	return m.Run(), nil
+}
+
+func getModuleDirectory() string {
+	_, file, _, _ := runtime.Caller(0)
+	return filepath.Join(filepath.Dir(file), "..", "..")
+}
+
+// recordSources reads the source directories of the binary. go test records the directories that a
+// running test reads, and so discards its cached result when a file in them changes.
+var recordSources = sync.OnceFunc(func() {
+	for _, name := range []string{"client", "cmd", "internal", "proto"} {
+		_ = filepath.WalkDir(filepath.Join(getModuleDirectory(), name), func(string, fs.DirEntry, error) error { return nil })
+	}
+})
+
+// GetBinary returns the path of the rangefs binary.
+func GetBinary(t testing.TB) string {
+	t.Helper()
+	if binaryPath == "" {
+		t.Fatal("TestMain did not call harness.Main")
+	}
+	recordSources()
+	return binaryPath
+}
