@@ -62,7 +62,7 @@ func (m *counterMachine) Apply(batch *Batch) {
 			batch.Proposals[i].(*testProposal).finish(m.state.Count, nil)
 		}
 	}
-	if c := m.node.cluster; c != nil {
+	if c := m.node.cluster; c != nil && c.uncheckedGroupID.Load() != m.groupID {
 		c.checkAgreement(m.groupID, batch.Index, m.state)
 	}
 }
@@ -224,8 +224,10 @@ type testCluster struct {
 	config  Config
 	tuning  store.Tuning
 
-	commandCount atomic.Uint64
-	mutex        sync.Mutex
+	// uncheckedGroupID is the id of a group whose replicas may diverge.
+	uncheckedGroupID atomic.Uint64
+	commandCount     atomic.Uint64
+	mutex            sync.Mutex
 	// states holds the first state that any replica reached at each group id and log index.
 	states map[[2]uint64]counterState
 }

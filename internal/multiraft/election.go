@@ -199,7 +199,7 @@ func (g *Group) tickFollower(b *burst) {
 	}
 }
 
-func (g *Group) tickLeader() {
+func (g *Group) tickLeader(b *burst) {
 	l := g.leadership
 	g.tickReads()
 	g.updateRetention()
@@ -211,6 +211,12 @@ func (g *Group) tickLeader() {
 		return
 	}
 	g.raw.Tick()
+	l.isTicking = true
+	g.advance(b)
+	l.isTicking = false
+	for _, m := range g.members {
+		m.hasProgressed, m.quiesceWaitTicks = false, max(m.quiesceWaitTicks-1, 0)
+	}
 }
 
 // hasFasterQuorum reports whether the other voters whose disks are healthy form a majority.
@@ -248,7 +254,7 @@ func (g *Group) handlePeerChange(b *burst) {
 			g.election.suspectsLeader = true
 		}
 		if connectionCount != m.connectionCount {
-			hasReconnected, m.isQuiescent = true, false
+			hasReconnected, m.isQuiescent, m.hasProgressed = true, false, false
 			g.raw.ReportUnreachable(m.id)
 			if m.id == g.leaderID {
 				g.wakeFollower(b)

@@ -68,7 +68,8 @@ type Group struct {
 	// committed holds the MsgStorageApply messages that await the state machine.
 	committed                 []*raftpb.Message
 	appliedIndex, appliedTerm uint64
-	durableVersion            uint64
+	// durableVersion is a configuration version that this replica has applied and will recover.
+	durableVersion uint64
 	// isSlow is true if the last apply exceeded maxInlineDuration.
 	isSlow bool
 	// isActive is true while the group receives ticks.
@@ -90,8 +91,10 @@ type leadership struct {
 	change   *pendingChange
 	// isLeaseRevoked is set before MsgTimeoutNow is sent.
 	isLeaseRevoked bool
-	noQuorumTicks  int
-	retainedIndex  uint64
+	// isTicking is true while the heartbeats of a tick are sent.
+	isTicking     bool
+	noQuorumTicks int
+	retainedIndex uint64
 }
 
 // newGroup returns a group that the caller owns.
@@ -128,8 +131,7 @@ func (g *Group) Wake() {
 }
 
 // load restores the checkpoint, replays the committed log and gives up the ownership of the group.
-func (g *Group) load() {
-	b := g.host.startBurst(false)
+func (g *Group) load(b *burst) {
 	g.guard(b, func() {
 		if g.host.ctx.Err() != nil {
 			g.stop(b)
@@ -137,9 +139,11 @@ func (g *Group) load() {
 		}
 		g.stateMachine = g.host.config.NewStateMachine(g, g.descriptor)
 		g.restoreCheckpoint()
-		g.durableVersion = g.replica.Descriptor().ConfigurationVersion
 		g.startRaft(b)
 		g.advance(b)
+		if g.appliedIndex > 0 {
+			g.durableVersion = g.descriptor.ConfigurationVersion
+		}
 		g.isLoaded.Store(true)
 		g.scheduleCampaign()
 		for _, m := range g.members {
@@ -148,7 +152,6 @@ func (g *Group) load() {
 		g.finishRound(b)
 	})
 	g.run(b)
-	g.host.endBurst(b)
 }
 
 func (g *Group) restoreCheckpoint() {
@@ -218,10 +221,10 @@ func (g *Group) handleEvents(b *burst, events event) {
 	if events&eventWake != 0 {
 		g.wakeFollower(b)
 	}
-	if events&eventTick != 0 {
+	if events&eventTick != 0 && g.isActive {
 		g.tickTransfer()
 		if g.leadership != nil {
-			g.tickLeader()
+			g.tickLeader(b)
 		} else {
 			g.tickFollower(b)
 		}

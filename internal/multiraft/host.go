@@ -140,7 +140,7 @@ func (h *Host) Start() error {
 	}
 	h.store.SetCompletionHook(h.completions.finish)
 	h.startLoading()
-	h.unlockReplicas()
+	<-h.replicaLock
 	for range cap(h.workers.signals) {
 		h.startGoroutine(h.runWorker)
 	}

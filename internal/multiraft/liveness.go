@@ -8,6 +8,9 @@ import (
 
 const (
 	tickInterval = 100 * time.Millisecond
+	// If more than maxTicksPerInterval groups are active, they take turns. Otherwise their heartbeats
+	// and retries would crowd out the work that lets them quiesce.
+	maxTicksPerInterval = 2048
 	// A connection that delivers nothing for silenceTimeout is closed, and its peer is down.
 	silenceTimeout = 700 * time.Millisecond
 	// After a reset, a peer is down when its support has expired, and no sooner than reconnectGracePeriod.
@@ -36,6 +39,7 @@ func (h *Host) runLiveness() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var peers []*peer
+	var awaitingTick []*Group
 	var tickAt, judgeAt time.Duration
 	previous := h.clock.Now()
 	for {
@@ -64,12 +68,16 @@ func (h *Host) runLiveness() {
 		for _, p := range peers {
 			wakeAt = min(wakeAt, p.examine(now, isTick, now >= judgeAt))
 		}
-		h.notifyGroups(peers, isTick)
+		h.postPeerChanges(peers)
+		if isTick {
+			awaitingTick = h.postTicks(awaitingTick)
+		}
 		timer.Reset(wakeAt - h.clock.Now())
 	}
 }
 
-// examine does what is due for the peer, and returns when to examine it again at the latest.
+// examine does what is due for the peer, and returns when to examine it again at the latest. The
+// deferred calls run after the mutex is released.
 func (p *peer) examine(now time.Duration, isTick, mayJudge bool) time.Duration {
 	p.mutex.Lock()
 	c := p.connection
@@ -114,9 +122,9 @@ func (p *peer) examine(now time.Duration, isTick, mayJudge bool) time.Duration {
 	return wakeAt
 }
 
-// notifyGroups posts the changes of peers, and a tick if one is due. It also forgets unused peers.
-func (h *Host) notifyGroups(peers []*peer, isTick bool) {
-	var changed, ticking []*Group
+// postPeerChanges notifies the groups of each peer that has changed. It also forgets unused peers.
+func (h *Host) postPeerChanges(peers []*peer) {
+	var changed []*Group
 	h.mutex.Lock()
 	for _, p := range peers {
 		p.mutex.Lock()
@@ -130,12 +138,20 @@ func (h *Host) notifyGroups(peers []*peer, isTick bool) {
 			changed = slices.AppendSeq(changed, maps.Keys(p.groups))
 		}
 	}
-	if isTick {
-		ticking = slices.AppendSeq(ticking, maps.Keys(h.activeGroups))
-	}
 	h.mutex.Unlock()
 	h.postToGroups(changed, eventPeerChange)
-	h.postToGroups(ticking, eventTick)
+}
+
+// postTicks ticks the next of the awaiting groups, or else of all active groups, and returns the rest.
+func (h *Host) postTicks(awaiting []*Group) []*Group {
+	if len(awaiting) == 0 {
+		h.mutex.Lock()
+		awaiting = slices.Collect(maps.Keys(h.activeGroups))
+		h.mutex.Unlock()
+	}
+	count := min(len(awaiting), maxTicksPerInterval)
+	h.postToGroups(awaiting[:count], eventTick)
+	return awaiting[count:]
 }
 
 func (h *Host) postToGroups(groups []*Group, e event) {
@@ -161,8 +177,8 @@ func (p *peer) queueHeartbeatLocked(now time.Duration) {
 func (c *connection) handleHeartbeat(h heartbeat) {
 	p := c.peer
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	if p.connection != c {
+		p.mutex.Unlock()
 		return
 	}
 	now := c.host.clock.Now()
@@ -174,7 +190,7 @@ func (c *connection) handleHeartbeat(h heartbeat) {
 			p.restartCount.Add(1)
 		}
 		if p.state.Swap(peerLive) == peerDown && p.runID != 0 {
-			c.host.logger.Info("peer is up", "store", p.storeID, "address", p.address)
+			defer c.host.logger.Info("peer is up", "store", p.storeID, "address", p.address)
 		}
 		p.runID, p.hasChanged = h.runID, true
 		p.connectionCount.Add(1)
@@ -186,4 +202,5 @@ func (c *connection) handleHeartbeat(h heartbeat) {
 		p.queueHeartbeatLocked(now)
 		c.burst.markForFlush(p)
 	}
+	p.mutex.Unlock()
 }

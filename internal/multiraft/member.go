@@ -34,8 +34,11 @@ type followerState struct {
 	// snapshotIndex is the index of a snapshot after which the member still needs the log, or 0.
 	snapshotIndex     uint64
 	isSendingSnapshot bool
-	hasResponded      bool
-	isQuiescent       bool
+	// hasProgressed is true if matchIndex has risen since the last tick.
+	hasProgressed bool
+	// quiesceWaitTicks delays the repetition of an unanswered request to quiesce.
+	quiesceWaitTicks int
+	isQuiescent      bool
 }
 
 func (m *member) isVoter() bool { return !m.isGuest && !m.description.IsLearner }
@@ -100,14 +103,6 @@ func (g *Group) setDescriptor(descriptor *pb.GroupDescriptor) {
 			g.addMember(description, false)
 		}
 	}
-}
-
-// getDurableVersion returns a configuration version that this replica has applied and will recover.
-func (g *Group) getDurableVersion() uint64 {
-	if g.appliedIndex == 0 {
-		return 0
-	}
-	return min(g.durableVersion, g.descriptor.ConfigurationVersion)
 }
 
 func (g *Group) hasLiveQuorum() bool { return g.hasLiveQuorumOf(g.descriptor) }

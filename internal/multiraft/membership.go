@@ -183,7 +183,7 @@ func (g *Group) GetProgress() Progress {
 			return nil
 		}
 		for _, description := range g.descriptor.Members {
-			p := MemberProgress{description, g.lastIndex, true, true, g.getDurableVersion()}
+			p := MemberProgress{description, g.lastIndex, true, true, g.durableVersion}
 			if m := g.getMember(description.ReplicaId); m != nil {
 				p = MemberProgress{description, m.matchIndex, m.peer.isLive(), g.isCaughtUp(m), m.durableVersion}
 			}

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -98,7 +99,11 @@ func TestQueuesAndCommandSizeAreBounded(t *testing.T) {
 		require.ErrorIs(t, (<-c.startProposal(g, MaxCommandSize)).err, ErrCommandTooLarge)
 		require.NoError(t, (<-c.startProposal(g, MaxCommandSize-8)).err)
 		var last <-chan proposalResult
-		for range maxQueuedProposals + maxUncommittedEntries + 1 {
+		for range maxUncommittedEntries {
+			c.startProposal(g, 0)
+			synctest.Wait()
+		}
+		for range maxQueuedProposals + 1 {
 			last = c.startProposal(g, 0)
 		}
 		require.ErrorIs(t, (<-last).err, ErrOverloaded)

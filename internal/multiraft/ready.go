@@ -171,7 +171,7 @@ func (g *Group) completeWrites(b *burst, count int) {
 	for _, write := range g.pendingWrites[:count] {
 		g.releaseResponses(write.responses)
 		if write.configurationVersion != 0 {
-			g.durableVersion = write.configurationVersion
+			g.durableVersion = max(g.durableVersion, write.configurationVersion)
 			g.queryLeader(b) // The response to the resulting heartbeat reports the version.
 		}
 	}

@@ -32,8 +32,10 @@ func (h *Host) startLoading() {
 	var finishedCount atomic.Int64
 	for range loaderCount {
 		h.startGoroutine(func() {
+			b := &burst{}
 			for g := range groups {
-				g.load()
+				g.load(b)
+				b.flush()
 			}
 			if finishedCount.Add(1) == int64(loaderCount) {
 				close(h.loaded)
@@ -58,6 +60,7 @@ func (h *Host) removeGroup(g *Group) {
 	g.close()
 }
 
+// lockReplicas also makes Close wait for unlockReplicas.
 func (h *Host) lockReplicas() error {
 	select {
 	case h.replicaLock <- struct{}{}:
@@ -65,13 +68,16 @@ func (h *Host) lockReplicas() error {
 		return ErrClosed
 	}
 	if !h.registerGoroutine() {
-		h.unlockReplicas()
+		<-h.replicaLock
 		return ErrClosed
 	}
 	return nil
 }
 
-func (h *Host) unlockReplicas() { <-h.replicaLock }
+func (h *Host) unlockReplicas() {
+	<-h.replicaLock
+	h.goroutines.Done()
+}
 
 // CreateGroups creates this store's replica of each new group, with one sync. All initial members
 // must be given the same descriptor; the first member campaigns at once. A replica that exists is
@@ -106,7 +112,6 @@ func (h *Host) createReplicas(descriptors []*pb.GroupDescriptor, index, term uin
 	if err := h.lockReplicas(); err != nil {
 		return err
 	}
-	defer h.goroutines.Done()
 	defer h.unlockReplicas()
 	for _, spec := range specs {
 		if g := h.GetGroup(spec.Descriptor.GroupId); g != nil && g.replicaID < spec.ReplicaID {
@@ -117,11 +122,13 @@ func (h *Host) createReplicas(descriptors []*pb.GroupDescriptor, index, term uin
 	if err != nil {
 		return err
 	}
+	b := h.startBurst(false)
+	defer h.endBurst(b)
 	for i, replica := range replicas {
 		if replica == nil {
 			err = errors.Join(err, fmt.Errorf("replica %d of group %d: %w", specs[i].ReplicaID, specs[i].Descriptor.GroupId, ErrReplicaDeleted))
 		} else if h.GetGroup(replica.GroupID()) == nil {
-			h.addGroup(replica).load()
+			h.addGroup(replica).load(b)
 		}
 	}
 	return err
@@ -134,7 +141,6 @@ func (h *Host) DeleteReplica(groupID, replicaID uint64) error {
 	if err := h.lockReplicas(); err != nil {
 		return err
 	}
-	defer h.goroutines.Done()
 	defer h.unlockReplicas()
 	if g := h.GetGroup(groupID); g != nil && g.replicaID <= replicaID {
 		h.removeGroup(g)

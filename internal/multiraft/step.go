@@ -92,11 +92,12 @@ func (g *Group) stepResponse(sender *member, m *message) {
 			return
 		}
 		if m.kind == raftpb.MsgAppResp && !m.isRejection {
+			sender.hasProgressed = sender.hasProgressed || m.index > sender.matchIndex
 			sender.matchIndex = max(sender.matchIndex, m.index)
 		} else {
 			g.isRepairing = true
 		}
-		sender.hasResponded, sender.isQuiescent = true, m.flags&flagQuiesce != 0
+		sender.isQuiescent = m.flags&flagQuiesce != 0
 		sender.durableVersion = max(sender.durableVersion, m.configurationVersion)
 		if m.epoch != 0 && m.epoch != sender.epoch {
 			sender.epoch = m.epoch
@@ -106,7 +107,8 @@ func (g *Group) stepResponse(sender *member, m *message) {
 	g.stepRaft(&m.raft)
 }
 
-// send queues a message of the library. The cached role must be current.
+// send queues a message of the library. One that is not urgent waits for the next write to its peer,
+// at most until the next heartbeat between the stores. The cached role must be current.
 func (g *Group) send(b *burst, m *raftpb.Message) {
 	recipient := g.getMember(m.GetTo())
 	if recipient == nil {
@@ -115,22 +117,33 @@ func (g *Group) send(b *burst, m *raftpb.Message) {
 	e, isUrgent := envelope{groupID: g.id}, true
 	switch m.GetType() {
 	case raftpb.MsgApp:
-		recipient.isQuiescent = false
+		recipient.isQuiescent, recipient.quiesceWaitTicks = false, 0
 		if len(m.Entries) == 0 && !g.isRepairing {
 			e.flags, isUrgent = flagCommitOnly, false
 		}
 	case raftpb.MsgHeartbeat:
-		recipient.isQuiescent = false
-		if len(m.Context) == 8 && g.leadership != nil {
-			g.leadership.reads.lastContext = binary.LittleEndian.Uint64(m.Context)
-		} else if g.isIdle() {
-			e.flags = flagQuiesce
+		switch l := g.leadership; {
+		case l == nil:
+			return
+		case len(m.Context) == 8:
+			l.reads.lastContext = binary.LittleEndian.Uint64(m.Context)
+		case l.isTicking && recipient.hasProgressed:
+			return // Appends are reaching the member.
+		case !g.isIdle():
+		case l.isTicking && (recipient.isQuiescent || recipient.quiesceWaitTicks > 0):
+			return
+		default:
+			e.flags, isUrgent = flagQuiesce, !l.isTicking
+		}
+		recipient.isQuiescent, recipient.quiesceWaitTicks = false, 0
+		if e.flags == flagQuiesce {
+			recipient.quiesceWaitTicks = quiesceRetryTicks
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if m.GetTerm() == g.term && m.GetTo() == g.leaderID {
-			e.epoch, e.configurationVersion = g.promiseSupport(recipient), g.getDurableVersion()
+			e.epoch, e.configurationVersion = g.promiseSupport(recipient), g.durableVersion
 			if g.election.isQuiescent && m.GetType() == raftpb.MsgHeartbeatResp {
-				e.flags = flagQuiesce
+				e.flags, isUrgent = flagQuiesce, false
 			}
 		}
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:

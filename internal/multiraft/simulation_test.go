@@ -1,0 +1,188 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// counterChecker verifies that a replicated counter is linearizable: no operation returns less than
+// one that finished before it began, and no two increments return the same value.
+type counterChecker struct {
+	t     *testing.T
+	mutex sync.Mutex
+	// highest is the highest value that a finished operation returned.
+	highest    uint64
+	increments map[uint64]bool
+	// unknownCount counts the increments that may or may not have applied.
+	unknownCount, readCount int
+}
+
+func (k *counterChecker) getHighest() uint64 {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.highest
+}
+
+func (k *counterChecker) record(isIncrement bool, lowerBound, value uint64, err error) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	switch {
+	case isIncrement && errors.Is(err, ErrLeadershipLost):
+		k.unknownCount++
+		return
+	case err != nil:
+		return
+	case isIncrement && (value <= lowerBound || k.increments[value]), value < lowerBound:
+		k.t.Errorf("operation (increment: %t) returned %d after %d was acknowledged", isIncrement, value, lowerBound)
+	case isIncrement:
+		k.increments[value] = true
+	default:
+		k.readCount++
+	}
+	k.highest = max(k.highest, value)
+}
+
+// runClient sends requests to one node, whatever its role, until isDone.
+func (c *testCluster) runClient(n *testNode, groupID uint64, checker *counterChecker, random *rand.Rand, isDone *atomic.Bool) {
+	for !isDone.Load() {
+		time.Sleep(time.Duration(random.IntN(40_000)) * time.Microsecond)
+		if random.IntN(100) == 0 {
+			time.Sleep(time.Second) // Lets groups quiesce.
+		}
+		g := n.getGroup(groupID)
+		if g == nil || n.clock.pausedAt.Load() != 0 {
+			continue
+		}
+		lowerBound := checker.getHighest()
+		if random.IntN(3) == 0 {
+			value, err := c.increment(g)
+			checker.record(true, lowerBound, value, err)
+		} else {
+			value, err := readCount(g)
+			checker.record(false, lowerBound, value, err)
+		}
+	}
+}
+
+// injectFault starts a random fault, and returns the function that ends it.
+func (c *testCluster) injectFault(random *rand.Rand) (undo func()) {
+	index := random.IntN(len(c.nodes))
+	n, other := c.nodes[index], c.nodes[(index+1+random.IntN(len(c.nodes)-1))%len(c.nodes)]
+	switch random.IntN(9) {
+	case 0:
+		n.crash()
+		return n.start
+	case 1:
+		n.crash()
+		other.crash()
+		return func() { n.start(); other.start() }
+	case 2:
+		n.pause()
+		return n.resume
+	case 3:
+		c.network.Isolate(n.name)
+	case 4:
+		c.network.CutOneWay(n.name, other.name)
+	case 5:
+		for _, other := range c.nodes {
+			c.network.ResetConnections(n.name, other.name)
+		}
+		c.network.Isolate(n.name)
+	case 6:
+		n.disk.SetStalled(true)
+		return func() { n.disk.SetStalled(false) }
+	case 7:
+		c.network.Stall(n.name, other.name, time.Duration(random.IntN(600))*time.Millisecond)
+	case 8:
+		n.applyDelay.Store(int64(30 * time.Millisecond))
+		return func() { n.applyDelay.Store(0) }
+	}
+	return c.network.HealAll
+}
+
+// runRebalancer keeps transferring leaderships and moving replicas, until isDone.
+func (c *testCluster) runRebalancer(groupID uint64, storeIDs []uint64, random *rand.Rand, isDone *atomic.Bool) {
+	ctx := c.t.Context()
+	for replicaID := uint64(100); !isDone.Load(); replicaID++ {
+		time.Sleep(time.Duration(random.IntN(300)) * time.Millisecond)
+		g := c.nodes[random.IntN(len(c.nodes))].getGroup(groupID)
+		if g == nil || !g.Status().IsServing {
+			continue
+		}
+		descriptor, index := g.Status().Descriptor, random.IntN(len(c.nodes))
+		m, version := descriptor.Members[len(descriptor.Members)-1], descriptor.ConfigurationVersion
+		switch {
+		case m.IsLearner:
+			for i, n := range c.nodes {
+				if host := n.host.Load(); host != nil && storeIDs[i] == m.StoreId {
+					_ = host.JoinGroup(descriptor)
+				}
+			}
+			_ = g.ChangeMembers(ctx, version, MemberChange{PromoteLearner, m})
+		case len(descriptor.Members) > 3:
+			_ = g.ChangeMembers(ctx, version, MemberChange{RemoveMember, descriptor.Members[0]})
+		case findMemberByStore(descriptor, storeIDs[index]) != nil:
+			_ = g.TransferLeadership(ctx, findMemberByStore(descriptor, storeIDs[index]).ReplicaId, nil)
+		case g.GetProgress().IsConfigurationDurable():
+			learner := (&testNode{storeID: storeIDs[index], address: c.nodes[index].name + ":7000"}).describe(replicaID)
+			_ = g.ChangeMembers(ctx, version, MemberChange{AddLearner, learner})
+		}
+	}
+}
+
+func TestCountersStayLinearizableUnderRandomFaults(t *testing.T) {
+	const groupCount = 3
+	for seed := range uint64(12) {
+		options := []func(*testCluster){checkpointOften}
+		if seed%4 == 3 {
+			options = append(options, disableLeases)
+		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			runCluster(t, 4, func(t *testing.T, c *testCluster) {
+				c.createGroups(groupCount, c.nodes[:3]...)
+				random := rand.New(rand.NewPCG(seed, 0))
+				var storeIDs []uint64
+				for _, n := range c.nodes {
+					storeIDs = append(storeIDs, n.storeID)
+				}
+				var isDone atomic.Bool
+				var clients sync.WaitGroup
+				checkers := map[uint64]*counterChecker{}
+				for groupID := uint64(1); groupID <= groupCount; groupID++ {
+					checker := &counterChecker{t: t, increments: map[uint64]bool{}}
+					checkers[groupID] = checker
+					for _, n := range c.nodes {
+						clientRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
+						clients.Go(func() { c.runClient(n, groupID, checker, clientRandom, &isDone) })
+					}
+					if groupID > 1 {
+						clients.Go(func() { c.runRebalancer(groupID, storeIDs, rand.New(rand.NewPCG(seed, groupID)), &isDone) })
+					}
+				}
+				for range 30 {
+					undo := c.injectFault(random)
+					time.Sleep(time.Duration(random.IntN(2000)) * time.Millisecond)
+					undo()
+					time.Sleep(time.Duration(random.IntN(1000)) * time.Millisecond)
+				}
+				isDone.Store(true)
+				clients.Wait()
+				time.Sleep(5 * time.Second)
+				for groupID, checker := range checkers {
+					count, err := readCount(c.waitForLeaderOf(groupID, c.nodes...).getGroup(groupID))
+					require.NoError(t, err)
+					require.GreaterOrEqual(t, count, checker.highest)
+					require.LessOrEqual(t, int(count), len(checker.increments)+checker.unknownCount, "a refused command was applied")
+					require.Greater(t, min(len(checker.increments), checker.readCount), 50)
+				}
+			}, options...)
+		})
+	}
+}
