@@ -1,0 +1,115 @@
+package history_test
+
+import (
+	"bytes"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/internal/history"
+)
+
+const rootInode = 10
+
+func locate(path string) history.Location { return history.Location{Path: "/s/" + path} }
+
+func newOperation(callOrder, returnOrder int64, kind history.Kind, path string, output history.Output) *history.Operation {
+	return &history.Operation{CallOrder: callOrder, ReturnOrder: returnOrder, Input: history.Input{Kind: kind, Location: locate(path)}, Output: output}
+}
+
+func newRename(callOrder, returnOrder int64, source, destination string) *history.Operation {
+	operation := newOperation(callOrder, returnOrder, history.KindRename, source, succeed(0))
+	operation.Input.Destination = locate(destination)
+	return operation
+}
+
+func succeed(inode uint64) history.Output {
+	return history.Output{Outcome: history.OutcomeDone, Inode: inode}
+}
+
+func fail(errno syscall.Errno) history.Output {
+	return history.Output{Outcome: history.OutcomeDone, Errno: errno}
+}
+
+func list(entries ...history.Entry) history.Output {
+	return history.Output{Outcome: history.OutcomeDone, Entries: entries}
+}
+
+func newHistory(operations ...*history.Operation) *history.History {
+	subtree := &history.Subtree{Name: "s", Inode: rootInode, HasFinalState: true, Operations: operations}
+	return &history.History{Version: history.FormatVersion, Subtrees: []*history.Subtree{subtree}}
+}
+
+func getViolatedProperties(recorded *history.History) (properties []history.Property) {
+	for _, violation := range history.Check(recorded, history.DefaultCheckTimeout).Violations {
+		properties = append(properties, violation.Property)
+	}
+	return properties
+}
+
+func TestCheck(t *testing.T) {
+	const create, mkdir, lookup = history.KindCreate, history.KindMkdir, history.KindLookup
+	type operations = []*history.Operation
+	unknown, unavailable := history.Output{Outcome: history.OutcomeUnknown}, history.Output{Outcome: history.OutcomeUnavailable}
+	file := history.Entry{Name: "f", Inode: 11, Type: syscall.S_IFREG}
+	createFile := newOperation(1, 2, create, "f", succeed(11))
+	chains := operations{
+		newOperation(1, 2, mkdir, "a", succeed(11)), newOperation(3, 4, mkdir, "b", succeed(12)),
+		newOperation(5, 6, mkdir, "a/a", succeed(13)), newOperation(7, 8, mkdir, "b/b", succeed(14)),
+	}
+	for _, test := range []struct {
+		name       string
+		operations operations
+		expected   history.Property
+	}{
+		{"concurrent read misses a create", operations{createFile, newOperation(0, 3, lookup, "f", fail(syscall.ENOENT))}, ""},
+		{"stale read", operations{createFile, newOperation(3, 4, lookup, "f", fail(syscall.ENOENT))}, history.PropertyLinearizable},
+		{"create applied twice", operations{newOperation(1, 2, create, "f", fail(syscall.EEXIST))}, history.PropertyLinearizable},
+		{"unknown create applies late", operations{
+			newOperation(1, 2, create, "f", unknown), newOperation(3, 4, lookup, "f", fail(syscall.ENOENT)), newOperation(5, 6, lookup, "f", succeed(11)),
+		}, ""},
+		{"unknown create changes its number", operations{
+			newOperation(1, 2, create, "f", unknown), newOperation(3, 4, lookup, "f", succeed(12)), newOperation(5, 6, lookup, "f", succeed(11)),
+		}, history.PropertyLinearizable},
+		{"unavailable create applies", operations{
+			newOperation(1, 2, create, "f", unavailable), newOperation(3, 4, lookup, "f", succeed(11)),
+		}, history.PropertyLinearizable},
+		{"number issued twice", operations{createFile, newOperation(3, 4, create, "g", succeed(11))}, history.PropertyUniqueInodes},
+		{"directory cycle", slices.Concat(chains, operations{newRename(9, 11, "a", "b/b/c"), newRename(10, 12, "b", "a/a/c")}), history.PropertyLinearizable},
+		{"path resolved at two instants", slices.Concat(chains, operations{
+			newOperation(9, 20, lookup, "a/f", succeed(15)), newRename(10, 11, "a", "c"), newOperation(12, 13, create, "c/f", succeed(15)),
+		}), ""},
+		{"stale path cache", slices.Concat(chains, operations{newRename(10, 11, "a", "c"), newOperation(12, 13, create, "a/f", succeed(15))}), history.PropertyLinearizable},
+		{"listing omits an entry", operations{createFile, newOperation(3, 4, history.KindList, "", list())}, history.PropertyLinearizable},
+		{"listing repeats an entry", operations{createFile, newOperation(3, 4, history.KindList, "", list(file, file))}, history.PropertyListingOrder},
+		{"read with an unknown outcome", operations{newOperation(1, 2, lookup, "f", unknown)}, history.PropertyValidResult},
+		{"route version falls", operations{
+			newOperation(1, 2, create, "f", history.Output{Outcome: history.OutcomeDone, RouteVersion: 2}), newOperation(3, 4, create, "g", succeed(12)),
+		}, history.PropertyRouteVersion},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			if properties := getViolatedProperties(newHistory(test.operations...)); test.expected == "" {
+				require.Empty(t, properties)
+			} else {
+				require.Equal(t, []history.Property{test.expected}, properties)
+			}
+		})
+	}
+}
+
+func TestCheckRequiresFinalState(t *testing.T) {
+	recorded := newHistory()
+	recorded.Subtrees[0].HasFinalState = false
+	require.Equal(t, []history.Property{history.PropertyFinalState}, getViolatedProperties(recorded))
+}
+
+func TestEncodingRoundTrips(t *testing.T) {
+	expected := newHistory(newRename(1, 2, "a", "b"), newOperation(3, 4, history.KindLookup, "a", fail(syscall.ENOENT)))
+	var buffer bytes.Buffer
+	require.NoError(t, expected.Write(&buffer))
+	actual, err := history.Read(&buffer)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
