@@ -1,0 +1,44 @@
+package inode
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func FuzzAttributes(f *testing.F) {
+	for _, attributes := range []Attributes{
+		{Mode: 0o100644, LinkCount: 1, ChangeTime: 5, ModifyTime: 5, AccessTime: 5},
+		{Mode: 0o40755, UID: 1 << 31, GID: 7, LinkCount: 2, Parent: MaxNumber, ModifyTime: -1 << 63, AccessTime: 1<<63 - 1, HasXattrs: true},
+		{Mode: 0o60600, UID: 1<<32 - 1, GID: 1<<32 - 1, LinkCount: 1<<32 - 1, Size: 1<<64 - 1, Device: 1<<64 - 1, ChangeTime: 1 << 62, HasLayout: true},
+	} {
+		encoded := attributes.Append(nil)
+		var decoded Attributes
+		require.NoError(f, decoded.Decode(encoded))
+		require.Equal(f, attributes, decoded)
+		require.ErrorIs(f, decoded.Decode(encoded[:len(encoded)-1]), ErrMalformed)
+		f.Add(encoded)
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var first, second Attributes
+		if first.Decode(encoded) == nil {
+			canonical := first.Append(nil)
+			require.LessOrEqual(t, len(canonical), MaxEncodedSize)
+			require.NoError(t, second.Decode(canonical))
+			require.Equal(t, first, second)
+		}
+	})
+}
+
+func FuzzListingEntry(f *testing.F) {
+	f.Add(AppendListingEntry(nil, make([]byte, MaxNameLength), Reference{MaxNumber, TypeSocket}.Append(nil), []byte("attributes")))
+	f.Fuzz(func(t *testing.T, listing []byte) {
+		var first, second ListingEntry
+		if _, err := first.Decode(listing); err == nil {
+			rest, err := second.Decode(AppendListingEntry(nil, first.Name, first.Append(nil), first.Attributes))
+			require.NoError(t, err)
+			require.Empty(t, rest)
+			require.Equal(t, first, second)
+		}
+	})
+}
