@@ -62,7 +62,6 @@ func (a *Agent) runHeartbeats(ctx context.Context) error {
 	l := &heartbeatLoop{Agent: a, reporter: newReporter(a), runID: rand.Uint64() | 1, isReset: true}
 	if stored, found := a.Node.Store.GetMetadata(managersKey); found {
 		l.managers = strings.Fields(string(stored))
-		a.client.LearnManagers(l.managers)
 	}
 	quarantined, err := a.Node.Store.ListQuarantined()
 	if err != nil {
@@ -155,6 +154,8 @@ func (l *heartbeatLoop) handleFailure(ctx context.Context, err error) error {
 	if ctx.Err() != nil || (admin.IsRefusal(err) && !isConflictPending) || (rpc.IsConfigurationError(err) && !l.isRegistered) {
 		return fmt.Errorf("register with the managers: %w", err)
 	}
+	// The stored addresses are used only now, so that they do not hide configured managers of another cluster.
+	l.client.LearnManagers(l.managers)
 	if l.logTime == 0 || now-l.logTime >= failureLogInterval {
 		l.logTime = now
 		l.Node.Logger.Warn("heartbeat failed", "error", err)
@@ -182,6 +183,7 @@ func (l *heartbeatLoop) applyResult(ctx context.Context, result *pb.ServerHeartb
 		return nil
 	}
 	if !l.isRegistered {
+		l.client.LearnManagers(result.ManagerAddresses)
 		l.Node.Logger.Info("registered with the managers", "cluster_id", result.ClusterId)
 	}
 	l.isRegistered, l.term, l.addressVersion = true, result.Term, result.AddressVersion
