@@ -23,6 +23,7 @@ func newServerRunCommand(options *globalOptions) *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&config.Zone, "zone", "", "`NAME` of the rack or room; replicas are spread over zones")
 	flags.StringVar(&config.Host, "host", "", "`NAME` of the machine; replicas are spread over hosts (default: the host name)")
+	flags.BoolVar(&config.KeepDirectoriesWithParent, "keep-directories-with-parent", false, "allocate a new directory in its parent's partition unless that is busy")
 	return completeDaemonCommand(options, command, func(ctx context.Context, environment node.Environment, nodeConfig node.Config) (err error) {
 		if config.Config = nodeConfig; config.Host == "" {
 			if config.Host, err = os.Hostname(); err != nil {

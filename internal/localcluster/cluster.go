@@ -162,19 +162,17 @@ func (c *Cluster) startNodes(ctx context.Context) (err error) {
 	if err := c.issueCertificates(); err != nil {
 		return err
 	}
-	// Servers start after the election, so that their first registration succeeds.
-	for _, role := range []Role{RoleManager, RoleServer} {
-		for _, node := range c.layout.Nodes {
-			if node.Role != role {
-				continue
-			}
-			if err := errors.Join(ctx.Err(), c.startNode(node)); err != nil {
-				return err
-			}
-		}
-		if err := c.WaitReady(ctx); err != nil {
+	// All start together: a restarted node waits for its witnesses, and a new leader for the servers.
+	for _, node := range c.layout.Nodes {
+		if err := errors.Join(ctx.Err(), c.startNode(node)); err != nil {
 			return err
 		}
+	}
+	if err := c.WaitReady(ctx); err != nil {
+		return err
+	}
+	if err := c.waitForLeaders(ctx); err != nil {
+		return err
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -239,7 +237,7 @@ func (c *Cluster) applyToProcess(name string, action func(*process) error) error
 func (c *Cluster) Kill(name string) error { return c.applyToProcess(name, (*process).kill) }
 
 // KillAll sends SIGKILL to every node at once and waits until all have exited.
-func (c *Cluster) KillAll() error { return c.applyToRole((*process).kill, RoleManager, RoleServer) }
+func (c *Cluster) KillAll() error { return c.applyToAll((*process).kill) }
 
 // Terminate stops a node with SIGTERM. It returns an error unless the process exits with code 0.
 func (c *Cluster) Terminate(name string) error { return c.applyToProcess(name, (*process).terminate) }
@@ -328,14 +326,12 @@ func (c *Cluster) reportExit(node Node, err error) {
 	}
 }
 
-// applyToRole runs action in parallel on the processes that have one of roles.
-func (c *Cluster) applyToRole(action func(*process) error, roles ...Role) error {
+// applyToAll runs action on every process in parallel.
+func (c *Cluster) applyToAll(action func(*process) error) error {
 	var group errgroup.Group
 	c.mutex.Lock()
 	for _, process := range c.processes {
-		if slices.Contains(roles, process.node.Role) {
-			group.Go(func() error { return action(process) })
-		}
+		group.Go(func() error { return action(process) })
 	}
 	c.mutex.Unlock()
 	return group.Wait()
@@ -351,7 +347,7 @@ func (c *Cluster) Stop() error {
 	if wasStopped {
 		return nil
 	}
-	err := errors.Join(c.removeDescription(), c.applyToRole((*process).terminate, RoleManager, RoleServer))
+	err := errors.Join(c.removeDescription(), c.applyToAll((*process).terminate))
 	c.ports.releaseAll()
 	return errors.Join(err, c.lock.Close())
 }

@@ -1,13 +1,13 @@
 package localcluster
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"runtime"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -18,7 +18,7 @@ import (
 const (
 	// terminateTimeout is the time between SIGTERM and SIGKILL.
 	terminateTimeout = 30 * time.Second
-	// logTailSize bounds the part of a log that is searched for its last line.
+	// logTailSize bounds the part of a log that is searched for its last error.
 	logTailSize = 4096
 )
 
@@ -45,13 +45,11 @@ func startProcess(node Node, environment []string, cpus []int, onExit func(Node,
 	p := &process{node: node, exited: make(chan struct{})}
 	started := make(chan error)
 	go func() {
-		// The child inherits this thread's affinity, and receives Pdeathsig when this thread ends.
-		// The thread stays locked, so that the runtime discards it with the goroutine.
+		// The child receives Pdeathsig when this thread ends, so no other goroutine may end it. Nor does
+		// this one, by returning while locked: the thread may have started other children earlier.
 		runtime.LockOSThread()
-		err := setThreadAffinity(cpus)
-		if err == nil {
-			err = command.Start()
-		}
+		defer runtime.UnlockOSThread()
+		err := startOnCPUs(command, cpus)
 		if err != nil {
 			started <- err
 			return
@@ -67,18 +65,23 @@ func startProcess(node Node, environment []string, cpus []int, onExit func(Node,
 	return p, <-started
 }
 
-func setThreadAffinity(cpus []int) error {
+// startOnCPUs starts command, which inherits the affinity of the calling thread. That must be locked.
+func startOnCPUs(command *exec.Cmd, cpus []int) error {
 	if len(cpus) == 0 {
-		return nil
+		return command.Start()
 	}
-	var set unix.CPUSet
+	var original, requested unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &original); err != nil {
+		return fmt.Errorf("get CPU affinity: %w", err)
+	}
 	for _, cpu := range cpus {
-		set.Set(cpu)
+		requested.Set(cpu)
 	}
-	if err := unix.SchedSetaffinity(0, &set); err != nil {
+	if err := unix.SchedSetaffinity(0, &requested); err != nil {
 		return fmt.Errorf("set CPU affinity to %v: %w", cpus, err)
 	}
-	return nil
+	defer func() { _ = unix.SchedSetaffinity(0, &original) }() // The kernel has accepted this set before.
+	return command.Start()
 }
 
 func (p *process) hasExited() bool {
@@ -96,19 +99,20 @@ func (p *process) describeNode() Node {
 	return node
 }
 
-// describeExit returns the exit status and, unless a signal caused it, the last line of the log.
+// describeExit returns the exit status and, unless a signal caused it, the last error in the log.
 func (p *process) describeExit() error {
 	status := "exit status 0"
 	if p.exitError != nil {
 		status = p.exitError.Error()
 	}
 	if exit := (*exec.ExitError)(nil); errors.As(p.exitError, &exit) && exit.Exited() {
-		status += ": " + readLastLine(p.node.LogPath)
+		status += ": " + readLastError(p.node.LogPath)
 	}
 	return fmt.Errorf("%s exited (log %s): %s", p.node.Name, p.node.LogPath, status)
 }
 
-func readLastLine(path string) string {
+// readLastError returns the fatal error that a daemon printed last, or else the last line of its log.
+func readLastError(path string) string {
 	file, err := os.Open(path)
 	if err != nil {
 		return err.Error()
@@ -116,8 +120,14 @@ func readLastLine(path string) string {
 	defer file.Close()
 	_, _ = file.Seek(-logTailSize, io.SeekEnd) // A shorter file is read from its start.
 	tail, _ := io.ReadAll(file)
-	tail = bytes.TrimSpace(tail)
-	return string(tail[bytes.LastIndexByte(tail, '\n')+1:])
+	lines := strings.Split(strings.TrimSpace(string(tail)), "\n")
+	// After a usage error, a hint follows the message.
+	for _, line := range lines[max(0, len(lines)-2):] {
+		if message, found := strings.CutPrefix(line, "rangefs: "); found {
+			return message
+		}
+	}
+	return lines[len(lines)-1]
 }
 
 func (p *process) kill() error {
