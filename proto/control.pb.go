@@ -605,7 +605,7 @@ func (x *FileSystemUpdate) GetOpen() *OpenPartitionList {
 type ServerHeartbeatResult struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"varint,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// The Raft term of the managers. A server ignores instructions of a lower term than it has seen.
+	// The Raft term of the managers plus ManagerCounters.term_offset. A server ignores instructions of a lower term than it has seen.
 	Term uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// The reports were not accepted. The next heartbeat must set is_reset.
 	NeedsReset   bool                `protobuf:"varint,3,opt,name=needs_reset,json=needsReset,proto3" json:"needs_reset,omitempty"`
@@ -1054,10 +1054,8 @@ func (x *ReplicaRecoveryRequest) GetAssignment() *PartitionAssignment {
 
 type ReplicaRecovery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	AppliedIndex  uint64                 `protobuf:"varint,1,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	CommitIndex   uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	LastIndex     uint64                 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	LastTerm      uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	Group         *GroupDescriptor       `protobuf:"bytes,4,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1092,9 +1090,9 @@ func (*ReplicaRecovery) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *ReplicaRecovery) GetAppliedIndex() uint64 {
+func (x *ReplicaRecovery) GetCommitIndex() uint64 {
 	if x != nil {
-		return x.AppliedIndex
+		return x.CommitIndex
 	}
 	return 0
 }
@@ -1106,18 +1104,153 @@ func (x *ReplicaRecovery) GetLastIndex() uint64 {
 	return 0
 }
 
-func (x *ReplicaRecovery) GetLastTerm() uint64 {
-	if x != nil {
-		return x.LastTerm
-	}
-	return 0
+// InventoryReplica is what one replica knows about its partition.
+type InventoryReplica struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group *GroupDescriptor       `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	// Absent until the replica has applied one.
+	Assignment    *PartitionAssignment `protobuf:"bytes,2,opt,name=assignment,proto3" json:"assignment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReplicaRecovery) GetGroup() *GroupDescriptor {
+func (x *InventoryReplica) Reset() {
+	*x = InventoryReplica{}
+	mi := &file_control_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InventoryReplica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InventoryReplica) ProtoMessage() {}
+
+func (x *InventoryReplica) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InventoryReplica.ProtoReflect.Descriptor instead.
+func (*InventoryReplica) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *InventoryReplica) GetGroup() *GroupDescriptor {
 	if x != nil {
 		return x.Group
 	}
 	return nil
+}
+
+func (x *InventoryReplica) GetAssignment() *PartitionAssignment {
+	if x != nil {
+		return x.Assignment
+	}
+	return nil
+}
+
+// ServerInventory is one page of what a server knows, from which the managers' state can be rebuilt.
+type ServerInventory struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Server    *ServerRecord          `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
+	ClusterId uint64                 `protobuf:"varint,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The highest ServerHeartbeatResult.term and address_version that the server has seen.
+	Term           uint64               `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	AddressVersion uint64               `protobuf:"varint,4,opt,name=address_version,json=addressVersion,proto3" json:"address_version,omitempty"`
+	Replicas       []*InventoryReplica  `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Routes         []*RouteSubscription `protobuf:"bytes,6,rep,name=routes,proto3" json:"routes,omitempty"`
+	// Zero on the last page.
+	NextId        uint64 `protobuf:"varint,7,opt,name=next_id,json=nextId,proto3" json:"next_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServerInventory) Reset() {
+	*x = ServerInventory{}
+	mi := &file_control_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServerInventory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServerInventory) ProtoMessage() {}
+
+func (x *ServerInventory) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServerInventory.ProtoReflect.Descriptor instead.
+func (*ServerInventory) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ServerInventory) GetServer() *ServerRecord {
+	if x != nil {
+		return x.Server
+	}
+	return nil
+}
+
+func (x *ServerInventory) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *ServerInventory) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ServerInventory) GetAddressVersion() uint64 {
+	if x != nil {
+		return x.AddressVersion
+	}
+	return 0
+}
+
+func (x *ServerInventory) GetReplicas() []*InventoryReplica {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+func (x *ServerInventory) GetRoutes() []*RouteSubscription {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
+}
+
+func (x *ServerInventory) GetNextId() uint64 {
+	if x != nil {
+		return x.NextId
+	}
+	return 0
 }
 
 var File_control_proto protoreflect.FileDescriptor
@@ -1205,13 +1338,25 @@ const file_control_proto_rawDesc = "" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12<\n" +
 	"\n" +
 	"assignment\x18\x03 \x01(\v2\x1c.rangefs.PartitionAssignmentR\n" +
-	"assignment\"\xa2\x01\n" +
-	"\x0fReplicaRecovery\x12#\n" +
-	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12\x1d\n" +
+	"assignment\"S\n" +
+	"\x0fReplicaRecovery\x12!\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1b\n" +
-	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12.\n" +
-	"\x05group\x18\x04 \x01(\v2\x18.rangefs.GroupDescriptorR\x05group*\xd1\x02\n" +
+	"last_index\x18\x02 \x01(\x04R\tlastIndex\"\x80\x01\n" +
+	"\x10InventoryReplica\x12.\n" +
+	"\x05group\x18\x01 \x01(\v2\x18.rangefs.GroupDescriptorR\x05group\x12<\n" +
+	"\n" +
+	"assignment\x18\x02 \x01(\v2\x1c.rangefs.PartitionAssignmentR\n" +
+	"assignment\"\xa0\x02\n" +
+	"\x0fServerInventory\x12-\n" +
+	"\x06server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordR\x06server\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\x04R\tclusterId\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12'\n" +
+	"\x0faddress_version\x18\x04 \x01(\x04R\x0eaddressVersion\x125\n" +
+	"\breplicas\x18\x05 \x03(\v2\x19.rangefs.InventoryReplicaR\breplicas\x122\n" +
+	"\x06routes\x18\x06 \x03(\v2\x1a.rangefs.RouteSubscriptionR\x06routes\x12\x17\n" +
+	"\anext_id\x18\a \x01(\x04R\x06nextId*\xd1\x02\n" +
 	"\x0fInstructionKind\x12 \n" +
 	"\x1cINSTRUCTION_KIND_UNSPECIFIED\x10\x00\x12#\n" +
 	"\x1fINSTRUCTION_KIND_CREATE_REPLICA\x10\x01\x12\x1f\n" +
@@ -1236,7 +1381,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_control_proto_goTypes = []any{
 	(InstructionKind)(0),           // 0: rangefs.InstructionKind
 	(*ReplicaReport)(nil),          // 1: rangefs.ReplicaReport
@@ -1253,43 +1398,49 @@ var file_control_proto_goTypes = []any{
 	(*ManagerHeartbeatResult)(nil), // 12: rangefs.ManagerHeartbeatResult
 	(*ReplicaRecoveryRequest)(nil), // 13: rangefs.ReplicaRecoveryRequest
 	(*ReplicaRecovery)(nil),        // 14: rangefs.ReplicaRecovery
-	(*GroupDescriptor)(nil),        // 15: rangefs.GroupDescriptor
-	(*PartitionReport)(nil),        // 16: rangefs.PartitionReport
-	(*ServerRecord)(nil),           // 17: rangefs.ServerRecord
-	(*ReplicaDeletion)(nil),        // 18: rangefs.ReplicaDeletion
-	(*GroupMember)(nil),            // 19: rangefs.GroupMember
-	(*PartitionAssignment)(nil),    // 20: rangefs.PartitionAssignment
-	(*RouteDelta)(nil),             // 21: rangefs.RouteDelta
-	(*ManagerRecord)(nil),          // 22: rangefs.ManagerRecord
+	(*InventoryReplica)(nil),       // 15: rangefs.InventoryReplica
+	(*ServerInventory)(nil),        // 16: rangefs.ServerInventory
+	(*GroupDescriptor)(nil),        // 17: rangefs.GroupDescriptor
+	(*PartitionReport)(nil),        // 18: rangefs.PartitionReport
+	(*ServerRecord)(nil),           // 19: rangefs.ServerRecord
+	(*ReplicaDeletion)(nil),        // 20: rangefs.ReplicaDeletion
+	(*GroupMember)(nil),            // 21: rangefs.GroupMember
+	(*PartitionAssignment)(nil),    // 22: rangefs.PartitionAssignment
+	(*RouteDelta)(nil),             // 23: rangefs.RouteDelta
+	(*ManagerRecord)(nil),          // 24: rangefs.ManagerRecord
 }
 var file_control_proto_depIdxs = []int32{
-	15, // 0: rangefs.ReplicaReport.group:type_name -> rangefs.GroupDescriptor
-	16, // 1: rangefs.ReplicaReport.partition:type_name -> rangefs.PartitionReport
-	17, // 2: rangefs.ServerHeartbeat.server:type_name -> rangefs.ServerRecord
+	17, // 0: rangefs.ReplicaReport.group:type_name -> rangefs.GroupDescriptor
+	18, // 1: rangefs.ReplicaReport.partition:type_name -> rangefs.PartitionReport
+	19, // 2: rangefs.ServerHeartbeat.server:type_name -> rangefs.ServerRecord
 	1,  // 3: rangefs.ServerHeartbeat.reports:type_name -> rangefs.ReplicaReport
 	2,  // 4: rangefs.ServerHeartbeat.subscriptions:type_name -> rangefs.RouteSubscription
-	18, // 5: rangefs.ServerHeartbeat.completed_deletions:type_name -> rangefs.ReplicaDeletion
+	20, // 5: rangefs.ServerHeartbeat.completed_deletions:type_name -> rangefs.ReplicaDeletion
 	0,  // 6: rangefs.Instruction.kind:type_name -> rangefs.InstructionKind
-	15, // 7: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
-	19, // 8: rangefs.Instruction.member:type_name -> rangefs.GroupMember
-	20, // 9: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
-	21, // 10: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
+	17, // 7: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
+	21, // 8: rangefs.Instruction.member:type_name -> rangefs.GroupMember
+	22, // 9: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
+	23, // 10: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
 	5,  // 11: rangefs.FileSystemUpdate.open:type_name -> rangefs.OpenPartitionList
 	4,  // 12: rangefs.ServerHeartbeatResult.instructions:type_name -> rangefs.Instruction
 	6,  // 13: rangefs.ServerHeartbeatResult.file_systems:type_name -> rangefs.FileSystemUpdate
-	19, // 14: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
-	15, // 15: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
+	21, // 14: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
+	17, // 15: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
 	9,  // 16: rangefs.ManagerProbe.bootstrap:type_name -> rangefs.ManagerBootstrap
-	22, // 17: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
-	15, // 18: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
-	19, // 19: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
-	20, // 20: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
-	15, // 21: rangefs.ReplicaRecovery.group:type_name -> rangefs.GroupDescriptor
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	24, // 17: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
+	17, // 18: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
+	21, // 19: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
+	22, // 20: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
+	17, // 21: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
+	22, // 22: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
+	19, // 23: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
+	15, // 24: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
+	2,  // 25: rangefs.ServerInventory.routes:type_name -> rangefs.RouteSubscription
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -1306,7 +1457,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -64,6 +64,8 @@ const (
 	// Served by servers, for managers, without a ManagerReply.
 	// ReplicaRecoveryRequest and ReplicaRecovery.
 	ManagerMethod_MANAGER_METHOD_RECOVER_REPLICA ManagerMethod = 80
+	// PageRequest and ServerInventory.
+	ManagerMethod_MANAGER_METHOD_GET_INVENTORY ManagerMethod = 81
 )
 
 // Enum value maps for ManagerMethod.
@@ -87,6 +89,7 @@ var (
 		65: "MANAGER_METHOD_MANAGER_HEARTBEAT",
 		66: "MANAGER_METHOD_PROBE",
 		80: "MANAGER_METHOD_RECOVER_REPLICA",
+		81: "MANAGER_METHOD_GET_INVENTORY",
 	}
 	ManagerMethod_value = map[string]int32{
 		"MANAGER_METHOD_UNSPECIFIED":         0,
@@ -107,6 +110,7 @@ var (
 		"MANAGER_METHOD_MANAGER_HEARTBEAT":   65,
 		"MANAGER_METHOD_PROBE":               66,
 		"MANAGER_METHOD_RECOVER_REPLICA":     80,
+		"MANAGER_METHOD_GET_INVENTORY":       81,
 	}
 )
 
@@ -1550,7 +1554,7 @@ func (x *PartitionRecoveryRequest) GetAcceptDataLoss() bool {
 type PartitionRecovery struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	SurvivorName string                 `protobuf:"bytes,1,opt,name=survivor_name,json=survivorName,proto3" json:"survivor_name,omitempty"`
-	// The last log entry that the survivor has applied. Later mutations may be lost.
+	// The last log entry that the survivor has. Later mutations may be lost.
 	AppliedIndex uint64 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// The servers whose replicas are discarded.
 	DiscardedNames []string `protobuf:"bytes,3,rep,name=discarded_names,json=discardedNames,proto3" json:"discarded_names,omitempty"`
@@ -1877,7 +1881,7 @@ const file_manager_proto_rawDesc = "" +
 	"replica_id\x18\x03 \x01(\x04R\treplicaId\"^\n" +
 	"\x10StrayReplicaList\x121\n" +
 	"\breplicas\x18\x01 \x03(\v2\x15.rangefs.StrayReplicaR\breplicas\x12\x17\n" +
-	"\anext_id\x18\x02 \x01(\x04R\x06nextId*\x8c\x05\n" +
+	"\anext_id\x18\x02 \x01(\x04R\x06nextId*\xae\x05\n" +
 	"\rManagerMethod\x12\x1e\n" +
 	"\x1aMANAGER_METHOD_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eMANAGER_METHOD_GET_FILE_SYSTEM\x10 \x12$\n" +
@@ -1896,7 +1900,8 @@ const file_manager_proto_rawDesc = "" +
 	"\x1fMANAGER_METHOD_SERVER_HEARTBEAT\x10@\x12$\n" +
 	" MANAGER_METHOD_MANAGER_HEARTBEAT\x10A\x12\x18\n" +
 	"\x14MANAGER_METHOD_PROBE\x10B\x12\"\n" +
-	"\x1eMANAGER_METHOD_RECOVER_REPLICA\x10P*\xca\x01\n" +
+	"\x1eMANAGER_METHOD_RECOVER_REPLICA\x10P\x12 \n" +
+	"\x1cMANAGER_METHOD_GET_INVENTORY\x10Q*\xca\x01\n" +
 	"\vManagerCode\x12\x13\n" +
 	"\x0fMANAGER_CODE_OK\x10\x00\x12\x1b\n" +
 	"\x17MANAGER_CODE_NOT_LEADER\x10\x01\x12\x16\n" +

@@ -492,8 +492,10 @@ type ManagerCounters struct {
 	PartitionId      uint64                 `protobuf:"varint,2,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
 	AddressVersion   uint64                 `protobuf:"varint,3,opt,name=address_version,json=addressVersion,proto3" json:"address_version,omitempty"`
 	ManagerReplicaId uint64                 `protobuf:"varint,4,opt,name=manager_replica_id,json=managerReplicaId,proto3" json:"manager_replica_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Added to the Raft term after the state was rebuilt, so that servers prefer these managers to the lost ones.
+	TermOffset    uint64 `protobuf:"varint,5,opt,name=term_offset,json=termOffset,proto3" json:"term_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ManagerCounters) Reset() {
@@ -550,6 +552,13 @@ func (x *ManagerCounters) GetAddressVersion() uint64 {
 func (x *ManagerCounters) GetManagerReplicaId() uint64 {
 	if x != nil {
 		return x.ManagerReplicaId
+	}
+	return 0
+}
+
+func (x *ManagerCounters) GetTermOffset() uint64 {
+	if x != nil {
+		return x.TermOffset
 	}
 	return 0
 }
@@ -1319,12 +1328,14 @@ const file_manager_state_proto_rawDesc = "" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x03 \x01(\x04R\treplicaId\"\xb1\x01\n" +
+	"replica_id\x18\x03 \x01(\x04R\treplicaId\"\xd2\x01\n" +
 	"\x0fManagerCounters\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12'\n" +
 	"\x0faddress_version\x18\x03 \x01(\x04R\x0eaddressVersion\x12,\n" +
-	"\x12manager_replica_id\x18\x04 \x01(\x04R\x10managerReplicaId\"\xb9\x03\n" +
+	"\x12manager_replica_id\x18\x04 \x01(\x04R\x10managerReplicaId\x12\x1f\n" +
+	"\vterm_offset\x18\x05 \x01(\x04R\n" +
+	"termOffset\"\xb9\x03\n" +
 	"\x11ManagerCheckpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x124\n" +
 	"\bcounters\x18\x02 \x01(\v2\x18.rangefs.ManagerCountersR\bcounters\x12/\n" +

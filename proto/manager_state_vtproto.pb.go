@@ -149,6 +149,7 @@ func (m *ManagerCounters) CloneVT() *ManagerCounters {
 	r.PartitionId = m.PartitionId
 	r.AddressVersion = m.AddressVersion
 	r.ManagerReplicaId = m.ManagerReplicaId
+	r.TermOffset = m.TermOffset
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -696,6 +697,9 @@ func (this *ManagerCounters) EqualVT(that *ManagerCounters) bool {
 		return false
 	}
 	if this.ManagerReplicaId != that.ManagerReplicaId {
+		return false
+	}
+	if this.TermOffset != that.TermOffset {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1751,6 +1755,11 @@ func (m *ManagerCounters) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TermOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TermOffset))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.ManagerReplicaId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ManagerReplicaId))
 		i--
@@ -2733,6 +2742,9 @@ func (m *ManagerCounters) SizeVT() (n int) {
 	}
 	if m.ManagerReplicaId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ManagerReplicaId))
+	}
+	if m.TermOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TermOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4301,6 +4313,25 @@ func (m *ManagerCounters) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ManagerReplicaId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermOffset", wireType)
+			}
+			m.TermOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TermOffset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -58,6 +58,8 @@ func New(config Config) *Agent {
 	a := &Agent{Config: config, wakeup: make(chan struct{}, 1), refreshes: make(chan *FileSystem, maxQueuedRefreshes),
 		fileSystems: map[uint64]*FileSystem{}, running: map[instructionKey]struct{}{}}
 	rpc.HandleCall(a.Node.Server, rpc.Method(pb.Method_METHOD_GET_ROUTE), rpc.AllRoles(), a.getRoute)
+	managers := []rpc.Role{rpc.RoleManager}
+	rpc.HandleCall(a.Node.Server, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_RECOVER_REPLICA), managers, a.recoverReplica)
 	return a
 }
 

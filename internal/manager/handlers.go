@@ -28,6 +28,7 @@ func (m *manager) registerHandlers(ctx context.Context) {
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_GET_STATUS, administrators, m.getStatus)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_SET_SERVER_STATE, administrators, m.setServerState)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_REMOVE_MANAGER, administrators, m.removeManager)
+	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_RECOVER_PARTITION, administrators, m.recoverPartition)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_LIST_STRAY_REPLICAS, administrators, m.listStrayReplicas)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_MANAGER_HEARTBEAT, managers, m.handleManagerHeartbeat)
 

@@ -207,11 +207,20 @@ func (m *manager) removeManager(ctx context.Context, _ *rpc.Peer, request *pb.Ma
 	if err != nil {
 		return nil, err
 	}
-	return &pb.Empty{}, m.commitCommands(ctx, commands...)
+	if err := m.commitCommands(ctx, commands...); err != nil {
+		return nil, err
+	}
+	return &pb.Empty{}, m.withController(func(*controller) error { return m.checkManagerWasRemoved(request.Name) })
 }
 
-// checkManagerWasRemoved lets the retry of a removal succeed.
+// checkManagerWasRemoved lets the retry of a removal succeed, but only once the manager no longer
+// counts toward the majority: the operator may stop another one next.
 func (m *manager) checkManagerWasRemoved(name string) error {
+	for _, member := range m.status.Descriptor.GetMembers() {
+		if record := m.state.Managers[member.StoreId]; record.GetIsRemoved() && record.Name == name {
+			return admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY, "manager %q has not left the group yet", name)
+		}
+	}
 	for _, record := range m.state.Managers {
 		if record.Name == name {
 			return nil

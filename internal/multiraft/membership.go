@@ -197,8 +197,9 @@ func (g *Group) GetProgress() Progress {
 // ForceMembers recovers a group that has lost its majority for good: the local replica commits its
 // whole log and becomes the only member. Acknowledged commands that it never received are lost, so
 // choose the survivor with the highest Progress.LastIndex. All other replicas must be deleted and
-// must never serve again. It is idempotent, and refuses a group that has a leader.
-func (h *Host) ForceMembers(ctx context.Context, groupID uint64) error {
+// must never serve again. It is idempotent, and refuses a group that has a leader. The commands are
+// committed in the same write, so they apply before the group serves.
+func (h *Host) ForceMembers(ctx context.Context, groupID uint64, commands ...[]byte) error {
 	g := h.GetGroup(groupID)
 	if g == nil {
 		return fmt.Errorf("store %d has no replica of group %d", h.storeID, groupID)
@@ -212,12 +213,12 @@ func (h *Host) ForceMembers(ctx context.Context, groupID uint64) error {
 		case g.leaderID != raft.None:
 			return fmt.Errorf("%w: group %d has a leader, replica %d", ErrInvalidChange, groupID, g.leaderID)
 		}
-		return g.forceSoleVoter(b)
+		return g.forceSoleVoter(b, commands)
 	})
 }
 
 // forceSoleVoter writes the change and its commit index atomically, and restarts the library on that log.
-func (g *Group) forceSoleVoter(b *burst) error {
+func (g *Group) forceSoleVoter(b *burst, commands [][]byte) error {
 	local := &pb.GroupMember{ReplicaId: g.replicaID, StoreId: g.host.storeID, Address: g.host.config.Transport.Local().Address}
 	confChange, err := encodeMemberChange(&pb.RaftMemberChange{Type: uint32(forceSoleVoter), Member: local})
 	if err != nil {
@@ -228,9 +229,17 @@ func (g *Group) forceSoleVoter(b *burst) error {
 		return err
 	}
 	term, index := g.term+forcedIncrement, g.lastIndex+1
+	var entries []*raftpb.Entry
+	if len(commands) > 0 {
+		batch := appendEntryHeader(nil, g.host.config.Clock.WallTime().UnixNano())
+		for _, command := range commands {
+			batch = append(appendIntegers(batch, uint64(len(command))), command...)
+		}
+		entries, index = append(entries, &raftpb.Entry{Term: &term, Index: new(index), Data: batch}), index+1
+	}
+	entries = append(entries, &raftpb.Entry{Term: &term, Index: &index, Type: raftpb.EntryConfChange.Enum(), Data: data})
 	durable := make(chan struct{})
-	g.replica.Append(store.HardState{Term: term, Commit: index},
-		[]*raftpb.Entry{{Term: &term, Index: &index, Type: raftpb.EntryConfChange.Enum(), Data: data}}, func() { close(durable) })
+	g.replica.Append(store.HardState{Term: term, Commit: index}, entries, func() { close(durable) })
 	select {
 	case <-durable:
 	case <-g.host.store.Failed():

@@ -1,0 +1,121 @@
+package manager
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/admin"
+	"github.com/mulberry-render-works/rangefs/internal/manager/state"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// recoveryRetryWindow is how long a repeated request gets the result of a recovery.
+const recoveryRetryWindow = 10 * time.Second
+
+// recoverPartition makes the most advanced live replica the only voter. The rest follows from that
+// replica's reports, as for any change of members: the others are deleted, and repair adds new ones.
+func (m *manager) recoverPartition(ctx context.Context, peer *rpc.Peer, request *pb.PartitionRecoveryRequest) (*pb.PartitionRecovery, error) {
+	var info *pb.PartitionInfo
+	var recovery *pb.PartitionRecovery
+	err := m.withRecoveredPartition(peer, request, func(c *controller, p *partition) error {
+		if p.recovery != nil && c.clock.Now()-p.recoveryTime < recoveryRetryWindow {
+			recovery = p.recovery
+			return nil
+		}
+		info = c.describePartition(p)
+		return c.checkMajorityLost(p)
+	})
+	if err != nil || recovery != nil {
+		return recovery, err
+	}
+	survivor, lastIndex, err := m.chooseSurvivor(ctx, info)
+	if err != nil {
+		return nil, err
+	}
+	recovery = &pb.PartitionRecovery{SurvivorName: survivor.ServerName, AppliedIndex: lastIndex,
+		AllocationFloor: info.AllocationLimit, IsExecuted: request.AcceptDataLoss}
+	for _, replica := range info.Replicas {
+		if replica != survivor {
+			recovery.DiscardedNames = append(recovery.DiscardedNames, replica.ServerName)
+		}
+	}
+	if !request.AcceptDataLoss {
+		return recovery, nil
+	}
+
+	if err := m.commitCommands(ctx, &pb.ManagerCommand{Operation: &pb.ManagerCommand_SkipGrantedRange{SkipGrantedRange: info.Id}}); err != nil {
+		return nil, err
+	}
+	var assignment *pb.PartitionAssignment
+	if err := m.withRecoveredPartition(peer, request, func(c *controller, p *partition) error {
+		assignment = c.state.GetAssignment(p.record)
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	if _, err := m.callSurvivor(ctx, info.Id, survivor, assignment); err != nil {
+		return nil, err
+	}
+	recovery.AllocationFloor = assignment.AllocationFloor
+	m.node.Logger.Warn("recovered a partition from one replica", "file_system", request.FileSystemName, "partition_id", info.Id, "survivor", survivor.ServerName)
+	return recovery, m.withRecoveredPartition(peer, request, func(c *controller, p *partition) error {
+		p.recovery, p.recoveryTime = recovery, c.clock.Now()
+		return nil
+	})
+}
+
+func (m *manager) withRecoveredPartition(peer *rpc.Peer, request *pb.PartitionRecoveryRequest, use func(*controller, *partition) error) error {
+	return m.withFileSystem(peer, request.FileSystemName, func(c *controller, f *fileSystem) error {
+		if f.Route.GetPartition(request.PartitionId) == nil {
+			return fmt.Errorf("partition %d of file system %q %w", request.PartitionId, request.FileSystemName, state.ErrNotFound)
+		}
+		return use(c, c.partitions[request.PartitionId])
+	})
+}
+
+func (c *controller) checkMajorityLost(p *partition) error {
+	if err := c.checkReportsComplete(); err != nil {
+		return err
+	}
+	liveCount, voterCount := c.countLiveVoters(p, 0)
+	if liveCount > voterCount/2 {
+		return fmt.Errorf("%w: %d of the %d voters of partition %d are live, so it needs no recovery", state.ErrInvalid, liveCount, voterCount, p.record.Id)
+	}
+	if p.hasLeader() {
+		return admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY, "partition %d still has a leader, %q", p.record.Id, p.leader.Record.Name)
+	}
+	return nil
+}
+
+// chooseSurvivor returns the live replica with the most committed entries, then with the longest log.
+func (m *manager) chooseSurvivor(ctx context.Context, info *pb.PartitionInfo) (survivor *pb.ReplicaInfo, lastIndex uint64, err error) {
+	best := new(pb.ReplicaRecovery)
+	for _, replica := range info.Replicas {
+		if !replica.IsLive {
+			continue
+		}
+		found, err := m.callSurvivor(ctx, info.Id, replica, nil)
+		if err != nil {
+			return nil, 0, err
+		}
+		if cmp.Or(cmp.Compare(found.CommitIndex, best.CommitIndex), cmp.Compare(found.LastIndex, best.LastIndex)) > 0 {
+			survivor, best = replica, found
+		}
+	}
+	if survivor == nil {
+		return nil, 0, fmt.Errorf("%w: no live server has data of partition %d", state.ErrInvalid, info.Id)
+	}
+	return survivor, best.LastIndex, nil
+}
+
+func (m *manager) callSurvivor(ctx context.Context, partitionID uint64, replica *pb.ReplicaInfo, assignment *pb.PartitionAssignment) (*pb.ReplicaRecovery, error) {
+	request := &pb.ReplicaRecoveryRequest{PartitionId: partitionID, ReplicaId: replica.Member.ReplicaId, Assignment: assignment}
+	response := new(pb.ReplicaRecovery)
+	if err := m.node.Pool.Call(ctx, replica.Member.Address, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_RECOVER_REPLICA), request, response); err != nil {
+		return nil, fmt.Errorf("server %q: %w", replica.ServerName, err)
+	}
+	return response, nil
+}
