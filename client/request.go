@@ -116,7 +116,7 @@ func (o *operation) complete(x *exchange) error {
 		} else if outcome.Address == "" && !x.mayApply && rpc.IsConfigurationError(cause) {
 			return cause
 		} else {
-			x.response.Status = pb.Status_STATUS_NOT_LEADER
+			x.response.Status = pb.Status_STATUS_NOT_LEADER // stands for every failed pass
 		}
 		for isSent := false; !isSent; {
 			age := c.clock.Now() - startedAt

@@ -61,8 +61,8 @@ func (s *fileSystemState) findPartition(ctx context.Context, number uint64) (*pb
 	return entry, table.Version()
 }
 
-// refreshRoute looks for a route newer than staleVersion: at firstServer if that is not empty, at other
-// servers, and then at the managers. It reports whether the client now has one.
+// refreshRoute looks for a route newer than staleVersion: at firstServer if that is not empty, and at other
+// servers. It reports whether the client now has one. If not, it starts a request to the managers.
 func (s *fileSystemState) refreshRoute(ctx context.Context, staleVersion uint64, reason refreshReason, firstServer string) bool {
 	isFresh := func() bool { return s.route.Load().Version() > staleVersion }
 	now := s.client.clock.Now()
@@ -95,19 +95,14 @@ func (s *fileSystemState) refreshRoute(ctx context.Context, staleVersion uint64,
 			s.fetchRouteFromServer(ctx, address)
 		}
 	}
-	asksManagers := !isFresh() && reason != reasonAnnounced && now >= state.nextManagerAt
-	if asksManagers {
-		bounded, cancel := context.WithTimeout(ctx, min(managerTimeout, s.client.timeout))
-		if err := s.fetchRouteFromManagers(bounded); errors.Is(err, syscall.ENOENT) {
-			s.isDeleted.Store(true)
-		}
-		cancel()
+	if s.endRefresh(isFresh(), reason) {
+		s.client.startTask(managerTimeout, s.askManagers)
 	}
-	s.endRefresh(isFresh(), asksManagers)
 	return isFresh()
 }
 
-func (s *fileSystemState) endRefresh(isFresh, askedManagers bool) {
+// endRefresh reports whether the caller must start askManagers.
+func (s *fileSystemState) endRefresh(isFresh bool, reason refreshReason) (asksManagers bool) {
 	now := s.client.clock.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -115,14 +110,31 @@ func (s *fileSystemState) endRefresh(isFresh, askedManagers bool) {
 	close(state.done)
 	state.done = nil
 	if isFresh {
-		*state = refreshState{announcer: state.announcer}
-		return
+		state.managerInterval = 0
+		return false
 	}
 	state.nextRefreshAt = now + refreshInterval
-	if askedManagers {
-		state.managerInterval = min(max(2*state.managerInterval, 2*refreshInterval), maxManagerInterval)
-		state.nextManagerAt = now + state.managerInterval
+	if reason == reasonAnnounced || now < state.nextManagerAt {
+		return false
 	}
+	state.nextManagerAt = now + managerTimeout
+	return true
+}
+
+// askManagers runs beside the calls that need the route, so that managers that are down delay no retry.
+func (s *fileSystemState) askManagers(ctx context.Context) {
+	staleVersion := s.route.Load().Version()
+	if err := s.fetchRouteFromManagers(ctx); errors.Is(err, syscall.ENOENT) {
+		s.isDeleted.Store(true)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	state := &s.refresh
+	if s.route.Load().Version() > staleVersion {
+		state.managerInterval = 0
+	}
+	state.managerInterval = min(max(2*state.managerInterval, refreshInterval), maxManagerInterval)
+	state.nextManagerAt = s.client.clock.Now() + state.managerInterval
 }
 
 // chooseRouteServers returns firstServer, unless it is empty, and random servers of the file system.

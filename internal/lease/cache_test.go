@@ -118,10 +118,15 @@ func TestCacheRevocationScopes(t *testing.T) {
 }
 
 func TestCacheIgnoresAGrantThatItsRevocationOvertook(t *testing.T) {
-	cache := NewCache(10)
-	cache.ApplyRevocation("a", newCacheRevocation(1, 1, 1, "x"), 2)
-	cache.ApplyReply(newCacheReply("a", 1, 0, 1, 1, "x", 2), 3)
-	require.Zero(t, cache.Len())
+	for _, isEpochKnown := range []bool{false, true} {
+		cache := NewCache(10)
+		if isEpochKnown {
+			cache.ApplyReply(CacheReply{Address: "a", Status: &pb.LeaseStatus{Epoch: 1}}, 0)
+		}
+		cache.ApplyRevocation("a", newCacheRevocation(1, 1, 1, "x"), 2)
+		cache.ApplyReply(newCacheReply("a", 1, 0, 1, 1, "x", 2), 3)
+		require.Zero(t, cache.Len())
+	}
 }
 
 func TestCacheNewGrantDoesNotReviveAMissedRevocation(t *testing.T) {

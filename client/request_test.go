@@ -1,0 +1,128 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/internal/clock"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	"github.com/mulberry-render-works/rangefs/internal/rpc/memorynetwork"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// scriptedServer gives the responses of a script in order, and then repeats the last.
+type scriptedServer struct {
+	transport *rpc.Transport
+	network   *memorynetwork.Network
+
+	mutex    sync.Mutex
+	script   []*pb.Response
+	requests []*pb.Request
+}
+
+// runWithScript runs test on a file system of one partition, whose managers are down.
+func runWithScript(t *testing.T, script []*pb.Response, test func(t *testing.T, f *FileSystem, s *scriptedServer)) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &scriptedServer{network: memorynetwork.New(1), script: script}
+		s.transport = rpc.NewTransport(rpc.TransportConfig{Network: s.network.Host("server"), Local: rpc.Peer{Role: rpc.RoleServer, ClusterID: 1}})
+		server, err := s.transport.Listen("server:1", true)
+		require.NoError(t, err)
+		defer server.Close()
+		rpc.HandleCall(server, rpc.Method(pb.Method_METHOD_MUTATE), rpc.AllRoles(), s.respond)
+		server.Start()
+
+		c, err := Dial(t.Context(), Config{Managers: []string{"manager:1"}, Network: s.network.Host("client"), Clock: clock.Virtual{}})
+		require.NoError(t, err)
+		defer c.Close()
+		state := &fileSystemState{client: c, id: 1}
+		require.NoError(t, state.applyRouteDelta(&pb.RouteDelta{FileSystemId: 1, Version: 1, Entries: []*pb.RouteEntry{
+			{PartitionId: 1, Start: 1, Version: 1, Replicas: []*pb.GroupMember{{ReplicaId: 1, Address: "server:1"}}},
+		}}))
+		test(t, newFileSystem(state, Credentials{}), s)
+	})
+}
+
+func (s *scriptedServer) respond(_ context.Context, _ *rpc.Peer, request *pb.Request) (*pb.Response, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.requests = append(s.requests, request)
+	return s.script[min(len(s.requests), len(s.script))-1], nil
+}
+
+// getSessions returns the sequence, the lowest unfinished sequence and the observed index of each request.
+func (s *scriptedServer) getSessions() (sessions [][3]uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, request := range s.requests {
+		sessions = append(sessions, [3]uint64{request.Session.Sequence, request.Session.LowestUnfinishedSequence, request.Session.ObservedIndex})
+	}
+	return sessions
+}
+
+func TestRetryKeepsItsSession(t *testing.T) {
+	runWithScript(t, []*pb.Response{
+		{Status: pb.Status_STATUS_UNKNOWN_OUTCOME, AppliedIndex: 5}, {Status: pb.Status_STATUS_RETRY, AppliedIndex: 6},
+		{Status: pb.Status_STATUS_REDIRECT}, {AppliedIndex: 7},
+	}, func(t *testing.T, f *FileSystem, s *scriptedServer) {
+		start := time.Now()
+		require.NoError(t, f.Unlink(t.Context(), "a"))
+		require.Less(t, time.Since(start), 100*time.Millisecond, "no retry waits for the managers")
+		require.NoError(t, f.Unlink(t.Context(), "b"))
+		require.Equal(t, [][3]uint64{{1, 1, 0}, {1, 1, 0}, {1, 1, 0}, {1, 1, 0}, {2, 2, 7}}, s.getSessions())
+	})
+}
+
+func TestExpiredSessionIsReplacedOnlyIfNoAttemptMayApply(t *testing.T) {
+	expired := &pb.Response{Status: pb.Status_STATUS_SESSION_EXPIRED, AppliedIndex: 9}
+	runWithScript(t, []*pb.Response{expired, {}, {Status: pb.Status_STATUS_UNKNOWN_OUTCOME}, expired, {}}, func(t *testing.T, f *FileSystem, s *scriptedServer) {
+		require.NoError(t, f.Unlink(t.Context(), "a"))
+		require.ErrorIs(t, f.Unlink(t.Context(), "b"), ErrUnknownOutcome)
+		require.Equal(t, [][3]uint64{{1, 1, 0}, {2, 2, 9}, {3, 3, 9}, {3, 3, 9}}, s.getSessions())
+	})
+}
+
+func TestLaterRefusalsDoNotSettleAnUnknownOutcome(t *testing.T) {
+	script := []*pb.Response{{Status: pb.Status_STATUS_UNKNOWN_OUTCOME}, {Status: pb.Status_STATUS_RETRY, Message: "no majority"}}
+	runWithScript(t, script, func(t *testing.T, f *FileSystem, _ *scriptedServer) {
+		require.ErrorIs(t, f.Unlink(t.Context(), "a"), ErrUnknownOutcome)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		err := f.Unlink(ctx, "b")
+		require.ErrorIs(t, err, ErrUnavailable)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.ErrorContains(t, err, "no majority")
+	})
+}
+
+func TestOverloadRefusalsBackOff(t *testing.T) {
+	runWithScript(t, []*pb.Response{{Status: pb.Status_STATUS_OVERLOADED}}, func(t *testing.T, f *FileSystem, s *scriptedServer) {
+		require.ErrorIs(t, f.Unlink(t.Context(), "a"), ErrUnavailable)
+		require.Less(t, len(s.getSessions()), 60)
+	})
+}
+
+func TestInvalidRequestIsNotRetried(t *testing.T) {
+	runWithScript(t, []*pb.Response{{Status: pb.Status_STATUS_INVALID, Message: "bad field"}}, func(t *testing.T, f *FileSystem, s *scriptedServer) {
+		err := f.Unlink(t.Context(), "a")
+		require.ErrorIs(t, err, syscall.EINVAL)
+		require.ErrorContains(t, err, "bad field")
+		require.Len(t, s.getSessions(), 1)
+	})
+}
+
+func TestAnotherClusterAtTheSameAddressIsRefused(t *testing.T) {
+	runWithScript(t, []*pb.Response{{}}, func(t *testing.T, f *FileSystem, s *scriptedServer) {
+		require.NoError(t, f.Unlink(t.Context(), "a"))
+		s.transport.SetClusterID(2)
+		s.network.ResetConnections("client", "server")
+		time.Sleep(time.Second)
+		require.ErrorContains(t, f.Unlink(t.Context(), "b"), rpc.ErrClusterMismatch.Error())
+		require.Len(t, s.getSessions(), 1)
+	})
+}
