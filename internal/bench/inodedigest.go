@@ -19,7 +19,8 @@ type blockDigest struct {
 
 // InodeDigest replaces an InodeSet that is too large for a shard's report. Shards interleave their
 // numbers within a partition, so each exact set needs several bits per number, but their union has
-// almost no gaps. For a block without gaps, the counts and hash sums prove that no number occurs twice.
+// almost no gaps. For a block that lacks at most one number, the counts and hash sums show whether
+// a number occurs twice.
 type InodeDigest map[blockKey]blockDigest
 
 func sumHashes(start, end int) (sum uint32) {
@@ -61,19 +62,31 @@ func (d InodeDigest) merge(other InodeDigest) {
 }
 
 // check calls onDuplicate for each block that holds a duplicate. It returns the count of numbers in
-// blocks with gaps, for which the digest decides nothing.
+// blocks that lack two or more numbers, for which the digest decides nothing.
 func (d InodeDigest) check(onDuplicate func(fileSystem int, first, last uint64)) (undecidedCount uint64) {
 	for key, summary := range d {
 		switch span := summary.end - summary.start; {
 		case !summary.isMerged:
-		case summary.count < span:
+		case summary.count < span-1:
 			undecidedCount += uint64(summary.count)
-		case summary.count > span || summary.hashSum != sumHashes(summary.start, summary.end):
+		case !summary.matchesDistinctNumbers():
 			first := key.getFirstNumber()
 			onDuplicate(key.getFileSystem(), first+uint64(summary.start), first+uint64(summary.end-1))
 		}
 	}
 	return undecidedCount
+}
+
+// matchesDistinctNumbers reports whether the hash sum is that of the whole interval, less one number if
+// the count is one short.
+func (b blockDigest) matchesDistinctNumbers() bool {
+	span, missingHash := b.end-b.start, sumHashes(b.start, b.end)-b.hashSum
+	for offset := b.start; offset < b.end && b.count == span-1; offset++ {
+		if sumHashes(offset, offset+1) == missingHash {
+			return true
+		}
+	}
+	return b.count == span && missingHash == 0
 }
 
 // MarshalText encodes the digest of one set: per block, the increase of its key, the offsets before

@@ -45,17 +45,20 @@ func TestMergedQuantilesAreCloseUpperBounds(t *testing.T) {
 
 func TestInodeDigest(t *testing.T) {
 	for name, test := range map[string]struct {
-		missing, duplicate        uint64
+		missing                   []uint64
+		duplicate                 uint64
 		duplicateCount, undecided int
 	}{
-		"distinct":              {},
-		"duplicate":             {duplicate: 9000, duplicateCount: 1},
-		"duplicate beside gap":  {missing: 9001, duplicate: 9000, duplicateCount: 1},
-		"gap without duplicate": {missing: 9001, undecided: blockSize - 1},
+		"distinct":               {},
+		"duplicate":              {duplicate: 9000, duplicateCount: 1},
+		"duplicate beside gap":   {missing: []uint64{9001}, duplicate: 9000, duplicateCount: 1},
+		"gap without duplicate":  {missing: []uint64{9001}},
+		"duplicate and two gaps": {missing: []uint64{9001, 9005}, duplicate: 9000, duplicateCount: 1},
+		"two gaps":               {missing: []uint64{9001, 9005}, undecided: blockSize - 2},
 	} {
 		shards := []InodeSet{{}, {}, {}}
 		for number := uint64(100); number < 3*blockSize; number++ {
-			if number != test.missing {
+			if !slices.Contains(test.missing, number) {
 				shards[number%3].add(5, number)
 			}
 			if number == test.duplicate {

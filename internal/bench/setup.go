@@ -16,8 +16,8 @@ const (
 	directoriesPerShot  = 8
 	shotsPerSequence    = 8
 	prefillBatchSize    = 500
-	maxCalibrationTime  = 3 * time.Second
-	closedLoopMargin    = 1.5
+	maxCalibrationTime  = 4 * time.Second
+	closedLoopMargin    = 2
 	poissonMargin       = 1.05
 	minInputDirectories = 2
 )
@@ -198,7 +198,7 @@ func (s *Settings) needsCalibration() bool {
 
 // calibrate measures this generator's closed-loop rate in the second half of a short, untimed run.
 func (g *generator) calibrate(ctx context.Context) error {
-	half := min(g.Duration/8, maxCalibrationTime) / 2
+	half := min(g.Duration/4, maxCalibrationTime) / 2
 	for range 2 {
 		start, createdBefore := g.getTime(), g.recorder.createdCount.Load()
 		g.loadEnd = start + half
