@@ -163,6 +163,12 @@ type Target interface {
 	Execute(ctx context.Context, inputs []Input) []Output
 }
 
+// PausableTarget is a Target whose process can be suspended. A call counts as begun only after WaitUntilReady.
+type PausableTarget interface {
+	Target
+	WaitUntilReady()
+}
+
 // Operation is one recorded call.
 type Operation struct {
 	// Target is an index into Config.Targets.

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/mulberry-render-works/rangefs/internal/clock"
 )
 
 const (
@@ -21,6 +23,8 @@ const (
 	// retryDelay follows a call that gave up.
 	retryDelay           = 50 * time.Millisecond
 	finalReadParallelism = 16
+	// meanBurstLength is the mean count of a worker's actions in one burst.
+	meanBurstLength = 4
 )
 
 // Config describes a workload. Only Targets is required.
@@ -35,8 +39,9 @@ type Config struct {
 	// GroupSize is the count of workers that share a subtree, 3 by default. The cost of the check is
 	// exponential in it.
 	GroupSize int
-	// MeanDelay is the mean pause of a worker between calls.
-	MeanDelay time.Duration
+	// BurstInterval, if set, makes the workers run a few calls each at every multiple of it, so that calls
+	// overlap even at a low rate. By default they never pause.
+	BurstInterval time.Duration
 	// MinRetention is History.MinRetention. The default, 45 s, suits the default configuration of a server.
 	MinRetention time.Duration
 	// SystemCallsOnly limits the workload to what a [MountTarget] can execute.
@@ -79,9 +84,9 @@ func NewWorkload(config Config) (*Workload, error) {
 	if len(config.Targets) == 0 {
 		return nil, errors.New("Config.Targets is empty")
 	}
-	if config.GroupCount < 0 || config.GroupSize < 0 || config.MeanDelay < 0 {
-		return nil, fmt.Errorf("Config.GroupCount (%d), GroupSize (%d) and MeanDelay (%v) must not be negative",
-			config.GroupCount, config.GroupSize, config.MeanDelay)
+	if config.GroupCount < 0 || config.GroupSize < 0 || config.BurstInterval < 0 {
+		return nil, fmt.Errorf("Config.GroupCount (%d), GroupSize (%d) and BurstInterval (%v) must not be negative",
+			config.GroupCount, config.GroupSize, config.BurstInterval)
 	}
 	config.NamePrefix = cmp.Or(config.NamePrefix, fmt.Sprintf("history-%d", config.Seed))
 	config.GroupCount, config.GroupSize = cmp.Or(config.GroupCount, 4), cmp.Or(config.GroupSize, 3)
@@ -115,20 +120,20 @@ func (w *Workload) runWorker(ctx context.Context, group *workerGroup, target int
 		if subtree := w.acquireSubtree(callContext, group, target); subtree != nil {
 			g := generator{Workload: w, ctx: callContext, subtree: subtree, target: target, random: random}
 			if g.runAction() {
-				delay = time.Duration(random.ExpFloat64() * float64(w.config.MeanDelay))
+				if delay = 0; w.config.BurstInterval > 0 && random.IntN(meanBurstLength) == 0 {
+					delay = w.GetTimeUntilBurst()
+				}
 			}
 		}
-		sleepContext(ctx, delay)
+		if delay > 0 {
+			_ = clock.Sleep(ctx, delay) // the loop checks ctx
+		}
 	}
 }
 
-func sleepContext(ctx context.Context, delay time.Duration) {
-	if delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
-	}
+// GetTimeUntilBurst returns the time until the next multiple of Config.BurstInterval, which must be set.
+func (w *Workload) GetTimeUntilBurst() time.Duration {
+	return w.config.BurstInterval - time.Since(w.startTime)%w.config.BurstInterval
 }
 
 // acquireSubtree returns the subtree of a group, after replacing a retired one. It returns nil if there is none now.
@@ -165,6 +170,7 @@ func (w *Workload) acquireSubtree(ctx context.Context, group *workerGroup, targe
 }
 
 func (w *Workload) createSubtree(ctx context.Context, name string, target int) *activeSubtree {
+	w.waitForTarget(target)
 	output := w.config.Targets[target].Execute(ctx, []Input{{Kind: KindMkdir, Location: Location{Path: "/" + name}, Number: rootMode}})[0]
 	if output.Outcome == OutcomeUnavailable || output.Outcome == OutcomeUnknown {
 		return nil
@@ -184,6 +190,12 @@ func (w *Workload) createSubtree(ctx context.Context, name string, target int) *
 	return subtree
 }
 
+func (w *Workload) waitForTarget(target int) {
+	if pausable, isPausable := w.config.Targets[target].(PausableTarget); isPausable {
+		pausable.WaitUntilReady()
+	}
+}
+
 func (w *Workload) takeTimestamp() (order int64, elapsed time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -193,6 +205,7 @@ func (w *Workload) takeTimestamp() (order int64, elapsed time.Duration) {
 
 // execute makes one call, which is a batch if it has several inputs, and records it.
 func (w *Workload) execute(ctx context.Context, subtree *activeSubtree, target int, inputs ...Input) []Output {
+	w.waitForTarget(target)
 	callOrder, callTime := w.takeTimestamp()
 	outputs := w.config.Targets[target].Execute(ctx, inputs)
 	returnOrder, returnTime := w.takeTimestamp()
@@ -300,7 +313,7 @@ func (r *finalReader) read(kind Kind, path string) Output {
 		if output.Outcome != OutcomeUnavailable {
 			return output
 		}
-		if sleepContext(r.ctx, retryDelay); r.ctx.Err() != nil {
+		if clock.Sleep(r.ctx, retryDelay) != nil {
 			r.err = fmt.Errorf("final %s of %q: %s: %w", kind, path, output.Error, r.ctx.Err())
 		}
 	}

@@ -33,6 +33,11 @@ func (s stateMachine) Apply(batch *multiraft.Batch) {
 			if m.controller != nil {
 				m.controller.observeChanges(changes)
 			}
+			for _, id := range changes.FileSystems {
+				if changed := m.state.FileSystems[id]; changed != nil && m.config.ObserveRoute != nil {
+					m.config.ObserveRoute(id, changed.Route)
+				}
+			}
 		}
 		if batch.Proposals != nil {
 			batch.Proposals[index].(*proposal).result <- err

@@ -22,6 +22,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
 	"github.com/mulberry-render-works/rangefs/internal/multiraft"
 	"github.com/mulberry-render-works/rangefs/internal/node"
+	"github.com/mulberry-render-works/rangefs/internal/route"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
 	"github.com/mulberry-render-works/rangefs/internal/usage"
 	pb "github.com/mulberry-render-works/rangefs/proto"
@@ -43,6 +44,9 @@ type Config struct {
 	// gains a fixed layout, for a test or while a fault is investigated. It is off because a new or
 	// restarted server then stays underused. See journal/placement-and-repair.md.
 	DisableBalancing bool
+	// ObserveRoute, for tests, receives the route of a file system after each command that may have
+	// changed it. It must not block.
+	ObserveRoute func(fileSystemID uint64, table *route.Table)
 }
 
 type manager struct {

@@ -32,6 +32,10 @@ type Config struct {
 	Server  server.Config
 	// Logger defaults to standard error if RANGEFS_TEST_LOG is set, and otherwise discards.
 	Logger *slog.Logger
+	// WrapNetwork, if set, decorates the network of each run of a node and of each client.
+	WrapNetwork func(host string, network rpc.Network) rpc.Network
+	// PrepareNode, if set, may change the Disk and the Clock of a node before its first start.
+	PrepareNode func(*Node)
 }
 
 // Cluster is a running cluster. Its hosts are called manager-N, server-N and client-N, from 0.
@@ -80,6 +84,13 @@ func Start(t testing.TB, config Config) *Cluster {
 	return c
 }
 
+func (c *Cluster) getNetwork(host string) rpc.Network {
+	if c.config.WrapNetwork != nil {
+		return c.config.WrapNetwork(host, c.Network.Host(host))
+	}
+	return c.Network.Host(host)
+}
+
 func getAddress(name string) string { return name + ":7000" }
 
 func (c *Cluster) waitForServers(count int) {
@@ -110,6 +121,9 @@ func (c *Cluster) addNode(nodes *[]*Node, role rpc.Role, prefix string) *Node {
 	added.Disk = memorydisk.New(c.config.Seed + uint64(len(c.managers)+len(c.servers)))
 	*nodes = append(*nodes, added)
 	c.mutex.Unlock()
+	if c.config.PrepareNode != nil {
+		c.config.PrepareNode(added)
+	}
 	added.Start()
 	return added
 }
@@ -157,7 +171,7 @@ func (c *Cluster) Dial(config client.Config) (*client.Client, string) {
 	host := fmt.Sprintf("client-%d", c.clientCount)
 	c.clientCount++
 	c.mutex.Unlock()
-	config.Managers, config.Network = c.ManagerAddresses, c.Network.Host(host)
+	config.Managers, config.Network = c.ManagerAddresses, c.getNetwork(host)
 	if config.Clock == nil {
 		config.Clock = clock.Virtual{}
 	}

@@ -32,7 +32,7 @@ func (n *Node) Start() {
 	}
 	template := n.cluster.config
 	environment := node.Environment{
-		Network: n.cluster.Network.Host(n.Name), FileSystem: n.Disk, Clock: n.Clock, Logger: template.Logger.With("node", n.Name),
+		Network: n.cluster.getNetwork(n.Name), FileSystem: n.Disk, Clock: n.Clock, Logger: template.Logger.With("node", n.Name),
 	}
 	for _, config := range []*node.Config{&template.Manager.Config, &template.Server.Config} {
 		config.Name, config.ListenAddress, config.DataDirectory = n.Name, n.Address, "/data"

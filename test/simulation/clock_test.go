@@ -1,0 +1,62 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+// maxClockRateError is within the 3% between two clocks that leases tolerate.
+const maxClockRateError = 0.01
+
+// machineClock is the clock of one boot of one machine, with its own origin and rate.
+//
+// Timers cannot be stopped in a bubble, and Now must not block, since callers hold mutexes. So a paused
+// process reads a constant time: its timers fire but nothing expires, and at the end of the pause it finds
+// that time has jumped, as after SIGCONT.
+type machineClock struct {
+	bootTime time.Time
+	rate     float64
+
+	mutex      sync.Mutex
+	wallOffset time.Duration
+	pausedAt   time.Time
+}
+
+func newMachineClock(random *rand.Rand) *machineClock {
+	uptime := drawDuration(random, time.Second, 1000*time.Hour)
+	return &machineClock{bootTime: time.Now().Add(-uptime), rate: 1 + maxClockRateError*(2*random.Float64()-1)}
+}
+
+func (c *machineClock) readTime() (now time.Time, wallOffset time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if now = c.pausedAt; now.IsZero() {
+		now = time.Now()
+	}
+	return now, c.wallOffset
+}
+
+func (c *machineClock) Now() time.Duration {
+	now, _ := c.readTime()
+	return time.Duration(float64(now.Sub(c.bootTime)) * c.rate)
+}
+
+func (c *machineClock) WallTime() time.Time {
+	now, wallOffset := c.readTime()
+	return now.Add(wallOffset)
+}
+
+func (c *machineClock) setPaused(isPaused bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.pausedAt = (time.Time{}); isPaused {
+		c.pausedAt = time.Now()
+	}
+}
+
+func (c *machineClock) setWallOffset(offset time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.wallOffset = offset
+}

@@ -1,0 +1,286 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
+	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+)
+
+const maxServerCount = 7
+
+func getClock(node *testcluster.Node) *machineClock { return node.Clock.(*machineClock) }
+
+// waitForSync usually returns just as the node starts a sync, when it has the most unsynced writes.
+func (f *fault) waitForSync(node *testcluster.Node) {
+	operation := drawElement(f.random, "", memorydisk.OperationSync, memorydisk.OperationSync, memorydisk.OperationSyncDirectory)
+	if operation == "" {
+		return
+	}
+	started := make(chan struct{}, 1)
+	node.Disk.SetFault(func(current memorydisk.Operation, _ string) error {
+		if current == operation {
+			select {
+			case started <- struct{}{}:
+			default:
+			}
+		}
+		return nil
+	})
+	defer node.Disk.SetFault(nil)
+	select {
+	case <-started:
+	case <-time.After(time.Second):
+	}
+}
+
+// restartAfterEnd sometimes interrupts the recovery too.
+func (f *fault) restartAfterEnd(node *testcluster.Node, crash func()) {
+	f.record()
+	crash()
+	time.Sleep(f.duration)
+	for node.Start(); f.random.IntN(4) == 0; node.Start() {
+		time.Sleep(drawDuration(f.random, f.scenario.SyncTime/2, 500*time.Millisecond))
+		f.checkRunning(node)
+		f.record("is_repeated", true)
+		crash()
+	}
+}
+
+func (f *fault) killNode() {
+	node := f.acquireNode()
+	f.waitForSync(node)
+	f.restartAfterEnd(node, node.Kill)
+}
+
+func (f *fault) stopNode() {
+	node := f.acquireNode()
+	f.restartAfterEnd(node, func() {
+		if err := node.Stop(); err != nil {
+			f.t.Errorf("%s did not stop cleanly: %v", node.Name, err)
+		}
+	})
+}
+
+func (f *fault) losePower() {
+	node := f.acquireNode()
+	f.waitForSync(node)
+	f.restartAfterEnd(node, func() {
+		node.LosePower()
+		node.Clock = newMachineClock(f.random)
+	})
+}
+
+func (f *fault) loseAllPower() {
+	nodes := f.listNodes(f.cluster.Nodes())
+	f.waitForSync(drawElement(f.random, nodes...))
+	f.record()
+	var group sync.WaitGroup
+	for _, node := range nodes {
+		f.checkRunning(node)
+		group.Go(node.LosePower)
+	}
+	group.Wait()
+	for _, node := range nodes {
+		node.Clock = newMachineClock(f.random)
+		bootTime := drawDuration(f.random, time.Millisecond, time.Second)
+		group.Go(func() {
+			time.Sleep(bootTime)
+			node.Start()
+		})
+	}
+	group.Wait()
+}
+
+// pauseHost is SIGSTOP and SIGCONT. The clock resumes first, so no input is processed at the old time.
+func (f *fault) pauseHost(host string, clock *machineClock) {
+	f.record()
+	f.cluster.Network.Pause(host)
+	clock.setPaused(true)
+	time.Sleep(f.duration)
+	clock.setPaused(false)
+	f.cluster.Network.Resume(host)
+}
+
+func (f *fault) pauseNode() {
+	node := f.acquireNode()
+	node.Disk.SetStalled(true)
+	defer node.Disk.SetStalled(false)
+	f.pauseHost(node.Name, getClock(node))
+}
+
+func (f *fault) pauseClient() {
+	paused := f.acquireClient()
+	defer paused.blockCalls()()
+	time.Sleep(time.Nanosecond) // calls that have just been admitted start before the pause
+	f.pauseHost(paused.host, paused.clock)
+}
+
+func (f *fault) jumpWallClock() {
+	node := f.acquireNode()
+	offset := drawElement[time.Duration](f.random, -1, 1) * drawDuration(f.random, time.Second, 10000*time.Hour)
+	f.record("offset", offset)
+	getClock(node).setWallOffset(offset)
+}
+
+func (f *fault) stallDisk() {
+	node := f.acquireNode()
+	f.record()
+	node.Disk.SetStalled(true)
+	time.Sleep(f.duration)
+	node.Disk.SetStalled(false)
+}
+
+func (f *fault) fillDisk() {
+	node := f.acquireNode()
+	f.record()
+	node.Disk.SetCapacity(max(node.Disk.UsedBytes(), 1))
+	time.Sleep(f.duration)
+	node.Disk.SetCapacity(0)
+	if !node.IsRunning() { // a node that starts on a full disk may exit
+		f.logger.Warn("exited on a full disk", "node", node.Name, "error", node.Wait())
+		node.Start()
+	}
+}
+
+// failSync fails every sync of a node, which may exit, and then reboots it.
+func (f *fault) failSync() {
+	node := f.acquireNode()
+	f.record()
+	node.Disk.SetFault(func(operation memorydisk.Operation, _ string) error {
+		if operation == memorydisk.OperationSync {
+			return syscall.EIO
+		}
+		return nil
+	})
+	time.Sleep(f.duration)
+	node.LosePower()
+	node.Start()
+}
+
+// killManagerLeader strikes at the next cap, if one comes soon.
+func (f *fault) killManagerLeader() {
+	var leader *testcluster.Node
+	_ = f.callManagers(time.Second, func(ctx context.Context) error {
+		status, err := f.cluster.Admin.GetStatus(ctx)
+		for _, manager := range status.GetManagers() {
+			if manager.IsLeader {
+				leader = f.acquireFrom([]*testcluster.Node{f.cluster.GetNode(manager.Address)})
+			}
+		}
+		return err
+	})
+	if leader == nil {
+		return
+	}
+	select {
+	case <-f.routes.capped:
+	case <-time.After(2 * time.Second):
+	}
+	f.restartAfterEnd(leader, leader.Kill)
+}
+
+func (f *fault) drainServer() {
+	name := drawElement(f.random, f.listNodes(f.cluster.Servers())...).Name
+	if f.callManagers(time.Second, func(ctx context.Context) error { return f.cluster.Admin.DrainServer(ctx, name) }) == nil {
+		f.record("server", name)
+		time.Sleep(f.duration)
+	}
+	if err := f.callManagers(repairTimeout, func(ctx context.Context) error { return f.cluster.Admin.ResumeServer(ctx, name) }); err != nil {
+		f.t.Errorf("resume %s: %v", name, err)
+	}
+}
+
+func (f *fault) addServer() {
+	if f.acquireHost("new server") && len(f.cluster.Servers()) < maxServerCount {
+		f.record()
+		// The other faults of the round must not choose the server before it has started.
+		f.acquireHost(fmt.Sprintf("server-%d", len(f.cluster.Servers())))
+		f.cluster.AddServer()
+	}
+}
+
+func (f *fault) removeServer() {
+	if len(f.listNodes(f.cluster.Servers())) <= 3 || !f.requireRepair() {
+		return
+	}
+	node := f.acquireFrom(f.cluster.Servers())
+	f.record()
+	f.mutex.Lock()
+	f.removedNodes[node.Name] = true
+	f.mutex.Unlock()
+	if err := f.callManagers(progressTimeout, func(ctx context.Context) error { return f.cluster.Admin.RemoveServer(ctx, node.Name) }); err != nil {
+		f.t.Errorf("remove %s: %v", node.Name, err)
+	}
+	f.requireRepair()
+}
+
+// A lost disk counts against its groups until they are repaired, and two in one group exceed what is promised.
+// So the next two faults start from full replication, and no other fault starts until it is restored.
+
+// isolatePeer isolates another node of the same role until the returned function is called.
+func (f *fault) isolatePeer(node *testcluster.Node) (rejoin func()) {
+	peers := f.cluster.Servers()
+	if !slices.Contains(peers, node) {
+		peers = f.cluster.Managers()
+	}
+	peer := f.acquireFrom(peers)
+	f.cluster.Network.Isolate(peer.Name)
+	return func() { f.cluster.Network.Rejoin(peer.Name) }
+}
+
+// loseWrites makes node lose writes that only it and one peer have, and then leaves it alone with the replica
+// that lacks them. If node voted, the two would form a majority without those writes.
+func (f *fault) loseWrites(node *testcluster.Node, replaceDisk func()) {
+	rejoinLagging := f.isolatePeer(node)
+	time.Sleep(drawDuration(f.random, 300*time.Millisecond, 3*time.Second))
+	f.waitForBurst()
+	rejoinCurrent := f.isolatePeer(node)
+	f.record()
+	replaceDisk()
+	node.Start()
+	rejoinLagging()
+	time.Sleep(f.duration)
+	rejoinCurrent()
+	// The managers need a moment to notice a replaced store.
+	time.Sleep(2 * time.Second)
+	f.requireRepair()
+}
+
+func (f *fault) wipeDisk() {
+	if !f.requireRepair() {
+		return
+	}
+	node := f.acquireNode()
+	f.loseWrites(node, func() {
+		node.Kill()
+		node.Disk = memorydisk.New(f.random.Uint64())
+		node.Disk.SetSyncLatency(f.scenario.SyncTime)
+	})
+}
+
+// rollBackDisk restores a backup, with a reboot or without.
+func (f *fault) rollBackDisk() {
+	if !f.requireRepair() {
+		return
+	}
+	node := f.acquireNode()
+	backup := node.Disk.Clone()
+	f.mutex.Lock()
+	f.rolledBackNodes[node.Name] = true
+	f.mutex.Unlock()
+	f.loseWrites(node, func() {
+		if f.random.IntN(2) == 0 {
+			node.Kill()
+			node.Disk = node.Disk.RollBack(backup)
+		} else {
+			node.LosePower()
+			node.Disk, node.Clock = backup, newMachineClock(f.random)
+		}
+	})
+}

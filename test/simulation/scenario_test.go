@@ -1,0 +1,60 @@
+package simulation
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/store"
+)
+
+// scenario is the configuration that a seed selects. Its fields are exported for the log.
+type scenario struct {
+	ServerCount              int
+	NetworkDelay, SyncTime   time.Duration
+	FileSystem               client.FileSystemOptions
+	Store                    store.Tuning
+	RepairDelay              time.Duration
+	DisableLeaderLeases      bool
+	KeepDirectoriesTogether  bool
+	ClientTimeouts           [clientCount]time.Duration
+	BurstInterval, FaultTime time.Duration
+}
+
+const clientCount = 3
+
+func drawScenario(random *rand.Rand) scenario {
+	threshold := drawElement[uint64](random, 6, 12, 25, 60)
+	drawn := scenario{
+		ServerCount:  drawElement(random, 3, 3, 4, 5, 5, 6),
+		NetworkDelay: drawDuration(random, 100*time.Microsecond, 8*time.Millisecond),
+		SyncTime:     drawDuration(random, 100*time.Microsecond, 10*time.Millisecond),
+		FileSystem: client.FileSystemOptions{
+			PartitionThreshold: threshold, RangeSize: drawElement(random, threshold, 2*threshold, 1000), OpenPartitions: random.IntN(4),
+		},
+		Store: store.Tuning{
+			SegmentBytes:       drawElement[int64](random, 16<<10, 64<<10),
+			CheckpointLogBytes: drawElement[int64](random, 1<<10, 4<<10, 32<<10),
+			MaxLiveLogBytes:    drawElement[int64](random, 16<<10, 128<<10, 1<<20),
+		},
+		RepairDelay:             drawElement(random, 2*time.Second, 5*time.Second, time.Minute),
+		DisableLeaderLeases:     random.IntN(6) == 0,
+		KeepDirectoriesTogether: random.IntN(4) == 0,
+		BurstInterval:           drawElement(random, 150*time.Millisecond, 250*time.Millisecond),
+		FaultTime:               20 * time.Second,
+	}
+	for index := range drawn.ClientTimeouts {
+		drawn.ClientTimeouts[index] = drawElement(random, 300*time.Millisecond, 2*time.Second, 8*time.Second, 3*time.Minute)
+	}
+	return drawn
+}
+
+func drawElement[Element any](random *rand.Rand, elements ...Element) Element {
+	return elements[random.IntN(len(elements))]
+}
+
+// drawDuration is uniform in the logarithm, so that every timescale of the protocols is covered.
+func drawDuration(random *rand.Rand, minimum, maximum time.Duration) time.Duration {
+	return time.Duration(float64(minimum) * math.Pow(float64(maximum)/float64(minimum), random.Float64()))
+}

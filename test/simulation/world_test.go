@@ -1,0 +1,232 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/history"
+	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+)
+
+const (
+	fileSystemName = "simulation"
+	// progressTimeout bounds each step after the faults have ended. It covers the 20 s for which a rebooted
+	// node waits for silent witnesses, a lease, and the backoff of TCP after a cut.
+	progressTimeout = time.Minute
+	// repairTimeout bounds the return to full replication.
+	repairTimeout = 3 * time.Minute
+)
+
+// world is the cluster of one seed, with its clients and the state of its faults.
+type world struct {
+	t        *testing.T
+	scenario scenario
+	logger   *slog.Logger
+	cluster  *testcluster.Cluster
+	clients  []*simulatedClient
+	workload *history.Workload
+	frames   frameFaults
+	routes   routeChecker
+
+	mutex  sync.Mutex
+	random *rand.Rand
+	// busyHosts are the hosts that a fault controls.
+	busyHosts    map[string]bool
+	removedNodes map[string]bool
+	// rolledBackNodes may quarantine their stores.
+	rolledBackNodes map[string]bool
+	faultCounts     map[string]int
+}
+
+// simulatedClient is a history.Target whose process can be paused.
+type simulatedClient struct {
+	target     *history.ClientTarget
+	fileSystem *client.FileSystem
+	host       string
+	clock      *machineClock
+
+	mutex sync.Mutex
+	// resumed is nil unless new calls are blocked.
+	resumed chan struct{}
+}
+
+func (c *simulatedClient) Execute(ctx context.Context, inputs []history.Input) []history.Output {
+	return c.target.Execute(ctx, inputs)
+}
+
+// WaitUntilReady implements history.PausableTarget.
+func (c *simulatedClient) WaitUntilReady() {
+	c.mutex.Lock()
+	resumed := c.resumed
+	c.mutex.Unlock()
+	if resumed != nil {
+		<-resumed
+	}
+}
+
+// blockCalls makes new calls wait until the returned function is called.
+func (c *simulatedClient) blockCalls() (unblock func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.resumed = make(chan struct{})
+	return func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		close(c.resumed)
+		c.resumed = nil
+	}
+}
+
+func newLogger(output io.Writer) *slog.Logger {
+	startTime := time.Now()
+	options := &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey {
+			attribute.Value = slog.StringValue(fmt.Sprintf("%.6f", attribute.Value.Time().Sub(startTime).Seconds()))
+		}
+		return attribute
+	}}
+	if *isDebug {
+		options.Level = slog.LevelDebug
+	}
+	return slog.New(slog.NewTextHandler(output, options))
+}
+
+func startWorld(t *testing.T, seed uint64, log io.Writer) *world {
+	w := &world{
+		t: t, logger: newLogger(log), random: rand.New(rand.NewPCG(seed, 0)),
+		busyHosts: map[string]bool{}, removedNodes: map[string]bool{}, rolledBackNodes: map[string]bool{}, faultCounts: map[string]int{},
+	}
+	w.scenario = drawScenario(w.random)
+	w.frames.random, w.frames.rules = w.forkRandom(), map[string]*frameRule{}
+	w.routes.versions, w.routes.capped = map[uint64][]inodeRange{}, make(chan struct{})
+	w.logger.Info("starting", "seed", seed, "scenario", w.scenario)
+
+	config := testcluster.Config{ServerCount: w.scenario.ServerCount, Seed: seed, Logger: w.logger, WrapNetwork: w.frames.wrapNetwork}
+	config.PrepareNode = func(node *testcluster.Node) {
+		node.Clock = newMachineClock(w.forkRandom())
+		node.Disk.SetSyncLatency(w.scenario.SyncTime)
+	}
+	config.Manager.StoreTuning, config.Server.StoreTuning = w.scenario.Store, w.scenario.Store
+	config.Manager.RepairDelay, config.Manager.ObserveRoute = w.scenario.RepairDelay, w.routes.observeRoute
+	config.Manager.DisableLeaderLeases, config.Server.DisableLeaderLeases = w.scenario.DisableLeaderLeases, w.scenario.DisableLeaderLeases
+	config.Server.KeepDirectoriesWithParent = w.scenario.KeepDirectoriesTogether
+	w.cluster = testcluster.Start(t, config)
+	w.cluster.Network.SetDelay(w.scenario.NetworkDelay/4, w.scenario.NetworkDelay)
+	creator, _ := w.cluster.Dial(client.Config{})
+	_, err := creator.CreateFileSystem(t.Context(), fileSystemName, w.scenario.FileSystem)
+	require.NoError(t, err)
+
+	workloadConfig := history.Config{Seed: seed, GroupCount: 3, BurstInterval: w.scenario.BurstInterval}
+	for _, timeout := range w.scenario.ClientTimeouts {
+		added := &simulatedClient{clock: newMachineClock(w.forkRandom())}
+		var dialed *client.Client
+		dialed, added.host = w.cluster.Dial(client.Config{Timeout: timeout, Clock: added.clock})
+		added.fileSystem, err = dialed.OpenFileSystem(t.Context(), fileSystemName)
+		require.NoError(t, err)
+		added.target = history.NewClientTarget(added.fileSystem)
+		w.clients, workloadConfig.Targets = append(w.clients, added), append(workloadConfig.Targets, added)
+	}
+	w.workload, err = history.NewWorkload(workloadConfig)
+	require.NoError(t, err)
+	return w
+}
+
+func (w *world) forkRandom() *rand.Rand {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return rand.New(rand.NewPCG(w.random.Uint64(), w.random.Uint64()))
+}
+
+// run runs the workload under faults, and then requires progress, repair and a clean fsck.
+func (w *world) run() {
+	ctx, stopWorkload := context.WithCancel(w.t.Context())
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		w.workload.Run(ctx)
+	}()
+	w.injectFaults()
+	stopWorkload()
+	w.logger.Info("faults have ended")
+	select {
+	case <-finished:
+	case <-time.After(progressTimeout):
+		w.t.Errorf("calls are still in progress %v after the end of the faults", progressTimeout)
+		<-finished
+	}
+	w.requireProgress()
+	ctx, cancel := context.WithTimeout(w.t.Context(), progressTimeout)
+	defer cancel()
+	require.NoError(w.t, w.workload.ReadFinalState(ctx))
+	require.NoError(w.t, w.waitUntilRepaired(repairTimeout))
+	for _, node := range w.listNodes(w.cluster.Nodes()) {
+		w.checkRunning(node)
+	}
+	require.Empty(w.t, w.cluster.RequireConsistent().Warnings)
+}
+
+// requireProgress requires that each client can make a directory and a file in it.
+func (w *world) requireProgress() {
+	for _, c := range w.clients {
+		var lastErr error
+		for deadline, attempt := time.Now().Add(progressTimeout), 0; attempt == 0 || lastErr != nil; attempt++ {
+			require.True(w.t, time.Now().Before(deadline), "%s made no progress within %v of the end of the faults: %v", c.host, progressTimeout, lastErr)
+			path := fmt.Sprintf("/%s-%d", c.host, attempt)
+			if _, lastErr = c.fileSystem.Mkdir(w.t.Context(), path, 0o755); lastErr == nil {
+				_, lastErr = c.fileSystem.Create(w.t.Context(), path+"/file", 0o644)
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+}
+
+// waitUntilRepaired waits until every node is live and every group has all its replicas and no pending change.
+func (w *world) waitUntilRepaired(timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(w.t.Context(), timeout)
+	defer cancel()
+	var lastStatus fmt.Stringer
+	for ; ; time.Sleep(250 * time.Millisecond) {
+		status, err := w.cluster.Admin.GetStatus(ctx)
+		if err != nil {
+			return fmt.Errorf("the cluster is not repaired after %v; last status %v: %w", timeout, lastStatus, err)
+		}
+		lastStatus = status
+		isRepaired := int(status.LiveServerCount) == len(w.listNodes(w.cluster.Servers())) && status.ServerCount == status.LiveServerCount &&
+			len(status.Managers) == len(w.listNodes(w.cluster.Managers())) &&
+			status.CreatingPartitionCount+status.UnavailablePartitionCount+status.UnderReplicatedPartitionCount == 0 &&
+			status.MovingPartitionCount+status.DeletingReplicaCount == 0
+		for _, manager := range status.Managers {
+			isRepaired = isRepaired && manager.IsLive && manager.IsVoter
+		}
+		if isRepaired {
+			return nil
+		}
+	}
+}
+
+// listNodes returns those of nodes that have not been removed from the cluster.
+func (w *world) listNodes(nodes []*testcluster.Node) (members []*testcluster.Node) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, node := range nodes {
+		if !w.removedNodes[node.Name] {
+			members = append(members, node)
+		}
+	}
+	return members
+}
+
+func (w *world) checkRunning(node *testcluster.Node) {
+	if !node.IsRunning() {
+		w.t.Errorf("%s exited by itself: %v", node.Name, node.Wait())
+	}
+}
