@@ -25,6 +25,9 @@ const (
 	queryIntervalTicks = 5
 	// A leader steps down after maxNoQuorumTicks without a live majority.
 	maxNoQuorumTicks = 4
+	// A leader on a stalled disk waits minBlockedTicks for its own write. By then the followers have
+	// reported whether their disks are slow with the same entry.
+	minBlockedTicks = 7
 
 	// transferContext is how the library marks the vote requests that follow MsgTimeoutNow.
 	transferContext = "CampaignTransfer"
@@ -206,7 +209,11 @@ func (g *Group) tickLeader(b *burst) {
 	if l.noQuorumTicks++; g.hasLiveQuorum() {
 		l.noQuorumTicks = 0
 	}
-	if l.noQuorumTicks > maxNoQuorumTicks || g.host.isDiskStalled.Load() && g.hasFasterQuorum() {
+	if l.blockedTicks++; len(g.pendingWrites) == 0 {
+		l.blockedTicks = 0
+	}
+	isStalled := l.blockedTicks >= minBlockedTicks && g.host.isDiskStalled.Load()
+	if l.noQuorumTicks > maxNoQuorumTicks || isStalled && g.hasFasterQuorum() {
 		g.stepDown()
 		return
 	}

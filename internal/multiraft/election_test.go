@@ -68,13 +68,30 @@ func TestFailoverTime(t *testing.T) {
 func TestFollowerWithLongerLogCampaignsAtOnce(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		c.createGroups(1, c.nodes...)
-		c.nodes[1].crash()
+		c.waitForQuiescence(c.nodes...)
+		c.network.ResetConnections("node0", "node1")
+		c.network.Cut("node0", "node1")
 		c.mustIncrement(c.nodes[0], 3)
-		start := time.Now()
 		c.nodes[0].crash()
-		c.nodes[1].start()
+		c.waitUntil("the first voter campaigns", func() bool { return c.nodes[1].getStatistics().Campaigns > 0 })
+		start := time.Now()
 		require.Same(t, c.nodes[2], c.waitForLeader(c.nodes...))
-		require.Less(t, time.Since(start), 500*time.Millisecond)
+		require.Less(t, time.Since(start), campaignStagger)
+	})
+}
+
+func TestStarvedProcessLetsItsReadersRunBeforeItJudgesPeers(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.createGroups(1, c.nodes...)
+		c.waitForQuiescence(c.nodes...)
+		n := c.nodes[1]
+		n.pause()
+		time.Sleep(5 * time.Second)
+		n.clock.pausedAt.Store(0)
+		time.Sleep(2 * tickInterval)
+		require.False(t, n.host.Load().IsPeerDown(c.nodes[0].storeID))
+		time.Sleep(starvationThreshold + tickInterval)
+		require.True(t, n.host.Load().IsPeerDown(c.nodes[0].storeID))
 	})
 }
 

@@ -92,7 +92,9 @@ type leadership struct {
 	// isLeaseRevoked is set before MsgTimeoutNow is sent.
 	isLeaseRevoked bool
 	// isTicking is true while the heartbeats of a tick are sent.
-	isTicking     bool
+	isTicking bool
+	// blockedTicks counts consecutive ticks with a pending write.
+	blockedTicks  int
 	noQuorumTicks int
 	retainedIndex uint64
 }

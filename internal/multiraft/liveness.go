@@ -19,9 +19,11 @@ const (
 	// no peer for the same period.
 	starvationThreshold = 300 * time.Millisecond
 
-	// Peers are told when a sync has run for slowDiskThreshold. At stalledDiskThreshold, leaders yield
-	// to a majority that has not said so; a stall that all servers share causes no election.
+	// Peers are told when a sync has run for slowDiskThreshold, and for slowDiskPeriod afterwards. At
+	// stalledDiskThreshold, leaders yield to a majority that has not said so; a stall that all servers
+	// share causes no election.
 	slowDiskThreshold    = 300 * time.Millisecond
+	slowDiskPeriod       = 3 * time.Second
 	stalledDiskThreshold = time.Second
 )
 
@@ -40,7 +42,7 @@ func (h *Host) runLiveness() {
 	defer timer.Stop()
 	var peers []*peer
 	var awaitingTick []*Group
-	var tickAt, judgeAt time.Duration
+	var tickAt, judgeAt, slowUntil time.Duration
 	previous := h.clock.Now()
 	for {
 		select {
@@ -58,7 +60,10 @@ func (h *Host) runLiveness() {
 		if isTick {
 			tickAt = now + tickInterval
 			stall := h.store.GetSyncStall()
-			h.isDiskSlow.Store(stall >= slowDiskThreshold)
+			if stall >= slowDiskThreshold {
+				slowUntil = now + slowDiskPeriod
+			}
+			h.isDiskSlow.Store(now < slowUntil)
 			h.isDiskStalled.Store(stall >= stalledDiskThreshold)
 		}
 		h.mutex.Lock()
