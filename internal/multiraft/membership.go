@@ -231,9 +231,9 @@ func (g *Group) forceSoleVoter(b *burst, commands [][]byte) error {
 	term, index := g.term+forcedIncrement, g.lastIndex+1
 	var entries []*raftpb.Entry
 	if len(commands) > 0 {
-		batch := appendEntryHeader(nil, g.host.config.Clock.WallTime().UnixNano())
+		batch := appendEntryHeader(nil, g.host.clock.WallTime().UnixNano())
 		for _, command := range commands {
-			batch = append(appendIntegers(batch, uint64(len(command))), command...)
+			batch = appendBytes(batch, command)
 		}
 		entries, index = append(entries, &raftpb.Entry{Term: &term, Index: new(index), Data: batch}), index+1
 	}
