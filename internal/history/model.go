@@ -57,6 +57,8 @@ type progress struct {
 
 type state struct {
 	tree tree
+	// treeHash caches the hash of tree, or is zero.
+	treeHash uint64
 	// pending is sorted by id.
 	pending []progress
 }
@@ -127,6 +129,8 @@ type model struct {
 	minRetention time.Duration
 	// issuedNumbers were reported by creations, so none belongs to a node whose number is not known.
 	issuedNumbers map[uint64]bool
+	// scratch is the tree that an action changes. Most actions leave it equal to the current one.
+	scratch tree
 }
 
 // applyStep returns the state after a step, or nil if the step cannot take effect in current.
@@ -138,7 +142,7 @@ func (m *model) applyStep(current *state, next step) *state {
 		p = current.pending[position]
 	}
 	counts := c.getStepCounts()
-	result := state{tree: current.tree}
+	result := state{tree: current.tree, treeHash: current.treeHash}
 	switch {
 	case next.phase != actionPhase && next.index != p.stepCount[next.phase]:
 		return nil
@@ -146,13 +150,14 @@ func (m *model) applyStep(current *state, next step) *state {
 		return nil
 	case p.hasFailed:
 	case next.phase == actionPhase:
-		a := action{model: m, call: c, tree: slices.Clone(current.tree), index: next.index}
+		m.scratch = append(m.scratch[:0], current.tree...)
+		a := action{model: m, call: c, tree: m.scratch, index: next.index}
 		a.source, a.destination = p.getCursor(c, 0, a.tree), p.getCursor(c, 1, a.tree)
 		if errno := a.execute(); a.hasMismatch || !c.allowsErrno(errno) {
 			return nil
 		}
 		if !slices.Equal(a.tree, current.tree) {
-			result.tree = a.tree
+			result.tree, result.treeHash = slices.Clone(a.tree), 0
 		}
 	default:
 		if errno := p.advanceCursor(c, next.phase, current.tree); errno != 0 {
@@ -214,11 +219,15 @@ func (m *model) getSpecification() porcupine.Model {
 			a, b := first.(*state), second.(*state)
 			return slices.Equal(a.pending, b.pending) && slices.Equal(a.tree, b.tree)
 		},
-		Hash: func(current any) (hash uint64) {
-			for _, n := range current.(*state).tree {
-				hash += maphash.Comparable(seed, n)
+		Hash: func(value any) uint64 {
+			current := value.(*state)
+			if current.treeHash == 0 {
+				for _, n := range current.tree {
+					current.treeHash += maphash.Comparable(seed, n)
+				}
 			}
-			for _, p := range current.(*state).pending {
+			hash := current.treeHash
+			for _, p := range current.pending {
 				hash += maphash.Comparable(seed, p)
 			}
 			return hash

@@ -112,7 +112,7 @@ func (a *Applier) decode(encoded []byte) error {
 }
 
 func (a *Applier) applyMutation(p *Partition, entry Entry) Outcome {
-	if disposition := p.checkOwnership(a.mutation.Inode); disposition != Done {
+	if disposition := p.CheckOwnership(a.mutation.Inode); disposition != Done {
 		return Outcome{Disposition: disposition}
 	}
 	if outcome, isAnswered := p.CheckSession(&a.session); isAnswered {

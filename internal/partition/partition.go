@@ -53,8 +53,8 @@ func (p *Partition) Owns(number uint64) bool {
 	return number >= p.assignment.GetStart() && number < p.assignment.GetAllocationLimit()
 }
 
-// checkOwnership returns the refusal for a request about number, or Done.
-func (p *Partition) checkOwnership(number uint64) Disposition {
+// CheckOwnership returns the refusal for a request about number, or Done.
+func (p *Partition) CheckOwnership(number uint64) Disposition {
 	switch {
 	case p.assignment == nil:
 		return NoRange

@@ -18,7 +18,7 @@ func (p *Partition) NewView() View { return View{partition: p} }
 
 // Read executes a read in the view's partition. The response is meaningful only if it returns Done.
 func (v *View) Read(caller *pb.Credentials, read *pb.Read, response *pb.Response) Disposition {
-	if disposition := v.partition.checkOwnership(read.Inode); disposition != Done {
+	if disposition := v.partition.CheckOwnership(read.Inode); disposition != Done {
 		return disposition
 	}
 	v.partition.tables.Read(v, caller, read, response)
@@ -27,7 +27,7 @@ func (v *View) Read(caller *pb.Credentials, read *pb.Read, response *pb.Response
 
 // Fetch reads an inode or a dentry for a transaction, without a permission check.
 func (v *View) Fetch(key *pb.LeaseKey, response *pb.Response) Disposition {
-	if disposition := v.partition.checkOwnership(key.Parent); disposition != Done {
+	if disposition := v.partition.CheckOwnership(key.Parent); disposition != Done {
 		return disposition
 	}
 	if len(key.Name) > 0 {

@@ -98,7 +98,15 @@ func (t *transaction) addRemoteStep(partitionID uint64, step *pb.Step) {
 
 func (d *Driver) attempt(ctx context.Context, command *pb.PartitionCommand, guard *leaseGuard) (outcome partition.Outcome, err error) {
 	var isAnswered bool
-	d.replica.Inspect(func(state *partition.Partition) { outcome, isAnswered = state.CheckSession(command.Session) })
+	d.replica.Inspect(func(state *partition.Partition) {
+		// Only the owner of the parent may coordinate: it holds the client's result, and its plan allocates.
+		// It owns the number for good, so the decision need not check again.
+		if outcome.Disposition = state.CheckOwnership(command.Mutation.Inode); outcome.Disposition != partition.Done {
+			isAnswered = true
+			return
+		}
+		outcome, isAnswered = state.CheckSession(command.Session)
+	})
 	if isAnswered {
 		return outcome, nil
 	}

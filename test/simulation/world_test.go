@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/history"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
 const (
@@ -197,7 +199,7 @@ func (w *world) waitUntilRepaired(timeout time.Duration) error {
 	for ; ; time.Sleep(250 * time.Millisecond) {
 		status, err := w.cluster.Admin.GetStatus(ctx)
 		if err != nil {
-			return fmt.Errorf("the cluster is not repaired after %v; last status %v: %w", timeout, lastStatus, err)
+			return fmt.Errorf("the cluster is not repaired after %v; last status %v%s: %w", timeout, lastStatus, w.describePartitions(), err)
 		}
 		lastStatus = status
 		isRepaired := int(status.LiveServerCount) == len(w.listNodes(w.cluster.Servers())) && status.ServerCount == status.LiveServerCount &&
@@ -211,6 +213,20 @@ func (w *world) waitUntilRepaired(timeout time.Duration) error {
 			return nil
 		}
 	}
+}
+
+// describePartitions lists the partitions that lack a leader or a live replica, or have a learner.
+func (w *world) describePartitions() (description string) {
+	ctx, cancel := context.WithTimeout(w.t.Context(), time.Second)
+	defer cancel()
+	list, _ := w.cluster.Admin.ListPartitions(ctx, fileSystemName)
+	for _, partition := range list.GetPartitions() {
+		isDegraded := func(replica *pb.ReplicaInfo) bool { return !replica.IsLive || replica.Member.IsLearner }
+		if partition.LeaderName == "" || slices.ContainsFunc(partition.Replicas, isDegraded) {
+			description += "\n" + partition.String()
+		}
+	}
+	return description
 }
 
 // listNodes returns those of nodes that have not been removed from the cluster.

@@ -1,0 +1,60 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+)
+
+// These tests fix the interleavings of bugs that random seeds found. See journal/fault-testing.md.
+
+func runCluster(t *testing.T, config testcluster.Config, test func(t *testing.T, cluster *testcluster.Cluster)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) { test(t, testcluster.Start(t, config)) })
+}
+
+func createFileSystem(t *testing.T, cluster *testcluster.Cluster, options client.FileSystemOptions) *client.FileSystem {
+	dialed, _ := cluster.Dial(client.Config{})
+	fileSystem, err := dialed.CreateFileSystem(t.Context(), fileSystemName, options)
+	require.NoError(t, err)
+	return fileSystem
+}
+
+func openFileSystem(t *testing.T, cluster *testcluster.Cluster) *client.FileSystem {
+	dialed, _ := cluster.Dial(client.Config{})
+	fileSystem, err := dialed.OpenFileSystem(t.Context(), fileSystemName)
+	require.NoError(t, err)
+	return fileSystem
+}
+
+// makeDirectories returns the inode numbers of the new directories.
+func makeDirectories(t *testing.T, fileSystem *client.FileSystem, count int) (inodes []uint64) {
+	for index := range count {
+		info, err := fileSystem.Mkdir(t.Context(), fmt.Sprintf("/d%d", index), 0o755)
+		require.NoError(t, err)
+		inodes = append(inodes, info.Inode)
+		time.Sleep(50 * time.Millisecond)
+	}
+	return inodes
+}
+
+func TestFormerTailDoesNotCoordinateMkdirInAnotherRange(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		current := createFileSystem(t, cluster, client.FileSystemOptions{PartitionThreshold: 4, RangeSize: 100, OpenPartitions: 1})
+		stale := openFileSystem(t, cluster)
+		// The parent is in neither the former tail nor the open partition.
+		parent := makeDirectories(t, current, 20)[9]
+		created, err := stale.MkdirAt(t.Context(), parent, "child", 0o755)
+		require.NoError(t, err)
+		found, err := current.LookupAt(t.Context(), parent, "child")
+		require.NoError(t, err)
+		require.Equal(t, created.Inode, found.Inode)
+		cluster.RequireConsistent()
+	})
+}
