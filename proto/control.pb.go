@@ -771,9 +771,11 @@ func (x *HeartbeatRequest) GetIsUrgent() bool {
 
 // ManagerBootstrap is the first configuration of the managers' group. Only a listed store starts as a voter.
 type ManagerBootstrap struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"varint,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Group         *GroupDescriptor       `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"varint,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Group     *GroupDescriptor       `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	// The cluster existed before, and the group serves only after it has the state from the servers.
+	IsRebuild     bool `protobuf:"varint,3,opt,name=is_rebuild,json=isRebuild,proto3" json:"is_rebuild,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,6 +822,13 @@ func (x *ManagerBootstrap) GetGroup() *GroupDescriptor {
 		return x.Group
 	}
 	return nil
+}
+
+func (x *ManagerBootstrap) GetIsRebuild() bool {
+	if x != nil {
+		return x.IsRebuild
+	}
+	return false
 }
 
 type ManagerProbe struct {
@@ -1164,12 +1173,11 @@ type ServerInventory struct {
 	Server    *ServerRecord          `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
 	ClusterId uint64                 `protobuf:"varint,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The highest ServerHeartbeatResult.term and address_version that the server has seen.
-	Term           uint64               `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	AddressVersion uint64               `protobuf:"varint,4,opt,name=address_version,json=addressVersion,proto3" json:"address_version,omitempty"`
-	Replicas       []*InventoryReplica  `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	Routes         []*RouteSubscription `protobuf:"bytes,6,rep,name=routes,proto3" json:"routes,omitempty"`
+	Term           uint64              `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	AddressVersion uint64              `protobuf:"varint,4,opt,name=address_version,json=addressVersion,proto3" json:"address_version,omitempty"`
+	Replicas       []*InventoryReplica `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Zero on the last page.
-	NextId        uint64 `protobuf:"varint,7,opt,name=next_id,json=nextId,proto3" json:"next_id,omitempty"`
+	NextId        uint64 `protobuf:"varint,6,opt,name=next_id,json=nextId,proto3" json:"next_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1235,13 +1243,6 @@ func (x *ServerInventory) GetAddressVersion() uint64 {
 func (x *ServerInventory) GetReplicas() []*InventoryReplica {
 	if x != nil {
 		return x.Replicas
-	}
-	return nil
-}
-
-func (x *ServerInventory) GetRoutes() []*RouteSubscription {
-	if x != nil {
-		return x.Routes
 	}
 	return nil
 }
@@ -1317,11 +1318,13 @@ const file_control_proto_rawDesc = "" +
 	"\x12released_store_ids\x18\n" +
 	" \x03(\x04R\x10releasedStoreIds\"/\n" +
 	"\x10HeartbeatRequest\x12\x1b\n" +
-	"\tis_urgent\x18\x01 \x01(\bR\bisUrgent\"a\n" +
+	"\tis_urgent\x18\x01 \x01(\bR\bisUrgent\"\x80\x01\n" +
 	"\x10ManagerBootstrap\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12.\n" +
-	"\x05group\x18\x02 \x01(\v2\x18.rangefs.GroupDescriptorR\x05group\"|\n" +
+	"\x05group\x18\x02 \x01(\v2\x18.rangefs.GroupDescriptorR\x05group\x12\x1d\n" +
+	"\n" +
+	"is_rebuild\x18\x03 \x01(\bR\tisRebuild\"|\n" +
 	"\fManagerProbe\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x127\n" +
@@ -1347,16 +1350,15 @@ const file_control_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\v2\x18.rangefs.GroupDescriptorR\x05group\x12<\n" +
 	"\n" +
 	"assignment\x18\x02 \x01(\v2\x1c.rangefs.PartitionAssignmentR\n" +
-	"assignment\"\xa0\x02\n" +
+	"assignment\"\xec\x01\n" +
 	"\x0fServerInventory\x12-\n" +
 	"\x06server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordR\x06server\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x04R\tclusterId\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12'\n" +
 	"\x0faddress_version\x18\x04 \x01(\x04R\x0eaddressVersion\x125\n" +
-	"\breplicas\x18\x05 \x03(\v2\x19.rangefs.InventoryReplicaR\breplicas\x122\n" +
-	"\x06routes\x18\x06 \x03(\v2\x1a.rangefs.RouteSubscriptionR\x06routes\x12\x17\n" +
-	"\anext_id\x18\a \x01(\x04R\x06nextId*\xd1\x02\n" +
+	"\breplicas\x18\x05 \x03(\v2\x19.rangefs.InventoryReplicaR\breplicas\x12\x17\n" +
+	"\anext_id\x18\x06 \x01(\x04R\x06nextId*\xd1\x02\n" +
 	"\x0fInstructionKind\x12 \n" +
 	"\x1cINSTRUCTION_KIND_UNSPECIFIED\x10\x00\x12#\n" +
 	"\x1fINSTRUCTION_KIND_CREATE_REPLICA\x10\x01\x12\x1f\n" +
@@ -1435,12 +1437,11 @@ var file_control_proto_depIdxs = []int32{
 	22, // 22: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
 	19, // 23: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
 	15, // 24: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
-	2,  // 25: rangefs.ServerInventory.routes:type_name -> rangefs.RouteSubscription
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

@@ -257,6 +257,7 @@ func (m *ManagerBootstrap) CloneVT() *ManagerBootstrap {
 	r := new(ManagerBootstrap)
 	r.ClusterId = m.ClusterId
 	r.Group = m.Group.CloneVT()
+	r.IsRebuild = m.IsRebuild
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -400,13 +401,6 @@ func (m *ServerInventory) CloneVT() *ServerInventory {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Replicas = tmpContainer
-	}
-	if rhs := m.Routes; rhs != nil {
-		tmpContainer := make([]*RouteSubscription, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Routes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -808,6 +802,9 @@ func (this *ManagerBootstrap) EqualVT(that *ManagerBootstrap) bool {
 	if !this.Group.EqualVT(that.Group) {
 		return false
 	}
+	if this.IsRebuild != that.IsRebuild {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -999,23 +996,6 @@ func (this *ServerInventory) EqualVT(that *ServerInventory) bool {
 			}
 			if q == nil {
 				q = &InventoryReplica{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if len(this.Routes) != len(that.Routes) {
-		return false
-	}
-	for i, vx := range this.Routes {
-		vy := that.Routes[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &RouteSubscription{}
-			}
-			if q == nil {
-				q = &RouteSubscription{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -1722,6 +1702,16 @@ func (m *ManagerBootstrap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRebuild {
+		i--
+		if m.IsRebuild {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Group != nil {
 		size, err := m.Group.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2080,19 +2070,7 @@ func (m *ServerInventory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.NextId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextId))
 		i--
-		dAtA[i] = 0x38
-	}
-	if len(m.Routes) > 0 {
-		for iNdEx := len(m.Routes) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Routes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x32
-		}
+		dAtA[i] = 0x30
 	}
 	if len(m.Replicas) > 0 {
 		for iNdEx := len(m.Replicas) - 1; iNdEx >= 0; iNdEx-- {
@@ -2403,6 +2381,9 @@ func (m *ManagerBootstrap) SizeVT() (n int) {
 		l = m.Group.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsRebuild {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2540,12 +2521,6 @@ func (m *ServerInventory) SizeVT() (n int) {
 	}
 	if len(m.Replicas) > 0 {
 		for _, e := range m.Replicas {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.Routes) > 0 {
-		for _, e := range m.Routes {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -4410,6 +4385,26 @@ func (m *ManagerBootstrap) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRebuild", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRebuild = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5347,40 +5342,6 @@ func (m *ServerInventory) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			iNdEx = postIndex
 		case 6:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Routes", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Routes = append(m.Routes, &RouteSubscription{})
-			if err := m.Routes[len(m.Routes)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NextId", wireType)
 			}

@@ -1021,6 +1021,7 @@ type ManagerCommand struct {
 	//	*ManagerCommand_MoveReplica
 	//	*ManagerCommand_ConfirmDeletion
 	//	*ManagerCommand_SkipGrantedRange
+	//	*ManagerCommand_LoadRebuiltState
 	Operation     isManagerCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1189,6 +1190,15 @@ func (x *ManagerCommand) GetSkipGrantedRange() uint64 {
 	return 0
 }
 
+func (x *ManagerCommand) GetLoadRebuiltState() []byte {
+	if x != nil {
+		if x, ok := x.Operation.(*ManagerCommand_LoadRebuiltState); ok {
+			return x.LoadRebuiltState
+		}
+	}
+	return nil
+}
+
 type isManagerCommand_Operation interface {
 	isManagerCommand_Operation()
 }
@@ -1253,6 +1263,11 @@ type ManagerCommand_SkipGrantedRange struct {
 	SkipGrantedRange uint64 `protobuf:"varint,14,opt,name=skip_granted_range,json=skipGrantedRange,proto3,oneof"`
 }
 
+type ManagerCommand_LoadRebuiltState struct {
+	// A gzip-compressed ManagerCheckpoint that was rebuilt from the servers. It replaces an empty state.
+	LoadRebuiltState []byte `protobuf:"bytes,15,opt,name=load_rebuilt_state,json=loadRebuiltState,proto3,oneof"`
+}
+
 func (*ManagerCommand_RegisterServer) isManagerCommand_Operation() {}
 
 func (*ManagerCommand_SetServerState) isManagerCommand_Operation() {}
@@ -1280,6 +1295,8 @@ func (*ManagerCommand_MoveReplica) isManagerCommand_Operation() {}
 func (*ManagerCommand_ConfirmDeletion) isManagerCommand_Operation() {}
 
 func (*ManagerCommand_SkipGrantedRange) isManagerCommand_Operation() {}
+
+func (*ManagerCommand_LoadRebuiltState) isManagerCommand_Operation() {}
 
 var File_manager_state_proto protoreflect.FileDescriptor
 
@@ -1369,7 +1386,7 @@ const file_manager_state_proto_rawDesc = "" +
 	"\x13outgoing_replica_id\x18\x04 \x01(\x04R\x11outgoingReplicaId\"Z\n" +
 	"\x11ServerStateChange\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12*\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x14.rangefs.ServerStateR\x05state\"\xc6\a\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x14.rangefs.ServerStateR\x05state\"\xf6\a\n" +
 	"\x0eManagerCommand\x12@\n" +
 	"\x0fregister_server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordH\x00R\x0eregisterServer\x12F\n" +
 	"\x10set_server_state\x18\x02 \x01(\v2\x1a.rangefs.ServerStateChangeH\x00R\x0esetServerState\x129\n" +
@@ -1387,7 +1404,8 @@ const file_manager_state_proto_rawDesc = "" +
 	"\x14update_configuration\x18\v \x01(\v2\x1c.rangefs.ConfigurationUpdateH\x00R\x13updateConfiguration\x129\n" +
 	"\fmove_replica\x18\f \x01(\v2\x14.rangefs.ReplicaMoveH\x00R\vmoveReplica\x12E\n" +
 	"\x10confirm_deletion\x18\r \x01(\v2\x18.rangefs.ReplicaDeletionH\x00R\x0fconfirmDeletion\x12.\n" +
-	"\x12skip_granted_range\x18\x0e \x01(\x04H\x00R\x10skipGrantedRangeB\v\n" +
+	"\x12skip_granted_range\x18\x0e \x01(\x04H\x00R\x10skipGrantedRange\x12.\n" +
+	"\x12load_rebuilt_state\x18\x0f \x01(\fH\x00R\x10loadRebuiltStateB\v\n" +
 	"\toperationB0Z.github.com/mulberry-render-works/rangefs/protob\x06proto3"
 
 var (
@@ -1479,6 +1497,7 @@ func file_manager_state_proto_init() {
 		(*ManagerCommand_MoveReplica)(nil),
 		(*ManagerCommand_ConfirmDeletion)(nil),
 		(*ManagerCommand_SkipGrantedRange)(nil),
+		(*ManagerCommand_LoadRebuiltState)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -485,6 +485,19 @@ func (m *ManagerCommand_SkipGrantedRange) CloneVT() isManagerCommand_Operation {
 	return r
 }
 
+func (m *ManagerCommand_LoadRebuiltState) CloneVT() isManagerCommand_Operation {
+	if m == nil {
+		return (*ManagerCommand_LoadRebuiltState)(nil)
+	}
+	r := new(ManagerCommand_LoadRebuiltState)
+	if rhs := m.LoadRebuiltState; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.LoadRebuiltState = tmpBytes
+	}
+	return r
+}
+
 func (this *ServerRecord) EqualVT(that *ServerRecord) bool {
 	if this == that {
 		return true
@@ -1338,6 +1351,23 @@ func (this *ManagerCommand_SkipGrantedRange) EqualVT(thatIface isManagerCommand_
 		return false
 	}
 	if this.SkipGrantedRange != that.SkipGrantedRange {
+		return false
+	}
+	return true
+}
+
+func (this *ManagerCommand_LoadRebuiltState) EqualVT(thatIface isManagerCommand_Operation) bool {
+	that, ok := thatIface.(*ManagerCommand_LoadRebuiltState)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if string(this.LoadRebuiltState) != string(that.LoadRebuiltState) {
 		return false
 	}
 	return true
@@ -2560,6 +2590,20 @@ func (m *ManagerCommand_SkipGrantedRange) MarshalToSizedBufferVT(dAtA []byte) (i
 	dAtA[i] = 0x70
 	return len(dAtA) - i, nil
 }
+func (m *ManagerCommand_LoadRebuiltState) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ManagerCommand_LoadRebuiltState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.LoadRebuiltState)
+	copy(dAtA[i:], m.LoadRebuiltState)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LoadRebuiltState)))
+	i--
+	dAtA[i] = 0x7a
+	return len(dAtA) - i, nil
+}
 func (m *ServerRecord) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3111,6 +3155,16 @@ func (m *ManagerCommand_SkipGrantedRange) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 1 + protohelpers.SizeOfVarint(uint64(m.SkipGrantedRange))
+	return n
+}
+func (m *ManagerCommand_LoadRebuiltState) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.LoadRebuiltState)
+	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
 func (m *ServerRecord) UnmarshalVT(dAtA []byte) error {
@@ -6035,6 +6089,39 @@ func (m *ManagerCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Operation = &ManagerCommand_SkipGrantedRange{SkipGrantedRange: v}
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoadRebuiltState", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			v := make([]byte, postIndex-iNdEx)
+			copy(v, dAtA[iNdEx:postIndex])
+			m.Operation = &ManagerCommand_LoadRebuiltState{LoadRebuiltState: v}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

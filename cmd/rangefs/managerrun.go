@@ -25,6 +25,8 @@ address of each. To add one later, start it with an empty data directory and the
 	flags := command.Flags()
 	flags.DurationVar(&config.RepairDelay, "repair-delay", manager.DefaultRepairDelay, "how long a server must be down before its replicas are rebuilt")
 	flags.BoolVar(&config.DisableBalancing, "disable-balancing", false, "do not move replicas or leaders only to even out the servers")
+	flags.StringSliceVar(&config.RebuildFrom, "rebuild-from", nil,
+		"after the permanent loss of the managers: addresses of servers from which one new manager rebuilds the cluster's state")
 	return completeDaemonCommand(options, command, func(ctx context.Context, environment node.Environment, nodeConfig node.Config) error {
 		if config.RepairDelay <= 0 {
 			return newUsageError("--repair-delay is %s: expected a positive duration", config.RepairDelay)

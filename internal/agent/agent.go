@@ -19,6 +19,8 @@ import (
 type Partitions interface {
 	// GetReport returns a new report of the local replica, or nil if it is not loaded.
 	GetReport(partitionID uint64) *pb.PartitionReport
+	// GetAssignment returns the assignment that the local replica has applied, or nil.
+	GetAssignment(partitionID uint64) *pb.PartitionAssignment
 	// Assign commits assignment in a partition that this server leads.
 	Assign(ctx context.Context, partitionID uint64, assignment *pb.PartitionAssignment) error
 	// TransferLeadership revokes the partition's leases and passes its leadership to replicaID.
@@ -43,6 +45,8 @@ type Agent struct {
 	// refreshes holds the file systems whose route is to be fetched.
 	refreshes chan *FileSystem
 	tasks     sync.WaitGroup
+	// term and addressVersion are the highest that the managers have stated.
+	term, addressVersion atomic.Uint64
 	// client is set by Run, and used only by its goroutines.
 	client *admin.Client
 
@@ -60,6 +64,7 @@ func New(config Config) *Agent {
 	rpc.HandleCall(a.Node.Server, rpc.Method(pb.Method_METHOD_GET_ROUTE), rpc.AllRoles(), a.getRoute)
 	managers := []rpc.Role{rpc.RoleManager}
 	rpc.HandleCall(a.Node.Server, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_RECOVER_REPLICA), managers, a.recoverReplica)
+	rpc.HandleCall(a.Node.Server, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_GET_INVENTORY), managers, a.getInventory)
 	return a
 }
 

@@ -42,11 +42,10 @@ type heartbeatLoop struct {
 	reporter        reporter
 	runID, sequence uint64
 	// isReset is true if the next reports start from nothing.
-	isReset              bool
-	term, addressVersion uint64
-	managers             []string
-	quarantinedIDs       []uint64
-	isRegistered         bool
+	isReset        bool
+	managers       []string
+	quarantinedIDs []uint64
+	isRegistered   bool
 
 	updateInterval time.Duration
 	// sendTime is that of the last heartbeat. The next one is sent at dueTime even without changes.
@@ -129,13 +128,17 @@ func (l *heartbeatLoop) sendIfDue(ctx context.Context, isNotified bool) error {
 	return l.applyResult(ctx, result)
 }
 
+func (a *Agent) describeServer() *pb.ServerRecord {
+	address := a.Node.AdvertiseAddress
+	return &pb.ServerRecord{StoreId: a.Node.Store.StoreID(), Name: cmp.Or(a.Node.Name, address), Address: address, Zone: a.Zone, Host: a.HostName}
+}
+
 func (l *heartbeatLoop) sendHeartbeat(ctx context.Context, heartbeat *pb.ServerHeartbeat) (*pb.ServerHeartbeatResult, error) {
 	l.sequence++
-	address := l.Node.AdvertiseAddress
-	heartbeat.Server = &pb.ServerRecord{StoreId: l.Node.Store.StoreID(), Name: cmp.Or(l.Node.Name, address), Address: address, Zone: l.Zone, Host: l.HostName}
+	heartbeat.Server = l.describeServer()
 	heartbeat.WalSequence, heartbeat.RunId, heartbeat.Sequence = l.Node.Store.SyncedSequence(), l.runID, l.sequence
 	heartbeat.IsReset, l.isReset = l.isReset, false
-	heartbeat.AddressVersion, heartbeat.QuarantinedStoreIds = l.addressVersion, l.quarantinedIDs
+	heartbeat.AddressVersion, heartbeat.QuarantinedStoreIds = l.addressVersion.Load(), l.quarantinedIDs
 	heartbeat.Subscriptions = l.reporter.listSubscriptions()
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
@@ -179,14 +182,16 @@ func (l *heartbeatLoop) applyResult(ctx context.Context, result *pb.ServerHeartb
 		l.reporter.forgetBaseline()
 		return nil
 	}
-	if result.Term < l.term {
+	if result.Term < l.term.Load() {
 		return nil
 	}
 	if !l.isRegistered {
 		l.client.LearnManagers(result.ManagerAddresses)
 		l.Node.Logger.Info("registered with the managers", "cluster_id", result.ClusterId)
 	}
-	l.isRegistered, l.term, l.addressVersion = true, result.Term, result.AddressVersion
+	l.isRegistered = true
+	l.term.Store(result.Term)
+	l.addressVersion.Store(result.AddressVersion)
 	l.updateInterval = time.Duration(result.UpdateIntervalNanoseconds)
 	for _, member := range result.MovedStores {
 		l.Host.SetAddress(member.StoreId, member.Address)

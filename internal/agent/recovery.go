@@ -1,9 +1,12 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
+	"github.com/mulberry-render-works/rangefs/internal/multiraft"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -25,4 +28,24 @@ func (a *Agent) recoverReplica(ctx context.Context, _ *rpc.Peer, request *pb.Rep
 		return nil, err
 	}
 	return recovery, a.Host.ForceMembers(ctx, request.PartitionId, command)
+}
+
+// getInventory describes the local replicas, in the order of their partition ids, to a manager that
+// rebuilds its state.
+func (a *Agent) getInventory(ctx context.Context, _ *rpc.Peer, request *pb.PageRequest) (*pb.ServerInventory, error) {
+	if err := a.Host.WaitLoaded(ctx); err != nil {
+		return nil, err
+	}
+	inventory := &pb.ServerInventory{Server: a.describeServer(), ClusterId: a.Node.Store.ClusterID(),
+		Term: a.term.Load(), AddressVersion: a.addressVersion.Load()}
+	groups := slices.DeleteFunc(a.Host.Groups(), func(group *multiraft.Group) bool { return group.ID() < request.FirstId })
+	slices.SortFunc(groups, func(a, b *multiraft.Group) int { return cmp.Compare(a.ID(), b.ID()) })
+	if len(groups) > maxReports {
+		groups, inventory.NextId = groups[:maxReports], groups[maxReports].ID()
+	}
+	for _, group := range groups {
+		inventory.Replicas = append(inventory.Replicas,
+			&pb.InventoryReplica{Group: group.Status().Descriptor, Assignment: a.Partitions.GetAssignment(group.ID())})
+	}
+	return inventory, nil
 }

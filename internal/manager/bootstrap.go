@@ -81,6 +81,9 @@ func (m *manager) joinCluster(ctx context.Context) error {
 // findBootstrap waits for the record of an existing cluster, or else for an answer from every
 // configured manager. All managers derive the same record from those answers.
 func (m *manager) findBootstrap(ctx context.Context) (*pb.ManagerBootstrap, error) {
+	if len(m.config.RebuildFrom) > 0 {
+		return m.startRebuild(ctx)
+	}
 	nextLogTime := m.node.Clock.Now() + probeLogInterval
 	for {
 		probes, err := m.probeManagers(ctx)

@@ -9,7 +9,6 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
 	"github.com/mulberry-render-works/rangefs/internal/placement"
-	"github.com/mulberry-render-works/rangefs/internal/rpc"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -59,7 +58,7 @@ type partitionSet map[uint64]*partition
 type server struct {
 	*state.Server
 	// conn carried the last heartbeat. It is nil until the first one.
-	conn *rpc.ServerConn
+	conn connection
 	// requested is the most urgent HeartbeatRequest since the last heartbeat.
 	requested       urgency
 	heartbeatTime   time.Duration
@@ -155,7 +154,7 @@ func newController(config *Config, committed *state.State, clock clock.Clock, lo
 	now := clock.Now()
 	c := &controller{config: config, state: committed, clock: clock, logger: logger, term: term, startTime: now, tickTime: now, reviewTime: now,
 		servers: map[uint64]*server{}, fileSystems: map[uint64]*fileSystem{}, partitions: map[uint64]*partition{},
-		managerReports: map[uint64]managerReport{}, placement: placement.NewCluster(), openVersion: term << 32,
+		managerReports: map[uint64]managerReport{}, placement: placement.NewCluster(), openVersion: term << 24,
 		changedPartitions: partitionSet{}, changedFileSystems: map[uint64]*fileSystem{}, waitingPartitions: partitionSet{}}
 	for id := range committed.Servers {
 		c.mirrorServer(id)

@@ -112,7 +112,7 @@ func (c *controller) checkRegistration(heartbeat *pb.ServerHeartbeat) (bool, err
 	return false, nil
 }
 
-func (c *controller) processHeartbeat(conn *rpc.ServerConn, heartbeat *pb.ServerHeartbeat) *pb.ServerHeartbeatResult {
+func (c *controller) processHeartbeat(conn connection, heartbeat *pb.ServerHeartbeat) *pb.ServerHeartbeatResult {
 	s := c.servers[heartbeat.Server.StoreId]
 	result := &pb.ServerHeartbeatResult{Term: c.term}
 	isSameRun := heartbeat.RunId == s.runID

@@ -18,9 +18,15 @@ const (
 	urgencyInstruction
 )
 
+// connection is the part of an rpc.ServerConn that the controller uses.
+type connection interface {
+	Push(rpc.Message)
+	IsClosed() bool
+}
+
 // push is a HeartbeatRequest that the reconciler sends after it has released the mutex.
 type push struct {
-	conn    *rpc.ServerConn
+	conn    connection
 	urgency urgency
 }
 

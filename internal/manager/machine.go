@@ -2,7 +2,6 @@ package manager
 
 import (
 	"context"
-	"fmt"
 	"io"
 
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
@@ -55,15 +54,7 @@ func (s stateMachine) Snapshot() multiraft.Snapshot {
 }
 
 func (s stateMachine) Restore(reader io.Reader) error {
-	encoded, err := io.ReadAll(reader)
-	if err != nil {
-		return err
-	}
-	var checkpoint pb.ManagerCheckpoint
-	if err := checkpoint.UnmarshalVT(encoded); err != nil {
-		return fmt.Errorf("decode the manager checkpoint: %w", err)
-	}
-	restored, err := state.Restore(&checkpoint)
+	restored, err := state.Read(reader)
 	if err != nil {
 		return err
 	}

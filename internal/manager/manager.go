@@ -44,6 +44,11 @@ type Config struct {
 	// gains a fixed layout, for a test or while a fault is investigated. It is off because a new or
 	// restarted server then stays underused. See journal/placement-and-repair.md.
 	DisableBalancing bool
+	// RebuildFrom holds addresses of servers. If it is set, a manager with an empty data directory
+	// takes over their cluster and rebuilds its state from them. It is off because the lost managers
+	// must never run again, and some settings are lost. Turn it on, for one manager, only after the
+	// permanent loss of a majority of the managers. See journal/explicit-recovery.md.
+	RebuildFrom []string
 	// ObserveRoute, for tests, receives the route of a file system after each command that may have
 	// changed it. It must not block.
 	ObserveRoute func(fileSystemID uint64, table *route.Table)
@@ -105,6 +110,9 @@ func serveNode(ctx context.Context, n *node.Node, config Config) error {
 		return err
 	}
 	if err := m.joinCluster(ctx); err != nil {
+		return err
+	}
+	if err := m.finishRebuild(ctx); err != nil {
 		return err
 	}
 	tasks.Go(func() error { return m.runReconciler(ctx) })

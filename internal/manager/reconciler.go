@@ -61,7 +61,7 @@ func (m *manager) planPass(isTick bool) (commands []*pb.ManagerCommand, pushes [
 			return nil, nil
 		}
 		m.node.Logger.Info("leading the managers", "term", m.status.Term, "partition_count", len(m.state.Partitions))
-		m.controller = newController(&m.config, m.state, m.node.Clock, m.node.Logger, m.status.Term)
+		m.controller = newController(&m.config, m.state, m.node.Clock, m.node.Logger, m.state.Counters.TermOffset+m.status.Term)
 	}
 	c := m.controller
 	c.reconcile(isTick)

@@ -3,6 +3,7 @@ package manager_test
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"syscall"
@@ -12,7 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
 	"github.com/mulberry-render-works/rangefs/internal/manager"
+	"github.com/mulberry-render-works/rangefs/internal/node"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
 	"github.com/mulberry-render-works/rangefs/internal/store"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
@@ -183,8 +186,8 @@ func TestWipedManagersJoinAsNew(t *testing.T) {
 		c.createFileSystem("show", client.FileSystemOptions{})
 		c.waitForManagers(3)
 		before := c.getStatus()
-		for _, node := range c.Managers() {
-			wipeNode(node)
+		for _, member := range c.Managers() {
+			wipeNode(member)
 			time.Sleep(4 * time.Second)
 			c.waitForManagers(3)
 		}
@@ -199,8 +202,8 @@ func TestWipedManagersJoinAsNew(t *testing.T) {
 
 func TestTwoWipedManagersDoNotFormAMajority(t *testing.T) {
 	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
-		for _, node := range c.Managers() {
-			node.Kill()
+		for _, member := range c.Managers() {
+			member.Kill()
 		}
 		wipeNode(c.Managers()[0])
 		wipeNode(c.Managers()[1])
@@ -263,4 +266,62 @@ func TestRecoveryNeverRepeatsALostInodeNumber(t *testing.T) {
 		c.waitUntilSettled(20 * time.Second)
 		requireInodes(t, fileSystem, kept)
 	})
+}
+
+func TestManagersAreRebuiltFromServers(t *testing.T) {
+	for _, restartsServers := range []bool{false, true} {
+		t.Run(fmt.Sprint("restartsServers=", restartsServers), func(t *testing.T) {
+			runCluster(t, testcluster.Config{ServerCount: 5}, func(t *testing.T, c cluster) {
+				fileSystem := c.createFileSystem("show", client.FileSystemOptions{PartitionThreshold: 50, RangeSize: 100})
+				inodes := makeDirectories(t, fileSystem, "before", 400)
+				c.waitUntilSettled(5 * time.Second)
+				before, clusterID := c.listPartitions("show"), c.getStatus().ClusterId
+				for _, lost := range c.Managers() {
+					lost.Kill()
+					lost.Disk = memorydisk.New(7)
+				}
+				if restartsServers { // so that none has a route
+					for _, server := range c.Servers() {
+						server.Kill()
+					}
+					for _, server := range c.Servers() {
+						server.Start()
+					}
+					time.Sleep(10 * time.Second)
+				}
+				c.Servers()[4].Kill()
+
+				first := c.Managers()[0]
+				ctx, cancel := context.WithCancel(context.Background())
+				exited := make(chan error, 1)
+				go func() {
+					exited <- manager.Run(ctx,
+						node.Environment{Network: c.Network.Host(first.Name), FileSystem: first.Disk, Clock: first.Clock, Logger: slog.New(slog.DiscardHandler)},
+						manager.Config{RebuildFrom: []string{c.Servers()[0].Address}, Config: node.Config{Name: first.Name,
+							ListenAddress: first.Address, DataDirectory: "/data", Managers: c.ManagerAddresses, Insecure: true}})
+				}()
+				defer cancel()
+				statusContext, cancelStatus := context.WithTimeout(ctx, time.Minute)
+				defer cancelStatus()
+				status, err := c.Admin.GetStatus(statusContext)
+				require.NoError(t, err)
+				require.Equal(t, clusterID, status.ClusterId)
+				cancel()
+				require.NoError(t, <-exited)
+
+				for _, started := range c.Nodes() {
+					started.Start()
+				}
+				c.waitForManagers(3)
+				c.waitUntilSettled(30 * time.Second)
+				require.Equal(t, "server-4", c.listServers().Servers[4].Name)
+				for index, partition := range c.listPartitions("show")[:len(before)] {
+					require.Equal(t, before[index].Id, partition.Id)
+					require.Equal(t, before[index].Start, partition.Start)
+				}
+				maps.Copy(inodes, makeDirectories(t, fileSystem, "after", 400))
+				requireInodes(t, fileSystem, inodes)
+			})
+		})
+	}
 }

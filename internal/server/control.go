@@ -24,6 +24,14 @@ func (s *server) GetReport(partitionID uint64) (report *pb.PartitionReport) {
 	return report
 }
 
+// GetAssignment implements agent.Partitions.
+func (s *server) GetAssignment(partitionID uint64) (assignment *pb.PartitionAssignment) {
+	if target := s.getReplica(partitionID); target != nil {
+		target.Inspect(func(state *partition.Partition) { assignment = state.GetAssignment() })
+	}
+	return assignment
+}
+
 // Assign implements agent.Partitions.
 func (s *server) Assign(_ context.Context, partitionID uint64, assignment *pb.PartitionAssignment) error {
 	target := s.getReplica(partitionID)

@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 
@@ -30,6 +31,19 @@ func (s *State) GetCheckpoint() *pb.ManagerCheckpoint {
 		checkpoint.FileSystems = append(checkpoint.FileSystems, fileSystem.Record)
 	}
 	return checkpoint
+}
+
+// Read returns the state of an encoded checkpoint.
+func Read(reader io.Reader) (*State, error) {
+	encoded, err := io.ReadAll(reader)
+	if err != nil {
+		return nil, err
+	}
+	checkpoint := new(pb.ManagerCheckpoint)
+	if err := checkpoint.UnmarshalVT(encoded); err != nil {
+		return nil, fmt.Errorf("decode the manager checkpoint: %w", err)
+	}
+	return Restore(checkpoint)
 }
 
 // Restore returns the state of a checkpoint, whose records it retains.

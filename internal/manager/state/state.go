@@ -120,6 +120,8 @@ func (s *State) executeCommand(command *pb.ManagerCommand) error {
 		return s.confirmDeletion(operation.ConfirmDeletion)
 	case *pb.ManagerCommand_SkipGrantedRange:
 		return s.skipGrantedRange(operation.SkipGrantedRange)
+	case *pb.ManagerCommand_LoadRebuiltState:
+		return s.loadRebuiltState(operation.LoadRebuiltState)
 	default:
 		return fmt.Errorf("%w: unknown command", ErrInvalid)
 	}

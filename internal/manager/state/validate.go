@@ -7,6 +7,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/mulberry-render-works/rangefs/internal/inode"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -19,7 +20,7 @@ const (
 	DefaultThresholdBytes  = 256 << 20
 	DefaultRangeSize       = 1 << 36
 
-	// MaxRangeSize leaves numbers for 2^19 grants below maxInode.
+	// MaxRangeSize leaves numbers for many grants below maxInode.
 	MaxRangeSize       = 1 << 44
 	MaxThreshold       = 1 << 48
 	MaxOpenPartitions  = 4096
@@ -28,8 +29,7 @@ const (
 
 	minRangeSize   = 2
 	maxLabelLength = 255
-	// maxInode keeps inode numbers positive for programs that store them as signed integers.
-	maxInode = 1<<63 - 1
+	maxInode       = inode.MaxNumber
 )
 
 // ValidateFileSystemName accepts names that are safe in paths (FS:/a), certificates and labels.

@@ -1,0 +1,176 @@
+package manager
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mulberry-render-works/rangefs/internal/clock"
+	"github.com/mulberry-render-works/rangefs/internal/manager/state"
+	"github.com/mulberry-render-works/rangefs/internal/route"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+const (
+	inventoryTimeout         = 30 * time.Second
+	maxConcurrentInventories = 64
+)
+
+// startRebuild returns a bootstrap record with this manager alone and the cluster id of the servers.
+func (m *manager) startRebuild(ctx context.Context) (*pb.ManagerBootstrap, error) {
+	probes, _ := m.probeManagers(ctx) // the lost managers do not answer
+	if index := slices.IndexFunc(probes, func(probe *pb.ManagerProbe) bool { return probe.Bootstrap != nil }); index >= 0 {
+		return nil, fmt.Errorf("cannot rebuild while the manager at %s runs; stop every old manager for good", probes[index].Address)
+	}
+	pages, err := m.fetchInventory(ctx, m.config.RebuildFrom[0])
+	if err != nil {
+		return nil, err
+	}
+	if pages[0].ClusterId == 0 {
+		return nil, fmt.Errorf("the server at %s has never belonged to a cluster", m.config.RebuildFrom[0])
+	}
+	bootstrap := deriveBootstrap([]*pb.ManagerProbe{{StoreId: m.node.Store.StoreID(), Address: m.getAddress()}})
+	bootstrap.ClusterId, bootstrap.IsRebuild = pages[0].ClusterId, true
+	return bootstrap, nil
+}
+
+// finishRebuild keeps the first manager of a rebuilt cluster from serving until it has the state.
+func (m *manager) finishRebuild(ctx context.Context) error {
+	if !m.bootstrap.IsRebuild || state.FindStore(m.bootstrap.Group, m.node.Store.StoreID()) == nil {
+		return nil
+	}
+	for {
+		m.mutex.Lock()
+		isRebuilt, isServing := m.state.Counters.TermOffset != 0, m.status.IsServing
+		m.mutex.Unlock()
+		if isRebuilt {
+			return nil
+		}
+		if isServing {
+			break
+		}
+		if err := clock.Sleep(ctx, probeInterval); err != nil {
+			return err
+		}
+	}
+	if len(m.config.RebuildFrom) == 0 {
+		return errors.New("the rebuild of this manager has not finished; give it the addresses of the servers again")
+	}
+	evidence, err := m.collectEvidence(ctx)
+	if err != nil {
+		return err
+	}
+	command, err := state.Rebuild(evidence)
+	if err != nil {
+		return fmt.Errorf("rebuild the managers' state: %w", err)
+	}
+	m.node.Logger.Warn("rebuilding the managers' state from the servers", "every_server_answered", evidence.IsComplete)
+	return m.commitCommands(ctx, command)
+}
+
+// collectEvidence asks the configured servers, which must all answer, and then every server that
+// their replicas and routes name.
+func (m *manager) collectEvidence(ctx context.Context) (state.Evidence, error) {
+	evidence := state.Evidence{Routes: map[uint64]*route.Table{}}
+	asked, answered := map[string]bool{}, map[uint64]bool{}
+	var members []*pb.GroupMember
+	for addresses := m.config.RebuildFrom; len(addresses) > 0; {
+		firstIndex := len(evidence.Inventories)
+		if err := m.askServers(ctx, addresses, &evidence); err != nil && len(asked) == 0 {
+			return evidence, err
+		}
+		for _, address := range addresses {
+			asked[address] = true
+		}
+		for _, page := range evidence.Inventories[firstIndex:] {
+			answered[page.Server.GetStoreId()] = true
+			for _, replica := range page.Replicas {
+				members = append(members, replica.Group.GetMembers()...)
+			}
+		}
+		for _, table := range evidence.Routes {
+			for _, entry := range table.Entries() {
+				members = append(members, entry.Replicas...)
+			}
+		}
+		members, addresses = slices.DeleteFunc(members, func(member *pb.GroupMember) bool { return answered[member.StoreId] }), nil
+		for _, member := range members {
+			if !asked[member.Address] {
+				addresses, asked[member.Address] = append(addresses, member.Address), true
+			}
+		}
+	}
+	evidence.IsComplete = len(members) == 0
+	return evidence, ctx.Err()
+}
+
+// askServers adds the inventories and the routes of the servers that answer, and returns the first failure.
+func (m *manager) askServers(ctx context.Context, addresses []string, evidence *state.Evidence) error {
+	var mutex sync.Mutex
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentInventories)
+	for _, address := range addresses {
+		calls.Go(func() error {
+			pages, err := m.fetchInventory(ctx, address)
+			if err != nil {
+				m.node.Logger.Warn("a server did not answer during the rebuild", "error", err)
+				return err
+			}
+			for id := range listFileSystemIDs(pages) {
+				mutex.Lock()
+				sinceVersion := evidence.Routes[id].Version()
+				mutex.Unlock()
+				// A server that restarted may have no route. The assignments then give the ranges.
+				delta, _ := route.Fetch(id, sinceVersion, func(request *pb.RouteRequest) (*pb.RouteDelta, error) {
+					page := new(pb.RouteDelta)
+					return page, m.callServer(ctx, address, rpc.Method(pb.Method_METHOD_GET_ROUTE), request, page)
+				})
+				mutex.Lock()
+				evidence.Routes[id], _ = evidence.Routes[id].Apply(delta) // an invalid delta leaves the table as it is
+				mutex.Unlock()
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			evidence.Inventories = append(evidence.Inventories, pages...)
+			return nil
+		})
+	}
+	return calls.Wait()
+}
+
+func listFileSystemIDs(pages []*pb.ServerInventory) map[uint64]struct{} {
+	ids := map[uint64]struct{}{}
+	for _, page := range pages {
+		for _, replica := range page.Replicas {
+			var identity pb.PartitionIdentity
+			if identity.UnmarshalVT(replica.Group.GetContext()) == nil {
+				ids[identity.FileSystemId] = struct{}{}
+			}
+		}
+	}
+	return ids
+}
+
+func (m *manager) fetchInventory(ctx context.Context, address string) (pages []*pb.ServerInventory, err error) {
+	for request := new(pb.PageRequest); ; {
+		page := new(pb.ServerInventory)
+		if err := m.callServer(ctx, address, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_GET_INVENTORY), request, page); err != nil {
+			return nil, fmt.Errorf("read the inventory of the server at %s: %w", address, err)
+		}
+		if pages, request.FirstId = append(pages, page), page.NextId; page.NextId == 0 {
+			return pages, nil
+		}
+	}
+}
+
+func (m *manager) callServer(ctx context.Context, address string, method rpc.Method, request rpc.Message, response rpc.Decodable) error {
+	ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
+	defer cancel()
+	return m.node.Pool.Call(ctx, address, method, request, response)
+}

@@ -1,0 +1,206 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/mulberry-render-works/rangefs/internal/route"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+const (
+	// rebuildMargin is added to every id and version, since the lost managers may have issued ones
+	// that no server reports.
+	rebuildMargin = 1 << 24
+	// rebuildSkippedGrants is the count of ranges by which each tail skips ahead, for the same reason.
+	rebuildSkippedGrants = 1024
+	maxRebuiltStateSize  = 1 << 30
+)
+
+// Evidence is what the servers know about a cluster whose managers are lost.
+type Evidence struct {
+	// Inventories holds one or more pages per server that answered.
+	Inventories []*pb.ServerInventory
+	// Routes holds the newest route that any server has, per file system id.
+	Routes map[uint64]*route.Table
+	// IsComplete is true if every server that a replica or a route names has answered.
+	IsComplete bool
+}
+
+// rebuilder merges the evidence.
+type rebuilder struct {
+	Evidence
+	checkpoint  *pb.ManagerCheckpoint
+	servers     map[uint64]*pb.ServerRecord
+	names       map[uint64]string
+	partitions  map[uint64]*pb.PartitionRecord
+	assignments map[uint64]*pb.PartitionAssignment
+}
+
+// Rebuild returns the command that loads the state which the evidence implies. It omits partitions
+// without a known range and file systems without a known root; their replicas become strays.
+func Rebuild(evidence Evidence) (*pb.ManagerCommand, error) {
+	r := &rebuilder{Evidence: evidence, checkpoint: &pb.ManagerCheckpoint{FormatVersion: formatVersion, Counters: &pb.ManagerCounters{}},
+		servers: map[uint64]*pb.ServerRecord{}, names: map[uint64]string{},
+		partitions: map[uint64]*pb.PartitionRecord{}, assignments: map[uint64]*pb.PartitionAssignment{}}
+	for _, inventory := range evidence.Inventories {
+		if err := r.addInventory(inventory); err != nil {
+			return nil, err
+		}
+	}
+	counters, byFileSystem := r.checkpoint.Counters, map[uint64][]*pb.PartitionRecord{}
+	for _, record := range r.addRoutes() {
+		counters.FileSystemId, counters.PartitionId = max(counters.FileSystemId, record.FileSystemId), max(counters.PartitionId, record.Id)
+		if record.Start != 0 {
+			byFileSystem[record.FileSystemId] = append(byFileSystem[record.FileSystemId], record)
+		}
+	}
+	usedNames := map[string]bool{}
+	// Of two file systems with one name, the older one was being deleted.
+	for _, id := range slices.Backward(slices.Sorted(maps.Keys(byFileSystem))) {
+		if name := r.names[id]; !usedNames[name] {
+			usedNames[name] = true
+			if err := r.addFileSystem(id, byFileSystem[id]); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for _, counter := range []*uint64{&counters.FileSystemId, &counters.PartitionId, &counters.AddressVersion, &counters.TermOffset} {
+		*counter += rebuildMargin
+	}
+	r.checkpoint.Servers = slices.Collect(maps.Values(r.servers))
+	if _, err := Restore(r.checkpoint); err != nil {
+		return nil, err
+	}
+	return encodeRebuiltState(r.checkpoint)
+}
+
+func (r *rebuilder) addInventory(inventory *pb.ServerInventory) error {
+	if err := ValidateServer(inventory.Server); err != nil {
+		return err
+	}
+	r.servers[inventory.Server.StoreId] = inventory.Server
+	counters := r.checkpoint.Counters
+	counters.TermOffset, counters.AddressVersion = max(counters.TermOffset, inventory.Term), max(counters.AddressVersion, inventory.AddressVersion)
+	for _, replica := range inventory.Replicas {
+		var identity pb.PartitionIdentity
+		group := replica.Group
+		if err := identity.UnmarshalVT(group.GetContext()); err != nil || len(group.GetMembers()) == 0 {
+			return fmt.Errorf("%w: server %q has a replica without members or a file system", ErrInvalid, inventory.Server.Name)
+		}
+		r.names[identity.FileSystemId] = identity.FileSystemName
+		// At one version, the longer list is that of a learner that has not been added.
+		if old := r.partitions[group.GroupId].GetGroup(); old == nil ||
+			cmp.Or(cmp.Compare(group.ConfigurationVersion, old.ConfigurationVersion), len(old.Members)-len(group.Members)) > 0 {
+			r.partitions[group.GroupId] = &pb.PartitionRecord{Id: group.GroupId, FileSystemId: identity.FileSystemId, Group: group.CloneVT()}
+		}
+		if replica.Assignment.GetVersion() > r.assignments[group.GroupId].GetVersion() {
+			r.assignments[group.GroupId] = replica.Assignment
+		}
+	}
+	return nil
+}
+
+// addRoutes fills in the ranges, and returns all partitions in the order of their ranges.
+func (r *rebuilder) addRoutes() []*pb.PartitionRecord {
+	for id, assignment := range r.assignments {
+		record := r.partitions[id]
+		record.Start, record.AllocationLimit, record.AllocationFloor = assignment.Start, assignment.AllocationLimit, assignment.AllocationFloor
+	}
+	for fileSystemID, table := range r.Routes {
+		for _, entry := range table.Entries() {
+			record := r.partitions[entry.PartitionId]
+			if record == nil {
+				identity, _ := (&pb.PartitionIdentity{FileSystemId: fileSystemID, FileSystemName: r.names[fileSystemID]}).MarshalVT() // cannot fail
+				group := &pb.GroupDescriptor{GroupId: entry.PartitionId, Members: entry.CloneVT().Replicas, ConfigurationVersion: 1, Context: identity}
+				record = &pb.PartitionRecord{Id: entry.PartitionId, FileSystemId: fileSystemID, Group: group}
+				r.partitions[record.Id] = record
+			}
+			record.Start, record.AllocationLimit = entry.Start, max(record.AllocationLimit, entry.End)
+		}
+	}
+	return slices.SortedFunc(maps.Values(r.partitions), func(a, b *pb.PartitionRecord) int { return cmp.Compare(a.Start, b.Start) })
+}
+
+func (r *rebuilder) addFileSystem(id uint64, records []*pb.PartitionRecord) error {
+	fileSystem := &pb.FileSystemRecord{Id: id, Name: r.names[id], Settings: r.deriveSettings(records), RouteVersion: r.Routes[id].Version() + rebuildMargin}
+	expectedStart := uint64(1)
+	for _, record := range records {
+		// If every server has answered, numbers without an owner belong to a group that never
+		// committed its range, and so has issued none.
+		if record.Start > expectedStart && !r.IsComplete {
+			return fmt.Errorf("%w: no server that answered knows the owner of inode numbers %d to %d of file system %q; start the other servers",
+				ErrInvalid, expectedStart, record.Start-1, fileSystem.Name)
+		}
+		expectedStart = record.AllocationLimit
+	}
+	if records[0].Start != 1 {
+		return nil
+	}
+	for index, record := range records {
+		if index+1 < len(records) {
+			record.End, record.AllocationLimit = records[index+1].Start, records[index+1].Start
+		} else {
+			rangeSize := fileSystem.Settings.RangeSize
+			record.AllocationFloor = min(max(record.AllocationLimit, record.Start)+rebuildSkippedGrants*rangeSize, maxInode-rangeSize)
+			record.AllocationLimit = record.AllocationFloor + rangeSize
+		}
+		record.IsRoot, record.RouteVersion = index == 0, fileSystem.RouteVersion
+		record.AssignmentVersion = r.assignments[record.Id].GetVersion() + rebuildMargin
+		for _, member := range record.Group.Members {
+			record.NextReplicaId = max(record.NextReplicaId, member.ReplicaId+rebuildMargin)
+			if r.servers[member.StoreId] == nil {
+				// It gets its name when it registers.
+				r.servers[member.StoreId] = &pb.ServerRecord{StoreId: member.StoreId, Name: fmt.Sprintf("unknown-%016x", member.StoreId), Address: member.Address}
+			}
+			member.Address = r.servers[member.StoreId].Address
+		}
+	}
+	r.checkpoint.FileSystems, r.checkpoint.Partitions = append(r.checkpoint.FileSystems, fileSystem), append(r.checkpoint.Partitions, records...)
+	return nil
+}
+
+// deriveSettings takes the thresholds of the newest assignment, and the smallest grant as the range size.
+func (r *rebuilder) deriveSettings(records []*pb.PartitionRecord) *pb.FileSystemSettings {
+	settings := new(pb.FileSystemSettings)
+	for _, record := range records {
+		if a := r.assignments[record.Id]; a != nil {
+			settings = &pb.FileSystemSettings{ThresholdInodes: a.ThresholdInodes, ThresholdBytes: a.ThresholdBytes, RootUid: a.RootUid, RootGid: a.RootGid,
+				RangeSize: max(minRangeSize, min(cmp.Or(settings.RangeSize, MaxRangeSize), a.AllocationLimit-a.Start))}
+		}
+	}
+	return MergeSettings(GetDefaultSettings(), settings)
+}
+
+func encodeRebuiltState(checkpoint *pb.ManagerCheckpoint) (*pb.ManagerCommand, error) {
+	encoded, err := checkpoint.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	_, err = writer.Write(encoded)
+	err = errors.Join(err, writer.Close())
+	return &pb.ManagerCommand{Operation: &pb.ManagerCommand_LoadRebuiltState{LoadRebuiltState: compressed.Bytes()}}, err
+}
+
+func (s *State) loadRebuiltState(compressed []byte) error {
+	if s.Counters.TermOffset != 0 || len(s.Servers) > 0 || len(s.FileSystems) > 0 {
+		return ErrObsolete
+	}
+	reader, err := gzip.NewReader(bytes.NewReader(compressed))
+	if err != nil {
+		return err
+	}
+	restored, err := Read(io.LimitReader(reader, maxRebuiltStateSize))
+	if err == nil {
+		*s = *restored
+	}
+	return err
+}
