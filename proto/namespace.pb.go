@@ -127,22 +127,25 @@ const (
 	// The caller has the file open for writing, so a change of the size, the layout, or the times to now
 	// needs no write permission.
 	AttributeField_ATTRIBUTE_FIELD_OPEN_FOR_WRITE AttributeField = 512
+	// The size changes only if it increases, so that writers of different ranges do not truncate each other.
+	AttributeField_ATTRIBUTE_FIELD_GROW_ONLY AttributeField = 1024
 )
 
 // Enum value maps for AttributeField.
 var (
 	AttributeField_name = map[int32]string{
-		0:   "ATTRIBUTE_FIELD_NONE",
-		1:   "ATTRIBUTE_FIELD_MODE",
-		2:   "ATTRIBUTE_FIELD_UID",
-		4:   "ATTRIBUTE_FIELD_GID",
-		8:   "ATTRIBUTE_FIELD_SIZE",
-		16:  "ATTRIBUTE_FIELD_ACCESS_TIME",
-		32:  "ATTRIBUTE_FIELD_MODIFY_TIME",
-		64:  "ATTRIBUTE_FIELD_ACCESS_TIME_NOW",
-		128: "ATTRIBUTE_FIELD_MODIFY_TIME_NOW",
-		256: "ATTRIBUTE_FIELD_LAYOUT",
-		512: "ATTRIBUTE_FIELD_OPEN_FOR_WRITE",
+		0:    "ATTRIBUTE_FIELD_NONE",
+		1:    "ATTRIBUTE_FIELD_MODE",
+		2:    "ATTRIBUTE_FIELD_UID",
+		4:    "ATTRIBUTE_FIELD_GID",
+		8:    "ATTRIBUTE_FIELD_SIZE",
+		16:   "ATTRIBUTE_FIELD_ACCESS_TIME",
+		32:   "ATTRIBUTE_FIELD_MODIFY_TIME",
+		64:   "ATTRIBUTE_FIELD_ACCESS_TIME_NOW",
+		128:  "ATTRIBUTE_FIELD_MODIFY_TIME_NOW",
+		256:  "ATTRIBUTE_FIELD_LAYOUT",
+		512:  "ATTRIBUTE_FIELD_OPEN_FOR_WRITE",
+		1024: "ATTRIBUTE_FIELD_GROW_ONLY",
 	}
 	AttributeField_value = map[string]int32{
 		"ATTRIBUTE_FIELD_NONE":            0,
@@ -156,6 +159,7 @@ var (
 		"ATTRIBUTE_FIELD_MODIFY_TIME_NOW": 128,
 		"ATTRIBUTE_FIELD_LAYOUT":          256,
 		"ATTRIBUTE_FIELD_OPEN_FOR_WRITE":  512,
+		"ATTRIBUTE_FIELD_GROW_ONLY":       1024,
 	}
 )
 
@@ -753,7 +757,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\x1cMUTATION_KIND_RENEW_RETAINED\x10\t\x12\"\n" +
 	"\x1eMUTATION_KIND_RELEASE_RETAINED\x10\n" +
 	"\x12%\n" +
-	"!MUTATION_KIND_ACKNOWLEDGE_DELETED\x10\v*\xdf\x02\n" +
+	"!MUTATION_KIND_ACKNOWLEDGE_DELETED\x10\v*\xff\x02\n" +
 	"\x0eAttributeField\x12\x18\n" +
 	"\x14ATTRIBUTE_FIELD_NONE\x10\x00\x12\x18\n" +
 	"\x14ATTRIBUTE_FIELD_MODE\x10\x01\x12\x17\n" +
@@ -765,7 +769,8 @@ const file_namespace_proto_rawDesc = "" +
 	"\x1fATTRIBUTE_FIELD_ACCESS_TIME_NOW\x10@\x12$\n" +
 	"\x1fATTRIBUTE_FIELD_MODIFY_TIME_NOW\x10\x80\x01\x12\x1b\n" +
 	"\x16ATTRIBUTE_FIELD_LAYOUT\x10\x80\x02\x12#\n" +
-	"\x1eATTRIBUTE_FIELD_OPEN_FOR_WRITE\x10\x80\x04*\x8a\x02\n" +
+	"\x1eATTRIBUTE_FIELD_OPEN_FOR_WRITE\x10\x80\x04\x12\x1e\n" +
+	"\x19ATTRIBUTE_FIELD_GROW_ONLY\x10\x80\b*\x8a\x02\n" +
 	"\bReadKind\x12\x19\n" +
 	"\x15READ_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10READ_KIND_LOOKUP\x10\x01\x12\x1c\n" +

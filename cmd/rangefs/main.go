@@ -13,5 +13,5 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	// The first signal cancels ctx. A second one has its default effect.
 	context.AfterFunc(ctx, stop)
-	os.Exit(runCommandLine(ctx, os.Args[1:], newConsole(os.Stdin, os.Stdout, os.Stderr)))
+	os.Exit(runCommandLine(ctx, getArguments(os.Args), newConsole(os.Stdin, os.Stdout, os.Stderr)))
 }

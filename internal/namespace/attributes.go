@@ -55,7 +55,10 @@ func changeAttributes(attributes *inode.Attributes, change *pb.AttributeChange, 
 		return errno
 	}
 	if hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_SIZE) {
-		attributes.Size, attributes.ModifyTime = change.Size, now
+		if change.Size > attributes.Size || !hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_GROW_ONLY) {
+			attributes.Size = change.Size
+		}
+		attributes.ModifyTime = now
 		if !isRoot(caller) {
 			dropPrivileges(attributes, caller)
 		}

@@ -1,0 +1,140 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mulberry-render-works/rangefs/internal/mount"
+)
+
+// mountOptions holds the flags of mount.
+type mountOptions struct {
+	dataDirectory, logFile string
+	optionList             []string
+	isBackground           bool
+}
+
+func newMountCommand(options *globalOptions) *cobra.Command {
+	var mounting mountOptions
+	var kernelOptions []string
+	command := &cobra.Command{
+		Use:   "mount FS DIR",
+		Short: "Mount a file system with FUSE",
+		Long: `Mount the file system FS on the directory DIR, until umount, SIGINT or SIGTERM.
+
+The contents of files are stored in --data-dir, which must be the same shared storage for every mount
+of FS. Without it, writes fail with EOPNOTSUPP.
+
+While a partition is unavailable, system calls wait without limit, unless --timeout is set.
+
+-o takes ro, noexec, suid, dev, allow_other (the default for root), default_permissions, and any flag
+as NAME=VALUE. For /etc/fstab, link /sbin/mount.rangefs to this program; see docs/mount.md.`,
+		Example: `  rangefs mount show1 /mnt/show1 --data-dir /mnt/storage/rangefs
+  rangefs mount show1 /mnt/show1 --background -o ro,data-dir=/mnt/storage/rangefs`,
+		Args: cobra.ExactArgs(2),
+		// The flags in -o take precedence over the environment and the configuration file.
+		PersistentPreRunE: func(command *cobra.Command, arguments []string) (err error) {
+			if kernelOptions, err = applyMountOptions(command, mounting.optionList); err != nil {
+				return err
+			}
+			return options.resolveSettings(command, arguments)
+		},
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if mounting.isBackground && !isBackgroundProcess() {
+				return startBackgroundProcess()
+			}
+			config := mount.Config{
+				Client: options.getClientConfig(), FileSystemName: strings.TrimSuffix(arguments[0], ":"), MountPoint: arguments[1],
+				DataDirectory: mounting.dataDirectory, KernelOptions: kernelOptions,
+			}
+			if !command.Flags().Changed("timeout") {
+				config.Client.Timeout = 0
+			}
+			return runMount(command.Context(), options, mounting, config)
+		},
+	}
+	flags := command.Flags()
+	// It is not a setting, since RANGEFS_DATA_DIR names the directory of a daemon.
+	flags.StringVar(&mounting.dataDirectory, "data-dir", "", "`DIR` on shared storage for the contents of files")
+	flags.StringSliceVarP(&mounting.optionList, "options", "o", nil, "comma-separated mount `OPTIONS`")
+	flags.BoolVar(&mounting.isBackground, "background", false, "return once the file system is mounted")
+	flags.StringVar(&mounting.logFile, "log-file", "", "append the log to `FILE` (default: standard error, or syslog with --background)")
+	_ = command.MarkFlagDirname("data-dir")
+	return command
+}
+
+// applyMountOptions sets the flags that an option list names, and returns the options for the kernel.
+func applyMountOptions(command *cobra.Command, optionList []string) ([]string, error) {
+	enabled := map[string]bool{"allow_other": os.Geteuid() == 0}
+	for _, option := range optionList {
+		name, value, hasValue := strings.Cut(strings.TrimSpace(option), "=")
+		switch name = strings.ToLower(name); {
+		// default_permissions makes the kernel check permissions too, which a program cannot evade for
+		// FIFOs and sockets. It is off because it adds a server request per path component; turn it on
+		// where local users are not trusted. See journal/mount-kernel-caching.md.
+		case slices.Contains([]string{"ro", "noexec", "suid", "dev", "allow_other", "default_permissions"}, name) && !hasValue:
+			enabled[name] = true
+		case name == "rw":
+			enabled["ro"] = false
+		case name == "exec":
+			enabled["noexec"] = false
+		case name == "nosuid", name == "nodev":
+			enabled[strings.TrimPrefix(name, "no")] = false
+		case isIgnoredMountOption(name):
+		case hasValue && name != "options" && command.Flags().Lookup(strings.ReplaceAll(name, "_", "-")) != nil:
+			if err := command.Flags().Set(strings.ReplaceAll(name, "_", "-"), value); err != nil {
+				return nil, fmt.Errorf("mount option %q: %w", option, err)
+			}
+		default:
+			return nil, fmt.Errorf("unknown mount option %q; to list several managers, repeat managers=HOST:PORT", option)
+		}
+	}
+	// Only the kernel can check the permission to open a device.
+	enabled["default_permissions"] = enabled["default_permissions"] || enabled["dev"]
+	maps.DeleteFunc(enabled, func(_ string, isEnabled bool) bool { return !isEnabled })
+	return slices.Sorted(maps.Keys(enabled)), nil
+}
+
+// isIgnoredMountOption recognizes the options of mount(8) and systemd, and those that describe the default.
+func isIgnoredMountOption(name string) bool {
+	return strings.HasPrefix(name, "x-") || slices.Contains([]string{
+		"", "defaults", "auto", "noauto", "user", "users", "nouser", "owner", "group", "_netdev", "nofail", "comment",
+		"async", "noatime", "nodiratime", "relatime",
+	}, name)
+}
+
+func runMount(ctx context.Context, options *globalOptions, mounting mountOptions, config mount.Config) error {
+	output, err := openMountLog(options, mounting)
+	if err != nil {
+		return err
+	}
+	if config.Logger, err = newLogger(output, "info", "text"); err != nil {
+		return err
+	}
+	startContext, cancel := context.WithTimeout(ctx, options.timeout)
+	defer cancel()
+	mounted, err := mount.Start(startContext, config)
+	if err != nil {
+		return err
+	}
+	config.Logger.Info("mounted", "file_system", config.FileSystemName, "mount_point", config.MountPoint, "data_dir", config.DataDirectory)
+	if mounting.isBackground {
+		releaseParentProcess()
+	}
+	select {
+	case <-ctx.Done():
+	case <-mounted.Unmounted():
+	}
+	if err := mounted.Close(); err != nil {
+		config.Logger.Error("unmounted with uncommitted state", "error", err)
+		return err
+	}
+	config.Logger.Info("unmounted", "mount_point", config.MountPoint)
+	return nil
+}

@@ -1,0 +1,105 @@
+package contents
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// File is an open content file. It is safe for concurrent use, except for Close.
+type File struct {
+	file         *os.File
+	descriptor   int
+	isNameSynced atomic.Bool
+}
+
+func openFile(path string, flags int) (*File, error) {
+	// os.OpenFile would spend five more system calls on an attempt to poll the file.
+	descriptor, err := unix.Open(path, flags|unix.O_CLOEXEC, fileMode)
+	for errors.Is(err, syscall.EINTR) {
+		descriptor, err = unix.Open(path, flags|unix.O_CLOEXEC, fileMode)
+	}
+	if err != nil {
+		return nil, &os.PathError{Op: "open", Path: path, Err: err}
+	}
+	return &File{file: os.NewFile(uintptr(descriptor), path), descriptor: descriptor}, nil
+}
+
+// Close closes the file and releases its locks.
+func (f *File) Close() error { return f.file.Close() }
+
+// Revalidate makes visible what other hosts have flushed. Close-to-open storage does that in open(2).
+func (f *File) Revalidate() error {
+	reopened, err := openFile(f.file.Name(), os.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	return reopened.Close()
+}
+
+// Flush makes the writes visible to other hosts. Close-to-open storage does that in each close(2).
+func (f *File) Flush() error {
+	duplicate, err := unix.FcntlInt(uintptr(f.descriptor), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	return unix.Close(duplicate)
+}
+
+// ReadAt fills buffer, with zeros past the end of the content file, and returns the count of stored bytes.
+func (f *File) ReadAt(buffer []byte, offset uint64) (storedCount int, err error) {
+	storedCount, err = f.file.ReadAt(buffer, int64(offset))
+	if errors.Is(err, io.EOF) {
+		clear(buffer[storedCount:])
+		err = nil
+	}
+	return storedCount, err
+}
+
+// WriteAt writes all of data, or fails.
+func (f *File) WriteAt(data []byte, offset uint64) error {
+	_, err := f.file.WriteAt(data, int64(offset))
+	return err
+}
+
+// Allocate is fallocate(2).
+func (f *File) Allocate(mode uint32, offset, length uint64) error {
+	return unix.Fallocate(f.descriptor, mode, int64(offset), int64(length))
+}
+
+// Sync makes the contents and the name of the file durable.
+func (f *File) Sync() error {
+	if err := f.file.Sync(); err != nil || f.isNameSynced.Load() {
+		return err
+	}
+	err := syncDirectory(filepath.Dir(f.file.Name()))
+	f.isNameSynced.Store(err == nil)
+	return err
+}
+
+// SetRangeLock sets or clears a byte-range lock that belongs to f. It fails with EAGAIN on a conflict.
+func (f *File) SetRangeLock(lock syscall.Flock_t) error {
+	lock.Pid = 0
+	err := syscall.FcntlFlock(uintptr(f.descriptor), unix.F_OFD_SETLK, &lock)
+	if errors.Is(err, syscall.EACCES) {
+		return syscall.EAGAIN
+	}
+	return err
+}
+
+// FindRangeLock returns a lock of another File that conflicts with lock, or one of type F_UNLCK.
+func (f *File) FindRangeLock(lock syscall.Flock_t) (syscall.Flock_t, error) {
+	lock.Pid = 0
+	err := syscall.FcntlFlock(uintptr(f.descriptor), unix.F_OFD_GETLK, &lock)
+	return lock, err
+}
+
+// SetFileLock is flock(2) with operation LOCK_SH, LOCK_EX or LOCK_UN. It fails with EAGAIN on a conflict.
+func (f *File) SetFileLock(operation int) error {
+	return unix.Flock(f.descriptor, operation|unix.LOCK_NB)
+}

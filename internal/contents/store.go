@@ -1,0 +1,152 @@
+// Package contents is the reference data layer: the contents of each inode are one file in a directory
+// on storage that every mount shares.
+//
+//	DATA_DIRECTORY/STORE_ID/reclaim.lock
+//	DATA_DIRECTORY/STORE_ID/XX/INODE       both in hexadecimal; XX is the low byte of INODE
+//
+// The size in the inode is authoritative. A content file may be shorter, and the rest reads as zeros.
+// A content file is created before its inode gets the layout, and written only afterwards, so whatever
+// holds data reaches the queue of deleted inodes.
+package contents
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"syscall"
+
+	"github.com/mulberry-render-works/rangefs/client"
+)
+
+const (
+	// Layout marks an inode whose contents are in a Store. It includes the format version.
+	Layout = "file/1"
+	// StoreIDXattr is the extended attribute of the root directory that holds the store id. It lets a
+	// mount detect a wrong data directory, and lets file systems and clusters share one.
+	StoreIDXattr = "trusted.rangefs.store"
+
+	// Only the user of the mount processes may reach contents without the file system's permission checks.
+	directoryMode = 0o700
+	fileMode      = 0o600
+)
+
+var storeIDPattern = regexp.MustCompile(`^[A-Z2-7]{26,64}$`)
+
+// Store holds the contents of one file system.
+type Store struct {
+	directory  string
+	isReadOnly bool
+}
+
+// OpenStore opens the store of fileSystem in dataDirectory, and creates it if the file system has none.
+// fileSystem must have the credentials of root.
+func OpenStore(ctx context.Context, fileSystem *client.FileSystem, dataDirectory string, isReadOnly bool) (*Store, error) {
+	dataDirectory, err := filepath.Abs(dataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	id, err := fileSystem.GetXattr(ctx, "/", StoreIDXattr)
+	if errors.Is(err, syscall.ENODATA) {
+		id, err = createStore(ctx, fileSystem, dataDirectory)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !storeIDPattern.Match(id) {
+		return nil, fmt.Errorf("extended attribute %s of the root is %q: expected a store id", StoreIDXattr, id)
+	}
+	store := &Store{directory: filepath.Join(dataDirectory, string(id)), isReadOnly: isReadOnly}
+	if _, err := os.Stat(store.directory + "/."); err != nil {
+		return nil, fmt.Errorf("data directory %q does not hold the contents of file system %q; every mount must use the same storage: %w",
+			dataDirectory, fileSystem.Name(), err)
+	}
+	return store, nil
+}
+
+// createStore returns the id of a new store, or of the one that another mount registered first.
+func createStore(ctx context.Context, fileSystem *client.FileSystem, dataDirectory string) ([]byte, error) {
+	id := rand.Text()
+	directory := filepath.Join(dataDirectory, id)
+	if err := os.MkdirAll(directory, directoryMode); err != nil {
+		return nil, err
+	}
+	if err := syncDirectory(dataDirectory); err != nil {
+		return nil, err
+	}
+	err := fileSystem.SetXattr(ctx, "/", StoreIDXattr, []byte(id), client.XattrCreate)
+	if errors.Is(err, syscall.EEXIST) {
+		_ = os.Remove(directory) // An empty directory that remains is harmless.
+		return fileSystem.GetXattr(ctx, "/", StoreIDXattr)
+	}
+	return []byte(id), err
+}
+
+func (s *Store) getPath(number uint64) string {
+	return fmt.Sprintf("%s/%02x/%x", s.directory, number&0xff, number)
+}
+
+// Open opens the content file of an inode.
+func (s *Store) Open(number uint64) (*File, error) {
+	if s.isReadOnly {
+		return openFile(s.getPath(number), os.O_RDONLY)
+	}
+	return openFile(s.getPath(number), os.O_RDWR)
+}
+
+// Create opens the content file of an inode, and creates it if it does not exist.
+func (s *Store) Create(number uint64) (*File, error) {
+	if s.isReadOnly {
+		return nil, syscall.EROFS
+	}
+	path := s.getPath(number)
+	file, err := openFile(path, os.O_RDWR|os.O_CREATE)
+	if !errors.Is(err, syscall.ENOENT) {
+		return file, err
+	}
+	if err := os.Mkdir(filepath.Dir(path), directoryMode); err != nil && !errors.Is(err, syscall.EEXIST) {
+		return nil, err
+	}
+	if err := syncDirectory(s.directory); err != nil {
+		return nil, err
+	}
+	return openFile(path, os.O_RDWR|os.O_CREATE)
+}
+
+// Shrink discards the contents of an inode from size on. It recreates a content file that was lost.
+func (s *Store) Shrink(number, size uint64) error {
+	file, err := s.Create(number)
+	if err != nil {
+		return err
+	}
+	info, err := file.file.Stat()
+	if err == nil && uint64(info.Size()) > size {
+		err = file.file.Truncate(int64(size))
+	}
+	return errors.Join(err, file.Close())
+}
+
+// Remove deletes the content file of an inode, if it exists.
+func (s *Store) Remove(number uint64) error {
+	if err := os.Remove(s.getPath(number)); !errors.Is(err, syscall.ENOENT) {
+		return err
+	}
+	return nil
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// GetSpace describes the storage of the store.
+func (s *Store) GetSpace() (space syscall.Statfs_t, err error) {
+	err = syscall.Statfs(s.directory, &space)
+	return space, err
+}

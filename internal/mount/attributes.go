@@ -1,0 +1,197 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/inode"
+)
+
+const (
+	// ioBlockSize is st_blksize, the size of the largest FUSE read or write.
+	ioBlockSize = 128 << 10
+	// sectorSize is the unit of st_blocks.
+	sectorSize = 512
+)
+
+// attributeTable holds the last attributes that the kernel received for each directory and special file,
+// until the kernel forgets the inode.
+type attributeTable struct {
+	mutex    sync.RWMutex
+	byNumber map[uint64]client.Attributes
+}
+
+func (t *attributeTable) get(number uint64) (attributes client.Attributes, found bool) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	attributes, found = t.byNumber[number]
+	return attributes, found
+}
+
+func (t *attributeTable) put(number uint64, attributes *client.Attributes) {
+	if known, found := t.get(number); found && known == *attributes {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.byNumber == nil {
+		t.byNumber = map[uint64]client.Attributes{}
+	}
+	t.byNumber[number] = *attributes
+}
+
+func (t *attributeTable) remove(number uint64) {
+	if _, found := t.get(number); found {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		delete(t.byNumber, number)
+	}
+}
+
+// fillEntry leaves both timeouts at zero.
+func (f *fileSystem) fillEntry(out *fuse.EntryOut, number uint64, attributes *client.Attributes) {
+	out.NodeId = number
+	f.fillAttributes(&out.Attr, number, attributes)
+}
+
+func (f *fileSystem) fillAttributes(out *fuse.Attr, number uint64, attributes *client.Attributes) {
+	if fileType := attributes.Type(); fileType != inode.TypeFile && fileType != inode.TypeSymlink {
+		f.lastSeen.put(number, attributes)
+	}
+	*out = fuse.Attr{
+		Ino: number, Size: attributes.Size, Blocks: (attributes.Size + sectorSize - 1) / sectorSize, Blksize: ioBlockSize,
+		Mode: attributes.Mode, Nlink: attributes.LinkCount, Owner: fuse.Owner{Uid: attributes.UID, Gid: attributes.GID},
+		Rdev: uint32(attributes.Device),
+	}
+	out.Atime, out.Atimensec = splitTime(attributes.AccessTime)
+	out.Mtime, out.Mtimensec = splitTime(attributes.ModifyTime)
+	out.Ctime, out.Ctimensec = splitTime(attributes.ChangeTime)
+}
+
+// splitTime returns seconds in two's complement, as the kernel reads them.
+func splitTime(unixNanoseconds int64) (seconds uint64, nanoseconds uint32) {
+	instant := time.Unix(0, unixNanoseconds)
+	return uint64(instant.Unix()), uint32(instant.Nanosecond())
+}
+
+// fetchAttributes returns the current attributes of an inode, after it has committed this mount's writes.
+func (f *fileSystem) fetchAttributes(ctx context.Context, number uint64) (client.Attributes, error) {
+	if attributes, isCommitted, err := f.commitInode(ctx, number); isCommitted || err != nil {
+		return attributes, err
+	}
+	info, err := f.root.LstatAt(ctx, number, "")
+	return info.Attributes, err
+}
+
+// getAttributes is fetchAttributes for an inode that the kernel may still use after its deletion.
+func (f *fileSystem) getAttributes(c call, number uint64) (client.Attributes, error) {
+	lookup := f.threads.takeLookup(c.threadID)
+	attributes, err := f.fetchAttributes(c.ctx, number)
+	if !errors.Is(err, syscall.ESTALE) {
+		return attributes, err
+	}
+	if lookup.number == number && lookup.isRetry {
+		// A second ESTALE would reach the program. These attributes were current during its system call.
+		return lookup.attributes, nil
+	}
+	// No server retains a directory or a special file, but a descriptor of one stays usable. After a
+	// lookup of a directory, ESTALE makes the kernel resolve the path again.
+	if known, found := f.lastSeen.get(number); found && (lookup.number != number || !known.IsDirectory()) {
+		known.LinkCount = 0
+		return known, nil
+	}
+	return attributes, err
+}
+
+// GetAttr implements fuse.RawFileSystem.
+func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	return f.serve(interrupt, &in.InHeader, func(c call) error {
+		attributes, err := f.getAttributes(c, in.NodeId)
+		if err == nil {
+			f.fillAttributes(&out.Attr, in.NodeId, &attributes)
+		}
+		return err
+	})
+}
+
+// Access implements fuse.RawFileSystem. The kernel sends it for access(2) and chdir(2).
+func (f *fileSystem) Access(interrupt <-chan struct{}, in *fuse.AccessIn) fuse.Status {
+	return f.serve(interrupt, &in.InHeader, func(c call) error {
+		attributes, err := f.getAttributes(c, in.NodeId)
+		if err != nil {
+			return err
+		}
+		return c.caller.checkPermission(&attributes, inode.Permission(in.Mask))
+	})
+}
+
+// SetAttr implements fuse.RawFileSystem.
+func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	return f.serve(interrupt, &in.InHeader, func(c call) error {
+		f.threads.takeLookup(c.threadID)
+		attributes, err := f.setAttributes(c, in.NodeId, convertChange(in))
+		if err == nil {
+			f.fillAttributes(&out.Attr, in.NodeId, &attributes)
+		}
+		return err
+	})
+}
+
+func (f *fileSystem) setAttributes(c call, number uint64, change client.AttributeChange) (attributes client.Attributes, err error) {
+	// A later commit would overwrite the size and the modification time, and clear a new set-user-ID bit.
+	if _, _, err := f.commitInode(c.ctx, number); err != nil {
+		return attributes, err
+	}
+	changesSize := change.Fields&client.FieldSize != 0
+	if changesSize && f.store == nil {
+		if attributes, err = f.fetchAttributes(c.ctx, number); err == nil && attributes.HasLayout {
+			err = f.refuseContents()
+		}
+		if err != nil {
+			return attributes, err
+		}
+	}
+	info, err := c.caller.LsetAttrAt(c.ctx, number, "", change)
+	if err == nil && changesSize && info.Attributes.HasLayout && f.store != nil {
+		err = f.store.Shrink(number, change.Size)
+	}
+	return info.Attributes, err
+}
+
+func convertChange(in *fuse.SetAttrIn) client.AttributeChange {
+	change := client.AttributeChange{
+		Mode: in.Mode &^ syscall.S_IFMT, UID: in.Uid, GID: in.Gid, Size: in.Size,
+		AccessTime: time.Unix(int64(in.Atime), int64(in.Atimensec)), ModifyTime: time.Unix(int64(in.Mtime), int64(in.Mtimensec)),
+	}
+	valid := in.Valid
+	// The kernel sets FATTR_ATIME together with FATTR_ATIME_NOW, but only an explicit time needs ownership.
+	if valid&fuse.FATTR_ATIME_NOW != 0 {
+		valid &^= fuse.FATTR_ATIME
+	}
+	if valid&fuse.FATTR_MTIME_NOW != 0 {
+		valid &^= fuse.FATTR_MTIME
+	}
+	for _, pair := range [...]struct {
+		bit   uint32
+		field client.Field
+	}{
+		{fuse.FATTR_MODE, client.FieldMode}, {fuse.FATTR_UID, client.FieldUID}, {fuse.FATTR_GID, client.FieldGID},
+		{fuse.FATTR_SIZE, client.FieldSize}, {fuse.FATTR_ATIME, client.FieldAccessTime}, {fuse.FATTR_MTIME, client.FieldModifyTime},
+		{fuse.FATTR_ATIME_NOW, client.FieldAccessTimeNow}, {fuse.FATTR_MTIME_NOW, client.FieldModifyTimeNow},
+	} {
+		if valid&pair.bit != 0 {
+			change.Fields |= pair.field
+		}
+	}
+	// Only ftruncate(2) has both, and the kernel has checked that its descriptor is writable.
+	if valid&fuse.FATTR_FH != 0 && valid&fuse.FATTR_SIZE != 0 {
+		change.Fields |= client.FieldOpenForWrite
+	}
+	return change
+}

@@ -1,0 +1,95 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/mulberry-render-works/rangefs/client"
+)
+
+// interruptInterval is the age at which a call becomes interruptible, and the period of the later checks.
+const interruptInterval = 100 * time.Millisecond
+
+// call is one FUSE request in progress.
+type call struct {
+	ctx    context.Context
+	caller *caller
+	// threadID identifies the calling thread. It is zero if the kernel itself made the request.
+	threadID uint32
+}
+
+// interruptWatcher provides the context of a call. The kernel asks to interrupt a request for every
+// signal, timers and SIGCHLD included, and few programs expect EINTR from stat(2). So the context ends only
+// if the call is slow and a termination signal is pending. A watcher whose timer has not fired is reused.
+type interruptWatcher struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+	timer  *time.Timer
+	// request passes the request to the goroutine of the timer.
+	request chan watchedRequest
+}
+
+type watchedRequest struct {
+	interrupt <-chan struct{}
+	threadID  uint32
+}
+
+// serve runs an operation and converts its error.
+func (f *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, operation func(c call) error) fuse.Status {
+	w, isReused := f.idleWatchers.Get().(*interruptWatcher)
+	if isReused {
+		w.timer.Reset(interruptInterval)
+	} else {
+		w = &interruptWatcher{request: make(chan watchedRequest, 1)}
+		w.ctx, w.cancel = context.WithCancel(context.Background())
+		w.timer = time.AfterFunc(interruptInterval, w.watchRequest)
+	}
+	w.request <- watchedRequest{interrupt, header.Pid}
+	err := operation(call{ctx: w.ctx, caller: f.callers.getCaller(f.root, header.Caller), threadID: header.Pid})
+	if w.timer.Stop() {
+		<-w.request
+		f.idleWatchers.Put(w)
+	} else {
+		w.cancel()
+	}
+	status := f.convertError(err)
+	if status == fuse.Status(syscall.ESTALE) {
+		f.threads.recordStale(header.Pid)
+	}
+	return status
+}
+
+func (w *interruptWatcher) watchRequest() {
+	request := <-w.request
+	select {
+	case <-request.interrupt:
+	case <-w.ctx.Done():
+	}
+	for w.ctx.Err() == nil && !hasTerminationSignal(request.threadID) {
+		time.Sleep(interruptInterval)
+	}
+	w.cancel()
+}
+
+// convertError returns the errno for the calling program, and logs what an errno cannot explain.
+func (f *fileSystem) convertError(err error) fuse.Status {
+	if err == nil {
+		return fuse.OK
+	}
+	if errno, found := errors.AsType[syscall.Errno](err); found && errno != syscall.EIO {
+		return fuse.Status(errno)
+	}
+	if errors.Is(err, context.Canceled) {
+		return fuse.EINTR
+	}
+	f.logger.Warn("operation failed", "error", err)
+	if errors.Is(err, client.ErrUnavailable) {
+		// EAGAIN would make a program poll the file, which is always ready.
+		return fuse.Status(syscall.ETIMEDOUT)
+	}
+	return fuse.EIO
+}

@@ -1,0 +1,149 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"sort"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/inode"
+)
+
+const (
+	// dotEntryCount counts "." and "..", which have the first offsets.
+	dotEntryCount = 2
+	// maxCachedPages bounds the pages of one open directory that keep their entries.
+	maxCachedPages = 32
+)
+
+// openDirectory maps the offsets of one listing to names. An offset is the ordinal of an entry in the pages
+// as they were read, and each page starts after a name, so concurrent changes move no offset.
+type openDirectory struct {
+	number, parent uint64
+	// mutex is uncontended, since the kernel serializes the reads of one descriptor.
+	mutex sync.Mutex
+	pages []directoryPage
+}
+
+type directoryPage struct {
+	firstOffset, endOffset uint64
+	// after and next are the ListOptions.After of this page and of the following one.
+	after, next string
+	hasMore     bool
+	// entries is nil if the page is empty or was evicted.
+	entries []client.DirEntry
+}
+
+type directoryTable struct {
+	mutex      sync.Mutex
+	byHandle   map[uint64]*openDirectory
+	lastHandle uint64
+}
+
+func (t *directoryTable) add(directory *openDirectory) (handle uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.byHandle == nil {
+		t.byHandle = map[uint64]*openDirectory{}
+	}
+	t.lastHandle++
+	t.byHandle[t.lastHandle] = directory
+	return t.lastHandle
+}
+
+func (t *directoryTable) get(handle uint64) *openDirectory {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.byHandle[handle]
+}
+
+func (t *directoryTable) remove(handle uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.byHandle, handle)
+}
+
+// OpenDir implements fuse.RawFileSystem.
+func (f *fileSystem) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	return f.serve(interrupt, &in.InHeader, func(c call) error {
+		attributes, err := f.getAttributes(c, in.NodeId)
+		if err == nil {
+			err = c.caller.checkPermission(&attributes, inode.PermissionRead)
+		}
+		if err == nil {
+			out.Fh = f.directories.add(&openDirectory{number: in.NodeId, parent: attributes.Parent})
+		}
+		return err
+	})
+}
+
+// ReleaseDir implements fuse.RawFileSystem.
+func (f *fileSystem) ReleaseDir(in *fuse.ReleaseIn) { f.directories.remove(in.Fh) }
+
+// FsyncDir implements fuse.RawFileSystem. Every acknowledged mutation is already durable.
+func (f *fileSystem) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status { return fuse.OK }
+
+// ReadDir implements fuse.RawFileSystem. It returns entries of one page, so a failure loses none.
+func (f *fileSystem) ReadDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	directory := f.directories.get(in.Fh)
+	directory.mutex.Lock()
+	defer directory.mutex.Unlock()
+	return f.serve(interrupt, &in.InHeader, func(c call) error {
+		if in.Offset == 0 {
+			directory.pages = nil // rewinddir(3) starts a new listing.
+		}
+		// The permission was checked when the directory was opened.
+		entries, err := directory.getEntries(c.ctx, f.root, max(in.Offset, dotEntryCount))
+		if err != nil {
+			return err
+		}
+		dots := [dotEntryCount]fuse.DirEntry{
+			{Name: ".", Ino: directory.number, Mode: syscall.S_IFDIR}, {Name: "..", Ino: directory.parent, Mode: syscall.S_IFDIR},
+		}
+		// Each added entry advances the offset by one.
+		for _, dot := range dots[min(in.Offset, dotEntryCount):] {
+			out.AddDirEntry(dot)
+		}
+		for index := range entries {
+			entry := &entries[index]
+			if !out.AddDirEntry(fuse.DirEntry{Name: entry.Name(), Ino: entry.Inode, Mode: entry.Attributes.Mode}) {
+				break
+			}
+		}
+		return nil
+	})
+}
+
+// getEntries returns the entries from offset to the end of their page, and none at the end of the listing.
+func (d *openDirectory) getEntries(ctx context.Context, fileSystem *client.FileSystem, offset uint64) ([]client.DirEntry, error) {
+	for {
+		index := sort.Search(len(d.pages), func(index int) bool { return d.pages[index].endOffset > offset })
+		page := directoryPage{firstOffset: dotEntryCount}
+		switch {
+		case index < len(d.pages) && d.pages[index].entries != nil:
+			return d.pages[index].entries[offset-d.pages[index].firstOffset:], nil
+		case index < len(d.pages):
+			page, d.pages = d.pages[index], d.pages[:index]
+		case index > 0 && !d.pages[index-1].hasMore:
+			return nil, nil
+		case index > 0:
+			page.firstOffset, page.after = d.pages[index-1].endOffset, d.pages[index-1].next
+		}
+		listed, err := fileSystem.ReadDirPageAt(ctx, d.number, "", client.ListOptions{After: page.after, NamesOnly: true})
+		if err != nil && !errors.Is(err, syscall.ENOENT) { // A removed directory is empty.
+			return nil, err
+		}
+		page.entries, page.next, page.hasMore = listed.Entries, listed.Next, listed.HasMore
+		page.endOffset = page.firstOffset + uint64(len(listed.Entries))
+		if d.pages = append(d.pages, page); len(d.pages) > maxCachedPages {
+			evicted := &d.pages[len(d.pages)-1-maxCachedPages]
+			// These names share their memory with the whole page.
+			evicted.entries, evicted.after, evicted.next = nil, strings.Clone(evicted.after), strings.Clone(evicted.next)
+		}
+	}
+}

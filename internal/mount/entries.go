@@ -1,0 +1,117 @@
+package mount
+
+import (
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/client"
+)
+
+// createNode creates an inode of any type. The kernel has already applied the umask.
+func (f *fileSystem) createNode(interrupt <-chan struct{}, header *fuse.InHeader, name string, node client.Node, out *fuse.EntryOut) fuse.Status {
+	return f.serve(interrupt, header, func(c call) error {
+		info, err := c.caller.MknodAt(c.ctx, header.NodeId, name, node)
+		if err == nil {
+			f.fillEntry(out, info.Inode, &info.Attributes)
+		}
+		return err
+	})
+}
+
+// Mknod implements fuse.RawFileSystem.
+func (f *fileSystem) Mknod(interrupt <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	return f.createNode(interrupt, &in.InHeader, name, client.Node{Mode: in.Mode, Device: uint64(in.Rdev)}, out)
+}
+
+// Mkdir implements fuse.RawFileSystem.
+func (f *fileSystem) Mkdir(interrupt <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	return f.createNode(interrupt, &in.InHeader, name, client.Node{Mode: syscall.S_IFDIR | in.Mode&^syscall.S_IFMT}, out)
+}
+
+// Symlink implements fuse.RawFileSystem.
+func (f *fileSystem) Symlink(interrupt <-chan struct{}, header *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+	return f.createNode(interrupt, header, name, client.Node{Mode: syscall.S_IFLNK | 0o777, Target: target}, out)
+}
+
+// Readlink implements fuse.RawFileSystem.
+func (f *fileSystem) Readlink(interrupt <-chan struct{}, header *fuse.InHeader) (target []byte, status fuse.Status) {
+	status = f.serve(interrupt, header, func(c call) error {
+		text, err := c.caller.ReadlinkAt(c.ctx, header.NodeId, "")
+		target = []byte(text)
+		return err
+	})
+	return target, status
+}
+
+// Link implements fuse.RawFileSystem.
+func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	return f.serve(interrupt, &in.InHeader, func(c call) error {
+		// The kernel adopts the size in the reply.
+		if _, _, err := f.commitInode(c.ctx, in.Oldnodeid); err != nil {
+			return err
+		}
+		info, err := c.caller.LinkAt(c.ctx, in.Oldnodeid, "", in.NodeId, name)
+		if err == nil {
+			f.fillEntry(out, info.Inode, &info.Attributes)
+		}
+		return err
+	})
+}
+
+// Rmdir implements fuse.RawFileSystem.
+func (f *fileSystem) Rmdir(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return f.serve(interrupt, header, func(c call) error {
+		f.threads.takeLookup(c.threadID)
+		return c.caller.RmdirAt(c.ctx, header.NodeId, name)
+	})
+}
+
+// Unlink implements fuse.RawFileSystem.
+func (f *fileSystem) Unlink(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return f.serve(interrupt, header, func(c call) error {
+		return f.removeName(c, header.NodeId, name, func(retainedNumber uint64) error {
+			return c.caller.UnlinkAndRetain(c.ctx, header.NodeId, name, retainedNumber)
+		})
+	})
+}
+
+// Rename implements fuse.RawFileSystem.
+func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
+	if in.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
+		return fuse.EINVAL
+	}
+	return f.serve(interrupt, &in.InHeader, func(c call) error {
+		rename := func(retainedNumber uint64) error {
+			return c.caller.RenameAt(c.ctx, in.NodeId, oldName, in.Newdir, newName, client.RenameOptions{
+				NoReplace: in.Flags&unix.RENAME_NOREPLACE != 0, Exchange: in.Flags&unix.RENAME_EXCHANGE != 0, RetainInode: retainedNumber,
+			})
+		}
+		if in.Flags != 0 {
+			return rename(0)
+		}
+		return f.removeName(c, in.Newdir, newName, rename)
+	})
+}
+
+// removeName runs a mutation that removes a name, and passes it the inode of that name if it is open here.
+// It holds the lock of that inode, so a concurrent open either is seen or finds the inode deleted.
+func (f *fileSystem) removeName(c call, parent uint64, name string, mutate func(retainedNumber uint64) error) error {
+	// The kernel has just looked the name up, and holds the lock of the parent.
+	lookup := f.threads.takeLookup(c.threadID)
+	if lookup.parent != parent || lookup.name != name {
+		entry, _ := c.caller.LookupAt(c.ctx, parent, name) // The mutation reports any failure.
+		lookup.number = entry.Inode
+	}
+	if lookup.number == 0 {
+		return mutate(0)
+	}
+	return f.lockFile(c.ctx, lookup.number, func(file *openFile) error {
+		if file.handleCount == 0 {
+			return mutate(0)
+		}
+		file.isRetained = true
+		return mutate(file.number)
+	})
+}

@@ -1,0 +1,216 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/contents"
+)
+
+// commitSlotCount is the size of fileTable.lastCommits.
+const commitSlotCount = 1024
+
+// openFile is the state that all descriptors of one inode share. Writes go straight to the data layer. The
+// size and the modification time follow in a commit, at close, at fsync, or when this mount reads them.
+type openFile struct {
+	number uint64
+	// referenceCount counts the handles and the requests in progress. fileTable.mutex guards it.
+	referenceCount int
+	// isDirty is set while writes await a commit. It changes under the lock.
+	isDirty atomic.Bool
+	// contents is nil until the inode is known to have a layout, and then stays open until the last handle
+	// closes. It changes under the lock.
+	contents atomic.Pointer[contents.File]
+
+	// lock guards the fields below. It is a channel so that a wait for it can be interrupted.
+	lock        chan struct{}
+	handleCount int
+	// isRetained is set if the servers may keep the inode for this client.
+	isRetained bool
+	// hasLayout is set once the inode is known to have a layout.
+	hasLayout bool
+	// hasPrivileges is set if the inode had a set-user-ID or set-group-ID bit when it was last opened.
+	hasPrivileges bool
+	// writtenEnd is the end of the writes since the last commit, and writer the last user among them.
+	writtenEnd uint64
+	writer     *caller
+	// isEndKnown is set if writtenEnd includes the size on the server.
+	isEndKnown bool
+	locks      map[lockOwner]*heldLocks
+}
+
+// fileTable holds the inodes that are open or whose names are being removed.
+type fileTable struct {
+	mutex    sync.Mutex
+	byNumber map[uint64]*openFile
+
+	handleSequence atomic.Uint64
+	commitCount    atomic.Uint64
+	// lastCommits holds commitCount as of the last commit of any inode in each slot.
+	lastCommits [commitSlotCount]atomic.Uint64
+}
+
+// acquire returns the entry of an inode, which it creates if necessary. The caller must call release.
+func (t *fileTable) acquire(number uint64) *openFile {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	file := t.byNumber[number]
+	if file == nil {
+		file = &openFile{number: number, lock: make(chan struct{}, 1)}
+		if t.byNumber == nil {
+			t.byNumber = map[uint64]*openFile{}
+		}
+		t.byNumber[number] = file
+	}
+	file.referenceCount++
+	return file
+}
+
+func (t *fileTable) release(file *openFile) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if file.referenceCount--; file.referenceCount == 0 {
+		delete(t.byNumber, file.number)
+	}
+}
+
+// find returns the entry of an inode, or nil. It is not nil during a request on a handle.
+func (t *fileTable) find(number uint64) *openFile {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.byNumber[number]
+}
+
+func (t *fileTable) isDirty(number uint64) bool {
+	file := t.find(number)
+	return file != nil && file.isDirty.Load()
+}
+
+// hasNewerSize reports whether attributes that were requested at commitCount may miss a write of this
+// mount. The kernel would adopt their size, and the next append would overwrite data.
+func (t *fileTable) hasNewerSize(number, commitCount uint64) bool {
+	return t.isDirty(number) || t.lastCommits[number%commitSlotCount].Load() > commitCount
+}
+
+// recordCommit precedes the clearing of isDirty, so that hasNewerSize sees one of the two.
+func (t *fileTable) recordCommit(number uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.lastCommits[number%commitSlotCount].Store(t.commitCount.Add(1))
+}
+
+// lockFile calls action with the entry of an inode locked.
+func (f *fileSystem) lockFile(ctx context.Context, number uint64, action func(file *openFile) error) error {
+	file := f.files.acquire(number)
+	defer f.files.release(file)
+	select {
+	case file.lock <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	defer func() { <-file.lock }()
+	return action(file)
+}
+
+// addHandle registers a descriptor. The caller must call dropHandle.
+func (f *fileSystem) addHandle(ctx context.Context, number uint64) error {
+	return f.lockFile(ctx, number, func(file *openFile) error {
+		f.files.acquire(number)
+		file.handleCount++
+		return nil
+	})
+}
+
+// dropHandle commits what was written through a memory mapping, releases the locks of the handle, and frees
+// the inode after its last one. handle is zero if the kernel never received it.
+func (f *fileSystem) dropHandle(number, handle uint64) {
+	ctx := context.Background()
+	err := f.lockFile(ctx, number, func(file *openFile) error {
+		defer f.files.release(file)
+		_, _, err := f.commitFile(ctx, file)
+		file.dropLocks(func(_ lockOwner, held *heldLocks) bool { return held.handle == handle })
+		if file.handleCount--; file.handleCount > 0 {
+			return err
+		}
+		if content := file.contents.Swap(nil); content != nil {
+			err = errors.Join(err, content.Close())
+		}
+		return errors.Join(err, f.releaseRetained(ctx, file))
+	})
+	if err != nil && !errors.Is(err, syscall.ESTALE) && !errors.Is(err, client.ErrClosed) {
+		f.logger.Warn("cannot close a file", "inode", number, "error", err)
+	}
+}
+
+func (f *fileSystem) releaseRetained(ctx context.Context, file *openFile) error {
+	if !file.isRetained {
+		return nil
+	}
+	file.isRetained = false
+	return f.root.ReleaseInode(ctx, file.number)
+}
+
+// pinFile treats an inode as open for a while.
+func (f *fileSystem) pinFile(ctx context.Context, number uint64, duration time.Duration) error {
+	err := f.addHandle(ctx, number)
+	if err == nil {
+		time.AfterFunc(duration, func() { f.dropHandle(number, 0) })
+	}
+	return err
+}
+
+// commitInode publishes this mount's writes to an inode, if there are any, and returns the result.
+func (f *fileSystem) commitInode(ctx context.Context, number uint64) (attributes client.Attributes, isCommitted bool, err error) {
+	if f.files.isDirty(number) {
+		err = f.lockFile(ctx, number, func(file *openFile) (err error) {
+			attributes, isCommitted, err = f.commitFile(ctx, file)
+			return err
+		})
+	}
+	return attributes, isCommitted, err
+}
+
+// commitFile is commitInode for a locked entry. The contents become visible before the size does.
+func (f *fileSystem) commitFile(ctx context.Context, file *openFile) (attributes client.Attributes, isCommitted bool, err error) {
+	content := file.contents.Load()
+	if !file.isDirty.Load() || content == nil {
+		return attributes, false, nil
+	}
+	if err := content.Flush(); err != nil {
+		return attributes, false, err
+	}
+	info, err := file.writer.LsetAttrAt(ctx, file.number, "", client.AttributeChange{
+		Fields: client.FieldSize | client.FieldGrowOnly | client.FieldOpenForWrite, Size: file.writtenEnd,
+	})
+	if err != nil {
+		return attributes, false, err
+	}
+	f.files.recordCommit(file.number)
+	file.isDirty.Store(false)
+	file.writtenEnd, file.isEndKnown = 0, false
+	return info.Attributes, true, nil
+}
+
+// closeFiles commits and releases the files that are open when the mount ends.
+func (f *fileSystem) closeFiles(ctx context.Context) (failure error) {
+	f.files.mutex.Lock()
+	numbers := slices.Collect(maps.Keys(f.files.byNumber))
+	f.files.mutex.Unlock()
+	for _, number := range numbers {
+		err := f.lockFile(ctx, number, func(file *openFile) error {
+			_, _, err := f.commitFile(ctx, file)
+			return errors.Join(err, f.releaseRetained(ctx, file))
+		})
+		if failure == nil && !errors.Is(err, syscall.ESTALE) {
+			failure = err
+		}
+	}
+	return failure
+}

@@ -1,0 +1,240 @@
+// Package mount serves a file system to the Linux kernel through FUSE.
+//
+// A node id is an inode number. The kernel caches no entry and no attribute, so every system call sees
+// what other mounts have acknowledged, and the client's path cache answers the lookups of directories.
+// The servers check permissions; this package checks only those of open(2) and access(2), for which no
+// server request exists. See journal/mount-kernel-caching.md.
+package mount
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/contents"
+)
+
+const (
+	// drainTimeout bounds each of the two waits of Close: for the users of open files, and for the servers.
+	drainTimeout = 3 * time.Second
+	// reclaimTimeout bounds the delay that an unavailable partition causes the reclamation in the others.
+	reclaimTimeout = 5 * time.Second
+	// maxBackgroundRequests bounds the concurrent read-ahead, write-back and release requests.
+	maxBackgroundRequests = 128
+)
+
+// Config describes a mount.
+type Config struct {
+	// Client connects to the cluster. If its Timeout is zero, a system call retries without limit.
+	Client         client.Config
+	FileSystemName string
+	MountPoint     string
+	// DataDirectory holds the contents of files. If it is empty, writes fail.
+	DataDirectory string
+	// KernelOptions are mount(8) options that the kernel interprets, such as ro and default_permissions.
+	KernelOptions []string
+	Logger        *slog.Logger
+}
+
+// Mount is a mounted file system.
+type Mount struct {
+	mountPoint string
+	device     uint64
+	fileSystem *fileSystem
+	// unmounted is closed when the kernel has ended the connection.
+	unmounted     chan struct{}
+	clients       []*client.Client
+	stopReclaimer context.CancelFunc
+	reclaimer     sync.WaitGroup
+}
+
+// fileSystem implements the FUSE operations. Those that it omits fail with ENOSYS.
+type fileSystem struct {
+	fuse.RawFileSystem
+	// root has the credentials of root.
+	root *client.FileSystem
+	// store is nil without a data directory.
+	store  *contents.Store
+	server *fuse.Server
+	logger *slog.Logger
+	// kernelChecksPermissions is set by the option default_permissions.
+	kernelChecksPermissions bool
+
+	idleWatchers sync.Pool
+	callers      callerCache
+	threads      threadTable
+	lastSeen     attributeTable
+	files        fileTable
+	directories  directoryTable
+	usage        usageCache
+	// noStoreWarning limits the log to one explanation.
+	noStoreWarning sync.Once
+}
+
+// Start mounts a file system and returns once it serves. ctx bounds only the start.
+func Start(ctx context.Context, config Config) (*Mount, error) {
+	m := &Mount{unmounted: make(chan struct{}), stopReclaimer: func() {}}
+	if err := m.start(ctx, config); err != nil {
+		m.releaseResources()
+		return nil, err
+	}
+	return m, nil
+}
+
+func (m *Mount) start(ctx context.Context, config Config) (err error) {
+	if m.mountPoint, err = prepareMountPoint(config.MountPoint); err != nil {
+		return err
+	}
+	f := &fileSystem{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), logger: config.Logger,
+		kernelChecksPermissions: slices.Contains(config.KernelOptions, "default_permissions"),
+	}
+	m.fileSystem = f
+	if f.root, err = m.openFileSystem(ctx, config, cmp.Or(config.Client.Timeout, math.MaxInt64)); err != nil {
+		return err
+	}
+	if config.DataDirectory != "" {
+		if err := m.openStore(ctx, config); err != nil {
+			return err
+		}
+	}
+	server, err := fuse.NewServer(f, m.mountPoint, &fuse.MountOptions{
+		FsName: config.FileSystemName, Name: "rangefs", Options: config.KernelOptions, DirectMount: true,
+		Logger:        slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+		MaxBackground: maxBackgroundRequests, EnableLocks: true,
+		// The target of a symbolic link never changes, and no inode number is reused.
+		EnableSymlinkCaching: true,
+		// The kernel would look up each name again, so the attributes in a listing would be wasted.
+		DisableReadDirPlus: true,
+		// The servers clear the set-user-ID and set-group-ID bits.
+		ExtraCapabilities: fuse.CAP_HANDLE_KILLPRIV_V2,
+		// Contents are revalidated by open(2). AUTO_INVAL_DATA would add a server request to each read(2).
+		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA,
+	})
+	if err != nil {
+		return fmt.Errorf("mount on %q (needs /dev/fuse, and root or fusermount3): %w", m.mountPoint, err)
+	}
+	f.server = server
+	go func() {
+		server.Serve()
+		close(m.unmounted)
+	}()
+	if m.device, err = getDevice(m.mountPoint); err != nil {
+		return errors.Join(err, detachMount(m.mountPoint))
+	}
+	// This only disables FUSE_POLL early. It fails if the root directory denies this process the search.
+	_ = server.WaitMount()
+	return nil
+}
+
+func (m *Mount) openFileSystem(ctx context.Context, config Config, timeout time.Duration) (*client.FileSystem, error) {
+	config.Client.Timeout, config.Client.Credentials, config.Client.Logger = timeout, &client.Credentials{}, config.Logger
+	connection, err := client.Dial(ctx, config.Client)
+	if err != nil {
+		return nil, err
+	}
+	m.clients = append(m.clients, connection)
+	return connection.OpenFileSystem(ctx, config.FileSystemName)
+}
+
+// openStore also starts the reclaimer, which has its own client because it needs a short timeout.
+func (m *Mount) openStore(ctx context.Context, config Config) error {
+	isReadOnly := slices.Contains(config.KernelOptions, "ro")
+	store, err := contents.OpenStore(ctx, m.fileSystem.root, config.DataDirectory, isReadOnly)
+	if m.fileSystem.store = store; err != nil || isReadOnly {
+		return err
+	}
+	config.Client.DisablePathCache = true
+	fileSystem, err := m.openFileSystem(ctx, config, reclaimTimeout)
+	if err != nil {
+		return err
+	}
+	ctx, m.stopReclaimer = context.WithCancel(context.Background())
+	m.reclaimer.Go(func() { store.RunReclaimer(ctx, fileSystem, config.Logger) })
+	return nil
+}
+
+// prepareMountPoint returns the absolute path of a directory. It detaches a mount there whose process has died.
+func prepareMountPoint(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	info, err := os.Stat(path)
+	if errors.Is(err, syscall.ENOTCONN) && detachMount(path) == nil {
+		info, err = os.Stat(path)
+	}
+	if err == nil && !info.IsDir() {
+		err = syscall.ENOTDIR
+	}
+	if err != nil {
+		return "", fmt.Errorf("mount point %q: %w", path, err)
+	}
+	return filepath.EvalSymlinks(path)
+}
+
+// getDevice returns the device number of path without a FUSE request.
+func getDevice(path string) (uint64, error) {
+	var status unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, 0, &status)
+	return unix.Mkdev(status.Dev_major, status.Dev_minor), err
+}
+
+// detachMount removes a mount from the namespace even if it is in use.
+func detachMount(path string) error {
+	err := unix.Unmount(path, unix.MNT_DETACH)
+	if errors.Is(err, syscall.EPERM) {
+		err = exec.Command("fusermount3", "-u", "-z", "--", path).Run()
+	}
+	if err != nil {
+		return fmt.Errorf("unmount %q: %w", path, err)
+	}
+	return nil
+}
+
+// Unmounted is closed when the file system has been unmounted, for example by umount(8).
+func (m *Mount) Unmounted() <-chan struct{} { return m.unmounted }
+
+// Close unmounts the file system and disconnects. Files that stay open for longer than drainTimeout have
+// their writes committed, and then fail.
+func (m *Mount) Close() (err error) {
+	select {
+	case <-m.unmounted:
+	default:
+		// After a lazy umount(8), the mount point may hold another file system.
+		if device, _ := getDevice(m.mountPoint); device == m.device {
+			err = detachMount(m.mountPoint)
+		}
+	}
+	select {
+	case <-m.unmounted:
+	case <-time.After(drainTimeout):
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	err = errors.Join(err, m.fileSystem.closeFiles(ctx))
+	m.releaseResources()
+	return err
+}
+
+func (m *Mount) releaseResources() {
+	m.stopReclaimer()
+	m.reclaimer.Wait()
+	for _, connection := range m.clients {
+		connection.Close()
+	}
+}

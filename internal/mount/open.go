@@ -1,0 +1,119 @@
+package mount
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/inode"
+)
+
+// appendHandleBit marks a handle that was opened with O_APPEND.
+const appendHandleBit = 1 << 63
+
+// Open implements fuse.RawFileSystem. For O_TRUNC the kernel sends SETATTR afterwards.
+func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	return f.serve(interrupt, &in.InHeader, func(c call) error {
+		return f.openInode(c, in.NodeId, in.Flags, out, func() (client.Attributes, error) {
+			attributes, err := f.getAttributes(c, in.NodeId)
+			if err != nil {
+				return attributes, err
+			}
+			return attributes, c.caller.checkPermission(&attributes, getOpenPermission(in.Flags))
+		})
+	})
+}
+
+// openInode registers a handle, and only then calls check, whose attributes so belong to an inode that no
+// unlink of this mount deletes.
+func (f *fileSystem) openInode(c call, number uint64, flags uint32, out *fuse.OpenOut, check func() (client.Attributes, error)) error {
+	if err := f.addHandle(c.ctx, number); err != nil {
+		return err
+	}
+	attributes, err := check()
+	if err == nil && (attributes.HasLayout || attributes.Mode&privilegeBits != 0) {
+		err = f.lockFile(c.ctx, number, func(file *openFile) error { return f.prepareContents(c.ctx, file, &attributes) })
+	}
+	if err != nil {
+		go f.dropHandle(number, 0) // It may wait for a server, and this call may have been interrupted.
+		return err
+	}
+	// Without FOPEN_KEEP_CACHE the kernel drops its pages, which is the second half of close-to-open.
+	out.Fh = f.files.handleSequence.Add(1)
+	if flags&syscall.O_APPEND != 0 {
+		// The kernel's offset may be out of date, so the data must not enter its cache there.
+		out.Fh, out.OpenFlags = out.Fh|appendHandleBit, fuse.FOPEN_DIRECT_IO
+	}
+	if f.store == nil {
+		// Nothing awaits a close. Direct I/O refuses a shared mapping, whose writes could only be discarded.
+		out.OpenFlags = fuse.FOPEN_NOFLUSH | fuse.FOPEN_DIRECT_IO
+	}
+	return nil
+}
+
+// Create implements fuse.RawFileSystem. The kernel has applied the umask, and found the name absent.
+func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	return f.serve(interrupt, &in.InHeader, func(c call) error {
+		for {
+			info, err := c.caller.MknodAt(c.ctx, in.NodeId, name, client.Node{Mode: in.Mode})
+			if err == nil {
+				f.fillEntry(&out.EntryOut, info.Inode, &info.Attributes)
+				return f.openInode(c, info.Inode, in.Flags, &out.OpenOut, func() (client.Attributes, error) { return info.Attributes, nil })
+			}
+			if !errors.Is(err, syscall.EEXIST) || in.Flags&syscall.O_EXCL != 0 {
+				return err
+			}
+			if err = f.openExisting(c, in, name, out); !errors.Is(err, errInodeDeleted) {
+				return err
+			}
+		}
+	})
+}
+
+// openExisting completes a create without O_EXCL of a name that another client has created first.
+func (f *fileSystem) openExisting(c call, in *fuse.CreateIn, name string, out *fuse.CreateOut) error {
+	entry, err := c.caller.LookupAt(c.ctx, in.NodeId, name)
+	switch {
+	case errors.Is(err, syscall.ENOENT):
+		return errInodeDeleted
+	case err != nil:
+		return err
+	case entry.Attributes.Type() != inode.TypeFile:
+		return syscall.ESTALE // The kernel resolves the path again.
+	}
+	err = f.openInode(c, entry.Inode, in.Flags, &out.OpenOut, func() (client.Attributes, error) {
+		attributes, err := f.fetchAttributes(c.ctx, entry.Inode)
+		if err == nil {
+			err = c.caller.checkPermission(&attributes, getOpenPermission(in.Flags))
+		}
+		if err == nil && in.Flags&syscall.O_TRUNC != 0 {
+			attributes, err = f.setAttributes(c, entry.Inode, client.AttributeChange{Fields: client.FieldSize})
+		}
+		if err == nil {
+			f.fillEntry(&out.EntryOut, entry.Inode, &attributes)
+		}
+		return attributes, err
+	})
+	if errors.Is(err, syscall.ESTALE) {
+		return errInodeDeleted
+	}
+	return err
+}
+
+// Flush implements fuse.RawFileSystem. The kernel sends it in each close(2).
+func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	return f.serve(interrupt, &in.InHeader, func(c call) error {
+		return f.lockFile(c.ctx, in.NodeId, func(file *openFile) error {
+			_, _, err := f.commitFile(c.ctx, file)
+			file.dropLocks(func(owner lockOwner, _ *heldLocks) bool { return owner == lockOwner{id: in.LockOwner} })
+			return err
+		})
+	})
+}
+
+// Release implements fuse.RawFileSystem. No program waits for it.
+func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	f.dropHandle(in.NodeId, in.Fh)
+}

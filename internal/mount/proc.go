@@ -1,0 +1,76 @@
+package mount
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// terminationSignals is the mask of the signals that interrupt a call. The kernel adds SIGKILL to every
+// thread of a process that any other signal terminates without a core dump.
+const terminationSignals = 1<<(syscall.SIGHUP-1) | 1<<(syscall.SIGINT-1) | 1<<(syscall.SIGQUIT-1) |
+	1<<(syscall.SIGKILL-1) | 1<<(syscall.SIGTERM-1)
+
+// threadStatus is the text of /proc/ID/status.
+type threadStatus string
+
+func readThreadStatus(threadID uint32) (threadStatus, error) {
+	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", threadID))
+	return threadStatus(text), err
+}
+
+// getField returns the value of a field other than the first, Name, in which the kernel escapes line feeds.
+func (s threadStatus) getField(name string) string {
+	_, rest, _ := strings.Cut(string(s), "\n"+name+":")
+	value, _, _ := strings.Cut(rest, "\n")
+	return strings.TrimSpace(value)
+}
+
+func (s threadStatus) getMask(name string) uint64 {
+	mask, _ := strconv.ParseUint(s.getField(name), 16, 64) // An absent mask is empty.
+	return mask
+}
+
+func (s threadStatus) getGroups() (groups []uint32) {
+	for field := range strings.FieldsSeq(s.getField("Groups")) {
+		if group, err := strconv.ParseUint(field, 10, 32); err == nil {
+			groups = append(groups, uint32(group))
+		}
+	}
+	return groups
+}
+
+// hasTerminationSignal reports whether an interrupted thread has one of terminationSignals pending. It
+// assumes so for a thread that it cannot inspect.
+func hasTerminationSignal(threadID uint32) bool {
+	status, err := readThreadStatus(threadID)
+	pending := (status.getMask("SigPnd") | status.getMask("ShdPnd")) &^ status.getMask("SigBlk")
+	return err != nil || pending&terminationSignals != 0
+}
+
+// systemCall is the system call in which a thread waits.
+type systemCall struct {
+	number    int
+	arguments [3]uint64
+}
+
+// readSystemCall needs the permission to trace the thread. A thread that has just queued its request may
+// still be running, so it retries briefly.
+func readSystemCall(threadID uint32) (current systemCall, err error) {
+	const maxAttempts = 1000
+	for range maxAttempts {
+		text, err := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", threadID))
+		if err != nil {
+			return current, err
+		}
+		if !strings.HasPrefix(string(text), "running") {
+			_, err = fmt.Sscan(string(text), &current.number, &current.arguments[0], &current.arguments[1], &current.arguments[2])
+			return current, err
+		}
+		time.Sleep(time.Millisecond)
+	}
+	return current, fmt.Errorf("thread %d does not wait for its request", threadID)
+}

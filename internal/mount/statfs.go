@@ -1,0 +1,55 @@
+package mount
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/mulberry-render-works/rangefs/internal/inode"
+)
+
+const (
+	// usageLifetime keeps programs that call statfs(2) often off the managers, whose figures are as old.
+	usageLifetime = time.Second
+	// usageTimeout bounds the wait for the managers. After it, the last figures are reported.
+	usageTimeout = time.Second
+	// nominalFreeInodes and nominalBlocks stand for no limit. Some programs refuse to work with zero.
+	nominalFreeInodes = 1 << 40
+	nominalBlocks     = 1 << 38
+	nominalBlockSize  = 4096
+)
+
+type usageCache struct {
+	inodeCount atomic.Uint64
+	expiresAt  atomic.Pointer[time.Time]
+}
+
+// StatFs implements fuse.RawFileSystem. The space is that of the data directory.
+func (f *fileSystem) StatFs(interrupt <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	return f.serve(interrupt, header, func(c call) error {
+		*out = fuse.StatfsOut{Blocks: nominalBlocks, Bfree: nominalBlocks, Bavail: nominalBlocks, Bsize: nominalBlockSize, Frsize: nominalBlockSize}
+		if f.store != nil {
+			space, err := f.store.GetSpace()
+			if err != nil {
+				return err
+			}
+			out.FromStatfsT(&space)
+		}
+		out.Files, out.Ffree, out.NameLen = f.getInodeCount(c.ctx)+nominalFreeInodes, nominalFreeInodes, inode.MaxNameLength
+		return nil
+	})
+}
+
+func (f *fileSystem) getInodeCount(ctx context.Context) uint64 {
+	if expiresAt := f.usage.expiresAt.Load(); expiresAt == nil || time.Now().After(*expiresAt) {
+		ctx, cancel := context.WithTimeout(ctx, usageTimeout)
+		defer cancel()
+		if usage, err := f.root.StatFS(ctx); err == nil {
+			f.usage.inodeCount.Store(usage.InodeCount)
+		}
+		f.usage.expiresAt.Store(new(time.Now().Add(usageLifetime)))
+	}
+	return f.usage.inodeCount.Load()
+}

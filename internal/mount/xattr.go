@@ -1,0 +1,80 @@
+package mount
+
+import (
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/contents"
+)
+
+// isXattrSupported excludes the attribute of the data layer, and those that the kernel asks for before
+// writes and ls(1) for each file. After EOPNOTSUPP, ls stops asking.
+func isXattrSupported(name string) bool {
+	switch name {
+	case contents.StoreIDXattr, "security.capability", "security.selinux", "system.posix_acl_access", "system.posix_acl_default":
+		return false
+	}
+	return true
+}
+
+// copyValue returns the size of value even if it does not fit, which go-fuse needs for a size query.
+func copyValue(destination, value []byte) (uint32, error) {
+	if copy(destination, value) < len(value) {
+		return uint32(len(value)), syscall.ERANGE
+	}
+	return uint32(len(value)), nil
+}
+
+// GetXAttr implements fuse.RawFileSystem.
+func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (size uint32, status fuse.Status) {
+	if !isXattrSupported(name) {
+		return 0, fuse.ENOTSUP
+	}
+	status = f.serve(interrupt, header, func(c call) error {
+		value, err := c.caller.GetXattrAt(c.ctx, header.NodeId, "", name)
+		if err == nil {
+			size, err = copyValue(destination, value)
+		}
+		return err
+	})
+	return size, status
+}
+
+// ListXAttr implements fuse.RawFileSystem.
+func (f *fileSystem) ListXAttr(interrupt <-chan struct{}, header *fuse.InHeader, destination []byte) (size uint32, status fuse.Status) {
+	status = f.serve(interrupt, header, func(c call) error {
+		names, err := c.caller.ListXattrsAt(c.ctx, header.NodeId, "")
+		if err != nil {
+			return err
+		}
+		var list []byte
+		for _, name := range names {
+			if isXattrSupported(name) {
+				list = append(append(list, name...), 0)
+			}
+		}
+		size, err = copyValue(destination, list)
+		return err
+	})
+	return size, status
+}
+
+// SetXAttr implements fuse.RawFileSystem.
+func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	if !isXattrSupported(name) {
+		return fuse.ENOTSUP
+	}
+	return f.serve(interrupt, &in.InHeader, func(c call) error {
+		return c.caller.SetXattrAt(c.ctx, in.NodeId, "", name, value, client.XattrFlags(in.Flags))
+	})
+}
+
+// RemoveXAttr implements fuse.RawFileSystem.
+func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	if !isXattrSupported(name) {
+		return fuse.ENOTSUP
+	}
+	return f.serve(interrupt, header, func(c call) error { return c.caller.RemoveXattrAt(c.ctx, header.NodeId, "", name) })
+}
