@@ -39,8 +39,15 @@ type outputStream struct {
 
 func (s *outputStream) Write(data []byte) (int, error) {
 	s.hasOutput = s.hasOutput || len(data) != 0
-	return s.writer.Write(data)
+	size, err := s.writer.Write(data)
+	if err != nil {
+		return size, outputError{err}
+	}
+	return size, nil
 }
+
+// outputError is a failure to write to standard output, which ends a command.
+type outputError struct{ error }
 
 func newConsole(stdin, stdout, stderr *os.File) *console {
 	return &console{

@@ -66,7 +66,10 @@ func (c *console) reportError(err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.clearProgress()
-	fmt.Fprintln(c.stderr, "rangefs:", formatError(err))
+	// A reader that stops early, such as head, needs no message.
+	if output, _ := errors.AsType[outputError](err); !errors.Is(output.error, syscall.EPIPE) {
+		fmt.Fprintln(c.stderr, "rangefs:", formatError(err))
+	}
 	// The highest code applies, so that a retryable failure is not hidden by a permanent one.
 	if getExitCode(err) > getExitCode(c.failure) {
 		c.failure = err

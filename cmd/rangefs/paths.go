@@ -69,7 +69,9 @@ func (s *session) openPath(ctx context.Context, argument string) (remotePath, er
 	}
 	result, found := s.fileSystems[parsed.fileSystemName]
 	if !found {
+		notice := s.scheduleWaitNotice()
 		result.fileSystem, result.err = s.connection.OpenFileSystem(ctx, parsed.fileSystemName)
+		notice.Stop()
 		s.fileSystems[parsed.fileSystemName] = result
 	}
 	parsed.fileSystem = result.fileSystem

@@ -6,9 +6,6 @@ import (
 	"fmt"
 )
 
-// outputError is a failure to write to standard output, which ends a command.
-type outputError struct{ error }
-
 // recordBuffer collects records for one write to standard output. Records are lines of text, or with
 // --json the elements of one list, which is streamed.
 type recordBuffer struct{ bytes.Buffer }
@@ -33,10 +30,8 @@ func (c *console) writeRecords(buffer *recordBuffer) error {
 	if c.isJSON && !c.stdout.hasOutput {
 		buffer.Bytes()[0] = '['
 	}
-	if _, err := buffer.WriteTo(c.stdout); err != nil {
-		return outputError{err}
-	}
-	return nil
+	_, err := buffer.WriteTo(c.stdout)
+	return err
 }
 
 // writeJSONRecord writes one element of the JSON list, or nothing without --json.

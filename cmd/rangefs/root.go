@@ -13,6 +13,8 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/localcluster"
 )
 
+const waitNoticeDelay = 3 * time.Second
+
 // commandGroup is one section of the help.
 type commandGroup struct {
 	title        string
@@ -43,6 +45,7 @@ func listCommandGroups() []commandGroup {
 			newLnCommand,
 			newRmCommand,
 			newImportCommand,
+			newMountCommand,
 		}},
 		{"Tools", constructors{
 			newFsckCommand,
@@ -177,6 +180,15 @@ func (o *globalOptions) runWithAdmin(run func(ctx context.Context, managers *adm
 	return o.runWithClient(func(ctx context.Context, connection *client.Client, arguments []string) error {
 		ctx, cancel := context.WithTimeout(ctx, o.timeout)
 		defer cancel()
+		defer o.scheduleWaitNotice().Stop()
 		return run(ctx, connection.Admin(), arguments)
+	})
+}
+
+// scheduleWaitNotice explains a slow answer from the managers, unless the timer is stopped first. The
+// usual cause is a wrong address.
+func (o *globalOptions) scheduleWaitNotice() *time.Timer {
+	return time.AfterFunc(waitNoticeDelay, func() {
+		o.printNotice("Waiting up to %s (--timeout) for the managers at %s (--managers).", o.timeout, strings.Join(o.managers, ","))
 	})
 }

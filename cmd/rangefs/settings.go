@@ -155,10 +155,13 @@ func readConfigFile(path string, validKeys map[configKey]bool) (configFile, erro
 
 func parseConfigFile(content []byte, validKeys map[configKey]bool) (configFile, error) {
 	var document map[string]any
-	if err := toml.Unmarshal(bytes.TrimPrefix(content, []byte("\uFEFF")), &document); err != nil {
+	content = bytes.TrimPrefix(content, []byte("\uFEFF"))
+	if err := toml.Unmarshal(content, &document); err != nil {
 		if decodeError, found := errors.AsType[*toml.DecodeError](err); found {
 			line, column := decodeError.Position()
-			return nil, fmt.Errorf("line %d, column %d: %w (expected TOML in UTF-8)", line, column, err)
+			lines := bytes.Split(content, []byte("\n"))
+			// The quoted line shows invisible causes, such as a no-break space.
+			return nil, fmt.Errorf("line %d, column %d, %.80q: %w (expected TOML in UTF-8)", line, column, lines[min(line, len(lines))-1], err)
 		}
 		return nil, err
 	}

@@ -83,6 +83,7 @@ func TestConfigurationErrorsNameTheCause(t *testing.T) {
 		"yes = true":                         `unknown key "yes"`,
 		"data-dir = \"a\"\nData_Dir = \"b\"": `key "data-dir" is set twice`,
 		"\ntimeout = 5s":                     "line 2",
+		"zone =\u00a0'a'":                    `"zone =\u00a0'a'"`,
 		"timeout = 5":                        "missing unit",
 		"zone = [1]":                         `key "zone"`,
 		"managers = []":                      "--managers is empty",

@@ -88,8 +88,9 @@ func TestStatusAndExitCodeDuringOutages(t *testing.T) {
 
 	require.NoError(t, c.Kill("server-2"))
 	require.Contains(t, waitForHealth(c.CLI, "unavailable").Problems[0].Summary, "(fs)")
-	c.RequireFailure(75, "unavailable", "stat", "--timeout", "1s", "fs:/file")
+	// The mutation is first: a surviving leader may serve reads until its lease expires.
 	c.RequireFailure(75, "fs:/other", "touch", "--timeout", "1s", "fs:/other")
+	c.RequireFailure(75, "unavailable", "stat", "--timeout", "1s", "fs:/file")
 
 	require.NoError(t, c.Resume("server-1"))
 	c.RestartNodes("server-2")

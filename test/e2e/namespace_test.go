@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -216,6 +217,14 @@ func testErrors(t *testing.T, c *harness.Cluster) {
 	require.JSONEq(t, `{"error": "stat errors:/absent: no such file or directory", "errno": "ENOENT", "exit_code": 1}`,
 		c.RequireFailure(1, "ENOENT", "stat", "--json", "errors:/absent").Stdout)
 	require.Equal(t, "loop\n", c.RequireSuccess("ls", "errors:/"))
+
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer writer.Close()
+	require.NoError(t, reader.Close())
+	command := c.NewCommand("find", "errors:/")
+	command.Stdout = writer
+	require.Equal(t, harness.Result{ExitCode: 1}, c.RunCommand(command), "a closed pipe")
 }
 
 // testLargeDirectory spans several pages, and overflows into other partitions.
