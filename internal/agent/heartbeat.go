@@ -29,6 +29,9 @@ const (
 	rescanDelay = 2 * time.Millisecond
 	// unchangedInterval is the least time between heartbeats after a Notify that changed no report.
 	unchangedInterval = 100 * time.Millisecond
+	// maxSyncStall is the age of a sync at which heartbeats stop, so that the managers treat the
+	// server as down and place no replica on it.
+	maxSyncStall = 2 * time.Second
 	// nameConflictTimeout is longer than the managers need to notice that a name's holder is gone.
 	nameConflictTimeout = 10 * time.Second
 	failureLogInterval  = 30 * time.Second
@@ -96,6 +99,10 @@ func (a *Agent) runHeartbeats(ctx context.Context) error {
 
 func (l *heartbeatLoop) sendIfDue(ctx context.Context, isNotified bool) error {
 	now := l.Node.Clock.Now()
+	if l.Node.Store.GetSyncStall() > maxSyncStall {
+		l.dueTime = now + unchangedInterval
+		return nil
+	}
 	if l.hasUrgentRequest.Swap(false) {
 		l.dueTime = now
 	}
@@ -205,7 +212,9 @@ func (l *heartbeatLoop) applyResult(ctx context.Context, result *pb.ServerHeartb
 	if !slices.Equal(l.managers, result.ManagerAddresses) {
 		l.managers = result.ManagerAddresses
 		l.client.LearnManagers(l.managers)
-		return l.Node.Store.PutMetadata(managersKey, []byte(strings.Join(l.managers, "\n")))
+		if err := l.Node.Store.PutMetadata(managersKey, []byte(strings.Join(l.managers, "\n"))); err != nil {
+			l.Node.Logger.Warn("cannot save the addresses of the managers", "error", err)
+		}
 	}
 	return nil
 }

@@ -14,7 +14,6 @@ const (
 	creationTimeout     = 5 * time.Second
 	maxCreationBackoffs = 4
 	// lateReplicaTimeout is how long a ready group waits for a live member that lacks its replica.
-	// Afterwards that member can be completed only by repair.
 	lateReplicaTimeout = 300 * time.Millisecond
 
 	maxCreationsPerPass  = 256
@@ -95,8 +94,12 @@ func (c *controller) activatePartitions(f *fileSystem) {
 		}
 	}
 	if hasRoot && len(ready) > 0 {
+		incomplete := slices.DeleteFunc(slices.Clone(ready), func(id uint64) bool {
+			liveCount, voterCount := c.countLiveVoters(c.partitions[id], 0)
+			return liveCount == voterCount
+		})
 		c.addCommand(&pb.ManagerCommand{Operation: &pb.ManagerCommand_ActivatePartitions{
-			ActivatePartitions: &pb.PartitionActivation{FileSystemId: f.Record.Id, PartitionIds: ready}}})
+			ActivatePartitions: &pb.PartitionActivation{FileSystemId: f.Record.Id, PartitionIds: ready, IncompletePartitionIds: incomplete}}})
 	}
 }
 

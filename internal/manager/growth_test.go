@@ -240,3 +240,51 @@ func TestServersKeepRoutesWithoutManagers(t *testing.T) {
 		}
 	})
 }
+
+func TestSuccessorServesWithoutWaitingForATimer(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		start := time.Now()
+		fileSystem := c.createFileSystem("show", client.FileSystemOptions{PartitionThreshold: 5, OpenPartitions: 1})
+		t.Logf("file system created in %v of virtual time", time.Since(start))
+		makeDirectories(t, fileSystem, "a", 4)
+		for start = time.Now(); c.listPartitions("show")[len(c.listPartitions("show"))-1].Start == 1 || c.countOpen("show") == 0; {
+			require.Less(t, time.Since(start), 50*time.Millisecond, "virtual time, in which only timers and the network take time")
+		}
+		t.Logf("successor open in %v of virtual time", time.Since(start))
+	})
+}
+
+func TestGrowthStormSurvivesKills(t *testing.T) {
+	for _, delay := range []time.Duration{time.Millisecond, 3 * time.Millisecond, 8 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runCluster(t, testcluster.Config{ServerCount: 12}, func(t *testing.T, c cluster) {
+				const fileSystemCount, openCount = 10, 20
+				leader := c.getManagerLeader()
+				var requests sync.WaitGroup
+				for index := range fileSystemCount {
+					requests.Go(func() {
+						_, err := c.Admin.CreateFileSystem(t.Context(), fmt.Sprint("show-", index), &pb.FileSystemSettings{OpenPartitions: openCount})
+						assert.NoError(t, err)
+					})
+				}
+				start := time.Now()
+				time.Sleep(delay)
+				c.Servers()[0].LosePower()
+				time.Sleep(delay)
+				leader.LosePower()
+				requests.Wait()
+				for index := range fileSystemCount {
+					c.waitUntil(30*time.Second, "the partitions are open", func() bool { return c.countOpen(fmt.Sprint("show-", index)) == openCount })
+				}
+				t.Logf("all open after %v of virtual time", time.Since(start))
+				require.Less(t, time.Since(start), 30*time.Second)
+				c.Servers()[0].Start()
+				c.waitUntilSettled(time.Minute)
+				replicaCount := 3*c.getStatus().PartitionCount + 2*fileSystemCount
+				for _, server := range c.listServers().Servers {
+					require.LessOrEqual(t, float64(server.ReplicaCount), 1.2*float64(replicaCount)/12)
+				}
+			})
+		})
+	}
+}

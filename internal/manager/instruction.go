@@ -26,10 +26,12 @@ func (c *controller) announceInstructions(p *partition) {
 			c.requestHeartbeat(s, urgencyInstruction)
 		}
 	}
-	if p.isCreating() {
+	if p.getInitialGroup() != nil {
 		for _, member := range p.record.Group.Members {
 			announce(c.servers[member.StoreId])
 		}
+	}
+	if p.isCreating() {
 		return
 	}
 	if p.record.Incoming != nil {
@@ -77,16 +79,32 @@ func (c *controller) collectInstructions(s *server) (instructions []*pb.Instruct
 	return instructions
 }
 
+// getInitialGroup returns the first configuration while one of its members may lack its replica, or else nil.
+func (p *partition) getInitialGroup() *pb.GroupDescriptor {
+	if p.isCreating() {
+		return p.record.Group
+	}
+	return p.record.InitialGroup
+}
+
+// canCreateReplica reports whether a member without a replica may start from the first configuration, as a voter.
+// That is safe at any later time: a store never loses a replica without a tombstone or a new store id, so this
+// one has never voted, and is like one that was cut off at its creation. Unlike repair, it needs no leader.
+func (p *partition) canCreateReplica(member *pb.GroupMember) bool {
+	initial := p.getInitialGroup()
+	return initial != nil && state.FindReplica(initial, member.ReplicaId) != nil
+}
+
 // getInstruction returns the next step that the server has to take for p, or nil.
 func (c *controller) getInstruction(p *partition, s *server) *pb.Instruction {
 	record := p.record
 	if !s.isLive || !s.isReported {
 		return nil
 	}
+	if member := state.FindStore(record.Group, s.getID()); member != nil && s.hosted[record.Id] != member.ReplicaId && p.canCreateReplica(member) {
+		return &pb.Instruction{Kind: pb.InstructionKind_INSTRUCTION_KIND_CREATE_REPLICA, PartitionId: record.Id, Group: p.getInitialGroup()}
+	}
 	if p.isCreating() {
-		if member := state.FindStore(record.Group, s.getID()); member != nil && s.hosted[record.Id] != member.ReplicaId {
-			return &pb.Instruction{Kind: pb.InstructionKind_INSTRUCTION_KIND_CREATE_REPLICA, PartitionId: record.Id, Group: record.Group}
-		}
 		return nil
 	}
 	if incoming := record.Incoming; incoming.GetStoreId() == s.getID() && s.hosted[record.Id] != incoming.ReplicaId {

@@ -91,7 +91,7 @@ func Run(ctx context.Context, environment node.Environment, config Config) error
 }
 
 func serveNode(ctx context.Context, n *node.Node, config Config) error {
-	if err := state.ValidateLabels(n.Config.Name); err != nil {
+	if err := state.ValidateLabels(n.Name); err != nil {
 		return fmt.Errorf("manager name: %w", err)
 	}
 	m := &manager{config: config, node: n, state: state.New(),
@@ -125,10 +125,10 @@ func serveNode(ctx context.Context, n *node.Node, config Config) error {
 func (m *manager) getAddress() string { return m.node.AdvertiseAddress }
 
 func (m *manager) listConfiguredManagers() []string {
-	if len(m.node.Config.Managers) == 0 {
+	if len(m.node.Managers) == 0 {
 		return []string{m.getAddress()}
 	}
-	return m.node.Config.Managers
+	return m.node.Managers
 }
 
 func (m *manager) wakeReconciler() {

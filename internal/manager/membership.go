@@ -33,7 +33,7 @@ type managerReport struct {
 func (m *manager) sendHeartbeats(ctx context.Context) error {
 	for {
 		heartbeat := &pb.ManagerHeartbeat{WalSequence: m.node.Store.SyncedSequence(),
-			Manager: &pb.ManagerRecord{StoreId: m.node.Store.StoreID(), Name: cmp.Or(m.node.Config.Name, m.getAddress()), Address: m.getAddress()}}
+			Manager: &pb.ManagerRecord{StoreId: m.node.Store.StoreID(), Name: cmp.Or(m.node.Name, m.getAddress()), Address: m.getAddress()}}
 		if group := m.host.GetGroup(GroupID); group != nil {
 			heartbeat.Manager.ReplicaId = group.ReplicaID()
 			m.learnManagers(group.Status().Descriptor.GetMembers())

@@ -94,11 +94,12 @@ func (p *partition) canMove() bool {
 		p.group.ConfigurationVersion == p.record.Group.ConfigurationVersion
 }
 
-// isMissing reports whether a live server lacks the replica of a voter. That happens if it was down
-// while the partition was creating.
+// isMissing reports whether a live server lacks the replica of a voter and cannot create it. That
+// happens only after the managers have been rebuilt.
 func (c *controller) isMissing(p *partition, member *pb.GroupMember) bool {
 	s := c.servers[member.StoreId]
-	return s.isLive && s.isReported && s.hosted[p.record.Id] != member.ReplicaId && c.clock.Now()-p.stepTime >= graceDuration
+	return s.isLive && s.isReported && s.hosted[p.record.Id] != member.ReplicaId && !p.canCreateReplica(member) &&
+		c.clock.Now()-p.stepTime >= graceDuration
 }
 
 // findUnfitVoters returns the voters that have to leave, those without a live replica first, and the

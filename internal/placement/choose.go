@@ -66,7 +66,7 @@ func hashPair(first, second *member) int {
 func (c *Cluster) ChooseReplicaSet(size int, openLeaders map[uint64]int) []uint64 {
 	limit := c.getReplicaLimit()
 	leader := findBest(c.ordered, func(m *member) (score, bool) {
-		return score{openLeaders[m.ID], countTrue(m.replicaCount >= limit), m.leaderCount, m.replicaCount}, m.isAvailable()
+		return score{openLeaders[m.ID], m.leaderCount, m.replicaCount}, m.isAvailable()
 	})
 	if leader == nil || size == 0 {
 		return nil

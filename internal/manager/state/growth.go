@@ -55,6 +55,9 @@ func (s *State) activatePartitions(activation *pb.PartitionActivation) error {
 		}
 		record := s.Partitions[id].CloneVT()
 		record.Start, record.AllocationLimit, record.AssignmentVersion = start, start+rangeSize, 1
+		if slices.Contains(activation.IncompletePartitionIds, id) {
+			record.InitialGroup = record.Group.CloneVT()
+		}
 		records, start = append(records, record), record.AllocationLimit
 	}
 	return s.publishRoute(fileSystem, records...)
@@ -88,7 +91,7 @@ func (s *State) skipGrantedRange(id uint64) error {
 		return fmt.Errorf("partition %d %w", id, ErrNotFound)
 	}
 	record := old.CloneVT()
-	record.AllocationFloor = record.AllocationLimit
+	record.AllocationFloor, record.InitialGroup = record.AllocationLimit, nil
 	record.AssignmentVersion++
 	s.cancelMove(record)
 	s.putPartition(id, record)

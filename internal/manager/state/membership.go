@@ -110,6 +110,10 @@ func (s *State) replaceMembers(record *pb.PartitionRecord, group *pb.GroupDescri
 	}
 	record.Group.Members, record.Group.ConfigurationVersion = group.CloneVT().Members, group.ConfigurationVersion
 	s.updateAddresses(record)
+	isRemaining := func(member *pb.GroupMember) bool { return FindReplica(group, member.ReplicaId) != nil }
+	if !slices.ContainsFunc(record.InitialGroup.GetMembers(), isRemaining) {
+		record.InitialGroup = nil
+	}
 	for _, member := range group.Members {
 		record.NextReplicaId = max(record.NextReplicaId, member.ReplicaId+1)
 	}
