@@ -44,14 +44,26 @@ func runTests(m *testing.M) (exitCode int, err error) {
 	}
 	defer os.RemoveAll(directory)
 	binaryPath = filepath.Join(directory, "rangefs")
-	build, _ := debug.ReadBuildInfo()
-	hasRaceDetector := slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-	command := exec.Command("go", "build", fmt.Sprint("-race=", hasRaceDetector), "-buildvcs=false", "-o", binaryPath, "./cmd/rangefs")
-	command.Dir = getModuleDirectory()
-	if output, err := command.CombinedOutput(); err != nil {
-		return 1, fmt.Errorf("build rangefs: %w\n%s", err, output)
+	if err := BuildBinary(binaryPath); err != nil {
+		return 1, err
 	}
 	return m.Run(), nil
+}
+
+// BuildBinary builds rangefs at path, with the race detector if the running program has it.
+func BuildBinary(path string) error {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return err
+	}
+	build, _ := debug.ReadBuildInfo()
+	hasRaceDetector := slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	command := exec.Command("go", "build", fmt.Sprint("-race=", hasRaceDetector), "-buildvcs=false", "-o", path, "./cmd/rangefs")
+	command.Dir = getModuleDirectory()
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("build rangefs: %w\n%s", err, output)
+	}
+	return nil
 }
 
 func getModuleDirectory() string {

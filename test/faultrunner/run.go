@@ -1,0 +1,204 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/bench"
+	"github.com/mulberry-render-works/rangefs/internal/clock"
+	"github.com/mulberry-render-works/rangefs/internal/cut"
+	"github.com/mulberry-render-works/rangefs/internal/fsck"
+	"github.com/mulberry-render-works/rangefs/internal/history"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	"github.com/mulberry-render-works/rangefs/test/harness"
+)
+
+const (
+	maxListedViolations = 100
+	retryInterval       = 200 * time.Millisecond
+)
+
+// report is the result of a run.
+type report struct {
+	Seed        uint64         `json:"seed"`
+	FaultCounts map[string]int `json:"fault_counts"`
+	RoundCount  int            `json:"round_count"`
+	history.Statistics
+	// PartitionCount and InodeCount are the totals that fsck checked at the ends of the rounds.
+	PartitionCount int            `json:"partition_count"`
+	InodeCount     uint64         `json:"inode_count"`
+	FrameOutput    *bench.Metrics `json:"frame_output,omitempty"`
+	ViolationCount int            `json:"violation_count"`
+	Violations     []string       `json:"violations"`
+}
+
+// runner is the state of one run.
+type runner struct {
+	*options
+	logger  *slog.Logger
+	cluster cut.Cluster
+
+	mutex  sync.Mutex
+	report report
+}
+
+func (r *runner) updateReport(change func(*report)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	change(&r.report)
+}
+
+// addViolation records err, unless it is nil.
+func (r *runner) addViolation(err error) {
+	if err == nil {
+		return
+	}
+	r.logger.Error("violation", "error", err)
+	r.updateReport(func(result *report) {
+		if result.ViolationCount++; len(result.Violations) < maxListedViolations {
+			result.Violations = append(result.Violations, err.Error())
+		}
+	})
+}
+
+// run returns an error only if the run could not start. The end of ctx ends the load, but not the checks.
+func run(ctx context.Context, o *options, logger *slog.Logger) (_ *report, err error) {
+	r := &runner{options: o, logger: logger, report: report{Seed: o.seed, FaultCounts: map[string]int{}, Violations: []string{}}}
+	if o.outputDirectory == "" {
+		if o.outputDirectory, err = os.MkdirTemp("", "rangefs-faults-"); err != nil {
+			return nil, err
+		}
+		defer func() {
+			if err == nil && r.report.ViolationCount == 0 {
+				err = os.RemoveAll(o.outputDirectory)
+			}
+		}()
+	} else if err := os.MkdirAll(o.outputDirectory, 0o755); err != nil {
+		return nil, err
+	}
+	var faults *injector
+	if len(o.managers) == 0 {
+		if faults, err = startLocalCluster(ctx, r); err != nil {
+			return nil, err
+		}
+		defer func() { r.addViolation(faults.local.Stop()) }()
+	}
+	transport := rpc.TransportConfig{Logger: slog.New(slog.DiscardHandler)}
+	if o.tlsDirectory != "" {
+		if transport.TLS, err = rpc.LoadTLSConfig(o.tlsDirectory); err != nil {
+			return nil, err
+		}
+	}
+	r.cluster = cut.Connect(transport, o.managers, clock.System{})
+	defer r.cluster.Pool.Close()
+	clients, err := r.dialClients(ctx)
+	defer func() {
+		for _, dialed := range clients {
+			r.addViolation(dialed.Close())
+		}
+	}()
+	if err != nil {
+		return nil, err
+	}
+
+	loadContext, cancel := context.WithTimeout(ctx, o.duration)
+	defer cancel()
+	var tasks sync.WaitGroup
+	tasks.Go(func() { r.runRounds(loadContext, clients) })
+	if faults != nil {
+		tasks.Go(func() { r.addViolation(faults.injectFaults(loadContext)) })
+	}
+	if o.frameRate > 0 {
+		tasks.Go(func() { r.addViolation(r.runFrameOutput(ctx)) })
+	}
+	tasks.Wait()
+	r.addViolation(r.checkCluster())
+	return &r.report, nil
+}
+
+// dialClients returns clients whose timeouts are shorter than, about as long as, and longer than a failover.
+func (r *runner) dialClients(ctx context.Context) (clients []*client.Client, err error) {
+	for _, timeout := range []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second, 10 * time.Second} {
+		dialed, err := client.Dial(ctx, client.Config{Managers: r.managers, TLSDirectory: r.tlsDirectory, Timeout: timeout, Credentials: &client.Credentials{}})
+		if err != nil {
+			return clients, err
+		}
+		clients = append(clients, dialed)
+	}
+	return clients, nil
+}
+
+// retry repeats attempt until it succeeds or recoveryTimeout ends.
+func (r *runner) retry(description string, attempt func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(context.Background(), r.recoveryTimeout)
+	defer cancel()
+	var cause error
+	for {
+		err := attempt(ctx)
+		if err == nil {
+			return nil
+		}
+		if cause == nil || ctx.Err() == nil {
+			cause = err
+		}
+		if clock.Sleep(ctx, retryInterval) != nil {
+			return fmt.Errorf("%s: no success within %v: %w", description, r.recoveryTimeout, cause)
+		}
+	}
+}
+
+func (r *runner) waitUntilRepaired() error {
+	return r.retry("repair", func(ctx context.Context) error { return harness.CheckRepaired(ctx, r.cluster.Admin) })
+}
+
+// runFsck checks one file system, or all if name is empty, and records the problems.
+func (r *runner) runFsck(name string) (result *fsck.Report, err error) {
+	err = r.retry(fmt.Sprintf("fsck %q", name), func(ctx context.Context) (err error) {
+		result, err = fsck.Check(ctx, r.cluster, fsck.Options{FileSystem: name})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, problem := range result.Problems {
+		r.addViolation(fmt.Errorf("fsck %q: %s: %s", problem.FileSystem, problem.Kind, problem.Message))
+	}
+	return result, nil
+}
+
+// checkCluster requires full replication after the faults, and that fsck can compare every replica.
+func (r *runner) checkCluster() error {
+	if err := r.waitUntilRepaired(); err != nil {
+		return err
+	}
+	result, err := r.runFsck("")
+	if err == nil && len(result.Warnings) > 0 {
+		err = fmt.Errorf("fsck after the faults: %q", result.Warnings)
+	}
+	return err
+}
+
+// runFrameOutput runs the benchmark's main workload. Its clients retry for recoveryTimeout, so any error is a violation.
+func (r *runner) runFrameOutput(ctx context.Context) error {
+	result, err := bench.Run(ctx, bench.Config{
+		Settings: bench.Settings{
+			ClientCount: 64, FileSystemCount: 4, Rate: r.frameRate, Duration: r.duration.Truncate(time.Second), Seed: r.seed, PartitionThreshold: 5000,
+		},
+		Client:       client.Config{Managers: r.managers, TLSDirectory: r.tlsDirectory, Timeout: r.recoveryTimeout},
+		ProcessCount: 1,
+	})
+	if err == nil {
+		r.updateReport(func(total *report) { total.FrameOutput = &result.Metrics })
+		err = result.GetFailure()
+	}
+	if err == nil || errors.Is(err, context.Canceled) && ctx.Err() != nil {
+		return nil
+	}
+	return fmt.Errorf("frame output: %w", err)
+}
