@@ -291,7 +291,9 @@ type PartitionRecord struct {
 	Incoming          *GroupMember `protobuf:"bytes,12,opt,name=incoming,proto3" json:"incoming,omitempty"`
 	OutgoingReplicaId uint64       `protobuf:"varint,13,opt,name=outgoing_replica_id,json=outgoingReplicaId,proto3" json:"outgoing_replica_id,omitempty"`
 	// Members that have left the configuration. They are deleted once that configuration is durable.
-	Retired       []*GroupMember `protobuf:"bytes,14,rep,name=retired,proto3" json:"retired,omitempty"`
+	Retired []*GroupMember `protobuf:"bytes,14,rep,name=retired,proto3" json:"retired,omitempty"`
+	// The first configuration, if a member lacked its replica at activation and any first member remains.
+	InitialGroup  *GroupDescriptor `protobuf:"bytes,15,opt,name=initial_group,json=initialGroup,proto3" json:"initial_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,6 +422,13 @@ func (x *PartitionRecord) GetOutgoingReplicaId() uint64 {
 func (x *PartitionRecord) GetRetired() []*GroupMember {
 	if x != nil {
 		return x.Retired
+	}
+	return nil
+}
+
+func (x *PartitionRecord) GetInitialGroup() *GroupDescriptor {
+	if x != nil {
+		return x.InitialGroup
 	}
 	return nil
 }
@@ -727,11 +736,13 @@ func (x *PartitionCreation) GetIsRoot() bool {
 
 // PartitionActivation caps the tail and gives ranges to creating partitions. The last one becomes the tail.
 type PartitionActivation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FileSystemId  uint64                 `protobuf:"varint,1,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`
-	PartitionIds  []uint64               `protobuf:"varint,2,rep,packed,name=partition_ids,json=partitionIds,proto3" json:"partition_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	FileSystemId uint64                 `protobuf:"varint,1,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`
+	PartitionIds []uint64               `protobuf:"varint,2,rep,packed,name=partition_ids,json=partitionIds,proto3" json:"partition_ids,omitempty"`
+	// Those of partition_ids of which a member has not reported its replica.
+	IncompletePartitionIds []uint64 `protobuf:"varint,3,rep,packed,name=incomplete_partition_ids,json=incompletePartitionIds,proto3" json:"incomplete_partition_ids,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *PartitionActivation) Reset() {
@@ -774,6 +785,13 @@ func (x *PartitionActivation) GetFileSystemId() uint64 {
 func (x *PartitionActivation) GetPartitionIds() []uint64 {
 	if x != nil {
 		return x.PartitionIds
+	}
+	return nil
+}
+
+func (x *PartitionActivation) GetIncompletePartitionIds() []uint64 {
+	if x != nil {
+		return x.IncompletePartitionIds
 	}
 	return nil
 }
@@ -1324,7 +1342,7 @@ const file_manager_state_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x127\n" +
 	"\bsettings\x18\x03 \x01(\v2\x1b.rangefs.FileSystemSettingsR\bsettings\x12#\n" +
 	"\rroute_version\x18\x04 \x01(\x04R\frouteVersion\x12*\n" +
-	"\x11create_request_id\x18\x05 \x01(\x06R\x0fcreateRequestId\"\x9c\x04\n" +
+	"\x11create_request_id\x18\x05 \x01(\x06R\x0fcreateRequestId\"\xdb\x04\n" +
 	"\x0fPartitionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x0efile_system_id\x18\x02 \x01(\x04R\ffileSystemId\x12.\n" +
@@ -1340,7 +1358,8 @@ const file_manager_state_proto_rawDesc = "" +
 	"\x0fnext_replica_id\x18\v \x01(\x04R\rnextReplicaId\x120\n" +
 	"\bincoming\x18\f \x01(\v2\x14.rangefs.GroupMemberR\bincoming\x12.\n" +
 	"\x13outgoing_replica_id\x18\r \x01(\x04R\x11outgoingReplicaId\x12.\n" +
-	"\aretired\x18\x0e \x03(\v2\x14.rangefs.GroupMemberR\aretired\"n\n" +
+	"\aretired\x18\x0e \x03(\v2\x14.rangefs.GroupMemberR\aretired\x12=\n" +
+	"\rinitial_group\x18\x0f \x01(\v2\x18.rangefs.GroupDescriptorR\finitialGroup\"n\n" +
 	"\x0fReplicaDeletion\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12\x1d\n" +
@@ -1367,10 +1386,11 @@ const file_manager_state_proto_rawDesc = "" +
 	"\x11PartitionCreation\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12\x1b\n" +
 	"\tstore_ids\x18\x02 \x03(\x04R\bstoreIds\x12\x17\n" +
-	"\ais_root\x18\x03 \x01(\bR\x06isRoot\"`\n" +
+	"\ais_root\x18\x03 \x01(\bR\x06isRoot\"\x9a\x01\n" +
 	"\x13PartitionActivation\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12#\n" +
-	"\rpartition_ids\x18\x02 \x03(\x04R\fpartitionIds\"V\n" +
+	"\rpartition_ids\x18\x02 \x03(\x04R\fpartitionIds\x128\n" +
+	"\x18incomplete_partition_ids\x18\x03 \x03(\x04R\x16incompletePartitionIds\"V\n" +
 	"\n" +
 	"LimitRaise\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12%\n" +
@@ -1448,31 +1468,32 @@ var file_manager_state_proto_depIdxs = []int32{
 	16, // 2: rangefs.PartitionRecord.group:type_name -> rangefs.GroupDescriptor
 	17, // 3: rangefs.PartitionRecord.incoming:type_name -> rangefs.GroupMember
 	17, // 4: rangefs.PartitionRecord.retired:type_name -> rangefs.GroupMember
-	5,  // 5: rangefs.ManagerCheckpoint.counters:type_name -> rangefs.ManagerCounters
-	0,  // 6: rangefs.ManagerCheckpoint.servers:type_name -> rangefs.ServerRecord
-	1,  // 7: rangefs.ManagerCheckpoint.managers:type_name -> rangefs.ManagerRecord
-	2,  // 8: rangefs.ManagerCheckpoint.file_systems:type_name -> rangefs.FileSystemRecord
-	3,  // 9: rangefs.ManagerCheckpoint.partitions:type_name -> rangefs.PartitionRecord
-	4,  // 10: rangefs.ManagerCheckpoint.deletions:type_name -> rangefs.ReplicaDeletion
-	16, // 11: rangefs.ConfigurationUpdate.group:type_name -> rangefs.GroupDescriptor
-	14, // 12: rangefs.ServerStateChange.state:type_name -> rangefs.ServerState
-	0,  // 13: rangefs.ManagerCommand.register_server:type_name -> rangefs.ServerRecord
-	12, // 14: rangefs.ManagerCommand.set_server_state:type_name -> rangefs.ServerStateChange
-	1,  // 15: rangefs.ManagerCommand.put_manager:type_name -> rangefs.ManagerRecord
-	18, // 16: rangefs.ManagerCommand.create_file_system:type_name -> rangefs.FileSystemRequest
-	18, // 17: rangefs.ManagerCommand.set_file_system:type_name -> rangefs.FileSystemRequest
-	18, // 18: rangefs.ManagerCommand.delete_file_system:type_name -> rangefs.FileSystemRequest
-	7,  // 19: rangefs.ManagerCommand.create_partition:type_name -> rangefs.PartitionCreation
-	8,  // 20: rangefs.ManagerCommand.activate_partitions:type_name -> rangefs.PartitionActivation
-	9,  // 21: rangefs.ManagerCommand.raise_limit:type_name -> rangefs.LimitRaise
-	10, // 22: rangefs.ManagerCommand.update_configuration:type_name -> rangefs.ConfigurationUpdate
-	11, // 23: rangefs.ManagerCommand.move_replica:type_name -> rangefs.ReplicaMove
-	4,  // 24: rangefs.ManagerCommand.confirm_deletion:type_name -> rangefs.ReplicaDeletion
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	16, // 5: rangefs.PartitionRecord.initial_group:type_name -> rangefs.GroupDescriptor
+	5,  // 6: rangefs.ManagerCheckpoint.counters:type_name -> rangefs.ManagerCounters
+	0,  // 7: rangefs.ManagerCheckpoint.servers:type_name -> rangefs.ServerRecord
+	1,  // 8: rangefs.ManagerCheckpoint.managers:type_name -> rangefs.ManagerRecord
+	2,  // 9: rangefs.ManagerCheckpoint.file_systems:type_name -> rangefs.FileSystemRecord
+	3,  // 10: rangefs.ManagerCheckpoint.partitions:type_name -> rangefs.PartitionRecord
+	4,  // 11: rangefs.ManagerCheckpoint.deletions:type_name -> rangefs.ReplicaDeletion
+	16, // 12: rangefs.ConfigurationUpdate.group:type_name -> rangefs.GroupDescriptor
+	14, // 13: rangefs.ServerStateChange.state:type_name -> rangefs.ServerState
+	0,  // 14: rangefs.ManagerCommand.register_server:type_name -> rangefs.ServerRecord
+	12, // 15: rangefs.ManagerCommand.set_server_state:type_name -> rangefs.ServerStateChange
+	1,  // 16: rangefs.ManagerCommand.put_manager:type_name -> rangefs.ManagerRecord
+	18, // 17: rangefs.ManagerCommand.create_file_system:type_name -> rangefs.FileSystemRequest
+	18, // 18: rangefs.ManagerCommand.set_file_system:type_name -> rangefs.FileSystemRequest
+	18, // 19: rangefs.ManagerCommand.delete_file_system:type_name -> rangefs.FileSystemRequest
+	7,  // 20: rangefs.ManagerCommand.create_partition:type_name -> rangefs.PartitionCreation
+	8,  // 21: rangefs.ManagerCommand.activate_partitions:type_name -> rangefs.PartitionActivation
+	9,  // 22: rangefs.ManagerCommand.raise_limit:type_name -> rangefs.LimitRaise
+	10, // 23: rangefs.ManagerCommand.update_configuration:type_name -> rangefs.ConfigurationUpdate
+	11, // 24: rangefs.ManagerCommand.move_replica:type_name -> rangefs.ReplicaMove
+	4,  // 25: rangefs.ManagerCommand.confirm_deletion:type_name -> rangefs.ReplicaDeletion
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_manager_state_proto_init() }

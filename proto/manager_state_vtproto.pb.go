@@ -103,6 +103,7 @@ func (m *PartitionRecord) CloneVT() *PartitionRecord {
 	r.NextReplicaId = m.NextReplicaId
 	r.Incoming = m.Incoming.CloneVT()
 	r.OutgoingReplicaId = m.OutgoingReplicaId
+	r.InitialGroup = m.InitialGroup.CloneVT()
 	if rhs := m.Retired; rhs != nil {
 		tmpContainer := make([]*GroupMember, len(rhs))
 		for k, v := range rhs {
@@ -252,6 +253,11 @@ func (m *PartitionActivation) CloneVT() *PartitionActivation {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.PartitionIds = tmpContainer
+	}
+	if rhs := m.IncompletePartitionIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.IncompletePartitionIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -659,6 +665,9 @@ func (this *PartitionRecord) EqualVT(that *PartitionRecord) bool {
 			}
 		}
 	}
+	if !this.InitialGroup.EqualVT(that.InitialGroup) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -886,6 +895,15 @@ func (this *PartitionActivation) EqualVT(that *PartitionActivation) bool {
 	}
 	for i, vx := range this.PartitionIds {
 		vy := that.PartitionIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.IncompletePartitionIds) != len(that.IncompletePartitionIds) {
+		return false
+	}
+	for i, vx := range this.IncompletePartitionIds {
+		vy := that.IncompletePartitionIds[i]
 		if vx != vy {
 			return false
 		}
@@ -1612,6 +1630,16 @@ func (m *PartitionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InitialGroup != nil {
+		size, err := m.InitialGroup.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
+	}
 	if len(m.Retired) > 0 {
 		for iNdEx := len(m.Retired) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Retired[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2028,14 +2056,14 @@ func (m *PartitionActivation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.PartitionIds) > 0 {
+	if len(m.IncompletePartitionIds) > 0 {
 		var pksize2 int
-		for _, num := range m.PartitionIds {
+		for _, num := range m.IncompletePartitionIds {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.PartitionIds {
+		for _, num := range m.IncompletePartitionIds {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -2045,6 +2073,26 @@ func (m *PartitionActivation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j1++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if len(m.PartitionIds) > 0 {
+		var pksize4 int
+		for _, num := range m.PartitionIds {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num := range m.PartitionIds {
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -2746,6 +2794,10 @@ func (m *PartitionRecord) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.InitialGroup != nil {
+		l = m.InitialGroup.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2879,6 +2931,13 @@ func (m *PartitionActivation) SizeVT() (n int) {
 	if len(m.PartitionIds) > 0 {
 		l = 0
 		for _, e := range m.PartitionIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.IncompletePartitionIds) > 0 {
+		l = 0
+		for _, e := range m.IncompletePartitionIds {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -4120,6 +4179,42 @@ func (m *PartitionRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InitialGroup", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.InitialGroup == nil {
+				m.InitialGroup = &GroupDescriptor{}
+			}
+			if err := m.InitialGroup.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5053,6 +5148,82 @@ func (m *PartitionActivation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PartitionIds", wireType)
+			}
+		case 3:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.IncompletePartitionIds = append(m.IncompletePartitionIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.IncompletePartitionIds) == 0 {
+					m.IncompletePartitionIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.IncompletePartitionIds = append(m.IncompletePartitionIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncompletePartitionIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
