@@ -2,126 +2,112 @@ package history
 
 import (
 	"cmp"
-	"fmt"
 	"hash/maphash"
-	"math"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
 	"github.com/anishathalye/porcupine"
 )
 
-// A call on a path is not atomic: it makes one lookup per component, and then acts on the result. So the model
-// divides a call into steps, each of which must take effect at some instant of the call, and keeps the
-// progress of unfinished calls in its state.
+// A call on a path is not atomic: it looks up one component at a time, each at some instant of the call, and
+// then acts on the result. Making each lookup a step would multiply the orders that porcupine has to try. So
+// the state holds every cursor that the walks of the unfinished calls could have reached, and each change of
+// the tree extends that set.
 
-// walk is the resolution of a Location.
-type walk struct {
-	base uint64
-	// components are indexes into names.
-	components []int
-	// lastName is the component that the action handles itself, if the walk stops at the parent.
-	lastName       int
-	needsDirectory bool
-	followsSymlink bool
+// cursor is a point that a call can have reached.
+type cursor struct {
+	call *call
+	// phase is an index into call.walks, phaseFailed or phaseActing.
+	phase int
+	// position counts the resolved components, or in phaseActing the actions that have taken effect.
+	position int
+	node     nodeID
 }
 
-// call is an operation that is prepared for the model.
-type call struct {
-	*Operation
-	// id is also the id of the node that the call creates.
-	id nodeID
-	// walks resolve Input.Location and Input.Destination, independently of each other.
-	walks [2]walk
-	// actionCount is the count of steps after the walks.
-	actionCount int
+const (
+	// phaseFailed means that a walk can have failed with the recorded errno.
+	phaseFailed = 2
+	phaseActing = 3
+)
+
+func compareCursors(a, b cursor) int {
+	return cmp.Or(cmp.Compare(a.call.id, b.call.id), cmp.Compare(a.phase, b.phase), cmp.Compare(a.position, b.position), cmp.Compare(a.node, b.node))
 }
 
-// actionPhase is the step.phase of an action. A lower phase is an index into call.walks.
-const actionPhase = 2
-
-type step struct {
-	call         *call
-	phase, index int
+func (c cursor) isWalking() bool {
+	return c.phase < phaseFailed && c.position < len(c.call.walks[c.phase].components)
 }
 
-// progress is the state of a call of which some steps have taken effect.
-type progress struct {
-	id        nodeID
-	stepCount [actionPhase + 1]int
-	cursors   [2]nodeID
-	hasFailed bool
+// advance looks up the next component of a walk.
+func (c cursor) advance(t tree) (next cursor, errno syscall.Errno) {
+	w := &c.call.walks[c.phase]
+	child, errno := t.lookupChild(dentry{c.node, w.components[c.position]}, c.call.Input.IsUnprivileged)
+	isLast := c.position == len(w.components)-1
+	switch {
+	case errno != 0:
+		return next, errno
+	case child.getType() == syscall.S_IFLNK && (!isLast || w.followsSymlink):
+		return next, syscall.ENOENT // every symbolic link of the workload dangles
+	case !child.isDirectory() && (!isLast || w.needsDirectory):
+		return next, syscall.ENOTDIR
+	}
+	return cursor{c.call, c.phase, c.position + 1, child.id}, 0
 }
 
+// state is immutable, apart from its cached hash.
 type state struct {
 	tree tree
-	// treeHash caches the hash of tree, or is zero.
+	// treeHash is zero until it is computed.
 	treeHash uint64
-	// pending is sorted by id.
-	pending []progress
+	// cursors is sorted.
+	cursors []cursor
 }
 
-func parseWalk(location Location, stopsAtParent bool) (walk, error) {
-	parsed := walk{base: location.Base, needsDirectory: stopsAtParent, followsSymlink: stopsAtParent}
-	components := strings.FieldsFunc(location.Path, func(character rune) bool { return character == '/' })
-	if location.Base == 0 && len(components) > 0 {
-		components = components[1:]
-	}
-	for _, component := range components {
-		index := slices.Index(names[:], component)
-		if index < 0 {
-			return walk{}, fmt.Errorf("path %q has a component that is not one of %q", location.Path, names)
+// extendCursors adds all that can be reached in the current tree. A cursor sorts before its successors.
+func (s *state) extendCursors() {
+	for index := 0; index < len(s.cursors); index++ {
+		current := s.cursors[index]
+		if !current.isWalking() {
+			continue
 		}
-		parsed.components = append(parsed.components, index)
-	}
-	if stopsAtParent {
-		last := len(parsed.components) - 1
-		if last < 0 {
-			return walk{}, fmt.Errorf("path %q has no last component", location.Path)
-		}
-		parsed.components, parsed.lastName = parsed.components[:last], parsed.components[last]
-	}
-	return parsed, nil
-}
-
-// newCall prepares the operation that has this index in its subtree.
-func newCall(operation *Operation, index int) (prepared *call, err error) {
-	prepared = &call{Operation: operation, id: rootID + 1 + nodeID(index), actionCount: 1}
-	kind, source := operation.Input.Kind, &prepared.walks[0]
-	stopsAtParent := kind.isCreation() || slices.Contains([]Kind{KindUnlink, KindRmdir, KindRename, KindLookup}, kind)
-	if *source, err = parseWalk(operation.Input.Location, stopsAtParent); err != nil {
-		return nil, err
-	}
-	source.followsSymlink = source.followsSymlink || kind != KindLstat && kind != KindReadlink && kind != KindLink
-	source.needsDirectory = source.needsDirectory || kind == KindList || kind == KindReadPage
-	if kind == KindList && operation.Output.IsSuccess() {
-		prepared.actionCount = len(names) // a listing observes each name at its own instant
-	}
-	if kind == KindRename || kind == KindLink {
-		prepared.walks[1], err = parseWalk(operation.Input.Destination, true)
-	}
-	return prepared, err
-}
-
-func (c *call) getStepCounts() [actionPhase + 1]int {
-	return [...]int{len(c.walks[0].components), len(c.walks[1].components), c.actionCount}
-}
-
-func (c *call) getSteps() (steps []step) {
-	for phase, count := range c.getStepCounts() {
-		for index := range count {
-			steps = append(steps, step{c, phase, index})
+		if next, errno := current.advance(s.tree); errno == 0 {
+			s.addCursor(next)
+		} else if !current.call.isUnknown() && current.call.Output.Errno == errno {
+			s.addCursor(cursor{call: current.call, phase: phaseFailed})
 		}
 	}
-	return steps
 }
 
-func (c *call) isUnknown() bool { return c.Output.Outcome == OutcomeUnknown }
+func (s *state) addCursor(added cursor) {
+	if index, found := slices.BinarySearchFunc(s.cursors, added, compareCursors); !found {
+		s.cursors = slices.Insert(s.cursors, index, added)
+	}
+}
 
-// allowsErrno reports whether the recorded result is consistent with errno, which may be zero.
-func (c *call) allowsErrno(errno syscall.Errno) bool { return c.isUnknown() || c.Output.Errno == errno }
+func (s *state) cloneWithout(isRemoved func(cursor) bool) *state {
+	return &state{tree: s.tree, treeHash: s.treeHash, cursors: slices.DeleteFunc(slices.Clone(s.cursors), isRemoved)}
+}
+
+func (s *state) findBase(w *walk) nodeID {
+	if w.base == 0 {
+		return rootID
+	}
+	return s.tree.findNumber(w.base)
+}
+
+// listResults returns the nodes at which a walk can have ended.
+func (s *state) listResults(c *call, phase int) (results []nodeID) {
+	if len(c.walks[phase].components) == 0 {
+		return []nodeID{s.findBase(&c.walks[phase])}
+	}
+	for _, candidate := range s.cursors {
+		if candidate.call == c && candidate.phase == phase && !candidate.isWalking() {
+			results = append(results, candidate.node)
+		}
+	}
+	return results
+}
 
 // model is the sequential specification of one subtree.
 type model struct {
@@ -133,91 +119,71 @@ type model struct {
 	scratch tree
 }
 
-// applyStep returns the state after a step, or nil if the step cannot take effect in current.
-func (m *model) applyStep(current *state, next step) *state {
+// applyStep returns the states that can follow a step, which are none if it cannot take effect in current.
+func (m *model) applyStep(current *state, next step) []*state {
 	c := next.call
-	position, isStarted := slices.BinarySearchFunc(current.pending, c.id, func(p progress, id nodeID) int { return cmp.Compare(p.id, id) })
-	p := progress{id: c.id}
-	if isStarted {
-		p = current.pending[position]
+	if next.kind == stepAction {
+		return m.applyAction(current, next)
 	}
-	counts := c.getStepCounts()
-	result := state{tree: current.tree, treeHash: current.treeHash}
-	switch {
-	case next.phase != actionPhase && next.index != p.stepCount[next.phase]:
-		return nil
-	case next.phase == actionPhase && (p.stepCount[0] != counts[0] || p.stepCount[1] != counts[1]):
-		return nil
-	case p.hasFailed:
-	case next.phase == actionPhase:
-		m.scratch = append(m.scratch[:0], current.tree...)
-		a := action{model: m, call: c, tree: m.scratch, index: next.index}
-		a.source, a.destination = p.getCursor(c, 0, a.tree), p.getCursor(c, 1, a.tree)
-		if errno := a.execute(); a.hasMismatch || !c.allowsErrno(errno) {
-			return nil
-		}
-		if !slices.Equal(a.tree, current.tree) {
-			result.tree, result.treeHash = slices.Clone(a.tree), 0
-		}
-	default:
-		if errno := p.advanceCursor(c, next.phase, current.tree); errno != 0 {
-			if !c.allowsErrno(errno) {
-				return nil
+	result := current.cloneWithout(func(candidate cursor) bool { return candidate.call == c && candidate.isWalking() })
+	if next.kind == stepBegin {
+		result.addCursor(cursor{call: c, phase: phaseActing})
+		for phase := range c.walks {
+			if w := &c.walks[phase]; len(w.components) > 0 {
+				result.addCursor(cursor{call: c, phase: phase, node: result.findBase(w)})
 			}
-			p.hasFailed, p.cursors = true, [2]nodeID{}
+		}
+		result.extendCursors()
+	}
+	return []*state{result}
+}
+
+func (m *model) applyAction(current *state, next step) (results []*state) {
+	c := next.call
+	isOwn := func(candidate cursor) bool { return candidate.call == c }
+	actingIndex := slices.IndexFunc(current.cursors, func(candidate cursor) bool { return isOwn(candidate) && candidate.phase == phaseActing })
+	if c.hasWalk() && actingIndex < 0 {
+		return nil
+	}
+	for _, source := range current.listResults(c, 0) {
+		for _, destination := range current.listResults(c, 1) {
+			m.scratch = append(m.scratch[:0], current.tree...)
+			a := action{model: m, call: c, tree: m.scratch, index: next.index, source: source, destination: destination}
+			if errno := a.execute(); a.hasMismatch || !c.allowsErrno(errno) {
+				continue
+			}
+			result := current.cloneWithout(isOwn)
+			if c.hasWalk() && current.cursors[actingIndex].position+1 < c.actionCount {
+				// The remaining actions of a listing use the same directory.
+				result.addCursor(cursor{c, 0, len(c.walks[0].components), source})
+				result.addCursor(cursor{call: c, phase: phaseActing, position: current.cursors[actingIndex].position + 1})
+			}
+			if !slices.Equal(a.tree, current.tree) {
+				result.tree, result.treeHash = slices.Clone(a.tree), 0
+				result.extendCursors()
+			}
+			results = append(results, result)
 		}
 	}
-	p.stepCount[next.phase]++
-	result.pending = append(result.pending, current.pending[:position]...)
-	if p.stepCount != counts {
-		result.pending = append(result.pending, p)
+	if slices.Contains(current.cursors, cursor{call: c, phase: phaseFailed}) || c.isUnknown() && len(results) == 0 {
+		results = append(results, current.cloneWithout(isOwn))
 	}
-	if isStarted {
-		position++
-	}
-	result.pending = append(result.pending, current.pending[position:]...)
-	return &result
-}
-
-func (p *progress) getCursor(c *call, phase int, t tree) nodeID {
-	switch base := c.walks[phase].base; {
-	case p.stepCount[phase] > 0:
-		return p.cursors[phase]
-	case base == 0:
-		return rootID
-	default:
-		return t.findNumber(base)
-	}
-}
-
-// advanceCursor looks up the next component of a walk.
-func (p *progress) advanceCursor(c *call, phase int, t tree) syscall.Errno {
-	w, index := &c.walks[phase], p.stepCount[phase]
-	child, errno := t.lookupChild(dentry{p.getCursor(c, phase, t), w.components[index]}, c.Input.IsUnprivileged)
-	isLast := index == len(w.components)-1
-	switch {
-	case errno != 0:
-		return errno
-	case child.getType() == syscall.S_IFLNK && (!isLast || w.followsSymlink):
-		return syscall.ENOENT // every symbolic link of the workload dangles
-	case !child.isDirectory() && (!isLast || w.needsDirectory):
-		return syscall.ENOTDIR
-	}
-	p.cursors[phase] = child.id
-	return 0
+	return results
 }
 
 func (m *model) getSpecification() porcupine.Model {
 	seed := maphash.MakeSeed()
-	return porcupine.Model{
-		Init: func() any { return &state{tree: newTree(m.rootNumber)} },
-		Step: func(current, input, _ any) (bool, any) {
-			next := m.applyStep(current.(*state), input.(step))
-			return next != nil, next
+	specification := porcupine.NondeterministicModel{
+		Init: func() []any { return []any{&state{tree: newTree(m.rootNumber)}} },
+		Step: func(current, input, _ any) (results []any) {
+			for _, result := range m.applyStep(current.(*state), input.(step)) {
+				results = append(results, result)
+			}
+			return results
 		},
 		Equal: func(first, second any) bool {
 			a, b := first.(*state), second.(*state)
-			return slices.Equal(a.pending, b.pending) && slices.Equal(a.tree, b.tree)
+			return slices.Equal(a.cursors, b.cursors) && slices.Equal(a.tree, b.tree)
 		},
 		Hash: func(value any) uint64 {
 			current := value.(*state)
@@ -227,31 +193,11 @@ func (m *model) getSpecification() porcupine.Model {
 				}
 			}
 			hash := current.treeHash
-			for _, p := range current.pending {
-				hash += maphash.Comparable(seed, p)
+			for _, c := range current.cursors {
+				hash += maphash.Comparable(seed, c)
 			}
 			return hash
 		},
 	}
-}
-
-// convertOperations returns the steps of all operations that have or may have taken effect.
-func convertOperations(operations []*Operation) (converted []porcupine.Operation, err error) {
-	for index, operation := range operations {
-		if operation.Output.Outcome != OutcomeDone && operation.Output.Outcome != OutcomeUnknown {
-			continue
-		}
-		c, err := newCall(operation, index)
-		if err != nil {
-			return nil, err
-		}
-		returnOrder := operation.ReturnOrder
-		if c.isUnknown() {
-			returnOrder = math.MaxInt64 // taking effect last is the same as never
-		}
-		for _, next := range c.getSteps() {
-			converted = append(converted, porcupine.Operation{Input: next, Call: operation.CallOrder, Return: returnOrder})
-		}
-	}
-	return converted, nil
+	return specification.ToModel()
 }

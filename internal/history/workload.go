@@ -233,9 +233,11 @@ func (s *activeSubtree) addOperation(operation *Operation) {
 	}
 	estimate := s.estimate
 	for _, next := range c.getSteps() {
-		if estimate = new(model).applyStep(estimate, next); estimate == nil {
+		results := new(model).applyStep(estimate, next.Input.(step))
+		if len(results) == 0 {
 			return
 		}
+		estimate = results[0]
 	}
 	s.estimate = estimate
 	if created := estimate.tree.getNode(c.id); created != nil && created.getType() != syscall.S_IFLNK {

@@ -1,0 +1,134 @@
+package history
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/anishathalye/porcupine"
+)
+
+// walk is the resolution of a Location.
+type walk struct {
+	base uint64
+	// components are indexes into names.
+	components []int
+	// lastName is the component that the action handles itself, if the walk stops at the parent.
+	lastName       int
+	needsDirectory bool
+	followsSymlink bool
+}
+
+// call is an operation that is prepared for the model.
+type call struct {
+	*Operation
+	// id is also the id of the node that the call creates.
+	id nodeID
+	// walks resolve Input.Location and Input.Destination, independently of each other.
+	walks [2]walk
+	// actionCount is the count of steps after the walks.
+	actionCount int
+}
+
+func parseWalk(location Location, stopsAtParent bool) (walk, error) {
+	parsed := walk{base: location.Base, needsDirectory: stopsAtParent, followsSymlink: stopsAtParent}
+	components := strings.FieldsFunc(location.Path, func(character rune) bool { return character == '/' })
+	if location.Base == 0 && len(components) > 0 {
+		components = components[1:]
+	}
+	for _, component := range components {
+		index := slices.Index(names[:], component)
+		if index < 0 {
+			return walk{}, fmt.Errorf("path %q has a component that is not one of %q", location.Path, names)
+		}
+		parsed.components = append(parsed.components, index)
+	}
+	if stopsAtParent {
+		last := len(parsed.components) - 1
+		if last < 0 {
+			return walk{}, fmt.Errorf("path %q has no last component", location.Path)
+		}
+		parsed.components, parsed.lastName = parsed.components[:last], parsed.components[last]
+	}
+	return parsed, nil
+}
+
+// newCall prepares the operation that has this index in its subtree.
+func newCall(operation *Operation, index int) (prepared *call, err error) {
+	prepared = &call{Operation: operation, id: rootID + 1 + nodeID(index), actionCount: 1}
+	kind, source := operation.Input.Kind, &prepared.walks[0]
+	stopsAtParent := kind.isCreation() || slices.Contains([]Kind{KindUnlink, KindRmdir, KindRename, KindLookup}, kind)
+	if *source, err = parseWalk(operation.Input.Location, stopsAtParent); err != nil {
+		return nil, err
+	}
+	source.followsSymlink = source.followsSymlink || kind != KindLstat && kind != KindReadlink && kind != KindLink
+	source.needsDirectory = source.needsDirectory || kind == KindList || kind == KindReadPage
+	if kind == KindList && operation.Output.IsSuccess() {
+		prepared.actionCount = len(names) // a listing observes each name at its own instant
+	}
+	if kind == KindRename || kind == KindLink {
+		prepared.walks[1], err = parseWalk(operation.Input.Destination, true)
+	}
+	return prepared, err
+}
+
+func (c *call) isUnknown() bool { return c.Output.Outcome == OutcomeUnknown }
+
+// allowsErrno reports whether the recorded result is consistent with errno, which may be zero.
+func (c *call) allowsErrno(errno syscall.Errno) bool { return c.isUnknown() || c.Output.Errno == errno }
+
+func (c *call) hasWalk() bool { return len(c.walks[0].components)+len(c.walks[1].components) > 0 }
+
+type stepKind uint8
+
+const (
+	// stepBegin and stepEnd are pinned to the instants at which the walks of a call can start and must end.
+	stepBegin stepKind = iota
+	stepAction
+	stepEnd
+)
+
+// step is one operation for porcupine.
+type step struct {
+	call *call
+	kind stepKind
+	// index numbers the actions of a call.
+	index int
+}
+
+func (c *call) getSteps() (steps []porcupine.Operation) {
+	addStep := func(kind stepKind, index int, callOrder, returnOrder int64) {
+		steps = append(steps, porcupine.Operation{Input: step{c, kind, index}, Call: callOrder, Return: returnOrder})
+	}
+	if c.hasWalk() {
+		addStep(stepBegin, 0, c.CallOrder, c.CallOrder)
+	}
+	if !c.isUnknown() {
+		for index := range c.actionCount {
+			addStep(stepAction, index, c.CallOrder, c.ReturnOrder)
+		}
+		return steps
+	}
+	addStep(stepAction, 0, c.CallOrder, math.MaxInt64) // taking effect last is the same as never
+	if c.hasWalk() {
+		addStep(stepEnd, 0, c.ReturnOrder, c.ReturnOrder)
+	}
+	return steps
+}
+
+// convertOperations returns the steps of all operations that have or may have taken effect.
+func convertOperations(operations []*Operation) (steps []porcupine.Operation, err error) {
+	for index, operation := range operations {
+		if operation.Output.Outcome != OutcomeDone && operation.Output.Outcome != OutcomeUnknown {
+			continue
+		}
+		c, err := newCall(operation, index)
+		if err != nil {
+			return nil, err
+		}
+		steps = append(steps, c.getSteps()...)
+	}
+	return steps, nil
+}
