@@ -38,7 +38,11 @@ func (o *operation) rename(oldDirectory uint64, oldPath string, newDirectory uin
 		err = syscall.ENOENT
 	}
 	if _, isErrno := errors.AsType[syscall.Errno](err); isErrno {
-		return o.failAfterParentSearch(source, err) // search permission on the source comes first
+		// Search permission on the source comes first, but its removal is noticed only after both walks.
+		if searchError := o.failAfterParentSearch(source, err); !errors.Is(searchError, syscall.ENOENT) {
+			return searchError
+		}
+		return err
 	}
 	if err == nil && (!source.isOrdinary() || !destination.isOrdinary()) {
 		err = o.checkUnusualRename(source, destination, options)

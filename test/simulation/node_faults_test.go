@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -187,11 +188,15 @@ func (f *fault) killManagerLeader() {
 
 func (f *fault) drainServer() {
 	name := drawElement(f.random, f.listNodes(f.cluster.Servers())...).Name
-	if f.callManagers(time.Second, func(ctx context.Context) error { return f.cluster.Admin.DrainServer(ctx, name) }) == nil {
+	err := f.callManagers(time.Second, func(ctx context.Context) error { return f.cluster.Admin.DrainServer(ctx, name) })
+	if errors.Is(err, syscall.ENOENT) {
+		return // a new server that has not registered
+	}
+	if err == nil {
 		f.record("server", name)
 		time.Sleep(f.duration)
 	}
-	if err := f.callManagers(repairTimeout, func(ctx context.Context) error { return f.cluster.Admin.ResumeServer(ctx, name) }); err != nil {
+	if err := f.callManagers(repairTimeout, func(ctx context.Context) error { return f.cluster.Admin.ResumeServer(ctx, name) }); err != nil && !errors.Is(err, syscall.ENOENT) {
 		f.t.Errorf("resume %s: %v", name, err)
 	}
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 )
 
@@ -56,5 +58,33 @@ func TestFormerTailDoesNotCoordinateMkdirInAnotherRange(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, created.Inode, found.Inode)
 		cluster.RequireConsistent()
+	})
+}
+
+func TestPartitionCreatedWithoutOneReplicaSurvivesLossOfAnother(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		absent, wiped := cluster.Servers()[0], cluster.Servers()[1]
+		fileSystem := createFileSystem(t, cluster, client.FileSystemOptions{PartitionThreshold: 4, RangeSize: 100, OpenPartitions: 1})
+		absent.Kill()
+		last := makeDirectories(t, fileSystem, 20)[19]
+		require.Greater(t, last, uint64(100))
+		wiped.Kill()
+		wiped.Disk = memorydisk.New(1)
+		wiped.Start()
+		absent.Start()
+		_, err := fileSystem.CreateAt(t.Context(), last, "file", 0o644)
+		require.NoError(t, err)
+	})
+}
+
+func TestRenameFromRemovedDirectoryReportsErrorOfDestinationWalk(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		fileSystem := createFileSystem(t, cluster, client.FileSystemOptions{})
+		removed := makeDirectories(t, fileSystem, 1)[0]
+		require.NoError(t, fileSystem.Rmdir(t.Context(), "/d0"))
+		_, err := fileSystem.Create(t.Context(), "/file", 0o644)
+		require.NoError(t, err)
+		err = fileSystem.RenameAt(t.Context(), removed, "old", client.RootInode, "file/new", client.RenameOptions{})
+		require.ErrorIs(t, err, syscall.ENOTDIR)
 	})
 }

@@ -173,7 +173,10 @@ func (w *world) run() {
 	for _, node := range w.listNodes(w.cluster.Nodes()) {
 		w.checkRunning(node)
 	}
-	require.Empty(w.t, w.cluster.RequireConsistent().Warnings)
+	// The balancer may move a replica during one check, which then cannot compare it.
+	testcluster.WaitUntil(w.t, progressTimeout, "fsck has compared every replica", func() bool {
+		return len(w.cluster.RequireConsistent().Warnings) == 0
+	})
 }
 
 // requireProgress requires that each client can make a directory and a file in it.
