@@ -8,15 +8,13 @@ import (
 	"log/slog"
 	"math"
 	"net"
-	"net/http"
-	"net/http/pprof"
 	"os"
 	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/mulberry-render-works/rangefs/internal/monitor"
 	"github.com/mulberry-render-works/rangefs/internal/node"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
 )
@@ -42,7 +40,7 @@ func completeDaemonCommand(options *globalOptions, command *cobra.Command, run r
 	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "`HOST:PORT` at which others reach this node (default: --listen)")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`DIR` for the log and the checkpoints (required)")
 	flags.BoolVar(&config.Insecure, "insecure", false, "allow listening off loopback without authentication")
-	flags.StringVar(&daemon.httpAddress, "http-listen", "", "`HOST:PORT` on which to serve /debug/pprof/")
+	flags.StringVar(&daemon.httpAddress, "http-listen", "", "`HOST:PORT` for /metrics, /healthz, /readyz, /debug/pprof/ and a manager's dashboard")
 	flags.StringVar(&daemon.logLevel, "log-level", "info", "`LEVEL`: debug, info, warn or error")
 	flags.StringVar(&daemon.logFormat, "log-format", "text", "`FORMAT`: text or json")
 	flags.Var((*byteSize)(&tuning.SegmentBytes), "wal-segment-size", "size of a WAL segment (default 8MiB)")
@@ -73,11 +71,10 @@ func (d *daemonOptions) runDaemon(ctx context.Context, options *globalOptions, r
 		return err
 	}
 	if d.httpAddress != "" {
-		httpServer, err := startHTTPServer(d.httpAddress, config.Insecure, logger)
-		if err != nil {
+		if config.Monitor, err = startMonitor(d.httpAddress, role, config, logger); err != nil {
 			return err
 		}
-		defer httpServer.Close()
+		defer config.Monitor.Close()
 	}
 	logger.Info("starting", "role", role, "name", config.Name, "version", getBuildInfo().Version,
 		"listen", config.ListenAddress, "data_dir", config.DataDirectory, "tls", config.TLS != nil)
@@ -129,31 +126,25 @@ func newLogger(output io.Writer, levelName, format string) (*slog.Logger, error)
 	return nil, newUsageError("invalid --log-format %q: expected text or json", format)
 }
 
-// startHTTPServer serves the diagnostic endpoints. They have no authentication, so an address other
-// than loopback requires isInsecure.
-func startHTTPServer(address string, isInsecure bool, logger *slog.Logger) (*http.Server, error) {
+// startMonitor serves metrics, health checks, pprof and, on a manager, the dashboard.
+func startMonitor(address, role string, config node.Config, logger *slog.Logger) (*monitor.Monitor, error) {
 	if err := validateAddress("--http-listen", address); err != nil {
 		return nil, err
 	}
-	resolved, err := net.ResolveTCPAddr("tcp", address)
+	machineName, _ := os.Hostname() // The addresses name the node too.
+	hostNames := []string{machineName}
+	for _, address := range []string{address, config.ListenAddress, config.AdvertiseAddress} {
+		if host, _, err := net.SplitHostPort(address); err == nil {
+			hostNames = append(hostNames, host)
+		}
+	}
+	started, err := monitor.Start(monitor.Config{Address: address, TLS: config.TLS, Insecure: config.Insecure, HostNames: hostNames,
+		Role: role, Version: getBuildInfo().Version, DataDirectory: config.DataDirectory, Logger: logger})
 	if err != nil {
 		return nil, fmt.Errorf("--http-listen: %w", err)
 	}
-	if !isInsecure && !resolved.IP.IsLoopback() {
-		return nil, fmt.Errorf("--http-listen %s has no authentication: use a loopback address or pass --insecure", address)
-	}
-	listener, err := net.ListenTCP("tcp", resolved)
-	if err != nil {
-		return nil, fmt.Errorf("--http-listen: %w", err)
-	}
-	routes := http.NewServeMux()
-	routes.HandleFunc("GET /debug/pprof/", pprof.Index)
-	routes.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	routes.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	server := &http.Server{Handler: routes, ReadHeaderTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn)}
-	go func() { _ = server.Serve(listener) }() // Serve retries temporary errors and returns on Close.
-	logger.Info("serving HTTP", "address", listener.Addr().String())
-	return server, nil
+	logger.Info("serving HTTP", "url", started.URL())
+	return started, nil
 }
 
 // byteSize is a flag whose value is a positive size with an optional unit. Zero means unset.

@@ -191,12 +191,9 @@ func (m *manager) listPartitions(_ context.Context, peer *rpc.Peer, request *pb.
 func (c *controller) describePartition(p *partition) *pb.PartitionInfo {
 	record := p.record
 	info := &pb.PartitionInfo{Id: record.Id, Start: record.Start, End: record.End, AllocationLimit: record.AllocationLimit,
-		State: p.report.GetState(), Report: p.report, RequestsPerSecond: float64(p.load), ConfigurationVersion: record.Group.ConfigurationVersion}
+		State: p.getState(), Report: p.report, RequestsPerSecond: float64(p.load), ConfigurationVersion: record.Group.ConfigurationVersion}
 	if p.report == nil {
-		info.Report, info.State = &pb.PartitionReport{}, pb.PartitionState_PARTITION_STATE_SEALED
-	}
-	if info.State == pb.PartitionState_PARTITION_STATE_OPEN && p.fileSystem.open[record.Id] == nil {
-		info.State = pb.PartitionState_PARTITION_STATE_SEALED
+		info.Report = &pb.PartitionReport{}
 	}
 	if p.hasLeader() {
 		info.LeaderName, info.LeaderAddress = p.leader.Record.Name, p.leader.Record.Address

@@ -17,6 +17,10 @@ const requestTimeout = admin.AttemptTimeout * 3 / 4
 
 func (m *manager) registerHandlers(ctx context.Context) {
 	everyone, administrators, managers := rpc.AllRoles(), []rpc.Role{rpc.RoleAdmin}, []rpc.Role{rpc.RoleManager}
+	// A manager reads these for its dashboard.
+	observers := []rpc.Role{rpc.RoleAdmin, rpc.RoleManager}
+	handleOnLeader(m, pb.ManagerMethod(pb.TelemetryMethod_TELEMETRY_METHOD_GET_OVERVIEW), observers, m.getOverview)
+	handleOnLeader(m, pb.ManagerMethod(pb.TelemetryMethod_TELEMETRY_METHOD_GET_PARTITION_SLICE), observers, m.getPartitionSlice)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_GET_FILE_SYSTEM, everyone, m.getFileSystem)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_LIST_FILE_SYSTEMS, everyone, m.listFileSystems)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_GET_ROUTE, everyone, m.getRoute)
@@ -24,8 +28,8 @@ func (m *manager) registerHandlers(ctx context.Context) {
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_CREATE_FILE_SYSTEM, administrators, m.createFileSystem)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_SET_FILE_SYSTEM, administrators, m.setFileSystem)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_DELETE_FILE_SYSTEM, administrators, m.deleteFileSystem)
-	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_LIST_SERVERS, administrators, m.listServers)
-	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_GET_STATUS, administrators, m.getStatus)
+	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_LIST_SERVERS, observers, m.listServers)
+	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_GET_STATUS, observers, m.getStatus)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_SET_SERVER_STATE, administrators, m.setServerState)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_REMOVE_MANAGER, administrators, m.removeManager)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_RECOVER_PARTITION, administrators, m.recoverPartition)

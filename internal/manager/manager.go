@@ -118,6 +118,7 @@ func serveNode(ctx context.Context, n *node.Node, config Config) error {
 	tasks.Go(func() error { return m.runReconciler(ctx) })
 	tasks.Go(func() error { return m.runMembership(ctx) })
 	tasks.Go(func() error { return m.sendHeartbeats(ctx) })
+	tasks.Go(func() error { return m.serveMonitor(ctx) })
 	return tasks.Wait()
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/disk"
+	"github.com/mulberry-render-works/rangefs/internal/monitor"
 	"github.com/mulberry-render-works/rangefs/internal/multiraft"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
 	"github.com/mulberry-render-works/rangefs/internal/store"
@@ -47,6 +48,8 @@ type Config struct {
 	// TLS is nil for plaintext, which requires Insecure on an address other than loopback.
 	TLS      *rpc.TLSConfig
 	Insecure bool
+	// Monitor is the HTTP listener of the process, or nil.
+	Monitor *monitor.Monitor
 
 	// SkipManagerWitnesses lets a node start after a reboot without an answer from a majority of the
 	// managers. It is off because it weakens the old-disk check. Turn it on only to recover from the

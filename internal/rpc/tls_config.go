@@ -57,6 +57,19 @@ func NewTLSConfig(bundle certificate.Bundle) (*TLSConfig, error) {
 // Role returns the role in the local certificate.
 func (c *TLSConfig) Role() Role { return c.current.Load().credentials.Identity.Role }
 
+// GetExpiry returns when the current certificate expires.
+func (c *TLSConfig) GetExpiry(logger *slog.Logger) time.Time {
+	return c.getState(logger).credentials.KeyPair.Leaf.NotAfter
+}
+
+// GetHTTPConfig returns the current configuration for a listener that verifies a client's certificate
+// if there is one, and leaves the decision to its handlers.
+func (c *TLSConfig) GetHTTPConfig(logger *slog.Logger) *tls.Config {
+	config := c.getState(logger).server.Clone()
+	config.ClientAuth, config.VerifyConnection = tls.VerifyClientCertIfGiven, nil
+	return config
+}
+
 func newTLSState(bundle certificate.Bundle) (*tlsState, error) {
 	credentials, err := bundle.Parse()
 	if err != nil {

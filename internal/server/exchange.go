@@ -7,6 +7,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/multiraft"
 	"github.com/mulberry-render-works/rangefs/internal/partition"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	"github.com/mulberry-render-works/rangefs/internal/telemetry"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -19,6 +20,7 @@ type exchange struct {
 	conn      *rpc.ServerConn
 	requestID uint64
 	replica   *replica
+	trace     telemetry.Trace
 
 	request     pb.Request
 	credentials pb.Credentials
@@ -32,6 +34,7 @@ type exchange struct {
 func (s *server) newExchange(conn *rpc.ServerConn, requestID uint64) *exchange {
 	e := s.exchanges.get()
 	e.server, e.conn, e.requestID, e.replica = s, conn, requestID, nil
+	s.recorder.Begin(&e.trace)
 	e.request.RouteVersion = 0
 	e.resetResponse()
 	return e
@@ -43,7 +46,6 @@ func (e *exchange) resetResponse() {
 
 // accept decodes a request for a partition that this server leads. Otherwise it replies and returns nil.
 func (s *server) accept(conn *rpc.ServerConn, requestID uint64, payload []byte) *exchange {
-	s.requestCount.Add(1)
 	e := s.newExchange(conn, requestID)
 	if err := e.decode(payload); err != nil {
 		e.refuse(pb.Status_STATUS_INVALID, "malformed request: "+err.Error())
@@ -69,14 +71,14 @@ func (s *server) accept(conn *rpc.ServerConn, requestID uint64, payload []byte) 
 }
 
 func (e *exchange) decode(payload []byte) error {
-	if len(payload) > maxRequestSize {
-		return fmt.Errorf("%d bytes exceed the limit of %d", len(payload), maxRequestSize)
-	}
 	e.credentials = pb.Credentials{Groups: e.credentials.Groups[:0]}
 	e.read = pb.Read{Path: e.read.Path[:0]}
 	e.session = pb.Session{}
 	e.mutation = pb.Mutation{Name: e.mutation.Name[:0], NewName: e.mutation.NewName[:0]}
 	e.request = pb.Request{Credentials: &e.credentials, Read: &e.read, Session: &e.session, Mutation: &e.mutation}
+	if len(payload) > maxRequestSize {
+		return fmt.Errorf("%d bytes exceed the limit of %d", len(payload), maxRequestSize)
+	}
 	return e.request.UnmarshalVT(payload)
 }
 
@@ -95,6 +97,7 @@ func (e *exchange) queueReply() {
 			e.response.RouteVersion = version
 		}
 	}
+	e.server.recorder.End(&e.trace, &e.request, &e.response, e.conn.Peer().Address)
 	e.conn.QueueReply(e.requestID, &e.response)
 	e.release()
 }

@@ -48,8 +48,8 @@ func (s *server) waitForBlock(ctx context.Context, block *lease.Block) time.Dura
 }
 
 func (s *server) handleRenewal(conn *rpc.ServerConn, requestID uint64, _ []byte) {
-	s.requestCount.Add(1)
 	e, holder := s.newExchange(conn, requestID), getConnection(conn).getHolder()
+	e.request = pb.Request{RenewLease: true} // The payload is not decoded; this labels the request in the metrics.
 	renew := func(confirmation lease.Confirmation) {
 		var notices []lease.Notice
 		e.response.Lease, notices = s.grantor.Renew(holder, confirmation, s.clock.Now())

@@ -20,6 +20,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/partition"
 	"github.com/mulberry-render-works/rangefs/internal/router"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	"github.com/mulberry-render-works/rangefs/internal/telemetry"
 	"github.com/mulberry-render-works/rangefs/internal/usage"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -64,7 +65,7 @@ type server struct {
 	cuts    cutTable
 
 	clientWaiters, peerWaiters atomic.Int64
-	requestCount               atomic.Uint64
+	recorder                   *telemetry.Recorder
 	exchanges                  pool[exchange]
 	proposals                  pool[mutationProposal]
 	appliers                   pool[applier]
@@ -86,6 +87,7 @@ func newServer(process *node.Node, config Config) *server {
 		config: config, node: process, clock: process.Clock,
 		caller:      router.NewCaller(process.Pool, process.Clock),
 		grantor:     lease.NewGrantor(LeaseDuration, rand.Uint64()>>1),
+		recorder:    telemetry.NewRecorder(),
 		fileSystems: map[uint64]*fileSystem{},
 		leaders:     map[*replica]struct{}{},
 	}
@@ -107,6 +109,7 @@ func (s *server) serve(ctx context.Context) error {
 	if err := s.host.Start(); err != nil {
 		return err
 	}
+	defer s.publishTelemetry()()
 	s.tasks.spawn(s.runMaintenance)
 	return s.agent.Run(ctx)
 }
@@ -125,7 +128,7 @@ func (s *server) registerHandlers() {
 	listener.HandleStream(rpc.StreamCut, administrators, s.sendCut)
 	listener.HandleDrain(s.flushProposals)
 	listener.HandleClose(s.closeConnection)
-	usage.Register(s.node, s.host, s.requestCount.Load)
+	usage.Register(s.node, s.host, s.recorder.GetRequestCount)
 }
 
 // getReplica returns the loaded replica of a partition, or nil.

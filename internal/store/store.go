@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/disk"
+	"github.com/mulberry-render-works/rangefs/internal/telemetry"
 	"github.com/mulberry-render-works/rangefs/internal/wal"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -253,3 +254,6 @@ func (s *Store) PutMetadata(key string, value []byte) error {
 	s.mutex.Unlock()
 	return s.log.Flush()
 }
+
+// GetSyncLatency returns the durations of the durable writes of the WAL.
+func (s *Store) GetSyncLatency() *telemetry.Histogram { return s.log.GetSyncLatency() }

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/disk"
+	"github.com/mulberry-render-works/rangefs/internal/telemetry"
 )
 
 var (
@@ -64,6 +65,7 @@ type Log struct {
 
 	durableEnd   atomic.Uint64 // a Position
 	pendingBytes atomic.Int64
+	syncLatency  telemetry.Histogram
 
 	mutex        sync.Mutex
 	hasWork      sync.Cond
@@ -236,6 +238,9 @@ func (l *Log) GetSyncStall() time.Duration {
 	}
 	return time.Since(l.writeStart)
 }
+
+// GetSyncLatency returns the durations of the durable writes.
+func (l *Log) GetSyncLatency() *telemetry.Histogram { return &l.syncLatency }
 
 // ReadAt fills buffer from a durable position. If the segment is released before ReadAt returns, the
 // result is an error or unrelated data.

@@ -78,6 +78,7 @@ func (l *Log) writeNextBatch() {
 	if err != nil {
 		l.Fail(fmt.Errorf("write the WAL: %w", err))
 	} else {
+		l.syncLatency.Observe(time.Since(l.writeStart))
 		l.durableEnd.Store(uint64(b.getEnd()))
 		l.pendingBytes.Add(-int64(len(data) - frameHeaderSize))
 		if b.shouldAnnounce {

@@ -1,0 +1,26 @@
+package server
+
+import (
+	"context"
+
+	"github.com/mulberry-render-works/rangefs/internal/monitor"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// publishTelemetry serves the server's activity over RPC, and its metrics over HTTP until detach is called.
+func (s *server) publishTelemetry() (detach func()) {
+	rpc.HandleCall(s.node.Server, rpc.Method(pb.TelemetryMethod_TELEMETRY_METHOD_GET_ACTIVITY), []rpc.Role{rpc.RoleAdmin, rpc.RoleManager}, s.getActivity)
+	return s.node.Monitor.Attach(monitor.Source{Store: s.node.Store, Host: s.host, CollectMetrics: s.collectMetrics})
+}
+
+func (s *server) getActivity(_ context.Context, _ *rpc.Peer, request *pb.ActivityRequest) (*pb.ServerActivity, error) {
+	activity := s.recorder.GetActivity(int(request.HeavyHitterLimit))
+	activity.FsyncLatency = s.node.Store.GetSyncLatency().GetBuckets()
+	return activity, nil
+}
+
+func (s *server) collectMetrics(emitter monitor.Emitter) {
+	emitter.EmitRequests(s.recorder)
+	emitter.EmitGauge("waiting_requests", "Requests that wait for a transaction, a lock or a lease.", float64(s.clientWaiters.Load()+s.peerWaiters.Load()))
+}
