@@ -1,0 +1,53 @@
+# Tree commands fork and join without a queue
+
+## Problem
+
+`find`, `du`, `rm -r` and `import` must be parallel, since one listing is one round trip and a tree has thousands of
+directories. They must also run in bounded memory on 10M entries, whether those are spread over a tree or are all in one
+directory. Users of a similar system saw a listing of 20M files print nothing for 40 minutes while it grew to 10 GB.
+
+## Options
+
+Only the last was built; the others were rejected by reasoning and not measured.
+
+| Option | Why not |
+|---|---|
+| A worker pool and a queue of directories | One directory with 10M subdirectories puts them all in the queue. A bounded queue deadlocks, because its consumers are its producers. |
+| `errgroup` with `SetLimit` | `Go` blocks at the limit, which is the same deadlock. With `TryGo`, a parent that waits for its children keeps its slot, so `du` and `rm` lose a slot per waiting ancestor. |
+| Output in sorted order | Needs a buffer for every subtree that finishes early. `find` promises no order. |
+| Fork if a slot is free, else run inline; give up the slot while joining | Chosen: `internal/forkjoin`. |
+
+At most limit × depth frames exist, each with one page and one prefetched page. The join is also the post-order point that
+`du` (totals), `rm` (rmdir) and `import` (final mode and times of a directory) need.
+
+One directory is listed by one cursor, since page boundaries are unknown in advance. `rm` and `import` fork each page, under
+a bound on mutations in flight. `import` creates a file together with its attributes, so a file is one mutation and a
+directory two. The first name of a hard-linked inode is created in its batch, and later names wait for that number. A task
+must not fork between claiming a name and finishing its batch: the child could run inline and wait for its own parent.
+
+## Measurements
+
+Single runs against `rangefs dev` (5 servers), on 32 cores shared with other work at a load average of 18 to 40. They are
+indicative only. The concurrency limits and page sizes were not tuned.
+
+| Input | Command | Time | First output | Peak RSS |
+|---|---|---|---|---|
+| `/usr`: 150,887 entries, threshold 5,000, 26 partitions | `import` | 3.0 s; 1.4 s in a second run | | 54 MiB |
+| | `find` | 0.65 s | 12 ms | 30 MiB |
+| | `du -s` | 0.47 s | | 33 MiB |
+| | `rm -r` | 7.3 s; 2.3 s in a second run | | 36 MiB |
+| 10M files in one directory | `ls` | 4.1 s | 17 ms | 23 MiB |
+| | `du` | 50 s | | 52 MiB |
+| | `rm -r` | interrupted at 6.2M after 156 s, as the load average rose past 200 | | 76 MiB |
+
+The sorted output of `find` on `/usr` equals that of the local `find`.
+
+The `du` figure is a miss. It listed the first 4M entries in 5 s, and the rest at about 130,000/s. A partition is full at 4M
+inodes, so the later inodes are in other partitions, and a listing needs one more read for each. Creating them was also
+slower: 26 s for the first 4M files and 158 s for the other 6M. A read that returns the attributes of many inodes would be
+the next step.
+
+## Can the tests fail?
+
+Four planted bugs each failed the end-to-end tests: hard links imported as separate files, no final attributes on imported
+directories, a listing cursor that skips names, and `du` counting every link.
