@@ -48,6 +48,8 @@ func completeDaemonCommand(options *globalOptions, command *cobra.Command, run r
 	flags.Var((*byteSize)(&tuning.CheckpointLogBytes), "checkpoint-log-size", "least log of one replica that triggers its checkpoint (default 1MiB)")
 	flags.Var((*byteSize)(&tuning.CheckpointBytesPerSecond), "checkpoint-rate", "checkpoint writes per second (default 256MiB)")
 	flags.Var((*byteSize)(&daemon.snapshotBytesPerSecond), "snapshot-rate", "snapshots sent per second (default 200MiB)")
+	flags.DurationVar(&config.MaxPollInterval, "max-poll-interval", rpc.DefaultMaxPollInterval,
+		"under load from many clients, how long a request may wait to be read with others; negative: never")
 	flags.BoolVar(&config.DisableLeaderLeases, "disable-leader-leases", false, "confirm every read with a majority; for machines whose clock can stop")
 	flags.BoolVar(&config.SkipManagerWitnesses, "skip-manager-witnesses", false, "start after a reboot without a majority of the managers; only for their recovery")
 	markSettings(flags)

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/disk"
@@ -55,6 +56,9 @@ type Config struct {
 	// managers. It is off because it weakens the old-disk check. Turn it on only to recover from the
 	// permanent loss of that majority (journal/old-disk-check.md).
 	SkipManagerWitnesses bool
+
+	// MaxPollInterval is that of rpc.BatchingConfig.
+	MaxPollInterval time.Duration
 
 	// StoreTuning, DisableLeaderLeases and SnapshotBytesPerSecond are passed to store and multiraft.
 	StoreTuning            store.Tuning
@@ -158,6 +162,7 @@ func (n *Node) listen() (err error) {
 			StoreID:       n.Store.StoreID(),
 			StartSequence: n.Store.StartSequence(),
 		},
+		Batching: rpc.BatchingConfig{MaxPollInterval: n.MaxPollInterval, OnSyncDue: n.Store.PaceSyncs},
 	})
 	if n.Server, err = n.Transport.Listen(n.ListenAddress, n.Insecure); err != nil {
 		return err

@@ -171,7 +171,7 @@ func (c *clientConn) sendHeldRequests(established *connection) {
 }
 
 func (c *clientConn) receiveReplies(established *connection) {
-	cause := established.receive(c)
+	cause := established.receive(nil, c)
 	if c.pool.config.OnDisconnect != nil {
 		c.pool.config.OnDisconnect(c.address)
 	}

@@ -74,8 +74,8 @@ type frameHandler interface {
 	endBatch()
 }
 
-// receive runs handler until the connection fails, closes it and returns the cause.
-func (c *connection) receive(handler frameHandler) error {
+// receive runs handler until the connection fails, closes it and returns the cause. loop may be nil.
+func (c *connection) receive(loop *eventLoop, handler frameHandler) error {
 	dispatch := func(plaintext []byte) error {
 		c.decoder.input = plaintext
 		return c.dispatchFrames(handler)
@@ -105,7 +105,8 @@ func (c *connection) receive(handler frameHandler) error {
 		err = consume(nil)
 	}
 	if err == nil {
-		err = c.socket.receive(consume)
+		_, isStream := handler.(*streamReceiver)
+		err = c.socket.receive(loop, isStream, consume)
 	}
 	return c.close(err)
 }

@@ -26,6 +26,8 @@ const (
 type Server struct {
 	transport *Transport
 	listener  net.Listener
+	// loop is nil unless the listener is a TCP socket.
+	loop *eventLoop
 
 	methods   [256]atomic.Pointer[methodHandler]
 	drainHook atomic.Pointer[connectionHook]
@@ -75,6 +77,12 @@ func (t *Transport) Listen(address string, insecure bool) (*Server, error) {
 	}
 	for _, warning := range []*rate.Sometimes{&s.acceptWarning, &s.evictionWarning, &s.handshakeWarning, &s.connectionWarning} {
 		warning.Interval = warningInterval
+	}
+	if _, isTCP := listener.(*net.TCPListener); isTCP {
+		if s.loop, err = startEventLoop(t.batching); err != nil {
+			return nil, errors.Join(err, listener.Close())
+		}
+		t.loop.Store(s.loop)
 	}
 	return s, nil
 }
@@ -170,6 +178,10 @@ func (s *Server) Close() error {
 			err = nil
 		}
 		s.CloseConnections()
+		if s.loop != nil {
+			s.transport.loop.CompareAndSwap(s.loop, nil)
+			s.loop.stop()
+		}
 	}
 	s.goroutines.Wait()
 	return err

@@ -113,7 +113,7 @@ func (c *ServerConn) getContext() context.Context {
 }
 
 func (c *ServerConn) serveRequests() {
-	err := c.connection.receive(c)
+	err := c.connection.receive(c.server.loop, c)
 	if errors.Is(err, errProtocol) || errors.Is(err, ErrOverloaded) || IsConfigurationError(err) {
 		c.server.logWarning(&c.server.connectionWarning, "closed a connection", "peer_address", c.Peer().Address, "error", err)
 	}
@@ -144,6 +144,7 @@ func (c *ServerConn) handleFrame(received frame) error {
 		return newUnexpectedFrameError(received.kind)
 	}
 	if queuedSize := c.connection.queuedSize.Load(); queuedSize >= backpressureSize {
+		c.connection.socket.prepareToBlock()
 		c.runDrainHook()
 		return c.connection.waitForQueuedSize(backpressureSize / 2)
 	} else if queuedSize >= corkedFlushSize {

@@ -4,13 +4,15 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // idleReadSize is the buffer that a connection without a rawSocket holds while it waits for input.
 const idleReadSize = 512
 
 // socket moves the bytes of one connection. Input is delivered to a callback in borrowed chunks and
-// output is attempted without blocking, which is also the interface that an event loop would offer.
+// output is attempted without blocking.
 type socket struct {
 	conn   net.Conn
 	raw    *rawSocket        // nil unless conn is a Linux TCP socket
@@ -18,9 +20,15 @@ type socket struct {
 	// hasReservedDescriptor means that the process was near its descriptor limit when it opened conn.
 	hasReservedDescriptor bool
 
-	mutex          sync.Mutex
-	isClosed       bool
-	isReceivingRaw bool
+	// mutex is held for reading while a system call uses the descriptor of raw.
+	mutex           sync.RWMutex
+	isClosed        bool
+	isReceivingRaw  bool
+	isWritingToConn bool
+	// polled is not nil once an event loop has the socket. conn is then closed.
+	polled        *polledSocket
+	readDeadline  time.Time
+	deadlineTimer *time.Timer
 }
 
 func newSocket(conn net.Conn) *socket {
@@ -33,16 +41,25 @@ func newSocket(conn net.Conn) *socket {
 	return s
 }
 
-// receive passes each chunk of input to consume until either fails, and then closes the socket.
-func (s *socket) receive(consume func(chunk []byte) error) error {
-	defer s.conn.Close()
+// receive passes each chunk of input to consume until either fails, and then closes the socket. A TCP socket
+// is read by loop, unless that is nil.
+func (s *socket) receive(loop *eventLoop, isStream bool, consume func(chunk []byte) error) error {
 	if s.raw == nil {
+		defer s.conn.Close()
 		return s.receiveBlocking(consume)
+	}
+	if loop != nil {
+		if wasPolled, err := s.receivePolled(loop, isStream, consume); wasPolled {
+			return err
+		}
 	}
 	s.mutex.Lock()
 	s.isReceivingRaw = true
 	s.mutex.Unlock()
-	return s.raw.receive(consume)
+	err := s.raw.receive(consume)
+	s.close()
+	_ = s.conn.Close()
+	return err
 }
 
 func (s *socket) receiveBlocking(consume func(chunk []byte) error) error {
@@ -77,16 +94,38 @@ func (s *socket) tryWrite(data []byte) (int, error) {
 	if s.writer == nil {
 		return 0, nil
 	}
+	if s.raw != nil {
+		s.mutex.RLock()
+		defer s.mutex.RUnlock()
+		if s.isClosed {
+			return 0, ErrClosed
+		}
+	}
 	return s.writer.TryWrite(data)
 }
 
 // write blocks until data is written or timeout expires.
 func (s *socket) write(data []byte, timeout time.Duration) error {
+	writtenSize, err := s.tryWrite(data)
+	if data = data[writtenSize:]; err != nil || len(data) == 0 {
+		return err
+	}
+	if isPolled := s.setWritingToConn(true); isPolled {
+		return s.writePolled(data, timeout)
+	}
+	defer s.setWritingToConn(false)
 	if err := s.conn.SetWriteDeadline(time.Now().Add(timeout)); err != nil {
 		return err
 	}
-	_, err := s.conn.Write(data)
+	_, err = s.conn.Write(data)
 	return err
+}
+
+func (s *socket) setWritingToConn(isWriting bool) (isPolled bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isWritingToConn = isWriting
+	return s.polled != nil
 }
 
 func (s *socket) setUserTimeout(timeout time.Duration) error {
@@ -105,6 +144,10 @@ func (s *socket) setReadDeadline(deadline time.Time) error {
 	if s.isClosed {
 		return ErrClosed
 	}
+	if s.readDeadline = deadline; s.polled != nil {
+		s.setPolledDeadlineLocked(deadline)
+		return nil
+	}
 	return s.conn.SetReadDeadline(deadline)
 }
 
@@ -112,11 +155,20 @@ func (s *socket) setReadDeadline(deadline time.Time) error {
 func (s *socket) close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isClosed = true
-	if s.isReceivingRaw {
+	s.closeLocked()
+}
+
+func (s *socket) closeLocked() {
+	switch {
+	case s.isClosed:
+	case s.polled != nil:
+		// This raises an event, and interrupts a blocked write. receivePolled closes the descriptor.
+		_ = unix.Shutdown(s.polled.descriptor, unix.SHUT_RDWR)
+	case s.isReceivingRaw:
 		// net.Conn.Close would wait for the callback, so receive is interrupted and closes the socket.
 		_ = s.conn.SetReadDeadline(time.Unix(1, 0))
-	} else {
+	default:
 		_ = s.conn.Close()
 	}
+	s.isClosed = true
 }

@@ -55,7 +55,9 @@ func (s *Stream) QueueFrame(m Message) error {
 
 // Flush writes the queued frames and never blocks. It returns an error if the stream has ended.
 func (s *Stream) Flush() error {
-	s.connection.flush()
+	if loop := s.transport.loop.Load(); loop == nil || !loop.deferred.add(s.connection) {
+		s.connection.flush()
+	}
 	return s.Err()
 }
 
@@ -139,10 +141,10 @@ func (s *Stream) Read(destination []byte) (int, error) {
 }
 
 // ReadFrames calls onFrame for each frame until either fails, then closes the stream and returns the
-// cause. It needs half the system calls of a ReadFrame loop when frames arrive one by one. onDrain,
+// cause. The callbacks must not block, since other connections may share their goroutine. onDrain,
 // which may be nil, runs after the last frame of each read. payload is valid only during the call.
 func (s *Stream) ReadFrames(onFrame func(payload []byte) error, onDrain func()) error {
-	return s.explainReadError(s.connection.receive(&streamReceiver{stream: s, onFrame: onFrame, onDrain: onDrain}))
+	return s.explainReadError(s.connection.receive(s.transport.loop.Load(), &streamReceiver{stream: s, onFrame: onFrame, onDrain: onDrain}))
 }
 
 // streamReceiver is the frameHandler of ReadFrames.

@@ -29,6 +29,8 @@ type TransportConfig struct {
 	// MaxConnections limits each Server and each Pool. At this limit, or near the descriptor limit of
 	// the process, the least recently used idle connections are closed. The default is 65,536.
 	MaxConnections int
+	// Batching applies to a Server on TCP.
+	Batching BatchingConfig
 }
 
 // Transport is the identity and the network of one process. It owns no resources, so it has no Close.
@@ -38,7 +40,10 @@ type Transport struct {
 	logger         *slog.Logger
 	failureTimeout time.Duration
 	maxConnections int
+	batching       BatchingConfig
 	local          atomic.Pointer[Peer]
+	// loop is the event loop of the newest Server, which reads dialed streams too.
+	loop atomic.Pointer[eventLoop]
 }
 
 // NewTransport returns a Transport.
@@ -47,6 +52,7 @@ func NewTransport(config TransportConfig) *Transport {
 		network:        config.Network,
 		tls:            config.TLS,
 		logger:         config.Logger,
+		batching:       config.Batching,
 		failureTimeout: cmp.Or(config.FailureTimeout, defaultFailureTimeout),
 		maxConnections: cmp.Or(config.MaxConnections, defaultMaxConnections),
 	}

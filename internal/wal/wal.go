@@ -79,7 +79,10 @@ type Log struct {
 	completed    []*batch // durable, with callbacks that have not started
 	isCompleting bool
 	pauseCount   int
-	unused       []*batch
+	// While isPaced, only the batches up to pacedSequence may be written.
+	isPaced       bool
+	pacedSequence uint64
+	unused        []*batch
 
 	writer segmentWriter // owned by the worker that set writing
 }
@@ -131,7 +134,7 @@ func (l *Log) getOpenBatch(size int) *batch {
 	b.buffer = b.buffer[:b.getFrameOffset()+frameHeaderSize]
 	l.end += frameHeaderSize
 	l.queued = append(l.queued, b)
-	if l.writing == nil {
+	if l.canWrite() {
 		l.hasWork.Signal()
 	}
 	return b
@@ -159,6 +162,19 @@ func (l *Log) Resume() {
 	defer l.mutex.Unlock()
 	l.pauseCount--
 	l.hasWork.Signal()
+}
+
+// Pace starts the write of the queued records. If isPaced, later records wait for the next call.
+func (l *Log) Pace(isPaced bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isPaced, l.pacedSequence = isPaced, l.sequence; l.canWrite() {
+		l.hasWork.Signal()
+	}
+}
+
+func (l *Log) canWrite() bool {
+	return len(l.queued) > 0 && l.writing == nil && l.pauseCount == 0 && (!l.isPaced || l.queued[0].sequence <= l.pacedSequence)
 }
 
 // Notify runs done, as Append does, when all earlier records are durable. It causes no write.

@@ -47,7 +47,7 @@ func (l *Log) runWorker() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for l.err == nil {
-		canWrite := len(l.queued) > 0 && l.writing == nil && l.pauseCount == 0
+		canWrite := l.canWrite()
 		switch {
 		case len(l.completed) > 0 && !l.isCompleting:
 			if canWrite {

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"io"
 	"net"
 	"os"
@@ -20,12 +21,6 @@ const maxRawWriteSize = 256 << 10
 type rawSocket struct {
 	conn       syscall.RawConn
 	descriptor int
-
-	// The argument and the results of send, which is bound once so that TryWrite does not allocate.
-	send      func(descriptor uintptr)
-	sendData  []byte
-	sentSize  int
-	sendErrno syscall.Errno
 }
 
 // newRawSocket returns nil if conn is not a TCP socket.
@@ -39,7 +34,6 @@ func newRawSocket(conn net.Conn) *rawSocket {
 		return nil
 	}
 	s := &rawSocket{conn: rawConn}
-	s.send = s.sendOnce
 	_ = rawConn.Control(func(descriptor uintptr) {
 		s.descriptor = int(descriptor)
 		// If the kernel lacks TCP_INQ, receiveOnce gets no control message and reads until EAGAIN.
@@ -55,30 +49,31 @@ func (s *rawSocket) receive(consume func(chunk []byte) error) error {
 	err := s.conn.Read(func(descriptor uintptr) (isDone bool) {
 		destination := acquireReadBuffer()
 		defer destination.release()
-		for {
-			size, isDrained, errno := receiveOnce(descriptor, destination)
-			switch {
-			case errno == syscall.EAGAIN:
-				return false
-			case errno == syscall.EINTR:
-				continue
-			case errno != 0:
-				failure = os.NewSyscallError("recvmsg", errno)
-			case size == 0:
-				failure = io.EOF
-			default:
-				annotateReceive()
-				failure = consume(destination[:size])
-			}
-			if failure != nil || isDrained {
-				return failure != nil
-			}
-		}
+		failure = drainSocket(descriptor, destination, consume)
+		return failure != nil
 	})
-	if failure != nil {
-		return failure
+	return cmp.Or(failure, err)
+}
+
+// drainSocket passes input to consume until a read would block.
+func drainSocket(descriptor uintptr, destination *readBuffer, consume func(chunk []byte) error) error {
+	for {
+		size, isDrained, errno := receiveOnce(descriptor, destination)
+		switch {
+		case errno == syscall.EAGAIN:
+			return nil
+		case errno == syscall.EINTR:
+			continue
+		case errno != 0:
+			return os.NewSyscallError("recvmsg", errno)
+		case size == 0:
+			return io.EOF
+		}
+		annotateReceive()
+		if err := consume(destination[:size]); err != nil || isDrained {
+			return err
+		}
 	}
-	return err
 }
 
 // receiveOnce reads into destination. isDrained means that the next read would return EAGAIN. A short
@@ -98,27 +93,19 @@ func receiveOnce(descriptor uintptr, destination *readBuffer) (size int, isDrain
 	return int(result), hasRemainingSize && control.remainingSize == 0, errno
 }
 
-// TryWrite implements NonBlockingWriter for one goroutine at a time.
+// TryWrite implements NonBlockingWriter. The caller keeps the descriptor open.
 func (s *rawSocket) TryWrite(data []byte) (int, error) {
 	annotateSend()
-	s.sendData = data[:min(len(data), maxRawWriteSize)]
-	err := s.conn.Control(s.send)
-	s.sendData = nil
-	switch {
-	case err != nil:
-		return 0, err
-	case s.sendErrno == 0:
-		return s.sentSize, nil
-	case s.sendErrno == syscall.EAGAIN || s.sendErrno == syscall.EINTR:
+	size, _, errno := syscall.RawSyscall6(unix.SYS_SENDTO, uintptr(s.descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(data))),
+		uintptr(min(len(data), maxRawWriteSize)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	switch errno {
+	case 0:
+		return int(size), nil
+	case syscall.EAGAIN, syscall.EINTR:
 		return 0, nil
+	default:
+		return 0, os.NewSyscallError("sendto", errno)
 	}
-	return 0, os.NewSyscallError("sendto", s.sendErrno)
-}
-
-func (s *rawSocket) sendOnce(descriptor uintptr) {
-	result, _, errno := syscall.RawSyscall6(unix.SYS_SENDTO, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(s.sendData))),
-		uintptr(len(s.sendData)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
-	s.sentSize, s.sendErrno = int(result), errno
 }
 
 func (s *rawSocket) setUserTimeout(timeout time.Duration) error {
