@@ -107,7 +107,7 @@ func TestGroupCountLevelsOffUnderChurn(t *testing.T) {
 	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
 		fileSystem := c.createFileSystem("show", client.FileSystemOptions{PartitionThreshold: 40})
 		var counts []int
-		for range 8 {
+		for range 20 {
 			for path := range makeDirectories(t, fileSystem, "a", 200) {
 				require.NoError(t, fileSystem.Rmdir(t.Context(), path))
 			}
@@ -115,7 +115,9 @@ func TestGroupCountLevelsOffUnderChurn(t *testing.T) {
 			counts = append(counts, len(c.listPartitions("show")))
 		}
 		require.Greater(t, counts[0], 3)
-		require.LessOrEqual(t, counts[7], counts[2]+1, "%v", counts)
+		// At the peak, 200 inodes fill six partitions, three more are open, and the tail may be spare.
+		require.LessOrEqual(t, slices.Max(counts), 10, "%v", counts)
+		t.Log(counts)
 	})
 }
 
@@ -247,7 +249,7 @@ func TestSuccessorServesWithoutWaitingForATimer(t *testing.T) {
 		fileSystem := c.createFileSystem("show", client.FileSystemOptions{PartitionThreshold: 5, OpenPartitions: 1})
 		t.Logf("file system created in %v of virtual time", time.Since(start))
 		makeDirectories(t, fileSystem, "a", 4)
-		for start = time.Now(); c.listPartitions("show")[len(c.listPartitions("show"))-1].Start == 1 || c.countOpen("show") == 0; {
+		for start = time.Now(); len(c.listPartitions("show")) == 1 || c.countOpen("show") == 0; {
 			require.Less(t, time.Since(start), 50*time.Millisecond, "virtual time, in which only timers and the network take time")
 		}
 		t.Logf("successor open in %v of virtual time", time.Since(start))

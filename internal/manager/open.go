@@ -144,11 +144,15 @@ func (c *controller) selectOpenPartitions(f *fileSystem) {
 			if len(open) == f.openTarget || len(spare) == f.openTarget-len(open)+extraSpareCandidates {
 				break
 			}
-			if open[id] == nil {
+			if open[id] == nil && p.record.End != 0 {
 				spare = append(spare, p)
 			}
 		}
 		addEvenly(open, leaderCounts, spare, f.openTarget)
+		// A tail that fills needs a fresh successor, so it is opened only if no other partition is left.
+		if tail := f.classes[class][f.GetTailID()]; tail != nil && open[tail.record.Id] == nil {
+			addEvenly(open, leaderCounts, []*partition{tail}, f.openTarget)
+		}
 	}
 	isChanged := !maps.Equal(open, f.open)
 	f.open = open
@@ -160,8 +164,7 @@ func (c *controller) selectOpenPartitions(f *fileSystem) {
 }
 
 // addEvenly adds candidates to open until it has target partitions, first those whose leader has the
-// fewest. Among equals it takes the oldest, so that the tail, which needs a fresh successor when it
-// fills, is reopened last.
+// fewest. Among equals it takes the oldest.
 func addEvenly(open partitionSet, leaderCounts map[uint64]int, candidates []*partition, target int) {
 	slices.SortFunc(candidates, func(a, b *partition) int { return cmp.Compare(a.record.Start, b.record.Start) })
 	for level := 0; len(candidates) > 0 && len(open) < target; level++ {

@@ -36,13 +36,16 @@ func TestRestartMovesNothingAndDeathIsRepaired(t *testing.T) {
 	runCluster(t, testcluster.Config{ServerCount: 4, Manager: manager.Config{RepairDelay: 15 * time.Second}}, func(t *testing.T, c cluster) {
 		fileSystem := c.createFileSystem("show", client.FileSystemOptions{})
 		stopLoad, victim := startLoad(t, fileSystem), c.Servers()[0]
+		time.Sleep(8 * time.Second) // the balancer may still even out the first placement
+		before := c.listPartitions("show")
 		victim.Kill()
 		time.Sleep(10 * time.Second)
 		victim.Start()
+		time.Sleep(8 * time.Second)
 		c.waitUntilSettled(5 * time.Second)
 		require.Len(t, c.listPartitions("show"), 4)
-		for _, partition := range c.listPartitions("show") {
-			require.EqualValues(t, 1, partition.ConfigurationVersion)
+		for index, partition := range c.listPartitions("show") {
+			require.Equal(t, before[index].ConfigurationVersion, partition.ConfigurationVersion)
 		}
 
 		victim.LosePower()
@@ -252,6 +255,8 @@ func TestRecoveryNeverRepeatsALostInodeNumber(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, survivor.Name, plan.SurvivorName)
 		require.Empty(t, c.listPartitions("show")[0].LeaderName)
+		// The client reaches the recovered group before any later instruction of the manager.
+		c.Network.SetLinkDelay(c.getManagerLeader().Name, survivor.Name, 400*time.Millisecond, 400*time.Millisecond)
 		_, err = c.Admin.RecoverPartition(t.Context(), "show", id, true)
 		require.NoError(t, err)
 		dialed, _ := c.Dial(client.Config{})

@@ -1,0 +1,48 @@
+# How many partitions stay open
+
+## Problem
+
+New directories go to open partitions, and files follow their directory. With one open partition, all new work of a file
+system lands on one leader. With very many, a small file system holds hundreds of nearly empty groups, and each path
+crosses more partitions. A simulation made for the design, of 400 servers with the whole load on one file system, gave a
+busiest server at 9.9 times the mean with 50 open partitions and 1.3 times with 400.
+
+## Options
+
+| Option | Problem |
+|---|---|
+| A fixed count | Too few for a busy file system, or too many for 39 idle ones. It remains as `--open-partitions`. |
+| One per server | 40 file systems on 400 servers are 16,000 groups before they hold a file. |
+| Follow the share of the load | Needs the loads, and must not flap. Chosen. |
+
+The count is `min(servers, max(8, servers/8, 4 × share × servers))`. With 40 equally busy file systems on 400 servers that is
+50 each; a file system with a quarter of the load has one per server. The factors 4 and 8 come from the design and have not
+been tuned on a running cluster.
+
+## What the formula needed
+
+- **A floor under the share.** In an idle cluster, one `ls` is 100% of the load and would create a group on every server.
+  The share is taken of at least 200 requests/s per server.
+- **Rise at once, fall after 30 s.** Loads arrive with the heartbeats, so a rise is followed in two to three seconds;
+  `TestOpenPartitionsFollowLoad` allows three. Surplus partitions are listed as sealed, and are reopened before any is created.
+- **A grace period.** A partition without a leader leaves the servers' list at once, but counts toward the target for 5 s.
+  Without that, every election and every failover of the managers creates partitions; removing it fails three tests. It
+  also lets the choice of open partitions be soft state, so a change of load costs no commit.
+- **Successors ahead of time.** At seven eighths of its threshold or range, a partition stops counting, and stays open
+  until its successor serves.
+
+## Levelling off under churn
+
+A partition that shrinks to half of its threshold unseals and can be reopened. The test creates and deletes 200 directories
+per round with a threshold of 40 and three open partitions, so nine groups are enough.
+
+My first version chose among spare partitions by the spread of their leaders, and took the tail last only among equals. But
+a tail that fills always gets a fresh successor, so each time the tail was chosen the count could rise. With 8 rounds that
+looked like noise. With 30 it was a slow, steady climb.
+
+| Rule | Groups at the end of each run |
+|---|---|
+| Tail last among equals, 30 rounds | 9, 10, 10, 10, 11, 12 |
+| Tail only if no other partition is left, 20 rounds | 9 in all 12 runs |
+
+So an empty tail is often listed as sealed: it is the reserve.
