@@ -135,6 +135,8 @@ func runMount(ctx context.Context, options *globalOptions, mounting mountOptions
 		config.Logger.Error("unmounted with uncommitted state", "error", err)
 		return err
 	}
-	config.Logger.Info("unmounted", "mount_point", config.MountPoint)
+	statistics := mounted.Statistics()
+	config.Logger.Info("unmounted", "mount_point", config.MountPoint, "request_count", statistics.RequestCount,
+		"retry_count", statistics.RetryCount, "renewal_count", statistics.RenewalCount)
 	return nil
 }

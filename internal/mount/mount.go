@@ -209,6 +209,9 @@ func detachMount(path string) error {
 // Unmounted is closed when the file system has been unmounted, for example by umount(8).
 func (m *Mount) Unmounted() <-chan struct{} { return m.unmounted }
 
+// Statistics counts the work of the client that serves system calls.
+func (m *Mount) Statistics() client.Statistics { return m.clients[0].Statistics() }
+
 // Close unmounts the file system and disconnects. Files that stay open for longer than drainTimeout have
 // their writes committed, and then fail.
 func (m *Mount) Close() (err error) {

@@ -1,0 +1,123 @@
+package harness
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// Mount is a running rangefs mount process.
+type Mount struct {
+	t         testing.TB
+	Directory string
+	logPath   string
+	command   *exec.Cmd
+	exited    chan struct{}
+}
+
+// SkipWithoutFUSE skips the test unless this process can open /dev/fuse.
+func SkipWithoutFUSE(t testing.TB) {
+	t.Helper()
+	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
+	if err != nil {
+		t.Skipf("mount tests need FUSE: %v", err)
+	}
+	device.Close()
+}
+
+// CreateMountPoint returns a directory that every user can reach. Whatever is mounted there is detached
+// when the test ends.
+func CreateMountPoint(t testing.TB) string {
+	t.Helper()
+	directory, err := os.MkdirTemp("", "rangefs-mount-")
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		if IsMounted(t, directory) && syscall.Unmount(directory, syscall.MNT_DETACH) != nil {
+			assert.NoError(t, exec.Command("fusermount3", "-u", "-z", directory).Run())
+		}
+		assert.NoError(t, os.Remove(directory))
+	})
+	return directory
+}
+
+// IsMounted reports whether a rangefs file system is mounted on directory.
+func IsMounted(t testing.TB, directory string) bool {
+	t.Helper()
+	mounts, err := os.ReadFile("/proc/self/mounts")
+	require.NoError(t, err)
+	return strings.Contains(string(mounts), " "+directory+" fuse.rangefs ")
+}
+
+// StartMount mounts a file system on a new directory until the test ends. flags are those of rangefs mount.
+func (c CLI) StartMount(fileSystem string, flags ...string) *Mount {
+	c.T.Helper()
+	return c.StartMountOn(CreateMountPoint(c.T), fileSystem, flags...)
+}
+
+// StartMountOn is StartMount on a directory from CreateMountPoint.
+func (c CLI) StartMountOn(directory, fileSystem string, flags ...string) *Mount {
+	c.T.Helper()
+	SkipWithoutFUSE(c.T)
+	m := &Mount{t: c.T, Directory: directory, logPath: filepath.Join(c.T.TempDir(), "mount.log"), exited: make(chan struct{})}
+	log, err := os.Create(m.logPath)
+	require.NoError(c.T, err)
+	defer log.Close()
+	m.command = c.NewCommand(append([]string{"mount", fileSystem, directory}, flags...)...)
+	// SIGKILL would leave the mount point unusable if the test process dies.
+	m.command.Stderr, m.command.SysProcAttr.Pdeathsig = log, syscall.SIGTERM
+	require.NoError(c.T, m.command.Start())
+	go func() {
+		_ = m.command.Wait() // ProcessState holds the result.
+		close(m.exited)
+	}()
+	c.T.Cleanup(func() {
+		if !m.hasExited() {
+			assert.Zero(c.T, m.Stop(syscall.SIGTERM), "exit code of rangefs mount")
+		}
+		if c.T.Failed() {
+			c.T.Logf("log of the mount on %s:\n%s", directory, m.ReadLog())
+		}
+	})
+	WaitUntil(c.T, "the file system is mounted", func() bool {
+		require.False(c.T, m.hasExited(), "rangefs mount exited")
+		return strings.Contains(m.ReadLog(), "msg=mounted")
+	})
+	return m
+}
+
+func (m *Mount) hasExited() bool {
+	select {
+	case <-m.exited:
+		return true
+	default:
+		return false
+	}
+}
+
+// Path returns the absolute path of a relative path in the file system.
+func (m *Mount) Path(path string) string { return m.Directory + "/" + path }
+
+// ReadLog returns the standard error of the process.
+func (m *Mount) ReadLog() string {
+	log, err := os.ReadFile(m.logPath)
+	require.NoError(m.t, err)
+	return string(log)
+}
+
+// Stop sends a signal to the process and returns its exit code.
+func (m *Mount) Stop(signal syscall.Signal) int {
+	require.NoError(m.t, m.command.Process.Signal(signal))
+	return m.Wait()
+}
+
+// Wait returns the exit code of the process.
+func (m *Mount) Wait() int {
+	<-m.exited
+	return m.command.ProcessState.ExitCode()
+}
