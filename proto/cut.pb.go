@@ -288,6 +288,60 @@ func (x *CutResponse) GetChecksum() uint64 {
 	return 0
 }
 
+// ExportRequest opens a stream of the DumpChunks of a part, which are equal on all replicas.
+type ExportRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Part  *CutPart               `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
+	// The intents of the part whose transactions committed. The others are discarded.
+	Committed     []*Resolve `protobuf:"bytes,2,rep,name=committed,proto3" json:"committed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportRequest) Reset() {
+	*x = ExportRequest{}
+	mi := &file_cut_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportRequest) ProtoMessage() {}
+
+func (x *ExportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cut_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
+func (*ExportRequest) Descriptor() ([]byte, []int) {
+	return file_cut_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ExportRequest) GetPart() *CutPart {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *ExportRequest) GetCommitted() []*Resolve {
+	if x != nil {
+		return x.Committed
+	}
+	return nil
+}
+
 var File_cut_proto protoreflect.FileDescriptor
 
 const file_cut_proto_rawDesc = "" +
@@ -305,7 +359,10 @@ const file_cut_proto_rawDesc = "" +
 	"\x05parts\x18\x02 \x03(\v2\x10.rangefs.CutPartR\x05parts\"Z\n" +
 	"\vCutResponse\x12/\n" +
 	"\tdecisions\x18\x01 \x03(\v2\x11.rangefs.DecisionR\tdecisions\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum*s\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"e\n" +
+	"\rExportRequest\x12$\n" +
+	"\x04part\x18\x01 \x01(\v2\x10.rangefs.CutPartR\x04part\x12.\n" +
+	"\tcommitted\x18\x02 \x03(\v2\x10.rangefs.ResolveR\tcommitted*s\n" +
 	"\tCutAction\x12\x13\n" +
 	"\x0fCUT_ACTION_KEEP\x10\x00\x12\x16\n" +
 	"\x12CUT_ACTION_RELEASE\x10\x01\x12\x1c\n" +
@@ -325,24 +382,28 @@ func file_cut_proto_rawDescGZIP() []byte {
 }
 
 var file_cut_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_cut_proto_goTypes = []any{
-	(CutAction)(0),      // 0: rangefs.CutAction
-	(*Freeze)(nil),      // 1: rangefs.Freeze
-	(*CutPart)(nil),     // 2: rangefs.CutPart
-	(*CutRequest)(nil),  // 3: rangefs.CutRequest
-	(*CutResponse)(nil), // 4: rangefs.CutResponse
-	(*Decision)(nil),    // 5: rangefs.Decision
+	(CutAction)(0),        // 0: rangefs.CutAction
+	(*Freeze)(nil),        // 1: rangefs.Freeze
+	(*CutPart)(nil),       // 2: rangefs.CutPart
+	(*CutRequest)(nil),    // 3: rangefs.CutRequest
+	(*CutResponse)(nil),   // 4: rangefs.CutResponse
+	(*ExportRequest)(nil), // 5: rangefs.ExportRequest
+	(*Decision)(nil),      // 6: rangefs.Decision
+	(*Resolve)(nil),       // 7: rangefs.Resolve
 }
 var file_cut_proto_depIdxs = []int32{
 	0, // 0: rangefs.CutRequest.action:type_name -> rangefs.CutAction
 	2, // 1: rangefs.CutRequest.parts:type_name -> rangefs.CutPart
-	5, // 2: rangefs.CutResponse.decisions:type_name -> rangefs.Decision
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 2: rangefs.CutResponse.decisions:type_name -> rangefs.Decision
+	2, // 3: rangefs.ExportRequest.part:type_name -> rangefs.CutPart
+	7, // 4: rangefs.ExportRequest.committed:type_name -> rangefs.Resolve
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_cut_proto_init() }
@@ -357,7 +418,7 @@ func file_cut_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cut_proto_rawDesc), len(file_cut_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -54,6 +54,8 @@ const (
 	ManagerMethod_MANAGER_METHOD_RECOVER_PARTITION ManagerMethod = 47
 	// PageRequest and StrayReplicaList.
 	ManagerMethod_MANAGER_METHOD_LIST_STRAY_REPLICAS ManagerMethod = 48
+	// LoadRequest and FileSystemInfo.
+	ManagerMethod_MANAGER_METHOD_CONTROL_LOAD ManagerMethod = 60
 	// Daemons. The messages are in control.proto.
 	// ServerHeartbeat and ServerHeartbeatResult.
 	ManagerMethod_MANAGER_METHOD_SERVER_HEARTBEAT ManagerMethod = 64
@@ -85,6 +87,7 @@ var (
 		46: "MANAGER_METHOD_REMOVE_MANAGER",
 		47: "MANAGER_METHOD_RECOVER_PARTITION",
 		48: "MANAGER_METHOD_LIST_STRAY_REPLICAS",
+		60: "MANAGER_METHOD_CONTROL_LOAD",
 		64: "MANAGER_METHOD_SERVER_HEARTBEAT",
 		65: "MANAGER_METHOD_MANAGER_HEARTBEAT",
 		66: "MANAGER_METHOD_PROBE",
@@ -106,6 +109,7 @@ var (
 		"MANAGER_METHOD_REMOVE_MANAGER":      46,
 		"MANAGER_METHOD_RECOVER_PARTITION":   47,
 		"MANAGER_METHOD_LIST_STRAY_REPLICAS": 48,
+		"MANAGER_METHOD_CONTROL_LOAD":        60,
 		"MANAGER_METHOD_SERVER_HEARTBEAT":    64,
 		"MANAGER_METHOD_MANAGER_HEARTBEAT":   65,
 		"MANAGER_METHOD_PROBE":               66,
@@ -204,6 +208,62 @@ func (ManagerCode) EnumDescriptor() ([]byte, []int) {
 	return file_manager_proto_rawDescGZIP(), []int{1}
 }
 
+type LoadAction int32
+
+const (
+	// Keeps the load from being aborted.
+	LoadAction_LOAD_ACTION_RENEW LoadAction = 0
+	// Creates the file system, invisible and with the ranges of a dump.
+	LoadAction_LOAD_ACTION_BEGIN LoadAction = 1
+	// Makes it visible.
+	LoadAction_LOAD_ACTION_FINISH LoadAction = 2
+	// Deletes it, unless it has finished.
+	LoadAction_LOAD_ACTION_ABORT LoadAction = 3
+)
+
+// Enum value maps for LoadAction.
+var (
+	LoadAction_name = map[int32]string{
+		0: "LOAD_ACTION_RENEW",
+		1: "LOAD_ACTION_BEGIN",
+		2: "LOAD_ACTION_FINISH",
+		3: "LOAD_ACTION_ABORT",
+	}
+	LoadAction_value = map[string]int32{
+		"LOAD_ACTION_RENEW":  0,
+		"LOAD_ACTION_BEGIN":  1,
+		"LOAD_ACTION_FINISH": 2,
+		"LOAD_ACTION_ABORT":  3,
+	}
+)
+
+func (x LoadAction) Enum() *LoadAction {
+	p := new(LoadAction)
+	*p = x
+	return p
+}
+
+func (x LoadAction) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LoadAction) Descriptor() protoreflect.EnumDescriptor {
+	return file_manager_proto_enumTypes[2].Descriptor()
+}
+
+func (LoadAction) Type() protoreflect.EnumType {
+	return &file_manager_proto_enumTypes[2]
+}
+
+func (x LoadAction) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LoadAction.Descriptor instead.
+func (LoadAction) EnumDescriptor() ([]byte, []int) {
+	return file_manager_proto_rawDescGZIP(), []int{2}
+}
+
 // ServerState is the committed state of a server's store.
 type ServerState int32
 
@@ -248,11 +308,11 @@ func (x ServerState) String() string {
 }
 
 func (ServerState) Descriptor() protoreflect.EnumDescriptor {
-	return file_manager_proto_enumTypes[2].Descriptor()
+	return file_manager_proto_enumTypes[3].Descriptor()
 }
 
 func (ServerState) Type() protoreflect.EnumType {
-	return &file_manager_proto_enumTypes[2]
+	return &file_manager_proto_enumTypes[3]
 }
 
 func (x ServerState) Number() protoreflect.EnumNumber {
@@ -261,7 +321,7 @@ func (x ServerState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ServerState.Descriptor instead.
 func (ServerState) EnumDescriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{2}
+	return file_manager_proto_rawDescGZIP(), []int{3}
 }
 
 type ManagerReply struct {
@@ -539,6 +599,68 @@ func (x *FileSystemRequest) GetRequestId() uint64 {
 	return 0
 }
 
+type LoadRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Action LoadAction             `protobuf:"varint,1,opt,name=action,proto3,enum=rangefs.LoadAction" json:"action,omitempty"`
+	// name and request_id identify the load. Only LOAD_ACTION_BEGIN uses settings.
+	FileSystem *FileSystemRequest `protobuf:"bytes,2,opt,name=file_system,json=fileSystem,proto3" json:"file_system,omitempty"`
+	// For LOAD_ACTION_BEGIN: DumpHeader.range_limits.
+	RangeLimits   []uint64 `protobuf:"varint,3,rep,packed,name=range_limits,json=rangeLimits,proto3" json:"range_limits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadRequest) Reset() {
+	*x = LoadRequest{}
+	mi := &file_manager_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadRequest) ProtoMessage() {}
+
+func (x *LoadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_manager_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadRequest.ProtoReflect.Descriptor instead.
+func (*LoadRequest) Descriptor() ([]byte, []int) {
+	return file_manager_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LoadRequest) GetAction() LoadAction {
+	if x != nil {
+		return x.Action
+	}
+	return LoadAction_LOAD_ACTION_RENEW
+}
+
+func (x *LoadRequest) GetFileSystem() *FileSystemRequest {
+	if x != nil {
+		return x.FileSystem
+	}
+	return nil
+}
+
+func (x *LoadRequest) GetRangeLimits() []uint64 {
+	if x != nil {
+		return x.RangeLimits
+	}
+	return nil
+}
+
 type FileSystemInfo struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Id                 uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -557,7 +679,7 @@ type FileSystemInfo struct {
 
 func (x *FileSystemInfo) Reset() {
 	*x = FileSystemInfo{}
-	mi := &file_manager_proto_msgTypes[4]
+	mi := &file_manager_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +691,7 @@ func (x *FileSystemInfo) String() string {
 func (*FileSystemInfo) ProtoMessage() {}
 
 func (x *FileSystemInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[4]
+	mi := &file_manager_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +704,7 @@ func (x *FileSystemInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileSystemInfo.ProtoReflect.Descriptor instead.
 func (*FileSystemInfo) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{4}
+	return file_manager_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FileSystemInfo) GetId() uint64 {
@@ -659,7 +781,7 @@ type FileSystemList struct {
 
 func (x *FileSystemList) Reset() {
 	*x = FileSystemList{}
-	mi := &file_manager_proto_msgTypes[5]
+	mi := &file_manager_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +793,7 @@ func (x *FileSystemList) String() string {
 func (*FileSystemList) ProtoMessage() {}
 
 func (x *FileSystemList) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[5]
+	mi := &file_manager_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +806,7 @@ func (x *FileSystemList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileSystemList.ProtoReflect.Descriptor instead.
 func (*FileSystemList) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{5}
+	return file_manager_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FileSystemList) GetFileSystems() []*FileSystemInfo {
@@ -712,7 +834,7 @@ type PartitionListRequest struct {
 
 func (x *PartitionListRequest) Reset() {
 	*x = PartitionListRequest{}
-	mi := &file_manager_proto_msgTypes[6]
+	mi := &file_manager_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +846,7 @@ func (x *PartitionListRequest) String() string {
 func (*PartitionListRequest) ProtoMessage() {}
 
 func (x *PartitionListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[6]
+	mi := &file_manager_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +859,7 @@ func (x *PartitionListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionListRequest.ProtoReflect.Descriptor instead.
 func (*PartitionListRequest) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{6}
+	return file_manager_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PartitionListRequest) GetFileSystemName() string {
@@ -766,7 +888,7 @@ type ReplicaInfo struct {
 
 func (x *ReplicaInfo) Reset() {
 	*x = ReplicaInfo{}
-	mi := &file_manager_proto_msgTypes[7]
+	mi := &file_manager_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +900,7 @@ func (x *ReplicaInfo) String() string {
 func (*ReplicaInfo) ProtoMessage() {}
 
 func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[7]
+	mi := &file_manager_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +913,7 @@ func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInfo.ProtoReflect.Descriptor instead.
 func (*ReplicaInfo) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{7}
+	return file_manager_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaInfo) GetMember() *GroupMember {
@@ -838,7 +960,7 @@ type PartitionInfo struct {
 
 func (x *PartitionInfo) Reset() {
 	*x = PartitionInfo{}
-	mi := &file_manager_proto_msgTypes[8]
+	mi := &file_manager_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +972,7 @@ func (x *PartitionInfo) String() string {
 func (*PartitionInfo) ProtoMessage() {}
 
 func (x *PartitionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[8]
+	mi := &file_manager_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +985,7 @@ func (x *PartitionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionInfo.ProtoReflect.Descriptor instead.
 func (*PartitionInfo) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{8}
+	return file_manager_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PartitionInfo) GetId() uint64 {
@@ -956,7 +1078,7 @@ type PartitionList struct {
 
 func (x *PartitionList) Reset() {
 	*x = PartitionList{}
-	mi := &file_manager_proto_msgTypes[9]
+	mi := &file_manager_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1090,7 @@ func (x *PartitionList) String() string {
 func (*PartitionList) ProtoMessage() {}
 
 func (x *PartitionList) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[9]
+	mi := &file_manager_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1103,7 @@ func (x *PartitionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionList.ProtoReflect.Descriptor instead.
 func (*PartitionList) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{9}
+	return file_manager_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PartitionList) GetFileSystemId() uint64 {
@@ -1033,7 +1155,7 @@ type ServerInfo struct {
 
 func (x *ServerInfo) Reset() {
 	*x = ServerInfo{}
-	mi := &file_manager_proto_msgTypes[10]
+	mi := &file_manager_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1167,7 @@ func (x *ServerInfo) String() string {
 func (*ServerInfo) ProtoMessage() {}
 
 func (x *ServerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[10]
+	mi := &file_manager_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1180,7 @@ func (x *ServerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerInfo.ProtoReflect.Descriptor instead.
 func (*ServerInfo) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{10}
+	return file_manager_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ServerInfo) GetName() string {
@@ -1152,7 +1274,7 @@ type ManagerInfo struct {
 
 func (x *ManagerInfo) Reset() {
 	*x = ManagerInfo{}
-	mi := &file_manager_proto_msgTypes[11]
+	mi := &file_manager_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1286,7 @@ func (x *ManagerInfo) String() string {
 func (*ManagerInfo) ProtoMessage() {}
 
 func (x *ManagerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[11]
+	mi := &file_manager_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1299,7 @@ func (x *ManagerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerInfo.ProtoReflect.Descriptor instead.
 func (*ManagerInfo) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{11}
+	return file_manager_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ManagerInfo) GetName() string {
@@ -1233,7 +1355,7 @@ type ServerList struct {
 
 func (x *ServerList) Reset() {
 	*x = ServerList{}
-	mi := &file_manager_proto_msgTypes[12]
+	mi := &file_manager_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1367,7 @@ func (x *ServerList) String() string {
 func (*ServerList) ProtoMessage() {}
 
 func (x *ServerList) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[12]
+	mi := &file_manager_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1380,7 @@ func (x *ServerList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerList.ProtoReflect.Descriptor instead.
 func (*ServerList) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{12}
+	return file_manager_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ServerList) GetServers() []*ServerInfo {
@@ -1303,7 +1425,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_manager_proto_msgTypes[13]
+	mi := &file_manager_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1437,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[13]
+	mi := &file_manager_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1450,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{13}
+	return file_manager_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -1447,7 +1569,7 @@ type ServerStateRequest struct {
 
 func (x *ServerStateRequest) Reset() {
 	*x = ServerStateRequest{}
-	mi := &file_manager_proto_msgTypes[14]
+	mi := &file_manager_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1581,7 @@ func (x *ServerStateRequest) String() string {
 func (*ServerStateRequest) ProtoMessage() {}
 
 func (x *ServerStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[14]
+	mi := &file_manager_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1594,7 @@ func (x *ServerStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerStateRequest.ProtoReflect.Descriptor instead.
 func (*ServerStateRequest) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{14}
+	return file_manager_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ServerStateRequest) GetName() string {
@@ -1501,7 +1623,7 @@ type PartitionRecoveryRequest struct {
 
 func (x *PartitionRecoveryRequest) Reset() {
 	*x = PartitionRecoveryRequest{}
-	mi := &file_manager_proto_msgTypes[15]
+	mi := &file_manager_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1635,7 @@ func (x *PartitionRecoveryRequest) String() string {
 func (*PartitionRecoveryRequest) ProtoMessage() {}
 
 func (x *PartitionRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[15]
+	mi := &file_manager_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1648,7 @@ func (x *PartitionRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*PartitionRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{15}
+	return file_manager_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PartitionRecoveryRequest) GetFileSystemName() string {
@@ -1567,7 +1689,7 @@ type PartitionRecovery struct {
 
 func (x *PartitionRecovery) Reset() {
 	*x = PartitionRecovery{}
-	mi := &file_manager_proto_msgTypes[16]
+	mi := &file_manager_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1701,7 @@ func (x *PartitionRecovery) String() string {
 func (*PartitionRecovery) ProtoMessage() {}
 
 func (x *PartitionRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[16]
+	mi := &file_manager_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1714,7 @@ func (x *PartitionRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRecovery.ProtoReflect.Descriptor instead.
 func (*PartitionRecovery) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{16}
+	return file_manager_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PartitionRecovery) GetSurvivorName() string {
@@ -1642,7 +1764,7 @@ type StrayReplica struct {
 
 func (x *StrayReplica) Reset() {
 	*x = StrayReplica{}
-	mi := &file_manager_proto_msgTypes[17]
+	mi := &file_manager_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1776,7 @@ func (x *StrayReplica) String() string {
 func (*StrayReplica) ProtoMessage() {}
 
 func (x *StrayReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[17]
+	mi := &file_manager_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1789,7 @@ func (x *StrayReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StrayReplica.ProtoReflect.Descriptor instead.
 func (*StrayReplica) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{17}
+	return file_manager_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StrayReplica) GetServerName() string {
@@ -1702,7 +1824,7 @@ type StrayReplicaList struct {
 
 func (x *StrayReplicaList) Reset() {
 	*x = StrayReplicaList{}
-	mi := &file_manager_proto_msgTypes[18]
+	mi := &file_manager_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1836,7 @@ func (x *StrayReplicaList) String() string {
 func (*StrayReplicaList) ProtoMessage() {}
 
 func (x *StrayReplicaList) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[18]
+	mi := &file_manager_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1849,7 @@ func (x *StrayReplicaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StrayReplicaList.ProtoReflect.Descriptor instead.
 func (*StrayReplicaList) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{18}
+	return file_manager_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StrayReplicaList) GetReplicas() []*StrayReplica {
@@ -1769,7 +1891,12 @@ const file_manager_proto_rawDesc = "" +
 	"\bsettings\x18\x02 \x01(\v2\x1b.rangefs.FileSystemSettingsR\bsettings\x122\n" +
 	"\x15reset_open_partitions\x18\x03 \x01(\bR\x13resetOpenPartitions\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\x06R\trequestId\"\xdd\x02\n" +
+	"request_id\x18\x04 \x01(\x06R\trequestId\"\x9a\x01\n" +
+	"\vLoadRequest\x12+\n" +
+	"\x06action\x18\x01 \x01(\x0e2\x13.rangefs.LoadActionR\x06action\x12;\n" +
+	"\vfile_system\x18\x02 \x01(\v2\x1a.rangefs.FileSystemRequestR\n" +
+	"fileSystem\x12!\n" +
+	"\frange_limits\x18\x03 \x03(\x04R\vrangeLimits\"\xdd\x02\n" +
 	"\x0eFileSystemInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x127\n" +
@@ -1881,7 +2008,7 @@ const file_manager_proto_rawDesc = "" +
 	"replica_id\x18\x03 \x01(\x04R\treplicaId\"^\n" +
 	"\x10StrayReplicaList\x121\n" +
 	"\breplicas\x18\x01 \x03(\v2\x15.rangefs.StrayReplicaR\breplicas\x12\x17\n" +
-	"\anext_id\x18\x02 \x01(\x04R\x06nextId*\xae\x05\n" +
+	"\anext_id\x18\x02 \x01(\x04R\x06nextId*\xcf\x05\n" +
 	"\rManagerMethod\x12\x1e\n" +
 	"\x1aMANAGER_METHOD_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eMANAGER_METHOD_GET_FILE_SYSTEM\x10 \x12$\n" +
@@ -1896,7 +2023,8 @@ const file_manager_proto_rawDesc = "" +
 	"\x1fMANAGER_METHOD_SET_SERVER_STATE\x10-\x12!\n" +
 	"\x1dMANAGER_METHOD_REMOVE_MANAGER\x10.\x12$\n" +
 	" MANAGER_METHOD_RECOVER_PARTITION\x10/\x12&\n" +
-	"\"MANAGER_METHOD_LIST_STRAY_REPLICAS\x100\x12#\n" +
+	"\"MANAGER_METHOD_LIST_STRAY_REPLICAS\x100\x12\x1f\n" +
+	"\x1bMANAGER_METHOD_CONTROL_LOAD\x10<\x12#\n" +
 	"\x1fMANAGER_METHOD_SERVER_HEARTBEAT\x10@\x12$\n" +
 	" MANAGER_METHOD_MANAGER_HEARTBEAT\x10A\x12\x18\n" +
 	"\x14MANAGER_METHOD_PROBE\x10B\x12\"\n" +
@@ -1909,7 +2037,13 @@ const file_manager_proto_rawDesc = "" +
 	"\x13MANAGER_CODE_EXISTS\x10\x03\x12\x1a\n" +
 	"\x16MANAGER_CODE_NOT_FOUND\x10\x04\x12\x18\n" +
 	"\x14MANAGER_CODE_INVALID\x10\x05\x12\"\n" +
-	"\x1eMANAGER_CODE_PERMISSION_DENIED\x10\x06*\x91\x01\n" +
+	"\x1eMANAGER_CODE_PERMISSION_DENIED\x10\x06*i\n" +
+	"\n" +
+	"LoadAction\x12\x15\n" +
+	"\x11LOAD_ACTION_RENEW\x10\x00\x12\x15\n" +
+	"\x11LOAD_ACTION_BEGIN\x10\x01\x12\x16\n" +
+	"\x12LOAD_ACTION_FINISH\x10\x02\x12\x15\n" +
+	"\x11LOAD_ACTION_ABORT\x10\x03*\x91\x01\n" +
 	"\vServerState\x12\x17\n" +
 	"\x13SERVER_STATE_ACTIVE\x10\x00\x12\x19\n" +
 	"\x15SERVER_STATE_DRAINING\x10\x01\x12\x19\n" +
@@ -1929,56 +2063,60 @@ func file_manager_proto_rawDescGZIP() []byte {
 	return file_manager_proto_rawDescData
 }
 
-var file_manager_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_manager_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_manager_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_manager_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_manager_proto_goTypes = []any{
 	(ManagerMethod)(0),               // 0: rangefs.ManagerMethod
 	(ManagerCode)(0),                 // 1: rangefs.ManagerCode
-	(ServerState)(0),                 // 2: rangefs.ServerState
-	(*ManagerReply)(nil),             // 3: rangefs.ManagerReply
-	(*PageRequest)(nil),              // 4: rangefs.PageRequest
-	(*FileSystemSettings)(nil),       // 5: rangefs.FileSystemSettings
-	(*FileSystemRequest)(nil),        // 6: rangefs.FileSystemRequest
-	(*FileSystemInfo)(nil),           // 7: rangefs.FileSystemInfo
-	(*FileSystemList)(nil),           // 8: rangefs.FileSystemList
-	(*PartitionListRequest)(nil),     // 9: rangefs.PartitionListRequest
-	(*ReplicaInfo)(nil),              // 10: rangefs.ReplicaInfo
-	(*PartitionInfo)(nil),            // 11: rangefs.PartitionInfo
-	(*PartitionList)(nil),            // 12: rangefs.PartitionList
-	(*ServerInfo)(nil),               // 13: rangefs.ServerInfo
-	(*ManagerInfo)(nil),              // 14: rangefs.ManagerInfo
-	(*ServerList)(nil),               // 15: rangefs.ServerList
-	(*ClusterStatus)(nil),            // 16: rangefs.ClusterStatus
-	(*ServerStateRequest)(nil),       // 17: rangefs.ServerStateRequest
-	(*PartitionRecoveryRequest)(nil), // 18: rangefs.PartitionRecoveryRequest
-	(*PartitionRecovery)(nil),        // 19: rangefs.PartitionRecovery
-	(*StrayReplica)(nil),             // 20: rangefs.StrayReplica
-	(*StrayReplicaList)(nil),         // 21: rangefs.StrayReplicaList
-	(*GroupMember)(nil),              // 22: rangefs.GroupMember
-	(PartitionState)(0),              // 23: rangefs.PartitionState
-	(*PartitionReport)(nil),          // 24: rangefs.PartitionReport
+	(LoadAction)(0),                  // 2: rangefs.LoadAction
+	(ServerState)(0),                 // 3: rangefs.ServerState
+	(*ManagerReply)(nil),             // 4: rangefs.ManagerReply
+	(*PageRequest)(nil),              // 5: rangefs.PageRequest
+	(*FileSystemSettings)(nil),       // 6: rangefs.FileSystemSettings
+	(*FileSystemRequest)(nil),        // 7: rangefs.FileSystemRequest
+	(*LoadRequest)(nil),              // 8: rangefs.LoadRequest
+	(*FileSystemInfo)(nil),           // 9: rangefs.FileSystemInfo
+	(*FileSystemList)(nil),           // 10: rangefs.FileSystemList
+	(*PartitionListRequest)(nil),     // 11: rangefs.PartitionListRequest
+	(*ReplicaInfo)(nil),              // 12: rangefs.ReplicaInfo
+	(*PartitionInfo)(nil),            // 13: rangefs.PartitionInfo
+	(*PartitionList)(nil),            // 14: rangefs.PartitionList
+	(*ServerInfo)(nil),               // 15: rangefs.ServerInfo
+	(*ManagerInfo)(nil),              // 16: rangefs.ManagerInfo
+	(*ServerList)(nil),               // 17: rangefs.ServerList
+	(*ClusterStatus)(nil),            // 18: rangefs.ClusterStatus
+	(*ServerStateRequest)(nil),       // 19: rangefs.ServerStateRequest
+	(*PartitionRecoveryRequest)(nil), // 20: rangefs.PartitionRecoveryRequest
+	(*PartitionRecovery)(nil),        // 21: rangefs.PartitionRecovery
+	(*StrayReplica)(nil),             // 22: rangefs.StrayReplica
+	(*StrayReplicaList)(nil),         // 23: rangefs.StrayReplicaList
+	(*GroupMember)(nil),              // 24: rangefs.GroupMember
+	(PartitionState)(0),              // 25: rangefs.PartitionState
+	(*PartitionReport)(nil),          // 26: rangefs.PartitionReport
 }
 var file_manager_proto_depIdxs = []int32{
 	1,  // 0: rangefs.ManagerReply.code:type_name -> rangefs.ManagerCode
-	5,  // 1: rangefs.FileSystemRequest.settings:type_name -> rangefs.FileSystemSettings
-	5,  // 2: rangefs.FileSystemInfo.settings:type_name -> rangefs.FileSystemSettings
-	7,  // 3: rangefs.FileSystemList.file_systems:type_name -> rangefs.FileSystemInfo
-	22, // 4: rangefs.ReplicaInfo.member:type_name -> rangefs.GroupMember
-	23, // 5: rangefs.PartitionInfo.state:type_name -> rangefs.PartitionState
-	24, // 6: rangefs.PartitionInfo.report:type_name -> rangefs.PartitionReport
-	10, // 7: rangefs.PartitionInfo.replicas:type_name -> rangefs.ReplicaInfo
-	11, // 8: rangefs.PartitionList.partitions:type_name -> rangefs.PartitionInfo
-	2,  // 9: rangefs.ServerInfo.state:type_name -> rangefs.ServerState
-	13, // 10: rangefs.ServerList.servers:type_name -> rangefs.ServerInfo
-	14, // 11: rangefs.ServerList.managers:type_name -> rangefs.ManagerInfo
-	14, // 12: rangefs.ClusterStatus.managers:type_name -> rangefs.ManagerInfo
-	2,  // 13: rangefs.ServerStateRequest.state:type_name -> rangefs.ServerState
-	20, // 14: rangefs.StrayReplicaList.replicas:type_name -> rangefs.StrayReplica
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	6,  // 1: rangefs.FileSystemRequest.settings:type_name -> rangefs.FileSystemSettings
+	2,  // 2: rangefs.LoadRequest.action:type_name -> rangefs.LoadAction
+	7,  // 3: rangefs.LoadRequest.file_system:type_name -> rangefs.FileSystemRequest
+	6,  // 4: rangefs.FileSystemInfo.settings:type_name -> rangefs.FileSystemSettings
+	9,  // 5: rangefs.FileSystemList.file_systems:type_name -> rangefs.FileSystemInfo
+	24, // 6: rangefs.ReplicaInfo.member:type_name -> rangefs.GroupMember
+	25, // 7: rangefs.PartitionInfo.state:type_name -> rangefs.PartitionState
+	26, // 8: rangefs.PartitionInfo.report:type_name -> rangefs.PartitionReport
+	12, // 9: rangefs.PartitionInfo.replicas:type_name -> rangefs.ReplicaInfo
+	13, // 10: rangefs.PartitionList.partitions:type_name -> rangefs.PartitionInfo
+	3,  // 11: rangefs.ServerInfo.state:type_name -> rangefs.ServerState
+	15, // 12: rangefs.ServerList.servers:type_name -> rangefs.ServerInfo
+	16, // 13: rangefs.ServerList.managers:type_name -> rangefs.ManagerInfo
+	16, // 14: rangefs.ClusterStatus.managers:type_name -> rangefs.ManagerInfo
+	3,  // 15: rangefs.ServerStateRequest.state:type_name -> rangefs.ServerState
+	22, // 16: rangefs.StrayReplicaList.replicas:type_name -> rangefs.StrayReplica
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_manager_proto_init() }
@@ -1993,8 +2131,8 @@ func file_manager_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_manager_proto_rawDesc), len(file_manager_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   19,
+			NumEnums:      4,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

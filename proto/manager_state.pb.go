@@ -200,8 +200,10 @@ type FileSystemRecord struct {
 	Settings        *FileSystemSettings    `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
 	RouteVersion    uint64                 `protobuf:"varint,4,opt,name=route_version,json=routeVersion,proto3" json:"route_version,omitempty"`
 	CreateRequestId uint64                 `protobuf:"fixed64,5,opt,name=create_request_id,json=createRequestId,proto3" json:"create_request_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The exclusive end of each range of a dump, while that is being loaded.
+	LoadLimits    []uint64 `protobuf:"varint,10,rep,packed,name=load_limits,json=loadLimits,proto3" json:"load_limits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileSystemRecord) Reset() {
@@ -267,6 +269,13 @@ func (x *FileSystemRecord) GetCreateRequestId() uint64 {
 		return x.CreateRequestId
 	}
 	return 0
+}
+
+func (x *FileSystemRecord) GetLoadLimits() []uint64 {
+	if x != nil {
+		return x.LoadLimits
+	}
+	return nil
 }
 
 type PartitionRecord struct {
@@ -1040,6 +1049,7 @@ type ManagerCommand struct {
 	//	*ManagerCommand_ConfirmDeletion
 	//	*ManagerCommand_SkipGrantedRange
 	//	*ManagerCommand_LoadRebuiltState
+	//	*ManagerCommand_ControlLoad
 	Operation     isManagerCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1217,6 +1227,15 @@ func (x *ManagerCommand) GetLoadRebuiltState() []byte {
 	return nil
 }
 
+func (x *ManagerCommand) GetControlLoad() *LoadRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*ManagerCommand_ControlLoad); ok {
+			return x.ControlLoad
+		}
+	}
+	return nil
+}
+
 type isManagerCommand_Operation interface {
 	isManagerCommand_Operation()
 }
@@ -1286,6 +1305,10 @@ type ManagerCommand_LoadRebuiltState struct {
 	LoadRebuiltState []byte `protobuf:"bytes,15,opt,name=load_rebuilt_state,json=loadRebuiltState,proto3,oneof"`
 }
 
+type ManagerCommand_ControlLoad struct {
+	ControlLoad *LoadRequest `protobuf:"bytes,20,opt,name=control_load,json=controlLoad,proto3,oneof"`
+}
+
 func (*ManagerCommand_RegisterServer) isManagerCommand_Operation() {}
 
 func (*ManagerCommand_SetServerState) isManagerCommand_Operation() {}
@@ -1316,6 +1339,8 @@ func (*ManagerCommand_SkipGrantedRange) isManagerCommand_Operation() {}
 
 func (*ManagerCommand_LoadRebuiltState) isManagerCommand_Operation() {}
 
+func (*ManagerCommand_ControlLoad) isManagerCommand_Operation() {}
+
 var File_manager_state_proto protoreflect.FileDescriptor
 
 const file_manager_state_proto_rawDesc = "" +
@@ -1336,13 +1361,16 @@ const file_manager_state_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x04 \x01(\x04R\treplicaId\x12\x1d\n" +
 	"\n" +
-	"is_removed\x18\x05 \x01(\bR\tisRemoved\"\xc0\x01\n" +
+	"is_removed\x18\x05 \x01(\bR\tisRemoved\"\xe1\x01\n" +
 	"\x10FileSystemRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x127\n" +
 	"\bsettings\x18\x03 \x01(\v2\x1b.rangefs.FileSystemSettingsR\bsettings\x12#\n" +
 	"\rroute_version\x18\x04 \x01(\x04R\frouteVersion\x12*\n" +
-	"\x11create_request_id\x18\x05 \x01(\x06R\x0fcreateRequestId\"\xdb\x04\n" +
+	"\x11create_request_id\x18\x05 \x01(\x06R\x0fcreateRequestId\x12\x1f\n" +
+	"\vload_limits\x18\n" +
+	" \x03(\x04R\n" +
+	"loadLimits\"\xdb\x04\n" +
 	"\x0fPartitionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x0efile_system_id\x18\x02 \x01(\x04R\ffileSystemId\x12.\n" +
@@ -1406,7 +1434,7 @@ const file_manager_state_proto_rawDesc = "" +
 	"\x13outgoing_replica_id\x18\x04 \x01(\x04R\x11outgoingReplicaId\"Z\n" +
 	"\x11ServerStateChange\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12*\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x14.rangefs.ServerStateR\x05state\"\xf6\a\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x14.rangefs.ServerStateR\x05state\"\xb1\b\n" +
 	"\x0eManagerCommand\x12@\n" +
 	"\x0fregister_server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordH\x00R\x0eregisterServer\x12F\n" +
 	"\x10set_server_state\x18\x02 \x01(\v2\x1a.rangefs.ServerStateChangeH\x00R\x0esetServerState\x129\n" +
@@ -1425,7 +1453,8 @@ const file_manager_state_proto_rawDesc = "" +
 	"\fmove_replica\x18\f \x01(\v2\x14.rangefs.ReplicaMoveH\x00R\vmoveReplica\x12E\n" +
 	"\x10confirm_deletion\x18\r \x01(\v2\x18.rangefs.ReplicaDeletionH\x00R\x0fconfirmDeletion\x12.\n" +
 	"\x12skip_granted_range\x18\x0e \x01(\x04H\x00R\x10skipGrantedRange\x12.\n" +
-	"\x12load_rebuilt_state\x18\x0f \x01(\fH\x00R\x10loadRebuiltStateB\v\n" +
+	"\x12load_rebuilt_state\x18\x0f \x01(\fH\x00R\x10loadRebuiltState\x129\n" +
+	"\fcontrol_load\x18\x14 \x01(\v2\x14.rangefs.LoadRequestH\x00R\vcontrolLoadB\v\n" +
 	"\toperationB0Z.github.com/mulberry-render-works/rangefs/protob\x06proto3"
 
 var (
@@ -1461,6 +1490,7 @@ var file_manager_state_proto_goTypes = []any{
 	(*GroupDescriptor)(nil),     // 16: rangefs.GroupDescriptor
 	(*GroupMember)(nil),         // 17: rangefs.GroupMember
 	(*FileSystemRequest)(nil),   // 18: rangefs.FileSystemRequest
+	(*LoadRequest)(nil),         // 19: rangefs.LoadRequest
 }
 var file_manager_state_proto_depIdxs = []int32{
 	14, // 0: rangefs.ServerRecord.state:type_name -> rangefs.ServerState
@@ -1489,11 +1519,12 @@ var file_manager_state_proto_depIdxs = []int32{
 	10, // 23: rangefs.ManagerCommand.update_configuration:type_name -> rangefs.ConfigurationUpdate
 	11, // 24: rangefs.ManagerCommand.move_replica:type_name -> rangefs.ReplicaMove
 	4,  // 25: rangefs.ManagerCommand.confirm_deletion:type_name -> rangefs.ReplicaDeletion
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	19, // 26: rangefs.ManagerCommand.control_load:type_name -> rangefs.LoadRequest
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_manager_state_proto_init() }
@@ -1519,6 +1550,7 @@ func file_manager_state_proto_init() {
 		(*ManagerCommand_ConfirmDeletion)(nil),
 		(*ManagerCommand_SkipGrantedRange)(nil),
 		(*ManagerCommand_LoadRebuiltState)(nil),
+		(*ManagerCommand_ControlLoad)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

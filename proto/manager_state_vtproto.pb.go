@@ -74,6 +74,11 @@ func (m *FileSystemRecord) CloneVT() *FileSystemRecord {
 	r.Settings = m.Settings.CloneVT()
 	r.RouteVersion = m.RouteVersion
 	r.CreateRequestId = m.CreateRequestId
+	if rhs := m.LoadLimits; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LoadLimits = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -504,6 +509,15 @@ func (m *ManagerCommand_LoadRebuiltState) CloneVT() isManagerCommand_Operation {
 	return r
 }
 
+func (m *ManagerCommand_ControlLoad) CloneVT() isManagerCommand_Operation {
+	if m == nil {
+		return (*ManagerCommand_ControlLoad)(nil)
+	}
+	r := new(ManagerCommand_ControlLoad)
+	r.ControlLoad = m.ControlLoad.CloneVT()
+	return r
+}
+
 func (this *ServerRecord) EqualVT(that *ServerRecord) bool {
 	if this == that {
 		return true
@@ -592,6 +606,15 @@ func (this *FileSystemRecord) EqualVT(that *FileSystemRecord) bool {
 	}
 	if this.CreateRequestId != that.CreateRequestId {
 		return false
+	}
+	if len(this.LoadLimits) != len(that.LoadLimits) {
+		return false
+	}
+	for i, vx := range this.LoadLimits {
+		vy := that.LoadLimits[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1391,6 +1414,31 @@ func (this *ManagerCommand_LoadRebuiltState) EqualVT(thatIface isManagerCommand_
 	return true
 }
 
+func (this *ManagerCommand_ControlLoad) EqualVT(thatIface isManagerCommand_Operation) bool {
+	that, ok := thatIface.(*ManagerCommand_ControlLoad)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ControlLoad, that.ControlLoad; p != q {
+		if p == nil {
+			p = &LoadRequest{}
+		}
+		if q == nil {
+			q = &LoadRequest{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (m *ServerRecord) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1563,6 +1611,26 @@ func (m *FileSystemRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LoadLimits) > 0 {
+		var pksize2 int
+		for _, num := range m.LoadLimits {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.LoadLimits {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x52
 	}
 	if m.CreateRequestId != 0 {
 		i -= 8
@@ -2652,6 +2720,33 @@ func (m *ManagerCommand_LoadRebuiltState) MarshalToSizedBufferVT(dAtA []byte) (i
 	dAtA[i] = 0x7a
 	return len(dAtA) - i, nil
 }
+func (m *ManagerCommand_ControlLoad) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ManagerCommand_ControlLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ControlLoad != nil {
+		size, err := m.ControlLoad.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *ServerRecord) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2736,6 +2831,13 @@ func (m *FileSystemRecord) SizeVT() (n int) {
 	}
 	if m.CreateRequestId != 0 {
 		n += 9
+	}
+	if len(m.LoadLimits) > 0 {
+		l = 0
+		for _, e := range m.LoadLimits {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3224,6 +3326,20 @@ func (m *ManagerCommand_LoadRebuiltState) SizeVT() (n int) {
 	_ = l
 	l = len(m.LoadRebuiltState)
 	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
+func (m *ManagerCommand_ControlLoad) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ControlLoad != nil {
+		l = m.ControlLoad.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
 	return n
 }
 func (m *ServerRecord) UnmarshalVT(dAtA []byte) error {
@@ -3804,6 +3920,82 @@ func (m *FileSystemRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.CreateRequestId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.LoadLimits = append(m.LoadLimits, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.LoadLimits) == 0 {
+					m.LoadLimits = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.LoadLimits = append(m.LoadLimits, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoadLimits", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6292,6 +6484,47 @@ func (m *ManagerCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			v := make([]byte, postIndex-iNdEx)
 			copy(v, dAtA[iNdEx:postIndex])
 			m.Operation = &ManagerCommand_LoadRebuiltState{LoadRebuiltState: v}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ControlLoad", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*ManagerCommand_ControlLoad); ok {
+				if err := oneof.ControlLoad.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &LoadRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &ManagerCommand_ControlLoad{ControlLoad: v}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -40,6 +40,8 @@ const (
 	Method_METHOD_FREEZE Method = 7
 	// CutRequest and CutResponse.
 	Method_METHOD_INSPECT_CUT Method = 8
+	// Request and Response.
+	Method_METHOD_LOAD Method = 20
 	// Served by servers and managers.
 	// RouteRequest and RouteDelta.
 	Method_METHOD_GET_ROUTE     Method = 10
@@ -60,6 +62,7 @@ var (
 		6:  "METHOD_RELEASE_LEASE",
 		7:  "METHOD_FREEZE",
 		8:  "METHOD_INSPECT_CUT",
+		20: "METHOD_LOAD",
 		10: "METHOD_GET_ROUTE",
 		11: "METHOD_QUERY_WITNESS",
 		12: "METHOD_GET_USAGE",
@@ -74,6 +77,7 @@ var (
 		"METHOD_RELEASE_LEASE":          6,
 		"METHOD_FREEZE":                 7,
 		"METHOD_INSPECT_CUT":            8,
+		"METHOD_LOAD":                   20,
 		"METHOD_GET_ROUTE":              10,
 		"METHOD_QUERY_WITNESS":          11,
 		"METHOD_GET_USAGE":              12,
@@ -262,7 +266,7 @@ const file_method_proto_rawDesc = "" +
 	"\x0eelection_count\x18\x06 \x01(\x04R\relectionCount\x12,\n" +
 	"\x12peer_message_count\x18\a \x01(\x04R\x10peerMessageCount\x12\x1d\n" +
 	"\n" +
-	"start_time\x18\b \x01(\x03R\tstartTime*\xa2\x02\n" +
+	"start_time\x18\b \x01(\x03R\tstartTime*\xb3\x02\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vMETHOD_READ\x10\x01\x12\x11\n" +
@@ -272,7 +276,8 @@ const file_method_proto_rawDesc = "" +
 	"\x1dMETHOD_ACKNOWLEDGE_REVOCATION\x10\x05\x12\x18\n" +
 	"\x14METHOD_RELEASE_LEASE\x10\x06\x12\x11\n" +
 	"\rMETHOD_FREEZE\x10\a\x12\x16\n" +
-	"\x12METHOD_INSPECT_CUT\x10\b\x12\x14\n" +
+	"\x12METHOD_INSPECT_CUT\x10\b\x12\x0f\n" +
+	"\vMETHOD_LOAD\x10\x14\x12\x14\n" +
 	"\x10METHOD_GET_ROUTE\x10\n" +
 	"\x12\x18\n" +
 	"\x14METHOD_QUERY_WITNESS\x10\v\x12\x14\n" +

@@ -40,8 +40,9 @@ type PartitionCommand struct {
 	Forget     []*TransactionID     `protobuf:"bytes,9,rep,name=forget,proto3" json:"forget,omitempty"`
 	Assignment *PartitionAssignment `protobuf:"bytes,10,opt,name=assignment,proto3" json:"assignment,omitempty"`
 	// Advances the session epoch, and expires the sessions that have been idle for long enough.
-	AgeSessions   bool    `protobuf:"varint,11,opt,name=age_sessions,json=ageSessions,proto3" json:"age_sessions,omitempty"`
-	Freeze        *Freeze `protobuf:"bytes,12,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	AgeSessions   bool       `protobuf:"varint,11,opt,name=age_sessions,json=ageSessions,proto3" json:"age_sessions,omitempty"`
+	Freeze        *Freeze    `protobuf:"bytes,12,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	Load          *DumpChunk `protobuf:"bytes,20,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +157,13 @@ func (x *PartitionCommand) GetAgeSessions() bool {
 func (x *PartitionCommand) GetFreeze() *Freeze {
 	if x != nil {
 		return x.Freeze
+	}
+	return nil
+}
+
+func (x *PartitionCommand) GetLoad() *DumpChunk {
+	if x != nil {
+		return x.Load
 	}
 	return nil
 }
@@ -367,6 +375,7 @@ type PartitionCheckpoint struct {
 	// The running freeze, if any, and the time of its entry.
 	Freeze        *Freeze `protobuf:"bytes,11,opt,name=freeze,proto3" json:"freeze,omitempty"`
 	FreezeTime    int64   `protobuf:"fixed64,12,opt,name=freeze_time,json=freezeTime,proto3" json:"freeze_time,omitempty"`
+	IsLoading     bool    `protobuf:"varint,13,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -485,11 +494,19 @@ func (x *PartitionCheckpoint) GetFreezeTime() int64 {
 	return 0
 }
 
+func (x *PartitionCheckpoint) GetIsLoading() bool {
+	if x != nil {
+		return x.IsLoading
+	}
+	return false
+}
+
 var File_partition_proto protoreflect.FileDescriptor
 
 const file_partition_proto_rawDesc = "" +
 	"\n" +
-	"\x0fpartition.proto\x12\arangefs\x1a\tcut.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\xbe\x04\n" +
+	"\x0fpartition.proto\x12\arangefs\x1a\tcut.proto\x1a\n" +
+	"dump.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\xe6\x04\n" +
 	"\x10PartitionCommand\x12-\n" +
 	"\bmutation\x18\x01 \x01(\v2\x11.rangefs.MutationR\bmutation\x126\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x14.rangefs.CredentialsR\vcredentials\x12*\n" +
@@ -505,7 +522,8 @@ const file_partition_proto_rawDesc = "" +
 	" \x01(\v2\x1c.rangefs.PartitionAssignmentR\n" +
 	"assignment\x12!\n" +
 	"\fage_sessions\x18\v \x01(\bR\vageSessions\x12'\n" +
-	"\x06freeze\x18\f \x01(\v2\x0f.rangefs.FreezeR\x06freeze\"J\n" +
+	"\x06freeze\x18\f \x01(\v2\x0f.rangefs.FreezeR\x06freeze\x12&\n" +
+	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"J\n" +
 	"\x06Intent\x12*\n" +
 	"\aprepare\x18\x01 \x01(\v2\x10.rangefs.PrepareR\aprepare\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"S\n" +
@@ -520,7 +538,7 @@ const file_partition_proto_rawDesc = "" +
 	"\n" +
 	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\x12\x1c\n" +
 	"\twatermark\x18\x05 \x01(\x04R\twatermark\x12/\n" +
-	"\aresults\x18\x06 \x03(\v2\x15.rangefs.StoredResultR\aresults\"\xff\x03\n" +
+	"\aresults\x18\x06 \x03(\v2\x15.rangefs.StoredResultR\aresults\"\x9e\x04\n" +
 	"\x13PartitionCheckpoint\x12<\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1c.rangefs.PartitionAssignmentR\n" +
@@ -539,7 +557,9 @@ const file_partition_proto_rawDesc = "" +
 	" \x03(\v2\x11.rangefs.DecisionR\tdecisions\x12'\n" +
 	"\x06freeze\x18\v \x01(\v2\x0f.rangefs.FreezeR\x06freeze\x12\x1f\n" +
 	"\vfreeze_time\x18\f \x01(\x10R\n" +
-	"freezeTimeB0Z.github.com/mulberry-render-works/rangefs/protob\x06proto3"
+	"freezeTime\x12\x1d\n" +
+	"\n" +
+	"is_loading\x18\r \x01(\bR\tisLoadingB0Z.github.com/mulberry-render-works/rangefs/protob\x06proto3"
 
 var (
 	file_partition_proto_rawDescOnce sync.Once
@@ -570,7 +590,8 @@ var file_partition_proto_goTypes = []any{
 	(*TransactionID)(nil),       // 12: rangefs.TransactionID
 	(*PartitionAssignment)(nil), // 13: rangefs.PartitionAssignment
 	(*Freeze)(nil),              // 14: rangefs.Freeze
-	(*Result)(nil),              // 15: rangefs.Result
+	(*DumpChunk)(nil),           // 15: rangefs.DumpChunk
+	(*Result)(nil),              // 16: rangefs.Result
 }
 var file_partition_proto_depIdxs = []int32{
 	5,  // 0: rangefs.PartitionCommand.mutation:type_name -> rangefs.Mutation
@@ -583,19 +604,20 @@ var file_partition_proto_depIdxs = []int32{
 	12, // 7: rangefs.PartitionCommand.forget:type_name -> rangefs.TransactionID
 	13, // 8: rangefs.PartitionCommand.assignment:type_name -> rangefs.PartitionAssignment
 	14, // 9: rangefs.PartitionCommand.freeze:type_name -> rangefs.Freeze
-	10, // 10: rangefs.Intent.prepare:type_name -> rangefs.Prepare
-	15, // 11: rangefs.StoredResult.result:type_name -> rangefs.Result
-	2,  // 12: rangefs.StoredSession.results:type_name -> rangefs.StoredResult
-	13, // 13: rangefs.PartitionCheckpoint.assignment:type_name -> rangefs.PartitionAssignment
-	3,  // 14: rangefs.PartitionCheckpoint.sessions:type_name -> rangefs.StoredSession
-	1,  // 15: rangefs.PartitionCheckpoint.intents:type_name -> rangefs.Intent
-	9,  // 16: rangefs.PartitionCheckpoint.decisions:type_name -> rangefs.Decision
-	14, // 17: rangefs.PartitionCheckpoint.freeze:type_name -> rangefs.Freeze
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	15, // 10: rangefs.PartitionCommand.load:type_name -> rangefs.DumpChunk
+	10, // 11: rangefs.Intent.prepare:type_name -> rangefs.Prepare
+	16, // 12: rangefs.StoredResult.result:type_name -> rangefs.Result
+	2,  // 13: rangefs.StoredSession.results:type_name -> rangefs.StoredResult
+	13, // 14: rangefs.PartitionCheckpoint.assignment:type_name -> rangefs.PartitionAssignment
+	3,  // 15: rangefs.PartitionCheckpoint.sessions:type_name -> rangefs.StoredSession
+	1,  // 16: rangefs.PartitionCheckpoint.intents:type_name -> rangefs.Intent
+	9,  // 17: rangefs.PartitionCheckpoint.decisions:type_name -> rangefs.Decision
+	14, // 18: rangefs.PartitionCheckpoint.freeze:type_name -> rangefs.Freeze
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -604,6 +626,7 @@ func file_partition_proto_init() {
 		return
 	}
 	file_cut_proto_init()
+	file_dump_proto_init()
 	file_namespace_proto_init()
 	file_route_proto_init()
 	file_transaction_proto_init()

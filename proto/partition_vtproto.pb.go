@@ -36,6 +36,7 @@ func (m *PartitionCommand) CloneVT() *PartitionCommand {
 	r.Assignment = m.Assignment.CloneVT()
 	r.AgeSessions = m.AgeSessions
 	r.Freeze = m.Freeze.CloneVT()
+	r.Load = m.Load.CloneVT()
 	if rhs := m.Forget; rhs != nil {
 		tmpContainer := make([]*TransactionID, len(rhs))
 		for k, v := range rhs {
@@ -132,6 +133,7 @@ func (m *PartitionCheckpoint) CloneVT() *PartitionCheckpoint {
 	r.SessionWatermark = m.SessionWatermark
 	r.Freeze = m.Freeze.CloneVT()
 	r.FreezeTime = m.FreezeTime
+	r.IsLoading = m.IsLoading
 	if rhs := m.Sessions; rhs != nil {
 		tmpContainer := make([]*StoredSession, len(rhs))
 		for k, v := range rhs {
@@ -218,6 +220,9 @@ func (this *PartitionCommand) EqualVT(that *PartitionCommand) bool {
 		return false
 	}
 	if !this.Freeze.EqualVT(that.Freeze) {
+		return false
+	}
+	if !this.Load.EqualVT(that.Load) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -406,6 +411,9 @@ func (this *PartitionCheckpoint) EqualVT(that *PartitionCheckpoint) bool {
 	if this.FreezeTime != that.FreezeTime {
 		return false
 	}
+	if this.IsLoading != that.IsLoading {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -445,6 +453,18 @@ func (m *PartitionCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Load != nil {
+		size, err := m.Load.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.Freeze != nil {
 		size, err := m.Freeze.MarshalToSizedBufferVT(dAtA[:i])
@@ -768,6 +788,16 @@ func (m *PartitionCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLoading {
+		i--
+		if m.IsLoading {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.FreezeTime != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FreezeTime))
@@ -922,6 +952,10 @@ func (m *PartitionCommand) SizeVT() (n int) {
 		l = m.Freeze.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Load != nil {
+		l = m.Load.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1043,6 +1077,9 @@ func (m *PartitionCheckpoint) SizeVT() (n int) {
 	}
 	if m.FreezeTime != 0 {
 		n += 9
+	}
+	if m.IsLoading {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1480,6 +1517,42 @@ func (m *PartitionCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Freeze = &Freeze{}
 			}
 			if err := m.Freeze.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Load == nil {
+				m.Load = &DumpChunk{}
+			}
+			if err := m.Load.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2248,6 +2321,26 @@ func (m *PartitionCheckpoint) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.FreezeTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLoading", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLoading = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -129,7 +129,9 @@ type Request struct {
 	// For METHOD_TRANSACTION.
 	Transaction *TransactionRequest `protobuf:"bytes,9,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// For METHOD_FREEZE.
-	Freeze        *Freeze `protobuf:"bytes,10,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	Freeze *Freeze `protobuf:"bytes,10,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	// For METHOD_LOAD.
+	Load          *DumpChunk `protobuf:"bytes,20,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +232,13 @@ func (x *Request) GetTransaction() *TransactionRequest {
 func (x *Request) GetFreeze() *Freeze {
 	if x != nil {
 		return x.Freeze
+	}
+	return nil
+}
+
+func (x *Request) GetLoad() *DumpChunk {
+	if x != nil {
+		return x.Load
 	}
 	return nil
 }
@@ -422,7 +431,8 @@ var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
 	"\n" +
-	"\rrequest.proto\x12\arangefs\x1a\tcut.proto\x1a\vlease.proto\x1a\x0fnamespace.proto\x1a\x11transaction.proto\"\xb6\x03\n" +
+	"\rrequest.proto\x12\arangefs\x1a\tcut.proto\x1a\n" +
+	"dump.proto\x1a\vlease.proto\x1a\x0fnamespace.proto\x1a\x11transaction.proto\"\xde\x03\n" +
 	"\aRequest\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12#\n" +
@@ -435,7 +445,8 @@ const file_request_proto_rawDesc = "" +
 	"\bmutation\x18\b \x01(\v2\x11.rangefs.MutationR\bmutation\x12=\n" +
 	"\vtransaction\x18\t \x01(\v2\x1b.rangefs.TransactionRequestR\vtransaction\x12'\n" +
 	"\x06freeze\x18\n" +
-	" \x01(\v2\x0f.rangefs.FreezeR\x06freeze\"\xfe\x04\n" +
+	" \x01(\v2\x0f.rangefs.FreezeR\x06freeze\x12&\n" +
+	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\xfe\x04\n" +
 	"\bResponse\x12'\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x0f.rangefs.StatusR\x06status\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12#\n" +
@@ -498,10 +509,11 @@ var file_request_proto_goTypes = []any{
 	(*Mutation)(nil),           // 6: rangefs.Mutation
 	(*TransactionRequest)(nil), // 7: rangefs.TransactionRequest
 	(*Freeze)(nil),             // 8: rangefs.Freeze
-	(*LeaseGrant)(nil),         // 9: rangefs.LeaseGrant
-	(*LeaseStatus)(nil),        // 10: rangefs.LeaseStatus
-	(*DeletedInode)(nil),       // 11: rangefs.DeletedInode
-	(*Participant)(nil),        // 12: rangefs.Participant
+	(*DumpChunk)(nil),          // 9: rangefs.DumpChunk
+	(*LeaseGrant)(nil),         // 10: rangefs.LeaseGrant
+	(*LeaseStatus)(nil),        // 11: rangefs.LeaseStatus
+	(*DeletedInode)(nil),       // 12: rangefs.DeletedInode
+	(*Participant)(nil),        // 13: rangefs.Participant
 }
 var file_request_proto_depIdxs = []int32{
 	3,  // 0: rangefs.Request.credentials:type_name -> rangefs.Credentials
@@ -510,16 +522,17 @@ var file_request_proto_depIdxs = []int32{
 	6,  // 3: rangefs.Request.mutation:type_name -> rangefs.Mutation
 	7,  // 4: rangefs.Request.transaction:type_name -> rangefs.TransactionRequest
 	8,  // 5: rangefs.Request.freeze:type_name -> rangefs.Freeze
-	0,  // 6: rangefs.Response.status:type_name -> rangefs.Status
-	9,  // 7: rangefs.Response.grants:type_name -> rangefs.LeaseGrant
-	10, // 8: rangefs.Response.lease:type_name -> rangefs.LeaseStatus
-	11, // 9: rangefs.Response.deleted:type_name -> rangefs.DeletedInode
-	12, // 10: rangefs.Response.participants:type_name -> rangefs.Participant
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 6: rangefs.Request.load:type_name -> rangefs.DumpChunk
+	0,  // 7: rangefs.Response.status:type_name -> rangefs.Status
+	10, // 8: rangefs.Response.grants:type_name -> rangefs.LeaseGrant
+	11, // 9: rangefs.Response.lease:type_name -> rangefs.LeaseStatus
+	12, // 10: rangefs.Response.deleted:type_name -> rangefs.DeletedInode
+	13, // 11: rangefs.Response.participants:type_name -> rangefs.Participant
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -528,6 +541,7 @@ func file_request_proto_init() {
 		return
 	}
 	file_cut_proto_init()
+	file_dump_proto_init()
 	file_lease_proto_init()
 	file_namespace_proto_init()
 	file_transaction_proto_init()

@@ -381,8 +381,10 @@ type PartitionAssignment struct {
 	RootGid uint32 `protobuf:"varint,7,opt,name=root_gid,json=rootGid,proto3" json:"root_gid,omitempty"`
 	// Numbers below this one are never issued. Recovery from the loss of a majority raises it.
 	AllocationFloor uint64 `protobuf:"varint,8,opt,name=allocation_floor,json=allocationFloor,proto3" json:"allocation_floor,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In the first assignment that a group applies: it serves only after its range was loaded from a dump.
+	AwaitsLoad    bool `protobuf:"varint,9,opt,name=awaits_load,json=awaitsLoad,proto3" json:"awaits_load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionAssignment) Reset() {
@@ -469,6 +471,13 @@ func (x *PartitionAssignment) GetAllocationFloor() uint64 {
 		return x.AllocationFloor
 	}
 	return 0
+}
+
+func (x *PartitionAssignment) GetAwaitsLoad() bool {
+	if x != nil {
+		return x.AwaitsLoad
+	}
+	return false
 }
 
 // PartitionReport describes the applied state of one replica.
@@ -596,7 +605,7 @@ const file_route_proto_rawDesc = "" +
 	"next_start\x18\x05 \x01(\x04R\tnextStart\"c\n" +
 	"\x11PartitionIdentity\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12(\n" +
-	"\x10file_system_name\x18\x02 \x01(\tR\x0efileSystemName\"\xa5\x02\n" +
+	"\x10file_system_name\x18\x02 \x01(\tR\x0efileSystemName\"\xc6\x02\n" +
 	"\x13PartitionAssignment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12)\n" +
@@ -605,7 +614,9 @@ const file_route_proto_rawDesc = "" +
 	"\x0fthreshold_bytes\x18\x05 \x01(\x04R\x0ethresholdBytes\x12\x19\n" +
 	"\broot_uid\x18\x06 \x01(\rR\arootUid\x12\x19\n" +
 	"\broot_gid\x18\a \x01(\rR\arootGid\x12)\n" +
-	"\x10allocation_floor\x18\b \x01(\x04R\x0fallocationFloor\"\x96\x02\n" +
+	"\x10allocation_floor\x18\b \x01(\x04R\x0fallocationFloor\x12\x1f\n" +
+	"\vawaits_load\x18\t \x01(\bR\n" +
+	"awaitsLoad\"\x96\x02\n" +
 	"\x0fPartitionReport\x12-\n" +
 	"\x12assignment_version\x18\x01 \x01(\x04R\x11assignmentVersion\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.rangefs.PartitionStateR\x05state\x12\x1f\n" +

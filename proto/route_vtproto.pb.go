@@ -125,6 +125,7 @@ func (m *PartitionAssignment) CloneVT() *PartitionAssignment {
 	r.RootUid = m.RootUid
 	r.RootGid = m.RootGid
 	r.AllocationFloor = m.AllocationFloor
+	r.AwaitsLoad = m.AwaitsLoad
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -330,6 +331,9 @@ func (this *PartitionAssignment) EqualVT(that *PartitionAssignment) bool {
 		return false
 	}
 	if this.AllocationFloor != that.AllocationFloor {
+		return false
+	}
+	if this.AwaitsLoad != that.AwaitsLoad {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -642,6 +646,16 @@ func (m *PartitionAssignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsLoad {
+		i--
+		if m.AwaitsLoad {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.AllocationFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AllocationFloor))
 		i--
@@ -880,6 +894,9 @@ func (m *PartitionAssignment) SizeVT() (n int) {
 	}
 	if m.AllocationFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AllocationFloor))
+	}
+	if m.AwaitsLoad {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1707,6 +1724,26 @@ func (m *PartitionAssignment) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsLoad", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsLoad = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

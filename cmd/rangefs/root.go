@@ -49,6 +49,8 @@ func listCommandGroups() []commandGroup {
 		}},
 		{"Tools", constructors{
 			newFsckCommand,
+			newDumpCommand,
+			newLoadCommand,
 			newBenchCommand,
 			newVersionCommand,
 		}},

@@ -50,6 +50,11 @@ func (c *Client) DeleteFileSystem(ctx context.Context, name string) error {
 	return c.Call(ctx, pb.ManagerMethod_MANAGER_METHOD_DELETE_FILE_SYSTEM, &pb.FileSystemRequest{Name: name, RequestId: newRequestID()}, nil)
 }
 
+// ControlLoad begins, renews, finishes or aborts the load of a dump.
+func (c *Client) ControlLoad(ctx context.Context, request *pb.LoadRequest) (*pb.FileSystemInfo, error) {
+	return fetchResult[pb.FileSystemInfo](ctx, c, pb.ManagerMethod_MANAGER_METHOD_CONTROL_LOAD, request)
+}
+
 // ListFileSystems returns the file systems that the caller may access, sorted by name.
 func (c *Client) ListFileSystems(ctx context.Context) ([]*pb.FileSystemInfo, error) {
 	var fileSystems []*pb.FileSystemInfo

@@ -18,6 +18,15 @@ func (t *Tree) Snapshot() *Snapshot {
 	return &Snapshot{root: t.root, entryCount: t.entryCount, pageCount: t.pageCount}
 }
 
+// Fork returns a tree with the entries of s, in constant time. The caller must free it.
+func (s *Snapshot) Fork() *Tree {
+	root := s.loadRoot()
+	if root != nil {
+		root.references.Add(1)
+	}
+	return &Tree{root: root, entryCount: s.entryCount, pageCount: s.pageCount}
+}
+
 // Len returns the number of entries.
 func (s *Snapshot) Len() int { return s.entryCount }
 

@@ -14,8 +14,12 @@ import (
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
-// checksumTimeout allows a server to hash a large partition.
-const checksumTimeout = time.Minute
+const (
+	// checksumTimeout allows a server to hash a large partition.
+	checksumTimeout = time.Minute
+	// silenceTimeout bounds the wait for the next data of a stream.
+	silenceTimeout = 2 * requestTimeout
+)
 
 // Content is the state of one partition in a cut, with every transaction resolved. Tables must be freed.
 type Content struct {
@@ -78,46 +82,49 @@ func (c *Cut) GetChecksum(ctx context.Context, part *Part, address string) (uint
 // Read downloads a part from any of its replicas.
 func (c *Cut) Read(ctx context.Context, part *Part) (*Content, error) {
 	var state *partition.Partition
-	if err := part.tryReplicas(func(address string) (err error) {
-		state, err = c.download(ctx, part, address)
-		return err
+	if err := part.tryReplicas(func(address string) error {
+		return c.readStream(ctx, address, rpc.StreamCut, part.getName(), func(stream *rpc.Stream) (err error) {
+			state, err = partition.Read(bufio.NewReaderSize(timeoutReader{stream}, 256<<10))
+			return err
+		})
 	}); err != nil {
 		return nil, err
 	}
-	tables := state.Settle(func(key partition.TransactionKey) uint64 {
-		for _, participant := range c.decisions[key] {
-			if participant.PartitionId == part.Entry.PartitionId {
-				return participant.IntentIndex
-			}
-		}
-		return 0
-	})
+	tables := state.Settle(func(key partition.TransactionKey) uint64 { return c.getCommittedIndex(part, key) })
 	return &Content{Tables: tables, Assignment: state.GetAssignment(), NextInode: state.GetReport().NextInode}, nil
 }
 
-func (c *Cut) download(ctx context.Context, part *Part, address string) (*partition.Partition, error) {
+// getCommittedIndex returns the index of the intent of part with which a transaction committed, or zero.
+func (c *Cut) getCommittedIndex(part *Part, key partition.TransactionKey) uint64 {
+	for _, participant := range c.decisions[key] {
+		if participant.PartitionId == part.Entry.PartitionId {
+			return participant.IntentIndex
+		}
+	}
+	return 0
+}
+
+// readStream opens a stream, sends request and calls read.
+func (c *Cut) readStream(ctx context.Context, address string, kind rpc.StreamKind, request rpc.Message, read func(*rpc.Stream) error) error {
 	dialContext, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	stream, err := c.cluster.Transport.DialStream(dialContext, address, rpc.StreamCut)
+	stream, err := c.cluster.Transport.DialStream(dialContext, address, kind)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer stream.Close()
 	defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
-	if err := stream.QueueFrame(part.getName()); err != nil {
-		return nil, err
+	if err := stream.WriteFrame(request); err != nil {
+		return err
 	}
-	if err := stream.Flush(); err != nil {
-		return nil, err
-	}
-	return partition.Read(bufio.NewReaderSize(timeoutReader{stream}, 256<<10))
+	return read(stream)
 }
 
 // timeoutReader fails a read from a server that has gone silent.
 type timeoutReader struct{ stream *rpc.Stream }
 
 func (r timeoutReader) Read(buffer []byte) (int, error) {
-	if err := r.stream.SetReadDeadline(time.Now().Add(2 * requestTimeout)); err != nil {
+	if err := r.stream.SetReadDeadline(time.Now().Add(silenceTimeout)); err != nil {
 		return 0, err
 	}
 	return r.stream.Read(buffer)

@@ -105,6 +105,8 @@ type fileSystem struct {
 	abandonCount          int
 	load                  int64
 	inodeCount, sizeBytes uint64
+	// loadDeadline is when a load that is not renewed is aborted. Zero until this leader has seen the load.
+	loadDeadline time.Duration
 }
 
 type partition struct {

@@ -126,7 +126,7 @@ func (m *manager) listFileSystems(_ context.Context, peer *rpc.Peer, request *pb
 				list.NextId = id
 				break
 			}
-			if f := c.fileSystems[id]; id >= request.FirstId && peer.CanAccessFileSystem(f.Record.Name) {
+			if f := c.fileSystems[id]; id >= request.FirstId && !f.IsLoading() && peer.CanAccessFileSystem(f.Record.Name) {
 				list.FileSystems = append(list.FileSystems, f.describe())
 			}
 		}

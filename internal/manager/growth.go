@@ -56,6 +56,10 @@ func (c *controller) isReady(p *partition) bool {
 }
 
 func (c *controller) reconcileFileSystem(f *fileSystem, plan *reservations) {
+	if f.IsLoading() {
+		c.reconcileLoad(f, plan)
+		return
+	}
 	c.updateOpenTarget(f)
 	c.selectOpenPartitions(f)
 	if f.announcedVersion != f.Route.Version() {
@@ -93,6 +97,9 @@ func (c *controller) activatePartitions(f *fileSystem) {
 			c.addCommand(&pb.ManagerCommand{Operation: &pb.ManagerCommand_AbandonPartition{AbandonPartition: id}})
 		}
 	}
+	if f.IsLoading() {
+		ready = ready[:min(len(ready), f.CountMissingRanges())]
+	}
 	if hasRoot && len(ready) > 0 {
 		incomplete := slices.DeleteFunc(slices.Clone(ready), func(id uint64) bool {
 			liveCount, voterCount := c.countLiveVoters(c.partitions[id], 0)
@@ -111,7 +118,10 @@ func (c *controller) createPartitions(f *fileSystem, tail *partition, plan *rese
 	for id := range f.Creating {
 		needsRoot = needsRoot && !c.partitions[id].record.IsRoot
 	}
-	if needsRoot || (tail != nil && isNearThreshold(tail) && len(f.Creating) == 0) {
+	if f.IsLoading() {
+		count = f.CountMissingRanges() - len(f.Creating)
+	}
+	if needsRoot || (tail != nil && !f.IsLoading() && isNearThreshold(tail) && len(f.Creating) == 0) {
 		count = max(count, 1)
 	}
 	if !needsRoot {

@@ -28,6 +28,7 @@ func (m *manager) registerHandlers(ctx context.Context) {
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_CREATE_FILE_SYSTEM, administrators, m.createFileSystem)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_SET_FILE_SYSTEM, administrators, m.setFileSystem)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_DELETE_FILE_SYSTEM, administrators, m.deleteFileSystem)
+	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_CONTROL_LOAD, administrators, m.controlLoad)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_LIST_SERVERS, observers, m.listServers)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_GET_STATUS, observers, m.getStatus)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_SET_SERVER_STATE, administrators, m.setServerState)

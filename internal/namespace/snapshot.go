@@ -25,6 +25,15 @@ func (t *Tables) Snapshot() *Snapshot {
 	return snapshot
 }
 
+// Fork returns a copy-on-write copy that can be changed. The caller must free it.
+func (s *Snapshot) Fork() *Tables {
+	tables := &Tables{sizeBytes: s.sizeBytes}
+	for index, tree := range s.trees {
+		tables.trees[index] = tree.Fork()
+	}
+	return tables
+}
+
 // Release frees the pages that only the snapshot uses.
 func (s *Snapshot) Release() {
 	for _, tree := range s.trees {

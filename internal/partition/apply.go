@@ -34,6 +34,8 @@ const (
 	SequenceFinished
 	// SessionFull means that the client has MaxStoredResults unfinished mutations.
 	SessionFull
+	// Malformed means that a chunk of a dump is invalid. Its earlier records have been stored.
+	Malformed
 )
 
 // Entry identifies the log entry of a command.
@@ -82,6 +84,8 @@ func (a *Applier) Apply(p *Partition, entry Entry, encoded []byte) (outcome Outc
 		outcome = p.applyFreeze(entry, command.Freeze)
 	case command.Assignment != nil:
 		p.applyAssignment(entry, command.Assignment)
+	case command.Load != nil:
+		outcome = p.applyLoad(command.Load)
 	case p.isFrozen(entry):
 		outcome.Disposition = Locked
 	case a.mutation.Kind != pb.MutationKind_MUTATION_KIND_UNSPECIFIED:

@@ -30,6 +30,8 @@ type Partition struct {
 	// freeze is nil unless the partition is frozen.
 	freeze     *pb.Freeze
 	freezeTime int64
+	// isLoading is true until the range has been loaded from a dump.
+	isLoading bool
 }
 
 // New returns a partition without a range.
@@ -56,7 +58,7 @@ func (p *Partition) Owns(number uint64) bool {
 // CheckOwnership returns the refusal for a request about number, or Done.
 func (p *Partition) CheckOwnership(number uint64) Disposition {
 	switch {
-	case p.assignment == nil:
+	case p.assignment == nil || p.isLoading:
 		return NoRange
 	case p.Owns(number):
 		return Done
@@ -72,7 +74,7 @@ func (p *Partition) HasNumbers() bool { return p.nextInode < p.assignment.GetAll
 // GetState returns what the partition accepts.
 func (p *Partition) GetState() pb.PartitionState {
 	switch {
-	case p.assignment == nil:
+	case p.assignment == nil || p.isLoading:
 		return pb.PartitionState_PARTITION_STATE_CREATING
 	case !p.HasNumbers() || p.reachesThreshold(p.tables.InodeCount()/fullFactor, p.tables.SizeBytes()/fullFactor):
 		return pb.PartitionState_PARTITION_STATE_FULL
@@ -118,8 +120,8 @@ func (p *Partition) applyAssignment(entry Entry, assignment *pb.PartitionAssignm
 	p.assignment = assignment.CloneVT()
 	p.assignment.AllocationLimit = min(max(assignment.AllocationLimit, current.GetAllocationLimit()), inode.MaxNumber)
 	if current == nil {
-		p.firstTerm, p.nextInode = entry.Term, assignment.Start
-		if assignment.Start == inode.Root {
+		p.firstTerm, p.nextInode, p.isLoading = entry.Term, assignment.Start, assignment.AwaitsLoad
+		if assignment.Start == inode.Root && !p.isLoading {
 			p.tables.CreateRoot(assignment.RootUid, assignment.RootGid, entry.Time)
 			p.nextInode++
 		}

@@ -58,6 +58,8 @@ const (
 	StreamSnapshot
 	// StreamCut carries the state of one partition in a consistent cut.
 	StreamCut
+	// StreamExport carries the same as chunks of a dump.
+	StreamExport
 )
 
 // Role is the authority of a peer. Roles are enforced only under TLS: without certificates a peer

@@ -68,15 +68,20 @@ func (s *Stream) QueuedBytes() int { return int(s.connection.queuedSize.Load()) 
 // the peer reads nothing for a minute.
 func (s *Stream) Write(data []byte) (writtenSize int, err error) {
 	for chunk := range slices.Chunk(data, streamReadSize-frameHeaderSize) {
-		if err := s.QueueFrame(Bytes(chunk)); err != nil {
-			return writtenSize, err
-		}
-		if err := s.connection.waitForQueuedSize(0); err != nil {
+		if err := s.WriteFrame(Bytes(chunk)); err != nil {
 			return writtenSize, err
 		}
 		writtenSize += len(chunk)
 	}
 	return writtenSize, nil
+}
+
+// WriteFrame sends m as one frame, and blocks as Write does.
+func (s *Stream) WriteFrame(m Message) error {
+	if err := s.QueueFrame(m); err != nil {
+		return err
+	}
+	return s.connection.waitForQueuedSize(0)
 }
 
 // SetReadDeadline bounds every current and later read. The zero time removes the deadline.

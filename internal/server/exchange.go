@@ -167,6 +167,8 @@ func (e *exchange) setDisposition(disposition partition.Disposition) {
 		status, message = pb.Status_STATUS_SESSION_EXPIRED, ""
 	case partition.SequenceFinished:
 		status, message = pb.Status_STATUS_INVALID, "the client has declared this sequence finished"
+	case partition.Malformed:
+		status, message = pb.Status_STATUS_INVALID, "the dump has a malformed record, or a summary that does not match the records"
 	case partition.SessionFull:
 		status, message = pb.Status_STATUS_OVERLOADED, "the client has too many unfinished mutations"
 	}

@@ -126,6 +126,8 @@ func (s *server) registerHandlers() {
 	listener.Handle(rpc.Method(pb.Method_METHOD_FREEZE), administrators, s.handleFreeze)
 	rpc.HandleCall(listener, rpc.Method(pb.Method_METHOD_INSPECT_CUT), administrators, s.inspectCut)
 	listener.HandleStream(rpc.StreamCut, administrators, s.sendCut)
+	listener.HandleStream(rpc.StreamExport, administrators, s.sendExport)
+	listener.Handle(rpc.Method(pb.Method_METHOD_LOAD), administrators, s.handleLoad)
 	listener.HandleDrain(s.flushProposals)
 	listener.HandleClose(s.closeConnection)
 	usage.Register(s.node, s.host, s.recorder.GetRequestCount)

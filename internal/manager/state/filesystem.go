@@ -17,6 +17,9 @@ func (s *State) FindFileSystem(name string) (*FileSystem, error) {
 	if fileSystem == nil {
 		return nil, fmt.Errorf("file system %.255q %w", name, ErrNotFound)
 	}
+	if fileSystem.IsLoading() {
+		return nil, fmt.Errorf("file system %q %w yet: it is being loaded", name, ErrNotFound)
+	}
 	return fileSystem, nil
 }
 
@@ -46,7 +49,9 @@ func (s *State) CheckCreation(request *pb.FileSystemRequest) error {
 	if err := validateSettings(request.Settings); err != nil {
 		return err
 	}
-	if s.FileSystemsByName[request.Name] != nil {
+	if existing := s.FileSystemsByName[request.Name]; existing != nil && existing.IsLoading() {
+		return fmt.Errorf("file system %q %w: it is being loaded; an interrupted load is removed after %v", request.Name, ErrExists, LoadTimeout)
+	} else if existing != nil {
 		return fmt.Errorf("file system %q %w", request.Name, ErrExists)
 	}
 	if len(s.FileSystems) >= MaxFileSystemCount {
@@ -104,6 +109,12 @@ func (s *State) deleteFileSystem(request *pb.FileSystemRequest) error {
 	if err != nil {
 		return err
 	}
+	s.removeFileSystem(fileSystem)
+	s.completeRequest(request.RequestId)
+	return nil
+}
+
+func (s *State) removeFileSystem(fileSystem *FileSystem) {
 	for _, id := range slices.Sorted(maps.Keys(fileSystem.Creating)) {
 		s.deletePartition(s.Partitions[id])
 	}
@@ -111,8 +122,6 @@ func (s *State) deleteFileSystem(request *pb.FileSystemRequest) error {
 		s.deletePartition(s.Partitions[entry.PartitionId])
 	}
 	delete(s.FileSystems, fileSystem.Record.Id)
-	delete(s.FileSystemsByName, request.Name)
+	delete(s.FileSystemsByName, fileSystem.Record.Name)
 	s.changes.FileSystems = append(s.changes.FileSystems, fileSystem.Record.Id)
-	s.completeRequest(request.RequestId)
-	return nil
 }

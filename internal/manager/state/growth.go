@@ -47,6 +47,13 @@ func (s *State) activatePartitions(activation *pb.PartitionActivation) error {
 		if !isCreating || s.Partitions[id].IsRoot != (start == 1) || slices.Contains(activation.PartitionIds[:index], id) {
 			return ErrObsolete
 		}
+		if limits := fileSystem.Record.LoadLimits; len(limits) > 0 {
+			rangeIndex := len(fileSystem.Route.Entries()) + index
+			if rangeIndex >= len(limits) {
+				return ErrObsolete
+			}
+			rangeSize = limits[rangeIndex] - start
+		}
 		if start > maxInode-rangeSize {
 			return formatExhaustion(fileSystem)
 		}
@@ -119,5 +126,6 @@ func (s *State) GetAssignment(record *pb.PartitionRecord) *pb.PartitionAssignmen
 		ThresholdBytes:  settings.ThresholdBytes,
 		RootUid:         settings.RootUid,
 		RootGid:         settings.RootGid,
+		AwaitsLoad:      s.FileSystems[record.FileSystemId].IsLoading(),
 	}
 }

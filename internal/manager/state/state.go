@@ -122,6 +122,8 @@ func (s *State) executeCommand(command *pb.ManagerCommand) error {
 		return s.skipGrantedRange(operation.SkipGrantedRange)
 	case *pb.ManagerCommand_LoadRebuiltState:
 		return s.loadRebuiltState(operation.LoadRebuiltState)
+	case *pb.ManagerCommand_ControlLoad:
+		return s.controlLoad(operation.ControlLoad)
 	default:
 		return fmt.Errorf("%w: unknown command", ErrInvalid)
 	}

@@ -1,0 +1,42 @@
+package server
+
+import (
+	"context"
+
+	"github.com/mulberry-render-works/rangefs/internal/partition"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// sendExport reads one pb.ExportRequest from a stream and writes the chunks of its part. After a failure the
+// stream ends before the summary.
+func (s *server) sendExport(stream *rpc.Stream) {
+	request := pb.ExportRequest{Part: &pb.CutPart{}}
+	payload, err := stream.ReadFrame()
+	if err == nil {
+		err = request.UnmarshalVT(payload)
+	}
+	if err == nil {
+		err = s.readCut(s.tasks.ctx, request.Part, func(snapshot *partition.Snapshot) error {
+			for chunk := range snapshot.Export(request.Committed) {
+				if err := stream.WriteFrame(chunk); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	if err != nil {
+		s.node.Logger.Warn("cannot send a partition for a dump", "partition", request.Part.PartitionId, "error", err)
+	}
+}
+
+func (s *server) handleLoad(conn *rpc.ServerConn, requestID uint64, payload []byte) {
+	s.handleBlocking(conn, requestID, payload, func(e *exchange, _ context.Context) error {
+		if e.request.Load == nil {
+			e.response.Status, e.response.Message = pb.Status_STATUS_INVALID, "a load needs a chunk"
+			return nil
+		}
+		return e.commit(&pb.PartitionCommand{Load: e.request.Load})
+	})
+}
