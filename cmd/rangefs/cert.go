@@ -24,7 +24,7 @@ type certificateDocument struct {
 
 func newCertCommand(options *globalOptions) *cobra.Command {
 	return newParentCommand("cert", "Create a certificate authority and certificates for mutual TLS",
-		newCertInitCommand(options), newCertIssueCommand(options))
+		newCertInitCommand(options), newCertIssueCommand(options), newCertExportCommand(options))
 }
 
 // addValidityFlag defines --days, and returns a function that returns its value.
@@ -70,7 +70,7 @@ func newCertIssueCommand(options *globalOptions) *cobra.Command {
 		Long: `Write ca.crt, node.crt and node.key to DIR, replacing an earlier certificate. Pass DIR as --tls-dir.
 
 A client certificate reaches only the file systems that --fs names, and cannot administer the cluster.`,
-		Example: `  rangefs cert issue --ca ./ca --role server --name meta01 ./meta01
+		Example: `  rangefs cert issue --ca ./ca --role server --name meta01 --hosts meta01,10.0.0.1 ./meta01
   rangefs cert issue --ca ./ca --role admin ~/.config/rangefs/tls
   rangefs cert issue --ca ./ca --role client --fs show1,show2 ./farm`,
 		Args: cobra.ExactArgs(1),
@@ -107,6 +107,7 @@ A client certificate reaches only the file systems that --fs names, and cannot a
 	flags.StringVar(&roleName, "role", "", "`ROLE`: manager, server, admin or client (required)")
 	flags.StringVar(&identity.Name, "name", "", "`NAME` of the holder (default: the role)")
 	flags.StringSliceVar(&identity.FileSystems, "fs", nil, "comma-separated file system `NAMES` of a client, or '*' for all")
+	flags.StringSliceVar(&identity.Hosts, "hosts", nil, "comma-separated DNS `NAMES` and IP addresses of a daemon, for browsers and Prometheus")
 	_ = command.MarkFlagRequired("ca")
 	_ = command.MarkFlagRequired("role")
 	return command

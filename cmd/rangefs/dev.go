@@ -46,6 +46,7 @@ process id and the command line that restarts it. Logs are in DIR/logs.`,
 	flags.IntVar(&config.BasePort, "base-port", localcluster.DefaultBasePort, "first of consecutive ports, managers first; 0 selects free ports")
 	flags.BoolVar(&config.TLS, "tls", false, "create certificates and use mutual TLS")
 	flags.BoolVar(&config.HTTP, "http", false, "give each node an --http-listen address, listed in cluster.json")
+	flags.BoolVar(&config.Dashboard, "dashboard", true, "serve the dashboard from each manager")
 	flags.IntSliceVar(&config.CPUs, "cpus", nil, "pin the nodes to these comma-separated CPU `NUMBERS`")
 	flags.StringArrayVar(&config.ManagerFlags, "manager-flag", nil, "additional `ARGUMENT` for each manager (repeatable)")
 	flags.StringArrayVar(&config.ServerFlags, "server-flag", nil, "additional `ARGUMENT` for each server (repeatable)")
@@ -109,6 +110,9 @@ func printDevCluster(options *globalOptions, cluster *localcluster.Cluster, star
 	var text strings.Builder
 	fmt.Fprintf(&text, "rangefs is serving (managers: %d, servers: %d, started in %s).\n",
 		len(managers), len(nodes)-len(managers), startDuration.Round(10*time.Millisecond))
+	if nodes[0].HTTPAddress != "" {
+		fmt.Fprintf(&text, "Dashboard: %s/\n", cluster.GetHTTPURL(nodes[0]))
+	}
 	fmt.Fprintf(&text, "Processes: %s\n\nIn another terminal:\n\n",
 		options.formatName(filepath.Join(cluster.Directory(), localcluster.DescriptionFile)))
 	fmt.Fprintf(&text, "  export RANGEFS_MANAGERS=%s", strings.Join(managers, ","))

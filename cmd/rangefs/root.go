@@ -28,6 +28,7 @@ func listCommandGroups() []commandGroup {
 		{"Cluster", constructors{
 			newDevCommand,
 			newStatusCommand,
+			newTopCommand,
 			newFsCommand,
 			newPartitionCommand,
 			newServerCommand,

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net"
 	"net/url"
 	"slices"
 	"strings"
@@ -60,6 +61,8 @@ type Identity struct {
 	Role Role
 	// FileSystems lists the file systems of a client. The other roles have access to all.
 	FileSystems []string
+	// Hosts lists the DNS names and IP addresses of a daemon. Only HTTPS clients check them, and ParseIdentity omits them.
+	Hosts []string
 }
 
 const (
@@ -81,6 +84,12 @@ func (i *Identity) validate() error {
 		return fmt.Errorf("a client certificate needs at least one file system, or %q for all", AllFileSystems)
 	case i.Role != RoleClient && len(i.FileSystems) != 0:
 		return fmt.Errorf("role %s has access to every file system and cannot be limited to a list", i.Role)
+	case !i.Role.IsDaemon() && len(i.Hosts) != 0:
+		return fmt.Errorf("role %s accepts no connections and cannot have hosts", i.Role)
+	case slices.ContainsFunc(i.Hosts, func(host string) bool {
+		return net.ParseIP(host) == nil && (host == "" || strings.ContainsAny(host, ":/ "))
+	}):
+		return fmt.Errorf("invalid hosts %q: expected DNS names or IP addresses, without ports", i.Hosts)
 	case slices.Contains(i.FileSystems, ""):
 		return errors.New("a file system name is empty")
 	}

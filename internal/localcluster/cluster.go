@@ -59,6 +59,8 @@ type Config struct {
 	TLS bool
 	// HTTP gives each node an --http-listen address on a free port.
 	HTTP bool
+	// Dashboard does that for the managers only.
+	Dashboard bool
 	// CPUs pins every node to this set of CPU numbers. The default is the parent's set.
 	CPUs []int
 	// MaxProcs is the GOMAXPROCS of each node. The default divides the CPUs among the servers.
@@ -81,7 +83,7 @@ type Node struct {
 	// Args is the command line that restarts the node, starting with the executable.
 	Args []string `json:"args"`
 
-	// HTTPAddress is set with Config.HTTP.
+	// HTTPAddress is set with Config.HTTP or Config.Dashboard.
 	HTTPAddress string `json:"http_address,omitempty"`
 
 	Address   string `json:"-"`

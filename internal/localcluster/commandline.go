@@ -23,10 +23,10 @@ func (c *Cluster) buildNode(layout nodeLayout) (Node, error) {
 	if c.layout.TLS {
 		node.Args = append(node.Args, "--tls-dir", c.getTLSDirectory(string(node.Role)))
 	}
-	if c.config.HTTP {
+	if c.config.HTTP || (c.config.Dashboard && node.Role == RoleManager) {
 		if previous := c.processes[node.Name]; previous != nil {
 			node.HTTPAddress = previous.node.HTTPAddress
-		} else if port, err := c.ports.reservePort(0); err != nil {
+		} else if port, err := c.reserveHTTPPort(layout); err != nil {
 			return node, err
 		} else {
 			node.HTTPAddress = formatAddress(port)
@@ -40,6 +40,24 @@ func (c *Cluster) buildNode(layout nodeLayout) (Node, error) {
 		node.Args = slices.Concat(node.Args, []string{"--host", node.Name}, c.config.ServerFlags)
 	}
 	return node, nil
+}
+
+// reserveHTTPPort prefers a fixed port for the first manager of the default cluster, so that its URL is stable.
+func (c *Cluster) reserveHTTPPort(layout nodeLayout) (int, error) {
+	if layout.Port == DefaultBasePort {
+		if port, err := c.ports.reservePort(DefaultBasePort - 1); err == nil {
+			return port, nil
+		}
+	}
+	return c.ports.reservePort(0)
+}
+
+// GetHTTPURL returns the root URL, without a trailing slash, of a node that has an HTTPAddress.
+func (c *Cluster) GetHTTPURL(node Node) string {
+	if c.layout.TLS {
+		return "https://" + node.HTTPAddress
+	}
+	return "http://" + node.HTTPAddress
 }
 
 // buildEnvironment returns the environment of a node. Of two entries for a key, the last applies.

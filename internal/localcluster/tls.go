@@ -38,7 +38,11 @@ func (c *Cluster) issueCertificates() error {
 		return err
 	}
 	for _, role := range []certificate.Role{certificate.RoleManager, certificate.RoleServer, certificate.RoleAdmin} {
-		bundle, err := authority.Issue(certificate.Identity{Role: role}, certificate.DefaultValidity)
+		identity := certificate.Identity{Role: role}
+		if role.IsDaemon() {
+			identity.Hosts = []string{"localhost", "127.0.0.1"}
+		}
+		bundle, err := authority.Issue(identity, certificate.DefaultValidity)
 		if err != nil {
 			return err
 		}

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/mulberry-render-works/rangefs/internal/admin"
+	"github.com/mulberry-render-works/rangefs/internal/dashboard"
 	"github.com/mulberry-render-works/rangefs/internal/monitor"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
 	pb "github.com/mulberry-render-works/rangefs/proto"
@@ -14,13 +16,17 @@ import (
 // maxFillLevel is the fill level of a partition at its threshold.
 const maxFillLevel = 9
 
-// serveMonitor publishes the manager's metrics until ctx ends.
+// serveMonitor publishes the manager's metrics and the dashboard until ctx ends.
 func (m *manager) serveMonitor(ctx context.Context) error {
 	if m.node.Monitor == nil {
 		return nil
 	}
-	defer m.node.Monitor.Attach(monitor.Source{Store: m.node.Store, Host: m.host, CollectMetrics: m.collectMetrics, CheckReady: m.checkReady})()
-	<-ctx.Done()
+	// A pool of its own keeps the dashboard's large replies from delaying heartbeats.
+	pool := m.node.Transport.NewPool(rpc.PoolConfig{})
+	defer pool.Close()
+	page := dashboard.New(admin.New(pool, append([]string{m.getAddress()}, m.node.Config.Managers...)))
+	defer m.node.Monitor.Attach(monitor.Source{Store: m.node.Store, Host: m.host, CollectMetrics: m.collectMetrics, CheckReady: m.checkReady, Dashboard: page})()
+	page.Run(ctx)
 	return nil
 }
 

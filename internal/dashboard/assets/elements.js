@@ -1,0 +1,53 @@
+// DOM construction and number formats. Strings only ever become text nodes.
+
+export function createElement(tag, className, ...children) {
+  const element = document.createElement(tag);
+  element.className = className;
+  element.append(...children);
+  return element;
+}
+
+export const getElement = (id) => document.getElementById(id);
+
+export const getColor = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
+
+export function createKey(color, ...children) {
+  const key = createElement("span", "key", ...children);
+  key.style.setProperty("--key", `var(--${color})`);
+  return key;
+}
+
+// The first textColumnCount columns are left-aligned.
+export function createTable(header, rows, textColumnCount) {
+  const createRow = (tag, cells) =>
+    createElement("tr", "", ...cells.map((cell, index) => createElement(tag, index < textColumnCount ? "text" : "", cell)));
+  return createElement("table", "", createRow("th", header), ...rows.map((row) => createRow("td", row)));
+}
+
+// Clears the canvas and scales it to its CSS size on this display.
+export function prepareCanvas(canvas) {
+  const { clientWidth: width, clientHeight: height } = canvas;
+  canvas.width = width * devicePixelRatio;
+  canvas.height = height * devicePixelRatio;
+  const context = canvas.getContext("2d");
+  context.scale(devicePixelRatio, devicePixelRatio);
+  context.font = `11px ${getComputedStyle(canvas).fontFamily}`;
+  return { context, width, height };
+}
+
+const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+const exactFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+
+export const formatCompact = (value = 0) => compactFormat.format(value < 10 ? Math.round(value * 10) / 10 : Math.round(value));
+export const formatExact = (value = 0) => exactFormat.format(value);
+
+export function formatLatency(seconds) {
+  if (!seconds) return "–";
+  const [scale, unit] = seconds < 1e-3 ? [1e6, "µs"] : seconds < 1 ? [1e3, "ms"] : [1, "s"];
+  return `${Number((seconds * scale).toPrecision(2))} ${unit}`;
+}
+
+export function formatBytes(byteCount = 0) {
+  const exponent = Math.min(4, Math.floor(Math.log2(byteCount || 1) / 10));
+  return `${Number((byteCount / 1024 ** exponent).toPrecision(3))} ${["B", "KiB", "MiB", "GiB", "TiB"][exponent]}`;
+}
