@@ -1,0 +1,75 @@
+// Command probe observes a running cluster during a scale test. Each subcommand prints JSON.
+//
+//	probe observe [flags]   one line per second: partition counts, placement skew, network round trip
+//	probe storm [flags]     make the open partitions of all file systems cross their thresholds together
+//	probe routes [flags]    the size of the largest route and of its last delta
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/admin"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+)
+
+// session is the connection to the managers and the destination of the output.
+type session struct {
+	managers *admin.Client
+	output   *json.Encoder
+	// duration is how long observe runs, and the timeout of the other subcommands.
+	duration time.Duration
+	// minimumThreshold is the lowest partition threshold that storm sets.
+	minimumThreshold uint64
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := runCommand(ctx, os.Args[1:])
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "probe:", err)
+		os.Exit(1)
+	}
+}
+
+func runCommand(ctx context.Context, arguments []string) error {
+	commands := map[string]func(*session, context.Context) error{
+		"observe": (*session).observeCluster, "storm": (*session).runStorm, "routes": (*session).measureRoutes,
+	}
+	if len(arguments) == 0 || commands[arguments[0]] == nil {
+		return fmt.Errorf("the first argument of %q must be observe, storm or routes", arguments)
+	}
+	s := &session{output: json.NewEncoder(os.Stdout)}
+	flags := flag.NewFlagSet(arguments[0], flag.ExitOnError)
+	managers := flags.String("managers", os.Getenv("RANGEFS_MANAGERS"), "comma-separated addresses of the managers")
+	tlsDirectory := flags.String("tls-dir", os.Getenv("RANGEFS_TLS_DIR"), "directory with an administrator's certificate")
+	flags.DurationVar(&s.duration, "duration", time.Minute, "how long observe runs; the timeout of storm and routes")
+	flags.Uint64Var(&s.minimumThreshold, "minimum-threshold", 1000, "lowest partition threshold that storm sets, in inodes")
+	if err := flags.Parse(arguments[1:]); err != nil {
+		return err
+	}
+	if *managers == "" {
+		return fmt.Errorf("%s needs --managers or RANGEFS_MANAGERS", arguments[0])
+	}
+	config := rpc.TransportConfig{Local: rpc.Peer{Role: rpc.RoleAdmin}}
+	if *tlsDirectory != "" {
+		var err error
+		if config.TLS, err = rpc.LoadTLSConfig(*tlsDirectory); err != nil {
+			return err
+		}
+	}
+	pool := rpc.NewTransport(config).NewPool(rpc.PoolConfig{})
+	defer pool.Close()
+	s.managers = admin.New(pool, strings.Split(*managers, ","))
+	return commands[arguments[0]](s, ctx)
+}
+
+func getUnixSeconds(instant time.Time) float64 { return float64(instant.UnixMilli()) / 1000 }
