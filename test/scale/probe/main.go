@@ -3,6 +3,7 @@
 //	probe observe [flags]   one line per second: partition counts, placement skew, network round trip
 //	probe storm [flags]     make the open partitions of all file systems cross their thresholds together
 //	probe routes [flags]    the size of the largest route and of its last delta
+//	probe churn [flags]     replace all files of a new file system ten times; one line of resource use per round
 package main
 
 import (
@@ -16,18 +17,23 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/admin"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
 )
 
 // session is the connection to the managers and the destination of the output.
 type session struct {
-	managers *admin.Client
-	output   *json.Encoder
+	clientConfig client.Config
+	pool         *rpc.Pool
+	managers     *admin.Client
+	output       *json.Encoder
 	// duration is how long observe runs, and the timeout of the other subcommands.
 	duration time.Duration
 	// minimumThreshold is the lowest partition threshold that storm sets.
 	minimumThreshold uint64
+	// liveFileCount is the count of files that churn keeps.
+	liveFileCount int
 }
 
 func main() {
@@ -43,22 +49,28 @@ func main() {
 func runCommand(ctx context.Context, arguments []string) error {
 	commands := map[string]func(*session, context.Context) error{
 		"observe": (*session).observeCluster, "storm": (*session).runStorm, "routes": (*session).measureRoutes,
+		"churn": (*session).runChurn,
 	}
 	if len(arguments) == 0 || commands[arguments[0]] == nil {
-		return fmt.Errorf("the first argument of %q must be observe, storm or routes", arguments)
+		return fmt.Errorf("the first argument of %q must be observe, storm, routes or churn", arguments)
 	}
 	s := &session{output: json.NewEncoder(os.Stdout)}
 	flags := flag.NewFlagSet(arguments[0], flag.ExitOnError)
 	managers := flags.String("managers", os.Getenv("RANGEFS_MANAGERS"), "comma-separated addresses of the managers")
 	tlsDirectory := flags.String("tls-dir", os.Getenv("RANGEFS_TLS_DIR"), "directory with an administrator's certificate")
-	flags.DurationVar(&s.duration, "duration", time.Minute, "how long observe runs; the timeout of storm and routes")
+	flags.DurationVar(&s.duration, "duration", time.Minute, "how long observe runs; the timeout of the other subcommands")
 	flags.Uint64Var(&s.minimumThreshold, "minimum-threshold", 1000, "lowest partition threshold that storm sets, in inodes")
+	flags.IntVar(&s.liveFileCount, "live-files", 1_000_000, "count of files that churn keeps")
 	if err := flags.Parse(arguments[1:]); err != nil {
 		return err
 	}
 	if *managers == "" {
 		return fmt.Errorf("%s needs --managers or RANGEFS_MANAGERS", arguments[0])
 	}
+	if s.liveFileCount < filesPerDirectory {
+		return fmt.Errorf("--live-files is %d, and must be at least %d", s.liveFileCount, filesPerDirectory)
+	}
+	s.clientConfig = client.Config{Managers: strings.Split(*managers, ","), TLSDirectory: *tlsDirectory}
 	config := rpc.TransportConfig{Local: rpc.Peer{Role: rpc.RoleAdmin}}
 	if *tlsDirectory != "" {
 		var err error
@@ -66,9 +78,9 @@ func runCommand(ctx context.Context, arguments []string) error {
 			return err
 		}
 	}
-	pool := rpc.NewTransport(config).NewPool(rpc.PoolConfig{})
-	defer pool.Close()
-	s.managers = admin.New(pool, strings.Split(*managers, ","))
+	s.pool = rpc.NewTransport(config).NewPool(rpc.PoolConfig{})
+	defer s.pool.Close()
+	s.managers = admin.New(s.pool, s.clientConfig.Managers)
 	return commands[arguments[0]](s, ctx)
 }
 
