@@ -191,3 +191,15 @@ func TestMutationAfterSessionExpiryIsRepeated(t *testing.T) {
 		f.check(a.Create(f.ctx, "third", 0o644))
 	})
 }
+
+// In a large cluster, a client's first mutation in a partition usually has an index below the watermark.
+func TestFirstMutationAfterAnExpirySurvivesALeaderFailure(t *testing.T) {
+	runWithDefaults(t, func(t *testing.T, f *fixture) {
+		u, other := f.open(client.Config{}), f.open(client.Config{})
+		f.check(u.Create(f.ctx, "early", 0o644))
+		f.check(other.Create(f.ctx, "late", 0o644))
+		time.Sleep(2 * time.Minute)
+		f.Network.Isolate(f.getPartition(client.RootInode).LeaderName)
+		f.check(u.Create(f.ctx, "frame", 0o644))
+	})
+}

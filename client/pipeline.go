@@ -76,10 +76,22 @@ func (p *pipeline) drain(count int) {
 		p.operation.client.pool.Flush(address)
 	}
 	p.unflushed = p.unflushed[:0]
-	for _, request := range p.pending[:count] {
-		p.finishRequest(request.index, request.exchange, p.operation.complete(request.exchange))
+	var blocked []pipelinedRequest
+	for position := 0; position < count; position++ {
+		request := p.pending[position]
+		request.exchange.isPipelined = true
+		if err := p.operation.complete(request.exchange); errors.Is(err, errWindowFull) {
+			// A later request of this pipeline may be what keeps the window full, so all of them go first.
+			blocked, count = append(blocked, request), len(p.pending)
+		} else {
+			p.finishRequest(request.index, request.exchange, err)
+		}
 	}
 	p.pending = slices.Delete(p.pending, 0, count)
+	for _, request := range blocked {
+		request.exchange.isPipelined = false
+		p.finishRequest(request.index, request.exchange, p.operation.execute(request.exchange))
+	}
 }
 
 func (p *pipeline) finishRequest(index int, x *exchange, err error) {

@@ -21,6 +21,8 @@ const (
 	maxOverloadBackoff = time.Second
 	// routeSuspicionDelay is the age at which a request that a server keeps deferring checks the route.
 	routeSuspicionDelay = time.Second
+	// sessionRetention is half of the least time for which a partition keeps the result of a mutation.
+	sessionRetention = 30 * time.Second
 )
 
 var (
@@ -79,8 +81,11 @@ func (o *operation) send(x *exchange, isQueued bool) error {
 	x.request.FileSystemId, x.request.RouteVersion, x.request.Credentials = o.id, routeVersion, o.credentials
 	if !x.isMutation() {
 		x.request.RenewLease = c.cache != nil && c.cache.NeedsRenewal(x.leader, c.clock.Now())
-	} else if x.session.Sequence == 0 && !o.beginSequence(entry.PartitionId, &x.session) {
-		return errWindowFull
+	} else if x.session.Sequence == 0 {
+		if !o.beginSequence(entry.PartitionId, &x.session) {
+			return errWindowFull
+		}
+		x.sequenceStartedAt = c.clock.Now()
 	}
 	c.counters.requests.Add(1)
 	if isQueued {
@@ -99,6 +104,7 @@ func (o *operation) endMutation(x *exchange) {
 }
 
 // complete waits for the final result of a request that was sent. An errno is returned as the error.
+// A pipelined request that needs a new sequence may instead fail with errWindowFull, without any effect.
 func (o *operation) complete(x *exchange) error {
 	defer o.endMutation(x)
 	c := o.client
@@ -129,7 +135,7 @@ func (o *operation) complete(x *exchange) error {
 			}
 			c.counters.retries.Add(1)
 			switch err := o.send(x, false); {
-			case errors.Is(err, errWindowFull):
+			case errors.Is(err, errWindowFull) && !x.isPipelined:
 				cause, x.response.Status = err, pb.Status_STATUS_RETRY
 			case err != nil:
 				return err
@@ -170,6 +176,10 @@ func (o *operation) getResult(x *exchange) (isFinal bool, err error) {
 	case pb.Status_STATUS_INDIRECT:
 		return true, errIndirect
 	case pb.Status_STATUS_INVALID, pb.Status_STATUS_SESSION_EXPIRED:
+		if response.Status == pb.Status_STATUS_SESSION_EXPIRED && o.client.clock.Now()-x.sequenceStartedAt < sessionRetention {
+			// The result of an attempt that applied would still be stored, and every later attempt is refused too.
+			x.mayApply = false
+		}
 		if x.mayApply {
 			return true, newAbandonedError(true, errors.New(describeRefusal(response)), nil)
 		}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -80,10 +81,46 @@ func TestRetryKeepsItsSession(t *testing.T) {
 
 func TestExpiredSessionIsReplacedOnlyIfNoAttemptMayApply(t *testing.T) {
 	expired := &pb.Response{Status: pb.Status_STATUS_SESSION_EXPIRED, AppliedIndex: 9}
-	runWithScript(t, []*pb.Response{expired, {}, {Status: pb.Status_STATUS_UNKNOWN_OUTCOME}, expired, {}}, func(t *testing.T, f *FileSystem, s *scriptedServer) {
+	unknown := &pb.Response{Status: pb.Status_STATUS_UNKNOWN_OUTCOME}
+	runWithScript(t, []*pb.Response{expired, {}, unknown}, func(t *testing.T, f *FileSystem, s *scriptedServer) {
+		f.state.client.timeout = 2 * sessionRetention
 		require.NoError(t, f.Unlink(t.Context(), "a"))
-		require.ErrorIs(t, f.Unlink(t.Context(), "b"), ErrUnknownOutcome)
-		require.Equal(t, [][3]uint64{{1, 1, 0}, {2, 2, 9}, {3, 3, 9}, {3, 3, 9}}, s.getSessions())
+		time.AfterFunc(sessionRetention, func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.script = []*pb.Response{expired}
+		})
+		err := f.Unlink(t.Context(), "b")
+		require.ErrorIs(t, err, ErrUnknownOutcome)
+		require.ErrorContains(t, err, "the session has expired")
+		require.Equal(t, [][3]uint64{{1, 1, 0}, {2, 2, 9}, {3, 3, 9}}, slices.Compact(s.getSessions()))
+	})
+}
+
+func TestExpiryWithinTheRetentionSettlesAnUnknownOutcome(t *testing.T) {
+	script := []*pb.Response{{Status: pb.Status_STATUS_UNKNOWN_OUTCOME}, {Status: pb.Status_STATUS_SESSION_EXPIRED, AppliedIndex: 9}, {}}
+	runWithScript(t, script, func(t *testing.T, f *FileSystem, s *scriptedServer) {
+		require.NoError(t, f.Unlink(t.Context(), "a"))
+		require.Equal(t, [][3]uint64{{1, 1, 0}, {1, 1, 0}, {2, 2, 9}}, s.getSessions())
+	})
+}
+
+// The first request of the batch needs a new sequence while the second holds the low end of a full window.
+func TestPipelineDoesNotWaitForItsOwnRequests(t *testing.T) {
+	expired := pb.Status_STATUS_SESSION_EXPIRED
+	script := []*pb.Response{{Status: expired, AppliedIndex: 9}, {}, {Status: expired, AppliedIndex: 10}, {}}
+	runWithScript(t, script, func(t *testing.T, f *FileSystem, _ *scriptedServer) {
+		o, start := f.newOperation(t.Context()), time.Now()
+		o.runPipeline(3, func(index int, x *exchange) error {
+			x.setMutation(pb.MutationKind_MUTATION_KIND_UNLINK, 1, "a")
+			o.client.pool.Flush("server:1")
+			synctest.Wait()
+			for header := new(pb.Session); index == 2 && o.beginSequence(1, header); {
+				o.endSequence(1, header.Sequence)
+			}
+			return nil
+		}, func(_ int, _ *exchange, err error) { require.NoError(t, err) })
+		require.Less(t, time.Since(start), time.Second)
 	})
 }
 

@@ -74,6 +74,9 @@ func (p *Partition) CheckSession(request *pb.Session) (outcome Outcome, isAnswer
 // HasSessions reports whether any session has yet to expire.
 func (p *Partition) HasSessions() bool { return len(p.sessions.byClient) > 0 }
 
+// GetSessionWatermark returns the lowest observed index for which no request is refused as expired.
+func (p *Partition) GetSessionWatermark() uint64 { return p.sessions.watermark }
+
 // touch returns the record of a client, which it creates or keeps alive.
 func (t *sessionTable) touch(clientID, index uint64) *session {
 	record := t.byClient[clientID]

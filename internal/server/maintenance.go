@@ -4,12 +4,13 @@ import (
 	"context"
 	"time"
 
+	"github.com/mulberry-render-works/rangefs/internal/partition"
 	"github.com/mulberry-render-works/rangefs/internal/transaction"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
 // sessionAgingInterval is the serving time between two age_sessions commands. An idle session expires after
-// partition.SessionEpochCount of them, which is 60 to 90 s.
+// partition.SessionEpochCount of them, which is 60 to 90 s. The client's sessionRetention relies on that.
 const sessionAgingInterval = 30 * time.Second
 
 func (s *server) setLeader(target *replica, isServing bool) {
@@ -54,8 +55,24 @@ func (r *replica) maintain(now time.Duration) {
 	if r.hasTransactions.Load() {
 		r.driver.Recover()
 	}
-	if r.hasSessions.Load() && int64(now) >= r.nextSessionAging.Load() {
-		r.nextSessionAging.Store(int64(now + sessionAgingInterval))
-		r.server.tasks.spawn(func(context.Context) { _, _ = r.Commit(&pb.PartitionCommand{AgeSessions: true}) })
+	if r.hasSessions.Load() && int64(now) >= r.nextSessionAging.Load() && !r.isAgingSessions.Swap(true) {
+		r.server.tasks.spawn(func(context.Context) {
+			_, _ = r.Commit(&pb.PartitionCommand{AgeSessions: true})
+			// The interval starts after the commit, so a slow commit cannot shorten a session's lifetime.
+			r.nextSessionAging.Store(int64(r.server.clock.Now() + sessionAgingInterval))
+			r.isAgingSessions.Store(false)
+		})
 	}
+}
+
+// isSessionExpired lets the leader refuse without a commit. In a large cluster that is the usual answer to
+// a client's first mutation in a directory. The refusal needs no barrier, since every later state repeats it.
+func (r *replica) isSessionExpired(session *pb.Session) bool {
+	if session.ObservedIndex >= r.sessionWatermark.Load() {
+		return false
+	}
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	outcome, _ := r.state.CheckSession(session)
+	return outcome.Disposition == partition.SessionExpired
 }

@@ -44,6 +44,10 @@ func (s *server) handleMutation(conn *rpc.ServerConn, requestID uint64, payload 
 		e.refuse(pb.Status_STATUS_INVALID, "a mutation needs a kind, a client_id and a sequence")
 		return
 	}
+	if e.replica.isSessionExpired(&e.session) {
+		e.refuse(pb.Status_STATUS_SESSION_EXPIRED, "")
+		return
+	}
 	if e.needsPlan() {
 		e.executeWithDriver()
 		return

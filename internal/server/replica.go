@@ -37,6 +37,8 @@ type replica struct {
 	hasSessions     atomic.Bool
 	// nextSessionAging is a time of the server's clock.
 	nextSessionAging atomic.Int64
+	isAgingSessions  atomic.Bool
+	sessionWatermark atomic.Uint64
 	requestCount     atomic.Uint64
 }
 
@@ -87,6 +89,7 @@ func (r *replica) publishState() (hasCapacityChanged bool) {
 	r.appliedIndex.Store(r.state.AppliedIndex())
 	r.hasTransactions.Store(r.state.HasTransactions())
 	r.hasSessions.Store(r.state.HasSessions())
+	r.sessionWatermark.Store(r.state.GetSessionWatermark())
 	capacity := int32(r.state.GetState())
 	return r.capacity.Swap(capacity) != capacity
 }
