@@ -97,6 +97,8 @@ func (t tree) lookupChild(entry dentry, isUnprivileged bool) (*node, syscall.Err
 	switch {
 	case parent == nil:
 		return nil, syscall.ENOENT
+	case !parent.isDirectory():
+		return nil, syscall.ENOTDIR
 	case !parent.isSearchable(isUnprivileged):
 		return nil, syscall.EACCES
 	case parent.children[entry.name] == absentID:
@@ -121,6 +123,8 @@ func (t tree) checkVacancy(entry dentry) syscall.Errno {
 	switch parent := t.getNode(entry.parent); {
 	case parent == nil:
 		return syscall.ENOENT
+	case !parent.isDirectory():
+		return syscall.ENOTDIR
 	case parent.children[entry.name] != absentID:
 		return syscall.EEXIST
 	}
@@ -164,7 +168,7 @@ func (t *tree) renameEntry(source, destination dentry, flag Flag) syscall.Errno 
 	replaced, _ := t.lookupChild(destination, false)
 	isExchange := flag == FlagExisting
 	switch {
-	case moved == nil || t.getNode(destination.parent) == nil || isExchange && replaced == nil:
+	case moved == nil || !t.getNode(destination.parent).isDirectory() || isExchange && replaced == nil:
 		return syscall.ENOENT
 	case flag == FlagExclusive && replaced != nil:
 		return syscall.EEXIST

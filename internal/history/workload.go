@@ -290,6 +290,7 @@ type finalReader struct {
 	ctx     context.Context
 	subtree *activeSubtree
 	target  int
+	visited []uint64
 	err     error
 }
 
@@ -302,7 +303,11 @@ func (r *finalReader) readInode(path string, fileType uint32) {
 	r.read(KindGetXattr, path)
 	if fileType == syscall.S_IFDIR {
 		for _, entry := range r.read(KindList, path).Entries {
-			r.readInode(path+"/"+entry.Name, entry.Type)
+			// A corrupt tree may have a cycle.
+			if !slices.Contains(r.visited, entry.Inode) {
+				r.visited = append(r.visited, entry.Inode)
+				r.readInode(path+"/"+entry.Name, entry.Type)
+			}
 		}
 	} else if !r.config.SystemCallsOnly {
 		r.read(KindGetLayout, path)

@@ -3,11 +3,14 @@ package simulation
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
@@ -29,6 +32,9 @@ const (
 	frameReply   = 2
 	framePush    = 3
 	frameData    = 6
+
+	// unusedRequestID makes the sender ignore the reply to a duplicate.
+	unusedRequestID = 1 << 63
 )
 
 // frameRule gives the probabilities of the faults of each frame that a host receives.
@@ -90,7 +96,7 @@ func (n *faultyNetwork) wrapConn(conn net.Conn, err error) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &faultyConn{memoryConn: conn.(memoryConn), network: n}, nil
+	return &faultyConn{memoryConn: conn.(memoryConn), network: n, closed: make(chan struct{})}, nil
 }
 
 func (n *faultyNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
@@ -118,7 +124,8 @@ type memoryConn interface {
 	rpc.UserTimeoutSetter
 }
 
-// faultyConn applies faults to its input. A delayed frame follows the first input after its delay.
+// faultyConn applies faults to its input. A delayed frame follows the first input after its delay. After
+// the end of the connection it still arrives, like data in the socket buffer of a slow reader.
 type faultyConn struct {
 	memoryConn
 	network *faultyNetwork
@@ -126,6 +133,8 @@ type faultyConn struct {
 	hasHello, isRaftStream bool
 	unparsed, ready        []byte
 	delayed                []delayedFrame
+	closed                 chan struct{}
+	closeOnce              sync.Once
 }
 
 type delayedFrame struct {
@@ -148,7 +157,7 @@ func (c *faultyConn) observeHello(hello []byte) {
 func (c *faultyConn) Read(destination []byte) (int, error) {
 	for len(c.ready) == 0 {
 		size, err := c.memoryConn.Read(destination)
-		if err != nil {
+		if err != nil && (errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, syscall.ENETDOWN) || !c.waitForDelayedFrame()) {
 			return 0, err
 		}
 		c.unparsed = append(c.unparsed, destination[:size]...)
@@ -164,6 +173,24 @@ func (c *faultyConn) Read(destination []byte) (int, error) {
 	size := copy(destination, c.ready)
 	c.ready = c.ready[:copy(c.ready, c.ready[size:])]
 	return size, nil
+}
+
+// waitForDelayedFrame reports whether a delayed frame became due before Close.
+func (c *faultyConn) waitForDelayedFrame() bool {
+	if len(c.delayed) == 0 {
+		return false
+	}
+	select {
+	case <-time.After(time.Until(c.delayed[0].dueTime)):
+		return true
+	case <-c.closed:
+		return false
+	}
+}
+
+func (c *faultyConn) Close() error {
+	c.closeOnce.Do(func() { close(c.closed) })
+	return c.memoryConn.Close()
 }
 
 func (c *faultyConn) parseInput() {
@@ -198,13 +225,18 @@ func (c *faultyConn) deliverFrame(frame []byte) {
 		c.ready = append(c.ready, frame...)
 		return
 	}
+	if kind == frameRequest && len(delays) > 1 && pb.Method(frame[frameMethodOffset]) == pb.Method_METHOD_MUTATE {
+		// A refusal promises that the attempt never applies, which holds only on a connection without duplicates.
+		// So a mutation is duplicated in the way that TCP allows: the client sees its connection end and repeats
+		// the request on another, and the server reads the first attempt late.
+		_ = c.memoryConn.Close()
+		c.delayed = append(c.delayed, delayedFrame{slices.Clone(frame), time.Now().Add(delays[1])})
+		return
+	}
 	for index, delay := range delays {
 		data := slices.Clone(frame)
-		// The sender ignores the reply to a duplicate. A refusal of a mutation promises that the attempt never
-		// applies, which holds only on a connection without duplicates, so there it sees neither reply.
-		isMutation := pb.Method(frame[frameMethodOffset]) == pb.Method_METHOD_MUTATE
-		if kind == frameRequest && len(delays) > 1 && (index > 0 || isMutation) {
-			binary.LittleEndian.PutUint64(data[frameRequestIDOffset:], 1<<63)
+		if kind == frameRequest && index > 0 {
+			binary.LittleEndian.PutUint64(data[frameRequestIDOffset:], unusedRequestID)
 		}
 		c.delayed = append(c.delayed, delayedFrame{data, time.Now().Add(delay)})
 	}

@@ -134,6 +134,10 @@ func (f *fault) disturbFrames() {
 	})
 }
 
+func (f *fault) duplicateRequests() {
+	f.applyFrameRule(f.listHosts(), frameRule{kinds: []byte{frameRequest}, duplicate: 0.2, maxDelay: 500 * time.Millisecond})
+}
+
 func (f *fault) loseRevocations() {
 	rule := frameRule{kinds: []byte{framePush}, drop: 0.5, delay: 0.3, maxDelay: 5 * time.Second}
 	f.applyFrameRule([]string{f.acquireClient().host}, rule)

@@ -2,8 +2,6 @@ package simulation
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"syscall"
@@ -12,8 +10,6 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 )
-
-const maxServerCount = 7
 
 func getClock(node *testcluster.Node) *machineClock { return node.Clock.(*machineClock) }
 
@@ -184,45 +180,6 @@ func (f *fault) killManagerLeader() {
 	case <-time.After(2 * time.Second):
 	}
 	f.restartAfterEnd(leader, leader.Kill)
-}
-
-func (f *fault) drainServer() {
-	name := drawElement(f.random, f.listNodes(f.cluster.Servers())...).Name
-	err := f.callManagers(time.Second, func(ctx context.Context) error { return f.cluster.Admin.DrainServer(ctx, name) })
-	if errors.Is(err, syscall.ENOENT) {
-		return // a new server that has not registered
-	}
-	if err == nil {
-		f.record("server", name)
-		time.Sleep(f.duration)
-	}
-	if err := f.callManagers(repairTimeout, func(ctx context.Context) error { return f.cluster.Admin.ResumeServer(ctx, name) }); err != nil && !errors.Is(err, syscall.ENOENT) {
-		f.t.Errorf("resume %s: %v", name, err)
-	}
-}
-
-func (f *fault) addServer() {
-	if f.acquireHost("new server") && len(f.cluster.Servers()) < maxServerCount {
-		f.record()
-		// The other faults of the round must not choose the server before it has started.
-		f.acquireHost(fmt.Sprintf("server-%d", len(f.cluster.Servers())))
-		f.cluster.AddServer()
-	}
-}
-
-func (f *fault) removeServer() {
-	if len(f.listNodes(f.cluster.Servers())) <= 3 || !f.requireRepair() {
-		return
-	}
-	node := f.acquireFrom(f.cluster.Servers())
-	f.record()
-	f.mutex.Lock()
-	f.removedNodes[node.Name] = true
-	f.mutex.Unlock()
-	if err := f.callManagers(progressTimeout, func(ctx context.Context) error { return f.cluster.Admin.RemoveServer(ctx, node.Name) }); err != nil {
-		f.t.Errorf("remove %s: %v", node.Name, err)
-	}
-	f.requireRepair()
 }
 
 // A lost disk counts against its groups until they are repaired, and two in one group exceed what is promised.

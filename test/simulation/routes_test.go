@@ -8,12 +8,14 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/route"
 )
 
+const firstFileSystemID = 1
+
 type inodeRange struct{ partitionID, start, end uint64 }
 
 // routeChecker checks every route version that any manager applies, replays included.
 type routeChecker struct {
 	mutex sync.Mutex
-	// versions holds the ranges of the only file system, by route version.
+	// versions holds the ranges of the workload's file system, by route version.
 	versions map[uint64][]inodeRange
 	latest   *route.Table
 	problems []string
@@ -21,9 +23,9 @@ type routeChecker struct {
 	capped chan struct{}
 }
 
-func (c *routeChecker) observeRoute(_ uint64, table *route.Table) {
+func (c *routeChecker) observeRoute(fileSystemID uint64, table *route.Table) {
 	version := table.Version()
-	if version == 0 {
+	if version == 0 || fileSystemID != firstFileSystemID {
 		return
 	}
 	var ranges []inodeRange

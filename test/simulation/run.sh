@@ -22,7 +22,7 @@ export GOMAXPROCS=${GOMAXPROCS:-1} GOGC=${GOGC:-400}
 seq "$first_seed" $((first_seed + seed_count - 1)) | xargs -P "$process_count" -I '{}' bash -c '
   directory=$1 seed=$2
   shift 2
-  if "$directory/simulation.test" -test.v -test.timeout 3m -first-seed "$seed" -seed-count 1 \
+  if "$directory/simulation.test" -test.run ^TestSimulation$ -test.v -test.timeout 3m -first-seed "$seed" -seed-count 1 \
     -failure-directory "$directory" "$@" >"$directory/seed-$seed.out" 2>&1; then
     grep -o "result seed=.*" "$directory/seed-$seed.out"
     rm "$directory/seed-$seed.out"

@@ -40,11 +40,16 @@ func getFaultKinds() []faultKind {
 		{"jump_wall_clock", 2, (*fault).jumpWallClock, false},
 		{"kill_manager_leader", 3, (*fault).killManagerLeader, false},
 		{"drain", 3, (*fault).drainServer, false},
+		{"drain_without_holder", 2, (*fault).drainWithoutHolder, false},
+		{"duplicate_requests", 3, (*fault).duplicateRequests, false},
+		{"fsck", 2, (*fault).checkUnderLoad, false},
+		{"churn_file_systems", 2, (*fault).churnFileSystems, false},
 		{"add_server", 1, (*fault).addServer, false},
 		{"total_power_loss", 3, (*fault).loseAllPower, true},
 		{"wipe", 2, (*fault).wipeDisk, true},
 		{"roll_back", 3, (*fault).rollBackDisk, true},
 		{"remove_server", 1, (*fault).removeServer, true},
+		{"replace_manager", 1, (*fault).replaceManager, true},
 		{"expire_sessions", 1, (*fault).expireSessions, true},
 	}
 }

@@ -1,0 +1,119 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/admin"
+	"github.com/mulberry-render-works/rangefs/internal/fsck"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+const maxServerCount = 7
+
+func (f *fault) drawServerName() string {
+	return drawElement(f.random, f.listNodes(f.cluster.Servers())...).Name
+}
+
+func (f *fault) drainServer() { f.drainUntilEnd(f.drawServerName()) }
+
+// drainWithoutHolder transfers leaderships while a client with leases cannot hear their revocation.
+func (f *fault) drainWithoutHolder() {
+	name, holder := f.drawServerName(), f.acquireClient().host
+	f.duration = drawDuration(f.random, 2*time.Second, 5*time.Second)
+	f.cluster.Network.Cut(name, holder)
+	defer f.cluster.Network.Heal(name, holder)
+	f.drainUntilEnd(name)
+}
+
+func (f *fault) drainUntilEnd(name string) {
+	err := f.callManagers(time.Second, func(ctx context.Context) error { return f.cluster.Admin.DrainServer(ctx, name) })
+	if errors.Is(err, syscall.ENOENT) {
+		return // a new server that has not registered
+	}
+	if err == nil {
+		f.record("server", name)
+		time.Sleep(f.duration)
+	}
+	if err := f.callManagers(repairTimeout, func(ctx context.Context) error { return f.cluster.Admin.ResumeServer(ctx, name) }); err != nil && !errors.Is(err, syscall.ENOENT) {
+		f.t.Errorf("resume %s: %v", name, err)
+	}
+}
+
+func (f *fault) addServer() {
+	if f.acquireHost("new server") && len(f.cluster.Servers()) < maxServerCount {
+		f.record()
+		// The other faults of the round must not choose the server before it has started.
+		f.acquireHost(fmt.Sprintf("server-%d", len(f.cluster.Servers())))
+		f.cluster.AddServer()
+	}
+}
+
+func (f *fault) removeServer() {
+	if len(f.listNodes(f.cluster.Servers())) <= 3 || !f.requireRepair() {
+		return
+	}
+	node := f.acquireFrom(f.cluster.Servers())
+	f.record()
+	f.markRemoved(node.Name)
+	if err := f.callManagers(progressTimeout, func(ctx context.Context) error { return f.cluster.Admin.RemoveServer(ctx, node.Name) }); err != nil {
+		f.t.Errorf("remove %s: %v", node.Name, err)
+	}
+	f.requireRepair()
+}
+
+func (f *fault) markRemoved(name string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.removedNodes[name] = true
+}
+
+// replaceManager runs once per seed, so that a majority of the configured addresses remains.
+func (f *fault) replaceManager() {
+	if len(f.cluster.Managers()) > len(f.cluster.ManagerAddresses) || !f.requireRepair() {
+		return
+	}
+	removed := f.acquireFrom(f.cluster.Managers())
+	f.record()
+	f.cluster.AddManager()
+	f.requireRepair()
+	f.markRemoved(removed.Name)
+	if err := f.callManagers(progressTimeout, func(ctx context.Context) error { return f.cluster.Admin.RemoveManager(ctx, removed.Name) }); err != nil {
+		f.t.Errorf("remove %s: %v", removed.Name, err)
+	}
+	removed.Kill()
+	f.requireRepair()
+}
+
+// checkUnderLoad freezes the partitions during other faults. The check may fail, but not find a problem.
+func (f *fault) checkUnderLoad() {
+	f.record()
+	_ = f.callManagers(5*time.Second, func(ctx context.Context) error {
+		report, err := fsck.Check(ctx, f.cluster.ConnectAdministrator(), fsck.Options{FileSystem: fileSystemName})
+		if err == nil && len(report.Problems) > 0 {
+			f.t.Errorf("fsck under load: %v", report.Problems)
+		}
+		return err
+	})
+}
+
+// churnFileSystems creates and deletes another file system, of which no replica may remain.
+func (f *fault) churnFileSystems() {
+	name := fmt.Sprintf("other-%d", f.random.Uint32())
+	f.record("name", name)
+	err := f.callManagers(f.duration, func(ctx context.Context) error {
+		_, err := f.cluster.Admin.CreateFileSystem(ctx, name, &pb.FileSystemSettings{OpenPartitions: 2})
+		return err
+	})
+	if err != nil && !errors.Is(err, admin.ErrUnavailable) {
+		f.t.Errorf("create file system %q: %v", name, err)
+	}
+	isCreated := err == nil
+	err = f.callManagers(repairTimeout, func(ctx context.Context) error { return f.cluster.Admin.DeleteFileSystem(ctx, name) })
+	if err != nil && (isCreated || !errors.Is(err, syscall.ENOENT)) {
+		f.t.Errorf("delete file system %q: %v", name, err)
+	}
+}
