@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"maps"
 	"syscall"
 	"time"
@@ -49,7 +50,9 @@ func (f *fileSystem) applyToLocks(interrupt <-chan struct{}, in *fuse.LkIn, acti
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
 		return f.lockFile(c.ctx, in.NodeId, func(file *openFile) error {
 			if file.locks[owner] == nil {
-				if _, err := f.ensureContents(c.ctx, file); err != nil {
+				if _, err := f.ensureContents(c.ctx, file); errors.Is(err, syscall.EROFS) {
+					return syscall.ENOLCK
+				} else if err != nil {
 					return err
 				}
 				content, err := f.store.Open(file.number)

@@ -52,7 +52,7 @@ func (t *threadTable) takeLookup(threadID uint32) (lookup lastLookup) {
 	if slot.lookup.threadID == threadID {
 		lookup, slot.lookup = slot.lookup, lastLookup{}
 		if lookup.isRetry {
-			slot.staleAt = time.Time{}
+			lookup.isRetry, slot.staleAt = time.Since(slot.staleAt) < retryDuration, time.Time{}
 		}
 	}
 	return lookup
@@ -74,13 +74,9 @@ func (t *threadTable) isRetrying(threadID uint32) bool {
 
 // Lookup implements fuse.RawFileSystem.
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	return f.serve(interrupt, header, func(c call) (err error) {
+	return f.serve(interrupt, header, func(c call) error {
 		lookup := lastLookup{threadID: c.threadID, parent: header.NodeId, name: name, isRetry: f.threads.isRetrying(c.threadID)}
-		for {
-			if err = f.resolveName(c, &lookup); !errors.Is(err, errInodeDeleted) {
-				break
-			}
-		}
+		err := repeatWhileDeleted(func() error { return f.resolveName(c, &lookup) })
 		if errors.Is(err, syscall.ENOENT) {
 			// The absent target of a rename needs no second lookup in removeName.
 			f.threads.recordLookup(lastLookup{threadID: c.threadID, parent: header.NodeId, name: name})
@@ -101,6 +97,18 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 
 // errInodeDeleted means that the inode of a name was deleted during its lookup, which must be repeated.
 var errInodeDeleted = errors.New("the inode was deleted during its lookup")
+
+// repeatWhileDeleted repeats an attempt that fails with errInodeDeleted. The bound ends the repetition for
+// a cached directory of a deleted file system.
+func repeatWhileDeleted(attempt func() error) error {
+	const maxAttempts = 100
+	for range maxAttempts {
+		if err := attempt(); !errors.Is(err, errInodeDeleted) {
+			return err
+		}
+	}
+	return syscall.ESTALE
+}
 
 // resolveName sets the number and the attributes of lookup.
 func (f *fileSystem) resolveName(c call, lookup *lastLookup) error {

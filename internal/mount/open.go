@@ -56,19 +56,17 @@ func (f *fileSystem) openInode(c call, number uint64, flags uint32, out *fuse.Op
 // Create implements fuse.RawFileSystem. The kernel has applied the umask, and found the name absent.
 func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
-		for {
+		return repeatWhileDeleted(func() error {
 			info, err := c.caller.MknodAt(c.ctx, in.NodeId, name, client.Node{Mode: in.Mode})
-			if err == nil {
-				f.fillEntry(&out.EntryOut, info.Inode, &info.Attributes)
-				return f.openInode(c, info.Inode, in.Flags, &out.OpenOut, func() (client.Attributes, error) { return info.Attributes, nil })
+			if errors.Is(err, syscall.EEXIST) && in.Flags&syscall.O_EXCL == 0 {
+				return f.openExisting(c, in, name, out)
 			}
-			if !errors.Is(err, syscall.EEXIST) || in.Flags&syscall.O_EXCL != 0 {
+			if err != nil {
 				return err
 			}
-			if err = f.openExisting(c, in, name, out); !errors.Is(err, errInodeDeleted) {
-				return err
-			}
-		}
+			f.fillEntry(&out.EntryOut, info.Inode, &info.Attributes)
+			return f.openInode(c, info.Inode, in.Flags, &out.OpenOut, func() (client.Attributes, error) { return info.Attributes, nil })
+		})
 	})
 }
 

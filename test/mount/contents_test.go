@@ -225,10 +225,12 @@ func TestUnlinkedOpenFileLivesUntilClose(t *testing.T) {
 	require.NoError(t, os.Remove(b.Path("remote")))
 	require.ErrorIs(t, file.Close(), syscall.ESTALE)
 	harness.WaitUntil(t, "the contents and the queue are empty", func() bool {
-		for range fileSystem.ListDeleted(t.Context()) {
-			return false
+		queuedCount := 0
+		for _, err := range fileSystem.ListDeleted(t.Context()) {
+			require.NoError(t, err)
+			queuedCount++
 		}
-		return len(f.listContentFiles()) == 0
+		return queuedCount == 0 && len(f.listContentFiles()) == 0
 	})
 }
 

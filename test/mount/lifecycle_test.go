@@ -183,3 +183,13 @@ func TestFstab(t *testing.T) {
 		})
 	}
 }
+
+func TestDeletedFileSystemFailsCalls(t *testing.T) {
+	f := startFixture(t)
+	m := f.mount()
+	require.NoError(t, os.MkdirAll(m.Path("a/b"), 0o755))
+	f.RequireSuccess("fs", "delete", fileSystemName, "--yes")
+	harness.WaitUntil(t, "calls fail with ESTALE", func() bool {
+		return errors.Is(tryOpen(m.Path("a/b/frame"), os.O_CREATE), syscall.ESTALE)
+	})
+}
