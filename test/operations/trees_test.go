@@ -1,0 +1,130 @@
+package operations
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net/http"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/test/harness"
+)
+
+// BenchmarkLargeDirectory fills one directory to ten times the partition threshold, a tenth at a time.
+func BenchmarkLargeDirectory(b *testing.B) {
+	const batchSize, stageCount = 1000, 10
+	f := startFixture(b, client.FileSystemOptions{PartitionThreshold: uint64(*fileCount / stageCount)})
+	directory, batchCount := f.createDirectory("/large"), *fileCount/stageCount/batchSize
+	for stage := range stageCount {
+		f.measureAction(fmt.Sprintf("CreateBatch, tenth %d", stage+1), batchCount*batchSize, func() {
+			f.runTasks(6, batchCount, func(index int) error { return f.createFiles(directory, generateNames(stage*batchCount+index, batchSize)) })
+		})
+	}
+	count := stageCount * batchCount * batchSize
+	f.printMemory("RSS", count)
+	f.measureCommand(count, count, "ls", fileSystemName+":/large")
+	f.measureTreeCommands(count, "/large")
+	f.measureRemoval(count, "/large")
+}
+
+func (f *fixture) measureTreeCommands(count int, path string) {
+	f.measureCommand(count, count, "find", fileSystemName+":"+path)
+	f.measureCommand(count, 1, "du", "-s", fileSystemName+":"+path)
+	f.measureCommand(count, 1, "fsck")
+}
+
+func (f *fixture) measureRemoval(count int, path string) {
+	f.measureCommand(count, 0, "rm", "-r", fileSystemName+":"+path)
+	require.ErrorIs(f.b, getError(f.fileSystem.Stat(f.ctx, path)), fs.ErrNotExist)
+}
+
+// shot is a directory of 24 to 400 frames.
+type shot struct {
+	inode      uint64
+	frameCount int
+}
+
+// createShots appends directories until all have about totalCount files, and returns the exact count too.
+func (f *fixture) createShots(shots []shot, totalCount int) (_ []shot, count int) {
+	const shotsPerSequence = 100
+	first, existingCount := len(shots), 0
+	for _, existing := range shots {
+		existingCount += existing.frameCount
+	}
+	random := rand.New(rand.NewPCG(*seed, uint64(first)))
+	for count = existingCount; count < totalCount; count += shots[len(shots)-1].frameCount {
+		shots = append(shots, shot{frameCount: 24 + random.IntN(377)})
+	}
+	f.measureAction("MkdirAll and CreateBatch", count-existingCount, func() {
+		f.runTasks(32, len(shots)-first, func(index int) error {
+			index += first
+			info, err := f.fileSystem.MkdirAll(f.ctx, fmt.Sprintf("/tree/sequence%d/shot%d", index/shotsPerSequence, index), 0o755)
+			if shots[index].inode = info.Inode; err != nil {
+				return err
+			}
+			return f.createFiles(info.Inode, generateNames(index, shots[index].frameCount))
+		})
+	})
+	return shots, count
+}
+
+// BenchmarkLargeTree measures memory, before and after churn, the tree commands, and the restart of a server
+// with 1.5 times as many files.
+func BenchmarkLargeTree(b *testing.B) {
+	f := startFixture(b, client.FileSystemOptions{})
+	shots, count := f.createShots(nil, *fileCount)
+	f.printMemory("RSS", count)
+	f.measureTreeCommands(count, "/tree")
+
+	// Replacing every second file leaves each page of inodes half empty, and so is worse than a whole directory.
+	f.measureAction("churn: unlink and create every second file", count/2, func() {
+		f.runTasks(32, len(shots), func(index int) error {
+			var replaced []string
+			for frame, name := range generateNames(index, shots[index].frameCount) {
+				if frame%2 == 0 {
+					replaced = append(replaced, name)
+				}
+			}
+			return errors.Join(errors.Join(f.fileSystem.UnlinkBatch(f.ctx, shots[index].inode, replaced)...),
+				f.createFiles(shots[index].inode, generateNames(-1-index, len(replaced))))
+		})
+	})
+	f.printMemory("RSS after churn", count)
+
+	_, count = f.createShots(shots, *fileCount*3/2)
+	for _, name := range []string{"server-1", "server-2", "server-3"} {
+		f.measureRestart(name, count)
+	}
+	f.printMemory("RSS after the restarts", count)
+	f.measureRemoval(count, "/tree")
+}
+
+// measureRestart prints the time from SIGKILL until the new process has loaded every replica and is ready.
+func (f *fixture) measureRestart(name string, count int) {
+	node, err := f.GetNode(name)
+	require.NoError(f.b, err)
+	start := time.Now()
+	require.NoError(f.b, f.Restart(name))
+	harness.WaitUntil(f.b, name+" is ready", func() bool {
+		response, err := http.Get("http://" + node.HTTPAddress + "/readyz")
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	})
+	fmt.Printf("%-44s %9d %8.2f\n", "restart of "+name, count, time.Since(start).Seconds())
+	f.RequireReady()
+}
+
+// BenchmarkImport imports a real tree, and runs the tree commands on it.
+func BenchmarkImport(b *testing.B) {
+	f := startFixture(b, client.FileSystemOptions{})
+	count := -1 // The start is not an entry.
+	require.NoError(b, filepath.WalkDir(*importDirectory, func(_ string, _ fs.DirEntry, err error) error { count++; return err }))
+	f.measureCommand(count, 0, "import", *importDirectory, fileSystemName+":/copy")
+	f.measureTreeCommands(count, "/copy")
+	f.measureRemoval(count, "/copy")
+}
