@@ -181,18 +181,3 @@ func (o *operation) addRemoteAttributes(page *Page) error {
 	page.Entries = slices.DeleteFunc(page.Entries, func(entry DirEntry) bool { return !entry.HasAttributes })
 	return firstError
 }
-
-// fetchAttributes fills in the attributes of entries with pipelined requests, and reports each failure.
-func (o *operation) fetchAttributes(entries []*DirEntry, handleError func(index int, err error)) {
-	o.runPipeline(len(entries), func(index int, x *exchange) error {
-		x.setRead(pb.ReadKind_READ_KIND_GET_ATTRIBUTES, entries[index].Inode, "")
-		return nil
-	}, func(index int, x *exchange, err error) {
-		if err == nil && entries[index].Attributes.Decode(x.response.Attributes) != nil {
-			err = errMalformedResponse
-		}
-		if entries[index].HasAttributes = err == nil; err != nil {
-			handleError(index, err)
-		}
-	})
-}

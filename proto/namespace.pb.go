@@ -216,33 +216,38 @@ const (
 	ReadKind_READ_KIND_GET_LAYOUT ReadKind = 8
 	// inode (the number to start at), limit. Returns this partition's deleted inodes with a layout, and has_more.
 	ReadKind_READ_KIND_LIST_DELETED ReadKind = 9
+	// inode (any number of the partition), inodes. Returns a list of their attributes in value. An element is
+	// empty if its inode is absent, in another partition or about to change.
+	ReadKind_READ_KIND_GET_MANY_ATTRIBUTES ReadKind = 10
 )
 
 // Enum value maps for ReadKind.
 var (
 	ReadKind_name = map[int32]string{
-		0: "READ_KIND_UNSPECIFIED",
-		1: "READ_KIND_LOOKUP",
-		2: "READ_KIND_GET_ATTRIBUTES",
-		3: "READ_KIND_LIST",
-		4: "READ_KIND_LIST_NAMES",
-		5: "READ_KIND_READ_LINK",
-		6: "READ_KIND_GET_XATTR",
-		7: "READ_KIND_LIST_XATTRS",
-		8: "READ_KIND_GET_LAYOUT",
-		9: "READ_KIND_LIST_DELETED",
+		0:  "READ_KIND_UNSPECIFIED",
+		1:  "READ_KIND_LOOKUP",
+		2:  "READ_KIND_GET_ATTRIBUTES",
+		3:  "READ_KIND_LIST",
+		4:  "READ_KIND_LIST_NAMES",
+		5:  "READ_KIND_READ_LINK",
+		6:  "READ_KIND_GET_XATTR",
+		7:  "READ_KIND_LIST_XATTRS",
+		8:  "READ_KIND_GET_LAYOUT",
+		9:  "READ_KIND_LIST_DELETED",
+		10: "READ_KIND_GET_MANY_ATTRIBUTES",
 	}
 	ReadKind_value = map[string]int32{
-		"READ_KIND_UNSPECIFIED":    0,
-		"READ_KIND_LOOKUP":         1,
-		"READ_KIND_GET_ATTRIBUTES": 2,
-		"READ_KIND_LIST":           3,
-		"READ_KIND_LIST_NAMES":     4,
-		"READ_KIND_READ_LINK":      5,
-		"READ_KIND_GET_XATTR":      6,
-		"READ_KIND_LIST_XATTRS":    7,
-		"READ_KIND_GET_LAYOUT":     8,
-		"READ_KIND_LIST_DELETED":   9,
+		"READ_KIND_UNSPECIFIED":         0,
+		"READ_KIND_LOOKUP":              1,
+		"READ_KIND_GET_ATTRIBUTES":      2,
+		"READ_KIND_LIST":                3,
+		"READ_KIND_LIST_NAMES":          4,
+		"READ_KIND_READ_LINK":           5,
+		"READ_KIND_GET_XATTR":           6,
+		"READ_KIND_LIST_XATTRS":         7,
+		"READ_KIND_GET_LAYOUT":          8,
+		"READ_KIND_LIST_DELETED":        9,
+		"READ_KIND_GET_MANY_ATTRIBUTES": 10,
 	}
 )
 
@@ -576,9 +581,10 @@ type Read struct {
 	Kind  ReadKind               `protobuf:"varint,1,opt,name=kind,proto3,enum=rangefs.ReadKind" json:"kind,omitempty"`
 	Inode uint64                 `protobuf:"varint,2,opt,name=inode,proto3" json:"inode,omitempty"`
 	// Components separated by single slashes.
-	Path          []byte `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
-	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
-	RequestGrants bool   `protobuf:"varint,5,opt,name=request_grants,json=requestGrants,proto3" json:"request_grants,omitempty"`
+	Path          []byte   `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	Limit         uint32   `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	RequestGrants bool     `protobuf:"varint,5,opt,name=request_grants,json=requestGrants,proto3" json:"request_grants,omitempty"`
+	Inodes        []uint64 `protobuf:"fixed64,6,rep,packed,name=inodes,proto3" json:"inodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -646,6 +652,13 @@ func (x *Read) GetRequestGrants() bool {
 		return x.RequestGrants
 	}
 	return false
+}
+
+func (x *Read) GetInodes() []uint64 {
+	if x != nil {
+		return x.Inodes
+	}
+	return nil
 }
 
 type DeletedInode struct {
@@ -734,13 +747,14 @@ const file_namespace_proto_rawDesc = "" +
 	"accessTime\x12\x1f\n" +
 	"\vmodify_time\x18\a \x01(\x10R\n" +
 	"modifyTime\x12\x16\n" +
-	"\x06layout\x18\b \x01(\fR\x06layout\"\x94\x01\n" +
+	"\x06layout\x18\b \x01(\fR\x06layout\"\xac\x01\n" +
 	"\x04Read\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.rangefs.ReadKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\fR\x04path\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12%\n" +
-	"\x0erequest_grants\x18\x05 \x01(\bR\rrequestGrants\"<\n" +
+	"\x0erequest_grants\x18\x05 \x01(\bR\rrequestGrants\x12\x16\n" +
+	"\x06inodes\x18\x06 \x03(\x06R\x06inodes\"<\n" +
 	"\fDeletedInode\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\fR\x06layout*\xf8\x02\n" +
@@ -770,7 +784,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\x1fATTRIBUTE_FIELD_MODIFY_TIME_NOW\x10\x80\x01\x12\x1b\n" +
 	"\x16ATTRIBUTE_FIELD_LAYOUT\x10\x80\x02\x12#\n" +
 	"\x1eATTRIBUTE_FIELD_OPEN_FOR_WRITE\x10\x80\x04\x12\x1e\n" +
-	"\x19ATTRIBUTE_FIELD_GROW_ONLY\x10\x80\b*\x8a\x02\n" +
+	"\x19ATTRIBUTE_FIELD_GROW_ONLY\x10\x80\b*\xad\x02\n" +
 	"\bReadKind\x12\x19\n" +
 	"\x15READ_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10READ_KIND_LOOKUP\x10\x01\x12\x1c\n" +
@@ -781,7 +795,9 @@ const file_namespace_proto_rawDesc = "" +
 	"\x13READ_KIND_GET_XATTR\x10\x06\x12\x19\n" +
 	"\x15READ_KIND_LIST_XATTRS\x10\a\x12\x18\n" +
 	"\x14READ_KIND_GET_LAYOUT\x10\b\x12\x1a\n" +
-	"\x16READ_KIND_LIST_DELETED\x10\tB0Z.github.com/mulberry-render-works/rangefs/protob\x06proto3"
+	"\x16READ_KIND_LIST_DELETED\x10\t\x12!\n" +
+	"\x1dREAD_KIND_GET_MANY_ATTRIBUTES\x10\n" +
+	"B0Z.github.com/mulberry-render-works/rangefs/protob\x06proto3"
 
 var (
 	file_namespace_proto_rawDescOnce sync.Once

@@ -125,6 +125,11 @@ func (m *Read) CloneVT() *Read {
 		copy(tmpBytes, rhs)
 		r.Path = tmpBytes
 	}
+	if rhs := m.Inodes; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Inodes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -301,6 +306,15 @@ func (this *Read) EqualVT(that *Read) bool {
 	}
 	if this.RequestGrants != that.RequestGrants {
 		return false
+	}
+	if len(this.Inodes) != len(that.Inodes) {
+		return false
+	}
+	for i, vx := range this.Inodes {
+		vy := that.Inodes[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -608,6 +622,15 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Inodes) > 0 {
+		for iNdEx := len(m.Inodes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Inodes[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Inodes)*8))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.RequestGrants {
 		i--
 		if m.RequestGrants {
@@ -817,6 +840,9 @@ func (m *Read) SizeVT() (n int) {
 	}
 	if m.RequestGrants {
 		n += 2
+	}
+	if len(m.Inodes) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Inodes)*8)) + len(m.Inodes)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1717,6 +1743,58 @@ func (m *Read) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.RequestGrants = bool(v != 0)
+		case 6:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Inodes = append(m.Inodes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Inodes) == 0 {
+					m.Inodes = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Inodes = append(m.Inodes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inodes", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

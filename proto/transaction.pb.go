@@ -293,7 +293,8 @@ func (x *TransactionID) GetCounter() uint64 {
 	return 0
 }
 
-// Prepare asks a participant to check and lock its steps. Returns intent_index, and inode if it allocated one.
+// Prepare asks a participant to check and lock its steps. Returns intent_index, and inode if it allocated
+// any: the new inodes have consecutive numbers from that one on, in the order of their steps.
 type Prepare struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    *TransactionID         `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -689,12 +690,14 @@ type Decision struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    *TransactionID         `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The coordinator's own steps.
-	Steps         []*Step        `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
-	Participants  []*Participant `protobuf:"bytes,3,rep,name=participants,proto3" json:"participants,omitempty"`
-	Result        *Result        `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
-	Time          int64          `protobuf:"fixed64,5,opt,name=time,proto3" json:"time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Steps        []*Step        `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"`
+	Participants []*Participant `protobuf:"bytes,3,rep,name=participants,proto3" json:"participants,omitempty"`
+	Result       *Result        `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
+	Time         int64          `protobuf:"fixed64,5,opt,name=time,proto3" json:"time,omitempty"`
+	// The mutations that share the transaction with that of the command's session.
+	BatchedResults []*BatchedResult `protobuf:"bytes,6,rep,name=batched_results,json=batchedResults,proto3" json:"batched_results,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Decision) Reset() {
@@ -762,6 +765,66 @@ func (x *Decision) GetTime() int64 {
 	return 0
 }
 
+func (x *Decision) GetBatchedResults() []*BatchedResult {
+	if x != nil {
+		return x.BatchedResults
+	}
+	return nil
+}
+
+// BatchedResult is the outcome of one more mutation of a transaction.
+type BatchedResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Session       *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
+	Result        *Result                `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchedResult) Reset() {
+	*x = BatchedResult{}
+	mi := &file_transaction_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchedResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchedResult) ProtoMessage() {}
+
+func (x *BatchedResult) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchedResult.ProtoReflect.Descriptor instead.
+func (*BatchedResult) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *BatchedResult) GetSession() *Session {
+	if x != nil {
+		return x.Session
+	}
+	return nil
+}
+
+func (x *BatchedResult) GetResult() *Result {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
 // Revoked states that the leader of a term has revoked these keys and blocks new grants of them.
 type Revoked struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -773,7 +836,7 @@ type Revoked struct {
 
 func (x *Revoked) Reset() {
 	*x = Revoked{}
-	mi := &file_transaction_proto_msgTypes[9]
+	mi := &file_transaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +848,7 @@ func (x *Revoked) String() string {
 func (*Revoked) ProtoMessage() {}
 
 func (x *Revoked) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[9]
+	mi := &file_transaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +861,7 @@ func (x *Revoked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoked.ProtoReflect.Descriptor instead.
 func (*Revoked) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{9}
+	return file_transaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Revoked) GetTerm() uint64 {
@@ -869,13 +932,17 @@ const file_transaction_proto_rawDesc = "" +
 	"attributes\x18\x03 \x01(\fR\n" +
 	"attributes\x12\x1f\n" +
 	"\vis_indirect\x18\x04 \x01(\bR\n" +
-	"isIndirect\"\xce\x01\n" +
+	"isIndirect\"\x8f\x02\n" +
 	"\bDecision\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.rangefs.TransactionIDR\x02id\x12#\n" +
 	"\x05steps\x18\x02 \x03(\v2\r.rangefs.StepR\x05steps\x128\n" +
 	"\fparticipants\x18\x03 \x03(\v2\x14.rangefs.ParticipantR\fparticipants\x12'\n" +
 	"\x06result\x18\x04 \x01(\v2\x0f.rangefs.ResultR\x06result\x12\x12\n" +
-	"\x04time\x18\x05 \x01(\x10R\x04time\"D\n" +
+	"\x04time\x18\x05 \x01(\x10R\x04time\x12?\n" +
+	"\x0fbatched_results\x18\x06 \x03(\v2\x16.rangefs.BatchedResultR\x0ebatchedResults\"d\n" +
+	"\rBatchedResult\x12*\n" +
+	"\asession\x18\x01 \x01(\v2\x10.rangefs.SessionR\asession\x12'\n" +
+	"\x06result\x18\x02 \x01(\v2\x0f.rangefs.ResultR\x06result\"D\n" +
 	"\aRevoked\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12%\n" +
 	"\x04keys\x18\x02 \x03(\v2\x11.rangefs.LeaseKeyR\x04keys*\xda\x02\n" +
@@ -907,7 +974,7 @@ func file_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_transaction_proto_goTypes = []any{
 	(StepKind)(0),              // 0: rangefs.StepKind
 	(*Step)(nil),               // 1: rangefs.Step
@@ -919,8 +986,9 @@ var file_transaction_proto_goTypes = []any{
 	(*Session)(nil),            // 7: rangefs.Session
 	(*Result)(nil),             // 8: rangefs.Result
 	(*Decision)(nil),           // 9: rangefs.Decision
-	(*Revoked)(nil),            // 10: rangefs.Revoked
-	(*LeaseKey)(nil),           // 11: rangefs.LeaseKey
+	(*BatchedResult)(nil),      // 10: rangefs.BatchedResult
+	(*Revoked)(nil),            // 11: rangefs.Revoked
+	(*LeaseKey)(nil),           // 12: rangefs.LeaseKey
 }
 var file_transaction_proto_depIdxs = []int32{
 	0,  // 0: rangefs.Step.kind:type_name -> rangefs.StepKind
@@ -930,17 +998,20 @@ var file_transaction_proto_depIdxs = []int32{
 	3,  // 4: rangefs.TransactionRequest.prepare:type_name -> rangefs.Prepare
 	4,  // 5: rangefs.TransactionRequest.resolve:type_name -> rangefs.Resolve
 	2,  // 6: rangefs.TransactionRequest.query:type_name -> rangefs.TransactionID
-	11, // 7: rangefs.TransactionRequest.fetch:type_name -> rangefs.LeaseKey
+	12, // 7: rangefs.TransactionRequest.fetch:type_name -> rangefs.LeaseKey
 	2,  // 8: rangefs.Decision.id:type_name -> rangefs.TransactionID
 	1,  // 9: rangefs.Decision.steps:type_name -> rangefs.Step
 	5,  // 10: rangefs.Decision.participants:type_name -> rangefs.Participant
 	8,  // 11: rangefs.Decision.result:type_name -> rangefs.Result
-	11, // 12: rangefs.Revoked.keys:type_name -> rangefs.LeaseKey
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 12: rangefs.Decision.batched_results:type_name -> rangefs.BatchedResult
+	7,  // 13: rangefs.BatchedResult.session:type_name -> rangefs.Session
+	8,  // 14: rangefs.BatchedResult.result:type_name -> rangefs.Result
+	12, // 15: rangefs.Revoked.keys:type_name -> rangefs.LeaseKey
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_transaction_proto_init() }
@@ -955,7 +1026,7 @@ func file_transaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_transaction_proto_rawDesc), len(file_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,6 +30,15 @@ func FuzzAttributes(f *testing.F) {
 	})
 }
 
+func FuzzCutAttributes(f *testing.F) {
+	f.Add(AppendAttributes(AppendAttributes(nil, []byte("attributes")), nil))
+	f.Fuzz(func(t *testing.T, list []byte) {
+		if attributes, rest, err := CutAttributes(list); err == nil {
+			require.Equal(t, list, append(AppendAttributes(nil, attributes), rest...))
+		}
+	})
+}
+
 func FuzzListingEntry(f *testing.F) {
 	f.Add(AppendListingEntry(nil, make([]byte, MaxNameLength), Reference{MaxNumber, TypeSocket}.Append(nil), []byte("attributes")))
 	f.Fuzz(func(t *testing.T, listing []byte) {

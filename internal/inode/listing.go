@@ -38,8 +38,7 @@ type ListingEntry struct {
 // AppendListingEntry appends one entry to a listing, from an encoded Reference and encoded Attributes.
 func AppendListingEntry(listing, name, reference, attributes []byte) []byte {
 	listing = append(append(listing, byte(len(name))), name...)
-	listing = append(listing, reference...)
-	return append(append(listing, byte(len(attributes))), attributes...)
+	return AppendAttributes(append(listing, reference...), attributes)
 }
 
 // Decode reads the first entry of listing and returns the remaining entries.
@@ -52,4 +51,18 @@ func (e *ListingEntry) Decode(listing []byte) (rest []byte, err error) {
 		return nil, ErrMalformed
 	}
 	return fields.rest, nil
+}
+
+// AppendAttributes appends encoded Attributes, which may be empty, to a list of them.
+func AppendAttributes(list, attributes []byte) []byte {
+	return append(append(list, byte(len(attributes))), attributes...)
+}
+
+// CutAttributes returns the first element of a list that AppendAttributes built, and the remaining elements.
+func CutAttributes(list []byte) (attributes, rest []byte, err error) {
+	fields := fieldReader{rest: list}
+	if attributes = fields.readBytes(); fields.failed {
+		return nil, nil, ErrMalformed
+	}
+	return attributes, fields.rest, nil
 }

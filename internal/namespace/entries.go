@@ -47,15 +47,19 @@ func (p *Planner) findVacantEntry() (entry, syscall.Errno) {
 		checkPermission(&vacant.parent, p.operation.Caller, inode.PermissionWrite))
 }
 
-// checkRemoval returns the inode of an existing entry, if the caller may remove it or replace it.
-func (p *Planner) checkRemoval(removed *entry, expectDirectory bool) (inode.Attributes, syscall.Errno) {
-	caller := p.operation.Caller
-	attributes, found := p.view.GetInode(removed.target.Number)
-	isSticky := removed.parent.Mode&syscall.S_ISVTX != 0
+// checkRemoval tests whether the caller may remove or replace an existing entry, and returns its attributes if
+// it is a directory. The inode of a file, which may be in another partition, exists as long as its dentry
+// does, so it is read only for its owner.
+func (p *Planner) checkRemoval(removed *entry, expectDirectory bool) (attributes inode.Attributes, errno syscall.Errno) {
+	caller, found := p.operation.Caller, true
+	requiresOwner := removed.parent.Mode&syscall.S_ISVTX != 0 && !isOwnerOrRoot(caller, &removed.parent)
+	if requiresOwner || removed.isDirectory() {
+		attributes, found = p.view.GetInode(removed.target.Number)
+	}
 	return attributes, getFirstErrno(
 		errnoUnless(found, syscall.ENOENT),
 		checkPermission(&removed.parent, caller, inode.PermissionWrite),
-		errnoUnless(!isSticky || isOwnerOrRoot(caller, &attributes) || isOwnerOrRoot(caller, &removed.parent), syscall.EPERM),
+		errnoUnless(!requiresOwner || isOwnerOrRoot(caller, &attributes), syscall.EPERM),
 		errnoUnless(removed.isDirectory() || !expectDirectory, syscall.ENOTDIR),
 		errnoUnless(expectDirectory || !removed.isDirectory(), syscall.EISDIR))
 }

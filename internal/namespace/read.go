@@ -30,6 +30,8 @@ func (t *Tables) Read(view ReadView, caller *pb.Credentials, read *pb.Read, resp
 	case pb.ReadKind_READ_KIND_GET_ATTRIBUTES:
 		response.Inode, response.Attributes = read.Inode, view.AppendAttributes(response.Attributes, read.Inode)
 		errno = errnoUnless(len(response.Attributes) > 0, syscall.ESTALE)
+	case pb.ReadKind_READ_KIND_GET_MANY_ATTRIBUTES:
+		errno = t.getManyAttributes(view, read.Inodes, response)
 	case pb.ReadKind_READ_KIND_LIST, pb.ReadKind_READ_KIND_LIST_NAMES:
 		errno = t.list(view, caller, read, response)
 	case pb.ReadKind_READ_KIND_LIST_DELETED:
@@ -121,13 +123,33 @@ func (t *Tables) list(view ReadView, caller *pb.Credentials, read *pb.Read, resp
 		}
 		remaining--
 		var attributes []byte
-		if number := inode.DecodeReference(dentries.Value()).Number; includeAttributes && view.IsSettled(number) {
-			key := encodeNumber(number)
-			if inodes.Seek(t.trees[tableInodes], key[:]); isAtPrefix(&inodes, key[:]) {
-				attributes = inodes.Value()
-			}
+		if includeAttributes {
+			attributes = t.findSettledInode(view, &inodes, inode.DecodeReference(dentries.Value()).Number)
 		}
 		response.Value = inode.AppendListingEntry(response.Value, dentries.Key()[numberSize:], dentries.Value(), attributes)
+	}
+	return 0
+}
+
+// findSettledInode returns the encoded attributes of an inode, or nil if it is absent, remote or about to change.
+func (t *Tables) findSettledInode(view ReadView, cursor *btree.Cursor, number uint64) []byte {
+	if !view.IsSettled(number) {
+		return nil
+	}
+	key := encodeNumber(number)
+	if cursor.Seek(t.trees[tableInodes], key[:]); !isAtPrefix(cursor, key[:]) {
+		return nil
+	}
+	return cursor.Value()
+}
+
+func (t *Tables) getManyAttributes(view ReadView, numbers []uint64, response *pb.Response) syscall.Errno {
+	if len(numbers) > inode.MaxListingEntries {
+		return syscall.E2BIG
+	}
+	var cursor btree.Cursor
+	for _, number := range numbers {
+		response.Value = inode.AppendAttributes(response.Value, t.findSettledInode(view, &cursor, number))
 	}
 	return 0
 }

@@ -155,7 +155,9 @@ func (a *Applier) executeMutation(p *Partition, entry Entry) Outcome {
 	if a.view.Disposition != Done {
 		return Outcome{Disposition: a.view.Disposition}
 	}
-	if outcome := p.checkSteps(entry, planner.Steps, a.command.Revoked); outcome.Disposition != Done {
+	if outcome := p.checkSteps(entry, planner.Steps, a.command.Revoked); outcome.Disposition == Redirect {
+		return Outcome{Disposition: NeedsTransaction}
+	} else if outcome.Disposition != Done {
 		return outcome
 	}
 	if namespace.FindCreation(planner.Steps) != nil {

@@ -1,6 +1,10 @@
 package partition
 
-import pb "github.com/mulberry-render-works/rangefs/proto"
+import (
+	"slices"
+
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
 
 // lockMode is a set of ways in which intents hold an inode or a dentry.
 type lockMode uint8
@@ -83,6 +87,22 @@ func (t *lockTable) adjust(steps []*pb.Step, delta int32) {
 		t.adjustKey(lockKey{inode: step.Inode}, rule.inodeHolds, delta)
 		t.adjustKey(lockKey{step.Inode, string(step.Name)}, rule.dentryHolds, delta)
 	}
+}
+
+// LockSet finds conflicts among the plans of one batch. The zero value is empty.
+type LockSet struct{ table lockTable }
+
+// TryAcquire adds the locks of a plan, unless it conflicts with one that was added before.
+func (s *LockSet) TryAcquire(localSteps, remoteSteps []*pb.Step) bool {
+	if len(remoteSteps) == 1 && remoteSteps[0].Kind == pb.StepKind_STEP_KIND_CREATE_INODE {
+		remoteSteps = nil // The new inode has no number yet, and no other plan can name it.
+	}
+	if slices.ContainsFunc(localSteps, s.table.conflictsWith) || slices.ContainsFunc(remoteSteps, s.table.conflictsWith) {
+		return false
+	}
+	s.table.adjust(localSteps, 1)
+	s.table.adjust(remoteSteps, 1)
+	return true
 }
 
 func (t *lockTable) adjustKey(key lockKey, modes lockMode, delta int32) {

@@ -347,3 +347,38 @@ func FuzzCheckpoint(f *testing.F) {
 		}
 	})
 }
+
+func TestBatchedDecisionStoresEveryResultOrNone(t *testing.T) {
+	f := newFixture(t, 100, 0)
+	newDecision := func(counter uint64, name string, first, second *pb.Session) *pb.PartitionCommand {
+		return &pb.PartitionCommand{Session: first, Decision: &pb.Decision{
+			Id:             &pb.TransactionID{Coordinator: 1, Term: f.entry.Term, Counter: counter},
+			Steps:          []*pb.Step{{Kind: pb.StepKind_STEP_KIND_SET_DENTRY, Inode: inode.Root, Name: []byte(name), Child: 5000, Type: uint32(inode.TypeFile)}},
+			BatchedResults: []*pb.BatchedResult{{Session: second, Result: &pb.Result{Errno: uint32(syscall.EROFS)}}},
+		}}
+	}
+	first, second, third := f.newSession(), f.newSession(), f.newSession()
+	require.True(t, f.apply(newDecision(1, "committed", first, second)).IsCommitted)
+	outcome, isAnswered := f.partition.CheckSession(second)
+	require.True(t, isAnswered)
+	require.Equal(t, syscall.EROFS, outcome.Result.Errno)
+
+	require.Equal(t, Outdated, f.apply(newDecision(2, "repeated", third, second)).Disposition)
+	require.Zero(t, f.lookup("repeated"))
+	_, isAnswered = f.partition.CheckSession(third)
+	require.False(t, isAnswered)
+}
+
+func TestPrepareAllocatesAllInodesOrNone(t *testing.T) {
+	f := newFixture(t, 5, 0)
+	prepare := func(counter uint64, inodeCount int) Outcome {
+		request := &pb.Prepare{Id: &pb.TransactionID{Coordinator: 9, Term: 1, Counter: counter}}
+		for range inodeCount {
+			request.Steps = append(request.Steps, &pb.Step{Kind: pb.StepKind_STEP_KIND_CREATE_INODE})
+		}
+		return f.apply(&pb.PartitionCommand{Prepare: request})
+	}
+	require.EqualValues(t, 2, prepare(1, 2).Result.Inode)
+	require.Equal(t, NotOpen, prepare(2, 2).Disposition)
+	require.EqualValues(t, 4, prepare(3, 1).Result.Inode)
+}

@@ -51,16 +51,31 @@ func (p *Partition) applyPrepare(entry Entry, command *pb.PartitionCommand) Outc
 		if outcome := p.checkSteps(entry, prepare.Steps, command.Revoked); outcome.Disposition != Done {
 			return outcome
 		}
-		if namespace.FindCreation(prepare.Steps) != nil {
-			if !p.HasNumbers() || p.GetState() != pb.PartitionState_PARTITION_STATE_OPEN && !prepare.ExceedSizeLimit {
-				return Outcome{Disposition: NotOpen}
-			}
-			namespace.SetNewInode(prepare.Steps, p.allocateInode())
+		if !p.allocateInodes(prepare) {
+			return Outcome{Disposition: NotOpen}
 		}
 		intent = &pb.Intent{Prepare: prepare, Index: entry.Index}
 		p.addIntent(intent)
 	}
 	return Outcome{IntentIndex: intent.Index, Result: namespace.Result{Inode: namespace.FindCreation(intent.Prepare.Steps).GetInode()}}
+}
+
+// allocateInodes numbers the new inodes of a prepare consecutively, unless the partition does not take them all.
+func (p *Partition) allocateInodes(prepare *pb.Prepare) bool {
+	var creations []*pb.Step
+	for _, step := range prepare.Steps {
+		if step.Kind == pb.StepKind_STEP_KIND_CREATE_INODE {
+			creations = append(creations, step)
+		}
+	}
+	isOpen := p.GetState() == pb.PartitionState_PARTITION_STATE_OPEN || prepare.ExceedSizeLimit
+	if len(creations) > 0 && (!isOpen || p.nextInode+uint64(len(creations)) > p.assignment.GetAllocationLimit()) {
+		return false
+	}
+	for _, step := range creations {
+		step.Inode = p.allocateInode()
+	}
+	return true
 }
 
 func (p *Partition) addIntent(intent *pb.Intent) {
@@ -92,6 +107,15 @@ func (p *Partition) applyDecision(entry Entry, command *pb.PartitionCommand) (Ou
 	if outcome, isAnswered := p.CheckSession(command.Session); isAnswered {
 		return outcome, nil
 	}
+	batchedResults := make([]namespace.Result, len(decision.BatchedResults))
+	for index, batched := range decision.BatchedResults {
+		if batchedResults[index], err = namespace.DecodeResult(batched.Result); err != nil || batched.Session == nil {
+			return Outcome{}, fmt.Errorf("batched result %d of a decision in entry %d is malformed", index, entry.Index)
+		}
+		if _, isAnswered := p.CheckSession(batched.Session); isAnswered {
+			return Outcome{Disposition: Outdated}, nil
+		}
+	}
 	// The leader of a later term may already have told a participant that the transaction aborted.
 	if decision.Id.GetTerm() != entry.Term {
 		return Outcome{Disposition: Outdated}, nil
@@ -101,6 +125,9 @@ func (p *Partition) applyDecision(entry Entry, command *pb.PartitionCommand) (Ou
 	}
 	p.applySteps(entry.Index, decision.Steps, decision.Time)
 	p.sessions.storeResult(command.Session, entry.Index, &result)
+	for index, batched := range decision.BatchedResults {
+		p.sessions.storeResult(batched.Session, entry.Index, &batchedResults[index])
+	}
 	putInMap(&p.decisions, GetTransactionKey(decision.Id), decision.Participants)
 	return Outcome{Result: result, IsCommitted: true}, nil
 }

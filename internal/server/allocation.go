@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/agent"
+	"github.com/mulberry-render-works/rangefs/internal/inode"
+	"github.com/mulberry-render-works/rangefs/internal/partition"
 	"github.com/mulberry-render-works/rangefs/internal/transaction"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -33,6 +35,28 @@ const (
 )
 
 var errNoInodeNumbers = fmt.Errorf("%w: no reachable partition has an unused inode number", transaction.ErrRetry)
+
+// maxTargetLookups is the number of consecutive local inodes after which isTargetRemote stops looking.
+const maxTargetLookups = 256
+
+// isTargetRemote predicts whether a mutation names an inode of another partition. Most partitions have none but
+// directories, so it looks up the name only after a recent mutation has met one.
+func (r *replica) isTargetRemote(mutation *pb.Mutation) (isRemote bool) {
+	if r.targetLookupBudget.Load() <= 0 || len(mutation.Name) > inode.MaxNameLength {
+		return false
+	}
+	r.Inspect(func(state *partition.Partition) {
+		view := state.NewView()
+		number := view.GetDentry(mutation.Inode, mutation.Name).Number
+		isRemote = number != 0 && !state.Owns(number)
+	})
+	if isRemote {
+		r.targetLookupBudget.Store(maxTargetLookups)
+	} else {
+		r.targetLookupBudget.Add(-1)
+	}
+	return isRemote
+}
 
 // candidate is what a server has recently learned about a partition as the home of new inodes.
 type candidate struct {
@@ -109,18 +133,18 @@ func (f *fileSystem) ChoosePartition(_ context.Context, request transaction.Plac
 // chooseOpenPartition returns an open partition, or zero.
 func (f *fileSystem) chooseOpenPartition(request transaction.PlacementRequest, now time.Duration) uint64 {
 	open := f.routes.GetOpenPartitions()
-	isUsable := func(partition agent.OpenPartition) bool {
-		if partition.ID == request.PartitionID {
+	isUsable := func(entry agent.OpenPartition) bool {
+		if entry.ID == request.PartitionID {
 			return request.State == pb.PartitionState_PARTITION_STATE_OPEN
 		}
-		return f.candidates.byID[partition.ID].closedUntil <= now
+		return f.candidates.byID[entry.ID].closedUntil <= now
 	}
 	// findUsable returns the first usable partition at or after a position in the list.
 	findUsable := func(position uint64) agent.OpenPartition {
 		for offset := range uint64(len(open)) {
-			if partition := open[(position+offset)%uint64(len(open))]; isUsable(partition) {
-				partition.Load += f.candidates.byID[partition.ID].getAddedLoad(now)
-				return partition
+			if entry := open[(position+offset)%uint64(len(open))]; isUsable(entry) {
+				entry.Load += f.candidates.byID[entry.ID].getAddedLoad(now)
+				return entry
 			}
 		}
 		return agent.OpenPartition{}
@@ -137,7 +161,7 @@ func (f *fileSystem) chooseOpenPartition(request transaction.PlacementRequest, n
 		chosen, other = other, chosen
 	}
 	if f.server.config.KeepDirectoriesWithParent && request.SiblingCount < maxKeptSiblings {
-		if index := slices.IndexFunc(open, func(partition agent.OpenPartition) bool { return partition.ID == request.PartitionID }); index >= 0 {
+		if index := slices.IndexFunc(open, func(entry agent.OpenPartition) bool { return entry.ID == request.PartitionID }); index >= 0 {
 			if own := findUsable(uint64(index)); own.ID == request.PartitionID && own.Load <= maxKeptLoadRatio*other.Load+maxKeptSiblings*directoryLoad {
 				chosen = own
 			}

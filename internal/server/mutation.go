@@ -9,6 +9,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/namespace"
 	"github.com/mulberry-render-works/rangefs/internal/partition"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	"github.com/mulberry-render-works/rangefs/internal/transaction"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -48,13 +49,18 @@ func (s *server) handleMutation(conn *rpc.ServerConn, requestID uint64, payload 
 		e.refuse(pb.Status_STATUS_SESSION_EXPIRED, "")
 		return
 	}
-	if e.needsPlan() {
-		e.executeWithDriver()
-		return
-	}
 	proposal := s.proposals.get()
 	proposal.exchange = e
 	e.initializeCommand(&proposal.command)
+	if e.needsPlan() {
+		switch e.replica.driver.Submit(s.tasks.ctx, &proposal.command, proposal) {
+		case transaction.Queued:
+			return
+		case transaction.Individual:
+			proposal.finish().executeWithDriver()
+			return
+		}
+	}
 	size := proposal.command.SizeVT()
 	proposal.encoded = slices.Grow(proposal.encoded[:0], size)[:size]
 	if _, err := proposal.command.MarshalToSizedBufferVT(proposal.encoded); err != nil {
@@ -77,7 +83,9 @@ func (e *exchange) needsPlan() bool {
 	case pb.MutationKind_MUTATION_KIND_RMDIR:
 		return true
 	case pb.MutationKind_MUTATION_KIND_RENAME:
-		return mutation.NewParent != mutation.Inode && !e.replica.owns(mutation.NewParent)
+		return mutation.NewParent != mutation.Inode && !e.replica.owns(mutation.NewParent) || e.replica.isTargetRemote(mutation)
+	case pb.MutationKind_MUTATION_KIND_UNLINK:
+		return e.replica.isTargetRemote(mutation)
 	case pb.MutationKind_MUTATION_KIND_LINK:
 		return !e.replica.owns(mutation.TargetInode)
 	default:
@@ -138,7 +146,10 @@ func (s *server) completeProposals(proposals []multiraft.Proposal, outcomes []pa
 		case *mutationProposal:
 			e := proposal.finish()
 			switch outcome.Disposition {
-			case partition.Locked, partition.NeedsTransaction, partition.NeedsRevocation:
+			case partition.NeedsTransaction:
+				e.replica.targetLookupBudget.Store(maxTargetLookups)
+				fallthrough
+			case partition.Locked, partition.NeedsRevocation:
 				e.executeWithDriver()
 				continue
 			}

@@ -40,6 +40,8 @@ type replica struct {
 	isAgingSessions  atomic.Bool
 	sessionWatermark atomic.Uint64
 	requestCount     atomic.Uint64
+	// targetLookupBudget is the number of mutations for which isTargetRemote still looks up the name.
+	targetLookupBudget atomic.Int32
 }
 
 func (s *server) newReplica(group *multiraft.Group, descriptor *pb.GroupDescriptor) multiraft.StateMachine {
@@ -171,12 +173,18 @@ func (r *replica) Inspect(read func(*partition.Partition)) {
 // WaitReadBarrier implements transaction.Replica.
 func (r *replica) WaitReadBarrier(ctx context.Context) error { return r.group.WaitReadBarrier(ctx) }
 
+// GetAppliedIndex implements transaction.Replica.
+func (r *replica) GetAppliedIndex() uint64 { return r.appliedIndex.Load() }
+
 // WaitForUnlock implements transaction.Replica.
-func (r *replica) WaitForUnlock(ctx context.Context, number uint64) error {
+func (r *replica) WaitForUnlock(ctx context.Context, number, appliedIndex uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, unlockPollInterval)
 	defer cancel()
 	changed := r.contention.enter(number)
 	defer r.contention.leave(number)
+	if r.appliedIndex.Load() != appliedIndex {
+		return nil
+	}
 	return waitForSignal(ctx, changed)
 }
 
@@ -191,6 +199,11 @@ func (r *replica) Commit(command *pb.PartitionCommand) (partition.Outcome, error
 	r.group.Propose(proposal)
 	proposal.done.Wait()
 	return proposal.outcome, proposal.err
+}
+
+// CompleteProposals implements transaction.Replica.
+func (r *replica) CompleteProposals(proposals []multiraft.Proposal, outcomes []partition.Outcome) {
+	r.server.completeProposals(proposals, outcomes)
 }
 
 // blockingProposal is a proposal for which a goroutine waits.

@@ -19,6 +19,9 @@ import (
 const (
 	minConflictBackoff = 500 * time.Microsecond
 	maxConflictBackoff = 50 * time.Millisecond
+	// maxImmediateRetries is how often a mutation that met an intent is repeated without a backoff. The intent is
+	// most often that of the same client's previous mutation, whose resolve is already under way.
+	maxImmediateRetries = 4
 	// abortTimeout bounds the wait for an abort. An intent that it misses is left to recovery.
 	abortTimeout = 250 * time.Millisecond
 )
@@ -34,7 +37,8 @@ var (
 func (d *Driver) Execute(ctx context.Context, command *pb.PartitionCommand) (partition.Outcome, error) {
 	guard := &leaseGuard{replica: d.replica}
 	defer guard.close()
-	for backoff := minConflictBackoff; ; {
+	for backoff, lockCount := minConflictBackoff, 0; ; {
+		appliedIndex := d.replica.GetAppliedIndex()
 		outcome, err := d.attempt(ctx, command, guard)
 		if err == nil {
 			switch outcome.Disposition {
@@ -57,7 +61,11 @@ func (d *Driver) Execute(ctx context.Context, command *pb.PartitionCommand) (par
 		case errors.Is(err, errRefused):
 			continue
 		case errors.Is(err, errLocked):
-			_ = d.replica.WaitForUnlock(ctx, command.Mutation.Inode)
+			if lockCount++; lockCount <= maxImmediateRetries {
+				_ = d.replica.WaitForUnlock(ctx, command.Mutation.Inode, appliedIndex)
+				continue
+			}
+			_ = d.replica.WaitForUnlock(ctx, command.Mutation.Inode, d.replica.GetAppliedIndex())
 		case errors.Is(err, errStaleRoute):
 			d.peers.RefreshRoute(ctx)
 		case !errors.Is(err, errConflict):
@@ -70,11 +78,16 @@ func (d *Driver) Execute(ctx context.Context, command *pb.PartitionCommand) (par
 	}
 }
 
-// transaction is one attempt at a mutation.
+// transaction is one attempt at a mutation, or at a batch of them.
 type transaction struct {
-	planner    namespace.Planner
+	session *pb.Session
+	planner namespace.Planner
+	// members are the transactions whose sessions and results this one commits: itself, or those of a batch.
+	members    []*transaction
 	time       int64
 	localSteps []*pb.Step
+	// leaseKeys is the leasable data that localSteps change.
+	leaseKeys []*pb.LeaseKey
 	// shares are the steps of the other participants.
 	shares    []*share
 	placement Placement
@@ -96,8 +109,12 @@ func (t *transaction) addRemoteStep(partitionID uint64, step *pb.Step) {
 	t.shares[index].steps = append(t.shares[index].steps, step)
 }
 
-func (d *Driver) attempt(ctx context.Context, command *pb.PartitionCommand, guard *leaseGuard) (outcome partition.Outcome, err error) {
-	var isAnswered bool
+func (d *Driver) newTransaction(command *pb.PartitionCommand) *transaction {
+	return &transaction{session: command.Session, time: d.now().UnixNano()}
+}
+
+// findAnswer returns the refusal or the stored result for a command, unless it has yet to be executed.
+func (d *Driver) findAnswer(command *pb.PartitionCommand) (outcome partition.Outcome, isAnswered bool) {
 	d.replica.Inspect(func(state *partition.Partition) {
 		// Only the owner of the parent may coordinate: it holds the client's result, and its plan allocates.
 		// It owns the number for good, so the decision need not check again.
@@ -107,31 +124,37 @@ func (d *Driver) attempt(ctx context.Context, command *pb.PartitionCommand, guar
 		}
 		outcome, isAnswered = state.CheckSession(command.Session)
 	})
-	if isAnswered {
+	return outcome, isAnswered
+}
+
+func isPlannable(mutation *pb.Mutation) bool {
+	return namespace.ChangesEntries(mutation.Kind) && namespace.ValidateMutation(mutation) == 0
+}
+
+func (d *Driver) attempt(ctx context.Context, command *pb.PartitionCommand, guard *leaseGuard) (partition.Outcome, error) {
+	if outcome, isAnswered := d.findAnswer(command); isAnswered {
 		return outcome, nil
 	}
-	txn := &transaction{time: d.now().UnixNano()}
-	if namespace.ChangesEntries(command.Mutation.Kind) && namespace.ValidateMutation(command.Mutation) == 0 {
-		if err := d.plan(ctx, txn, command); err != nil {
-			return outcome, err
+	txn := d.newTransaction(command)
+	if isPlannable(command.Mutation) {
+		if err := d.plan(&recordingView{ctx: ctx, driver: d}, txn, command); err != nil {
+			return partition.Outcome{}, err
 		}
 		// Leases are revoked before any intent is taken, so that no lock is held during the wait.
-		var keys []*pb.LeaseKey
-		d.replica.Inspect(func(state *partition.Partition) { keys = state.GetLeaseKeys(txn.localSteps) })
-		if err := guard.revoke(ctx, keys); err != nil {
-			return outcome, err
+		if err := guard.revoke(ctx, txn.leaseKeys); err != nil {
+			return partition.Outcome{}, err
 		}
 	}
 	if len(txn.shares) == 0 {
 		command.Revoked, command.ExceedSizeLimit = guard.revoked, txn.placement.ExceedSizeLimit
 		return d.replica.Commit(command)
 	}
-	return d.commit(ctx, txn, command.Session, guard.revoked)
+	txn.members = []*transaction{txn}
+	return d.commit(ctx, txn, guard.revoked)
 }
 
 // plan runs the POSIX rules and divides the checks and effects among the partitions.
-func (d *Driver) plan(ctx context.Context, txn *transaction, command *pb.PartitionCommand) error {
-	view := &recordingView{ctx: ctx, driver: d, inodes: map[uint64]*pb.Response{}}
+func (d *Driver) plan(view *recordingView, txn *transaction, command *pb.PartitionCommand) error {
 	txn.planner.PlanEntryChange(view, namespace.Operation{
 		Mutation: command.Mutation, Caller: command.Credentials, ClientID: command.Session.GetClientId(), Time: txn.time,
 	})
@@ -142,13 +165,16 @@ func (d *Driver) plan(ctx context.Context, txn *transaction, command *pb.Partiti
 	request := PlacementRequest{PartitionID: d.partitionID, Parent: command.Mutation.Inode}
 	d.replica.Inspect(func(state *partition.Partition) {
 		request.State, request.HasNumbers = state.GetState(), state.HasNumbers()
-		for _, step := range slices.Concat(view.checks, txn.planner.Steps) {
+		steps := slices.Concat(view.checks, txn.planner.Steps)
+		txn.localSteps = steps[:0]
+		for _, step := range steps {
 			if state.Owns(step.Inode) {
 				txn.localSteps = append(txn.localSteps, step)
 			} else if step.Kind != pb.StepKind_STEP_KIND_CREATE_INODE {
 				remoteSteps = append(remoteSteps, step)
 			}
 		}
+		txn.leaseKeys = state.GetLeaseKeys(txn.localSteps)
 	})
 	for _, step := range remoteSteps {
 		owner, err := d.findRemoteOwner(step.Inode)
@@ -164,14 +190,14 @@ func (d *Driver) plan(ctx context.Context, txn *transaction, command *pb.Partiti
 	parent, _ := view.GetInode(request.Parent)
 	request.IsDirectory, request.SiblingCount = inode.TypeOf(command.Mutation.Mode) == inode.TypeDirectory, int(parent.LinkCount)-2
 	var err error
-	if txn.placement, err = d.peers.ChoosePartition(ctx, request); err == nil && txn.placement.PartitionID != d.partitionID {
+	if txn.placement, err = d.peers.ChoosePartition(view.ctx, request); err == nil && txn.placement.PartitionID != d.partitionID {
 		txn.addRemoteStep(txn.placement.PartitionID, creation)
 	}
 	return err
 }
 
 // commit runs the two phases.
-func (d *Driver) commit(ctx context.Context, txn *transaction, session *pb.Session, revoked *pb.Revoked) (outcome partition.Outcome, err error) {
+func (d *Driver) commit(ctx context.Context, txn *transaction, revoked *pb.Revoked) (outcome partition.Outcome, err error) {
 	term := d.replica.GetServingTerm()
 	if term == 0 {
 		return outcome, errNotServing
@@ -179,9 +205,12 @@ func (d *Driver) commit(ctx context.Context, txn *transaction, session *pb.Sessi
 	key := d.beginTransaction(term)
 	participants, err := d.prepare(ctx, txn, key)
 	if err == nil {
-		outcome, err = d.replica.Commit(&pb.PartitionCommand{Session: session, Revoked: revoked, Decision: &pb.Decision{
-			Id: key.ID(), Steps: txn.localSteps, Participants: participants, Result: txn.planner.Result.Encode(), Time: txn.time,
-		}})
+		first := txn.members[0]
+		decision := &pb.Decision{Id: key.ID(), Steps: txn.localSteps, Participants: participants, Result: first.planner.Result.Encode(), Time: txn.time}
+		for _, member := range txn.members[1:] {
+			decision.BatchedResults = append(decision.BatchedResults, &pb.BatchedResult{Session: member.session, Result: member.planner.Result.Encode()})
+		}
+		outcome, err = d.replica.Commit(&pb.PartitionCommand{Session: first.session, Revoked: revoked, Decision: decision})
 		if err != nil {
 			// The decision may still apply, so only a leader that has applied past it may abort.
 			d.endTransaction(key)
@@ -215,10 +244,15 @@ func (d *Driver) prepare(ctx context.Context, txn *transaction, key partition.Tr
 		case remote.err == nil:
 			participants = append(participants, &pb.Participant{PartitionId: remote.partitionID, IntentIndex: remote.response.IntentIndex})
 			if allocates {
-				txn.planner.SetNewInode(remote.response.Inode)
+				for index, member := range txn.members {
+					member.planner.SetNewInode(remote.response.Inode + uint64(index))
+				}
 			}
 		case allocates:
-			d.peers.ReportRefusal(txn.placement, remote.response.GetStatus() != pb.Status_STATUS_NOT_OPEN)
+			// A partition that has too few numbers for a batch may still take single inodes.
+			if isUnreachable := remote.response.GetStatus() != pb.Status_STATUS_NOT_OPEN; isUnreachable || len(txn.members) == 1 {
+				d.peers.ReportRefusal(txn.placement, isUnreachable)
+			}
 			err = errRefused
 		default:
 			err = remote.err

@@ -8,6 +8,8 @@
 //  2. The coordinator commits the decision, which checks its own reads, applies its writes and stores the
 //     client's result. This is the commit point. An errno is committed in the same way.
 //  3. The participants resolve their intents, and the coordinator forgets the decision.
+//
+// Mutations that wait for the same participant share one transaction; see Driver.Submit.
 package transaction
 
 import (
@@ -16,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mulberry-render-works/rangefs/internal/multiraft"
 	"github.com/mulberry-render-works/rangefs/internal/partition"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -31,11 +34,16 @@ type Replica interface {
 	Inspect(read func(*partition.Partition))
 	// Commit proposes a command and waits until it has applied or failed.
 	Commit(command *pb.PartitionCommand) (partition.Outcome, error)
+	// CompleteProposals answers the proposals that Submit has queued. Those with the disposition Locked were
+	// not applied, and need Execute.
+	CompleteProposals(proposals []multiraft.Proposal, outcomes []partition.Outcome)
 	WaitReadBarrier(ctx context.Context) error
 	// RevokeLeases returns once no client can use keys. Grants stay blocked until release is called.
 	RevokeLeases(ctx context.Context, keys []*pb.LeaseKey) (term uint64, release func(), err error)
-	// WaitForUnlock waits briefly for an intent to be resolved. Meanwhile, new intents on the inode are delayed.
-	WaitForUnlock(ctx context.Context, number uint64) error
+	GetAppliedIndex() uint64
+	// WaitForUnlock waits briefly for an entry after appliedIndex, which may resolve an intent. Meanwhile, new
+	// intents on the inode are delayed.
+	WaitForUnlock(ctx context.Context, number, appliedIndex uint64) error
 }
 
 // Peers are the other partitions of a file system.
@@ -74,8 +82,9 @@ type Driver struct {
 	replica     Replica
 	peers       Peers
 	// spawn runs a task in the background, with a context that ends when the server stops.
-	spawn func(task func(context.Context))
-	now   func() time.Time
+	spawn   func(task func(context.Context))
+	now     func() time.Time
+	batches batchTable
 
 	mutex       sync.Mutex
 	lastCounter uint64

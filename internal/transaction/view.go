@@ -14,6 +14,7 @@ import (
 var (
 	errLocked     = fmt.Errorf("%w: another transaction holds a lock", ErrRetry)
 	errConflict   = fmt.Errorf("%w: a concurrent mutation changed what the transaction read", ErrRetry)
+	errRemoteRead = errors.New("the plan reads another partition")
 	errStaleRoute = fmt.Errorf("%w: the server's route is out of date", ErrRetry)
 )
 
@@ -21,7 +22,9 @@ var (
 type recordingView struct {
 	ctx    context.Context
 	driver *Driver
-	checks []*pb.Step
+	// isLocalOnly makes a read of another partition fail, so that the view never blocks.
+	isLocalOnly bool
+	checks      []*pb.Step
 	// inodes makes repeated reads of an inode consistent.
 	inodes map[uint64]*pb.Response
 	// err is the first failure, after which the plan is void.
@@ -39,11 +42,13 @@ func (v *recordingView) fetch(number uint64, name []byte) *pb.Response {
 		view := state.NewView()
 		disposition = view.Fetch(key, response)
 	})
-	switch disposition {
-	case partition.Done:
+	switch {
+	case disposition == partition.Done:
 		return response
-	case partition.Locked:
+	case disposition == partition.Locked:
 		v.err = errLocked
+	case v.isLocalOnly:
+		v.err = errRemoteRead
 	default:
 		var owner uint64
 		if owner, v.err = v.driver.findRemoteOwner(number); v.err == nil {
@@ -60,6 +65,9 @@ func (v *recordingView) GetInode(number uint64) (attributes inode.Attributes, fo
 	response, isRecorded := v.inodes[number]
 	if !isRecorded {
 		response = v.fetch(number, nil)
+		if v.inodes == nil {
+			v.inodes = map[uint64]*pb.Response{}
+		}
 		v.inodes[number] = response
 	}
 	if found = len(response.Attributes) > 0; found {

@@ -1,0 +1,145 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+)
+
+// runWithFullRoot runs a test in which the range of the root's partition is used up, so that the inode of
+// every new entry of the root is in another partition.
+func runWithFullRoot(t *testing.T, test func(t *testing.T, f *fixture)) {
+	const rangeSize = 1000
+	runWithCluster(t, testcluster.Config{}, client.FileSystemOptions{RangeSize: rangeSize}, func(t *testing.T, f *fixture) {
+		u, names := f.open(client.Config{}), generateNames("filler", rangeSize)
+		f.requireCreated(u.CreateBatch(f.ctx, client.RootInode, getCreateRequests(names)))
+		require.NoError(t, errors.Join(u.UnlinkBatch(f.ctx, client.RootInode, names)...))
+		test(t, f)
+		f.RequireConsistent()
+	})
+}
+
+func generateNames(prefix string, count int) (names []string) {
+	for index := range count {
+		names = append(names, fmt.Sprintf("%s.%04d", prefix, index))
+	}
+	return names
+}
+
+// getCreateRequests gives each file its index as its size.
+func getCreateRequests(names []string) (requests []client.CreateRequest) {
+	for index, name := range names {
+		requests = append(requests, client.CreateRequest{Path: name, Node: client.Node{
+			Mode: 0o644, Initial: client.AttributeChange{Fields: client.FieldSize, Size: uint64(index)},
+		}})
+	}
+	return requests
+}
+
+func (f *fixture) requireCreated(results []client.Result) []client.Result {
+	for _, result := range results {
+		require.NoError(f.t, result.Err)
+	}
+	return results
+}
+
+// requireListed checks that the root holds exactly the files that getCreateRequests described.
+func (f *fixture) requireListed(u user, names []string, results []client.Result) {
+	entries, err := u.ReadDir(f.ctx, "/")
+	require.NoError(f.t, err)
+	require.Equal(f.t, names, getNames(entries))
+	for index, entry := range entries {
+		require.Equal(f.t, results[index].Info.Inode, entry.Inode)
+		require.Equal(f.t, results[index].Info.Attributes, entry.Attributes)
+		require.EqualValues(f.t, index, entry.Attributes.Size)
+	}
+}
+
+func TestListingReadsRemoteInodesInFewRequests(t *testing.T) {
+	runWithFullRoot(t, func(t *testing.T, f *fixture) {
+		u, names := f.open(client.Config{}), generateNames("frame", 2500)
+		results := f.requireCreated(u.CreateBatch(f.ctx, client.RootInode, getCreateRequests(names)))
+		f.requireListed(u, names, results)
+		time.Sleep(time.Second)
+		requestCount := u.countRequests(func() { f.requireListed(u, names, results) })
+		require.LessOrEqual(t, requestCount, uint64(1+len(f.listPartitions())))
+	})
+}
+
+func TestConflictingMutationsDoNotShareATransaction(t *testing.T) {
+	runWithFullRoot(t, func(t *testing.T, f *fixture) {
+		const nameCount, copyCount = 100, 4
+		u := f.open(client.Config{})
+		var names []string
+		for _, name := range generateNames("frame", nameCount) {
+			for range copyCount {
+				names = append(names, name)
+			}
+		}
+		requireOneSuccessPerName := func(results []error, expected syscall.Errno) {
+			successCounts := map[string]int{}
+			for index, err := range results {
+				if err == nil {
+					successCounts[names[index]]++
+				} else {
+					require.ErrorIs(t, err, expected)
+				}
+			}
+			for _, name := range names {
+				require.Equal(t, 1, successCounts[name], name)
+			}
+		}
+		var results []error
+		for _, result := range u.CreateBatch(f.ctx, client.RootInode, getCreateRequests(names)) {
+			results = append(results, result.Err)
+		}
+		requireOneSuccessPerName(results, syscall.EEXIST)
+		requireOneSuccessPerName(u.UnlinkBatch(f.ctx, client.RootInode, names), syscall.ENOENT)
+	})
+}
+
+func TestBatchOfMkdirsCountsEveryLink(t *testing.T) {
+	runWithFullRoot(t, func(t *testing.T, f *fixture) {
+		u, requests := f.open(client.Config{}), getCreateRequests(generateNames("shot", 300))
+		for index := range requests {
+			requests[index].Node = client.Node{Mode: syscall.S_IFDIR | 0o755}
+		}
+		f.requireCreated(u.CreateBatch(f.ctx, client.RootInode, requests))
+		require.EqualValues(t, 2+len(requests), f.check(u.Stat(f.ctx, "/")).Attributes.LinkCount)
+	})
+}
+
+// A mutation that applied twice, or whose result was not stored, would fail with EEXIST or ENOENT.
+func TestBatchesApplyOnceWhileServersLosePower(t *testing.T) {
+	runWithFullRoot(t, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		f.Network.SetDelay(500*time.Microsecond, time.Millisecond)
+		for round := range 12 {
+			victim := f.Servers()[round%len(f.Servers())]
+			runWithFault := func(action func()) {
+				var fault sync.WaitGroup
+				fault.Go(func() {
+					time.Sleep(time.Duration(3+2*round) * time.Millisecond)
+					victim.LosePower()
+				})
+				action()
+				fault.Wait()
+				victim.Start()
+				time.Sleep(3 * time.Second)
+			}
+			names := generateNames(fmt.Sprint("round", round), 600)
+			var results []client.Result
+			runWithFault(func() { results = f.requireCreated(u.CreateBatch(f.ctx, client.RootInode, getCreateRequests(names))) })
+			f.requireListed(u, names, results)
+			runWithFault(func() { require.NoError(t, errors.Join(u.UnlinkBatch(f.ctx, client.RootInode, names)...)) })
+		}
+	})
+}

@@ -1,0 +1,77 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/mulberry-render-works/rangefs/internal/inode"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// maxInodesPerRead keeps one request from holding a partition's lock for more than about a millisecond.
+const maxInodesPerRead = 1024
+
+// fetchAttributes fills in the attributes of entries, with one request per partition, and reports each failure.
+func (o *operation) fetchAttributes(entries []*DirEntry, handleError func(index int, err error)) {
+	groups := o.groupByPartition(entries)
+	var omitted []int
+	o.runPipeline(len(groups), func(position int, x *exchange) error {
+		group := groups[position]
+		read := x.setRead(pb.ReadKind_READ_KIND_GET_MANY_ATTRIBUTES, entries[group[0]].Inode, "")
+		read.Inodes = make([]uint64, len(group))
+		for offset, index := range group {
+			read.Inodes[offset] = entries[index].Inode
+		}
+		return nil
+	}, func(position int, x *exchange, err error) {
+		rest := x.response.Value
+		for _, index := range groups[position] {
+			var encoded []byte
+			if err == nil {
+				if encoded, rest, err = inode.CutAttributes(rest); err != nil {
+					err = errMalformedResponse
+				}
+			}
+			if err == nil && len(encoded) == 0 {
+				omitted = append(omitted, index)
+			} else {
+				setAttributes(entries, index, encoded, err, handleError)
+			}
+		}
+	})
+	// A read of one inode waits for a pending change, follows a redirect, and reports an absent inode.
+	o.runPipeline(len(omitted), func(position int, x *exchange) error {
+		x.setRead(pb.ReadKind_READ_KIND_GET_ATTRIBUTES, entries[omitted[position]].Inode, "")
+		return nil
+	}, func(position int, x *exchange, err error) {
+		setAttributes(entries, omitted[position], x.response.Attributes, err, handleError)
+	})
+}
+
+func setAttributes(entries []*DirEntry, index int, encoded []byte, err error, handleError func(index int, err error)) {
+	if err == nil && entries[index].Attributes.Decode(encoded) != nil {
+		err = errMalformedResponse
+	}
+	if entries[index].HasAttributes = err == nil; err != nil {
+		handleError(index, err)
+	}
+}
+
+// groupByPartition returns the indexes of entries in groups that one request can read. Each is sorted by inode
+// number, which is the order of the server's table.
+func (o *operation) groupByPartition(entries []*DirEntry) (groups [][]int) {
+	indexes := make([]int, len(entries))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(entries[a].Inode, entries[b].Inode) })
+	for len(indexes) > 0 {
+		owner, _ := o.findPartition(o.ctx, entries[indexes[0]].Inode)
+		length := 1
+		for length < min(len(indexes), maxInodesPerRead) && (owner.GetEnd() == 0 || entries[indexes[length]].Inode < owner.End) {
+			length++
+		}
+		groups, indexes = append(groups, indexes[:length]), indexes[length:]
+	}
+	return groups
+}
