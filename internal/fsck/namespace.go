@@ -41,7 +41,9 @@ func newNamespaceChecker(findings *findings) *namespaceChecker {
 
 func (c *namespaceChecker) checkPartition(entry *pb.RouteEntry, content *cut.Content) {
 	assignment := content.Assignment
-	if assignment.GetStart() != entry.Start || entry.End != 0 && max(assignment.GetAllocationLimit(), content.NextInode) > entry.End {
+	// A partition enters the route before it commits its range, and is empty until then.
+	isAwaitingRange := assignment == nil && content.Tables.InodeCount()+content.Tables.DentryCount() == 0
+	if !isAwaitingRange && (assignment.GetStart() != entry.Start || entry.End != 0 && max(assignment.GetAllocationLimit(), content.NextInode) > entry.End) {
 		c.findings.addProblem(KindRange, "partition %d owns [%d, %d) with its cursor at %d, but the route gives it [%d, %d)",
 			entry.PartitionId, assignment.GetStart(), assignment.GetAllocationLimit(), content.NextInode, entry.Start, entry.End)
 	}
