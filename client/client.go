@@ -63,6 +63,8 @@ type FileSystemOptions struct {
 	RangeSize uint64
 	// OpenPartitions fixes the count of partitions that take new directories. By default it follows the load.
 	OpenPartitions int
+	// InodeQuota is the inode count at which creates fail with EDQUOT. docs/limits.md says how far it may be exceeded.
+	InodeQuota uint64
 }
 
 // Statistics count the work of a [Client] since Dial.
@@ -273,6 +275,9 @@ func (c *Client) CreateFileSystem(ctx context.Context, name string, options File
 	settings := &pb.FileSystemSettings{
 		ThresholdInodes: options.PartitionThreshold, RangeSize: options.RangeSize,
 		OpenPartitions: uint32(options.OpenPartitions), RootUid: c.credentials.UID, RootGid: c.credentials.GID,
+	}
+	if options.InodeQuota != 0 {
+		settings.InodeQuota = &options.InodeQuota
 	}
 	var fileSystem *FileSystem
 	err := c.callManagers(ctx, true, func(ctx context.Context) error {

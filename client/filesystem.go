@@ -71,7 +71,7 @@ func (f *FileSystem) StatFS(ctx context.Context) (usage Usage, err error) {
 		if info.Id != f.state.id {
 			return errFileSystemDeleted
 		}
-		usage = Usage{InodeCount: info.InodeCount, MetadataBytes: info.SizeBytes, PartitionCount: int(info.PartitionCount)}
+		usage = Usage{InodeCount: info.InodeCount, InodeQuota: info.Settings.GetInodeQuota(), MetadataBytes: info.SizeBytes, PartitionCount: int(info.PartitionCount)}
 		return nil
 	})
 	return usage, wrapPathError("statfs", f.state.name, err)

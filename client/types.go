@@ -177,6 +177,8 @@ type DeletedInode struct {
 // Usage describes a file system, as of the last heartbeats of its servers.
 type Usage struct {
 	InodeCount uint64
+	// InodeQuota is zero if there is none.
+	InodeQuota uint64
 	// MetadataBytes is the size of one replica of the metadata.
 	MetadataBytes  uint64
 	PartitionCount int

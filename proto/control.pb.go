@@ -273,7 +273,8 @@ type ServerHeartbeat struct {
 	CompletedDeletions []*ReplicaDeletion `protobuf:"bytes,9,rep,name=completed_deletions,json=completedDeletions,proto3" json:"completed_deletions,omitempty"`
 	AddressVersion     uint64             `protobuf:"varint,10,opt,name=address_version,json=addressVersion,proto3" json:"address_version,omitempty"`
 	// Earlier stores of this data directory whose files are kept.
-	QuarantinedStoreIds []uint64 `protobuf:"varint,11,rep,packed,name=quarantined_store_ids,json=quarantinedStoreIds,proto3" json:"quarantined_store_ids,omitempty"`
+	QuarantinedStoreIds []uint64    `protobuf:"varint,11,rep,packed,name=quarantined_store_ids,json=quarantinedStoreIds,proto3" json:"quarantined_store_ids,omitempty"`
+	MemoryState         MemoryState `protobuf:"varint,20,opt,name=memory_state,json=memoryState,proto3,enum=rangefs.MemoryState" json:"memory_state,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -383,6 +384,13 @@ func (x *ServerHeartbeat) GetQuarantinedStoreIds() []uint64 {
 		return x.QuarantinedStoreIds
 	}
 	return nil
+}
+
+func (x *ServerHeartbeat) GetMemoryState() MemoryState {
+	if x != nil {
+		return x.MemoryState
+	}
+	return MemoryState_MEMORY_STATE_NORMAL
 }
 
 // Instruction is idempotent. The manager repeats it in every reply until a report shows its effect.
@@ -532,6 +540,59 @@ func (x *OpenPartitionList) GetLoads() []float32 {
 	return nil
 }
 
+type QuotaState struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	InodeQuota uint64                 `protobuf:"varint,1,opt,name=inode_quota,json=inodeQuota,proto3" json:"inode_quota,omitempty"`
+	// inode_quota less the sum of the latest reports, which include those of this heartbeat.
+	Remaining     int64 `protobuf:"zigzag64,2,opt,name=remaining,proto3" json:"remaining,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotaState) Reset() {
+	*x = QuotaState{}
+	mi := &file_control_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaState) ProtoMessage() {}
+
+func (x *QuotaState) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaState.ProtoReflect.Descriptor instead.
+func (*QuotaState) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *QuotaState) GetInodeQuota() uint64 {
+	if x != nil {
+		return x.InodeQuota
+	}
+	return 0
+}
+
+func (x *QuotaState) GetRemaining() int64 {
+	if x != nil {
+		return x.Remaining
+	}
+	return 0
+}
+
 // FileSystemUpdate answers a RouteSubscription that is out of date.
 type FileSystemUpdate struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -540,13 +601,15 @@ type FileSystemUpdate struct {
 	// The delta does not fit in this reply; the server fetches it.
 	IsRouteOmitted bool               `protobuf:"varint,3,opt,name=is_route_omitted,json=isRouteOmitted,proto3" json:"is_route_omitted,omitempty"`
 	Open           *OpenPartitionList `protobuf:"bytes,4,opt,name=open,proto3" json:"open,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In every reply, if the file system has a quota.
+	Quota         *QuotaState `protobuf:"bytes,10,opt,name=quota,proto3" json:"quota,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileSystemUpdate) Reset() {
 	*x = FileSystemUpdate{}
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +621,7 @@ func (x *FileSystemUpdate) String() string {
 func (*FileSystemUpdate) ProtoMessage() {}
 
 func (x *FileSystemUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +634,7 @@ func (x *FileSystemUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileSystemUpdate.ProtoReflect.Descriptor instead.
 func (*FileSystemUpdate) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{5}
+	return file_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FileSystemUpdate) GetFileSystemId() uint64 {
@@ -602,6 +665,13 @@ func (x *FileSystemUpdate) GetOpen() *OpenPartitionList {
 	return nil
 }
 
+func (x *FileSystemUpdate) GetQuota() *QuotaState {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
 type ServerHeartbeatResult struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"varint,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -625,7 +695,7 @@ type ServerHeartbeatResult struct {
 
 func (x *ServerHeartbeatResult) Reset() {
 	*x = ServerHeartbeatResult{}
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +707,7 @@ func (x *ServerHeartbeatResult) String() string {
 func (*ServerHeartbeatResult) ProtoMessage() {}
 
 func (x *ServerHeartbeatResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +720,7 @@ func (x *ServerHeartbeatResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerHeartbeatResult.ProtoReflect.Descriptor instead.
 func (*ServerHeartbeatResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{6}
+	return file_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ServerHeartbeatResult) GetClusterId() uint64 {
@@ -734,7 +804,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +816,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +829,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7}
+	return file_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HeartbeatRequest) GetIsUrgent() bool {
@@ -782,7 +852,7 @@ type ManagerBootstrap struct {
 
 func (x *ManagerBootstrap) Reset() {
 	*x = ManagerBootstrap{}
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +864,7 @@ func (x *ManagerBootstrap) String() string {
 func (*ManagerBootstrap) ProtoMessage() {}
 
 func (x *ManagerBootstrap) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +877,7 @@ func (x *ManagerBootstrap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerBootstrap.ProtoReflect.Descriptor instead.
 func (*ManagerBootstrap) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
+	return file_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ManagerBootstrap) GetClusterId() uint64 {
@@ -843,7 +913,7 @@ type ManagerProbe struct {
 
 func (x *ManagerProbe) Reset() {
 	*x = ManagerProbe{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +925,7 @@ func (x *ManagerProbe) String() string {
 func (*ManagerProbe) ProtoMessage() {}
 
 func (x *ManagerProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +938,7 @@ func (x *ManagerProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerProbe.ProtoReflect.Descriptor instead.
 func (*ManagerProbe) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ManagerProbe) GetStoreId() uint64 {
@@ -904,7 +974,7 @@ type ManagerHeartbeat struct {
 
 func (x *ManagerHeartbeat) Reset() {
 	*x = ManagerHeartbeat{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +986,7 @@ func (x *ManagerHeartbeat) String() string {
 func (*ManagerHeartbeat) ProtoMessage() {}
 
 func (x *ManagerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +999,7 @@ func (x *ManagerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerHeartbeat.ProtoReflect.Descriptor instead.
 func (*ManagerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ManagerHeartbeat) GetManager() *ManagerRecord {
@@ -958,7 +1028,7 @@ type ManagerHeartbeatResult struct {
 
 func (x *ManagerHeartbeatResult) Reset() {
 	*x = ManagerHeartbeatResult{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1040,7 @@ func (x *ManagerHeartbeatResult) String() string {
 func (*ManagerHeartbeatResult) ProtoMessage() {}
 
 func (x *ManagerHeartbeatResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1053,7 @@ func (x *ManagerHeartbeatResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerHeartbeatResult.ProtoReflect.Descriptor instead.
 func (*ManagerHeartbeatResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ManagerHeartbeatResult) GetGroup() *GroupDescriptor {
@@ -1012,7 +1082,7 @@ type ReplicaRecoveryRequest struct {
 
 func (x *ReplicaRecoveryRequest) Reset() {
 	*x = ReplicaRecoveryRequest{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1094,7 @@ func (x *ReplicaRecoveryRequest) String() string {
 func (*ReplicaRecoveryRequest) ProtoMessage() {}
 
 func (x *ReplicaRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1107,7 @@ func (x *ReplicaRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaRecoveryRequest) GetPartitionId() uint64 {
@@ -1071,7 +1141,7 @@ type ReplicaRecovery struct {
 
 func (x *ReplicaRecovery) Reset() {
 	*x = ReplicaRecovery{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1153,7 @@ func (x *ReplicaRecovery) String() string {
 func (*ReplicaRecovery) ProtoMessage() {}
 
 func (x *ReplicaRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1166,7 @@ func (x *ReplicaRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecovery.ProtoReflect.Descriptor instead.
 func (*ReplicaRecovery) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicaRecovery) GetCommitIndex() uint64 {
@@ -1125,7 +1195,7 @@ type InventoryReplica struct {
 
 func (x *InventoryReplica) Reset() {
 	*x = InventoryReplica{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1207,7 @@ func (x *InventoryReplica) String() string {
 func (*InventoryReplica) ProtoMessage() {}
 
 func (x *InventoryReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1220,7 @@ func (x *InventoryReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReplica.ProtoReflect.Descriptor instead.
 func (*InventoryReplica) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *InventoryReplica) GetGroup() *GroupDescriptor {
@@ -1184,7 +1254,7 @@ type ServerInventory struct {
 
 func (x *ServerInventory) Reset() {
 	*x = ServerInventory{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1266,7 @@ func (x *ServerInventory) String() string {
 func (*ServerInventory) ProtoMessage() {}
 
 func (x *ServerInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1279,7 @@ func (x *ServerInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerInventory.ProtoReflect.Descriptor instead.
 func (*ServerInventory) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ServerInventory) GetServer() *ServerRecord {
@@ -1258,7 +1328,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\arangefs\x1a\vgroup.proto\x1a\x13manager_state.proto\x1a\vroute.proto\"\xb7\x02\n" +
+	"\rcontrol.proto\x12\arangefs\x1a\vgroup.proto\x1a\rmanager.proto\x1a\x13manager_state.proto\x1a\vroute.proto\"\xb7\x02\n" +
 	"\rReplicaReport\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x1d\n" +
 	"\n" +
@@ -1271,7 +1341,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11RouteSubscription\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12!\n" +
-	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\xe8\x03\n" +
+	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\xa1\x04\n" +
 	"\x0fServerHeartbeat\x12-\n" +
 	"\x06server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordR\x06server\x12!\n" +
 	"\fwal_sequence\x18\x02 \x01(\x04R\vwalSequence\x12\x15\n" +
@@ -1284,7 +1354,8 @@ const file_control_proto_rawDesc = "" +
 	"\x13completed_deletions\x18\t \x03(\v2\x18.rangefs.ReplicaDeletionR\x12completedDeletions\x12'\n" +
 	"\x0faddress_version\x18\n" +
 	" \x01(\x04R\x0eaddressVersion\x122\n" +
-	"\x15quarantined_store_ids\x18\v \x03(\x04R\x13quarantinedStoreIds\"\xaf\x02\n" +
+	"\x15quarantined_store_ids\x18\v \x03(\x04R\x13quarantinedStoreIds\x127\n" +
+	"\fmemory_state\x18\x14 \x01(\x0e2\x14.rangefs.MemoryStateR\vmemoryState\"\xaf\x02\n" +
 	"\vInstruction\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.rangefs.InstructionKindR\x04kind\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12.\n" +
@@ -1297,12 +1368,19 @@ const file_control_proto_rawDesc = "" +
 	"\x11OpenPartitionList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
 	"\rpartition_ids\x18\x02 \x03(\x04R\fpartitionIds\x12\x14\n" +
-	"\x05loads\x18\x03 \x03(\x02R\x05loads\"\xbd\x01\n" +
+	"\x05loads\x18\x03 \x03(\x02R\x05loads\"K\n" +
+	"\n" +
+	"QuotaState\x12\x1f\n" +
+	"\vinode_quota\x18\x01 \x01(\x04R\n" +
+	"inodeQuota\x12\x1c\n" +
+	"\tremaining\x18\x02 \x01(\x12R\tremaining\"\xe8\x01\n" +
 	"\x10FileSystemUpdate\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12)\n" +
 	"\x05route\x18\x02 \x01(\v2\x13.rangefs.RouteDeltaR\x05route\x12(\n" +
 	"\x10is_route_omitted\x18\x03 \x01(\bR\x0eisRouteOmitted\x12.\n" +
-	"\x04open\x18\x04 \x01(\v2\x1a.rangefs.OpenPartitionListR\x04open\"\xe0\x03\n" +
+	"\x04open\x18\x04 \x01(\v2\x1a.rangefs.OpenPartitionListR\x04open\x12)\n" +
+	"\x05quota\x18\n" +
+	" \x01(\v2\x13.rangefs.QuotaStateR\x05quota\"\xe0\x03\n" +
 	"\x15ServerHeartbeatResult\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x12\n" +
@@ -1383,7 +1461,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_control_proto_goTypes = []any{
 	(InstructionKind)(0),           // 0: rangefs.InstructionKind
 	(*ReplicaReport)(nil),          // 1: rangefs.ReplicaReport
@@ -1391,57 +1469,61 @@ var file_control_proto_goTypes = []any{
 	(*ServerHeartbeat)(nil),        // 3: rangefs.ServerHeartbeat
 	(*Instruction)(nil),            // 4: rangefs.Instruction
 	(*OpenPartitionList)(nil),      // 5: rangefs.OpenPartitionList
-	(*FileSystemUpdate)(nil),       // 6: rangefs.FileSystemUpdate
-	(*ServerHeartbeatResult)(nil),  // 7: rangefs.ServerHeartbeatResult
-	(*HeartbeatRequest)(nil),       // 8: rangefs.HeartbeatRequest
-	(*ManagerBootstrap)(nil),       // 9: rangefs.ManagerBootstrap
-	(*ManagerProbe)(nil),           // 10: rangefs.ManagerProbe
-	(*ManagerHeartbeat)(nil),       // 11: rangefs.ManagerHeartbeat
-	(*ManagerHeartbeatResult)(nil), // 12: rangefs.ManagerHeartbeatResult
-	(*ReplicaRecoveryRequest)(nil), // 13: rangefs.ReplicaRecoveryRequest
-	(*ReplicaRecovery)(nil),        // 14: rangefs.ReplicaRecovery
-	(*InventoryReplica)(nil),       // 15: rangefs.InventoryReplica
-	(*ServerInventory)(nil),        // 16: rangefs.ServerInventory
-	(*GroupDescriptor)(nil),        // 17: rangefs.GroupDescriptor
-	(*PartitionReport)(nil),        // 18: rangefs.PartitionReport
-	(*ServerRecord)(nil),           // 19: rangefs.ServerRecord
-	(*ReplicaDeletion)(nil),        // 20: rangefs.ReplicaDeletion
-	(*GroupMember)(nil),            // 21: rangefs.GroupMember
-	(*PartitionAssignment)(nil),    // 22: rangefs.PartitionAssignment
-	(*RouteDelta)(nil),             // 23: rangefs.RouteDelta
-	(*ManagerRecord)(nil),          // 24: rangefs.ManagerRecord
+	(*QuotaState)(nil),             // 6: rangefs.QuotaState
+	(*FileSystemUpdate)(nil),       // 7: rangefs.FileSystemUpdate
+	(*ServerHeartbeatResult)(nil),  // 8: rangefs.ServerHeartbeatResult
+	(*HeartbeatRequest)(nil),       // 9: rangefs.HeartbeatRequest
+	(*ManagerBootstrap)(nil),       // 10: rangefs.ManagerBootstrap
+	(*ManagerProbe)(nil),           // 11: rangefs.ManagerProbe
+	(*ManagerHeartbeat)(nil),       // 12: rangefs.ManagerHeartbeat
+	(*ManagerHeartbeatResult)(nil), // 13: rangefs.ManagerHeartbeatResult
+	(*ReplicaRecoveryRequest)(nil), // 14: rangefs.ReplicaRecoveryRequest
+	(*ReplicaRecovery)(nil),        // 15: rangefs.ReplicaRecovery
+	(*InventoryReplica)(nil),       // 16: rangefs.InventoryReplica
+	(*ServerInventory)(nil),        // 17: rangefs.ServerInventory
+	(*GroupDescriptor)(nil),        // 18: rangefs.GroupDescriptor
+	(*PartitionReport)(nil),        // 19: rangefs.PartitionReport
+	(*ServerRecord)(nil),           // 20: rangefs.ServerRecord
+	(*ReplicaDeletion)(nil),        // 21: rangefs.ReplicaDeletion
+	(MemoryState)(0),               // 22: rangefs.MemoryState
+	(*GroupMember)(nil),            // 23: rangefs.GroupMember
+	(*PartitionAssignment)(nil),    // 24: rangefs.PartitionAssignment
+	(*RouteDelta)(nil),             // 25: rangefs.RouteDelta
+	(*ManagerRecord)(nil),          // 26: rangefs.ManagerRecord
 }
 var file_control_proto_depIdxs = []int32{
-	17, // 0: rangefs.ReplicaReport.group:type_name -> rangefs.GroupDescriptor
-	18, // 1: rangefs.ReplicaReport.partition:type_name -> rangefs.PartitionReport
-	19, // 2: rangefs.ServerHeartbeat.server:type_name -> rangefs.ServerRecord
+	18, // 0: rangefs.ReplicaReport.group:type_name -> rangefs.GroupDescriptor
+	19, // 1: rangefs.ReplicaReport.partition:type_name -> rangefs.PartitionReport
+	20, // 2: rangefs.ServerHeartbeat.server:type_name -> rangefs.ServerRecord
 	1,  // 3: rangefs.ServerHeartbeat.reports:type_name -> rangefs.ReplicaReport
 	2,  // 4: rangefs.ServerHeartbeat.subscriptions:type_name -> rangefs.RouteSubscription
-	20, // 5: rangefs.ServerHeartbeat.completed_deletions:type_name -> rangefs.ReplicaDeletion
-	0,  // 6: rangefs.Instruction.kind:type_name -> rangefs.InstructionKind
-	17, // 7: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
-	21, // 8: rangefs.Instruction.member:type_name -> rangefs.GroupMember
-	22, // 9: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
-	23, // 10: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
-	5,  // 11: rangefs.FileSystemUpdate.open:type_name -> rangefs.OpenPartitionList
-	4,  // 12: rangefs.ServerHeartbeatResult.instructions:type_name -> rangefs.Instruction
-	6,  // 13: rangefs.ServerHeartbeatResult.file_systems:type_name -> rangefs.FileSystemUpdate
-	21, // 14: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
-	17, // 15: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
-	9,  // 16: rangefs.ManagerProbe.bootstrap:type_name -> rangefs.ManagerBootstrap
-	24, // 17: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
-	17, // 18: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
-	21, // 19: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
-	22, // 20: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
-	17, // 21: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
-	22, // 22: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
-	19, // 23: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
-	15, // 24: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	21, // 5: rangefs.ServerHeartbeat.completed_deletions:type_name -> rangefs.ReplicaDeletion
+	22, // 6: rangefs.ServerHeartbeat.memory_state:type_name -> rangefs.MemoryState
+	0,  // 7: rangefs.Instruction.kind:type_name -> rangefs.InstructionKind
+	18, // 8: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
+	23, // 9: rangefs.Instruction.member:type_name -> rangefs.GroupMember
+	24, // 10: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
+	25, // 11: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
+	5,  // 12: rangefs.FileSystemUpdate.open:type_name -> rangefs.OpenPartitionList
+	6,  // 13: rangefs.FileSystemUpdate.quota:type_name -> rangefs.QuotaState
+	4,  // 14: rangefs.ServerHeartbeatResult.instructions:type_name -> rangefs.Instruction
+	7,  // 15: rangefs.ServerHeartbeatResult.file_systems:type_name -> rangefs.FileSystemUpdate
+	23, // 16: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
+	18, // 17: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
+	10, // 18: rangefs.ManagerProbe.bootstrap:type_name -> rangefs.ManagerBootstrap
+	26, // 19: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
+	18, // 20: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
+	23, // 21: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
+	24, // 22: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
+	18, // 23: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
+	24, // 24: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
+	20, // 25: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
+	16, // 26: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -1450,6 +1532,7 @@ func file_control_proto_init() {
 		return
 	}
 	file_group_proto_init()
+	file_manager_proto_init()
 	file_manager_state_proto_init()
 	file_route_proto_init()
 	type x struct{}
@@ -1458,7 +1541,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

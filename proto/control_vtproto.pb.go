@@ -75,6 +75,7 @@ func (m *ServerHeartbeat) CloneVT() *ServerHeartbeat {
 	r.IsReset = m.IsReset
 	r.HasMore = m.HasMore
 	r.AddressVersion = m.AddressVersion
+	r.MemoryState = m.MemoryState
 	if rhs := m.Reports; rhs != nil {
 		tmpContainer := make([]*ReplicaReport, len(rhs))
 		for k, v := range rhs {
@@ -161,6 +162,24 @@ func (m *OpenPartitionList) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *QuotaState) CloneVT() *QuotaState {
+	if m == nil {
+		return (*QuotaState)(nil)
+	}
+	r := new(QuotaState)
+	r.InodeQuota = m.InodeQuota
+	r.Remaining = m.Remaining
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *QuotaState) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *FileSystemUpdate) CloneVT() *FileSystemUpdate {
 	if m == nil {
 		return (*FileSystemUpdate)(nil)
@@ -170,6 +189,7 @@ func (m *FileSystemUpdate) CloneVT() *FileSystemUpdate {
 	r.Route = m.Route.CloneVT()
 	r.IsRouteOmitted = m.IsRouteOmitted
 	r.Open = m.Open.CloneVT()
+	r.Quota = m.Quota.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -562,6 +582,9 @@ func (this *ServerHeartbeat) EqualVT(that *ServerHeartbeat) bool {
 			return false
 		}
 	}
+	if this.MemoryState != that.MemoryState {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -643,6 +666,28 @@ func (this *OpenPartitionList) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *QuotaState) EqualVT(that *QuotaState) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.InodeQuota != that.InodeQuota {
+		return false
+	}
+	if this.Remaining != that.Remaining {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *QuotaState) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*QuotaState)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *FileSystemUpdate) EqualVT(that *FileSystemUpdate) bool {
 	if this == that {
 		return true
@@ -659,6 +704,9 @@ func (this *FileSystemUpdate) EqualVT(that *FileSystemUpdate) bool {
 		return false
 	}
 	if !this.Open.EqualVT(that.Open) {
+		return false
+	}
+	if !this.Quota.EqualVT(that.Quota) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1177,6 +1225,13 @@ func (m *ServerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MemoryState != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemoryState))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.QuarantinedStoreIds) > 0 {
 		var pksize2 int
 		for _, num := range m.QuarantinedStoreIds {
@@ -1433,6 +1488,49 @@ func (m *OpenPartitionList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *QuotaState) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *QuotaState) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *QuotaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Remaining != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.Remaining)<<1)^uint64((m.Remaining>>63))))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.InodeQuota != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InodeQuota))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *FileSystemUpdate) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1462,6 +1560,16 @@ func (m *FileSystemUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Quota != nil {
+		size, err := m.Quota.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
 	}
 	if m.Open != nil {
 		size, err := m.Open.MarshalToSizedBufferVT(dAtA[:i])
@@ -2217,6 +2325,9 @@ func (m *ServerHeartbeat) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.MemoryState != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MemoryState))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2275,6 +2386,22 @@ func (m *OpenPartitionList) SizeVT() (n int) {
 	return n
 }
 
+func (m *QuotaState) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.InodeQuota != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InodeQuota))
+	}
+	if m.Remaining != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.Remaining))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *FileSystemUpdate) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2293,6 +2420,10 @@ func (m *FileSystemUpdate) SizeVT() (n int) {
 	}
 	if m.Open != nil {
 		l = m.Open.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Quota != nil {
+		l = m.Quota.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3225,6 +3356,25 @@ func (m *ServerHeartbeat) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field QuarantinedStoreIds", wireType)
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemoryState", wireType)
+			}
+			m.MemoryState = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MemoryState |= MemoryState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3679,6 +3829,105 @@ func (m *OpenPartitionList) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	}
 	return nil
 }
+func (m *QuotaState) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *QuotaState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: QuotaState: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: QuotaState: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InodeQuota", wireType)
+			}
+			m.InodeQuota = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InodeQuota |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Remaining", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.Remaining = int64(v)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *FileSystemUpdate) UnmarshalVT(dAtA []byte) error {
 	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
@@ -3824,6 +4073,42 @@ func (m *FileSystemUpdate) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Open = &OpenPartitionList{}
 			}
 			if err := m.Open.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Quota", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Quota == nil {
+				m.Quota = &QuotaState{}
+			}
+			if err := m.Quota.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -324,6 +324,58 @@ func (ServerState) EnumDescriptor() ([]byte, []int) {
 	return file_manager_proto_rawDescGZIP(), []int{3}
 }
 
+// MemoryState compares the resident memory of a server with its limit.
+type MemoryState int32
+
+const (
+	MemoryState_MEMORY_STATE_NORMAL MemoryState = 0
+	// The server takes no new replica, and its partitions take no new directory.
+	MemoryState_MEMORY_STATE_HIGH MemoryState = 1
+	// Its partitions also refuse to grow.
+	MemoryState_MEMORY_STATE_EXHAUSTED MemoryState = 2
+)
+
+// Enum value maps for MemoryState.
+var (
+	MemoryState_name = map[int32]string{
+		0: "MEMORY_STATE_NORMAL",
+		1: "MEMORY_STATE_HIGH",
+		2: "MEMORY_STATE_EXHAUSTED",
+	}
+	MemoryState_value = map[string]int32{
+		"MEMORY_STATE_NORMAL":    0,
+		"MEMORY_STATE_HIGH":      1,
+		"MEMORY_STATE_EXHAUSTED": 2,
+	}
+)
+
+func (x MemoryState) Enum() *MemoryState {
+	p := new(MemoryState)
+	*p = x
+	return p
+}
+
+func (x MemoryState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MemoryState) Descriptor() protoreflect.EnumDescriptor {
+	return file_manager_proto_enumTypes[4].Descriptor()
+}
+
+func (MemoryState) Type() protoreflect.EnumType {
+	return &file_manager_proto_enumTypes[4]
+}
+
+func (x MemoryState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MemoryState.Descriptor instead.
+func (MemoryState) EnumDescriptor() ([]byte, []int) {
+	return file_manager_proto_rawDescGZIP(), []int{4}
+}
+
 type ManagerReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          ManagerCode            `protobuf:"varint,1,opt,name=code,proto3,enum=rangefs.ManagerCode" json:"code,omitempty"`
@@ -451,8 +503,10 @@ type FileSystemSettings struct {
 	// A fixed count of open partitions. Zero follows the load.
 	OpenPartitions uint32 `protobuf:"varint,4,opt,name=open_partitions,json=openPartitions,proto3" json:"open_partitions,omitempty"`
 	// The owner of the root directory. Only a create uses them.
-	RootUid       uint32 `protobuf:"varint,5,opt,name=root_uid,json=rootUid,proto3" json:"root_uid,omitempty"`
-	RootGid       uint32 `protobuf:"varint,6,opt,name=root_gid,json=rootGid,proto3" json:"root_gid,omitempty"`
+	RootUid uint32 `protobuf:"varint,5,opt,name=root_uid,json=rootUid,proto3" json:"root_uid,omitempty"`
+	RootGid uint32 `protobuf:"varint,6,opt,name=root_gid,json=rootGid,proto3" json:"root_gid,omitempty"`
+	// The inode count at which creates fail with EDQUOT. Zero for none; in a set, absent keeps the current value.
+	InodeQuota    *uint64 `protobuf:"varint,7,opt,name=inode_quota,json=inodeQuota,proto3,oneof" json:"inode_quota,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -525,6 +579,13 @@ func (x *FileSystemSettings) GetRootUid() uint32 {
 func (x *FileSystemSettings) GetRootGid() uint32 {
 	if x != nil {
 		return x.RootGid
+	}
+	return 0
+}
+
+func (x *FileSystemSettings) GetInodeQuota() uint64 {
+	if x != nil && x.InodeQuota != nil {
+		return *x.InodeQuota
 	}
 	return 0
 }
@@ -1148,7 +1209,8 @@ type ServerInfo struct {
 	LeaderCount       uint64  `protobuf:"varint,9,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
 	RequestsPerSecond float64 `protobuf:"fixed64,10,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
 	// The time since its last heartbeat, or since the manager became the leader.
-	SilenceNanoseconds int64 `protobuf:"varint,11,opt,name=silence_nanoseconds,json=silenceNanoseconds,proto3" json:"silence_nanoseconds,omitempty"`
+	SilenceNanoseconds int64       `protobuf:"varint,11,opt,name=silence_nanoseconds,json=silenceNanoseconds,proto3" json:"silence_nanoseconds,omitempty"`
+	MemoryState        MemoryState `protobuf:"varint,20,opt,name=memory_state,json=memoryState,proto3,enum=rangefs.MemoryState" json:"memory_state,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1258,6 +1320,13 @@ func (x *ServerInfo) GetSilenceNanoseconds() int64 {
 		return x.SilenceNanoseconds
 	}
 	return 0
+}
+
+func (x *ServerInfo) GetMemoryState() MemoryState {
+	if x != nil {
+		return x.MemoryState
+	}
+	return MemoryState_MEMORY_STATE_NORMAL
 }
 
 type ManagerInfo struct {
@@ -1877,7 +1946,7 @@ const file_manager_proto_rawDesc = "" +
 	"\x0eleader_address\x18\x03 \x01(\tR\rleaderAddress\x12\x16\n" +
 	"\x06result\x18\x04 \x01(\fR\x06result\"(\n" +
 	"\vPageRequest\x12\x19\n" +
-	"\bfirst_id\x18\x01 \x01(\x04R\afirstId\"\xe6\x01\n" +
+	"\bfirst_id\x18\x01 \x01(\x04R\afirstId\"\x9c\x02\n" +
 	"\x12FileSystemSettings\x12)\n" +
 	"\x10threshold_inodes\x18\x01 \x01(\x04R\x0fthresholdInodes\x12'\n" +
 	"\x0fthreshold_bytes\x18\x02 \x01(\x04R\x0ethresholdBytes\x12\x1d\n" +
@@ -1885,7 +1954,10 @@ const file_manager_proto_rawDesc = "" +
 	"range_size\x18\x03 \x01(\x04R\trangeSize\x12'\n" +
 	"\x0fopen_partitions\x18\x04 \x01(\rR\x0eopenPartitions\x12\x19\n" +
 	"\broot_uid\x18\x05 \x01(\rR\arootUid\x12\x19\n" +
-	"\broot_gid\x18\x06 \x01(\rR\arootGid\"\xb3\x01\n" +
+	"\broot_gid\x18\x06 \x01(\rR\arootGid\x12$\n" +
+	"\vinode_quota\x18\a \x01(\x04H\x00R\n" +
+	"inodeQuota\x88\x01\x01B\x0e\n" +
+	"\f_inode_quota\"\xb3\x01\n" +
 	"\x11FileSystemRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1b.rangefs.FileSystemSettingsR\bsettings\x122\n" +
@@ -1940,7 +2012,7 @@ const file_manager_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x03 \x03(\v2\x16.rangefs.PartitionInfoR\n" +
 	"partitions\x12\x17\n" +
-	"\anext_id\x18\x04 \x01(\x04R\x06nextId\"\xeb\x02\n" +
+	"\anext_id\x18\x04 \x01(\x04R\x06nextId\"\xa4\x03\n" +
 	"\n" +
 	"ServerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
@@ -1954,7 +2026,8 @@ const file_manager_proto_rawDesc = "" +
 	"\fleader_count\x18\t \x01(\x04R\vleaderCount\x12.\n" +
 	"\x13requests_per_second\x18\n" +
 	" \x01(\x01R\x11requestsPerSecond\x12/\n" +
-	"\x13silence_nanoseconds\x18\v \x01(\x03R\x12silenceNanoseconds\"\xa7\x01\n" +
+	"\x13silence_nanoseconds\x18\v \x01(\x03R\x12silenceNanoseconds\x127\n" +
+	"\fmemory_state\x18\x14 \x01(\x0e2\x14.rangefs.MemoryStateR\vmemoryState\"\xa7\x01\n" +
 	"\vManagerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x18\n" +
@@ -2049,7 +2122,11 @@ const file_manager_proto_rawDesc = "" +
 	"\x15SERVER_STATE_DRAINING\x10\x01\x12\x19\n" +
 	"\x15SERVER_STATE_REMOVING\x10\x02\x12\x19\n" +
 	"\x15SERVER_STATE_REPLACED\x10\x03\x12\x18\n" +
-	"\x14SERVER_STATE_REMOVED\x10\x04B0Z.github.com/mulberry-render-works/rangefs/protob\x06proto3"
+	"\x14SERVER_STATE_REMOVED\x10\x04*Y\n" +
+	"\vMemoryState\x12\x17\n" +
+	"\x13MEMORY_STATE_NORMAL\x10\x00\x12\x15\n" +
+	"\x11MEMORY_STATE_HIGH\x10\x01\x12\x1a\n" +
+	"\x16MEMORY_STATE_EXHAUSTED\x10\x02B0Z.github.com/mulberry-render-works/rangefs/protob\x06proto3"
 
 var (
 	file_manager_proto_rawDescOnce sync.Once
@@ -2063,60 +2140,62 @@ func file_manager_proto_rawDescGZIP() []byte {
 	return file_manager_proto_rawDescData
 }
 
-var file_manager_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_manager_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_manager_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_manager_proto_goTypes = []any{
 	(ManagerMethod)(0),               // 0: rangefs.ManagerMethod
 	(ManagerCode)(0),                 // 1: rangefs.ManagerCode
 	(LoadAction)(0),                  // 2: rangefs.LoadAction
 	(ServerState)(0),                 // 3: rangefs.ServerState
-	(*ManagerReply)(nil),             // 4: rangefs.ManagerReply
-	(*PageRequest)(nil),              // 5: rangefs.PageRequest
-	(*FileSystemSettings)(nil),       // 6: rangefs.FileSystemSettings
-	(*FileSystemRequest)(nil),        // 7: rangefs.FileSystemRequest
-	(*LoadRequest)(nil),              // 8: rangefs.LoadRequest
-	(*FileSystemInfo)(nil),           // 9: rangefs.FileSystemInfo
-	(*FileSystemList)(nil),           // 10: rangefs.FileSystemList
-	(*PartitionListRequest)(nil),     // 11: rangefs.PartitionListRequest
-	(*ReplicaInfo)(nil),              // 12: rangefs.ReplicaInfo
-	(*PartitionInfo)(nil),            // 13: rangefs.PartitionInfo
-	(*PartitionList)(nil),            // 14: rangefs.PartitionList
-	(*ServerInfo)(nil),               // 15: rangefs.ServerInfo
-	(*ManagerInfo)(nil),              // 16: rangefs.ManagerInfo
-	(*ServerList)(nil),               // 17: rangefs.ServerList
-	(*ClusterStatus)(nil),            // 18: rangefs.ClusterStatus
-	(*ServerStateRequest)(nil),       // 19: rangefs.ServerStateRequest
-	(*PartitionRecoveryRequest)(nil), // 20: rangefs.PartitionRecoveryRequest
-	(*PartitionRecovery)(nil),        // 21: rangefs.PartitionRecovery
-	(*StrayReplica)(nil),             // 22: rangefs.StrayReplica
-	(*StrayReplicaList)(nil),         // 23: rangefs.StrayReplicaList
-	(*GroupMember)(nil),              // 24: rangefs.GroupMember
-	(PartitionState)(0),              // 25: rangefs.PartitionState
-	(*PartitionReport)(nil),          // 26: rangefs.PartitionReport
+	(MemoryState)(0),                 // 4: rangefs.MemoryState
+	(*ManagerReply)(nil),             // 5: rangefs.ManagerReply
+	(*PageRequest)(nil),              // 6: rangefs.PageRequest
+	(*FileSystemSettings)(nil),       // 7: rangefs.FileSystemSettings
+	(*FileSystemRequest)(nil),        // 8: rangefs.FileSystemRequest
+	(*LoadRequest)(nil),              // 9: rangefs.LoadRequest
+	(*FileSystemInfo)(nil),           // 10: rangefs.FileSystemInfo
+	(*FileSystemList)(nil),           // 11: rangefs.FileSystemList
+	(*PartitionListRequest)(nil),     // 12: rangefs.PartitionListRequest
+	(*ReplicaInfo)(nil),              // 13: rangefs.ReplicaInfo
+	(*PartitionInfo)(nil),            // 14: rangefs.PartitionInfo
+	(*PartitionList)(nil),            // 15: rangefs.PartitionList
+	(*ServerInfo)(nil),               // 16: rangefs.ServerInfo
+	(*ManagerInfo)(nil),              // 17: rangefs.ManagerInfo
+	(*ServerList)(nil),               // 18: rangefs.ServerList
+	(*ClusterStatus)(nil),            // 19: rangefs.ClusterStatus
+	(*ServerStateRequest)(nil),       // 20: rangefs.ServerStateRequest
+	(*PartitionRecoveryRequest)(nil), // 21: rangefs.PartitionRecoveryRequest
+	(*PartitionRecovery)(nil),        // 22: rangefs.PartitionRecovery
+	(*StrayReplica)(nil),             // 23: rangefs.StrayReplica
+	(*StrayReplicaList)(nil),         // 24: rangefs.StrayReplicaList
+	(*GroupMember)(nil),              // 25: rangefs.GroupMember
+	(PartitionState)(0),              // 26: rangefs.PartitionState
+	(*PartitionReport)(nil),          // 27: rangefs.PartitionReport
 }
 var file_manager_proto_depIdxs = []int32{
 	1,  // 0: rangefs.ManagerReply.code:type_name -> rangefs.ManagerCode
-	6,  // 1: rangefs.FileSystemRequest.settings:type_name -> rangefs.FileSystemSettings
+	7,  // 1: rangefs.FileSystemRequest.settings:type_name -> rangefs.FileSystemSettings
 	2,  // 2: rangefs.LoadRequest.action:type_name -> rangefs.LoadAction
-	7,  // 3: rangefs.LoadRequest.file_system:type_name -> rangefs.FileSystemRequest
-	6,  // 4: rangefs.FileSystemInfo.settings:type_name -> rangefs.FileSystemSettings
-	9,  // 5: rangefs.FileSystemList.file_systems:type_name -> rangefs.FileSystemInfo
-	24, // 6: rangefs.ReplicaInfo.member:type_name -> rangefs.GroupMember
-	25, // 7: rangefs.PartitionInfo.state:type_name -> rangefs.PartitionState
-	26, // 8: rangefs.PartitionInfo.report:type_name -> rangefs.PartitionReport
-	12, // 9: rangefs.PartitionInfo.replicas:type_name -> rangefs.ReplicaInfo
-	13, // 10: rangefs.PartitionList.partitions:type_name -> rangefs.PartitionInfo
+	8,  // 3: rangefs.LoadRequest.file_system:type_name -> rangefs.FileSystemRequest
+	7,  // 4: rangefs.FileSystemInfo.settings:type_name -> rangefs.FileSystemSettings
+	10, // 5: rangefs.FileSystemList.file_systems:type_name -> rangefs.FileSystemInfo
+	25, // 6: rangefs.ReplicaInfo.member:type_name -> rangefs.GroupMember
+	26, // 7: rangefs.PartitionInfo.state:type_name -> rangefs.PartitionState
+	27, // 8: rangefs.PartitionInfo.report:type_name -> rangefs.PartitionReport
+	13, // 9: rangefs.PartitionInfo.replicas:type_name -> rangefs.ReplicaInfo
+	14, // 10: rangefs.PartitionList.partitions:type_name -> rangefs.PartitionInfo
 	3,  // 11: rangefs.ServerInfo.state:type_name -> rangefs.ServerState
-	15, // 12: rangefs.ServerList.servers:type_name -> rangefs.ServerInfo
-	16, // 13: rangefs.ServerList.managers:type_name -> rangefs.ManagerInfo
-	16, // 14: rangefs.ClusterStatus.managers:type_name -> rangefs.ManagerInfo
-	3,  // 15: rangefs.ServerStateRequest.state:type_name -> rangefs.ServerState
-	22, // 16: rangefs.StrayReplicaList.replicas:type_name -> rangefs.StrayReplica
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	4,  // 12: rangefs.ServerInfo.memory_state:type_name -> rangefs.MemoryState
+	16, // 13: rangefs.ServerList.servers:type_name -> rangefs.ServerInfo
+	17, // 14: rangefs.ServerList.managers:type_name -> rangefs.ManagerInfo
+	17, // 15: rangefs.ClusterStatus.managers:type_name -> rangefs.ManagerInfo
+	3,  // 16: rangefs.ServerStateRequest.state:type_name -> rangefs.ServerState
+	23, // 17: rangefs.StrayReplicaList.replicas:type_name -> rangefs.StrayReplica
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_manager_proto_init() }
@@ -2126,12 +2205,13 @@ func file_manager_proto_init() {
 	}
 	file_group_proto_init()
 	file_route_proto_init()
+	file_manager_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_manager_proto_rawDesc), len(file_manager_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,

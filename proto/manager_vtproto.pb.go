@@ -73,6 +73,10 @@ func (m *FileSystemSettings) CloneVT() *FileSystemSettings {
 	r.OpenPartitions = m.OpenPartitions
 	r.RootUid = m.RootUid
 	r.RootGid = m.RootGid
+	if rhs := m.InodeQuota; rhs != nil {
+		tmpVal := *rhs
+		r.InodeQuota = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -288,6 +292,7 @@ func (m *ServerInfo) CloneVT() *ServerInfo {
 	r.LeaderCount = m.LeaderCount
 	r.RequestsPerSecond = m.RequestsPerSecond
 	r.SilenceNanoseconds = m.SilenceNanoseconds
+	r.MemoryState = m.MemoryState
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -562,6 +567,9 @@ func (this *FileSystemSettings) EqualVT(that *FileSystemSettings) bool {
 		return false
 	}
 	if this.RootGid != that.RootGid {
+		return false
+	}
+	if p, q := this.InodeQuota, that.InodeQuota; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -901,6 +909,9 @@ func (this *ServerInfo) EqualVT(that *ServerInfo) bool {
 		return false
 	}
 	if this.SilenceNanoseconds != that.SilenceNanoseconds {
+		return false
+	}
+	if this.MemoryState != that.MemoryState {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1343,6 +1354,11 @@ func (m *FileSystemSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InodeQuota != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.InodeQuota))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.RootGid != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RootGid))
@@ -1946,6 +1962,13 @@ func (m *ServerInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MemoryState != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemoryState))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.SilenceNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilenceNanoseconds))
@@ -2605,6 +2628,9 @@ func (m *FileSystemSettings) SizeVT() (n int) {
 	if m.RootGid != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RootGid))
 	}
+	if m.InodeQuota != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.InodeQuota))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2869,6 +2895,9 @@ func (m *ServerInfo) SizeVT() (n int) {
 	}
 	if m.SilenceNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SilenceNanoseconds))
+	}
+	if m.MemoryState != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MemoryState))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3494,6 +3523,26 @@ func (m *FileSystemSettings) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InodeQuota", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InodeQuota = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5239,6 +5288,25 @@ func (m *ServerInfo) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SilenceNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemoryState", wireType)
+			}
+			m.MemoryState = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MemoryState |= MemoryState(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

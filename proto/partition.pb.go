@@ -40,11 +40,15 @@ type PartitionCommand struct {
 	Forget     []*TransactionID     `protobuf:"bytes,9,rep,name=forget,proto3" json:"forget,omitempty"`
 	Assignment *PartitionAssignment `protobuf:"bytes,10,opt,name=assignment,proto3" json:"assignment,omitempty"`
 	// Advances the session epoch, and expires the sessions that have been idle for long enough.
-	AgeSessions   bool       `protobuf:"varint,11,opt,name=age_sessions,json=ageSessions,proto3" json:"age_sessions,omitempty"`
-	Freeze        *Freeze    `protobuf:"bytes,12,opt,name=freeze,proto3" json:"freeze,omitempty"`
-	Load          *DumpChunk `protobuf:"bytes,20,opt,name=load,proto3" json:"load,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AgeSessions bool       `protobuf:"varint,11,opt,name=age_sessions,json=ageSessions,proto3" json:"age_sessions,omitempty"`
+	Freeze      *Freeze    `protobuf:"bytes,12,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	Load        *DumpChunk `protobuf:"bytes,20,opt,name=load,proto3" json:"load,omitempty"`
+	// Unless zero, replaces PartitionCheckpoint.quota_threshold before the command is applied.
+	QuotaThreshold uint64 `protobuf:"varint,21,opt,name=quota_threshold,json=quotaThreshold,proto3" json:"quota_threshold,omitempty"`
+	// A replica's server is out of memory, so the command must not make the partition grow.
+	IsMemoryExhausted bool `protobuf:"varint,22,opt,name=is_memory_exhausted,json=isMemoryExhausted,proto3" json:"is_memory_exhausted,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PartitionCommand) Reset() {
@@ -166,6 +170,20 @@ func (x *PartitionCommand) GetLoad() *DumpChunk {
 		return x.Load
 	}
 	return nil
+}
+
+func (x *PartitionCommand) GetQuotaThreshold() uint64 {
+	if x != nil {
+		return x.QuotaThreshold
+	}
+	return 0
+}
+
+func (x *PartitionCommand) GetIsMemoryExhausted() bool {
+	if x != nil {
+		return x.IsMemoryExhausted
+	}
+	return false
 }
 
 // Intent is a prepared transaction on a participant.
@@ -373,11 +391,13 @@ type PartitionCheckpoint struct {
 	// Only id and participants are set.
 	Decisions []*Decision `protobuf:"bytes,10,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	// The running freeze, if any, and the time of its entry.
-	Freeze        *Freeze `protobuf:"bytes,11,opt,name=freeze,proto3" json:"freeze,omitempty"`
-	FreezeTime    int64   `protobuf:"fixed64,12,opt,name=freeze_time,json=freezeTime,proto3" json:"freeze_time,omitempty"`
-	IsLoading     bool    `protobuf:"varint,13,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Freeze     *Freeze `protobuf:"bytes,11,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	FreezeTime int64   `protobuf:"fixed64,12,opt,name=freeze_time,json=freezeTime,proto3" json:"freeze_time,omitempty"`
+	IsLoading  bool    `protobuf:"varint,13,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
+	// The lowest inode count of this partition that would exceed the quota of the file system. Zero if unknown.
+	QuotaThreshold uint64 `protobuf:"varint,14,opt,name=quota_threshold,json=quotaThreshold,proto3" json:"quota_threshold,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PartitionCheckpoint) Reset() {
@@ -501,12 +521,19 @@ func (x *PartitionCheckpoint) GetIsLoading() bool {
 	return false
 }
 
+func (x *PartitionCheckpoint) GetQuotaThreshold() uint64 {
+	if x != nil {
+		return x.QuotaThreshold
+	}
+	return 0
+}
+
 var File_partition_proto protoreflect.FileDescriptor
 
 const file_partition_proto_rawDesc = "" +
 	"\n" +
 	"\x0fpartition.proto\x12\arangefs\x1a\tcut.proto\x1a\n" +
-	"dump.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\xe6\x04\n" +
+	"dump.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\xbf\x05\n" +
 	"\x10PartitionCommand\x12-\n" +
 	"\bmutation\x18\x01 \x01(\v2\x11.rangefs.MutationR\bmutation\x126\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x14.rangefs.CredentialsR\vcredentials\x12*\n" +
@@ -523,7 +550,9 @@ const file_partition_proto_rawDesc = "" +
 	"assignment\x12!\n" +
 	"\fage_sessions\x18\v \x01(\bR\vageSessions\x12'\n" +
 	"\x06freeze\x18\f \x01(\v2\x0f.rangefs.FreezeR\x06freeze\x12&\n" +
-	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"J\n" +
+	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\x12'\n" +
+	"\x0fquota_threshold\x18\x15 \x01(\x04R\x0equotaThreshold\x12.\n" +
+	"\x13is_memory_exhausted\x18\x16 \x01(\bR\x11isMemoryExhausted\"J\n" +
 	"\x06Intent\x12*\n" +
 	"\aprepare\x18\x01 \x01(\v2\x10.rangefs.PrepareR\aprepare\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"S\n" +
@@ -538,7 +567,7 @@ const file_partition_proto_rawDesc = "" +
 	"\n" +
 	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\x12\x1c\n" +
 	"\twatermark\x18\x05 \x01(\x04R\twatermark\x12/\n" +
-	"\aresults\x18\x06 \x03(\v2\x15.rangefs.StoredResultR\aresults\"\x9e\x04\n" +
+	"\aresults\x18\x06 \x03(\v2\x15.rangefs.StoredResultR\aresults\"\xc7\x04\n" +
 	"\x13PartitionCheckpoint\x12<\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1c.rangefs.PartitionAssignmentR\n" +
@@ -559,7 +588,8 @@ const file_partition_proto_rawDesc = "" +
 	"\vfreeze_time\x18\f \x01(\x10R\n" +
 	"freezeTime\x12\x1d\n" +
 	"\n" +
-	"is_loading\x18\r \x01(\bR\tisLoadingB0Z.github.com/mulberry-render-works/rangefs/protob\x06proto3"
+	"is_loading\x18\r \x01(\bR\tisLoading\x12'\n" +
+	"\x0fquota_threshold\x18\x0e \x01(\x04R\x0equotaThresholdB0Z.github.com/mulberry-render-works/rangefs/protob\x06proto3"
 
 var (
 	file_partition_proto_rawDescOnce sync.Once

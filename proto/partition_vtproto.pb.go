@@ -37,6 +37,8 @@ func (m *PartitionCommand) CloneVT() *PartitionCommand {
 	r.AgeSessions = m.AgeSessions
 	r.Freeze = m.Freeze.CloneVT()
 	r.Load = m.Load.CloneVT()
+	r.QuotaThreshold = m.QuotaThreshold
+	r.IsMemoryExhausted = m.IsMemoryExhausted
 	if rhs := m.Forget; rhs != nil {
 		tmpContainer := make([]*TransactionID, len(rhs))
 		for k, v := range rhs {
@@ -134,6 +136,7 @@ func (m *PartitionCheckpoint) CloneVT() *PartitionCheckpoint {
 	r.Freeze = m.Freeze.CloneVT()
 	r.FreezeTime = m.FreezeTime
 	r.IsLoading = m.IsLoading
+	r.QuotaThreshold = m.QuotaThreshold
 	if rhs := m.Sessions; rhs != nil {
 		tmpContainer := make([]*StoredSession, len(rhs))
 		for k, v := range rhs {
@@ -223,6 +226,12 @@ func (this *PartitionCommand) EqualVT(that *PartitionCommand) bool {
 		return false
 	}
 	if !this.Load.EqualVT(that.Load) {
+		return false
+	}
+	if this.QuotaThreshold != that.QuotaThreshold {
+		return false
+	}
+	if this.IsMemoryExhausted != that.IsMemoryExhausted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -414,6 +423,9 @@ func (this *PartitionCheckpoint) EqualVT(that *PartitionCheckpoint) bool {
 	if this.IsLoading != that.IsLoading {
 		return false
 	}
+	if this.QuotaThreshold != that.QuotaThreshold {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -453,6 +465,25 @@ func (m *PartitionCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsMemoryExhausted {
+		i--
+		if m.IsMemoryExhausted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.QuotaThreshold != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuotaThreshold))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Load != nil {
 		size, err := m.Load.MarshalToSizedBufferVT(dAtA[:i])
@@ -788,6 +819,11 @@ func (m *PartitionCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QuotaThreshold != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuotaThreshold))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.IsLoading {
 		i--
 		if m.IsLoading {
@@ -956,6 +992,12 @@ func (m *PartitionCommand) SizeVT() (n int) {
 		l = m.Load.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.QuotaThreshold != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuotaThreshold))
+	}
+	if m.IsMemoryExhausted {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1080,6 +1122,9 @@ func (m *PartitionCheckpoint) SizeVT() (n int) {
 	}
 	if m.IsLoading {
 		n += 2
+	}
+	if m.QuotaThreshold != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QuotaThreshold))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1556,6 +1601,45 @@ func (m *PartitionCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaThreshold", wireType)
+			}
+			m.QuotaThreshold = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuotaThreshold |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMemoryExhausted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMemoryExhausted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2341,6 +2425,25 @@ func (m *PartitionCheckpoint) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsLoading = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaThreshold", wireType)
+			}
+			m.QuotaThreshold = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuotaThreshold |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

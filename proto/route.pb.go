@@ -382,7 +382,9 @@ type PartitionAssignment struct {
 	// Numbers below this one are never issued. Recovery from the loss of a majority raises it.
 	AllocationFloor uint64 `protobuf:"varint,8,opt,name=allocation_floor,json=allocationFloor,proto3" json:"allocation_floor,omitempty"`
 	// In the first assignment that a group applies: it serves only after its range was loaded from a dump.
-	AwaitsLoad    bool `protobuf:"varint,9,opt,name=awaits_load,json=awaitsLoad,proto3" json:"awaits_load,omitempty"`
+	AwaitsLoad bool `protobuf:"varint,9,opt,name=awaits_load,json=awaitsLoad,proto3" json:"awaits_load,omitempty"`
+	// That of the whole file system. Zero for none.
+	InodeQuota    uint64 `protobuf:"varint,10,opt,name=inode_quota,json=inodeQuota,proto3" json:"inode_quota,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -478,6 +480,13 @@ func (x *PartitionAssignment) GetAwaitsLoad() bool {
 		return x.AwaitsLoad
 	}
 	return false
+}
+
+func (x *PartitionAssignment) GetInodeQuota() uint64 {
+	if x != nil {
+		return x.InodeQuota
+	}
+	return 0
 }
 
 // PartitionReport describes the applied state of one replica.
@@ -605,7 +614,7 @@ const file_route_proto_rawDesc = "" +
 	"next_start\x18\x05 \x01(\x04R\tnextStart\"c\n" +
 	"\x11PartitionIdentity\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12(\n" +
-	"\x10file_system_name\x18\x02 \x01(\tR\x0efileSystemName\"\xc6\x02\n" +
+	"\x10file_system_name\x18\x02 \x01(\tR\x0efileSystemName\"\xe7\x02\n" +
 	"\x13PartitionAssignment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12)\n" +
@@ -616,7 +625,10 @@ const file_route_proto_rawDesc = "" +
 	"\broot_gid\x18\a \x01(\rR\arootGid\x12)\n" +
 	"\x10allocation_floor\x18\b \x01(\x04R\x0fallocationFloor\x12\x1f\n" +
 	"\vawaits_load\x18\t \x01(\bR\n" +
-	"awaitsLoad\"\x96\x02\n" +
+	"awaitsLoad\x12\x1f\n" +
+	"\vinode_quota\x18\n" +
+	" \x01(\x04R\n" +
+	"inodeQuota\"\x96\x02\n" +
 	"\x0fPartitionReport\x12-\n" +
 	"\x12assignment_version\x18\x01 \x01(\x04R\x11assignmentVersion\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.rangefs.PartitionStateR\x05state\x12\x1f\n" +

@@ -126,6 +126,7 @@ func (m *PartitionAssignment) CloneVT() *PartitionAssignment {
 	r.RootGid = m.RootGid
 	r.AllocationFloor = m.AllocationFloor
 	r.AwaitsLoad = m.AwaitsLoad
+	r.InodeQuota = m.InodeQuota
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -334,6 +335,9 @@ func (this *PartitionAssignment) EqualVT(that *PartitionAssignment) bool {
 		return false
 	}
 	if this.AwaitsLoad != that.AwaitsLoad {
+		return false
+	}
+	if this.InodeQuota != that.InodeQuota {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -646,6 +650,11 @@ func (m *PartitionAssignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InodeQuota != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InodeQuota))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.AwaitsLoad {
 		i--
 		if m.AwaitsLoad {
@@ -897,6 +906,9 @@ func (m *PartitionAssignment) SizeVT() (n int) {
 	}
 	if m.AwaitsLoad {
 		n += 2
+	}
+	if m.InodeQuota != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InodeQuota))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1744,6 +1756,25 @@ func (m *PartitionAssignment) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.AwaitsLoad = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InodeQuota", wireType)
+			}
+			m.InodeQuota = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InodeQuota |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

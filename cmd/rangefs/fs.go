@@ -20,6 +20,7 @@ type fileSystemDocument struct {
 	PartitionBytes     uint64  `json:"partition_bytes"`
 	RangeSize          uint64  `json:"range_size"`
 	OpenPartitions     uint32  `json:"open_partitions"`
+	InodeQuota         uint64  `json:"inode_quota"`
 	RouteVersion       uint64  `json:"route_version"`
 	PartitionCount     uint64  `json:"partition_count"`
 	OpenPartitionCount uint64  `json:"open_partition_count"`
@@ -34,7 +35,7 @@ func buildFileSystemDocument(info *pb.FileSystemInfo) fileSystemDocument {
 		Name: info.Name, ID: info.Id, PartitionThreshold: settings.GetThresholdInodes(), PartitionBytes: settings.GetThresholdBytes(),
 		RangeSize: settings.GetRangeSize(), OpenPartitions: settings.GetOpenPartitions(), RouteVersion: info.RouteVersion,
 		PartitionCount: info.PartitionCount, OpenPartitionCount: info.OpenPartitionCount, InodeCount: info.InodeCount,
-		MetadataBytes: info.SizeBytes, RequestsPerSecond: info.RequestsPerSecond,
+		MetadataBytes: info.SizeBytes, RequestsPerSecond: info.RequestsPerSecond, InodeQuota: settings.GetInodeQuota(),
 	}
 }
 
@@ -50,8 +51,12 @@ func addFileSystemFlags(command *cobra.Command, settings *pb.FileSystemSettings)
 	flags.Uint64Var(&settings.ThresholdBytes, "partition-bytes", 0, "the same at `N` bytes of metadata (initially 256 MiB)")
 	flags.Uint64Var(&settings.RangeSize, "range-size", 0, "grant `N` inode numbers to a partition at a time (initially 2^36)")
 	flags.Uint32Var(&settings.OpenPartitions, "open-partitions", 0, "keep `N` partitions open; 0 follows the load")
+	inodeQuota := flags.Uint64("inode-quota", 0, "refuse creates with EDQUOT at `N` inodes; 0 for no quota")
 	positiveFlags := []string{"partition-threshold", "partition-bytes", "range-size"}
 	command.PreRunE = func(*cobra.Command, []string) error {
+		if flags.Changed("inode-quota") {
+			settings.InodeQuota = inodeQuota
+		}
 		for _, name := range positiveFlags {
 			if flag := flags.Lookup(name); flag.Changed && flag.Value.String() == "0" {
 				return newUsageError("--%s is 0: expected a positive number", name)
@@ -59,7 +64,7 @@ func addFileSystemFlags(command *cobra.Command, settings *pb.FileSystemSettings)
 		}
 		return nil
 	}
-	return append(positiveFlags, "open-partitions")
+	return append(positiveFlags, "open-partitions", "inode-quota")
 }
 
 func newFsCreateCommand(options *globalOptions) *cobra.Command {
@@ -118,10 +123,14 @@ func newFsListCommand(options *globalOptions) *cobra.Command {
 			for _, info := range fileSystems {
 				d := buildFileSystemDocument(info)
 				documents = append(documents, d)
-				rows = append(rows, []string{d.Name, fmt.Sprint(d.InodeCount), humanize.IBytes(d.MetadataBytes), fmt.Sprint(d.PartitionCount),
+				quota := ""
+				if d.InodeQuota != 0 {
+					quota = fmt.Sprint(d.InodeQuota)
+				}
+				rows = append(rows, []string{d.Name, fmt.Sprint(d.InodeCount), quota, humanize.IBytes(d.MetadataBytes), fmt.Sprint(d.PartitionCount),
 					fmt.Sprint(d.OpenPartitionCount), fmt.Sprint(d.PartitionThreshold), fmt.Sprintf("%.0f", d.RequestsPerSecond)})
 			}
-			return options.printList(documents, []string{"NAME", "INODES", "METADATA", "PARTITIONS", "OPEN", "THRESHOLD", "REQUESTS/S"}, rows)
+			return options.printList(documents, []string{"NAME", "INODES", "QUOTA", "METADATA", "PARTITIONS", "OPEN", "THRESHOLD", "REQUESTS/S"}, rows)
 		}),
 	}
 }

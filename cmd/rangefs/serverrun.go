@@ -8,6 +8,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/node"
 	"github.com/mulberry-render-works/rangefs/internal/server"
+	"github.com/mulberry-render-works/rangefs/internal/usage"
 )
 
 func newServerRunCommand(options *globalOptions) *cobra.Command {
@@ -24,11 +25,16 @@ func newServerRunCommand(options *globalOptions) *cobra.Command {
 	flags.StringVar(&config.Zone, "zone", "", "`NAME` of the rack or room; replicas are spread over zones")
 	flags.StringVar(&config.Host, "host", "", "`NAME` of the machine; replicas are spread over hosts (default: the host name)")
 	flags.BoolVar(&config.KeepDirectoriesWithParent, "keep-directories-with-parent", false, "allocate a new directory in its parent's partition unless that is busy")
+	var memoryLimit byteSize
+	flags.Var(&memoryLimit, "memory-limit", "refuse growth near this resident size (default: the limit of the cgroup, or the machine's memory)")
 	return completeDaemonCommand(options, command, func(ctx context.Context, environment node.Environment, nodeConfig node.Config) (err error) {
 		if config.Config = nodeConfig; config.Host == "" {
 			if config.Host, err = os.Hostname(); err != nil {
 				return err
 			}
+		}
+		if config.MemoryLimit = uint64(memoryLimit); memoryLimit == 0 {
+			config.MemoryLimit = usage.GetMemoryLimit()
 		}
 		return server.Run(ctx, environment, config)
 	})

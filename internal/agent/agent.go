@@ -47,6 +47,7 @@ type Agent struct {
 	tasks     sync.WaitGroup
 	// term and addressVersion are the highest that the managers have stated.
 	term, addressVersion atomic.Uint64
+	memoryState          atomic.Int32
 	// client is set by Run, and used only by its goroutines.
 	client *admin.Client
 

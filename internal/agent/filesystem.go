@@ -48,6 +48,7 @@ type FileSystem struct {
 	name  atomic.Pointer[string]
 	route atomic.Pointer[route.Table]
 	open  atomic.Pointer[[]OpenPartition]
+	quota atomic.Pointer[Quota]
 	// isRouteOmitted is true if the managers have a newer route that did not fit in their reply.
 	isRouteOmitted atomic.Bool
 	// openVersion belongs to the heartbeat loop.
@@ -239,6 +240,7 @@ func (f *FileSystem) release() {
 	f.name.Store(nil)
 	f.route.Store(nil)
 	f.open.Store(nil)
+	f.quota.Store(nil)
 	f.openVersion = 0
 }
 

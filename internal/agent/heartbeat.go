@@ -114,13 +114,14 @@ func (l *heartbeatLoop) sendIfDue(ctx context.Context, isNotified bool) error {
 		// The jitter keeps servers that started together from sending together.
 		l.periodicTime = now + heartbeatInterval - rand.N(heartbeatInterval/10)
 	}
+	if isNotified {
+		l.dueTime = min(l.dueTime, l.sendTime+max(l.updateInterval, unchangedInterval))
+	}
+	l.reporter.isHeartbeatDue = now >= l.dueTime
 	heartbeat := l.reporter.collectChanges(now, isPeriodic)
 	l.mutex.Lock()
 	heartbeat.CompletedDeletions, l.completedDeletions = l.completedDeletions, nil
 	l.mutex.Unlock()
-	if isNotified {
-		l.dueTime = min(l.dueTime, l.sendTime+max(l.updateInterval, unchangedInterval))
-	}
 	if !isPeriodic && now < l.dueTime && len(heartbeat.Reports) == 0 && len(heartbeat.CompletedDeletions) == 0 {
 		return nil
 	}
@@ -146,6 +147,7 @@ func (l *heartbeatLoop) sendHeartbeat(ctx context.Context, heartbeat *pb.ServerH
 	heartbeat.WalSequence, heartbeat.RunId, heartbeat.Sequence = l.Node.Store.SyncedSequence(), l.runID, l.sequence
 	heartbeat.IsReset, l.isReset = l.isReset, false
 	heartbeat.AddressVersion, heartbeat.QuarantinedStoreIds = l.addressVersion.Load(), l.quarantinedIDs
+	heartbeat.MemoryState = l.GetMemoryState()
 	heartbeat.Subscriptions = l.reporter.listSubscriptions()
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
@@ -207,6 +209,7 @@ func (l *heartbeatLoop) applyResult(ctx context.Context, result *pb.ServerHeartb
 	for _, update := range result.FileSystems {
 		l.GetFileSystem(update.FileSystemId).applyUpdate(update)
 	}
+	l.reporter.applyQuotas(result.FileSystems)
 	l.startInstructions(ctx, result.Instructions)
 	l.releaseQuarantined(result.ReleasedStoreIds)
 	if !slices.Equal(l.managers, result.ManagerAddresses) {

@@ -31,6 +31,8 @@ type reporter struct {
 	// replicaCounts has the file systems of the replicas.
 	replicaCounts map[*FileSystem]int
 	scanCount     uint64
+	// isHeartbeatDue makes a changed inode count worth a report, in a file system with a quota.
+	isHeartbeatDue bool
 }
 
 func newReporter(agent *Agent) reporter {
@@ -123,7 +125,8 @@ func (r *reporter) reportChange(replica *replicaState, now time.Duration, isPeri
 	version := status.Descriptor.ConfigurationVersion
 	isSameGroup := sent.GetTerm() == status.Term && sent.Group.ConfigurationVersion == version
 	isDurable := version == 1 || (isSameGroup && sent.IsConfigurationDurable) || isConfigurationDurable(group, version)
-	if isSameGroup && sent.IsConfigurationDurable == isDurable && sent.Partition.State == partition.State &&
+	isCountDue := r.isHeartbeatDue && replica.fileSystem.GetQuota() != nil && sent.GetPartition().GetInodeCount() != partition.InodeCount
+	if isSameGroup && !isCountDue && sent.IsConfigurationDurable == isDurable && sent.Partition.State == partition.State &&
 		sent.Partition.AssignmentVersion == partition.AssignmentVersion &&
 		(!isPeriodic || (sent.RequestsPerSecond == replica.requestRate && sent.Partition.EqualVT(partition))) {
 		return nil

@@ -120,7 +120,7 @@ func removeClusterDirectory(directory string) (err error) {
 		return fmt.Errorf("directory %q was not created by bench: its name does not start with %q", directory, clusterDirectoryPrefix)
 	}
 	for range 20 {
-		if err = os.RemoveAll(directory); err == nil {
+		if err = localcluster.Remove(directory); err == nil {
 			break
 		}
 		time.Sleep(100 * time.Millisecond)

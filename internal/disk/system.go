@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -131,17 +132,31 @@ func (System) Lock(path string) (io.Closer, error) {
 	return directory, nil
 }
 
+func (s System) getCounterPath(directory, store string) (string, error) {
+	absolute, err := filepath.Abs(directory)
+	digest := sha256.Sum256([]byte(absolute))
+	return filepath.Join(cmp.Or(s.CounterDirectory, defaultCounterDirectory), fmt.Sprintf("rangefs-v1-%s-%x", store, digest[:8])), err
+}
+
+// RemoveCounters removes the counter of every store that directory has held.
+func (s System) RemoveCounters(directory string) error {
+	pattern, err := s.getCounterPath(directory, "*")
+	if err != nil {
+		return err
+	}
+	paths, err := filepath.Glob(pattern)
+	for _, path := range paths {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return err
+}
+
 // OpenCounter implements FileSystem with a shared mapping of a tmpfs file.
 func (s System) OpenCounter(directory string, storeID uint64) (Counter, error) {
-	absolute, err := filepath.Abs(directory)
+	path, err := s.getCounterPath(directory, fmt.Sprintf("%016x", storeID))
 	if err != nil {
 		return nil, err
 	}
-	if s.CounterDirectory == "" {
-		s.CounterDirectory = defaultCounterDirectory
-	}
-	digest := sha256.Sum256([]byte(absolute))
-	path := filepath.Join(s.CounterDirectory, fmt.Sprintf("rangefs-v1-%016x-%x", storeID, digest[:8]))
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return nil, err

@@ -51,6 +51,22 @@ func Diagnose(status *pb.ClusterStatus, servers []*pb.ServerInfo, unavailableFil
 	if status.ServerCount == 0 {
 		addProblem(LevelUnavailable, "Start at least three with 'rangefs server run'.", "No server has registered.")
 	}
+	listInState := func(state pb.MemoryState) (names []string) {
+		for _, server := range servers {
+			if server.MemoryState == state {
+				names = append(names, server.Name)
+			}
+		}
+		return names
+	}
+	const memoryAction = "Add servers or delete files. If other servers have room, run 'rangefs server drain NAME'; " +
+		"if the machine has, raise --memory-limit."
+	if names := listInState(pb.MemoryState_MEMORY_STATE_EXHAUSTED); len(names) != 0 {
+		addProblem(LevelUnavailable, memoryAction, "Servers at their memory limit: %d%s. Creates in their partitions fail with ENOSPC.", len(names), formatNames(names))
+	}
+	if names := listInState(pb.MemoryState_MEMORY_STATE_HIGH); len(names) != 0 {
+		addProblem(LevelDegraded, memoryAction, "Servers near their memory limit: %d%s. They take no new replicas or directories.", len(names), formatNames(names))
+	}
 	var downServers, downManagers []string
 	for _, server := range servers {
 		// A drained server may be stopped.

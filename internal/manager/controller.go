@@ -80,6 +80,7 @@ type server struct {
 	averageLoad float64
 	// incomingCount is the count of moves to this server.
 	incomingCount int
+	memoryState   pb.MemoryState
 }
 
 func (s *server) getID() uint64  { return s.Record.StoreId }
@@ -200,7 +201,8 @@ func (c *controller) mirrorServer(id uint64) {
 
 // updatePlacement treats a server without a host name as a host of its own.
 func (c *controller) updatePlacement(s *server) {
-	description := placement.Server{ID: s.getID(), Zone: s.Record.Zone, Host: cmp.Or(s.Record.Host, "/"+s.Record.Name), IsActive: s.isActive(), IsLive: s.isLive}
+	description := placement.Server{ID: s.getID(), Zone: s.Record.Zone, Host: cmp.Or(s.Record.Host, "/"+s.Record.Name), IsActive: s.isActive(), IsLive: s.isLive,
+		IsFull: s.isMemoryHigh()}
 	if c.placement.PutServer(description) {
 		c.examineServer(s)
 	}

@@ -124,6 +124,7 @@ func (c *controller) processHeartbeat(conn connection, heartbeat *pb.ServerHeart
 	s.conn, s.heartbeatTime, s.runID, s.sequence = conn, c.clock.Now(), heartbeat.RunId, heartbeat.Sequence
 	s.requested = urgencyInstruction // this reply has everything, so no push is needed
 	c.updateLiveness(s)
+	c.updateMemoryState(s, heartbeat.MemoryState)
 	c.applyReports(s, heartbeat)
 	for _, deletion := range heartbeat.CompletedDeletions {
 		if scheduled := s.Deletions[deletion.PartitionId]; scheduled != 0 && scheduled <= deletion.ReplicaId {
@@ -230,10 +231,11 @@ func (c *controller) collectUpdates(s *server, subscriptions []*pb.RouteSubscrip
 		}
 		f.subscribers[s] = struct{}{}
 		hasRoute, hasOpen := f.Route.Version() > subscription.RouteVersion, f.openList != nil && f.openList.Version != subscription.OpenVersion
-		if !hasRoute && !hasOpen {
+		quota := c.getQuotaState(f)
+		if !hasRoute && !hasOpen && quota == nil {
 			continue
 		}
-		update := &pb.FileSystemUpdate{FileSystemId: f.Record.Id}
+		update := &pb.FileSystemUpdate{FileSystemId: f.Record.Id, Quota: quota}
 		if hasOpen && size < maxUpdateSize {
 			update.Open = f.openList
 			size += 8 * len(f.openList.PartitionIds)

@@ -115,6 +115,11 @@ func serveNode(ctx context.Context, n *node.Node, config Config) error {
 	if err := m.finishRebuild(ctx); err != nil {
 		return err
 	}
+	n.SetHandover(func(ctx context.Context) {
+		m.host.HandOverLeaderships(ctx, func(ctx context.Context, group *multiraft.Group, replicaID uint64) error {
+			return group.TransferLeadership(ctx, replicaID, nil)
+		})
+	})
 	tasks.Go(func() error { return m.runReconciler(ctx) })
 	tasks.Go(func() error { return m.runMembership(ctx) })
 	tasks.Go(func() error { return m.sendHeartbeats(ctx) })

@@ -61,6 +61,8 @@ func (c *controller) getClass(p *partition) partitionClass {
 	switch {
 	case p.isCreating():
 		return classExpected
+	case c.isMemoryHigh(p):
+		return classClosed
 	case p.isServing() && state == pb.PartitionState_PARTITION_STATE_OPEN && hasRoom:
 		return classFresh
 	case p.isServing() && state == pb.PartitionState_PARTITION_STATE_OPEN:

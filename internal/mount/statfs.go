@@ -22,8 +22,8 @@ const (
 )
 
 type usageCache struct {
-	inodeCount atomic.Uint64
-	expiresAt  atomic.Pointer[time.Time]
+	inodeCount, inodeQuota atomic.Uint64
+	expiresAt              atomic.Pointer[time.Time]
 }
 
 // StatFs implements fuse.RawFileSystem. The space is that of the data directory.
@@ -37,19 +37,25 @@ func (f *fileSystem) StatFs(interrupt <-chan struct{}, header *fuse.InHeader, ou
 			}
 			out.FromStatfsT(&space)
 		}
-		out.Files, out.Ffree, out.NameLen = f.getInodeCount(c.ctx)+nominalFreeInodes, nominalFreeInodes, inode.MaxNameLength
+		count, quota := f.getInodeUsage(c.ctx)
+		out.Ffree, out.NameLen = nominalFreeInodes, inode.MaxNameLength
+		if quota != 0 {
+			out.Ffree = quota - min(count, quota)
+		}
+		out.Files = count + out.Ffree
 		return nil
 	})
 }
 
-func (f *fileSystem) getInodeCount(ctx context.Context) uint64 {
+func (f *fileSystem) getInodeUsage(ctx context.Context) (count, quota uint64) {
 	if expiresAt := f.usage.expiresAt.Load(); expiresAt == nil || time.Now().After(*expiresAt) {
 		ctx, cancel := context.WithTimeout(ctx, usageTimeout)
 		defer cancel()
 		if usage, err := f.root.StatFS(ctx); err == nil {
 			f.usage.inodeCount.Store(usage.InodeCount)
+			f.usage.inodeQuota.Store(usage.InodeQuota)
 		}
 		f.usage.expiresAt.Store(new(time.Now().Add(usageLifetime)))
 	}
-	return f.usage.inodeCount.Load()
+	return f.usage.inodeCount.Load(), f.usage.inodeQuota.Load()
 }

@@ -45,6 +45,8 @@ const (
 	flagRequestsSupport = 1 << iota
 	flagSharesGroups
 	flagDiskSlow
+	flagMemoryExhausted
+	flagStopping
 )
 
 const (

@@ -78,8 +78,11 @@ type Host struct {
 	// completion goroutine uses it.
 	completions burst
 
-	livenessSignal chan struct{}
-	isDiskSlow     atomic.Bool
+	livenessSignal                chan struct{}
+	isDiskSlow                    atomic.Bool
+	isMemoryExhausted, isStopping atomic.Bool
+	// exhaustedPeers holds the store ids of the live peers that are out of memory, or is nil.
+	exhaustedPeers atomic.Pointer[[]uint64]
 	isDiskStalled  atomic.Bool
 
 	snapshotJobs    chan snapshotJob

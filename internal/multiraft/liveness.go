@@ -75,6 +75,7 @@ func (h *Host) runLiveness() {
 		}
 		h.postPeerChanges(peers)
 		if isTick {
+			h.publishExhaustedPeers(peers)
 			awaitingTick = h.postTicks(awaitingTick)
 		}
 		timer.Reset(wakeAt - h.clock.Now())
@@ -176,6 +177,12 @@ func (p *peer) queueHeartbeatLocked(now time.Duration) {
 	if p.host.isDiskSlow.Load() {
 		h.flags |= flagDiskSlow
 	}
+	if p.host.isMemoryExhausted.Load() {
+		h.flags |= flagMemoryExhausted
+	}
+	if p.host.isStopping.Load() {
+		h.flags |= flagStopping
+	}
 	p.frame = appendHeartbeat(p.frame, h)
 }
 
@@ -203,6 +210,8 @@ func (c *connection) handleHeartbeat(h heartbeat) {
 	}
 	c.isNeededByPeer = h.flags&flagSharesGroups != 0
 	p.isDiskSlow.Store(h.flags&flagDiskSlow != 0)
+	p.isMemoryExhausted.Store(h.flags&flagMemoryExhausted != 0)
+	p.isStopping.Store(h.flags&flagStopping != 0)
 	if p.exchangeSupportLocked(h, now) {
 		p.queueHeartbeatLocked(now)
 		c.burst.markForFlush(p)

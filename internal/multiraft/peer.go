@@ -31,9 +31,10 @@ type peer struct {
 	// groups counts, per local group, its members on this store. Host.mutex guards it.
 	groups map[*Group]int
 
-	state        atomic.Int32
-	sharesGroups atomic.Bool
-	isDiskSlow   atomic.Bool
+	state                         atomic.Int32
+	sharesGroups                  atomic.Bool
+	isDiskSlow                    atomic.Bool
+	isMemoryExhausted, isStopping atomic.Bool
 	// connectionCount increases when messages may have been lost, and restartCount when the peer's
 	// process has changed.
 	connectionCount, restartCount atomic.Uint32

@@ -47,7 +47,7 @@ func (g *Group) TransferLeadership(ctx context.Context, replicaID uint64, handov
 			result <- nil
 		case target == nil || !target.isVoter():
 			return fmt.Errorf("%w: replica %d is not a voter of group %d", ErrInvalidChange, replicaID, g.id)
-		case !g.isCaughtUp(target) || target.peer.isDiskSlow.Load():
+		case !g.isCaughtUp(target) || target.peer.isDiskSlow.Load() || target.peer.isStopping.Load():
 			return ErrNotCaughtUp
 		default:
 			g.transfer = &transfer{targetID: replicaID, handover: handover, result: result}

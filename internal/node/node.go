@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/clock"
@@ -76,14 +77,16 @@ type Node struct {
 	Server *rpc.Server
 	Pool   *rpc.Pool
 
-	role rpc.Role
+	role     rpc.Role
+	handOver atomic.Pointer[func(context.Context)]
 }
 
 // Run opens the store, listens, answers witness queries and runs the old-disk check. Then it calls serve,
 // which blocks until its context ends and stops all use of the Node before it returns.
 //
 // If the disk is old or damaged, the context ends, the store is quarantined, and serve runs again with a
-// new Node and an empty store. After an I/O error Run returns that error. When ctx ends it returns nil.
+// new Node and an empty store. After an I/O error Run returns that error. When ctx ends it runs the
+// handover, if serve has set one, and returns nil.
 func Run(ctx context.Context, environment Environment, config Config, role rpc.Role, serve func(ctx context.Context, n *Node) error) error {
 	environment.Logger = cmp.Or(environment.Logger, slog.New(slog.DiscardHandler))
 	for quarantineCount := 0; ctx.Err() == nil; quarantineCount++ {
@@ -129,14 +132,11 @@ func (n *Node) run(parent context.Context, serve func(ctx context.Context, n *No
 
 	var background sync.WaitGroup
 	defer background.Wait()
-	ctx, cancel := context.WithCancel(parent)
+	ctx, cancel := context.WithCancel(context.WithoutCancel(parent))
 	defer cancel()
 	background.Go(func() {
-		select {
-		case <-n.Store.Failed():
-			cancel()
-		case <-ctx.Done():
-		}
+		n.waitForStop(ctx, parent)
+		cancel()
 	})
 
 	if n.checkDisk(ctx, &background) {
@@ -145,7 +145,7 @@ func (n *Node) run(parent context.Context, serve func(ctx context.Context, n *No
 	if storeErr := n.Store.Err(); storeErr != nil {
 		return fmt.Errorf("the store in %q has failed: %w", n.DataDirectory, storeErr)
 	}
-	if parent.Err() != nil && errors.Is(err, parent.Err()) {
+	if parent.Err() != nil && errors.Is(err, context.Canceled) {
 		return nil
 	}
 	return err

@@ -3,6 +3,7 @@ package partition
 import (
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/mulberry-render-works/rangefs/internal/namespace"
 	pb "github.com/mulberry-render-works/rangefs/proto"
@@ -79,6 +80,9 @@ func (a *Applier) Apply(p *Partition, entry Entry, encoded []byte) (outcome Outc
 	if err := a.decode(encoded); err != nil {
 		return outcome, fmt.Errorf("decode a command of entry %d: %w", entry.Index, err)
 	}
+	if a.command.QuotaThreshold != 0 {
+		p.quotaThreshold = a.command.QuotaThreshold
+	}
 	switch command := &a.command; {
 	case command.Freeze != nil:
 		outcome = p.applyFreeze(entry, command.Freeze)
@@ -142,6 +146,11 @@ func (a *Applier) executeMutation(p *Partition, entry Entry) Outcome {
 	case pb.MutationKind_MUTATION_KIND_ACKNOWLEDGE_DELETED:
 		p.tables.AcknowledgeDeleted(a.mutation.Inode)
 		return Outcome{}
+	case pb.MutationKind_MUTATION_KIND_LINK:
+		// This precedes the plan, which would leave the link of a remote inode to a transaction.
+		if a.command.IsMemoryExhausted {
+			return Outcome{Result: namespace.Result{Errno: syscall.ENOSPC}}
+		}
 	}
 
 	planner := &a.planner
@@ -159,6 +168,9 @@ func (a *Applier) executeMutation(p *Partition, entry Entry) Outcome {
 		return Outcome{Disposition: NeedsTransaction}
 	} else if outcome.Disposition != Done {
 		return outcome
+	}
+	if errno := p.checkGrowth(&a.command, planner.Steps); errno != 0 {
+		return Outcome{Result: namespace.Result{Errno: errno}}
 	}
 	if namespace.FindCreation(planner.Steps) != nil {
 		if !p.HasNumbers() || p.GetState() == pb.PartitionState_PARTITION_STATE_FULL && !a.command.ExceedSizeLimit {

@@ -41,7 +41,7 @@ func (p *Partition) Snapshot() *Snapshot {
 		state: &pb.PartitionCheckpoint{
 			Assignment: p.assignment, NextInode: p.nextInode, IsSealed: p.isSealed, AppliedIndex: p.appliedIndex,
 			FirstTerm: p.firstTerm, SessionEpoch: p.sessions.epoch, SessionWatermark: p.sessions.watermark,
-			Freeze: p.freeze, FreezeTime: p.freezeTime, IsLoading: p.isLoading,
+			Freeze: p.freeze, FreezeTime: p.freezeTime, IsLoading: p.isLoading, QuotaThreshold: p.quotaThreshold,
 		},
 		sessions: make([]sessionCopy, 0, len(p.sessions.byClient)),
 	}
@@ -109,7 +109,7 @@ func Read(reader io.Reader) (*Partition, error) {
 	p := &Partition{
 		assignment: state.Assignment, nextInode: state.NextInode, isSealed: state.IsSealed, appliedIndex: state.AppliedIndex,
 		firstTerm: state.FirstTerm, sessions: sessionTable{epoch: state.SessionEpoch, watermark: state.SessionWatermark},
-		freeze: state.Freeze, freezeTime: state.FreezeTime, isLoading: state.IsLoading,
+		freeze: state.Freeze, freezeTime: state.FreezeTime, isLoading: state.IsLoading, quotaThreshold: state.QuotaThreshold,
 	}
 	for _, stored := range state.Sessions {
 		record := &session{

@@ -32,6 +32,8 @@ type Partition struct {
 	freezeTime int64
 	// isLoading is true until the range has been loaded from a dump.
 	isLoading bool
+	// quotaThreshold is the lowest inode count that would exceed the quota of the file system, or zero.
+	quotaThreshold uint64
 }
 
 // New returns a partition without a range.
@@ -127,6 +129,9 @@ func (p *Partition) applyAssignment(entry Entry, assignment *pb.PartitionAssignm
 		}
 	}
 	p.nextInode = max(p.nextInode, assignment.AllocationFloor)
+	if assignment.InodeQuota != current.GetInodeQuota() {
+		p.quotaThreshold = 0
+	}
 	if assignment.ThresholdInodes != current.GetThresholdInodes() || assignment.ThresholdBytes != current.GetThresholdBytes() {
 		p.isSealed = false
 	}

@@ -51,7 +51,7 @@ func (p *Partition) applyPrepare(entry Entry, command *pb.PartitionCommand) Outc
 		if outcome := p.checkSteps(entry, prepare.Steps, command.Revoked); outcome.Disposition != Done {
 			return outcome
 		}
-		if !p.allocateInodes(prepare) {
+		if namespace.FindCreation(prepare.Steps) != nil && p.checkGrowth(command, prepare.Steps) != 0 || !p.allocateInodes(prepare) {
 			return Outcome{Disposition: NotOpen}
 		}
 		intent = &pb.Intent{Prepare: prepare, Index: entry.Index}

@@ -45,7 +45,7 @@ func (c *Cluster) PlanReplicaMoves(isIdle func(id uint64) bool, listCandidates f
 		slices.SortStableFunc(sources, func(a, b *member) int { return cmp.Compare(b.replicaCount+deltas[b], a.replicaCount+deltas[a]) })
 		for _, source := range sources {
 			high, low := float64(source.replicaCount+deltas[source]), float64(target.replicaCount+deltas[target])
-			if high-low < 2 || (high <= mean*(1+balanceTolerance) && low >= mean*(1-balanceTolerance)) {
+			if target.IsFull || high-low < 2 || (high <= mean*(1+balanceTolerance) && low >= mean*(1-balanceTolerance)) {
 				break
 			}
 			if id := c.chooseMovedPartition(source, target, listCandidates(source.ID), moves); id != 0 {

@@ -66,7 +66,7 @@ func hashPair(first, second *member) int {
 func (c *Cluster) ChooseReplicaSet(size int, openLeaders map[uint64]int) []uint64 {
 	limit := c.getReplicaLimit()
 	leader := findBest(c.ordered, func(m *member) (score, bool) {
-		return score{openLeaders[m.ID], m.leaderCount, m.replicaCount}, m.isAvailable()
+		return score{openLeaders[m.ID], m.leaderCount, m.replicaCount}, m.isAvailable() && !m.IsFull
 	})
 	if leader == nil || size == 0 {
 		return nil
@@ -86,7 +86,7 @@ func (c *Cluster) buildSet(leader *member, size, limit int) []*member {
 	chosen, allowedDownCount := []*member{leader}, (size-1)/2
 	for len(chosen) < size {
 		next := findBest(c.ordered, func(m *member) (score, bool) {
-			if !m.IsActive || (!m.IsLive && allowedDownCount == 0) || slices.Contains(chosen, m) {
+			if !m.IsActive || m.IsFull || (!m.IsLive && allowedDownCount == 0) || slices.Contains(chosen, m) {
 				return score{}, false
 			}
 			hostCount, zoneCount := countSharedDomains(m, chosen)
@@ -106,7 +106,7 @@ func findCopyset(leader *member, size int, risk score) *copyset {
 	return findBest(leader.copysets, func(set *copyset) (score, bool) {
 		setRisk := rateRisk(set.members)
 		isUsable := len(set.members) == size && !risk.isBelow(setRisk) && setRisk[1] <= (size-1)/2 &&
-			!slices.ContainsFunc(set.members, func(m *member) bool { return !m.IsActive })
+			!slices.ContainsFunc(set.members, func(m *member) bool { return !m.IsActive || m.IsFull })
 		return score{getHighestReplicaCount(set.members, leader), set.partitionCount}, isUsable
 	})
 }
@@ -131,7 +131,7 @@ func (c *Cluster) ChooseAddition(kept []uint64, isExcluded func(id uint64) bool)
 	members, limit := c.findMembers(kept), c.getReplicaLimit()
 	completing := findCompletingMembers(members)
 	best := findBest(c.ordered, func(m *member) (score, bool) {
-		if !m.isAvailable() || slices.Contains(members, m) || isExcluded(m.ID) {
+		if !m.isAvailable() || m.IsFull || slices.Contains(members, m) || isExcluded(m.ID) {
 			return score{}, false
 		}
 		hostCount, zoneCount := countSharedDomains(m, members)

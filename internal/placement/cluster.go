@@ -25,6 +25,9 @@ type Server struct {
 	// IsActive is false for a server that must not take replicas.
 	IsActive bool
 	IsLive   bool
+	// IsFull is true for a server that has no memory for another replica. Unlike one that is not active,
+	// it counts toward the replication factor.
+	IsFull bool
 }
 
 type member struct {

@@ -37,6 +37,10 @@ func (s *server) handleLoad(conn *rpc.ServerConn, requestID uint64, payload []by
 			e.response.Status, e.response.Message = pb.Status_STATUS_INVALID, "a load needs a chunk"
 			return nil
 		}
+		if e.replica.group.IsMemoryExhausted() {
+			e.response.Status, e.response.Message = pb.Status_STATUS_INVALID, "a server of the partition is near its memory limit; see 'rangefs status'"
+			return nil
+		}
 		return e.commit(&pb.PartitionCommand{Load: e.request.Load})
 	})
 }

@@ -36,6 +36,7 @@ func (s *server) runMaintenance(ctx context.Context) {
 		}
 		now := s.clock.Now()
 		s.cuts.expire(now)
+		s.checkMemory()
 		s.mutex.Lock()
 		for leader := range s.leaders {
 			if leader.hasTransactions.Load() || leader.hasSessions.Load() {

@@ -52,7 +52,7 @@ func (s *server) handleMutation(conn *rpc.ServerConn, requestID uint64, payload 
 	proposal := s.proposals.get()
 	proposal.exchange = e
 	e.initializeCommand(&proposal.command)
-	if e.needsPlan() {
+	if isRefused := e.replica.attachLimits(&proposal.command); !isRefused && e.needsPlan() {
 		switch e.replica.driver.Submit(s.tasks.ctx, &proposal.command, proposal) {
 		case transaction.Queued:
 			return

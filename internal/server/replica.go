@@ -35,6 +35,10 @@ type replica struct {
 	capacity        atomic.Int32
 	hasTransactions atomic.Bool
 	hasSessions     atomic.Bool
+	inodeCount      atomic.Uint64
+	inodeQuota      atomic.Uint64
+	// inheritedInodeCount is inodeCount when the replica began to serve.
+	inheritedInodeCount atomic.Uint64
 	// nextSessionAging is a time of the server's clock.
 	nextSessionAging atomic.Int64
 	isAgingSessions  atomic.Bool
@@ -92,6 +96,8 @@ func (r *replica) publishState() (hasCapacityChanged bool) {
 	r.hasTransactions.Store(r.state.HasTransactions())
 	r.hasSessions.Store(r.state.HasSessions())
 	r.sessionWatermark.Store(r.state.GetSessionWatermark())
+	r.inodeCount.Store(r.state.InodeCount())
+	r.inodeQuota.Store(r.state.GetAssignment().GetInodeQuota())
 	capacity := int32(r.state.GetState())
 	return r.capacity.Swap(capacity) != capacity
 }
@@ -144,6 +150,7 @@ func (r *replica) ObserveStatus(status multiraft.Status) {
 		s.tasks.spawn(func(context.Context) { lease.PushNotices(notices) })
 	}
 	r.nextSessionAging.Store(int64(now + sessionAgingInterval))
+	r.inheritedInodeCount.Store(r.inodeCount.Load())
 	r.servingTerm.Store(term)
 	s.setLeader(r, term != 0)
 	s.agent.Notify()
@@ -190,6 +197,7 @@ func (r *replica) WaitForUnlock(ctx context.Context, number, appliedIndex uint64
 
 // Commit implements transaction.Replica.
 func (r *replica) Commit(command *pb.PartitionCommand) (partition.Outcome, error) {
+	r.attachLimits(command)
 	encoded, err := command.MarshalVT()
 	if err != nil {
 		return partition.Outcome{}, err

@@ -44,10 +44,17 @@ type Config struct {
 	// KeepDirectoriesWithParent allocates a new directory in the partition of its parent while that is open
 	// and not busier than average. See journal/directory-placement.md.
 	KeepDirectoriesWithParent bool
+	// MemoryLimit is the size, in bytes, below which the server keeps its memory by refusing growth. Zero for none.
+	MemoryLimit uint64
+	// GetMemoryUsage measures what counts toward MemoryLimit. The default is the resident set of the process.
+	GetMemoryUsage func() (uint64, error)
 }
 
 // Run runs a server until ctx ends.
 func Run(ctx context.Context, environment node.Environment, config Config) error {
+	if config.GetMemoryUsage == nil {
+		config.GetMemoryUsage = usage.GetResidentBytes
+	}
 	return node.Run(ctx, environment, config.Config, rpc.RoleServer, func(ctx context.Context, process *node.Node) error {
 		return newServer(process, config).serve(ctx)
 	})
@@ -110,6 +117,11 @@ func (s *server) serve(ctx context.Context) error {
 		return err
 	}
 	defer s.publishTelemetry()()
+	s.node.SetHandover(func(ctx context.Context) {
+		s.host.HandOverLeaderships(ctx, func(ctx context.Context, group *multiraft.Group, replicaID uint64) error {
+			return s.TransferLeadership(ctx, group.ID(), replicaID)
+		})
+	})
 	s.tasks.spawn(s.runMaintenance)
 	return s.agent.Run(ctx)
 }

@@ -2,6 +2,7 @@ package testcluster
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
@@ -17,10 +18,12 @@ type Node struct {
 	// Disk and Clock may be replaced while the node is stopped.
 	Disk  *memorydisk.Disk
 	Clock clock.Clock
+	// MemoryUsage is what a server compares with its MemoryLimit.
+	MemoryUsage atomic.Uint64
 
 	cluster *Cluster
 	role    rpc.Role
-	cancel  context.CancelFunc
+	cancel  context.CancelCauseFunc
 	exited  chan struct{}
 	err     error
 }
@@ -39,12 +42,13 @@ func (n *Node) Start() {
 		config.Managers, config.Insecure = n.cluster.ManagerAddresses, true
 	}
 	template.Server.Host = n.Name
-	ctx, cancel := context.WithCancel(context.Background())
+	template.Server.GetMemoryUsage = func() (uint64, error) { return n.MemoryUsage.Load(), nil }
+	ctx, cancel := context.WithCancelCause(context.Background())
 	exited := make(chan struct{})
 	n.cancel, n.exited = cancel, exited
 	go func() {
 		defer close(exited)
-		defer cancel()
+		defer cancel(nil)
 		if n.role == rpc.RoleManager {
 			n.err = manager.Run(ctx, environment, template.Manager)
 		} else {
@@ -71,7 +75,7 @@ func (n *Node) Wait() error {
 
 // Stop ends the node as SIGTERM does.
 func (n *Node) Stop() error {
-	n.cancel()
+	n.cancel(nil)
 	return n.Wait()
 }
 
@@ -79,6 +83,7 @@ func (n *Node) Stop() error {
 func (n *Node) Kill() {
 	n.cluster.Network.Crash(n.Name)
 	n.Disk = n.Disk.Kill()
+	n.cancel(node.ErrKilled)
 	_ = n.Stop()
 }
 
@@ -86,5 +91,6 @@ func (n *Node) Kill() {
 func (n *Node) LosePower() {
 	n.cluster.Network.CrashSilently(n.Name)
 	n.Disk = n.Disk.Crash()
+	n.cancel(node.ErrKilled)
 	_ = n.Stop()
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mulberry-render-works/rangefs/internal/localcluster"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
@@ -42,6 +43,7 @@ func startDev(t *testing.T, directory string, flags ...string) *devCluster {
 	t.Cleanup(func() {
 		_ = dev.command.Process.Signal(syscall.SIGTERM)
 		_ = dev.command.Wait()
+		require.NoError(t, localcluster.RemoveCounters(directory))
 	})
 	for lines := bufio.NewScanner(stdout); dev.cli.T == nil; {
 		require.True(t, lines.Scan(), "dev exited without printing RANGEFS_MANAGERS")

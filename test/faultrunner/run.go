@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/cut"
 	"github.com/mulberry-render-works/rangefs/internal/fsck"
 	"github.com/mulberry-render-works/rangefs/internal/history"
+	"github.com/mulberry-render-works/rangefs/internal/localcluster"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
@@ -76,7 +78,7 @@ func run(ctx context.Context, o *options, logger *slog.Logger) (_ *report, err e
 		}
 		defer func() {
 			if err == nil && r.report.ViolationCount == 0 {
-				err = os.RemoveAll(o.outputDirectory)
+				err = errors.Join(localcluster.RemoveCounters(filepath.Join(o.outputDirectory, "cluster")), os.RemoveAll(o.outputDirectory))
 			}
 		}()
 	} else if err := os.MkdirAll(o.outputDirectory, 0o755); err != nil {

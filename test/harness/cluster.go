@@ -44,7 +44,8 @@ func StartCluster(t testing.TB, config localcluster.Config) *Cluster {
 	cluster, err := localcluster.Start(ctx, config)
 	require.NoError(t, err)
 	t.Cleanup(func() {
-		if assert.NoError(t, cluster.Stop()); !t.Failed() {
+		assert.NoError(t, cluster.Stop())
+		if assert.NoError(t, localcluster.RemoveCounters(config.Directory)); !t.Failed() {
 			return
 		}
 		for _, node := range cluster.Nodes() {

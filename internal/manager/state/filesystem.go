@@ -91,7 +91,7 @@ func (s *State) setFileSystem(request *pb.FileSystemRequest) error {
 	fileSystem.Record = fileSystem.Record.CloneVT()
 	fileSystem.Record.Settings = settings
 	s.changes.FileSystems = append(s.changes.FileSystems, fileSystem.Record.Id)
-	if settings.ThresholdInodes != old.ThresholdInodes || settings.ThresholdBytes != old.ThresholdBytes {
+	if settings.ThresholdInodes != old.ThresholdInodes || settings.ThresholdBytes != old.ThresholdBytes || settings.GetInodeQuota() != old.GetInodeQuota() {
 		for _, entry := range fileSystem.Route.Entries() {
 			record := s.Partitions[entry.PartitionId].CloneVT()
 			record.AssignmentVersion++

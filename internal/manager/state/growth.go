@@ -126,6 +126,7 @@ func (s *State) GetAssignment(record *pb.PartitionRecord) *pb.PartitionAssignmen
 		ThresholdBytes:  settings.ThresholdBytes,
 		RootUid:         settings.RootUid,
 		RootGid:         settings.RootGid,
+		InodeQuota:      settings.GetInodeQuota(),
 		AwaitsLoad:      s.FileSystems[record.FileSystemId].IsLoading(),
 	}
 }

@@ -173,6 +173,9 @@ func (r *rebuilder) deriveSettings(records []*pb.PartitionRecord) *pb.FileSystem
 		if a := r.assignments[record.Id]; a != nil {
 			settings = &pb.FileSystemSettings{ThresholdInodes: a.ThresholdInodes, ThresholdBytes: a.ThresholdBytes, RootUid: a.RootUid, RootGid: a.RootGid,
 				RangeSize: max(minRangeSize, min(cmp.Or(settings.RangeSize, MaxRangeSize), a.AllocationLimit-a.Start))}
+			if a.InodeQuota != 0 {
+				settings.InodeQuota = new(a.InodeQuota)
+			}
 		}
 	}
 	return MergeSettings(GetDefaultSettings(), settings)

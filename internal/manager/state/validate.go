@@ -53,7 +53,12 @@ func GetDefaultSettings() *pb.FileSystemSettings {
 
 // MergeSettings returns base with the fields that are not zero in overrides, which may be nil.
 func MergeSettings(base, overrides *pb.FileSystemSettings) *pb.FileSystemSettings {
+	inodeQuota := base.InodeQuota
+	if overrides != nil && overrides.InodeQuota != nil {
+		inodeQuota = overrides.InodeQuota
+	}
 	return &pb.FileSystemSettings{
+		InodeQuota:      inodeQuota,
 		ThresholdInodes: cmp.Or(overrides.GetThresholdInodes(), base.ThresholdInodes),
 		ThresholdBytes:  cmp.Or(overrides.GetThresholdBytes(), base.ThresholdBytes),
 		RangeSize:       cmp.Or(overrides.GetRangeSize(), base.RangeSize),
@@ -71,6 +76,7 @@ func validateSettings(settings *pb.FileSystemSettings) error {
 		{"the partition threshold (inodes)", settings.GetThresholdInodes(), 1, MaxThreshold},
 		// An empty partition must be below the threshold, or each successor would need one at once.
 		{"the partition threshold (bytes)", settings.GetThresholdBytes(), 256 << 10, MaxThreshold},
+		{"the inode quota", settings.GetInodeQuota(), 0, maxInode},
 		{"the range size", settings.GetRangeSize(), minRangeSize, MaxRangeSize},
 		{"the count of open partitions", uint64(settings.GetOpenPartitions()), 0, MaxOpenPartitions},
 	} {

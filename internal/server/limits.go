@@ -1,0 +1,82 @@
+package server
+
+import (
+	"github.com/mulberry-render-works/rangefs/internal/inode"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+const (
+	// The percentages of the memory limit at which a server takes no new replicas or directories, and at which
+	// its partitions stop growing. The rest is for requests, snapshots and checkpoints.
+	highMemoryPercent      = 80
+	exhaustedMemoryPercent = 90
+	// memoryHysteresisPercent is how far the usage must fall below a level to leave it.
+	memoryHysteresisPercent = 3
+	// quotaReportDivisor: a partition that has used this fraction of the remaining quota reports early.
+	quotaReportDivisor = 64
+)
+
+// getMemoryState classifies usage, in bytes, given the previous state.
+func getMemoryState(usage, limit uint64, previous pb.MemoryState) pb.MemoryState {
+	reaches := func(state pb.MemoryState, percent float64) bool {
+		if previous >= state {
+			percent -= memoryHysteresisPercent
+		}
+		return float64(usage) >= float64(limit)*percent/100
+	}
+	switch {
+	case reaches(pb.MemoryState_MEMORY_STATE_EXHAUSTED, exhaustedMemoryPercent):
+		return pb.MemoryState_MEMORY_STATE_EXHAUSTED
+	case reaches(pb.MemoryState_MEMORY_STATE_HIGH, highMemoryPercent):
+		return pb.MemoryState_MEMORY_STATE_HIGH
+	default:
+		return pb.MemoryState_MEMORY_STATE_NORMAL
+	}
+}
+
+// checkMemory tells the peers and the managers when the server's memory state has changed.
+func (s *server) checkMemory() {
+	if s.config.MemoryLimit == 0 {
+		return
+	}
+	usage, err := s.config.GetMemoryUsage()
+	previous := s.agent.GetMemoryState()
+	state := getMemoryState(usage, s.config.MemoryLimit, previous)
+	if err != nil || state == previous {
+		return
+	}
+	s.node.Logger.Warn("memory state changed", "state", state, "resident_bytes", usage, "limit_bytes", s.config.MemoryLimit)
+	s.host.SetMemoryExhausted(state == pb.MemoryState_MEMORY_STATE_EXHAUSTED)
+	s.agent.SetMemoryState(state)
+}
+
+// attachLimits puts what the leader knows about the quota and the memory of the replicas into a command, so
+// that every replica decides alike. It reports whether the partition is going to refuse the command's inode
+// or link, in which case no other partition should be asked.
+func (r *replica) attachLimits(command *pb.PartitionCommand) (isRefused bool) {
+	command.IsMemoryExhausted = r.group.IsMemoryExhausted()
+	isCreation := command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_CREATE
+	// A new directory may go to another partition, which costs this one only a dentry.
+	isRefused = command.IsMemoryExhausted && (command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_LINK ||
+		isCreation && inode.TypeOf(command.Mutation.Mode) != inode.TypeDirectory)
+	inodeQuota := r.inodeQuota.Load()
+	if inodeQuota == 0 || !isCreation && command.Prepare == nil {
+		return isRefused
+	}
+	quota := r.fileSystem.routes.GetQuota()
+	if quota == nil || quota.InodeQuota != inodeQuota {
+		r.server.agent.Notify()
+		return isRefused
+	}
+	reportedCount, isReported := quota.ReportedCounts[r.group.ID()]
+	if !isReported {
+		reportedCount = r.inheritedInodeCount.Load()
+	}
+	// Each partition may use all that remains, so none refuses while the file system has room.
+	command.QuotaThreshold = uint64(max(int64(reportedCount)+quota.Remaining, 0)) + 1
+	count := r.inodeCount.Load()
+	if int64(count-reportedCount) >= quota.Remaining/quotaReportDivisor {
+		r.server.agent.Notify()
+	}
+	return isRefused || isCreation && count+1 >= command.QuotaThreshold
+}

@@ -1,0 +1,226 @@
+package server_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/health"
+	"github.com/mulberry-render-works/rangefs/internal/server"
+	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// quotaDelay is the documented time within which every partition learns the inode count of its file system.
+const quotaDelay = 2 * time.Second
+
+func startWithDirectories(t *testing.T, config testcluster.Config, options client.FileSystemOptions, directoryCount int) (*testcluster.Cluster, *client.FileSystem) {
+	cluster := testcluster.Start(t, config)
+	connection, _ := cluster.Dial(client.Config{})
+	fileSystem, err := connection.CreateFileSystem(t.Context(), "show", options)
+	require.NoError(t, err)
+	for index := range directoryCount {
+		require.NoError(t, getError(fileSystem.Mkdir(t.Context(), fmt.Sprint("/", index), 0o755)))
+	}
+	return cluster, fileSystem
+}
+
+func getError(_ client.FileInfo, err error) error { return err }
+
+// fillUntilQuota creates entries in each directory, one per interval, until all have been refused.
+func fillUntilQuota(t *testing.T, fileSystem *client.FileSystem, directoryCount int, interval time.Duration, mode uint32) (createdCount int) {
+	var workers sync.WaitGroup
+	var count atomic.Int64
+	for directory := range directoryCount {
+		workers.Go(func() {
+			for index := 0; index < 10_000; index++ {
+				_, err := fileSystem.Mknod(t.Context(), fmt.Sprintf("/%d/%d", directory, index), client.Node{Mode: mode})
+				if errors.Is(err, syscall.EDQUOT) {
+					return
+				} else if err != nil {
+					t.Errorf("create failed with another error than EDQUOT: %v", err)
+					return
+				}
+				count.Add(1)
+				time.Sleep(interval)
+			}
+		})
+	}
+	workers.Wait()
+	return int(count.Load())
+}
+
+func TestQuotaIsExactInOnePartition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := t.Context()
+		cluster, fileSystem := startWithDirectories(t, testcluster.Config{}, client.FileSystemOptions{OpenPartitions: 1, InodeQuota: 500}, 4)
+		require.Equal(t, 495, fillUntilQuota(t, fileSystem, 4, 0, syscall.S_IFREG))
+		require.ErrorIs(t, getError(fileSystem.Mkdir(ctx, "/new", 0o755)), syscall.EDQUOT)
+		require.ErrorIs(t, getError(fileSystem.Symlink(ctx, "target", "/new")), syscall.EDQUOT)
+		require.ErrorIs(t, getError(fileSystem.Create(ctx, "/0/0", 0o644)), syscall.EEXIST)
+		require.NoError(t, getError(fileSystem.Link(ctx, "/0/0", "/link")))
+		require.NoError(t, fileSystem.Unlink(ctx, "/0/1"))
+		require.NoError(t, getError(fileSystem.Create(ctx, "/new", 0o644)))
+		time.Sleep(quotaDelay)
+		usage, err := fileSystem.StatFS(ctx)
+		require.NoError(t, err)
+		require.Equal(t, []uint64{500, 500}, []uint64{usage.InodeCount, usage.InodeQuota})
+
+		for _, quota := range []uint64{501, 0} {
+			require.ErrorIs(t, getError(fileSystem.Create(ctx, fmt.Sprint("/more", quota), 0o644)), syscall.EDQUOT)
+			_, err = cluster.Admin.SetFileSystem(ctx, "show", &pb.FileSystemSettings{InodeQuota: &quota}, false)
+			require.NoError(t, err)
+			time.Sleep(quotaDelay)
+			require.NoError(t, getError(fileSystem.Create(ctx, fmt.Sprint("/more", quota), 0o644)))
+		}
+		cluster.RequireConsistent()
+	})
+}
+
+func TestQuotaOvershootIsBounded(t *testing.T) {
+	const quota, directoryCount, interval = 4000, 16, 20 * time.Millisecond
+	for name, mode := range map[string]uint32{"files": syscall.S_IFREG, "directories": syscall.S_IFDIR} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, options := t.Context(), client.FileSystemOptions{OpenPartitions: 8, InodeQuota: quota}
+				cluster, fileSystem := startWithDirectories(t, testcluster.Config{ServerCount: 5}, options, directoryCount)
+				overshoot := 1 + directoryCount + fillUntilQuota(t, fileSystem, directoryCount, interval, mode) - quota
+				t.Logf("%d inodes over the quota at %d creates/s", overshoot, directoryCount*time.Second/interval)
+				require.GreaterOrEqual(t, overshoot, 0, "refused below the quota")
+				require.LessOrEqual(t, overshoot, int(directoryCount*quotaDelay/interval))
+
+				// The decision is replicated state: it outlives every leader, without a manager.
+				for _, node := range cluster.Nodes() {
+					node.Kill()
+				}
+				for _, node := range cluster.Servers() {
+					node.Start()
+				}
+				require.ErrorIs(t, getError(fileSystem.Create(ctx, "/0/new", 0o644)), syscall.EDQUOT)
+				for _, node := range cluster.Managers() {
+					node.Start()
+				}
+
+				remove := map[uint32]func(string) error{
+					syscall.S_IFREG: func(path string) error { return fileSystem.Unlink(ctx, path) },
+					syscall.S_IFDIR: func(path string) error { return fileSystem.Rmdir(ctx, path) },
+				}[mode]
+				for index := range overshoot + 2*directoryCount {
+					require.NoError(t, remove(fmt.Sprintf("/%d/%d", index%4, index/4)))
+				}
+				time.Sleep(10 * time.Second)
+				for directory := range directoryCount {
+					require.NoError(t, getError(fileSystem.Create(ctx, fmt.Sprintf("/%d/new", directory), 0o644)))
+				}
+				cluster.RequireConsistent()
+			})
+		})
+	}
+}
+
+func TestBurstWithoutManagersUsesTheRemainderOncePerPartition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const quota, partitionCount, directoryCount = 200, 3, 12
+		options := client.FileSystemOptions{OpenPartitions: partitionCount, InodeQuota: quota}
+		cluster, fileSystem := startWithDirectories(t, testcluster.Config{}, options, directoryCount)
+		time.Sleep(quotaDelay)
+		for _, node := range cluster.Managers() {
+			node.Kill()
+		}
+		const remaining = quota - 1 - directoryCount
+		createdCount := fillUntilQuota(t, fileSystem, directoryCount, 0, syscall.S_IFREG)
+		require.GreaterOrEqual(t, createdCount, remaining)
+		require.LessOrEqual(t, createdCount, partitionCount*remaining)
+	})
+}
+
+func hasReplicaOn(info *pb.PartitionInfo, name string) bool {
+	return slices.ContainsFunc(info.Replicas, func(replica *pb.ReplicaInfo) bool { return replica.ServerName == name })
+}
+
+func findOwner(t *testing.T, cluster *testcluster.Cluster, number uint64) *pb.PartitionInfo {
+	list, err := cluster.Admin.ListPartitions(t.Context(), "show")
+	require.NoError(t, err)
+	return list.Partitions[slices.IndexFunc(list.Partitions, func(info *pb.PartitionInfo) bool { return info.End == 0 || number < info.End })]
+}
+
+func TestFollowerNearItsMemoryLimitStopsGrowth(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, config := t.Context(), testcluster.Config{ServerCount: 4, Server: server.Config{MemoryLimit: 100}}
+		config.Manager.DisableBalancing = true
+		cluster, fileSystem := startWithDirectories(t, config, client.FileSystemOptions{OpenPartitions: 2}, 0)
+		root := findOwner(t, cluster, client.RootInode)
+		follower := cluster.GetNode(root.Replicas[slices.IndexFunc(root.Replicas, func(r *pb.ReplicaInfo) bool { return r.ServerName != root.LeaderName })].ServerName)
+		setUsage := func(percent uint64, expected health.Level) {
+			follower.MemoryUsage.Store(percent)
+			time.Sleep(time.Second)
+			status, err := cluster.Admin.GetStatus(ctx)
+			require.NoError(t, err)
+			servers, err := cluster.Admin.ListServers(ctx)
+			require.NoError(t, err)
+			level, _ := health.Diagnose(status, servers.Servers, nil)
+			require.Equal(t, expected, level)
+		}
+		requireDirectoriesElsewhere := func(prefix string) {
+			for index := range 10 {
+				directory, err := fileSystem.Mkdir(ctx, fmt.Sprint(prefix, index), 0o755)
+				require.NoError(t, err)
+				require.False(t, hasReplicaOn(findOwner(t, cluster, directory.Inode), follower.Name))
+				require.NoError(t, getError(fileSystem.CreateAt(ctx, directory.Inode, "file", 0o644)))
+			}
+		}
+
+		setUsage(80, health.LevelDegraded)
+		requireDirectoriesElsewhere("/high")
+		require.NoError(t, getError(fileSystem.Create(ctx, "/file", 0o644)))
+
+		setUsage(90, health.LevelUnavailable)
+		requireDirectoriesElsewhere("/exhausted")
+		require.ErrorIs(t, getError(fileSystem.Create(ctx, "/new", 0o644)), syscall.ENOSPC)
+		require.ErrorIs(t, getError(fileSystem.Link(ctx, "/high0/file", "/new")), syscall.ENOSPC)
+		require.ErrorIs(t, fileSystem.SetXattr(ctx, "/file", "user.a", []byte("b"), 0), syscall.ENOSPC)
+		require.NoError(t, fileSystem.Chmod(ctx, "/file", 0o600))
+		require.NoError(t, fileSystem.Rename(ctx, "/file", "/renamed"))
+		require.NoError(t, getError(fileSystem.Stat(ctx, "/renamed")))
+		require.NoError(t, fileSystem.Unlink(ctx, "/renamed"))
+		setUsage(88, health.LevelUnavailable)
+
+		setUsage(50, health.LevelHealthy)
+		require.NoError(t, getError(fileSystem.Create(ctx, "/new", 0o644)))
+		cluster.RequireConsistent()
+
+		// The leader learns it from the follower, not from the managers.
+		for _, node := range cluster.Managers() {
+			node.Kill()
+		}
+		follower.MemoryUsage.Store(95)
+		time.Sleep(time.Second)
+		require.ErrorIs(t, getError(fileSystem.Create(ctx, "/another", 0o644)), syscall.ENOSPC)
+	})
+}
+
+func TestAddedServersRelieveAFullCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, fileSystem := startWithDirectories(t, testcluster.Config{Server: server.Config{MemoryLimit: 100}}, client.FileSystemOptions{}, 0)
+		for _, node := range cluster.Servers() {
+			node.MemoryUsage.Store(95)
+		}
+		time.Sleep(time.Minute)
+		require.ErrorIs(t, getError(fileSystem.Mkdir(t.Context(), "/new", 0o755)), syscall.ENOSPC)
+		require.Equal(t, 3, cluster.RequireConsistent().PartitionCount, "no partition is created in vain")
+		for range 3 {
+			cluster.AddServer()
+		}
+		testcluster.WaitUntil(t, time.Minute, "a directory is created", func() bool { return getError(fileSystem.Mkdir(t.Context(), "/new", 0o755)) == nil })
+		require.NoError(t, getError(fileSystem.Create(t.Context(), "/new/file", 0o644)))
+	})
+}
