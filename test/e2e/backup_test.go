@@ -1,0 +1,83 @@
+package e2e
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/internal/localcluster"
+	"github.com/mulberry-render-works/rangefs/test/harness"
+)
+
+func TestDumpAndLoadCommands(t *testing.T) {
+	t.Parallel()
+	c, other := harness.StartCluster(t, localcluster.Config{}), harness.StartCluster(t, localcluster.Config{TLS: true})
+	c.RequireSuccess("fs", "create", "show")
+	c.RequireSuccess("mkdir", "-p", "show:/a/b/c")
+	c.RequireSuccess("touch", "show:/a/b/file")
+	expected := harness.RunJSON[[]entry](c.CLI, "find", "show:/a/b/file")
+	directory := t.TempDir()
+	path := filepath.Join(directory, "show.dump")
+	summary := harness.RunJSON[map[string]int](c.CLI, "dump", "show", path)
+	require.Equal(t, 5, summary["inode_count"])
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Len(t, data, summary["byte_count"])
+
+	c.RequireFailure(1, "ENOENT", "dump", "absent", path)
+	c.RequireFailure(1, "not a regular file", "dump", "show", directory)
+	c.RequireFailure(2, "--json", "dump", "show", "-", "--json")
+	files, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Len(t, files, 1, "a failed dump leaves no temporary file")
+
+	loadFromPipe := func(name string, input []byte) harness.Result {
+		command := other.NewCommand("load", name, "-")
+		command.Stdin = bytes.NewReader(input)
+		return other.RunCommand(command)
+	}
+	result := loadFromPipe("piped", data[:len(data)-1])
+	require.Equal(t, 1, result.ExitCode)
+	require.Contains(t, result.Stderr, "truncated")
+	require.Empty(t, harness.RunJSON[[]entry](other.CLI, "fs", "list"))
+	require.Zero(t, loadFromPipe("piped", []byte(c.RequireSuccess("dump", "show", "-"))).ExitCode)
+	other.RequireSuccess("load", "show", path)
+	other.RequireFailure(1, "EEXIST", "load", "show", path)
+	require.Equal(t, expected, harness.RunJSON[[]entry](other.CLI, "find", "show:/a/b/file"))
+	require.Equal(t, expected[0].Inode, harness.RunJSON[[]entry](other.CLI, "stat", "piped:/a/b/file")[0].Inode)
+	other.RequireSuccess("fsck")
+}
+
+func TestQuotaCommands(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Config{})
+	c.RequireSuccess("fs", "create", "show", "--inode-quota", "2")
+	c.RequireSuccess("touch", "show:/first")
+	c.RequireFailure(1, "EDQUOT", "touch", "show:/second")
+	type fileSystem struct {
+		InodeQuota int `json:"inode_quota"`
+	}
+	require.Equal(t, 2, harness.RunJSON[fileSystem](c.CLI, "fs", "set", "show", "--open-partitions", "2").InodeQuota)
+	require.Equal(t, []fileSystem{{2}}, harness.RunJSON[[]fileSystem](c.CLI, "fs", "list"))
+	c.RequireSuccess("fs", "set", "show", "--inode-quota", "0")
+	harness.WaitUntil(t, "the quota is lifted", func() bool { return c.Run("touch", "show:/second").ExitCode == 0 })
+}
+
+func TestServerAtItsMemoryLimitRefusesGrowth(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	c := harness.StartCluster(t, localcluster.Config{Directory: directory})
+	c.RequireSuccess("fs", "create", "show")
+	c.RequireSuccess("touch", "show:/file")
+	require.NoError(t, c.Stop())
+	c = harness.StartCluster(t, localcluster.Config{Directory: directory, ServerFlags: []string{"--memory-limit", "1MiB"}})
+	harness.WaitUntil(t, "status names the limit", func() bool {
+		return bytes.Contains([]byte(c.RequireSuccess("status")), []byte("Servers at their memory limit: 3"))
+	})
+	c.RequireFailure(1, "ENOSPC", "touch", "show:/new")
+	c.RequireSuccess("stat", "show:/file")
+	c.RequireSuccess("rm", "show:/file")
+}
