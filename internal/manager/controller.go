@@ -102,6 +102,9 @@ type fileSystem struct {
 	announcedVersion uint64
 	// lastDelta is shared by the subscribers, which mostly have the same version.
 	lastDelta *pb.RouteDelta
+	// encodedRoute is the first page of the whole route at encodedVersion. A change of a leader clears it.
+	encodedRoute   []byte
+	encodedVersion uint64
 	// abandonCount is the count of timeouts since a partition last got a range.
 	abandonCount          int
 	load                  int64
@@ -343,6 +346,9 @@ func (c *controller) storeReport(p *partition, leader *server, report *pb.Partit
 		leader.load += load
 	}
 	f := p.fileSystem
+	if leader != p.leader {
+		f.encodedRoute = nil
+	}
 	f.inodeCount += report.GetInodeCount() - p.report.GetInodeCount()
 	f.sizeBytes += report.GetSizeBytes() - p.report.GetSizeBytes()
 	f.load += load - p.load

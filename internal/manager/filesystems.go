@@ -141,7 +141,7 @@ func (f *fileSystem) describe() *pb.FileSystemInfo {
 }
 
 // getRoute also works on a follower, whose route may be behind and has no leader hints.
-func (m *manager) getRoute(_ context.Context, peer *rpc.Peer, request *pb.RouteRequest) (*pb.RouteDelta, error) {
+func (m *manager) getRoute(_ context.Context, peer *rpc.Peer, request *pb.RouteRequest) (rpc.Bytes, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	stored := m.state.FileSystems[request.FileSystemId]
@@ -151,11 +151,25 @@ func (m *manager) getRoute(_ context.Context, peer *rpc.Peer, request *pb.RouteR
 	if !peer.CanAccessFileSystem(stored.Record.Name) {
 		return nil, admin.NewError(pb.ManagerCode_MANAGER_CODE_PERMISSION_DENIED, "the certificate does not cover file system %d", request.FileSystemId)
 	}
-	page := stored.Route.GetPage(request)
-	if m.controller != nil {
-		m.controller.addLeaderHints(page)
+	if m.controller == nil {
+		return stored.Route.GetPage(request).MarshalVT()
 	}
-	return page, nil
+	return m.controller.encodeRoutePage(m.controller.fileSystems[request.FileSystemId], request)
+}
+
+// encodeRoutePage keeps the first page of the whole route, which every client of a starting job requests.
+func (c *controller) encodeRoutePage(f *fileSystem, request *pb.RouteRequest) (rpc.Bytes, error) {
+	isWhole := request.SinceVersion == 0 && request.FirstStart == 0
+	if isWhole && f.encodedRoute != nil && f.encodedVersion == f.Route.Version() {
+		return f.encodedRoute, nil
+	}
+	page := f.Route.GetPage(request)
+	c.addLeaderHints(page)
+	encoded, err := page.MarshalVT()
+	if isWhole {
+		f.encodedRoute, f.encodedVersion = encoded, page.Version
+	}
+	return encoded, err
 }
 
 func (c *controller) addLeaderHints(delta *pb.RouteDelta) {

@@ -188,7 +188,7 @@ func (c *controller) applyReport(s *server, report *pb.ReplicaReport) {
 			p.group = report.Group
 		}
 		if p.term != report.Term {
-			p.transferTarget = 0
+			p.transferTarget, p.fileSystem.encodedRoute = 0, nil
 		}
 		p.term, p.isDurable = report.Term, report.IsConfigurationDurable
 		c.storeReport(p, s, report.Partition, int64(min(max(report.RequestsPerSecond, 0), 1e9)))
