@@ -15,8 +15,6 @@ import (
 const (
 	// startDelay lets every generator receive the start time before it arrives.
 	startDelay = 100 * time.Millisecond
-	// cpusPerProcess keeps each Go scheduler and collector small. See journal/load-generator.md.
-	cpusPerProcess = 4
 	// reservedDescriptorCount is what a process needs besides its clients' connections.
 	reservedDescriptorCount = 256
 )
@@ -175,12 +173,13 @@ func (c *coordinator) runLoad(ctx context.Context, startAt time.Time) (usage *Cl
 	return usage, err
 }
 
-// computeProcessCount returns enough processes for the connections and for the CPUs. It keeps in each
-// the clients that one directory needs; a client that lacks descriptors then closes idle connections.
+// computeProcessCount returns enough processes for the connections, and one for each CPU: a Go scheduler with
+// one processor wakes no other thread (journal/client-cpu.md). It keeps in each process the clients that one
+// directory needs; a client that lacks descriptors then closes idle connections.
 func computeProcessCount(clientCount, nodeCount, cpuCount, descriptorLimit int) int {
 	clientsPerProcess := max(1, (descriptorLimit*3/4-reservedDescriptorCount)/max(nodeCount, 1))
 	forDescriptors := (clientCount + clientsPerProcess - 1) / clientsPerProcess
-	return max(1, min(max(forDescriptors, cpuCount/cpusPerProcess), clientCount/(writerCount+readerCount)))
+	return max(1, min(max(forDescriptors, cpuCount), clientCount/(writerCount+readerCount)))
 }
 
 func (c *coordinator) startExecutors() error {
@@ -204,7 +203,7 @@ func (c *coordinator) startExecutors() error {
 			c.executors = append(c.executors, newGenerator(plan, c.cluster))
 			continue
 		}
-		maxProcs := min(cpuCount, max(2, (cpuCount+processCount-1)/processCount))
+		maxProcs := max(1, cpuCount/processCount)
 		worker, err := startWorker(c.WorkerCommand, c.ClientCPUs, maxProcs, newGeneratorAssignment(plan, &c.Client))
 		if err != nil {
 			return err

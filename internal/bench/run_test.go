@@ -297,8 +297,8 @@ func TestInvalidConfigNamesTheCause(t *testing.T) {
 }
 
 func TestComputeProcessCount(t *testing.T) {
-	require.Equal(t, 1, computeProcessCount(64, 6, 2, 20000))
-	require.Equal(t, 4, computeProcessCount(3000, 6, 16, 20000))
+	require.Equal(t, 2, computeProcessCount(64, 6, 2, 20000))
+	require.Equal(t, 16, computeProcessCount(3000, 6, 16, 20000))
 	require.Less(t, (3000/computeProcessCount(3000, 403, 16, 20000)+1)*403, 20000)
 	require.Equal(t, 3000/16, computeProcessCount(3000, 2003, 16, 20000))
 }

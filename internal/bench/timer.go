@@ -2,9 +2,12 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -32,11 +35,11 @@ func forEachWindowBoundary(ctx context.Context, settings *Settings, start time.T
 }
 
 // arrivalTimer waits for scheduled arrivals. An idle Go runtime rounds its timers up to a millisecond,
-// which would be added to the latency of each task, so this one reads a timerfd through the network
+// which would be added to the latency of each task, so this one waits for a timerfd in the network
 // poller. The zero value uses the runtime's timers, as a synctest bubble requires.
 type arrivalTimer struct {
-	file       *os.File
-	descriptor int
+	file *os.File
+	conn syscall.RawConn
 }
 
 func newPreciseTimer() (arrivalTimer, error) {
@@ -44,12 +47,17 @@ func newPreciseTimer() (arrivalTimer, error) {
 	if err != nil {
 		return arrivalTimer{}, fmt.Errorf("timerfd_create: %w", err)
 	}
-	return arrivalTimer{file: os.NewFile(uintptr(descriptor), "timerfd"), descriptor: descriptor}, nil
+	file := os.NewFile(uintptr(descriptor), "timerfd")
+	conn, err := file.SyscallConn()
+	if err != nil {
+		return arrivalTimer{}, errors.Join(err, file.Close())
+	}
+	return arrivalTimer{file: file, conn: conn}, nil
 }
 
 // SleepUntil returns at or after deadline.
 func (t arrivalTimer) SleepUntil(ctx context.Context, deadline time.Time) error {
-	// A read of the timerfd cannot be cancelled, so it covers only the end of a long wait.
+	// A wait for the timerfd cannot be cancelled, so it covers only the end of a long wait.
 	const maxPreciseWait = 10 * time.Millisecond
 	remaining := time.Until(deadline)
 	switch {
@@ -63,11 +71,21 @@ func (t arrivalTimer) SleepUntil(ctx context.Context, deadline time.Time) error 
 		}
 		return t.SleepUntil(ctx, deadline)
 	}
-	if err := unix.TimerfdSettime(t.descriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(remaining))}, nil); err != nil {
-		return fmt.Errorf("timerfd_settime: %w", err)
+	// Setting the timer clears its expirations, so it is never read. RawSyscall leaves the runtime's
+	// monitor thread asleep.
+	var errno syscall.Errno
+	err := t.conn.Read(func(descriptor uintptr) (isDone bool) {
+		remaining := time.Until(deadline)
+		if remaining <= 0 {
+			return true
+		}
+		setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(remaining))}
+		_, _, errno = syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, descriptor, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+		return errno != 0
+	})
+	if errno != 0 {
+		return fmt.Errorf("timerfd_settime: %w", errno)
 	}
-	var expirationCount [8]byte
-	_, err := t.file.Read(expirationCount[:])
 	return err
 }
 
