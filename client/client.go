@@ -109,9 +109,8 @@ type Client struct {
 	tasks       sync.WaitGroup
 	isClosed    atomic.Bool
 
-	mutex         sync.Mutex
-	fileSystems   map[uint64]*fileSystemState
-	freeExchanges []*exchange
+	mutex       sync.Mutex
+	fileSystems map[uint64]*fileSystemState
 }
 
 // Dial checks config and returns a client. Connections open on demand, so an unreachable cluster is

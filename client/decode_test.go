@@ -16,7 +16,7 @@ func FuzzDecodeListing(f *testing.F) {
 	f.Add(inode.AppendListingEntry(listing, []byte("remote"), reference, nil))
 	f.Add(listing[:len(listing)-1])
 	f.Fuzz(func(t *testing.T, listing []byte) {
-		entries, err := decodeListing(listing)
+		entries, err := decodeListing(listing, nil)
 		if err != nil {
 			return
 		}

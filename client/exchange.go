@@ -2,6 +2,7 @@ package client
 
 import (
 	"math"
+	"sync"
 	"syscall"
 	"time"
 
@@ -10,8 +11,9 @@ import (
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
-// maxFreeExchanges bounds the exchanges that a client keeps for reuse.
-const maxFreeExchanges = 16
+// exchangePool contains plain memory, so clients and synctest bubbles can share it. It returns the exchange
+// that is most likely in the CPU's cache.
+var exchangePool = sync.Pool{New: func() any { return new(exchange) }}
 
 // exchange holds one request and its response, with every message that they refer to, so that a reused
 // exchange allocates nothing.
@@ -41,26 +43,12 @@ type exchange struct {
 	isPipelined bool
 }
 
-func (c *Client) acquireExchange() *exchange {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	last := len(c.freeExchanges) - 1
-	if last < 0 {
-		return new(exchange)
-	}
-	x := c.freeExchanges[last]
-	c.freeExchanges = c.freeExchanges[:last]
-	return x
-}
+func (*Client) acquireExchange() *exchange { return exchangePool.Get().(*exchange) }
 
 // releaseExchange recycles x. Of its response, only Attributes is overwritten later.
-func (c *Client) releaseExchange(x *exchange) {
+func (*Client) releaseExchange(x *exchange) {
 	x.reset()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if len(c.freeExchanges) < maxFreeExchanges {
-		c.freeExchanges = append(c.freeExchanges, x)
-	}
+	exchangePool.Put(x)
 }
 
 func (x *exchange) reset() {

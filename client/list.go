@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"syscall"
+	"unsafe"
 
 	"github.com/mulberry-render-works/rangefs/internal/inode"
 	pb "github.com/mulberry-render-works/rangefs/proto"
@@ -109,7 +110,7 @@ func (o *operation) readPage(directory uint64, options ListOptions) (Page, error
 	if err := o.execute(x); err != nil {
 		return Page{}, err
 	}
-	entries, err := decodeListing(x.response.Value)
+	entries, err := decodeListing(x.response.Value, options.Buffer)
 	if err != nil || len(entries) == 0 {
 		return Page{Directory: directory, Next: options.After}, err
 	}
@@ -122,22 +123,26 @@ func (o *operation) readPage(directory uint64, options ListOptions) (Page, error
 	return page, nil
 }
 
-// decodeListing makes two allocations: the entries, and one string for all names.
-func decodeListing(listing []byte) ([]DirEntry, error) {
+// decodeListing returns the entries, in buffer unless that is nil. Their names alias listing, which must
+// never change afterwards.
+func decodeListing(listing []byte, buffer []DirEntry) ([]DirEntry, error) {
 	var encoded inode.ListingEntry
 	var err error
-	count := 0
-	for rest := listing; len(rest) > 0; count++ {
+	entries := buffer[:0]
+	if buffer == nil {
+		count := 0
+		for rest := listing; len(rest) > 0 && err == nil; count++ {
+			rest, err = encoded.Decode(rest)
+		}
+		entries = make([]DirEntry, 0, count)
+	}
+	for rest := listing; len(rest) > 0; {
 		if rest, err = encoded.Decode(rest); err != nil {
 			return nil, errMalformedResponse
 		}
-	}
-	entries, text, rest := make([]DirEntry, count), string(listing), listing
-	for index := range entries {
-		nameStart := len(listing) - len(rest) + 1 // after the length byte
-		rest, _ = encoded.Decode(rest)
-		entry := &entries[index]
-		entry.name, entry.Inode = text[nameStart:nameStart+len(encoded.Name)], encoded.Number
+		entries = append(entries, DirEntry{})
+		entry := &entries[len(entries)-1]
+		entry.name, entry.Inode = unsafe.String(unsafe.SliceData(encoded.Name), len(encoded.Name)), encoded.Number
 		entry.Attributes.Mode, entry.HasAttributes = encoded.Type.Mode(), len(encoded.Attributes) > 0
 		if entry.HasAttributes && entry.Attributes.Decode(encoded.Attributes) != nil {
 			return nil, errMalformedResponse

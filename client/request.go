@@ -79,19 +79,20 @@ func (o *operation) send(x *exchange, isQueued bool) error {
 	}
 	x.entry, x.leader = entry, c.caller.GetLeader(entry)
 	x.request.FileSystemId, x.request.RouteVersion, x.request.Credentials = o.id, routeVersion, o.credentials
+	now := c.clock.Now()
 	if !x.isMutation() {
-		x.request.RenewLease = c.cache != nil && c.cache.NeedsRenewal(x.leader, c.clock.Now())
+		x.request.RenewLease = c.cache != nil && c.cache.NeedsRenewal(x.leader, now)
 	} else if x.session.Sequence == 0 {
 		if !o.beginSequence(entry.PartitionId, &x.session) {
 			return errWindowFull
 		}
-		x.sequenceStartedAt = c.clock.Now()
+		x.sequenceStartedAt = now
 	}
 	c.counters.requests.Add(1)
 	if isQueued {
-		c.caller.Queue(&x.pass, x.leader, entry, x.method, &x.request, &x.response)
+		c.caller.Queue(&x.pass, now, x.leader, entry, x.method, &x.request, &x.response)
 	} else {
-		c.caller.Start(&x.pass, x.leader, entry, x.method, &x.request, &x.response)
+		c.caller.Start(&x.pass, now, x.leader, entry, x.method, &x.request, &x.response)
 	}
 	return nil
 }

@@ -156,6 +156,8 @@ type ListOptions struct {
 	Limit int
 	// NamesOnly omits the attributes, which makes the listing cheaper.
 	NamesOnly bool
+	// Buffer, if not nil, is overwritten with the entries of each page, which saves their allocation.
+	Buffer []DirEntry
 }
 
 // Page is one page of a listing. It never holds "." or "..".

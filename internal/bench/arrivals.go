@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"sync"
 	"time"
 )
 
@@ -33,8 +34,8 @@ func (g *generator) runOpenLoop(ctx context.Context, start time.Duration) error 
 		return err
 	}
 	defer timer.Close()
-	arrivals := make(chan time.Duration)
-	defer close(arrivals)
+	workers := taskWorkers{limit: make(chan struct{}, max(minOutstandingLimit, outstandingPerClient*g.Clients.Count))}
+	defer workers.close()
 	// An arrival that is still waiting for a goroutine at this deadline is skipped.
 	const gracePeriod = time.Second
 	dispatchContext, cancel := context.WithDeadline(ctx, g.epoch.Add(g.loadEnd+gracePeriod))
@@ -42,7 +43,6 @@ func (g *generator) runOpenLoop(ctx context.Context, start time.Duration) error 
 
 	random := g.newTask(ctx).random
 	meanInterval := float64(time.Second) / (g.Rate * g.getClientShare())
-	remainingGoroutines := max(minOutstandingLimit, outstandingPerClient*g.Clients.Count)
 	for exactTime := float64(start); ctx.Err() == nil; {
 		if exactTime += random.ExpFloat64() * meanInterval; exactTime >= float64(g.loadEnd) {
 			return nil
@@ -51,31 +51,85 @@ func (g *generator) runOpenLoop(ctx context.Context, start time.Duration) error 
 		if err := timer.SleepUntil(ctx, g.epoch.Add(scheduled)); err != nil {
 			return err
 		}
-		select {
-		case arrivals <- scheduled:
-			continue
-		default:
-		}
-		if remainingGoroutines > 0 {
-			remainingGoroutines--
-			t := g.newTask(ctx)
-			g.running.Go(func() { t.serveArrivals(scheduled, arrivals) })
-			continue
-		}
-		select {
-		case arrivals <- scheduled:
-		case <-dispatchContext.Done():
+		if !workers.acquireSlot(dispatchContext) {
 			// Its latency is at least the wait so far. Omitting it would improve the quantiles.
 			g.recorder.skippedTaskCount.Add(1)
 			g.recorder.recordCall(g.workload.operation, scheduled, g.getTime())
+			continue
 		}
+		arrivals := workers.popIdle()
+		if arrivals == nil {
+			arrivals = make(chan time.Duration, 1)
+			t := g.newTask(ctx)
+			g.running.Go(func() { t.serveArrivals(&workers, arrivals) })
+		}
+		arrivals <- scheduled
 	}
 	return ctx.Err()
 }
 
-func (t *task) serveArrivals(first time.Duration, arrivals <-chan time.Duration) {
-	for scheduled, isOpen := first, true; isOpen; scheduled, isOpen = <-arrivals {
+func (t *task) serveArrivals(workers *taskWorkers, arrivals chan time.Duration) {
+	for scheduled := range arrivals {
 		t.isScheduled, t.scheduledStart = true, scheduled
 		t.workload.runTask(t)
+		workers.pushIdle(arrivals)
+	}
+}
+
+// taskWorkers holds the idle goroutines of an open loop. It reuses the most recent one, whose stack is grown
+// and in the CPU's cache.
+type taskWorkers struct {
+	// limit has one element for each task in progress.
+	limit chan struct{}
+
+	mutex    sync.Mutex
+	idle     []chan time.Duration
+	isClosed bool
+}
+
+// acquireSlot waits until another task may start. It returns false if it has to wait after the end of ctx.
+func (w *taskWorkers) acquireSlot(ctx context.Context) bool {
+	select {
+	case w.limit <- struct{}{}:
+		return true
+	default:
+	}
+	select {
+	case w.limit <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// popIdle returns the channel of an idle goroutine, or nil.
+func (w *taskWorkers) popIdle() (arrivals chan time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if last := len(w.idle) - 1; last >= 0 {
+		arrivals, w.idle = w.idle[last], w.idle[:last]
+	}
+	return arrivals
+}
+
+// pushIdle releases the slot of the task that has ended.
+func (w *taskWorkers) pushIdle(arrivals chan time.Duration) {
+	w.mutex.Lock()
+	if w.isClosed {
+		close(arrivals)
+	} else {
+		w.idle = append(w.idle, arrivals)
+	}
+	w.mutex.Unlock()
+	<-w.limit
+}
+
+// close ends each goroutine as soon as it is idle.
+func (w *taskWorkers) close() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.isClosed = true
+	for _, arrivals := range w.idle {
+		close(arrivals)
 	}
 }

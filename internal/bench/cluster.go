@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"syscall"
 	"time"
 
@@ -20,6 +21,9 @@ const (
 	// usageTimeout bounds each request for resource use, so that a dead node delays no other sample.
 	usageTimeout = 2 * time.Second
 )
+
+// pageBufferPool contains plain memory, so synctest bubbles can share it.
+var pageBufferPool = sync.Pool{New: func() any { return new([pageLimit]client.DirEntry) }}
 
 // cluster is the system under test. Tests substitute a model with planted faults.
 type cluster interface {
@@ -200,7 +204,9 @@ func (f remoteFileSystem) Stat(ctx context.Context, path string) (entry, error) 
 }
 
 func (f remoteFileSystem) ReadPage(ctx context.Context, path, after string, entries []entry) ([]entry, bool, error) {
-	page, err := f.ReadDirPage(ctx, path, client.ListOptions{After: after, Limit: pageLimit})
+	buffer := pageBufferPool.Get().(*[pageLimit]client.DirEntry)
+	defer pageBufferPool.Put(buffer)
+	page, err := f.ReadDirPage(ctx, path, client.ListOptions{After: after, Limit: pageLimit, Buffer: buffer[:]})
 	for index := range page.Entries {
 		listed := &page.Entries[index]
 		converted := newEntry(listed.Inode, &listed.Attributes)

@@ -109,8 +109,13 @@ func TestFramesMatchTheDefinition(t *testing.T) {
 		for period, perFileSystem := range createCounts {
 			busiest := (fileSystemCount - period) % fileSystemCount
 			nextBusiest := (busiest + fileSystemCount - 1) % fileSystemCount
-			require.InDelta(t, busiestShare, perFileSystem[busiest]/(rate/2), 0.1, "period %d", period)
-			require.InDelta(t, busiestShare/fileSystemCount, perFileSystem[nextBusiest]/(rate/2), 0.04, "period %d", period)
+			total := 0.0
+			for _, count := range perFileSystem {
+				total += count
+			}
+			require.InEpsilon(t, rate/2, total, 0.2, "period %d", period)
+			require.InDelta(t, busiestShare, perFileSystem[busiest]/total, 0.1, "period %d", period)
+			require.InDelta(t, busiestShare/fileSystemCount, perFileSystem[nextBusiest]/total, 0.04, "period %d", period)
 		}
 	})
 }

@@ -27,6 +27,8 @@ const (
 	// heap but is never touched, so it is not resident.
 	workerGCPercent    = 200
 	ballastBytesPerCPU = 32 << 20
+	// hugePageHeapSize is the part of a worker's heap that may use huge pages. Only what is used is resident.
+	hugePageHeapSize = 1 << 30
 )
 
 type workerAssignment struct {
@@ -78,11 +80,19 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 		debug.SetGCPercent(workerGCPercent)
 		ballast := make([]byte, ballastBytesPerCPU*runtime.GOMAXPROCS(0))
 		defer runtime.KeepAlive(ballast)
+		adviseHugePages(hugePageHeapSize)
 	}
 	g := newGenerator(assignment.Plan, target)
 	defer g.Close()
 	serveSteps(ctx, g, decoder, json.NewEncoder(output))
 	return nil
+}
+
+// adviseHugePages marks the next size bytes of the heap for transparent huge pages. The clients' state is
+// scattered, so with small pages most accesses miss the TLB. See journal/client-cpu.md.
+func adviseHugePages(size int) {
+	_ = unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE) // A kernel without them is only slower.
+	debug.FreeOSMemory()
 }
 
 // serveSteps executes steps until the input ends, which also cancels the step in progress.

@@ -1,12 +1,10 @@
 package lease
 
 import (
-	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/inode"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -16,12 +14,14 @@ const renewalBackoff = 5 * time.Second
 
 // Cache is the client end: the grants of one client from every server. It is safe for concurrent use.
 type Cache struct {
-	mutex    sync.RWMutex
+	mutex    sync.Mutex
 	capacity int
 	servers  map[string]*serverLease
 	entries  map[dentryKey]cachedDentry
 	// childCounts spares the revocation of a parent without entries a scan of the cache.
 	childCounts map[directoryKey]int
+	// shortcuts summarize chains of entries. They are discarded whenever an entry is.
+	shortcuts map[dentryKey]shortcut
 }
 
 type directoryKey struct{ fileSystemID, inode uint64 }
@@ -61,61 +61,14 @@ type serverLease struct {
 func NewCache(capacity int) *Cache {
 	return &Cache{
 		capacity: capacity, servers: map[string]*serverLease{},
-		entries: map[dentryKey]cachedDentry{}, childCounts: map[directoryKey]int{},
+		entries: map[dentryKey]cachedDentry{}, childCounts: map[directoryKey]int{}, shortcuts: map[dentryKey]shortcut{},
 	}
-}
-
-// CachedPrefix is the part of a path that the cache resolves.
-type CachedPrefix struct {
-	// Directory is the inode reached, and Rest the components that follow it.
-	Directory      uint64
-	Rest           string
-	ComponentCount int
-	// IsDenied is set if the caller may not search Directory.
-	IsDenied bool
-	// ExpiredServers are the addresses whose renewal would extend the prefix.
-	ExpiredServers []string
-}
-
-// Resolve follows the components of path, which single slashes separate, from directory for as long
-// as they have entries that are valid at now.
-func (c *Cache) Resolve(fileSystemID, directory uint64, path string, caller *pb.Credentials, now time.Duration) CachedPrefix {
-	prefix := CachedPrefix{Directory: directory, Rest: path}
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	for path != "" {
-		name, rest, _ := strings.Cut(path, "/")
-		entry, found := c.entries[dentryKey{directoryKey{fileSystemID, directory}, name}]
-		if !found {
-			break
-		}
-		if server := entry.server; now >= server.expiresAt {
-			if now < server.suspectedUntil {
-				break
-			}
-			if !slices.Contains(prefix.ExpiredServers, server.address) {
-				prefix.ExpiredServers = append(prefix.ExpiredServers, server.address)
-			}
-		}
-		directory, path = entry.inode, rest
-		if len(prefix.ExpiredServers) > 0 {
-			continue
-		}
-		parent := inode.Attributes{Mode: entry.parentMode | inode.TypeDirectory.Mode(), UID: entry.parentUID, GID: entry.parentGID}
-		if !parent.Permits(caller, inode.PermissionExecute) {
-			prefix.IsDenied = true
-			break
-		}
-		prefix.Directory, prefix.Rest = directory, path
-		prefix.ComponentCount++
-	}
-	return prefix
 }
 
 // NeedsRenewal reports whether the timer of the server at address is unknown or past its half.
 func (c *Cache) NeedsRenewal(address string, now time.Duration) bool {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	server := c.servers[address]
 	return server == nil || now >= server.renewAt
 }
@@ -213,8 +166,8 @@ func (c *Cache) Close(now time.Duration) (addresses []string) {
 
 // Len returns the number of entries, including expired ones.
 func (c *Cache) Len() int {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	return len(c.entries)
 }
 
@@ -245,14 +198,18 @@ func (c *Cache) insertGrants(server *serverLease, reply CacheReply) {
 		if key.name == "." || key.name == ".." {
 			continue // no revocation names these
 		}
+		entry := cachedDentry{
+			server: server, partitionID: reply.PartitionID, inode: grant.Inode,
+			parentMode: grant.ParentMode, parentUID: grant.ParentUid, parentGID: grant.ParentGid,
+		}
+		if c.entries[key] == entry {
+			continue
+		}
 		c.drop(key)
 		if len(c.entries) >= c.capacity {
 			c.evictEntry()
 		}
-		c.entries[key] = cachedDentry{
-			server: server, partitionID: reply.PartitionID, inode: grant.Inode,
-			parentMode: grant.ParentMode, parentUID: grant.ParentUid, parentGID: grant.ParentGid,
-		}
+		c.entries[key] = entry
 		c.childCounts[key.parent]++
 		server.entryCount++
 	}
@@ -272,6 +229,7 @@ func (c *Cache) drop(key dentryKey) {
 		return
 	}
 	delete(c.entries, key)
+	clear(c.shortcuts)
 	entry.server.entryCount--
 	if c.childCounts[key.parent]--; c.childCounts[key.parent] == 0 {
 		delete(c.childCounts, key.parent)

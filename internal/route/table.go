@@ -22,6 +22,8 @@ type Table struct {
 	version      uint64
 	// Three orders of the same entries.
 	byStart, byID, byVersion []*pb.RouteEntry
+	// starts holds the Start of each element of byStart, so that a search reads no entry.
+	starts []uint64
 }
 
 // Version returns the route version.
@@ -43,19 +45,17 @@ func (t *Table) Entries() []*pb.RouteEntry {
 // Lookup returns the entry whose range contains inode. It returns nil only for inode 0 and for
 // the empty route.
 func (t *Table) Lookup(inode uint64) *pb.RouteEntry {
-	entries := t.Entries()
-	low, high := 0, len(entries)
-	for low < high {
-		if middle := int(uint(low+high) >> 1); entries[middle].Start <= inode {
-			low = middle + 1
-		} else {
-			high = middle
-		}
-	}
-	if low == 0 {
+	if t == nil {
 		return nil
 	}
-	return entries[low-1]
+	index, isFound := slices.BinarySearch(t.starts, inode)
+	if !isFound {
+		index--
+	}
+	if index < 0 {
+		return nil
+	}
+	return t.byStart[index]
 }
 
 // GetPartition returns the entry of the partition with this id, or nil.
@@ -117,6 +117,10 @@ func (t *Table) mergeDelta(delta *pb.RouteDelta) (*Table, error) {
 		byStart:      replaceSorted(t.byStart, replaced, delta.Entries, compareStarts),
 		byID:         replaceSorted(t.byID, replaced, delta.Entries, compareIDs),
 		byVersion:    replaceSorted(t.byVersion, replaced, delta.Entries, compareVersions),
+	}
+	next.starts = make([]uint64, len(next.byStart))
+	for index, entry := range next.byStart {
+		next.starts[index] = entry.Start
 	}
 	return next, next.checkRanges()
 }

@@ -100,7 +100,9 @@ func (p *Pass) run(ctx context.Context) error {
 			return err
 		}
 		now := p.caller.clock.Now()
-		timeout = max(p.primary.sentAt+SilenceTimeout-now, probeInterval)
+		// An attempt that outlasts an election waits for an overloaded leader, together with many others.
+		age := now - p.primary.sentAt
+		timeout = max(SilenceTimeout-age, probeInterval, min((age-passTimeout)/2, maxBackoff, p.deadline-now))
 	}
 }
 

@@ -69,26 +69,26 @@ func NewCaller(pool *rpc.Pool, source clock.Clock) *Caller {
 // and resets response. The error is that of ctx, or it matches ErrNoLeader and the last cause.
 func (c *Caller) Call(ctx context.Context, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) (Outcome, error) {
 	var pass Pass
-	c.Start(&pass, c.GetLeader(entry), entry, method, request, response)
+	c.Start(&pass, c.clock.Now(), c.GetLeader(entry), entry, method, request, response)
 	return pass.Wait(ctx, passTimeout)
 }
 
-// Start begins a pass by sending the request to leader, a result of GetLeader. Pass.Wait must follow.
-func (c *Caller) Start(pass *Pass, leader string, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) {
-	c.initializePass(pass, leader, entry, method, request, response)
+// Start begins a pass by sending the request to leader, a result of GetLeader. now is a recent reading
+// of the clock. Pass.Wait must follow.
+func (c *Caller) Start(pass *Pass, now time.Duration, leader string, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) {
+	c.initializePass(pass, now, leader, entry, method, request, response)
 	pass.primary.call = c.pool.Start(leader, rpc.Method(method), request, response)
 }
 
 // Queue is Start without the write, which happens when the pool is flushed for leader or at Pass.Wait.
-func (c *Caller) Queue(pass *Pass, leader string, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) {
-	c.initializePass(pass, leader, entry, method, request, response)
+func (c *Caller) Queue(pass *Pass, now time.Duration, leader string, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) {
+	c.initializePass(pass, now, leader, entry, method, request, response)
 	pass.isQueued = true
 	pass.primary.call = c.pool.Queue(leader, rpc.Method(method), request, response)
 }
 
-func (c *Caller) initializePass(pass *Pass, leader string, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) {
+func (c *Caller) initializePass(pass *Pass, now time.Duration, leader string, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) {
 	request.PartitionId = entry.PartitionId
-	now := c.clock.Now()
 	*pass = Pass{
 		caller: c, entry: entry, method: method, request: request, response: response,
 		startedAt: now, knownLeader: leader, primary: attempt{address: leader, sentAt: now},

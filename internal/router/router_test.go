@@ -102,7 +102,7 @@ func (g *group) getRequestCount(addresses ...string) (count int) {
 func (g *group) call(ctx context.Context, timeout time.Duration) (Outcome, error) {
 	var pass Pass
 	var response pb.Response
-	g.caller.Start(&pass, g.caller.GetLeader(g.entry), g.entry, pb.Method_METHOD_READ, &pb.Request{}, &response)
+	g.caller.Start(&pass, clock.Virtual{}.Now(), g.caller.GetLeader(g.entry), g.entry, pb.Method_METHOD_READ, &pb.Request{}, &response)
 	outcome, err := pass.Wait(ctx, timeout)
 	if err == nil && (response.Inode != 42 || response.Status != pb.Status_STATUS_OK || response.LeaderAddress != "") {
 		err = errors.New("unexpected response: " + response.String())
