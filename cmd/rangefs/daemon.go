@@ -78,6 +78,7 @@ func (d *daemonOptions) runDaemon(ctx context.Context, options *globalOptions, r
 		}
 		defer config.Monitor.Close()
 	}
+	tuneRuntime()
 	logger.Info("starting", "role", role, "name", config.Name, "version", getBuildInfo().Version,
 		"listen", config.ListenAddress, "data_dir", config.DataDirectory, "tls", config.TLS != nil)
 	if err := run(ctx, node.SystemEnvironment(logger), config); err != nil {

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -36,6 +37,8 @@ type eventLoop struct {
 	checkGate  func(uintptr) bool
 
 	deferred deferredFlushes
+	// requestCost is the recent time, in nanoseconds, for serving a socket that is not a stream.
+	requestCost atomic.Int64
 
 	mutex sync.Mutex
 	// sockets is indexed by descriptor. A stale event for a reused descriptor costs one empty read.
@@ -128,7 +131,7 @@ func (l *eventLoop) receive(polled *polledSocket) error {
 	return err
 }
 
-// waitForSockets appends the next ready sockets to claimed, streams first. It fails once the loop has stopped.
+// waitForSockets appends the next ready sockets to claimed. It fails once the loop has stopped.
 func (l *eventLoop) waitForSockets(claimed []*polledSocket) ([]*polledSocket, error) {
 	wasFull := l.eventCount == maxEventsPerPoll
 	l.waitCount, l.eventCount = 0, 0
@@ -148,7 +151,6 @@ func (l *eventLoop) waitForSockets(claimed []*polledSocket) ([]*polledSocket, er
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	streamCount := 0
 	for _, event := range l.events[:l.eventCount] {
 		polled := l.sockets[event.Fd]
 		if polled == nil {
@@ -159,10 +161,6 @@ func (l *eventLoop) waitForSockets(claimed []*polledSocket) ([]*polledSocket, er
 		}
 		if polled.claim() {
 			claimed = append(claimed, polled)
-			if last := len(claimed) - 1; polled.isStream {
-				claimed[streamCount], claimed[last] = polled, claimed[streamCount]
-				streamCount++
-			}
 		}
 	}
 	l.updatePaceLocked()

@@ -7,12 +7,12 @@ import (
 
 const (
 	// DefaultMaxPollInterval is the default of BatchingConfig.MaxPollInterval.
-	DefaultMaxPollInterval = 800 * time.Microsecond
+	DefaultMaxPollInterval = 500 * time.Microsecond
 	// minPollInterval is the shortest interval that saves more than its timer costs.
 	minPollInterval = 100 * time.Microsecond
 	minSleep        = 30 * time.Microsecond
 	// pollsPerSync is the number of intervals whose log records share one sync.
-	pollsPerSync = 2
+	pollsPerSync = 3
 
 	// pacingWindow is the time over which the load is measured.
 	pacingWindow = 100 * time.Millisecond

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -8,10 +9,10 @@ import (
 )
 
 const (
-	// socketServiceTime estimates one read, request and reply.
-	socketServiceTime = 12 * time.Microsecond
-	// minSocketsPerWorker is the least work that is worth waking another thread.
-	minSocketsPerWorker = 12
+	// shareDuration is the work that one goroutine takes from a poll. More is worth waking another thread for.
+	shareDuration = 400 * time.Microsecond
+	// maxSampledCost keeps one preempted or blocked goroutine from distorting the estimates of cost.
+	maxSampledCost = time.Millisecond
 	// maxSharedChunkSize is the largest read that is served while other sockets wait for the same goroutine.
 	maxSharedChunkSize = 8 << 10
 )
@@ -27,6 +28,8 @@ type polledSocket struct {
 	pendingEvents atomic.Int32
 	// owner is the worker that reads the socket.
 	owner *worker
+	// streamCost is the recent time for serving a stream. It belongs to the owner.
+	streamCost time.Duration
 
 	// These belong to the dispatcher.
 	window     uint32
@@ -44,6 +47,8 @@ type worker struct {
 	queue        []*polledSocket
 	isDispatcher bool
 	isInBatch    bool
+	// lastTime is when the previous socket was finished.
+	lastTime, requestCost time.Duration
 }
 
 func (w *worker) run() {
@@ -58,16 +63,33 @@ func (w *worker) run() {
 			close(w.loop.stopped)
 			return
 		}
-		// The batch is divided so that each share takes about one interval.
-		maxShareSize := max(minSocketsPerWorker, int(w.loop.pacer.interval/socketServiceTime))
-		w.queue = claimed
-		for shareCount := (len(claimed) + maxShareSize - 1) / maxShareSize; shareCount > 1; shareCount-- {
-			keptCount := len(w.queue) - len(w.queue)/shareCount
-			go (&worker{loop: w.loop, queue: slices.Clone(w.queue[keptCount:])}).run()
-			w.queue = w.queue[:keptCount]
-		}
+		w.queue = w.loop.distribute(claimed)
 		w.serveQueue(buffer)
 	}
+}
+
+// distribute starts workers for equal shares of the claimed sockets, and returns the last share.
+func (l *eventLoop) distribute(claimed []*polledSocket) []*polledSocket {
+	requestCost := time.Duration(l.requestCost.Load())
+	getCost := func(polled *polledSocket) time.Duration { return cmp.Or(polled.streamCost, requestCost) }
+	var remainingCost time.Duration
+	for _, polled := range claimed {
+		remainingCost += getCost(polled)
+	}
+	for shareCount := remainingCost/shareDuration + 1; shareCount > 1 && len(claimed) > 1; shareCount-- {
+		size := 0
+		for limit := remainingCost - remainingCost/shareCount; size < len(claimed)-1 && (size == 0 || remainingCost > limit); size++ {
+			remainingCost -= getCost(claimed[size])
+		}
+		go (&worker{loop: l, queue: slices.Clone(claimed[:size])}).run()
+		claimed = claimed[size:]
+	}
+	return claimed
+}
+
+// averageCost moves a moving average toward a sample.
+func averageCost(average, sample time.Duration) time.Duration {
+	return average + (min(sample, maxSampledCost)-average)/8
 }
 
 func (w *worker) serveQueue(buffer *readBuffer) {
@@ -76,11 +98,13 @@ func (w *worker) serveQueue(buffer *readBuffer) {
 	}
 	w.isInBatch = true
 	w.loop.deferred.beginBatch()
+	w.requestCost, w.lastTime = time.Duration(w.loop.requestCost.Load()), w.loop.pacer.getTime()
 	for len(w.queue) > 0 {
 		polled := w.queue[0]
 		w.queue = w.queue[1:]
 		w.serve(polled, buffer)
 	}
+	w.loop.requestCost.Store(int64(w.requestCost))
 	w.endBatch()
 }
 
@@ -105,10 +129,19 @@ func (w *worker) serve(polled *polledSocket, buffer *readBuffer) {
 			polled.finished <- err
 			return
 		}
+		w.recordCost(polled)
 		if polled.pendingEvents.CompareAndSwap(seenEvents, 0) {
 			return
 		}
 	}
+}
+
+func (w *worker) recordCost(polled *polledSocket) {
+	average, now := &w.requestCost, w.loop.pacer.getTime()
+	if polled.isStream {
+		average = &polled.streamCost
+	}
+	*average, w.lastTime = averageCost(*average, now-w.lastTime), now
 }
 
 // detach passes the worker's other duties to a new goroutine, so that the current socket may take long.
