@@ -20,24 +20,23 @@ const maxEventsPerPoll = 1024
 // serves those that are ready (worker.go). Under load from many clients it polls at intervals (pacer.go), so
 // that requests share wake-ups, messages to peers and syncs. See journal/event-loop.md.
 //
-// The sockets are not in the Go runtime's poller, where each packet would wake a thread. Unless the loop is
-// paced, the dispatcher waits there for the gate, an epoll set that holds the set of all sockets. A paced
-// dispatcher sleeps in the kernel, where only the urgent sockets wake it early.
+// The sockets are not in the Go runtime's poller, where each packet would wake a thread. The dispatcher waits
+// there for one descriptor, the gate. The gate is an epoll set that holds the timer of the next poll, the
+// urgent sockets and, unless the loop is paced, the set of all sockets.
 type eventLoop struct {
-	socketSet, urgentSet, gate int
-	gateFile                   *os.File
-	gateConn                   syscall.RawConn
-	stopped                    chan struct{}
+	socketSet, gate, timer int
+	gateFile               *os.File
+	gateConn               syscall.RawConn
+	stopped                chan struct{}
 
 	// These belong to the dispatcher.
 	pacer      pacer
 	events     [maxEventsPerPoll]unix.EpollEvent
 	eventCount int
-	hasWaited  bool
+	waitCount  int
 	checkGate  func(uintptr) bool
 
-	deferred   deferredFlushes
-	isStopping atomic.Bool
+	deferred deferredFlushes
 	// requestCost is the recent time, in nanoseconds, for serving a socket that is not a stream.
 	requestCost atomic.Int64
 
@@ -52,9 +51,10 @@ func startEventLoop(config BatchingConfig) (_ *eventLoop, err error) {
 	var failures [3]error
 	l.socketSet, failures[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	l.gate, failures[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	l.urgentSet, failures[2] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	l.timer, failures[2] = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
 	if err = errors.Join(failures[:]...); err == nil {
-		err = errors.Join(unix.SetNonblock(l.gate, true), controlEpoll(l.gate, unix.EPOLL_CTL_ADD, l.socketSet, unix.EPOLLIN))
+		err = errors.Join(unix.SetNonblock(l.gate, true),
+			controlEpoll(l.gate, unix.EPOLL_CTL_ADD, l.timer, unix.EPOLLIN), controlEpoll(l.gate, unix.EPOLL_CTL_ADD, l.socketSet, unix.EPOLLIN))
 	}
 	if l.gateFile = os.NewFile(uintptr(l.gate), "event loop"); err == nil {
 		l.gateConn, err = l.gateFile.SyscallConn()
@@ -63,7 +63,7 @@ func startEventLoop(config BatchingConfig) (_ *eventLoop, err error) {
 		l.closeDescriptors()
 		return nil, os.NewSyscallError("create the event loop", err)
 	}
-	l.checkGate = l.pollSockets
+	l.checkGate = l.isGateOpen
 	go (&worker{loop: l, isDispatcher: true}).run()
 	return l, nil
 }
@@ -81,12 +81,11 @@ func pollEpoll(set int, events []unix.EpollEvent) int {
 }
 
 func (l *eventLoop) closeDescriptors() {
-	_, _, _ = l.gateFile.Close(), unix.Close(l.socketSet), unix.Close(l.urgentSet)
+	_, _, _ = l.gateFile.Close(), unix.Close(l.socketSet), unix.Close(l.timer)
 }
 
 // stop ends the dispatcher and every socket that is still polled.
 func (l *eventLoop) stop() {
-	l.isStopping.Store(true)
 	_ = l.gateFile.SetReadDeadline(time.Unix(1, 0))
 	<-l.stopped
 	l.pacer.config.notify(false)
@@ -135,20 +134,19 @@ func (l *eventLoop) receive(polled *polledSocket) error {
 // waitForSockets appends the next ready sockets to claimed. It fails once the loop has stopped.
 func (l *eventLoop) waitForSockets(claimed []*polledSocket) ([]*polledSocket, error) {
 	wasFull := l.eventCount == maxEventsPerPoll
-	l.hasWaited = false
-	if l.pacer.interval == 0 || l.isStopping.Load() {
-		if err := l.gateConn.Read(l.checkGate); err != nil {
-			return nil, err
-		}
-	} else {
-		if !wasFull {
-			l.sleepUntilPoll()
-		}
-		l.eventCount = pollEpoll(l.socketSet, l.events[:])
+	l.waitCount, l.eventCount = 0, 0
+	if wasFull {
+		l.pacer.nextPoll = 0
 	}
-	if !l.hasWaited {
-		// The dispatcher has been busy since the last poll, so other goroutines may need its processor.
+	if err := l.gateConn.Read(l.checkGate); err != nil {
+		return nil, err
+	}
+	if l.waitCount == 0 {
+		// The dispatcher has not left its processor since the last poll, and other goroutines may need it.
 		runtime.Gosched()
+	}
+	if l.eventCount == 0 {
+		l.eventCount = pollEpoll(l.socketSet, l.events[:])
 	}
 
 	l.mutex.Lock()
@@ -169,26 +167,34 @@ func (l *eventLoop) waitForSockets(claimed []*polledSocket) ([]*polledSocket, er
 	return claimed, nil
 }
 
-// pollSockets reports whether a socket is ready. The runtime calls it at the start of a wait for the gate,
-// and after each event of the gate.
-func (l *eventLoop) pollSockets(uintptr) bool {
-	l.eventCount = pollEpoll(l.socketSet, l.events[:])
-	l.hasWaited = l.hasWaited || l.eventCount == 0
-	return l.eventCount > 0
+// isGateOpen reports whether the dispatcher may go on. The runtime calls it at the start of a wait and after
+// each event of the gate.
+func (l *eventLoop) isGateOpen(uintptr) bool {
+	switch {
+	case l.pacer.interval == 0:
+		if l.eventCount = pollEpoll(l.socketSet, l.events[:]); l.eventCount > 0 {
+			return true
+		}
+	case l.waitCount > 0:
+		return true
+	default:
+		remaining := l.pacer.nextPoll - l.pacer.getTime()
+		if remaining < minSleep {
+			return true
+		}
+		l.setTimer(remaining)
+		if len(l.pacer.urgent) > 0 && pollEpoll(l.gate, l.events[:1]) > 0 {
+			return true
+		}
+	}
+	l.waitCount++
+	return false
 }
 
-// sleepUntilPoll keeps its processor, for less than a millisecond and interruptibly. If every processor went
-// idle instead, the runtime's monitor thread would restart its 20 µs polling at each sync of the log.
-func (l *eventLoop) sleepUntilPoll() {
-	remaining := l.pacer.nextPoll - l.pacer.getTime()
-	if l.hasWaited = remaining >= minSleep; !l.hasWaited {
-		return
-	}
-	timeout, urgent := unix.NsecToTimespec(int64(remaining)), unix.PollFd{Fd: int32(l.urgentSet), Events: unix.POLLIN}
-	_, _, _ = syscall.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&urgent)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
-	if urgent.Revents != 0 {
-		pollEpoll(l.urgentSet, l.events[:])
-	}
+// setTimer makes the timer unreadable until delay has passed, or for ever if that is zero.
+func (l *eventLoop) setTimer(delay time.Duration) {
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}
+	_, _, _ = syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(l.timer), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 }
 
 // updatePaceLocked schedules the next poll, and at the end of a window applies the pacer's new choice.
@@ -207,6 +213,7 @@ func (l *eventLoop) updatePaceLocked() {
 		events := uint32(0)
 		if !isPaced {
 			events = unix.EPOLLIN
+			l.setTimer(0)
 		}
 		_ = controlEpoll(l.gate, unix.EPOLL_CTL_MOD, l.socketSet, events)
 		l.pacer.config.notify(isPaced)
@@ -222,5 +229,5 @@ func (l *eventLoop) setUrgentLocked(polled *polledSocket, isUrgent bool) {
 	if polled.isUrgent = isUrgent; isUrgent {
 		operation = unix.EPOLL_CTL_ADD
 	}
-	_ = controlEpoll(l.urgentSet, operation, polled.descriptor, unix.EPOLLIN|unix.EPOLLET)
+	_ = controlEpoll(l.gate, operation, polled.descriptor, unix.EPOLLIN|unix.EPOLLET)
 }
