@@ -1,0 +1,131 @@
+package faults
+
+import (
+	"path"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/internal/bench"
+	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
+	"github.com/mulberry-render-works/rangefs/internal/store"
+	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+)
+
+const diskFaultDuration = 6 * time.Second
+
+// damageFiles inverts bytes 32 to 63 of each file in a directory of a stopped node.
+func damageFiles(t *testing.T, node *testcluster.Node, directory string) {
+	names, err := node.Disk.List(directory)
+	require.NoError(t, err)
+	require.NotEmpty(t, names)
+	for _, name := range names {
+		file, err := node.Disk.Open(path.Join(directory, name))
+		require.NoError(t, err)
+		content := make([]byte, 64)
+		size, _ := file.ReadAt(content, 0)
+		for index := size / 2; index < size; index++ {
+			content[index] ^= 0xff
+		}
+		_, err = file.WriteAt(content[:size], 0)
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+	}
+}
+
+func TestDiskFaultOfALeaderCausesNoError(t *testing.T) {
+	skipWithProcesses(t)
+	for name, fault := range map[string]struct {
+		replacesStore bool
+		inject        func(t *testing.T, node *testcluster.Node)
+	}{
+		"old": {true, func(_ *testing.T, node *testcluster.Node) {
+			backup := node.Disk.Clone()
+			time.Sleep(diskFaultDuration)
+			node.Kill()
+			node.Disk = node.Disk.RollBack(backup)
+		}},
+		"old after a reboot": {true, func(_ *testing.T, node *testcluster.Node) {
+			backup := node.Disk.Clone()
+			time.Sleep(diskFaultDuration)
+			node.LosePower()
+			node.Disk = backup
+		}},
+		"empty": {true, func(_ *testing.T, node *testcluster.Node) {
+			node.Kill()
+			node.Disk = memorydisk.New(1)
+		}},
+		"damaged log": {true, func(t *testing.T, node *testcluster.Node) {
+			node.LosePower()
+			damageFiles(t, node, "/data/store/wal")
+		}},
+		"damaged checkpoints": {true, func(t *testing.T, node *testcluster.Node) {
+			time.Sleep(diskFaultDuration)
+			node.LosePower()
+			damageFiles(t, node, "/data/store/checkpoints")
+		}},
+		"full": {false, func(t *testing.T, node *testcluster.Node) {
+			node.Disk.SetFault(func(operation memorydisk.Operation, _ string) error {
+				if operation == memorydisk.OperationWrite || operation == memorydisk.OperationCreate {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+			time.Sleep(diskFaultDuration)
+			node.Disk.SetFault(nil)
+			require.True(t, node.IsRunning())
+		}},
+		"stalled": {false, func(_ *testing.T, node *testcluster.Node) {
+			node.Disk.SetStalled(true)
+			time.Sleep(diskFaultDuration)
+			node.Disk.SetStalled(false)
+		}},
+		"failed sync": {false, func(t *testing.T, node *testcluster.Node) {
+			node.Disk.SetFault(func(operation memorydisk.Operation, _ string) error {
+				if operation == memorydisk.OperationSync {
+					return syscall.EIO
+				}
+				return nil
+			})
+			time.Sleep(diskFaultDuration)
+			require.False(t, node.IsRunning())
+			require.ErrorIs(t, node.Wait(), syscall.EIO)
+			node.LosePower()
+		}},
+	} {
+		for _, role := range []string{"server", "manager"} {
+			t.Run(role+"/"+name, func(t *testing.T) {
+				var s setup
+				s.cluster.Server.StoreTuning = store.Tuning{CheckpointLogBytes: 256}
+				s.cluster.Manager.StoreTuning = s.cluster.Server.StoreTuning
+				runWorld(t, s, func(t *testing.T, w *world) {
+					report := w.runUnderLoad(load{frames: bench.Settings{Duration: 18 * time.Second, Rate: 30, PartitionThreshold: 50}}, func() {
+						victim, peers := w.getManagerLeader(), w.listManagerNames()
+						if role == "server" {
+							victim, peers = w.listPartitions("history")[0].LeaderName, w.listServerNames()
+						}
+						storeID := w.getStoreID(victim)
+						fault.inject(t, w.virtual.GetNode(victim))
+						w.virtual.GetNode(victim).Start()
+						if fault.replacesStore {
+							w.waitUntil("the store is replaced", func() bool { current := w.getStoreID(victim); return current != storeID && current != 0 })
+						}
+						w.waitUntilRepaired()
+						require.Equal(t, fault.replacesStore, storeID != w.getStoreID(victim))
+						// Groups that the victim shares with this peer now need the victim for their majority.
+						peer := peers[0]
+						if peer == victim {
+							peer = peers[1]
+						}
+						w.applyToNodes(w.control.Kill, peer)
+						time.Sleep(2 * time.Second)
+						w.applyToNodes(w.control.Restart, peer)
+					})
+					w.checkDuration("stall", convertMilliseconds(report.MaxStallMilliseconds), diskFaultDuration/2)
+				})
+			})
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package faults
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/bench"
+	"github.com/mulberry-render-works/rangefs/internal/server"
+	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+)
+
+func convertMilliseconds(value float64) time.Duration {
+	return time.Duration(value * float64(time.Millisecond))
+}
+
+// startProbe repeats call every 10 ms. The returned function stops it and returns its longest duration.
+func startProbe(t *testing.T, call func() error) (stop func() time.Duration) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var longest time.Duration
+	var probe sync.WaitGroup
+	probe.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			startTime := time.Now()
+			assert.NoError(t, call())
+			longest = max(longest, time.Since(startTime))
+		}
+	})
+	t.Cleanup(probe.Wait)
+	return func() time.Duration {
+		cancel()
+		probe.Wait()
+		return longest
+	}
+}
+
+func TestFailoverStall(t *testing.T) {
+	const killLimit, silenceLimit = 500 * time.Millisecond, 1500 * time.Millisecond
+	for name, test := range map[string]struct {
+		limit     time.Duration
+		isVirtual bool
+		begin     func(w *world, name string) (end func(name string) error)
+	}{
+		"killed": {killLimit, false, func(w *world, name string) func(string) error {
+			w.applyToNodes(w.control.Kill, name)
+			return w.control.Restart
+		}},
+		"paused": {silenceLimit, false, func(w *world, name string) func(string) error {
+			w.applyToNodes(w.control.Pause, name)
+			return w.control.Resume
+		}},
+		"cut off": {silenceLimit, true, func(w *world, name string) func(string) error {
+			w.virtual.Network.Isolate(name)
+			return func(string) error { w.virtual.Network.HealAll(); return nil }
+		}},
+		"cut off from the servers": {silenceLimit, true, func(w *world, name string) func(string) error {
+			for _, peer := range w.virtual.Servers() {
+				w.virtual.Network.Cut(name, peer.Name)
+			}
+			return func(string) error { w.virtual.Network.HealAll(); return nil }
+		}},
+		"power loss": {silenceLimit, true, func(w *world, name string) func(string) error {
+			w.virtual.GetNode(name).LosePower()
+			return w.control.Restart
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if test.isVirtual {
+				skipWithProcesses(t)
+			}
+			runWorld(t, setup{}, func(t *testing.T, w *world) {
+				ctx, fileSystem := t.Context(), w.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
+				_, err := fileSystem.MkdirAll(ctx, "/a/b", 0o755)
+				require.NoError(t, err)
+				var directoryStall time.Duration
+				report := w.runUnderLoad(load{frames: bench.Settings{Duration: 15 * time.Second, Rate: 100}}, func() {
+					stopProbe := startProbe(t, func() error { return fileSystem.Chmod(ctx, "/a", 0o755) })
+					victim := w.listPartitions("show")[0].LeaderName
+					end := test.begin(w, victim)
+					time.Sleep(8 * time.Second)
+					w.applyToNodes(end, victim)
+					time.Sleep(4 * time.Second)
+					directoryStall = stopProbe()
+				})
+				w.checkDuration("stall", convertMilliseconds(report.MaxStallMilliseconds), test.limit)
+				w.checkDuration("stall of directory changes", max(directoryStall, convertMilliseconds(report.MaxDirectoryStallMilliseconds)), test.limit+server.LeaseDuration)
+			})
+		})
+	}
+}
+
+// Scenario 17: each server has 200 groups, slow syncs, and a log that triggers checkpoints throughout.
+func TestBusyClusterHoldsNoElection(t *testing.T) {
+	s := setup{cluster: testcluster.Config{ServerCount: 3, PrepareNode: func(node *testcluster.Node) { node.Disk.SetSyncLatency(2 * time.Millisecond) }}}
+	s.cluster.Manager.DisableBalancing, s.cluster.Server.StoreTuning.CheckpointLogBytes = true, 512
+	runWorld(t, s, func(t *testing.T, w *world) {
+		const threshold = 1_000_000 // A new group would count as an election.
+		frames := bench.Settings{Duration: 20 * time.Second, Rate: 400, ClientCount: 200, FileSystemCount: 1, PartitionThreshold: threshold, OpenPartitions: 200}
+		report := w.runUnderLoad(load{frames: frames, historyOptions: client.FileSystemOptions{PartitionThreshold: threshold}}, func() { time.Sleep(15 * time.Second) })
+		require.Zero(t, report.ElectionCount)
+		w.checkDuration("longest call", convertMilliseconds(report.MaxStallMilliseconds), 50*time.Millisecond)
+	})
+}
+
+// Scenario 16 as well: every node restarts in turn under load.
+func TestKillOfAnyProcessCausesNoError(t *testing.T) {
+	runWorld(t, setup{cluster: testcluster.Config{ServerCount: 3}, needsProcesses: true}, func(t *testing.T, w *world) {
+		w.runUnderLoad(load{frames: bench.Settings{Duration: 12 * time.Second}}, func() {
+			for _, node := range w.processes.Nodes() {
+				w.applyToNodes(w.control.Kill, node.Name)
+				time.Sleep(time.Second)
+				w.processes.RestartNodes(node.Name)
+				w.waitUntilRepaired()
+			}
+		})
+	})
+}
