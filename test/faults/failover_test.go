@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"io/fs"
 	"sync"
 	"testing"
 	"time"
@@ -79,7 +80,8 @@ func TestFailoverStall(t *testing.T) {
 				require.NoError(t, err)
 				var directoryStall time.Duration
 				report := w.runUnderLoad(load{frames: bench.Settings{Duration: 15 * time.Second, Rate: 100}}, func() {
-					stopProbe := startProbe(t, func() error { return fileSystem.Chmod(ctx, "/a", 0o755) })
+					mode := fs.FileMode(0o755)
+					stopProbe := startProbe(t, func() error { mode ^= 0o001; return fileSystem.Chmod(ctx, "/a", mode) })
 					victim := w.listPartitions("show")[0].LeaderName
 					end := test.begin(w, victim)
 					time.Sleep(8 * time.Second)
