@@ -37,8 +37,6 @@ type exchange struct {
 	pass   router.Pass
 	// mayApply is set once an attempt of the mutation has ended without a definite answer.
 	mayApply bool
-	// sequenceStartedAt precedes every attempt with the current sequence.
-	sequenceStartedAt time.Duration
 	// isPipelined is set while the call has other unfinished requests.
 	isPipelined bool
 }

@@ -21,8 +21,6 @@ const (
 	maxOverloadBackoff = time.Second
 	// routeSuspicionDelay is the age at which a request that a server keeps deferring checks the route.
 	routeSuspicionDelay = time.Second
-	// sessionRetention is half of the least time for which a partition keeps the result of a mutation.
-	sessionRetention = 30 * time.Second
 )
 
 var (
@@ -77,16 +75,19 @@ func (o *operation) send(x *exchange, isQueued bool) error {
 	if cause := o.failures[entry.PartitionId]; cause != nil && x.entry == nil {
 		return newAbandonedError(false, cause, nil)
 	}
+	if x.isMutation() && x.session.Sequence == 0 && !o.hasRecentIndex(entry.PartitionId) {
+		if err := o.fetchIndex(x.owner); err != nil {
+			return err
+		}
+		entry, routeVersion = o.findPartition(o.ctx, x.owner)
+	}
 	x.entry, x.leader = entry, c.caller.GetLeader(entry)
 	x.request.FileSystemId, x.request.RouteVersion, x.request.Credentials = o.id, routeVersion, o.credentials
 	now := c.clock.Now()
 	if !x.isMutation() {
 		x.request.RenewLease = c.cache != nil && c.cache.NeedsRenewal(x.leader, now)
-	} else if x.session.Sequence == 0 {
-		if !o.beginSequence(entry.PartitionId, &x.session) {
-			return errWindowFull
-		}
-		x.sequenceStartedAt = now
+	} else if x.session.Sequence == 0 && !o.beginSequence(entry.PartitionId, &x.session) {
+		return errWindowFull
 	}
 	c.counters.requests.Add(1)
 	if isQueued {
@@ -160,7 +161,7 @@ func (o *operation) waitForPass(x *exchange, deadline time.Duration) (router.Out
 	}
 	if err == nil {
 		c.pinCluster(o.ctx, outcome.Address)
-		o.observeResponse(x.entry.PartitionId, outcome.Address, &x.response)
+		o.observeResponse(x.entry.PartitionId, outcome.Address, &x.response, x.pass.StartedAt())
 		o.applyLeaseStatus(x, outcome)
 	}
 	return outcome, err
@@ -177,10 +178,6 @@ func (o *operation) getResult(x *exchange) (isFinal bool, err error) {
 	case pb.Status_STATUS_INDIRECT:
 		return true, errIndirect
 	case pb.Status_STATUS_INVALID, pb.Status_STATUS_SESSION_EXPIRED:
-		if response.Status == pb.Status_STATUS_SESSION_EXPIRED && o.client.clock.Now()-x.sequenceStartedAt < sessionRetention {
-			// The result of an attempt that applied would still be stored, and every later attempt is refused too.
-			x.mayApply = false
-		}
 		if x.mayApply {
 			return true, newAbandonedError(true, errors.New(describeRefusal(response)), nil)
 		}

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -36,6 +35,9 @@ func runWithScript(t *testing.T, script []*pb.Response, test func(t *testing.T, 
 		require.NoError(t, err)
 		defer server.Close()
 		rpc.HandleCall(server, rpc.Method(pb.Method_METHOD_MUTATE), rpc.AllRoles(), s.respond)
+		rpc.HandleCall(server, rpc.Method(pb.Method_METHOD_READ), rpc.AllRoles(), func(context.Context, *rpc.Peer, *pb.Request) (*pb.Response, error) {
+			return &pb.Response{}, nil
+		})
 		server.Start()
 
 		c, err := Dial(t.Context(), Config{Managers: []string{"manager:1"}, Network: s.network.Host("client"), Clock: clock.Virtual{}})
@@ -81,27 +83,10 @@ func TestRetryKeepsItsSession(t *testing.T) {
 
 func TestExpiredSessionIsReplacedOnlyIfNoAttemptMayApply(t *testing.T) {
 	expired := &pb.Response{Status: pb.Status_STATUS_SESSION_EXPIRED, AppliedIndex: 9}
-	unknown := &pb.Response{Status: pb.Status_STATUS_UNKNOWN_OUTCOME}
-	runWithScript(t, []*pb.Response{expired, {}, unknown}, func(t *testing.T, f *FileSystem, s *scriptedServer) {
-		f.state.client.timeout = 2 * sessionRetention
+	runWithScript(t, []*pb.Response{expired, {}, {Status: pb.Status_STATUS_UNKNOWN_OUTCOME}, expired, {}}, func(t *testing.T, f *FileSystem, s *scriptedServer) {
 		require.NoError(t, f.Unlink(t.Context(), "a"))
-		time.AfterFunc(sessionRetention, func() {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			s.script = []*pb.Response{expired}
-		})
-		err := f.Unlink(t.Context(), "b")
-		require.ErrorIs(t, err, ErrUnknownOutcome)
-		require.ErrorContains(t, err, "the session has expired")
-		require.Equal(t, [][3]uint64{{1, 1, 0}, {2, 2, 9}, {3, 3, 9}}, slices.Compact(s.getSessions()))
-	})
-}
-
-func TestExpiryWithinTheRetentionSettlesAnUnknownOutcome(t *testing.T) {
-	script := []*pb.Response{{Status: pb.Status_STATUS_UNKNOWN_OUTCOME}, {Status: pb.Status_STATUS_SESSION_EXPIRED, AppliedIndex: 9}, {}}
-	runWithScript(t, script, func(t *testing.T, f *FileSystem, s *scriptedServer) {
-		require.NoError(t, f.Unlink(t.Context(), "a"))
-		require.Equal(t, [][3]uint64{{1, 1, 0}, {1, 1, 0}, {2, 2, 9}}, s.getSessions())
+		require.ErrorIs(t, f.Unlink(t.Context(), "b"), ErrUnknownOutcome)
+		require.Equal(t, [][3]uint64{{1, 1, 0}, {2, 2, 9}, {3, 3, 9}, {3, 3, 9}}, s.getSessions())
 	})
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"time"
 
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -10,6 +11,10 @@ import (
 // unfinished sequence on.
 const sessionWindow = 4096
 
+// observedIndexLifetime is the age up to which a new mutation uses an observed index. A partition accepts the
+// index for at least 60 s of serving time, so the retries have the rest. No clock affects safety here.
+const observedIndexLifetime = 20 * time.Second
+
 // session makes the mutations of one client in one partition apply at most once.
 type session struct {
 	lastSequence uint64
@@ -17,6 +22,8 @@ type session struct {
 	unfinished []uint64
 	// observedIndex is the highest applied index that a response has shown.
 	observedIndex uint64
+	// observedIndexExpiry is a time of the client's clock.
+	observedIndexExpiry time.Duration
 }
 
 // getSession requires s.mutex.
@@ -30,6 +37,20 @@ func (s *fileSystemState) getSession(partitionID uint64) *session {
 		s.sessions[partitionID] = current
 	}
 	return current
+}
+
+func (s *fileSystemState) hasRecentIndex(partitionID uint64) bool {
+	now := s.client.clock.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return now < s.getSession(partitionID).observedIndexExpiry
+}
+
+// fetchIndex observes the applied index of the partition that owns number. With an old index, a retry after a
+// lost attempt would be refused, and its outcome would stay unknown. See journal/fault-runner.md.
+func (o *operation) fetchIndex(number uint64) error {
+	_, err := o.readValue(pb.ReadKind_READ_KIND_GET_INDEX, number, "")
+	return err
 }
 
 // beginSequence fills header for a new mutation. It returns false if the window is full.
@@ -58,11 +79,14 @@ func (s *fileSystemState) endSequence(partitionID, sequence uint64) {
 }
 
 // observeResponse records the applied index and the route version that a response shows.
-func (s *fileSystemState) observeResponse(partitionID uint64, address string, response *pb.Response) {
+func (s *fileSystemState) observeResponse(partitionID uint64, address string, response *pb.Response, sentAt time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	current := s.getSession(partitionID)
 	current.observedIndex = max(current.observedIndex, response.AppliedIndex)
+	if response.Status == pb.Status_STATUS_OK || response.Status == pb.Status_STATUS_SESSION_EXPIRED {
+		current.observedIndexExpiry = max(current.observedIndexExpiry, sentAt+observedIndexLifetime)
+	}
 	if response.RouteVersion != 0 && response.RouteVersion >= s.announcedVersion.Load() {
 		s.refresh.announcer = address
 		s.announcedVersion.Store(response.RouteVersion)

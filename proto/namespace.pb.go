@@ -219,6 +219,8 @@ const (
 	// inode (any number of the partition), inodes. Returns a list of their attributes in value. An element is
 	// empty if its inode is absent, in another partition or about to change.
 	ReadKind_READ_KIND_GET_MANY_ATTRIBUTES ReadKind = 10
+	// inode (any number of the partition). Returns only applied_index, and waits for no lock.
+	ReadKind_READ_KIND_GET_INDEX ReadKind = 11
 )
 
 // Enum value maps for ReadKind.
@@ -235,6 +237,7 @@ var (
 		8:  "READ_KIND_GET_LAYOUT",
 		9:  "READ_KIND_LIST_DELETED",
 		10: "READ_KIND_GET_MANY_ATTRIBUTES",
+		11: "READ_KIND_GET_INDEX",
 	}
 	ReadKind_value = map[string]int32{
 		"READ_KIND_UNSPECIFIED":         0,
@@ -248,6 +251,7 @@ var (
 		"READ_KIND_GET_LAYOUT":          8,
 		"READ_KIND_LIST_DELETED":        9,
 		"READ_KIND_GET_MANY_ATTRIBUTES": 10,
+		"READ_KIND_GET_INDEX":           11,
 	}
 )
 
@@ -784,7 +788,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\x1fATTRIBUTE_FIELD_MODIFY_TIME_NOW\x10\x80\x01\x12\x1b\n" +
 	"\x16ATTRIBUTE_FIELD_LAYOUT\x10\x80\x02\x12#\n" +
 	"\x1eATTRIBUTE_FIELD_OPEN_FOR_WRITE\x10\x80\x04\x12\x1e\n" +
-	"\x19ATTRIBUTE_FIELD_GROW_ONLY\x10\x80\b*\xad\x02\n" +
+	"\x19ATTRIBUTE_FIELD_GROW_ONLY\x10\x80\b*\xc6\x02\n" +
 	"\bReadKind\x12\x19\n" +
 	"\x15READ_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10READ_KIND_LOOKUP\x10\x01\x12\x1c\n" +
@@ -797,7 +801,8 @@ const file_namespace_proto_rawDesc = "" +
 	"\x14READ_KIND_GET_LAYOUT\x10\b\x12\x1a\n" +
 	"\x16READ_KIND_LIST_DELETED\x10\t\x12!\n" +
 	"\x1dREAD_KIND_GET_MANY_ATTRIBUTES\x10\n" +
-	"B0Z.github.com/mulberry-render-works/rangefs/protob\x06proto3"
+	"\x12\x17\n" +
+	"\x13READ_KIND_GET_INDEX\x10\vB0Z.github.com/mulberry-render-works/rangefs/protob\x06proto3"
 
 var (
 	file_namespace_proto_rawDescOnce sync.Once

@@ -36,6 +36,7 @@ func (t *Tables) Read(view ReadView, caller *pb.Credentials, read *pb.Read, resp
 		errno = t.list(view, caller, read, response)
 	case pb.ReadKind_READ_KIND_LIST_DELETED:
 		t.listDeleted(read, response)
+	case pb.ReadKind_READ_KIND_GET_INDEX:
 	default:
 		errno = t.readValue(view, caller, read, response)
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // sessionAgingInterval is the serving time between two age_sessions commands. An idle session expires after
-// partition.SessionEpochCount of them, which is 60 to 90 s. The client's sessionRetention relies on that.
+// partition.SessionEpochCount of them, which is 60 to 90 s. The client's observedIndexLifetime is a part of that.
 const sessionAgingInterval = 30 * time.Second
 
 func (s *server) setLeader(target *replica, isServing bool) {
