@@ -99,6 +99,9 @@ func createFiles(t *testing.T, fileSystem *client.FileSystem, directory uint64, 
 }
 
 func TestGrowthStorm(t *testing.T) {
+	if testing.Short() {
+		t.Skip("creates 4,000 groups")
+	}
 	const serverCount, fileSystemCount, openCount, threshold = 60, 40, 50, 8
 	runWorld(t, setup{cluster: testcluster.Config{ServerCount: serverCount}}, func(t *testing.T, w *world) {
 		var fileSystems [fileSystemCount]*client.FileSystem
