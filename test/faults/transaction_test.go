@@ -168,7 +168,7 @@ func TestIntentOfALostCoordinatorBlocksOnlyItsName(t *testing.T) {
 				f.applyToNodes(f.control.Kill, f.sourceServers...)
 			})
 			f.createFile(f.destination, name+".other")
-			_, outageErr := prober.LookupAt(t.Context(), f.destination, name)
+			page, outageErr := prober.ReadDirPageAt(t.Context(), f.destination, "", client.ListOptions{NamesOnly: true})
 			if errors.Is(outageErr, client.ErrUnavailable) {
 				blockedCount++
 				_, err := prober.CreateAt(t.Context(), f.destination, name, 0o644)
@@ -179,7 +179,8 @@ func TestIntentOfALostCoordinatorBlocksOnlyItsName(t *testing.T) {
 			_, destinationErr := f.observer.StatAt(t.Context(), f.destination, name)
 			require.NotEqual(t, sourceErr == nil, destinationErr == nil, "step %d: %v; %v", step, sourceErr, destinationErr)
 			if !errors.Is(outageErr, client.ErrUnavailable) {
-				require.Equal(t, outageErr == nil, destinationErr == nil, "step %d: %v, then %v", step, outageErr, destinationErr)
+				require.NoError(t, outageErr)
+				require.Equal(t, slices.Contains(getNames(page.Entries, client.DirEntry.Name), name), destinationErr == nil, "step %d", step)
 			}
 			f.waitUntilRepaired()
 		}
