@@ -379,6 +379,7 @@ func TestPrepareAllocatesAllInodesOrNone(t *testing.T) {
 		return f.apply(&pb.PartitionCommand{Prepare: request})
 	}
 	require.EqualValues(t, 2, prepare(1, 2).Result.Inode)
-	require.Equal(t, NotOpen, prepare(2, 2).Disposition)
+	require.Equal(t, Outdated, prepare(2, 2).Disposition)
 	require.EqualValues(t, 4, prepare(3, 1).Result.Inode)
+	require.Equal(t, NotOpen, prepare(4, 1).Disposition)
 }

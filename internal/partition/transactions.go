@@ -51,8 +51,11 @@ func (p *Partition) applyPrepare(entry Entry, command *pb.PartitionCommand) Outc
 		if outcome := p.checkSteps(entry, prepare.Steps, command.Revoked); outcome.Disposition != Done {
 			return outcome
 		}
-		if namespace.FindCreation(prepare.Steps) != nil && p.checkGrowth(command, prepare.Steps) != 0 || !p.allocateInodes(prepare) {
+		if namespace.FindCreation(prepare.Steps) != nil && p.checkGrowth(command, prepare.Steps) != 0 {
 			return Outcome{Disposition: NotOpen}
+		}
+		if disposition := p.allocateInodes(prepare); disposition != Done {
+			return Outcome{Disposition: disposition}
 		}
 		intent = &pb.Intent{Prepare: prepare, Index: entry.Index}
 		p.addIntent(intent)
@@ -61,21 +64,24 @@ func (p *Partition) applyPrepare(entry Entry, command *pb.PartitionCommand) Outc
 }
 
 // allocateInodes numbers the new inodes of a prepare consecutively, unless the partition does not take them all.
-func (p *Partition) allocateInodes(prepare *pb.Prepare) bool {
+func (p *Partition) allocateInodes(prepare *pb.Prepare) Disposition {
 	var creations []*pb.Step
 	for _, step := range prepare.Steps {
 		if step.Kind == pb.StepKind_STEP_KIND_CREATE_INODE {
 			creations = append(creations, step)
 		}
 	}
-	isOpen := p.GetState() == pb.PartitionState_PARTITION_STATE_OPEN || prepare.ExceedSizeLimit
-	if len(creations) > 0 && (!isOpen || p.nextInode+uint64(len(creations)) > p.assignment.GetAllocationLimit()) {
-		return false
+	switch {
+	case len(creations) == 0:
+	case !p.HasNumbers() || p.GetState() != pb.PartitionState_PARTITION_STATE_OPEN && !prepare.ExceedSizeLimit:
+		return NotOpen
+	case p.nextInode+uint64(len(creations)) > p.assignment.GetAllocationLimit():
+		return Outdated // Single mutations can still use the remaining numbers.
 	}
 	for _, step := range creations {
 		step.Inode = p.allocateInode()
 	}
-	return true
+	return Done
 }
 
 func (p *Partition) addIntent(intent *pb.Intent) {

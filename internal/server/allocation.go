@@ -36,8 +36,22 @@ const (
 
 var errNoInodeNumbers = fmt.Errorf("%w: no reachable partition has an unused inode number", transaction.ErrRetry)
 
-// maxTargetLookups is the number of consecutive local inodes after which isTargetRemote stops looking.
-const maxTargetLookups = 256
+const (
+	// maxTargetLookups is the number of consecutive local inodes after which isTargetRemote stops looking.
+	maxTargetLookups = 16384
+	// maxResubmissions bounds the batches that one request joins. Execute, which has a timeout, takes it then.
+	maxResubmissions = 3
+)
+
+// resubmit queues a mutation that needed a transaction after all, or another participant, and reports whether
+// it did. When a partition fills, that is every mutation in flight.
+func (p *mutationProposal) resubmit() bool {
+	target := p.exchange.replica
+	target.targetLookupBudget.Store(maxTargetLookups)
+	p.resubmissionCount++
+	p.command.ExceedSizeLimit = false
+	return p.resubmissionCount <= maxResubmissions && target.driver.Submit(target.server.tasks.ctx, &p.command, p) == transaction.Queued
+}
 
 // isTargetRemote predicts whether a mutation names an inode of another partition. Most partitions have none but
 // directories, so it looks up the name only after a recent mutation has met one.

@@ -19,9 +19,10 @@ const maxInlineFlushes = 32
 
 // mutationProposal is a mutation that is proposed without a plan, which is right for almost all.
 type mutationProposal struct {
-	exchange *exchange
-	command  pb.PartitionCommand
-	encoded  []byte
+	exchange          *exchange
+	command           pb.PartitionCommand
+	encoded           []byte
+	resubmissionCount int
 }
 
 func (p *mutationProposal) Command() []byte { return p.encoded }
@@ -50,7 +51,7 @@ func (s *server) handleMutation(conn *rpc.ServerConn, requestID uint64, payload 
 		return
 	}
 	proposal := s.proposals.get()
-	proposal.exchange = e
+	proposal.exchange, proposal.resubmissionCount = e, 0
 	e.initializeCommand(&proposal.command)
 	if isRefused := e.replica.attachLimits(&proposal.command); !isRefused && e.needsPlan() {
 		switch e.replica.driver.Submit(s.tasks.ctx, &proposal.command, proposal) {
@@ -144,12 +145,12 @@ func (s *server) completeProposals(proposals []multiraft.Proposal, outcomes []pa
 			proposal.outcome = *outcome
 			proposal.done.Done()
 		case *mutationProposal:
+			if outcome.Disposition == partition.NeedsTransaction && proposal.resubmit() {
+				continue
+			}
 			e := proposal.finish()
 			switch outcome.Disposition {
-			case partition.NeedsTransaction:
-				e.replica.targetLookupBudget.Store(maxTargetLookups)
-				fallthrough
-			case partition.Locked, partition.NeedsRevocation:
+			case partition.Locked, partition.NeedsTransaction, partition.NeedsRevocation:
 				e.executeWithDriver()
 				continue
 			}

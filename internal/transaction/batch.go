@@ -129,45 +129,54 @@ func (t *batchTable) takeBatch(key queueKey) []queuedMutation {
 }
 
 func (d *Driver) runBatches(ctx context.Context, key queueKey) {
-	isParticipantUsable := true
+	var err error
 	for batch := d.batches.takeBatch(key); len(batch) > 0; batch = d.batches.takeBatch(key) {
-		if isParticipantUsable {
-			isParticipantUsable = d.executeBatch(ctx, key, batch)
+		if err == nil || errors.Is(err, errConflict) {
+			err = d.executeBatch(ctx, key, batch)
 		} else {
-			// Waiting for the participant once per batch would add up the timeouts.
-			d.completeBatch(batch, false)
+			// The participant is closed or unreachable. Asking it once per batch would add up the timeouts.
+			d.completeBatch(batch, getRetryDisposition(err))
 		}
 	}
 }
 
-// executeBatch commits the mutations that do not conflict with each other, all or none, and leaves the rest
-// to Execute. It reports whether the next batch of the queue is likely to commit.
-func (d *Driver) executeBatch(ctx context.Context, key queueKey, batch []queuedMutation) bool {
+// executeBatch commits the mutations that do not conflict with each other, all or none, and returns the rest to
+// the replica.
+func (d *Driver) executeBatch(ctx context.Context, key queueKey, batch []queuedMutation) error {
 	merged, members, conflicting := mergeMutations(key, batch)
 	merged.time = d.now().UnixNano()
-	d.completeBatch(conflicting, false)
+	d.completeBatch(conflicting, partition.Locked)
 	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
 	defer cancel()
-	outcome, err := d.commit(ctx, merged, nil)
-	isConflict := errors.Is(err, errConflict)
-	if err == nil || isConflict || errors.Is(err, errRefused) || errors.Is(err, errStaleRoute) {
-		d.completeBatch(members, outcome.IsCommitted)
-	} else {
+	switch outcome, err := d.commit(ctx, merged, nil); {
+	case outcome.IsCommitted:
+		d.completeBatch(members, partition.Done)
+		return nil
+	case err == nil || ctx.Err() == nil && (errors.Is(err, errConflict) || errors.Is(err, errRefused) || errors.Is(err, errStaleRoute)):
+		d.completeBatch(members, getRetryDisposition(err))
+		return err
+	default:
 		for _, member := range members {
 			member.proposal.Fail(err)
 		}
+		return err
 	}
-	return err == nil || isConflict
 }
 
-// completeBatch reports the planned results, or else that each mutation needs Execute.
-func (d *Driver) completeBatch(batch []queuedMutation, isCommitted bool) {
+// getRetryDisposition chooses between Submit and Execute for the mutations of a batch that did not commit.
+func getRetryDisposition(err error) partition.Disposition {
+	if errors.Is(err, errRefused) {
+		return partition.NeedsTransaction
+	}
+	return partition.Locked
+}
+
+func (d *Driver) completeBatch(batch []queuedMutation, disposition partition.Disposition) {
 	proposals, outcomes := make([]multiraft.Proposal, len(batch)), make([]partition.Outcome, len(batch))
 	for index, mutation := range batch {
-		if proposals[index] = mutation.proposal; isCommitted {
+		proposals[index], outcomes[index].Disposition = mutation.proposal, disposition
+		if disposition == partition.Done {
 			outcomes[index].Result = mutation.planner.Result
-		} else {
-			outcomes[index].Disposition = partition.Locked
 		}
 	}
 	d.replica.CompleteProposals(proposals, outcomes)

@@ -248,11 +248,8 @@ func (d *Driver) prepare(ctx context.Context, txn *transaction, key partition.Tr
 					member.planner.SetNewInode(remote.response.Inode + uint64(index))
 				}
 			}
-		case allocates:
-			// A partition that has too few numbers for a batch may still take single inodes.
-			if isUnreachable := remote.response.GetStatus() != pb.Status_STATUS_NOT_OPEN; isUnreachable || len(txn.members) == 1 {
-				d.peers.ReportRefusal(txn.placement, isUnreachable)
-			}
+		case allocates && (len(txn.members) == 1 || !errors.Is(remote.err, errConflict)):
+			d.peers.ReportRefusal(txn.placement, remote.response.GetStatus() != pb.Status_STATUS_NOT_OPEN)
 			err = errRefused
 		default:
 			err = remote.err

@@ -34,8 +34,8 @@ type Replica interface {
 	Inspect(read func(*partition.Partition))
 	// Commit proposes a command and waits until it has applied or failed.
 	Commit(command *pb.PartitionCommand) (partition.Outcome, error)
-	// CompleteProposals answers the proposals that Submit has queued. Those with the disposition Locked were
-	// not applied, and need Execute.
+	// CompleteProposals answers the proposals that Submit has queued. Unless the disposition is Done, a mutation
+	// was not applied: NeedsTransaction asks for Submit again, and Locked for Execute.
 	CompleteProposals(proposals []multiraft.Proposal, outcomes []partition.Outcome)
 	WaitReadBarrier(ctx context.Context) error
 	// RevokeLeases returns once no client can use keys. Grants stay blocked until release is called.

@@ -36,11 +36,15 @@ func (f *fixture) measureCalls(workerCount, count int) {
 	measure("create", func(i int) error { return getError(fileSystem.Create(ctx, getPath(0, "file", i), 0o644)) })
 	measure("stat", func(i int) error { return getError(fileSystem.Stat(ctx, getPath(0, "file", i))) })
 	measure("rename in a directory", func(i int) error { return fileSystem.Rename(ctx, getPath(0, "file", i), getPath(0, "frame", i)) })
-	measure("link across directories", func(i int) error { return getError(fileSystem.Link(ctx, getPath(0, "frame", i), getPath(1, "link", i))) })
+	measure("link across directories", func(i int) error {
+		return getError(fileSystem.Link(ctx, getPath(0, "frame", i), getPath(1, "link", i)))
+	})
 	measure("unlink of that link", func(i int) error { return fileSystem.Unlink(ctx, getPath(1, "link", i)) })
 	measure("rename across directories", func(i int) error { return fileSystem.Rename(ctx, getPath(0, "frame", i), getPath(1, "frame", i)) })
 	measure("mkdir", func(i int) error { return getError(fileSystem.Mkdir(ctx, getPath(0, "directory", i), 0o755)) })
-	measure("move of a directory", func(i int) error { return fileSystem.Rename(ctx, getPath(0, "directory", i), getPath(1, "directory", i)) })
+	measure("move of a directory", func(i int) error {
+		return fileSystem.Rename(ctx, getPath(0, "directory", i), getPath(1, "directory", i))
+	})
 	measure("rmdir", func(i int) error { return fileSystem.Rmdir(ctx, getPath(1, "directory", i)) })
 }
 

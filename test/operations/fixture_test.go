@@ -41,15 +41,17 @@ type fixture struct {
 	*harness.Cluster
 	b          *testing.B
 	ctx        context.Context
+	client     *client.Client
 	fileSystem *client.FileSystem
 }
 
 func startFixture(b *testing.B, options client.FileSystemOptions) *fixture {
 	f := &fixture{Cluster: harness.StartCluster(b, localcluster.Config{HTTP: true}), b: b, ctx: b.Context()}
 	var err error
-	f.fileSystem, err = f.Dial(client.Config{}).CreateFileSystem(f.ctx, fileSystemName, options)
+	f.client = f.Dial(client.Config{})
+	f.fileSystem, err = f.client.CreateFileSystem(f.ctx, fileSystemName, options)
 	require.NoError(b, err)
-	fmt.Printf("\n%-44s %9s %8s %9s %9s %10s %10s\n", b.Name(), "count", "seconds", "per s", "µs each", "server µs", "client µs")
+	fmt.Printf("\n%-44s %9s %8s %9s %9s %10s %10s %8s\n", b.Name(), "count", "seconds", "per s", "µs each", "server µs", "client µs", "retries")
 	return f
 }
 
@@ -91,13 +93,14 @@ func (f *fixture) getCPUTimes() (serverTime, clientTime time.Duration) {
 // measureAction prints the wall time and the CPU times of an action that handles count items.
 func (f *fixture) measureAction(name string, count int, action func()) {
 	serverBefore, clientBefore := f.getCPUTimes()
-	start := time.Now()
+	start, retriesBefore := time.Now(), f.client.Statistics().RetryCount
 	action()
 	elapsed := time.Since(start)
 	serverAfter, clientAfter := f.getCPUTimes()
 	toMicroseconds := func(total time.Duration) float64 { return total.Seconds() * 1e6 / float64(count) }
-	fmt.Printf("%-44s %9d %8.2f %9.0f %9.2f %10.2f %10.2f\n", name, count, elapsed.Seconds(), float64(count)/elapsed.Seconds(),
-		toMicroseconds(elapsed), toMicroseconds(serverAfter-serverBefore), toMicroseconds(clientAfter-clientBefore))
+	fmt.Printf("%-44s %9d %8.2f %9.0f %9.2f %10.2f %10.2f %8d\n", name, count, elapsed.Seconds(), float64(count)/elapsed.Seconds(),
+		toMicroseconds(elapsed), toMicroseconds(serverAfter-serverBefore), toMicroseconds(clientAfter-clientBefore),
+		f.client.Statistics().RetryCount-retriesBefore)
 }
 
 // runTasks calls task for each index below count, on workerCount goroutines.

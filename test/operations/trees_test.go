@@ -23,7 +23,9 @@ func BenchmarkLargeDirectory(b *testing.B) {
 	directory, batchCount := f.createDirectory("/large"), *fileCount/stageCount/batchSize
 	for stage := range stageCount {
 		f.measureAction(fmt.Sprintf("CreateBatch, tenth %d", stage+1), batchCount*batchSize, func() {
-			f.runTasks(6, batchCount, func(index int) error { return f.createFiles(directory, generateNames(stage*batchCount+index, batchSize)) })
+			f.runTasks(6, batchCount, func(index int) error {
+				return f.createFiles(directory, generateNames(stage*batchCount+index, batchSize))
+			})
 		})
 	}
 	count := stageCount * batchCount * batchSize
