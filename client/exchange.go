@@ -39,6 +39,8 @@ type exchange struct {
 	mayApply bool
 	// isPipelined is set while the call has other unfinished requests.
 	isPipelined bool
+	// wasRetried is set once the request has been sent more than once.
+	wasRetried bool
 }
 
 func (*Client) acquireExchange() *exchange { return exchangePool.Get().(*exchange) }

@@ -117,6 +117,19 @@ func TestBatchOfMkdirsCountsEveryLink(t *testing.T) {
 	})
 }
 
+func TestBatchRetriesItsRequestsTogether(t *testing.T) {
+	runWithDefaults(t, func(t *testing.T, f *fixture) {
+		const delay, requestCount = 10 * time.Millisecond, 500
+		u := f.open(client.Config{})
+		f.check(u.Create(f.ctx, "/first", 0o644))
+		f.Network.SetDelay(delay, delay)
+		f.GetNode(f.getPartition(client.RootInode).LeaderName).Kill()
+		requests := getCreateRequests(generateNames("frame", requestCount))
+		elapsed := measure(func() { f.requireCreated(u.CreateBatch(f.ctx, client.RootInode, requests)) })
+		require.Less(t, elapsed, requestCount*delay, "less than one message delay per request")
+	})
+}
+
 // A mutation that applied twice, or whose result was not stored, would fail with EEXIST or ENOENT.
 func TestBatchesApplyOnceWhileServersLosePower(t *testing.T) {
 	runWithFullRoot(t, func(t *testing.T, f *fixture) {

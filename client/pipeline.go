@@ -2,7 +2,9 @@ package client
 
 import (
 	"errors"
+	"maps"
 	"slices"
+	"sync"
 )
 
 // pipelineWindow bounds the requests that one call has in flight.
@@ -77,14 +79,26 @@ func (p *pipeline) drain(count int) {
 	}
 	p.unflushed = p.unflushed[:0]
 	var blocked []pipelinedRequest
-	for position := 0; position < count; position++ {
-		request := p.pending[position]
-		request.exchange.isPipelined = true
-		if err := p.operation.complete(request.exchange); errors.Is(err, errWindowFull) {
+	handleResult := func(request pipelinedRequest, err error) {
+		if errors.Is(err, errWindowFull) {
 			// A later request of this pipeline may be what keeps the window full, so all of them go first.
 			blocked, count = append(blocked, request), len(p.pending)
 		} else {
 			p.finishRequest(request.index, request.exchange, err)
+		}
+	}
+	for position := 0; position < count; position++ {
+		request := p.pending[position]
+		request.exchange.isPipelined = true
+		err := p.operation.complete(request.exchange)
+		wasRetried := request.exchange.wasRetried
+		if handleResult(request, err); wasRetried {
+			rest := p.pending[position+1:]
+			for offset, err := range p.completeConcurrently(rest) {
+				handleResult(rest[offset], err)
+			}
+			count = len(p.pending)
+			break
 		}
 	}
 	p.pending = slices.Delete(p.pending, 0, count)
@@ -92,6 +106,26 @@ func (p *pipeline) drain(count int) {
 		request.exchange.isPipelined = false
 		p.finishRequest(request.index, request.exchange, p.operation.execute(request.exchange))
 	}
+}
+
+// completeConcurrently gives each request a goroutine. What made one request fail, such as a change of leader,
+// has probably failed those behind it, and retrying them in turn would take one commit each.
+func (p *pipeline) completeConcurrently(requests []pipelinedRequest) []error {
+	results, operations := make([]error, len(requests)), make([]operation, len(requests))
+	var group sync.WaitGroup
+	for offset, request := range requests {
+		operations[offset] = *p.operation
+		operations[offset].failures = maps.Clone(p.operation.failures)
+		request.exchange.isPipelined = true
+		group.Go(func() { results[offset] = operations[offset].complete(request.exchange) })
+	}
+	group.Wait()
+	for offset := range operations {
+		for partitionID, cause := range operations[offset].failures {
+			p.operation.recordFailure(partitionID, cause)
+		}
+	}
+	return results
 }
 
 func (p *pipeline) finishRequest(index int, x *exchange, err error) {

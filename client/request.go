@@ -136,6 +136,7 @@ func (o *operation) complete(x *exchange) error {
 				return o.abandon(x, cause, interruption)
 			}
 			c.counters.retries.Add(1)
+			x.wasRetried = true
 			switch err := o.send(x, false); {
 			case errors.Is(err, errWindowFull) && !x.isPipelined:
 				cause, x.response.Status = err, pb.Status_STATUS_RETRY
@@ -155,6 +156,7 @@ func (o *operation) waitForPass(x *exchange, deadline time.Duration) (router.Out
 	if count := uint64(outcome.ExtraAttemptCount); count > 0 {
 		c.counters.requests.Add(count)
 		c.counters.retries.Add(count)
+		x.wasRetried = true
 	}
 	if x.isMutation() && (outcome.MayHaveExecuted || err == nil && x.response.Status == pb.Status_STATUS_UNKNOWN_OUTCOME) {
 		x.mayApply = true
@@ -213,13 +215,17 @@ func (o *operation) prepareRetry(x *exchange, responder string, cause error, age
 }
 
 func (o *operation) abandon(x *exchange, cause, interruption error) error {
+	o.recordFailure(x.entry.PartitionId, cause)
+	return newAbandonedError(x.mayApply, cause, interruption)
+}
+
+func (o *operation) recordFailure(partitionID uint64, cause error) {
 	if o.failures == nil {
 		o.failures = map[uint64]error{}
 	}
-	if o.failures[x.entry.PartitionId] == nil {
-		o.failures[x.entry.PartitionId] = cause
+	if o.failures[partitionID] == nil {
+		o.failures[partitionID] = cause
 	}
-	return newAbandonedError(x.mayApply, cause, interruption)
 }
 
 func describeRefusal(response *pb.Response) string {
