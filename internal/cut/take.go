@@ -61,6 +61,8 @@ type Part struct {
 type Cut struct {
 	// Parts are in the order of their ranges.
 	Parts []*Part
+	// Pause is the time from the first freeze to the end of the last. No partition was frozen for longer.
+	Pause time.Duration
 
 	cluster   Cluster
 	decisions map[partition.TransactionKey][]*pb.Participant
@@ -140,7 +142,7 @@ func (t *taker) freezeAndThaw(ctx context.Context, taken *Cut) (err error) {
 		return err
 	}
 
-	cutID := rand.Uint64() | 1
+	cutID, start := rand.Uint64()|1, time.Now()
 	sendFreeze := func(part *Part) (*pb.Response, error) {
 		request := &pb.Request{Freeze: &pb.Freeze{CutId: cutID, Index: part.Index}}
 		return t.call(ctx, part, pb.Method_METHOD_FREEZE, request, partition.MaxFreezeDuration)
@@ -163,6 +165,7 @@ func (t *taker) freezeAndThaw(ctx context.Context, taken *Cut) (err error) {
 		}
 		return err
 	})
+	taken.Pause = time.Since(start)
 	slices.SortFunc(taken.Parts, func(a, b *Part) int { return cmp.Compare(a.Entry.Start, b.Entry.Start) })
 	return cmp.Or(err, thawError)
 }

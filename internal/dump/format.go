@@ -41,6 +41,8 @@ type Summary struct {
 	InodeCount     uint64 `json:"inode_count"`
 	DentryCount    uint64 `json:"dentry_count"`
 	ByteCount      uint64 `json:"byte_count"`
+	// PauseMilliseconds bounds the time for which Write held back mutations.
+	PauseMilliseconds float64 `json:"pause_ms,omitempty"`
 }
 
 func (s *Summary) addChunk(chunk *pb.DumpChunk) {

@@ -52,6 +52,7 @@ func Write(ctx context.Context, cluster cut.Cluster, name string, output io.Writ
 		return Summary{}, err
 	}
 	encoder := newEncoder(output)
+	encoder.summary.PauseMilliseconds = float64(taken.Pause) / float64(time.Millisecond)
 	if err := encoder.writeFrame(header); err != nil {
 		return Summary{}, err
 	}
