@@ -2,7 +2,10 @@ package cut
 
 import (
 	"context"
+	"fmt"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
 	pb "github.com/mulberry-render-works/rangefs/proto"
@@ -17,14 +20,20 @@ func (c *Cut) Export(ctx context.Context, part *Part, consume func(*pb.DumpChunk
 			request.Committed = append(request.Committed, &pb.Resolve{Id: key.ID(), CommittedIntentIndex: index})
 		}
 	}
-	consumedCount := 0
+	var consumedChecksums []uint64
 	exportFrom := func(address string) error {
 		return c.readStream(ctx, address, rpc.StreamExport, request, func(stream *rpc.Stream) error {
 			for index := 0; ; index++ {
 				chunk, err := readChunk(stream)
-				if err == nil && index == consumedCount {
-					consumedCount++
+				if err != nil {
+					return err
+				}
+				// A server of another release may divide the records differently.
+				if checksum := xxhash.Sum64(chunk.Records); index == len(consumedChecksums) {
+					consumedChecksums = append(consumedChecksums, checksum)
 					err = consume(chunk)
+				} else if checksum != consumedChecksums[index] {
+					err = fmt.Errorf("chunk %d at %s differs from that of another replica", index, address)
 				}
 				if err != nil || chunk.Summary != nil {
 					return err
@@ -33,8 +42,8 @@ func (c *Cut) Export(ctx context.Context, part *Part, consume func(*pb.DumpChunk
 		})
 	}
 	for {
-		previousCount := consumedCount
-		if err := part.tryReplicas(exportFrom); err == nil || consumedCount == previousCount || ctx.Err() != nil {
+		previousCount := len(consumedChecksums)
+		if err := part.tryReplicas(exportFrom); err == nil || len(consumedChecksums) == previousCount || ctx.Err() != nil {
 			return err
 		}
 	}
