@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// maxPendingChunks bounds the chunks that have been read and not committed.
-	maxPendingChunks = 64
+	// maxPendingChunks bounds the chunks that have been read and not committed. See journal/dump-and-load.md.
+	maxPendingChunks = 256
 	// renewalInterval is well below the 30 s after which the managers abort a load.
 	renewalInterval = 2 * time.Second
 	// abortTimeout bounds the cleanup after a failure. If it expires, the managers clean up by themselves.

@@ -15,7 +15,7 @@ import (
 )
 
 // rangeParallelism is the count of ranges whose chunks alternate in a dump, and so are also loaded in parallel.
-const rangeParallelism = 8
+const rangeParallelism = 16
 
 // Options configure Write and Load.
 type Options struct {
