@@ -11,7 +11,8 @@ const (
 	// An entry takes no further command once it has maxEntryBytes.
 	maxEntryBytes = 256 << 10
 
-	maxQueuedProposals     = 32768
+	// MaxQueuedProposals bounds the commands of one group that wait for an entry.
+	MaxQueuedProposals     = 32768
 	maxQueuedProposalBytes = 32 << 20
 )
 
@@ -45,7 +46,7 @@ func (g *Group) Enqueue(p Proposal) {
 	switch {
 	case len(command) > MaxCommandSize:
 		p.Fail(ErrCommandTooLarge)
-	case g.queuedProposalCount.Load() >= maxQueuedProposals || g.queuedProposalBytes.Load() >= maxQueuedProposalBytes ||
+	case g.queuedProposalCount.Load() >= MaxQueuedProposals || g.queuedProposalBytes.Load() >= maxQueuedProposalBytes ||
 		g.host.store.IsBacklogged():
 		p.Fail(ErrOverloaded)
 	default:

@@ -103,7 +103,7 @@ func TestQueuesAndCommandSizeAreBounded(t *testing.T) {
 			c.startProposal(g, 0)
 			synctest.Wait()
 		}
-		for range maxQueuedProposals + 1 {
+		for range MaxQueuedProposals + 1 {
 			last = c.startProposal(g, 0)
 		}
 		require.ErrorIs(t, (<-last).err, ErrOverloaded)

@@ -14,7 +14,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const maxEventsPerPoll = 1024
+const (
+	maxEventsPerPoll = 1024
+	socketEvents     = unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET
+)
 
 // eventLoop reads the TCP sockets of one daemon. One goroutine at a time, the dispatcher, polls them and
 // serves those that are ready (worker.go). Under load from many clients it polls at intervals (pacer.go), so
@@ -31,9 +34,11 @@ type eventLoop struct {
 
 	// These belong to the dispatcher.
 	pacer      pacer
+	backlog    backlog
 	events     [maxEventsPerPoll]unix.EpollEvent
 	eventCount int
 	waitCount  int
+	mayWait    bool
 	checkGate  func(uintptr) bool
 
 	deferred deferredFlushes
@@ -42,12 +47,13 @@ type eventLoop struct {
 
 	mutex sync.Mutex
 	// sockets is indexed by descriptor. A stale event for a reused descriptor costs one empty read.
-	sockets  []*polledSocket
-	isClosed bool
+	sockets           []*polledSocket
+	isPaced, isClosed bool
 }
 
 func startEventLoop(config BatchingConfig) (_ *eventLoop, err error) {
 	l := &eventLoop{stopped: make(chan struct{}), pacer: newPacer(config)}
+	l.backlog.initialize()
 	var failures [3]error
 	l.socketSet, failures[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	l.gate, failures[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
@@ -93,6 +99,9 @@ func (l *eventLoop) stop() {
 	defer l.mutex.Unlock()
 	l.isClosed = true
 	l.closeDescriptors()
+	for _, polled := range l.backlog.sockets {
+		polled.finished <- ErrClosed
+	}
 	for _, polled := range l.sockets {
 		if polled != nil {
 			_ = unix.Shutdown(polled.descriptor, unix.SHUT_RDWR)
@@ -103,12 +112,31 @@ func (l *eventLoop) stop() {
 	}
 }
 
+// requeue gives up the ownership of a socket that may have more input, and raises its event again.
+func (l *eventLoop) requeue(polled *polledSocket) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isClosed {
+		polled.finished <- ErrClosed
+		return
+	}
+	polled.pendingEvents.Store(0)
+	_ = controlEpoll(l.socketSet, unix.EPOLL_CTL_MOD, polled.descriptor, socketEvents)
+	if polled.isUrgent {
+		_ = controlEpoll(l.gate, unix.EPOLL_CTL_MOD, polled.descriptor, unix.EPOLLIN|unix.EPOLLET)
+	}
+	// The input has waited already, so the next poll is due.
+	if l.isPaced {
+		l.setTimer(time.Nanosecond)
+	}
+}
+
 // receive serves a socket until it fails, and returns the cause.
 func (l *eventLoop) receive(polled *polledSocket) error {
 	l.mutex.Lock()
 	err := ErrClosed
 	if !l.isClosed {
-		err = os.NewSyscallError("epoll_ctl", controlEpoll(l.socketSet, unix.EPOLL_CTL_ADD, polled.descriptor, unix.EPOLLIN|unix.EPOLLRDHUP|unix.EPOLLET))
+		err = os.NewSyscallError("epoll_ctl", controlEpoll(l.socketSet, unix.EPOLL_CTL_ADD, polled.descriptor, socketEvents))
 	}
 	if err != nil {
 		l.mutex.Unlock()
@@ -131,15 +159,12 @@ func (l *eventLoop) receive(polled *polledSocket) error {
 	return err
 }
 
-// waitForSockets appends the next ready sockets to claimed. It fails once the loop has stopped.
-func (l *eventLoop) waitForSockets(claimed []*polledSocket) ([]*polledSocket, error) {
-	wasFull := l.eventCount == maxEventsPerPoll
+// poll adds the ready sockets to the backlog, and waits for one if there is none. It fails once the loop has stopped.
+func (l *eventLoop) poll() error {
+	l.mayWait = l.eventCount < maxEventsPerPoll && len(l.backlog.sockets) == 0
 	l.waitCount, l.eventCount = 0, 0
-	if wasFull {
-		l.pacer.nextPoll = 0
-	}
 	if err := l.gateConn.Read(l.checkGate); err != nil {
-		return nil, err
+		return err
 	}
 	if l.waitCount == 0 {
 		// The dispatcher has not left its processor since the last poll, and other goroutines may need it.
@@ -151,6 +176,7 @@ func (l *eventLoop) waitForSockets(claimed []*polledSocket) ([]*polledSocket, er
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	now := l.pacer.getTime()
 	for _, event := range l.events[:l.eventCount] {
 		polled := l.sockets[event.Fd]
 		if polled == nil {
@@ -160,17 +186,19 @@ func (l *eventLoop) waitForSockets(claimed []*polledSocket) ([]*polledSocket, er
 			l.pacer.countEvent(polled)
 		}
 		if polled.claim() {
-			claimed = append(claimed, polled)
+			l.backlog.add(polled, now)
 		}
 	}
 	l.updatePaceLocked()
-	return claimed, nil
+	return nil
 }
 
 // isGateOpen reports whether the dispatcher may go on. The runtime calls it at the start of a wait and after
 // each event of the gate.
 func (l *eventLoop) isGateOpen(uintptr) bool {
 	switch {
+	case !l.mayWait:
+		return true
 	case l.pacer.interval == 0:
 		if l.eventCount = pollEpoll(l.socketSet, l.events[:]); l.eventCount > 0 {
 			return true
@@ -199,7 +227,7 @@ func (l *eventLoop) setTimer(delay time.Duration) {
 
 // updatePaceLocked schedules the next poll, and at the end of a window applies the pacer's new choice.
 func (l *eventLoop) updatePaceLocked() {
-	wasPaced, previouslyUrgent := l.pacer.interval != 0, l.pacer.urgent
+	previouslyUrgent := l.pacer.urgent
 	if !l.pacer.recordPoll() {
 		return
 	}
@@ -209,7 +237,8 @@ func (l *eventLoop) updatePaceLocked() {
 	for _, polled := range l.pacer.urgent {
 		l.setUrgentLocked(polled, true)
 	}
-	if isPaced := l.pacer.interval != 0; isPaced != wasPaced {
+	if isPaced := l.pacer.interval != 0; isPaced != l.isPaced {
+		l.isPaced = isPaced
 		events := uint32(0)
 		if !isPaced {
 			events = unix.EPOLLIN

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 )
 
@@ -11,6 +12,9 @@ const (
 	corkedFlushSize = 64 << 10
 	// backpressureSize is the unsent output at which a connection's requests are no longer read.
 	backpressureSize = 1 << 20
+	// FairShare is the number of requests, in one read or unanswered, that a connection of a client may
+	// have whatever the load. An overloaded server refuses those beyond it first.
+	FairShare = 16
 	// maxErrorMessageSize truncates the text of a handler's error.
 	maxErrorMessageSize = 16 << 10
 )
@@ -71,6 +75,9 @@ func (c *ServerConn) Push(m Message) {
 	c.queueOrClose(frameHeader{kind: framePush}, m)
 	c.Flush()
 }
+
+// ExceedsFairShare reports whether the connection has more than FairShare unanswered requests.
+func (c *ServerConn) ExceedsFairShare() bool { return c.activeCount.Load() > FairShare }
 
 // IsClosed reports whether the connection has ended, after which replies are discarded.
 func (c *ServerConn) IsClosed() bool { return c.connection.isClosed.Load() }
@@ -161,6 +168,8 @@ func (c *ServerConn) dispatchRequest(request frame) {
 		c.queueReply(request.requestID, statusNoHandler, nil)
 	case !handler.allowed.allowsPeer(c.Peer()):
 		c.queueReply(request.requestID, statusPermissionDenied, nil)
+	case c.batchRequestCount > FairShare && c.connection.socket.isLate() && !slices.Contains(DaemonRoles(), c.Peer().Role):
+		c.queueReply(request.requestID, statusOverloaded, nil)
 	default:
 		handler.handle(c, request.requestID, request.payload)
 	}

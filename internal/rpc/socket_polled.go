@@ -82,5 +82,9 @@ func (s *socket) writePolled(data []byte, timeout time.Duration) error {
 func (s *socket) prepareToBlock() {
 	if s.polled != nil {
 		s.polled.owner.detach()
+		s.polled.owner.releaseSlot()
 	}
 }
+
+// isLate reports to the callback of receive whether its input had to wait for an overloaded loop.
+func (s *socket) isLate() bool { return s.polled != nil && s.polled.isLate }

@@ -49,31 +49,27 @@ func (s *rawSocket) receive(consume func(chunk []byte) error) error {
 	err := s.conn.Read(func(descriptor uintptr) (isDone bool) {
 		destination := acquireReadBuffer()
 		defer destination.release()
-		failure = drainSocket(descriptor, destination, consume)
+		for isDrained := false; !isDrained && failure == nil; {
+			isDrained, failure = readSocket(descriptor, destination, consume)
+		}
 		return failure != nil
 	})
 	return cmp.Or(failure, err)
 }
 
-// drainSocket passes input to consume until a read would block.
-func drainSocket(descriptor uintptr, destination *readBuffer, consume func(chunk []byte) error) error {
-	for {
-		size, isDrained, errno := receiveOnce(descriptor, destination)
-		switch {
-		case errno == syscall.EAGAIN:
-			return nil
-		case errno == syscall.EINTR:
-			continue
-		case errno != 0:
-			return os.NewSyscallError("recvmsg", errno)
-		case size == 0:
-			return io.EOF
-		}
-		annotateReceive()
-		if err := consume(destination[:size]); err != nil || isDrained {
-			return err
-		}
+// readSocket passes the input of one read to consume, and reports whether the next read would block.
+func readSocket(descriptor uintptr, destination *readBuffer, consume func(chunk []byte) error) (isDrained bool, err error) {
+	size, isDrained, errno := receiveOnce(descriptor, destination)
+	switch {
+	case errno == syscall.EAGAIN, errno == syscall.EINTR:
+		return errno == syscall.EAGAIN, nil
+	case errno != 0:
+		return false, os.NewSyscallError("recvmsg", errno)
+	case size == 0:
+		return false, io.EOF
 	}
+	annotateReceive()
+	return isDrained, consume(destination[:size])
 }
 
 // receiveOnce reads into destination. isDrained means that the next read would return EAGAIN. A short

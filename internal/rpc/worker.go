@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -9,8 +8,6 @@ import (
 )
 
 const (
-	// shareDuration is the work that one goroutine takes from a poll. More is worth waking another thread for.
-	shareDuration = 400 * time.Microsecond
 	// maxSampledCost keeps one preempted or blocked goroutine from distorting the estimates of cost.
 	maxSampledCost = time.Millisecond
 	// maxSharedChunkSize is the largest read that is served while other sockets wait for the same goroutine.
@@ -31,7 +28,11 @@ type polledSocket struct {
 	// streamCost is the recent time for serving a stream. It belongs to the owner.
 	streamCost time.Duration
 
+	// isLate tells the owner that the socket waited for longer than maxQueueDelay.
+	isLate bool
+
 	// These belong to the dispatcher.
+	claimedAt  time.Duration
 	window     uint32
 	eventCount int
 	// isUrgent is guarded by eventLoop.mutex.
@@ -46,6 +47,7 @@ type worker struct {
 	loop         *eventLoop
 	queue        []*polledSocket
 	isDispatcher bool
+	hasSlot      bool
 	isInBatch    bool
 	// lastTime is when the previous socket was finished.
 	lastTime, requestCost time.Duration
@@ -55,36 +57,23 @@ func (w *worker) run() {
 	buffer := acquireReadBuffer()
 	defer buffer.release()
 	w.serveQueue(buffer)
-	var claimed []*polledSocket
 	for w.isDispatcher {
-		w.loop.pacer.finishCycle()
 		var err error
-		if claimed, err = w.loop.waitForSockets(claimed[:0]); err != nil {
+		if w.queue, err = w.loop.takeShare(); err != nil {
 			close(w.loop.stopped)
 			return
 		}
-		w.queue = w.loop.distribute(claimed)
 		w.serveQueue(buffer)
 	}
+	w.releaseSlot()
 }
 
-// distribute starts workers for equal shares of the claimed sockets, and returns the last share.
-func (l *eventLoop) distribute(claimed []*polledSocket) []*polledSocket {
-	requestCost := time.Duration(l.requestCost.Load())
-	getCost := func(polled *polledSocket) time.Duration { return cmp.Or(polled.streamCost, requestCost) }
-	var remainingCost time.Duration
-	for _, polled := range claimed {
-		remainingCost += getCost(polled)
+// releaseSlot stops counting the worker against the limit of the loop.
+func (w *worker) releaseSlot() {
+	if w.hasSlot {
+		w.hasSlot = false
+		w.loop.backlog.releaseSlot()
 	}
-	for shareCount := remainingCost/shareDuration + 1; shareCount > 1 && len(claimed) > 1; shareCount-- {
-		size := 0
-		for limit := remainingCost - remainingCost/shareCount; size < len(claimed)-1 && (size == 0 || remainingCost > limit); size++ {
-			remainingCost -= getCost(claimed[size])
-		}
-		go (&worker{loop: l, queue: slices.Clone(claimed[:size])}).run()
-		claimed = claimed[size:]
-	}
-	return claimed
 }
 
 // averageCost moves a moving average toward a sample.
@@ -115,24 +104,24 @@ func (w *worker) endBatch() {
 	}
 }
 
-// serve reads a socket until no event for it is pending, and then gives up its ownership.
+// serve gives a socket one read, and then gives up its ownership. If more input is pending, the socket goes
+// through the poll again, so that connections take turns however much one of them sends.
 func (w *worker) serve(polled *polledSocket, buffer *readBuffer) {
-	for readCount := 0; ; {
-		seenEvents := polled.pendingEvents.Load()
-		polled.owner = w
-		if err := drainSocket(uintptr(polled.descriptor), buffer, func(chunk []byte) error {
-			if readCount++; len(chunk) > maxSharedChunkSize || readCount > 2 {
-				w.detach()
-			}
-			return polled.consume(chunk)
-		}); err != nil {
-			polled.finished <- err
-			return
+	seenEvents := polled.pendingEvents.Load()
+	polled.owner = w
+	isDrained, err := readSocket(uintptr(polled.descriptor), buffer, func(chunk []byte) error {
+		if len(chunk) > maxSharedChunkSize {
+			w.detach()
 		}
-		w.recordCost(polled)
-		if polled.pendingEvents.CompareAndSwap(seenEvents, 0) {
-			return
-		}
+		return polled.consume(chunk)
+	})
+	if err != nil {
+		polled.finished <- err
+		return
+	}
+	w.recordCost(polled)
+	if !isDrained || !polled.pendingEvents.CompareAndSwap(seenEvents, 0) {
+		w.loop.requeue(polled)
 	}
 }
 
@@ -147,7 +136,13 @@ func (w *worker) recordCost(polled *polledSocket) {
 // detach passes the worker's other duties to a new goroutine, so that the current socket may take long.
 func (w *worker) detach() {
 	if len(w.queue) > 0 || w.isDispatcher {
-		go (&worker{loop: w.loop, queue: w.queue, isDispatcher: w.isDispatcher}).run()
+		if w.isDispatcher {
+			w.hasSlot = true
+			w.loop.backlog.workerCount.Add(1)
+			go (&worker{loop: w.loop, queue: w.queue, isDispatcher: true}).run()
+		} else {
+			w.loop.startWorker(w.queue)
+		}
 		w.queue, w.isDispatcher = nil, false
 	}
 	w.endBatch()

@@ -113,6 +113,13 @@ func (e *exchange) refuse(status pb.Status, message string) {
 	e.reply()
 }
 
+// exceedsFairShare reports whether the server's queues are half full and this connection has more than its
+// share of them. The other half is kept for the connections that send little.
+func (e *exchange) exceedsFairShare() bool {
+	return e.conn.ExceedsFairShare() &&
+		(e.server.proposalCount.Load() > multiraft.MaxQueuedProposals/2 || e.server.clientWaiters.Load() > maxWaitingRequests/2)
+}
+
 func (e *exchange) refuseOverloaded() {
 	e.refuse(pb.Status_STATUS_OVERLOADED, "too many requests are waiting")
 }

@@ -33,6 +33,7 @@ func (p *mutationProposal) Fail(err error) { p.finish().fail(err) }
 func (p *mutationProposal) finish() *exchange {
 	e := p.exchange
 	p.exchange, p.command = nil, pb.PartitionCommand{}
+	e.server.proposalCount.Add(-1)
 	e.server.proposals.put(p)
 	return e
 }
@@ -50,6 +51,11 @@ func (s *server) handleMutation(conn *rpc.ServerConn, requestID uint64, payload 
 		e.refuse(pb.Status_STATUS_SESSION_EXPIRED, "")
 		return
 	}
+	if e.exceedsFairShare() {
+		e.refuseOverloaded()
+		return
+	}
+	s.proposalCount.Add(1)
 	proposal := s.proposals.get()
 	proposal.exchange, proposal.resubmissionCount = e, 0
 	e.initializeCommand(&proposal.command)

@@ -46,7 +46,7 @@ func (e *exchange) serveRead(holder *lease.Holder, confirmation lease.Confirmati
 		e.reply()
 		return
 	}
-	isSpawned := e.server.tasks.spawnWaiter(&e.server.clientWaiters, func(ctx context.Context) {
+	isSpawned := !e.exceedsFairShare() && e.server.tasks.spawnWaiter(&e.server.clientWaiters, func(ctx context.Context) {
 		e.setDisposition(e.repeatWhileLocked(ctx, e.read.Inode, func() partition.Disposition { return e.executeRead(holder, confirmation) }))
 		e.reply()
 	})

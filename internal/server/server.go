@@ -72,6 +72,7 @@ type server struct {
 	cuts    cutTable
 
 	clientWaiters, peerWaiters atomic.Int64
+	proposalCount              atomic.Int64
 	recorder                   *telemetry.Recorder
 	exchanges                  pool[exchange]
 	proposals                  pool[mutationProposal]

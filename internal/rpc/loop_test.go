@@ -1,0 +1,106 @@
+package rpc
+
+import (
+	"errors"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestChooseInterval(t *testing.T) {
+	for name, load := range map[string]struct {
+		eventCount, socketCount int
+		expected                time.Duration
+	}{
+		"idle":                           {0, 0, 0},
+		"too sparse to share a poll":     {100, 100, 0},
+		"one client in closed loop":      {1000, 1, 0},
+		"sixteen clients in closed loop": {5000, 16, 0},
+		"256 clients in closed loop":     {8000, 256, 200 * time.Microsecond},
+		"many clients that send little":  {450, 80, DefaultMaxPollInterval},
+	} {
+		assert.Equal(t, load.expected, chooseInterval(pacingWindow, load.eventCount, load.socketCount, DefaultMaxPollInterval), name)
+	}
+	assert.Zero(t, chooseInterval(pacingWindow, 450, 80, -1), "a negative limit turns pacing off")
+}
+
+func newLongTimeoutTCPFixture(t *testing.T, editServer func(*TransportConfig)) *fixture {
+	return newFixture(t, fixtureConfig{
+		usesTCP: true, editServer: editServer, editClient: func(config *TransportConfig) { config.FailureTimeout = time.Minute },
+	})
+}
+
+// runClients calls work repeatedly on each of count pools, until the returned function is called.
+func runClients(t *testing.T, f *fixture, count int, work func(pool *Pool)) (stop func()) {
+	var isStopped atomic.Bool
+	var clients sync.WaitGroup
+	for range count {
+		pool := f.newPool(t, PoolConfig{})
+		clients.Go(func() {
+			for !isStopped.Load() {
+				work(pool)
+			}
+		})
+	}
+	stop = func() {
+		isStopped.Store(true)
+		clients.Wait()
+	}
+	t.Cleanup(stop)
+	return stop
+}
+
+func TestPacingFollowsTheLoad(t *testing.T) {
+	var isPaced atomic.Bool
+	var syncCount atomic.Int64
+	f := newLongTimeoutTCPFixture(t, func(config *TransportConfig) {
+		config.Batching = BatchingConfig{MaxPollInterval: 5 * time.Millisecond, OnSyncDue: func(paced bool) {
+			isPaced.Store(paced)
+			syncCount.Add(1)
+		}}
+	})
+	stop := runClients(t, f, 200, func(pool *Pool) {
+		assert.NoError(t, callEcho(pool, f.address, Bytes("sparse")))
+		time.Sleep(40 * time.Millisecond)
+	})
+	stopUrgent := runClients(t, f, 1, func(pool *Pool) { assert.NoError(t, callEcho(pool, f.address, make(Bytes, 3*readBufferSize))) })
+	waitUntil(t, func() bool { return isPaced.Load() && syncCount.Load() > 100 })
+	stopUrgent()
+	stop()
+	// A log that waited for the next call would never sync again if this did not follow.
+	waitUntil(t, func() bool { return !isPaced.Load() })
+	require.NoError(t, f.callEcho())
+}
+
+func TestOverloadRefusesOnlyBeyondTheFairShare(t *testing.T) {
+	f := newLongTimeoutTCPFixture(t, nil)
+	f.server.Handle(methodTest, AllRoles(), func(conn *ServerConn, requestID uint64, _ []byte) {
+		time.Sleep(time.Millisecond)
+		conn.Reply(requestID, nil)
+	})
+	var refusedCount, servedCount atomic.Int64
+	runClients(t, f, 8*runtime.GOMAXPROCS(0), func(pool *Pool) {
+		calls := make([]*PendingCall, 4*FairShare)
+		for index := range calls {
+			calls[index] = pool.Queue(f.address, methodTest, Bytes(nil), nil)
+		}
+		for index, call := range calls {
+			if err := call.Wait(t.Context(), 0); errors.Is(err, ErrOverloaded) {
+				assert.ErrorIs(t, err, ErrNotSent)
+				assert.GreaterOrEqual(t, index, FairShare)
+				refusedCount.Add(1)
+			} else if err == nil {
+				servedCount.Add(1)
+			}
+		}
+	})
+	waitUntil(t, func() bool {
+		require.NoError(t, f.callEcho(), "a client with one request at a time")
+		return refusedCount.Load() > 1000 && servedCount.Load() > 1000
+	})
+}
