@@ -18,10 +18,13 @@ const retainedRenewalInterval = 15 * time.Second
 // executeRetaining executes an unlink or a rename that retains the inode number, unless that is zero.
 func (o *operation) executeRetaining(x *exchange, number uint64) error {
 	x.mutation.RetainInode = number
-	isNew := number != 0 && o.addRetained(number)
+	if number == 0 {
+		return o.execute(x)
+	}
+	o.addRetained(number)
 	err := o.execute(x)
-	if isNew && err != nil && !errors.Is(err, ErrUnknownOutcome) {
-		o.removeRetained(number)
+	if err != nil && !errors.Is(err, ErrUnknownOutcome) {
+		o.withdrawRetained(number)
 	}
 	return err
 }
@@ -31,9 +34,9 @@ func (o *operation) executeRetaining(x *exchange, number uint64) error {
 func (f *FileSystem) ReleaseInode(ctx context.Context, number uint64) error {
 	o := f.newOperation(ctx)
 	o.mutex.Lock()
-	_, isRetained := o.retained[number]
+	current, isRetained := o.retained[number]
 	if isRetained {
-		o.retained[number] = retentionReleasing
+		o.retained[number] = retention{callCount: current.callCount, isReleasing: true}
 	}
 	o.mutex.Unlock()
 	if !isRetained {
@@ -51,34 +54,46 @@ func (o *operation) releaseRetained(number uint64) error {
 }
 
 // retention is the state of one retained inode.
-type retention uint8
+type retention struct {
+	// callCount counts the calls that have retained the inode, or may.
+	callCount int
+	// isReleasing: the release has not been confirmed, so each renewal repeats it.
+	isReleasing bool
+}
 
-const (
-	retentionHeld retention = iota
-	// retentionReleasing: the release has not been confirmed, so each renewal repeats it.
-	retentionReleasing
-)
-
-// addRetained reports whether number was not retained before.
-func (s *fileSystemState) addRetained(number uint64) bool {
+func (s *fileSystemState) addRetained(number uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	_, isRetained := s.retained[number]
 	if s.retained == nil {
 		s.retained = map[uint64]retention{}
 	}
-	s.retained[number] = retentionHeld
+	s.retained[number] = retention{callCount: s.retained[number].callCount + 1}
 	if s.retainedTimer == nil && !s.client.isClosed.Load() {
 		s.retainedTimer = time.AfterFunc(retainedRenewalInterval, func() {
 			s.client.startTask(retainedRenewalInterval, s.renewRetained)
 		})
 	}
-	return !isRetained
+}
+
+// withdrawRetained undoes addRetained for a call that had no effect.
+func (s *fileSystemState) withdrawRetained(number uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if current := s.retained[number]; current.callCount > 1 {
+		current.callCount--
+		s.retained[number] = current
+	} else {
+		s.removeRetainedLocked(number)
+	}
 }
 
 func (s *fileSystemState) removeRetained(number uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.removeRetainedLocked(number)
+}
+
+func (s *fileSystemState) removeRetainedLocked(number uint64) {
 	delete(s.retained, number)
 	if len(s.retained) == 0 {
 		s.stopRetainedTimer()
@@ -121,13 +136,13 @@ func (s *fileSystemState) renewRetained(ctx context.Context) {
 			var renewedPartition uint64
 			for _, number := range numbers {
 				// A stale tail may stand for several partitions, which the first redirect reveals.
-				if retained[number] == retentionHeld && s.route.Load().Lookup(number).PartitionId != renewedPartition {
+				if !retained[number].isReleasing && s.route.Load().Lookup(number).PartitionId != renewedPartition {
 					_ = o.mutateInode(pb.MutationKind_MUTATION_KIND_RENEW_RETAINED, number)
 					renewedPartition = s.route.Load().Lookup(number).PartitionId
 				}
 			}
 			for _, number := range numbers {
-				if retained[number] == retentionReleasing {
+				if retained[number].isReleasing {
 					_ = o.releaseRetained(number)
 				}
 			}

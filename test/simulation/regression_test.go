@@ -88,3 +88,19 @@ func TestRenameFromRemovedDirectoryReportsErrorOfDestinationWalk(t *testing.T) {
 		require.ErrorIs(t, err, syscall.ENOTDIR)
 	})
 }
+
+func TestFailedUnlinkDoesNotEndRetentionOfConcurrentOne(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		fileSystem := createFileSystem(t, cluster, client.FileSystemOptions{})
+		file, err := fileSystem.Create(t.Context(), "/file", 0o644)
+		require.NoError(t, err)
+		failure := make(chan error)
+		go func() { failure <- fileSystem.UnlinkAndRetain(t.Context(), client.RootInode, "absent", file.Inode) }()
+		synctest.Wait()
+		require.NoError(t, fileSystem.UnlinkAndRetain(t.Context(), client.RootInode, "file", file.Inode))
+		require.ErrorIs(t, <-failure, syscall.ENOENT)
+		time.Sleep(2 * time.Minute)
+		_, err = fileSystem.StatAt(t.Context(), file.Inode, "")
+		require.NoError(t, err)
+	})
+}
