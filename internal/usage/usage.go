@@ -7,8 +7,6 @@ import (
 	"os"
 	"syscall"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
-
 	"github.com/mulberry-render-works/rangefs/internal/multiraft"
 	"github.com/mulberry-render-works/rangefs/internal/node"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
@@ -46,13 +44,4 @@ func GetResidentBytes() (uint64, error) {
 		return 0, fmt.Errorf("parse /proc/self/statm: %w", err)
 	}
 	return residentPages * uint64(os.Getpagesize()), nil
-}
-
-// GetMemoryLimit returns the memory of the machine, or the limit of this process's cgroup if that is lower.
-func GetMemoryLimit() uint64 {
-	total, _ := memlimit.FromSystem() // Zero, for no limit, if it is unknown.
-	if limit, err := memlimit.FromCgroup(); err == nil {
-		return min(limit, total)
-	}
-	return total
 }
