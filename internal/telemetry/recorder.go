@@ -112,7 +112,10 @@ func (r *Recorder) endSample(trace *Trace, operation Operation, request *pb.Requ
 	}
 	client := clientKey{request.FileSystemId, request.GetCredentials().GetUid(), host[:min(len(host), maxHostLength)]}
 	directory := directoryKey{request.FileSystemId, findDirectory(request)}
-	r.mutex.Lock()
+	// A request never waits for another sample or for a report. The sketches lose this sample instead.
+	if !r.mutex.TryLock() {
+		return
+	}
 	defer r.mutex.Unlock()
 	r.clients.addSample(client, now)
 	if directory.inode != 0 {
