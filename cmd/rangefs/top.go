@@ -25,7 +25,7 @@ func newTopCommand(options *globalOptions) *cobra.Command {
 		Long: `Show the busiest file systems, partitions, directories and clients. On a terminal the report is
 refreshed every two seconds; otherwise, and with --json or --once, it is printed once.
 
-The rates of directories and clients are estimates from 1 in 32 requests of the last 5 to 10 seconds.`,
+The rates of directories and clients are estimates from 1 in 64 requests of the last 5 to 10 seconds.`,
 		Example: `  rangefs top
   rangefs top --json --limit 20 | jq '.clients[0]'`,
 		Args: cobra.NoArgs,

@@ -65,7 +65,7 @@ func (e Emitter) EmitRequests(recorder *telemetry.Recorder) {
 				e.EmitCounter("requests_total", "Requests that this server has answered.", count, "operation", operation.String(), "status", status.String())
 			}
 		}
-		e.EmitHistogram("request_duration_seconds", "Time from arrival to reply, for a random 1 in 32 of the executed requests.",
+		e.EmitHistogram("request_duration_seconds", "Time from arrival to reply, for a random 1 in 64 of the executed requests.",
 			recorder.GetLatency(operation), "operation", operation.String())
 	}
 }

@@ -16,7 +16,7 @@ import (
 
 const (
 	// SamplePeriod is the mean count of requests per sample.
-	SamplePeriod = 32
+	SamplePeriod = 64
 	// maxHostLength bounds the memory of a key whose address the client has stated.
 	maxHostLength = 255
 )
@@ -84,7 +84,7 @@ func (r *Recorder) beginSample(trace *Trace) {
 // drawSampleGap returns a geometrically distributed count, so that every request is sampled with the
 // same probability, whatever the pattern of the workload and however often the pool drops a Trace.
 func drawSampleGap() uint32 {
-	const meanOfExponential = 31.4974 // -1 / ln(1 - 1/SamplePeriod)
+	const meanOfExponential = 63.4987 // -1 / ln(1 - 1/SamplePeriod)
 	return uint32(rand.ExpFloat64() * meanOfExponential)
 }
 

@@ -86,7 +86,7 @@ func TestSamplingIsUnbiased(t *testing.T) {
 		}
 		activity := recorder.GetActivity(0)
 		require.EqualValues(t, requestCount, activity.ReadCount, name)
-		// The tolerance is 11 standard deviations.
+		// The tolerance is 8 standard deviations.
 		require.InEpsilon(t, requestCount/SamplePeriod, Buckets(activity.ReadLatency).CountAll(), 0.1, name)
 	}
 }

@@ -55,9 +55,9 @@ func TestFindsTheBusiestClientAndDirectory(t *testing.T) {
 		require.InEpsilon(t, busyRate, report.Partitions[0].RequestsPerSecond, 0.1)
 		require.Equal(t, top.Client{FileSystem: "busy", Host: busyHost, UID: 4242, RequestsPerSecond: report.Clients[0].RequestsPerSecond}, report.Clients[0])
 		require.Equal(t, busyPath, report.Directories[0].Path)
-		// At least 300 samples, so the tolerance is 7 standard deviations.
-		require.InEpsilon(t, busyRate, report.Clients[0].RequestsPerSecond, 0.4)
-		require.InEpsilon(t, busyRate, report.Directories[0].RequestsPerSecond, 0.4)
+		// At least 150 samples, so the tolerance is 6 standard deviations.
+		require.InEpsilon(t, busyRate, report.Clients[0].RequestsPerSecond, 0.5)
+		require.InEpsilon(t, busyRate, report.Directories[0].RequestsPerSecond, 0.5)
 
 		require.NoError(t, busy.Rename(ctx, "/shots", "/renamed"))
 		report, err = collector.Collect(ctx, 1)

@@ -46,7 +46,7 @@ func TestMonitorFollowsTheCluster(t *testing.T) {
 	require.NoError(t, err)
 	_, err = fileSystem.Mkdir(t.Context(), "/a\x1b[2J", 0o755)
 	require.NoError(t, err)
-	for range 1000 {
+	for range 2000 {
 		_, err := fileSystem.Stat(t.Context(), "/a\x1b[2J/absent")
 		require.ErrorIs(t, err, os.ErrNotExist)
 	}

@@ -92,7 +92,7 @@ function drawChart(canvas, history, allSeries, createScale, formatValue) {
 function renderLegend(legend, point, allSeries, formatValue) {
   legend.replaceChildren(...allSeries.map(({ key, medianKey, label, color }) => {
     const values = (medianKey ? [medianKey, key] : [key]).map((name) => formatValue(point?.[name]));
-    return createKey(color, medianKey ? `${label} p50/99 ` : `${label} `, createElement("b", "", values.join(" / ")));
+    return createKey(color, `${label} `, createElement("b", "", values.join(" / ")));
   }));
 }
 
