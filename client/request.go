@@ -211,6 +211,10 @@ func (o *operation) prepareRetry(x *exchange, responder string, cause error, age
 			return 0
 		}
 	}
+	if status == pb.Status_STATUS_RETRY {
+		// The server's wait for a lock or a lease counts as backoff, so an attempt is there when that wait ends.
+		return router.GetBackoff(age) - (o.client.clock.Now() - x.pass.StartedAt())
+	}
 	return router.GetBackoff(age)
 }
 

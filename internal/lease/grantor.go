@@ -15,7 +15,8 @@ const (
 	// set is revoked, and the client fetches again what it still uses.
 	maxKeysPerGrantSet = 2048
 	// marginDivisor gives the share of the duration that the server adds for differences in clock rate.
-	marginDivisor = 20
+	// It equals the tolerance of leader leases. A larger margin would only lengthen the wait after a failover.
+	marginDivisor = 30
 )
 
 // Grantor is the server's end of the path-cache leases. One mutex covers it, its holders and its tables.
