@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"flag"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -18,6 +19,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/fsck"
 	"github.com/mulberry-render-works/rangefs/internal/history"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+	pb "github.com/mulberry-render-works/rangefs/proto"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
@@ -54,6 +56,9 @@ func runWorld(t *testing.T, s setup, test func(t *testing.T, w *world)) {
 	run := func(t *testing.T, start func()) {
 		w.t = t
 		start()
+		w.waitUntil("every manager has reported its name", func() bool {
+			return !slices.ContainsFunc(w.getStatus().Managers, func(manager *pb.ManagerInfo) bool { return manager.Name == manager.Address })
+		})
 		test(t, w)
 		w.waitUntilRepaired()
 		report, err := fsck.Check(t.Context(), w.access, fsck.Options{})
