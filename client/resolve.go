@@ -71,6 +71,9 @@ func (o *operation) walk(directory uint64, components string, policy symlinkPoli
 		if prefix.IsDenied {
 			return DirEntry{}, syscall.EACCES
 		}
+		if prefix.IsAbsent {
+			return DirEntry{}, syscall.ENOENT
+		}
 		if components == "" {
 			return DirEntry{Inode: directory, Attributes: Attributes{Mode: syscall.S_IFDIR}}, nil
 		}

@@ -22,7 +22,8 @@ const (
 )
 
 // LeaseKey names leasable data: the dentry of a directory, or, with an empty name, the permission
-// bits of the directory `parent`, on which every grant below it depends.
+// bits of the directory `parent`, on which every grant below it depends. The name "/" stands for
+// the name filter of `parent`.
 type LeaseKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Parent        uint64                 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
@@ -85,8 +86,11 @@ type LeaseGrant struct {
 	ParentMode     uint32 `protobuf:"varint,4,opt,name=parent_mode,json=parentMode,proto3" json:"parent_mode,omitempty"`
 	ParentUid      uint32 `protobuf:"varint,5,opt,name=parent_uid,json=parentUid,proto3" json:"parent_uid,omitempty"`
 	ParentGid      uint32 `protobuf:"varint,6,opt,name=parent_gid,json=parentGid,proto3" json:"parent_gid,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If set, the component is absent, inode is zero, and the grant covers this filter of the parent's names
+	// in place of a dentry. It is encoded by package inode.
+	NameFilter    []byte `protobuf:"bytes,7,opt,name=name_filter,json=nameFilter,proto3" json:"name_filter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaseGrant) Reset() {
@@ -159,6 +163,13 @@ func (x *LeaseGrant) GetParentGid() uint32 {
 		return x.ParentGid
 	}
 	return 0
+}
+
+func (x *LeaseGrant) GetNameFilter() []byte {
+	if x != nil {
+		return x.NameFilter
+	}
+	return nil
 }
 
 // LeaseStatus accompanies every grant and renewal.
@@ -364,7 +375,7 @@ const file_lease_proto_rawDesc = "" +
 	"\vlease.proto\x12\arangefs\"6\n" +
 	"\bLeaseKey\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"\xc2\x01\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"\xe3\x01\n" +
 	"\n" +
 	"LeaseGrant\x12'\n" +
 	"\x0fcomponent_index\x18\x01 \x01(\rR\x0ecomponentIndex\x12\x16\n" +
@@ -375,7 +386,9 @@ const file_lease_proto_rawDesc = "" +
 	"\n" +
 	"parent_uid\x18\x05 \x01(\rR\tparentUid\x12\x1d\n" +
 	"\n" +
-	"parent_gid\x18\x06 \x01(\rR\tparentGid\"\x85\x01\n" +
+	"parent_gid\x18\x06 \x01(\rR\tparentGid\x12\x1f\n" +
+	"\vname_filter\x18\a \x01(\fR\n" +
+	"nameFilter\"\x85\x01\n" +
 	"\vLeaseStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\x13revocation_sequence\x18\x02 \x01(\x04R\x12revocationSequence\x12/\n" +

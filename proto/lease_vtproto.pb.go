@@ -52,6 +52,11 @@ func (m *LeaseGrant) CloneVT() *LeaseGrant {
 	r.ParentMode = m.ParentMode
 	r.ParentUid = m.ParentUid
 	r.ParentGid = m.ParentGid
+	if rhs := m.NameFilter; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.NameFilter = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -171,6 +176,9 @@ func (this *LeaseGrant) EqualVT(that *LeaseGrant) bool {
 		return false
 	}
 	if this.ParentGid != that.ParentGid {
+		return false
+	}
+	if string(this.NameFilter) != string(that.NameFilter) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -349,6 +357,13 @@ func (m *LeaseGrant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.NameFilter) > 0 {
+		i -= len(m.NameFilter)
+		copy(dAtA[i:], m.NameFilter)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NameFilter)))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.ParentGid != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ParentGid))
@@ -579,6 +594,10 @@ func (m *LeaseGrant) SizeVT() (n int) {
 	}
 	if m.ParentGid != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ParentGid))
+	}
+	l = len(m.NameFilter)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -910,6 +929,40 @@ func (m *LeaseGrant) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameFilter", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NameFilter = append(m.NameFilter[:0], dAtA[iNdEx:postIndex]...)
+			if m.NameFilter == nil {
+				m.NameFilter = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -43,6 +43,10 @@ type PartitionCommand struct {
 	AgeSessions bool       `protobuf:"varint,11,opt,name=age_sessions,json=ageSessions,proto3" json:"age_sessions,omitempty"`
 	Freeze      *Freeze    `protobuf:"bytes,12,opt,name=freeze,proto3" json:"freeze,omitempty"`
 	Load        *DumpChunk `protobuf:"bytes,20,opt,name=load,proto3" json:"load,omitempty"`
+	// Builds the name filter of this directory, which the leader may then lease.
+	AddNameFilter uint64 `protobuf:"varint,30,opt,name=add_name_filter,json=addNameFilter,proto3" json:"add_name_filter,omitempty"`
+	// Drops the name filters that `revoked` names.
+	DropNameFilters bool `protobuf:"varint,31,opt,name=drop_name_filters,json=dropNameFilters,proto3" json:"drop_name_filters,omitempty"`
 	// Unless zero, replaces PartitionCheckpoint.quota_threshold before the command is applied.
 	QuotaThreshold uint64 `protobuf:"varint,21,opt,name=quota_threshold,json=quotaThreshold,proto3" json:"quota_threshold,omitempty"`
 	// A replica's server is out of memory, so the command must not make the partition grow.
@@ -170,6 +174,20 @@ func (x *PartitionCommand) GetLoad() *DumpChunk {
 		return x.Load
 	}
 	return nil
+}
+
+func (x *PartitionCommand) GetAddNameFilter() uint64 {
+	if x != nil {
+		return x.AddNameFilter
+	}
+	return 0
+}
+
+func (x *PartitionCommand) GetDropNameFilters() bool {
+	if x != nil {
+		return x.DropNameFilters
+	}
+	return false
 }
 
 func (x *PartitionCommand) GetQuotaThreshold() uint64 {
@@ -376,6 +394,58 @@ func (x *StoredSession) GetResults() []*StoredResult {
 	return nil
 }
 
+type StoredNameFilter struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Directory     uint64                 `protobuf:"varint,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	Filter        []byte                 `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredNameFilter) Reset() {
+	*x = StoredNameFilter{}
+	mi := &file_partition_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredNameFilter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredNameFilter) ProtoMessage() {}
+
+func (x *StoredNameFilter) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredNameFilter.ProtoReflect.Descriptor instead.
+func (*StoredNameFilter) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StoredNameFilter) GetDirectory() uint64 {
+	if x != nil {
+		return x.Directory
+	}
+	return 0
+}
+
+func (x *StoredNameFilter) GetFilter() []byte {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
 // PartitionCheckpoint is the state of a partition apart from its tables. Lists are sorted by key.
 type PartitionCheckpoint struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -391,9 +461,10 @@ type PartitionCheckpoint struct {
 	// Only id and participants are set.
 	Decisions []*Decision `protobuf:"bytes,10,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	// The running freeze, if any, and the time of its entry.
-	Freeze     *Freeze `protobuf:"bytes,11,opt,name=freeze,proto3" json:"freeze,omitempty"`
-	FreezeTime int64   `protobuf:"fixed64,12,opt,name=freeze_time,json=freezeTime,proto3" json:"freeze_time,omitempty"`
-	IsLoading  bool    `protobuf:"varint,13,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
+	Freeze      *Freeze             `protobuf:"bytes,11,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	FreezeTime  int64               `protobuf:"fixed64,12,opt,name=freeze_time,json=freezeTime,proto3" json:"freeze_time,omitempty"`
+	IsLoading   bool                `protobuf:"varint,13,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
+	NameFilters []*StoredNameFilter `protobuf:"bytes,30,rep,name=name_filters,json=nameFilters,proto3" json:"name_filters,omitempty"`
 	// The lowest inode count of this partition that would exceed the quota of the file system. Zero if unknown.
 	QuotaThreshold uint64 `protobuf:"varint,14,opt,name=quota_threshold,json=quotaThreshold,proto3" json:"quota_threshold,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -402,7 +473,7 @@ type PartitionCheckpoint struct {
 
 func (x *PartitionCheckpoint) Reset() {
 	*x = PartitionCheckpoint{}
-	mi := &file_partition_proto_msgTypes[4]
+	mi := &file_partition_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +485,7 @@ func (x *PartitionCheckpoint) String() string {
 func (*PartitionCheckpoint) ProtoMessage() {}
 
 func (x *PartitionCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[4]
+	mi := &file_partition_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +498,7 @@ func (x *PartitionCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionCheckpoint.ProtoReflect.Descriptor instead.
 func (*PartitionCheckpoint) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{4}
+	return file_partition_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PartitionCheckpoint) GetAssignment() *PartitionAssignment {
@@ -521,6 +592,13 @@ func (x *PartitionCheckpoint) GetIsLoading() bool {
 	return false
 }
 
+func (x *PartitionCheckpoint) GetNameFilters() []*StoredNameFilter {
+	if x != nil {
+		return x.NameFilters
+	}
+	return nil
+}
+
 func (x *PartitionCheckpoint) GetQuotaThreshold() uint64 {
 	if x != nil {
 		return x.QuotaThreshold
@@ -533,7 +611,7 @@ var File_partition_proto protoreflect.FileDescriptor
 const file_partition_proto_rawDesc = "" +
 	"\n" +
 	"\x0fpartition.proto\x12\arangefs\x1a\tcut.proto\x1a\n" +
-	"dump.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\xbf\x05\n" +
+	"dump.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\x93\x06\n" +
 	"\x10PartitionCommand\x12-\n" +
 	"\bmutation\x18\x01 \x01(\v2\x11.rangefs.MutationR\bmutation\x126\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x14.rangefs.CredentialsR\vcredentials\x12*\n" +
@@ -550,7 +628,9 @@ const file_partition_proto_rawDesc = "" +
 	"assignment\x12!\n" +
 	"\fage_sessions\x18\v \x01(\bR\vageSessions\x12'\n" +
 	"\x06freeze\x18\f \x01(\v2\x0f.rangefs.FreezeR\x06freeze\x12&\n" +
-	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\x12'\n" +
+	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\x12&\n" +
+	"\x0fadd_name_filter\x18\x1e \x01(\x04R\raddNameFilter\x12*\n" +
+	"\x11drop_name_filters\x18\x1f \x01(\bR\x0fdropNameFilters\x12'\n" +
 	"\x0fquota_threshold\x18\x15 \x01(\x04R\x0equotaThreshold\x12.\n" +
 	"\x13is_memory_exhausted\x18\x16 \x01(\bR\x11isMemoryExhausted\"J\n" +
 	"\x06Intent\x12*\n" +
@@ -567,7 +647,10 @@ const file_partition_proto_rawDesc = "" +
 	"\n" +
 	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\x12\x1c\n" +
 	"\twatermark\x18\x05 \x01(\x04R\twatermark\x12/\n" +
-	"\aresults\x18\x06 \x03(\v2\x15.rangefs.StoredResultR\aresults\"\xc7\x04\n" +
+	"\aresults\x18\x06 \x03(\v2\x15.rangefs.StoredResultR\aresults\"H\n" +
+	"\x10StoredNameFilter\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x16\n" +
+	"\x06filter\x18\x02 \x01(\fR\x06filter\"\x85\x05\n" +
 	"\x13PartitionCheckpoint\x12<\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1c.rangefs.PartitionAssignmentR\n" +
@@ -588,7 +671,8 @@ const file_partition_proto_rawDesc = "" +
 	"\vfreeze_time\x18\f \x01(\x10R\n" +
 	"freezeTime\x12\x1d\n" +
 	"\n" +
-	"is_loading\x18\r \x01(\bR\tisLoading\x12'\n" +
+	"is_loading\x18\r \x01(\bR\tisLoading\x12<\n" +
+	"\fname_filters\x18\x1e \x03(\v2\x19.rangefs.StoredNameFilterR\vnameFilters\x12'\n" +
 	"\x0fquota_threshold\x18\x0e \x01(\x04R\x0equotaThresholdB0Z.github.com/mulberry-render-works/rangefs/protob\x06proto3"
 
 var (
@@ -603,51 +687,53 @@ func file_partition_proto_rawDescGZIP() []byte {
 	return file_partition_proto_rawDescData
 }
 
-var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_partition_proto_goTypes = []any{
 	(*PartitionCommand)(nil),    // 0: rangefs.PartitionCommand
 	(*Intent)(nil),              // 1: rangefs.Intent
 	(*StoredResult)(nil),        // 2: rangefs.StoredResult
 	(*StoredSession)(nil),       // 3: rangefs.StoredSession
-	(*PartitionCheckpoint)(nil), // 4: rangefs.PartitionCheckpoint
-	(*Mutation)(nil),            // 5: rangefs.Mutation
-	(*Credentials)(nil),         // 6: rangefs.Credentials
-	(*Session)(nil),             // 7: rangefs.Session
-	(*Revoked)(nil),             // 8: rangefs.Revoked
-	(*Decision)(nil),            // 9: rangefs.Decision
-	(*Prepare)(nil),             // 10: rangefs.Prepare
-	(*Resolve)(nil),             // 11: rangefs.Resolve
-	(*TransactionID)(nil),       // 12: rangefs.TransactionID
-	(*PartitionAssignment)(nil), // 13: rangefs.PartitionAssignment
-	(*Freeze)(nil),              // 14: rangefs.Freeze
-	(*DumpChunk)(nil),           // 15: rangefs.DumpChunk
-	(*Result)(nil),              // 16: rangefs.Result
+	(*StoredNameFilter)(nil),    // 4: rangefs.StoredNameFilter
+	(*PartitionCheckpoint)(nil), // 5: rangefs.PartitionCheckpoint
+	(*Mutation)(nil),            // 6: rangefs.Mutation
+	(*Credentials)(nil),         // 7: rangefs.Credentials
+	(*Session)(nil),             // 8: rangefs.Session
+	(*Revoked)(nil),             // 9: rangefs.Revoked
+	(*Decision)(nil),            // 10: rangefs.Decision
+	(*Prepare)(nil),             // 11: rangefs.Prepare
+	(*Resolve)(nil),             // 12: rangefs.Resolve
+	(*TransactionID)(nil),       // 13: rangefs.TransactionID
+	(*PartitionAssignment)(nil), // 14: rangefs.PartitionAssignment
+	(*Freeze)(nil),              // 15: rangefs.Freeze
+	(*DumpChunk)(nil),           // 16: rangefs.DumpChunk
+	(*Result)(nil),              // 17: rangefs.Result
 }
 var file_partition_proto_depIdxs = []int32{
-	5,  // 0: rangefs.PartitionCommand.mutation:type_name -> rangefs.Mutation
-	6,  // 1: rangefs.PartitionCommand.credentials:type_name -> rangefs.Credentials
-	7,  // 2: rangefs.PartitionCommand.session:type_name -> rangefs.Session
-	8,  // 3: rangefs.PartitionCommand.revoked:type_name -> rangefs.Revoked
-	9,  // 4: rangefs.PartitionCommand.decision:type_name -> rangefs.Decision
-	10, // 5: rangefs.PartitionCommand.prepare:type_name -> rangefs.Prepare
-	11, // 6: rangefs.PartitionCommand.resolve:type_name -> rangefs.Resolve
-	12, // 7: rangefs.PartitionCommand.forget:type_name -> rangefs.TransactionID
-	13, // 8: rangefs.PartitionCommand.assignment:type_name -> rangefs.PartitionAssignment
-	14, // 9: rangefs.PartitionCommand.freeze:type_name -> rangefs.Freeze
-	15, // 10: rangefs.PartitionCommand.load:type_name -> rangefs.DumpChunk
-	10, // 11: rangefs.Intent.prepare:type_name -> rangefs.Prepare
-	16, // 12: rangefs.StoredResult.result:type_name -> rangefs.Result
+	6,  // 0: rangefs.PartitionCommand.mutation:type_name -> rangefs.Mutation
+	7,  // 1: rangefs.PartitionCommand.credentials:type_name -> rangefs.Credentials
+	8,  // 2: rangefs.PartitionCommand.session:type_name -> rangefs.Session
+	9,  // 3: rangefs.PartitionCommand.revoked:type_name -> rangefs.Revoked
+	10, // 4: rangefs.PartitionCommand.decision:type_name -> rangefs.Decision
+	11, // 5: rangefs.PartitionCommand.prepare:type_name -> rangefs.Prepare
+	12, // 6: rangefs.PartitionCommand.resolve:type_name -> rangefs.Resolve
+	13, // 7: rangefs.PartitionCommand.forget:type_name -> rangefs.TransactionID
+	14, // 8: rangefs.PartitionCommand.assignment:type_name -> rangefs.PartitionAssignment
+	15, // 9: rangefs.PartitionCommand.freeze:type_name -> rangefs.Freeze
+	16, // 10: rangefs.PartitionCommand.load:type_name -> rangefs.DumpChunk
+	11, // 11: rangefs.Intent.prepare:type_name -> rangefs.Prepare
+	17, // 12: rangefs.StoredResult.result:type_name -> rangefs.Result
 	2,  // 13: rangefs.StoredSession.results:type_name -> rangefs.StoredResult
-	13, // 14: rangefs.PartitionCheckpoint.assignment:type_name -> rangefs.PartitionAssignment
+	14, // 14: rangefs.PartitionCheckpoint.assignment:type_name -> rangefs.PartitionAssignment
 	3,  // 15: rangefs.PartitionCheckpoint.sessions:type_name -> rangefs.StoredSession
 	1,  // 16: rangefs.PartitionCheckpoint.intents:type_name -> rangefs.Intent
-	9,  // 17: rangefs.PartitionCheckpoint.decisions:type_name -> rangefs.Decision
-	14, // 18: rangefs.PartitionCheckpoint.freeze:type_name -> rangefs.Freeze
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	10, // 17: rangefs.PartitionCheckpoint.decisions:type_name -> rangefs.Decision
+	15, // 18: rangefs.PartitionCheckpoint.freeze:type_name -> rangefs.Freeze
+	4,  // 19: rangefs.PartitionCheckpoint.name_filters:type_name -> rangefs.StoredNameFilter
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -666,7 +752,7 @@ func file_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_partition_proto_rawDesc), len(file_partition_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -37,6 +37,8 @@ func (m *PartitionCommand) CloneVT() *PartitionCommand {
 	r.AgeSessions = m.AgeSessions
 	r.Freeze = m.Freeze.CloneVT()
 	r.Load = m.Load.CloneVT()
+	r.AddNameFilter = m.AddNameFilter
+	r.DropNameFilters = m.DropNameFilters
 	r.QuotaThreshold = m.QuotaThreshold
 	r.IsMemoryExhausted = m.IsMemoryExhausted
 	if rhs := m.Forget; rhs != nil {
@@ -121,6 +123,28 @@ func (m *StoredSession) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *StoredNameFilter) CloneVT() *StoredNameFilter {
+	if m == nil {
+		return (*StoredNameFilter)(nil)
+	}
+	r := new(StoredNameFilter)
+	r.Directory = m.Directory
+	if rhs := m.Filter; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Filter = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *StoredNameFilter) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *PartitionCheckpoint) CloneVT() *PartitionCheckpoint {
 	if m == nil {
 		return (*PartitionCheckpoint)(nil)
@@ -157,6 +181,13 @@ func (m *PartitionCheckpoint) CloneVT() *PartitionCheckpoint {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Decisions = tmpContainer
+	}
+	if rhs := m.NameFilters; rhs != nil {
+		tmpContainer := make([]*StoredNameFilter, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.NameFilters = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -232,6 +263,12 @@ func (this *PartitionCommand) EqualVT(that *PartitionCommand) bool {
 		return false
 	}
 	if this.IsMemoryExhausted != that.IsMemoryExhausted {
+		return false
+	}
+	if this.AddNameFilter != that.AddNameFilter {
+		return false
+	}
+	if this.DropNameFilters != that.DropNameFilters {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -336,6 +373,28 @@ func (this *StoredSession) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *StoredNameFilter) EqualVT(that *StoredNameFilter) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Directory != that.Directory {
+		return false
+	}
+	if string(this.Filter) != string(that.Filter) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *StoredNameFilter) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*StoredNameFilter)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *PartitionCheckpoint) EqualVT(that *PartitionCheckpoint) bool {
 	if this == that {
 		return true
@@ -426,6 +485,23 @@ func (this *PartitionCheckpoint) EqualVT(that *PartitionCheckpoint) bool {
 	if this.QuotaThreshold != that.QuotaThreshold {
 		return false
 	}
+	if len(this.NameFilters) != len(that.NameFilters) {
+		return false
+	}
+	for i, vx := range this.NameFilters {
+		vy := that.NameFilters[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &StoredNameFilter{}
+			}
+			if q == nil {
+				q = &StoredNameFilter{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -465,6 +541,25 @@ func (m *PartitionCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DropNameFilters {
+		i--
+		if m.DropNameFilters {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.AddNameFilter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddNameFilter))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.IsMemoryExhausted {
 		i--
@@ -789,6 +884,51 @@ func (m *StoredSession) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *StoredNameFilter) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *StoredNameFilter) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *StoredNameFilter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Filter) > 0 {
+		i -= len(m.Filter)
+		copy(dAtA[i:], m.Filter)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Filter)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.Directory != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Directory))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *PartitionCheckpoint) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -818,6 +958,20 @@ func (m *PartitionCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.NameFilters) > 0 {
+		for iNdEx := len(m.NameFilters) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.NameFilters[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if m.QuotaThreshold != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuotaThreshold))
@@ -998,6 +1152,12 @@ func (m *PartitionCommand) SizeVT() (n int) {
 	if m.IsMemoryExhausted {
 		n += 3
 	}
+	if m.AddNameFilter != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AddNameFilter))
+	}
+	if m.DropNameFilters {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1067,6 +1227,23 @@ func (m *StoredSession) SizeVT() (n int) {
 	return n
 }
 
+func (m *StoredNameFilter) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Directory != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Directory))
+	}
+	l = len(m.Filter)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *PartitionCheckpoint) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1125,6 +1302,12 @@ func (m *PartitionCheckpoint) SizeVT() (n int) {
 	}
 	if m.QuotaThreshold != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QuotaThreshold))
+	}
+	if len(m.NameFilters) > 0 {
+		for _, e := range m.NameFilters {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1640,6 +1823,45 @@ func (m *PartitionCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsMemoryExhausted = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddNameFilter", wireType)
+			}
+			m.AddNameFilter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AddNameFilter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DropNameFilters", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DropNameFilters = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2069,6 +2291,118 @@ func (m *StoredSession) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	}
 	return nil
 }
+func (m *StoredNameFilter) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *StoredNameFilter) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: StoredNameFilter: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: StoredNameFilter: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Directory", wireType)
+			}
+			m.Directory = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Directory |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Filter", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Filter = append(m.Filter[:0], dAtA[iNdEx:postIndex]...)
+			if m.Filter == nil {
+				m.Filter = []byte{}
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *PartitionCheckpoint) UnmarshalVT(dAtA []byte) error {
 	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
@@ -2444,6 +2778,40 @@ func (m *PartitionCheckpoint) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameFilters", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NameFilters = append(m.NameFilters, &StoredNameFilter{})
+			if err := m.NameFilters[len(m.NameFilters)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

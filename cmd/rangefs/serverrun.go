@@ -25,6 +25,7 @@ func newServerRunCommand(options *globalOptions) *cobra.Command {
 	flags.StringVar(&config.Zone, "zone", "", "`NAME` of the rack or room; replicas are spread over zones")
 	flags.StringVar(&config.Host, "host", "", "`NAME` of the machine; replicas are spread over hosts (default: the host name)")
 	flags.BoolVar(&config.KeepDirectoriesWithParent, "keep-directories-with-parent", false, "allocate a new directory in its parent's partition unless that is busy")
+	flags.BoolVar(&config.NameFilters.IsDisabled, "disable-name-filters", false, "do not let clients cache the absent names of idle directories")
 	var memoryLimit byteSize
 	flags.Var(&memoryLimit, "memory-limit", "refuse growth near this resident size (default: the limit of the cgroup, or the machine's memory)")
 	return completeDaemonCommand(options, command, func(ctx context.Context, environment node.Environment, nodeConfig node.Config) (err error) {

@@ -54,6 +54,7 @@ type fileSystem interface {
 	CreateBatch(ctx context.Context, directory uint64, names []string) []batchResult
 	Mkdir(ctx context.Context, path string) (entry, error)
 	SetSize(ctx context.Context, path string, size uint64) (entry, error)
+	SetModifyTime(ctx context.Context, path string, instant time.Time) error
 	Rename(ctx context.Context, oldPath, newPath string) error
 	Unlink(ctx context.Context, path string) error
 	Rmdir(ctx context.Context, path string) error
@@ -197,6 +198,11 @@ func (f remoteFileSystem) Mkdir(ctx context.Context, path string) (entry, error)
 
 func (f remoteFileSystem) SetSize(ctx context.Context, path string, size uint64) (entry, error) {
 	return convertFileInfo(f.SetAttr(ctx, path, client.AttributeChange{Fields: client.FieldSize, Size: size}))
+}
+
+func (f remoteFileSystem) SetModifyTime(ctx context.Context, path string, instant time.Time) error {
+	_, err := f.SetAttr(ctx, path, client.AttributeChange{Fields: client.FieldModifyTime, ModifyTime: instant})
+	return err
 }
 
 func (f remoteFileSystem) Stat(ctx context.Context, path string) (entry, error) {

@@ -127,7 +127,7 @@ func (c *Config) normalize() error {
 	if err := c.validate(); err != nil {
 		return err
 	}
-	if c.Workload == workloadCreateOneDirectory {
+	if c.Workload == workloadCreateOneDirectory || c.Workload == workloadProbe {
 		c.FileSystemCount = 1
 	}
 	switch {

@@ -50,6 +50,7 @@ type generator struct {
 	directories       chunkedArray[atomic.Pointer[directory]]
 	directoryCount    atomic.Uint32
 	sharedDirectory   *directory
+	searchPath        []*directory
 	oldestFiles       fileQueue
 	listingPool       *sync.Pool
 	randomStreamCount atomic.Uint64

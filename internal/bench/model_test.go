@@ -220,6 +220,9 @@ func (f *modelFileSystem) SetSize(_ context.Context, fullPath string, size uint6
 	return call.result, nil
 }
 
+// SetModifyTime does nothing, since the model has no times.
+func (f *modelFileSystem) SetModifyTime(context.Context, string, time.Time) error { return nil }
+
 func (f *modelFileSystem) Stat(_ context.Context, fullPath string) (entry, error) {
 	call := &modelCall{operation: operationStat, path: fullPath}
 	err := f.access(call, func(found *modelInode) error {

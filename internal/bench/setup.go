@@ -50,6 +50,9 @@ func (g *generator) setUp(ctx context.Context) error {
 	if err := g.runInParallel(ctx, g.Clients.Count, (*task).connectClient); err != nil {
 		return err
 	}
+	if g.Workload == workloadProbe {
+		return g.runInParallel(ctx, 1, (*task).setUpSearchPath)
+	}
 	if g.Workload == workloadCreateOneDirectory {
 		return g.runInParallel(ctx, 1, (*task).makeSharedDirectory)
 	}

@@ -38,6 +38,7 @@ func getWorkloads() []workload {
 		{name: "create", runTask: (*task).runCreateTask, operation: operationCreate, hasActiveDirectories: true},
 		{name: workloadCreateOneDirectory, runTask: (*task).runSharedCreateTask, operation: operationCreate},
 		{name: "stat", runTask: (*task).runStatTask, operation: operationStat, hasFixedDirectories: true},
+		{name: workloadProbe, runTask: (*task).runProbeTask, operation: operationStat},
 		{name: "list", runTask: (*task).runListTask, operation: operationList, hasFixedDirectories: true},
 		{name: "mkdir", runTask: (*task).runCreateTask, operation: operationMkdir, content: contentDirectories, hasActiveDirectories: true},
 		{name: "rename", runTask: (*task).runRenameTask, operation: operationRename, content: contentRenamedFiles, hasFixedDirectories: true},

@@ -51,6 +51,7 @@ func getActions() []weightedAction {
 		{7, false, func(g *generator) { g.runRename(syscall.S_IFREG) }},
 		{4, false, func(g *generator) { g.runRename(syscall.S_IFDIR) }},
 		{2, false, (*generator).runCrossingMoves},
+		{3, false, (*generator).runProbe},
 		{7, false, (*generator).runAttributeChange},
 		{3, false, (*generator).runSetXattr},
 		{1, false, onInode(KindRemoveXattr, anyType)},
@@ -206,6 +207,26 @@ func (g *generator) runRename(fileType uint32) {
 		g.target = g.random.IntN(len(g.config.Targets))
 		g.runCall(Input{Kind: KindLookup, Location: input.Location})
 	}
+}
+
+// runProbe looks for a name until its absence may be cached, adds it through any client, and looks again.
+func (g *generator) runProbe() {
+	probe := Input{Kind: KindLookup, Location: g.chooseAnyEntry(), IsUnprivileged: !g.config.SystemCallsOnly && g.drawPercent(20)}
+	for range 4 {
+		if output := g.runCall(probe); output.Outcome != OutcomeDone || output.IsSuccess() {
+			return
+		}
+	}
+	prober := g.target
+	g.target = g.random.IntN(len(g.config.Targets))
+	g.runCall(chooseElement(g.random, []Input{
+		{Kind: KindCreate, Location: probe.Location, Number: rootMode},
+		{Kind: KindMkdir, Location: probe.Location, Number: rootMode},
+		{Kind: KindLink, Location: g.chooseInode(syscall.S_IFREG), Destination: probe.Location},
+		{Kind: KindRename, Location: g.chooseExistingEntry(anyType), Destination: probe.Location},
+	}))
+	g.target = prober
+	g.runCall(probe)
 }
 
 // runCrossingMoves moves two directories below each other at the same time. At most one move may succeed.

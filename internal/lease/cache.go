@@ -5,12 +5,16 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mulberry-render-works/rangefs/internal/inode"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
 // renewalBackoff is how long the expired entries of a server count as absent after it failed to
 // answer a renewal, so that a dead server does not delay every path that it once served.
 const renewalBackoff = 5 * time.Second
+
+// maxFilterBytes bounds the name filters of one cache.
+const maxFilterBytes = 8 << 20
 
 // Cache is the client end: the grants of one client from every server. It is safe for concurrent use.
 type Cache struct {
@@ -21,7 +25,8 @@ type Cache struct {
 	// childCounts spares the revocation of a parent without entries a scan of the cache.
 	childCounts map[directoryKey]int
 	// shortcuts summarize chains of entries. They are discarded whenever an entry is.
-	shortcuts map[dentryKey]shortcut
+	shortcuts   map[dentryKey]shortcut
+	filterBytes int
 }
 
 type directoryKey struct{ fileSystemID, inode uint64 }
@@ -38,6 +43,8 @@ type cachedDentry struct {
 	parentMode  uint32
 	parentUID   uint32
 	parentGID   uint32
+	// filter is set, in place of inode, under the name inode.NameFilterKey.
+	filter inode.NameFilter
 }
 
 // serverLease is the state shared by all grants of one server.
@@ -195,20 +202,24 @@ func (c *Cache) insertGrants(server *serverLease, reply CacheReply) {
 			continue
 		}
 		key := dentryKey{directoryKey{reply.FileSystemID, grant.Parent}, strings.Clone(names[grant.ComponentIndex])}
+		if len(grant.NameFilter) > 0 {
+			key.name = inode.NameFilterKey
+		}
 		if key.name == "." || key.name == ".." {
 			continue // no revocation names these
 		}
 		entry := cachedDentry{
 			server: server, partitionID: reply.PartitionID, inode: grant.Inode,
-			parentMode: grant.ParentMode, parentUID: grant.ParentUid, parentGID: grant.ParentGid,
+			parentMode: grant.ParentMode, parentUID: grant.ParentUid, parentGID: grant.ParentGid, filter: inode.NameFilter(grant.NameFilter),
 		}
 		if c.entries[key] == entry {
 			continue
 		}
 		c.drop(key)
-		if len(c.entries) >= c.capacity {
+		for len(c.entries) >= c.capacity || len(c.entries) > 0 && c.filterBytes+len(entry.filter) > maxFilterBytes {
 			c.evictEntry()
 		}
+		c.filterBytes += len(entry.filter)
 		c.entries[key] = entry
 		c.childCounts[key.parent]++
 		server.entryCount++
@@ -231,6 +242,7 @@ func (c *Cache) drop(key dentryKey) {
 	delete(c.entries, key)
 	clear(c.shortcuts)
 	entry.server.entryCount--
+	c.filterBytes -= len(entry.filter)
 	if c.childCounts[key.parent]--; c.childCounts[key.parent] == 0 {
 		delete(c.childCounts, key.parent)
 	}

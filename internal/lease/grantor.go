@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mulberry-render-works/rangefs/internal/inode"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -97,7 +98,11 @@ func (g *Grantor) Grant(holder *Holder, table *Table, names [][]byte, renew bool
 			notices = append(notices, table.revokeAll(holder, now))
 		}
 		response.Grants = slices.DeleteFunc(response.Grants, func(grant *pb.LeaseGrant) bool {
-			return !table.recordGrant(holder, g.hashKey(grant.Parent, nil), g.hashKey(grant.Parent, names[grant.ComponentIndex]))
+			name := names[grant.ComponentIndex]
+			if len(grant.NameFilter) > 0 {
+				name = []byte(inode.NameFilterKey)
+			}
+			return !table.recordGrant(holder, g.hashKey(grant.Parent, nil), g.hashKey(grant.Parent, name))
 		})
 	} else {
 		response.Grants = nil

@@ -31,6 +31,8 @@ type CachedPrefix struct {
 	ComponentCount int
 	// IsDenied is set if the caller may not search Directory.
 	IsDenied bool
+	// IsAbsent is set if Directory lacks the first component of Rest.
+	IsAbsent bool
 	// ExpiredServers are the addresses whose renewal would extend the prefix.
 	ExpiredServers []string
 }
@@ -70,7 +72,7 @@ func (c *Cache) followEntries(fileSystemID uint64, prefix *CachedPrefix, caller 
 	followed := shortcut{expiresAt: math.MaxInt64}
 	for directory, path := prefix.Directory, prefix.Rest; path != ""; {
 		name, rest, _ := strings.Cut(path, "/")
-		entry, found := c.entries[dentryKey{directoryKey{fileSystemID, directory}, name}]
+		entry, found := c.findEntry(directoryKey{fileSystemID, directory}, name)
 		if !found {
 			break
 		}
@@ -82,13 +84,17 @@ func (c *Cache) followEntries(fileSystemID uint64, prefix *CachedPrefix, caller 
 				prefix.ExpiredServers = append(prefix.ExpiredServers, server.address)
 			}
 		}
+		if entry.filter != "" {
+			// The filter outlives an rmdir, after which the error is ENOENT for every caller.
+			prefix.IsAbsent = len(prefix.ExpiredServers) == 0 && entry.permitsSearch(caller)
+			break
+		}
 		directory, path = entry.inode, rest
 		if len(prefix.ExpiredServers) > 0 {
 			continue
 		}
 		if entry.parentMode&0o111 != 0o111 {
-			parent := inode.Attributes{Mode: entry.parentMode | inode.TypeDirectory.Mode(), UID: entry.parentUID, GID: entry.parentGID}
-			if !parent.Permits(caller, inode.PermissionExecute) {
+			if !entry.permitsSearch(caller) {
 				prefix.IsDenied = true
 				break
 			}
@@ -100,4 +106,19 @@ func (c *Cache) followEntries(fileSystemID uint64, prefix *CachedPrefix, caller 
 		followed.componentCount++
 	}
 	return followed
+}
+
+// findEntry returns the dentry of name, or a filter of parent that excludes it.
+func (c *Cache) findEntry(parent directoryKey, name string) (entry cachedDentry, found bool) {
+	entry, found = c.entries[dentryKey{parent, name}]
+	if found || c.filterBytes == 0 || name == "." || name == ".." || len(name) > inode.MaxNameLength {
+		return entry, found
+	}
+	entry = c.entries[dentryKey{parent, inode.NameFilterKey}]
+	return entry, entry.filter.Excludes(name)
+}
+
+func (e *cachedDentry) permitsSearch(caller *pb.Credentials) bool {
+	parent := inode.Attributes{Mode: e.parentMode | inode.TypeDirectory.Mode(), UID: e.parentUID, GID: e.parentGID}
+	return parent.Permits(caller, inode.PermissionExecute)
 }

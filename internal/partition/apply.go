@@ -100,6 +100,12 @@ func (a *Applier) Apply(p *Partition, entry Entry, encoded []byte) (outcome Outc
 		outcome = p.applyPrepare(entry, command)
 	case command.Resolve != nil:
 		p.applyResolve(entry, command.Resolve)
+	case command.AddNameFilter != 0:
+		p.addNameFilter(command.AddNameFilter)
+	case command.DropNameFilters:
+		if command.Revoked.GetTerm() == entry.Term {
+			p.dropNameFilters(command.Revoked.GetKeys())
+		}
 	case command.AgeSessions:
 		p.sessions.age()
 		p.tables.ReleaseAbandoned(p.sessions.isExpired)
@@ -182,7 +188,8 @@ func (a *Applier) executeMutation(p *Partition, entry Entry) Outcome {
 	return Outcome{Result: planner.Result}
 }
 
-// checkSteps tests whether steps may be applied or prepared in entry.
+// checkSteps tests whether steps may be applied or prepared in entry, and if so drops the name filters that
+// they would invalidate.
 func (p *Partition) checkSteps(entry Entry, steps []*pb.Step, revoked *pb.Revoked) Outcome {
 	for _, step := range steps {
 		switch {
@@ -202,6 +209,7 @@ func (p *Partition) checkSteps(entry Entry, steps []*pb.Step, revoked *pb.Revoke
 			return Outcome{Disposition: NeedsRevocation, LeaseKeys: keys}
 		}
 	}
+	p.dropNameFilters(keys)
 	return Outcome{}
 }
 
@@ -210,6 +218,9 @@ func (p *Partition) GetLeaseKeys(steps []*pb.Step) (keys []*pb.LeaseKey) {
 	for _, step := range steps {
 		if key := p.tables.GetLeaseKey(step); key != nil {
 			keys = append(keys, key)
+		}
+		if p.changesNameFilter(step) {
+			keys = append(keys, newNameFilterKey(step.Inode))
 		}
 	}
 	return keys

@@ -41,7 +41,7 @@ func (p *Partition) Snapshot() *Snapshot {
 		state: &pb.PartitionCheckpoint{
 			Assignment: p.assignment, NextInode: p.nextInode, IsSealed: p.isSealed, AppliedIndex: p.appliedIndex,
 			FirstTerm: p.firstTerm, SessionEpoch: p.sessions.epoch, SessionWatermark: p.sessions.watermark,
-			Freeze: p.freeze, FreezeTime: p.freezeTime, IsLoading: p.isLoading, QuotaThreshold: p.quotaThreshold,
+			NameFilters: p.encodeNameFilters(), Freeze: p.freeze, FreezeTime: p.freezeTime, IsLoading: p.isLoading, QuotaThreshold: p.quotaThreshold,
 		},
 		sessions: make([]sessionCopy, 0, len(p.sessions.byClient)),
 	}
@@ -125,6 +125,7 @@ func Read(reader io.Reader) (*Partition, error) {
 		}
 		putInMap(&p.sessions.byClient, stored.ClientId, record)
 	}
+	p.restoreNameFilters(state.NameFilters)
 	for _, intent := range state.Intents {
 		p.addIntent(intent)
 	}

@@ -27,6 +27,7 @@ type Partition struct {
 	intents      map[TransactionKey]*pb.Intent
 	locks        lockTable
 	decisions    map[TransactionKey][]*pb.Participant
+	nameFilters  map[uint64]inode.NameFilter // by directory
 	// freeze is nil unless the partition is frozen.
 	freeze     *pb.Freeze
 	freezeTime int64

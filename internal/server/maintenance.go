@@ -23,7 +23,7 @@ func (s *server) setLeader(target *replica, isServing bool) {
 	}
 }
 
-// runMaintenance recovers transactions and expires sessions in the partitions that this server leads.
+// runMaintenance recovers transactions and expires sessions and name filters in the partitions that this server leads.
 func (s *server) runMaintenance(ctx context.Context) {
 	ticker := time.NewTicker(transaction.RecoveryInterval)
 	defer ticker.Stop()
@@ -39,7 +39,7 @@ func (s *server) runMaintenance(ctx context.Context) {
 		s.checkMemory()
 		s.mutex.Lock()
 		for leader := range s.leaders {
-			if leader.hasTransactions.Load() || leader.hasSessions.Load() {
+			if leader.hasTransactions.Load() || leader.hasSessions.Load() || leader.hasNameFilters() {
 				due = append(due, leader)
 			}
 		}
@@ -53,6 +53,7 @@ func (s *server) runMaintenance(ctx context.Context) {
 }
 
 func (r *replica) maintain(now time.Duration) {
+	r.expireNameFilters(now)
 	if r.hasTransactions.Load() {
 		r.driver.Recover()
 	}

@@ -79,6 +79,9 @@ func (e *exchange) executeRead(holder *lease.Holder, confirmation lease.Confirma
 		notices = e.grantLeases(holder, bytes.Split(e.read.Path, []byte("/")), confirmation)
 	}
 	r.mutex.RUnlock()
+	if disposition == partition.Done && e.view.Miss.Directory != 0 {
+		r.observeMiss(e.view.Miss)
+	}
 	if disposition == partition.Done && e.request.RenewLease && e.response.Lease == nil {
 		e.grantLeases(holder, nil, confirmation)
 	}

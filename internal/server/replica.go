@@ -18,12 +18,13 @@ import (
 // replica connects the state of one partition to its Raft group. It implements multiraft.StateMachine and
 // transaction.Replica.
 type replica struct {
-	server     *server
-	group      *multiraft.Group
-	fileSystem *fileSystem
-	leases     *lease.Table
-	driver     *transaction.Driver
-	contention contention
+	server      *server
+	group       *multiraft.Group
+	fileSystem  *fileSystem
+	leases      *lease.Table
+	driver      *transaction.Driver
+	contention  contention
+	nameFilters nameFilterState
 
 	// mutex guards state.
 	mutex sync.RWMutex
@@ -95,6 +96,7 @@ func (r *replica) publishState() (hasCapacityChanged bool) {
 	r.appliedIndex.Store(r.state.AppliedIndex())
 	r.hasTransactions.Store(r.state.HasTransactions())
 	r.hasSessions.Store(r.state.HasSessions())
+	r.publishNameFilters()
 	r.sessionWatermark.Store(r.state.GetSessionWatermark())
 	r.inodeCount.Store(r.state.InodeCount())
 	r.inodeQuota.Store(r.state.GetAssignment().GetInodeQuota())

@@ -44,6 +44,7 @@ type Config struct {
 	// KeepDirectoriesWithParent allocates a new directory in the partition of its parent while that is open
 	// and not busier than average. See journal/directory-placement.md.
 	KeepDirectoriesWithParent bool
+	NameFilters               NameFilterPolicy
 	// MemoryLimit is the size, in bytes, below which the server keeps its memory by refusing growth. Zero for none.
 	MemoryLimit uint64
 	// GetMemoryUsage measures what counts toward MemoryLimit. The default is the resident set of the process.

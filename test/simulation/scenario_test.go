@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/server"
 	"github.com/mulberry-render-works/rangefs/internal/store"
 )
 
@@ -18,6 +19,7 @@ type scenario struct {
 	RepairDelay              time.Duration
 	DisableLeaderLeases      bool
 	KeepDirectoriesTogether  bool
+	NameFilters              server.NameFilterPolicy
 	ClientTimeouts           [clientCount]time.Duration
 	BurstInterval, FaultTime time.Duration
 }
@@ -48,6 +50,15 @@ func drawScenario(random *rand.Rand) scenario {
 		drawn.ClientTimeouts[index] = drawElement(random, 300*time.Millisecond, 2*time.Second, 8*time.Second, 3*time.Minute)
 	}
 	return drawn
+}
+
+// drawNameFilterPolicy gives a filter to every directory with a miss in half of the seeds. The negative idle time
+// covers the differences between wall clocks.
+func drawNameFilterPolicy(random *rand.Rand) server.NameFilterPolicy {
+	if random.IntN(2) == 0 {
+		return server.NameFilterPolicy{}
+	}
+	return server.NameFilterPolicy{IdleTime: -24 * time.Hour, MissCount: 1, Lifetime: drawElement(random, time.Second, time.Minute)}
 }
 
 func drawElement[Element any](random *rand.Rand, elements ...Element) Element {

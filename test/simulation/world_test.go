@@ -108,6 +108,7 @@ func startWorld(t *testing.T, seed uint64, log io.Writer) *world {
 		busyHosts: map[string]bool{}, removedNodes: map[string]bool{}, rolledBackNodes: map[string]bool{}, faultCounts: map[string]int{},
 	}
 	w.scenario = drawScenario(w.random)
+	w.scenario.NameFilters = drawNameFilterPolicy(rand.New(rand.NewPCG(seed, 1)))
 	w.frames.random, w.frames.rules = w.forkRandom(), map[string]*frameRule{}
 	w.routes.versions, w.routes.capped = map[uint64][]inodeRange{}, make(chan struct{})
 	w.logger.Info("starting", "seed", seed, "scenario", w.scenario)
@@ -121,6 +122,7 @@ func startWorld(t *testing.T, seed uint64, log io.Writer) *world {
 	config.Manager.RepairDelay, config.Manager.ObserveRoute = w.scenario.RepairDelay, w.routes.observeRoute
 	config.Manager.DisableLeaderLeases, config.Server.DisableLeaderLeases = w.scenario.DisableLeaderLeases, w.scenario.DisableLeaderLeases
 	config.Server.KeepDirectoriesWithParent = w.scenario.KeepDirectoriesTogether
+	config.Server.NameFilters = w.scenario.NameFilters
 	w.cluster = testcluster.Start(t, config)
 	w.cluster.Network.SetDelay(w.scenario.NetworkDelay/4, w.scenario.NetworkDelay)
 	creator, _ := w.cluster.Dial(client.Config{})
