@@ -18,13 +18,14 @@ import (
 // replica connects the state of one partition to its Raft group. It implements multiraft.StateMachine and
 // transaction.Replica.
 type replica struct {
-	server      *server
-	group       *multiraft.Group
-	fileSystem  *fileSystem
-	leases      *lease.Table
-	driver      *transaction.Driver
-	contention  contention
-	nameFilters nameFilterState
+	server        *server
+	group         *multiraft.Group
+	fileSystem    *fileSystem
+	leases        *lease.Table
+	driver        *transaction.Driver
+	contention    contention
+	nameFilters   nameFilterState
+	followerReads followerReads
 
 	// mutex guards state.
 	mutex sync.RWMutex
