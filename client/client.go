@@ -45,9 +45,6 @@ type Config struct {
 	// partition on the path. In return, no rename, rmdir, chmod or chown of a directory ever waits for
 	// this client. Set it for a client that is often suspended; see journal/client-path-cache.md.
 	DisablePathCache bool
-	// FollowerReads sends the lookup of a last component to any replica. It spreads the load of a hot directory,
-	// and is off because it adds a round trip. See journal/absent-names.md.
-	FollowerReads bool
 	// PathCacheEntries bounds the cached directories. The default is DefaultPathCacheEntries.
 	PathCacheEntries int
 	// Logger receives connection errors. The default discards them.
@@ -94,18 +91,17 @@ type counters struct {
 
 // Client holds the connections to one cluster and the path cache of all its file systems.
 type Client struct {
-	id                  uint64
-	timeout             time.Duration
-	credentials         Credentials
-	clock               clock.Clock
-	transport           *rpc.Transport
-	pool                *rpc.Pool
-	caller              *router.Caller
-	managers            *admin.Client
-	cache               *lease.Cache // nil if disabled
-	counters            counters
-	allowsFollowerReads bool
-	isPinned            atomic.Bool
+	id          uint64
+	timeout     time.Duration
+	credentials Credentials
+	clock       clock.Clock
+	transport   *rpc.Transport
+	pool        *rpc.Pool
+	caller      *router.Caller
+	managers    *admin.Client
+	cache       *lease.Cache // nil if disabled
+	counters    counters
+	isPinned    atomic.Bool
 
 	// lifetime ends at Close, which then waits for the goroutines in tasks.
 	lifetime    context.Context
@@ -135,7 +131,6 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		id: rand.Uint64() | 1, timeout: min(cmp.Or(config.Timeout, DefaultTimeout), math.MaxInt64/4),
 		clock: cmp.Or[clock.Clock](config.Clock, clock.System{}), fileSystems: map[uint64]*fileSystemState{},
 	}
-	c.allowsFollowerReads = config.FollowerReads
 	if config.Credentials != nil {
 		c.credentials = *config.Credentials
 	} else if c.credentials, err = getProcessCredentials(); err != nil {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"syscall"
 	"time"
 
@@ -82,11 +81,7 @@ func (o *operation) send(x *exchange, isQueued bool) error {
 		}
 		entry, routeVersion = o.findPartition(o.ctx, x.owner)
 	}
-	x.request.AllowFollower = c.allowsFollowerReads && x.entry == nil && x.read.Kind == pb.ReadKind_READ_KIND_LOOKUP && !strings.Contains(x.path, "/")
 	x.entry, x.leader = entry, c.caller.GetLeader(entry)
-	if x.request.AllowFollower {
-		x.leader = entry.Replicas[c.id/2%uint64(len(entry.Replicas))].Address
-	}
 	x.request.FileSystemId, x.request.RouteVersion, x.request.Credentials = o.id, routeVersion, o.credentials
 	now := c.clock.Now()
 	if !x.isMutation() {

@@ -131,9 +131,7 @@ type Request struct {
 	// For METHOD_FREEZE.
 	Freeze *Freeze `protobuf:"bytes,10,opt,name=freeze,proto3" json:"freeze,omitempty"`
 	// For METHOD_LOAD.
-	Load *DumpChunk `protobuf:"bytes,20,opt,name=load,proto3" json:"load,omitempty"`
-	// For METHOD_READ: a follower may answer, after a read barrier at the leader.
-	AllowFollower bool `protobuf:"varint,30,opt,name=allow_follower,json=allowFollower,proto3" json:"allow_follower,omitempty"`
+	Load          *DumpChunk `protobuf:"bytes,20,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,13 +241,6 @@ func (x *Request) GetLoad() *DumpChunk {
 		return x.Load
 	}
 	return nil
-}
-
-func (x *Request) GetAllowFollower() bool {
-	if x != nil {
-		return x.AllowFollower
-	}
-	return false
 }
 
 type Response struct {
@@ -441,7 +432,7 @@ var File_request_proto protoreflect.FileDescriptor
 const file_request_proto_rawDesc = "" +
 	"\n" +
 	"\rrequest.proto\x12\arangefs\x1a\tcut.proto\x1a\n" +
-	"dump.proto\x1a\vlease.proto\x1a\x0fnamespace.proto\x1a\x11transaction.proto\"\x85\x04\n" +
+	"dump.proto\x1a\vlease.proto\x1a\x0fnamespace.proto\x1a\x11transaction.proto\"\xde\x03\n" +
 	"\aRequest\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12#\n" +
@@ -455,8 +446,7 @@ const file_request_proto_rawDesc = "" +
 	"\vtransaction\x18\t \x01(\v2\x1b.rangefs.TransactionRequestR\vtransaction\x12'\n" +
 	"\x06freeze\x18\n" +
 	" \x01(\v2\x0f.rangefs.FreezeR\x06freeze\x12&\n" +
-	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\x12%\n" +
-	"\x0eallow_follower\x18\x1e \x01(\bR\rallowFollower\"\xfe\x04\n" +
+	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\xfe\x04\n" +
 	"\bResponse\x12'\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x0f.rangefs.StatusR\x06status\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12#\n" +

@@ -35,7 +35,6 @@ func (m *Request) CloneVT() *Request {
 	r.Transaction = m.Transaction.CloneVT()
 	r.Freeze = m.Freeze.CloneVT()
 	r.Load = m.Load.CloneVT()
-	r.AllowFollower = m.AllowFollower
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -144,9 +143,6 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if !this.Load.EqualVT(that.Load) {
-		return false
-	}
-	if this.AllowFollower != that.AllowFollower {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -300,18 +296,6 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.AllowFollower {
-		i--
-		if m.AllowFollower {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xf0
 	}
 	if m.Load != nil {
 		size, err := m.Load.MarshalToSizedBufferVT(dAtA[:i])
@@ -626,9 +610,6 @@ func (m *Request) SizeVT() (n int) {
 	if m.Load != nil {
 		l = m.Load.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.AllowFollower {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1078,26 +1059,6 @@ func (m *Request) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 30:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AllowFollower", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AllowFollower = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

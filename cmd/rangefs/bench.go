@@ -90,7 +90,6 @@ func (o *benchOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.clientCPUs, "client-cpus", "", "pin the client processes to the CPUs in `LIST`, such as 8-31")
 	flags.StringVar(&config.CPUProfile, "cpu-profile", "", "write a CPU profile of the first client process to `FILE`")
 	flags.BoolVar(&config.Client.DisablePathCache, "disable-path-cache", false, "resolve every path component at the servers")
-	flags.BoolVar(&config.Client.FollowerReads, "follower-reads", false, "send lookups to any replica")
 	flags.BoolVar(&o.isLocal, "local", false, "start a cluster on this machine, and remove it afterwards")
 
 	o.localFlags = pflag.NewFlagSet("local", pflag.ContinueOnError)
@@ -129,9 +128,9 @@ func (o *benchOptions) resolve(flags *pflag.FlagSet, options *globalOptions) (er
 	if err := o.resolveShard(flags); err != nil {
 		return err
 	}
-	disablePathCache, followerReads := o.config.Client.DisablePathCache, o.config.Client.FollowerReads
+	disablePathCache := o.config.Client.DisablePathCache
 	o.config.Client = options.getClientConfig()
-	o.config.Client.DisablePathCache, o.config.Client.FollowerReads = disablePathCache, followerReads
+	o.config.Client.DisablePathCache = disablePathCache
 	executable, err := os.Executable()
 	o.config.WorkerCommand = []string{executable, "bench", "worker"}
 	return err

@@ -37,7 +37,6 @@ type workerAssignment struct {
 	TLSDirectory     string
 	Timeout          time.Duration
 	DisablePathCache bool
-	FollowerReads    bool
 	// CleanupDirectory, if set, makes the worker do nothing but remove this directory when its input ends.
 	CleanupDirectory string
 }
@@ -45,7 +44,7 @@ type workerAssignment struct {
 func newGeneratorAssignment(plan generatorPlan, config *client.Config) workerAssignment {
 	return workerAssignment{
 		Plan: plan, Managers: config.Managers, TLSDirectory: config.TLSDirectory,
-		Timeout: config.Timeout, DisablePathCache: config.DisablePathCache, FollowerReads: config.FollowerReads,
+		Timeout: config.Timeout, DisablePathCache: config.DisablePathCache,
 	}
 }
 
@@ -71,7 +70,7 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 	}
 	target, err := newRemoteCluster(ctx, client.Config{
 		Managers: assignment.Managers, TLSDirectory: assignment.TLSDirectory,
-		Timeout: assignment.Timeout, DisablePathCache: assignment.DisablePathCache, FollowerReads: assignment.FollowerReads,
+		Timeout: assignment.Timeout, DisablePathCache: assignment.DisablePathCache,
 	})
 	if err != nil {
 		return err

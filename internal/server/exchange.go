@@ -58,7 +58,7 @@ func (s *server) accept(conn *rpc.ServerConn, requestID uint64, payload []byte) 
 	case target.fileSystem.id != e.request.FileSystemId || !conn.Peer().CanAccessFileSystem(target.fileSystem.name):
 		e.refuse(pb.Status_STATUS_INVALID, fmt.Sprintf(
 			"partition %d is not part of file system %d, or the certificate does not cover it", e.request.PartitionId, e.request.FileSystemId))
-	case target.servingTerm.Load() == 0 && !target.group.Status().IsLeader && !e.request.AllowFollower:
+	case target.servingTerm.Load() == 0 && !target.group.Status().IsLeader:
 		e.replica = target
 		target.group.Wake()
 		e.fail(multiraft.ErrNotLeader)

@@ -21,10 +21,6 @@ func (s *server) handleRead(conn *rpc.ServerConn, requestID uint64, payload []by
 		e.refuse(pb.Status_STATUS_INVALID, fmt.Sprintf("path of %d bytes exceeds the limit of %d", len(e.read.Path), inode.MaxPathLength))
 		return
 	}
-	if e.request.AllowFollower && e.replica.servingTerm.Load() == 0 {
-		e.replica.queueFollowerRead(e)
-		return
-	}
 	var holder *lease.Holder
 	if e.read.RequestGrants || e.request.RenewLease {
 		holder = getConnection(conn).getHolder()

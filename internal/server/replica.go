@@ -18,14 +18,13 @@ import (
 // replica connects the state of one partition to its Raft group. It implements multiraft.StateMachine and
 // transaction.Replica.
 type replica struct {
-	server        *server
-	group         *multiraft.Group
-	fileSystem    *fileSystem
-	leases        *lease.Table
-	driver        *transaction.Driver
-	contention    contention
-	nameFilters   nameFilterState
-	followerReads followerReads
+	server      *server
+	group       *multiraft.Group
+	fileSystem  *fileSystem
+	leases      *lease.Table
+	driver      *transaction.Driver
+	contention  contention
+	nameFilters nameFilterState
 
 	// mutex guards state.
 	mutex sync.RWMutex
