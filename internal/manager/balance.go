@@ -38,12 +38,15 @@ func (c *controller) isStable(p *partition) bool {
 func (c *controller) listCandidates(storeID uint64, accept func(*partition) bool) iter.Seq[placement.Candidate] {
 	return func(yield func(placement.Candidate) bool) {
 		count := 0
+		// After a burst, the server's average load exceeds that of its partitions. The excess is theirs too, and
+		// would move with them.
+		loadScale := max(1, c.servers[storeID].averageLoad/max(1, float64(c.servers[storeID].load)))
 		for id := range c.servers[storeID].Partitions {
 			p := c.partitions[id]
 			if !accept(p) || !c.isStable(p) {
 				continue
 			}
-			if count++; count > maxCandidates || !yield(placement.Candidate{PartitionID: id, Servers: p.countedSet, Load: float64(p.load)}) {
+			if count++; count > maxCandidates || !yield(placement.Candidate{PartitionID: id, Servers: p.countedSet, Load: loadScale * float64(p.load)}) {
 				return
 			}
 		}
