@@ -74,7 +74,7 @@ type server struct {
 	// instructed holds the partitions that may have an instruction for the server.
 	instructed map[uint64]instructionKey
 	// confirmed holds the completed deletions whose confirmation is not committed yet.
-	confirmed map[uint64]uint64
+	confirmed map[uint64]confirmation
 	load      int64
 	// averageLoad is load smoothed over several seconds.
 	averageLoad float64
@@ -192,7 +192,7 @@ func (c *controller) mirrorServer(id uint64) {
 	s := c.servers[id]
 	if s == nil {
 		s = &server{Server: c.state.Servers[id], heartbeatTime: c.clock.Now(), livenessTime: c.clock.Now(), hosted: map[uint64]uint64{},
-			led: partitionSet{}, instructed: map[uint64]instructionKey{}, confirmed: map[uint64]uint64{}}
+			led: partitionSet{}, instructed: map[uint64]instructionKey{}, confirmed: map[uint64]confirmation{}}
 		c.servers[id] = s
 	}
 	if len(s.Deletions) > 0 {

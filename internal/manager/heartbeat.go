@@ -128,7 +128,7 @@ func (c *controller) processHeartbeat(conn connection, heartbeat *pb.ServerHeart
 	c.applyReports(s, heartbeat)
 	for _, deletion := range heartbeat.CompletedDeletions {
 		if scheduled := s.Deletions[deletion.PartitionId]; scheduled != 0 && scheduled <= deletion.ReplicaId {
-			s.confirmed[deletion.PartitionId] = deletion.ReplicaId
+			s.confirmed[deletion.PartitionId] = confirmation{deletion.ReplicaId, c.clock.Now() + confirmationTimeout}
 			c.addCommand(&pb.ManagerCommand{Operation: &pb.ManagerCommand_ConfirmDeletion{
 				ConfirmDeletion: &pb.ReplicaDeletion{StoreId: s.getID(), PartitionId: deletion.PartitionId, ReplicaId: deletion.ReplicaId}}})
 		}

@@ -1,12 +1,23 @@
 package manager
 
 import (
+	"time"
+
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
 // maxInstructions bounds, separately, the deletions and the other instructions in one reply.
 const maxInstructions = 256
+
+// confirmationTimeout bounds the wait for the commit of a completed deletion. That commit may fail, so the
+// deletion is then ordered, and reported, again.
+const confirmationTimeout = time.Second
+
+type confirmation struct {
+	replicaID uint64
+	expiry    time.Duration
+}
 
 // instructionKey tells a new instruction for a partition from a repeated one.
 type instructionKey struct {
@@ -61,8 +72,8 @@ func (c *controller) collectInstructions(s *server) (instructions []*pb.Instruct
 			break
 		}
 	}
-	for id := range s.confirmed {
-		if s.Deletions[id] != s.confirmed[id] {
+	for id, pending := range s.confirmed {
+		if s.Deletions[id] != pending.replicaID || c.clock.Now() >= pending.expiry {
 			delete(s.confirmed, id)
 		}
 	}
@@ -71,7 +82,7 @@ func (c *controller) collectInstructions(s *server) (instructions []*pb.Instruct
 		if len(instructions) == limit {
 			break
 		}
-		if s.confirmed[id] != replicaID {
+		if s.confirmed[id].replicaID != replicaID {
 			instructions = append(instructions, &pb.Instruction{Kind: pb.InstructionKind_INSTRUCTION_KIND_DELETE_REPLICA,
 				PartitionId: id, Member: &pb.GroupMember{ReplicaId: replicaID}})
 		}
