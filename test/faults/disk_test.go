@@ -35,6 +35,39 @@ func damageFiles(t *testing.T, node *testcluster.Node, directory string) {
 	}
 }
 
+// refuseWrites is a full disk on which even an overwrite fails, as on a copy-on-write file system.
+func refuseWrites(operation memorydisk.Operation, _ string) error {
+	if operation == memorydisk.OperationWrite || operation == memorydisk.OperationCreate {
+		return syscall.ENOSPC
+	}
+	return nil
+}
+
+func TestFaultOfEveryDiskLosesNothing(t *testing.T) {
+	skipWithProcesses(t)
+	for name, setFault := range map[string]func(disk *memorydisk.Disk, isFaulty bool){
+		"stalled": (*memorydisk.Disk).SetStalled,
+		"full": func(disk *memorydisk.Disk, isFaulty bool) {
+			if disk.SetFault(nil); isFaulty {
+				disk.SetFault(refuseWrites)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWorld(t, setup{}, func(_ *testing.T, w *world) {
+				w.runUnderLoad(load{frames: bench.Settings{Duration: 15 * time.Second}}, func() {
+					for _, isFaulty := range []bool{true, false} {
+						for _, node := range w.virtual.Nodes() {
+							setFault(node.Disk, isFaulty)
+						}
+						time.Sleep(diskFaultDuration)
+					}
+				})
+			})
+		})
+	}
+}
+
 func TestDiskFaultOfALeaderCausesNoError(t *testing.T) {
 	skipWithProcesses(t)
 	for name, fault := range map[string]struct {
@@ -67,12 +100,7 @@ func TestDiskFaultOfALeaderCausesNoError(t *testing.T) {
 			damageFiles(t, node, "/data/store/checkpoints")
 		}},
 		"full": {false, func(t *testing.T, node *testcluster.Node) {
-			node.Disk.SetFault(func(operation memorydisk.Operation, _ string) error {
-				if operation == memorydisk.OperationWrite || operation == memorydisk.OperationCreate {
-					return syscall.ENOSPC
-				}
-				return nil
-			})
+			node.Disk.SetFault(refuseWrites)
 			time.Sleep(diskFaultDuration)
 			node.Disk.SetFault(nil)
 			require.True(t, node.IsRunning())

@@ -12,6 +12,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/bench"
+	"github.com/mulberry-render-works/rangefs/internal/rpc/memorynetwork"
 	"github.com/mulberry-render-works/rangefs/internal/server"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 )
@@ -40,12 +41,30 @@ func startProbe(t *testing.T, call func() error) (stop func() time.Duration) {
 	}
 }
 
+// beginFault starts a fault of one node, and returns the function that ends it.
+type beginFault func(w *world, name string) (end func(name string) error)
+
+func cutLinks(cut func(w *world, name string)) beginFault {
+	return func(w *world, name string) func(string) error {
+		cut(w, name)
+		return func(string) error { w.virtual.Network.HealAll(); return nil }
+	}
+}
+
+func cutServerLinks(cut func(network *memorynetwork.Network, name, peer string)) beginFault {
+	return cutLinks(func(w *world, name string) {
+		for _, peer := range w.virtual.Servers() {
+			cut(w.virtual.Network, name, peer.Name)
+		}
+	})
+}
+
 func TestFailoverStall(t *testing.T) {
 	const killLimit, silenceLimit = 500 * time.Millisecond, 1500 * time.Millisecond
 	for name, test := range map[string]struct {
 		limit     time.Duration
 		isVirtual bool
-		begin     func(w *world, name string) (end func(name string) error)
+		begin     beginFault
 	}{
 		"killed": {killLimit, false, func(w *world, name string) func(string) error {
 			w.applyToNodes(w.control.Kill, name)
@@ -55,16 +74,13 @@ func TestFailoverStall(t *testing.T) {
 			w.applyToNodes(w.control.Pause, name)
 			return w.control.Resume
 		}},
-		"cut off": {silenceLimit, true, func(w *world, name string) func(string) error {
-			w.virtual.Network.Isolate(name)
-			return func(string) error { w.virtual.Network.HealAll(); return nil }
-		}},
-		"cut off from the servers": {silenceLimit, true, func(w *world, name string) func(string) error {
-			for _, peer := range w.virtual.Servers() {
-				w.virtual.Network.Cut(name, peer.Name)
-			}
-			return func(string) error { w.virtual.Network.HealAll(); return nil }
-		}},
+		"cut off":                    {silenceLimit, true, cutLinks(func(w *world, name string) { w.virtual.Network.Isolate(name) })},
+		"cut off from the servers":   {silenceLimit, true, cutServerLinks((*memorynetwork.Network).Cut)},
+		"output to the servers cut":  {silenceLimit, true, cutServerLinks((*memorynetwork.Network).CutOneWay)},
+		"input from the servers cut": {silenceLimit, true, cutServerLinks(func(network *memorynetwork.Network, name, peer string) { network.CutOneWay(peer, name) })},
+		"cut off from one server": {silenceLimit, true, cutLinks(func(w *world, name string) {
+			w.virtual.Network.Cut(name, selectMajority(w.listPartitions("show")[0])[0])
+		})},
 		"power loss": {silenceLimit, true, func(w *world, name string) func(string) error {
 			w.virtual.GetNode(name).LosePower()
 			return w.control.Restart

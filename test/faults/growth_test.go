@@ -177,7 +177,7 @@ func TestSuccessorsServeWith49PercentOfServersDown(t *testing.T) {
 				}
 			}
 			var slowest time.Duration
-			directory, filled := uint64(client.RootInode), root
+			directory, filled := client.RootInode, root
 			for range successorCount {
 				createFiles(t, fileSystem, directory, threshold)
 				slowest = max(slowest, w.waitUntil("a directory is allocated in a successor", func() bool {

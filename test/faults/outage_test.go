@@ -135,3 +135,19 @@ func TestEveryManagerDownForFiveMinutes(t *testing.T) {
 		})
 	})
 }
+
+// The partition has expired a session, the client has no index of it, and the outage outlasts any session.
+func TestMutationInFlightHasAResultAfterALongOutage(t *testing.T) {
+	skipWithProcesses(t)
+	runWorld(t, setup{cluster: testcluster.Config{ServerCount: 3}}, func(t *testing.T, w *world) {
+		createFiles(t, w.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1}), client.RootInode, 1)
+		time.Sleep(2 * time.Minute)
+		fileSystem := w.openFileSystem("show", 10*time.Minute)
+		for _, server := range w.virtual.Servers() {
+			server.LosePower()
+			time.AfterFunc(3*time.Minute, server.Start)
+		}
+		_, err := fileSystem.Create(t.Context(), "frame", 0o644)
+		require.NoError(t, err)
+	})
+}
