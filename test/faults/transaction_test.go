@@ -98,8 +98,13 @@ func TestRenameAppliesOnceWhenInterruptedAtEachStep(t *testing.T) {
 			f.virtual.Network.ResetConnections(coordinator, participant)
 		},
 		"input of the coordinator cut": func(f *transactionFixture, _, coordinator, _ string) {
-			for _, name := range f.sourceServers {
-				f.virtual.Network.CutOneWay(name, coordinator)
+			// The followers receive the decision, but can neither acknowledge it nor elect a leader that resolves it.
+			for _, follower := range f.sourceServers {
+				for _, peer := range f.sourceServers {
+					if follower != coordinator {
+						f.virtual.Network.CutOneWay(follower, peer)
+					}
+				}
 			}
 			time.Sleep(2 * time.Second)
 			f.virtual.Network.HealAll()
