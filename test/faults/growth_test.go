@@ -40,7 +40,7 @@ func TestCapsWithDelayedHeartbeatsAndManagerKills(t *testing.T) {
 		mutex.Lock()
 		capped = make(chan struct{}) // Only a wait for a channel of the bubble advances its clock.
 		mutex.Unlock()
-		frames := bench.Settings{Duration: cycleCount * 14 * time.Second, PartitionThreshold: 50}
+		frames := bench.Settings{Duration: cycleCount * 18 * time.Second, PartitionThreshold: 50}
 		w.runUnderLoad(load{frames: frames, historyOptions: client.FileSystemOptions{PartitionThreshold: 10, RangeSize: 40}}, func() {
 			for cycle := range cycleCount {
 				leader := w.getManagerLeader()
