@@ -226,7 +226,7 @@ func TestDamagedDumpLeavesNothing(t *testing.T) {
 		testcluster.CreateSample(t, w.source, 4, 10)
 		data := w.writeDump()
 		flipped := bytes.Clone(data)
-		flipped[len(flipped)-20] ^= 1
+		flipped[len(flipped)-checksumSize-1] ^= 1 // The last byte of the last payload.
 		for cause, damaged := range map[string][]byte{
 			"truncated after 0 bytes": nil, "truncated after": data[:len(data)-1], "checksum": flipped,
 			"data follows": append(bytes.Clone(data), 0), "not a dump": []byte("some other kind of file"),
