@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
 	"github.com/mulberry-render-works/rangefs/internal/store"
 	pb "github.com/mulberry-render-works/rangefs/proto"
@@ -91,11 +93,13 @@ func (j snapshotJob) send() error {
 		return err
 	}
 	defer snapshot.Release()
+	restartCount := recipient.peer.restartCount.Load()
 	stream, err := h.dialStore(recipient.peer.storeID, recipient.peer.getAddress(), rpc.StreamSnapshot)
 	if err != nil {
 		return err
 	}
 	defer h.closeOnShutdown(stream)()
+	defer recipient.peer.closeOnFailure(stream, restartCount)()
 	chunks := newChunkStream(stream)
 	defer chunks.stopTimeout()
 	header := &pb.RaftSnapshotHeader{FromReplicaId: g.replicaID, ToReplicaId: recipient.id, Term: j.term,
@@ -117,6 +121,21 @@ func (j snapshotJob) send() error {
 		return err
 	}
 	return chunks.readReply(snapshotInstallTimeout)
+}
+
+// closeOnFailure closes stream if the peer goes down or restarts before stop is called. A sender that only
+// awaits a reply gets no reset from a machine that lost its power, and would wait for snapshotInstallTimeout.
+func (p *peer) closeOnFailure(stream *rpc.Stream, restartCount uint32) (stop func()) {
+	ctx, stop := context.WithCancel(p.host.ctx)
+	p.host.startGoroutine(func() {
+		for clock.Sleep(ctx, tickInterval) == nil {
+			if p.isDown() || p.restartCount.Load() != restartCount {
+				_ = stream.Close()
+				return
+			}
+		}
+	})
+	return stop
 }
 
 // updateRetention keeps the log after each snapshot until its recipient no longer needs it. Otherwise

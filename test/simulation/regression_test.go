@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -102,5 +103,30 @@ func TestFailedUnlinkDoesNotEndRetentionOfConcurrentOne(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		_, err = fileSystem.StatAt(t.Context(), file.Inode, "")
 		require.NoError(t, err)
+	})
+}
+
+func TestReplicaCatchesUpAfterPowerLossWhileItStoresSnapshot(t *testing.T) {
+	var config testcluster.Config
+	config.Server.StoreTuning.CheckpointLogBytes, config.Server.StoreTuning.MaxLiveLogBytes = 4<<10, 16<<10
+	runCluster(t, config, func(t *testing.T, cluster *testcluster.Cluster) {
+		fileSystem := createFileSystem(t, cluster, client.FileSystemOptions{OpenPartitions: 1})
+		follower := cluster.Servers()[0]
+		follower.Kill()
+		makeDirectories(t, fileSystem, 200)
+		isStoring := make(chan struct{}, 1)
+		follower.Disk.SetSyncLatency(10 * time.Millisecond)
+		follower.Disk.SetFault(func(operation memorydisk.Operation, path string) error {
+			if operation == memorydisk.OperationSync && strings.HasSuffix(path, ".checkpoint") && len(isStoring) == 0 {
+				isStoring <- struct{}{}
+			}
+			return nil
+		})
+		follower.Start()
+		<-isStoring
+		follower.LosePower()
+		follower.Start()
+		time.Sleep(5 * time.Second)
+		require.Empty(t, cluster.RequireConsistent().Warnings)
 	})
 }
