@@ -107,13 +107,11 @@ func TestFailedUnlinkDoesNotEndRetentionOfConcurrentOne(t *testing.T) {
 }
 
 func TestReplicaCatchesUpAfterPowerLossWhileItStoresSnapshot(t *testing.T) {
-	var config testcluster.Config
-	config.Server.StoreTuning.CheckpointLogBytes, config.Server.StoreTuning.MaxLiveLogBytes = 4<<10, 16<<10
-	runCluster(t, config, func(t *testing.T, cluster *testcluster.Cluster) {
-		fileSystem := createFileSystem(t, cluster, client.FileSystemOptions{OpenPartitions: 1})
+	runCluster(t, testcluster.Config{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		createFileSystem(t, cluster, client.FileSystemOptions{OpenPartitions: 1})
 		follower := cluster.Servers()[0]
 		follower.Kill()
-		makeDirectories(t, fileSystem, 200)
+		follower.Disk = memorydisk.New(1) // a new store joins as a learner, with a snapshot
 		isStoring := make(chan struct{}, 1)
 		follower.Disk.SetSyncLatency(10 * time.Millisecond)
 		follower.Disk.SetFault(func(operation memorydisk.Operation, path string) error {
@@ -127,6 +125,8 @@ func TestReplicaCatchesUpAfterPowerLossWhileItStoresSnapshot(t *testing.T) {
 		follower.LosePower()
 		follower.Start()
 		time.Sleep(5 * time.Second)
-		require.Empty(t, cluster.RequireConsistent().Warnings)
+		status, err := cluster.Admin.GetStatus(t.Context())
+		require.NoError(t, err)
+		require.Zero(t, status.UnderReplicatedPartitionCount+status.MovingPartitionCount)
 	})
 }
