@@ -172,7 +172,11 @@ func (f *fixture) createFiles(directory uint64, names []string) error {
 			Fields: client.FieldSize | client.FieldUID | client.FieldGID, Size: 20<<20 + uint64(index), UID: getOwner(os.Geteuid()), GID: getOwner(os.Getegid()),
 		}}}
 	}
-	for _, result := range f.fileSystem.CreateBatch(f.ctx, directory, requests) {
+	return getFirstError(f.fileSystem.CreateBatch(f.ctx, directory, requests))
+}
+
+func getFirstError(results []client.Result) error {
+	for _, result := range results {
 		if result.Err != nil {
 			return result.Err
 		}

@@ -16,23 +16,49 @@ import (
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
-// BenchmarkLargeDirectory fills one directory to ten times the partition threshold, a tenth at a time.
+// BenchmarkLargeDirectory fills one directory. With "overflow", the threshold is a tenth of the files, as the
+// default is for 10M, so the inodes of the last 60% are in other partitions. With "local", none is.
 func BenchmarkLargeDirectory(b *testing.B) {
-	const batchSize, stageCount = 1000, 10
-	f := startFixture(b, client.FileSystemOptions{PartitionThreshold: uint64(*fileCount / stageCount)})
-	directory, batchCount := f.createDirectory("/large"), *fileCount/stageCount/batchSize
-	for stage := range stageCount {
-		f.measureAction(fmt.Sprintf("CreateBatch, tenth %d", stage+1), batchCount*batchSize, func() {
-			f.runTasks(6, batchCount, func(index int) error {
-				return f.createFiles(directory, generateNames(stage*batchCount+index, batchSize))
-			})
+	b.Run("overflow", func(b *testing.B) { measureLargeDirectory(b, *fileCount/10) })
+	b.Run("local", func(b *testing.B) { measureLargeDirectory(b, *fileCount) })
+}
+
+func measureLargeDirectory(b *testing.B, threshold int) {
+	const batchSize, workerCount = 1000, 6
+	f := startFixture(b, client.FileSystemOptions{PartitionThreshold: uint64(threshold)})
+	directory, batchCount := f.createDirectory("/large"), *fileCount/batchSize
+	count := batchCount * batchSize
+	for _, percent := range [][2]int{{0, 40}, {40, 50}, {50, 100}} {
+		first, end := batchCount*percent[0]/100, batchCount*percent[1]/100
+		f.measureAction(fmt.Sprintf("CreateBatch, %d%% to %d%%", percent[0], percent[1]), (end-first)*batchSize, func() {
+			f.runTasks(workerCount, end-first, func(index int) error { return f.createFiles(directory, generateNames(first+index, batchSize)) })
 		})
 	}
-	count := stageCount * batchCount * batchSize
 	f.printMemory("RSS", count)
+	f.measureAction("StatBatch of the last 10%", batchCount/10*batchSize, func() {
+		f.runTasks(workerCount, batchCount/10, func(index int) error {
+			return getFirstError(f.fileSystem.StatBatch(f.ctx, directory, generateNames(batchCount-1-index, batchSize)))
+		})
+	})
 	f.measureCommand(count, count, "ls", fileSystemName+":/large")
 	f.measureTreeCommands(count, "/large")
+	f.printLargestFile()
+	f.measureRestart("server-1", count)
 	f.measureRemoval(count, "/large")
+}
+
+// printLargestFile prints the size of the largest file of a server, which is the checkpoint of its largest partition.
+func (f *fixture) printLargestFile() {
+	node, err := f.GetNode("server-1")
+	require.NoError(f.b, err)
+	var largest int64
+	require.NoError(f.b, filepath.Walk(node.DataDirectory, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil {
+			largest = max(largest, info.Size())
+		}
+		return nil // A checkpoint may be replaced during the walk.
+	}))
+	fmt.Printf("%-44s %9s %8d MiB\n", "largest checkpoint", "", largest>>20)
 }
 
 func (f *fixture) measureTreeCommands(count int, path string) {
