@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,10 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/transaction"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
+
+// maxInlineReplies is the number of proposals of one entry that the applying goroutine answers itself. Applying
+// is the serial part of a busy partition, so more are answered in parallel with the next entry.
+const maxInlineReplies = 64
 
 // replica connects the state of one partition to its Raft group. It implements multiraft.StateMachine and
 // transaction.Replica.
@@ -86,9 +91,20 @@ func (r *replica) Apply(batch *multiraft.Batch) {
 	if hasCapacityChanged && r.servingTerm.Load() != 0 {
 		r.server.agent.Notify()
 	}
-	r.server.completeProposals(batch.Proposals, outcomes)
 	buffers.outcomes = outcomes
-	r.server.appliers.put(buffers)
+	if len(batch.Proposals) <= maxInlineReplies || !r.server.completeInBackground(slices.Clone(batch.Proposals), buffers) {
+		r.server.completeEntry(batch.Proposals, buffers)
+	}
+}
+
+// completeEntry answers the proposals of an applied entry, and recycles its buffers.
+func (s *server) completeEntry(proposals []multiraft.Proposal, buffers *applier) {
+	s.completeProposals(proposals, buffers.outcomes)
+	s.appliers.put(buffers)
+}
+
+func (s *server) completeInBackground(proposals []multiraft.Proposal, buffers *applier) (isSpawned bool) {
+	return s.tasks.trySpawn(func(context.Context) { s.completeEntry(proposals, buffers) })
 }
 
 // publishState updates the mirrors of the state, and reports whether the partition's capacity has changed.
