@@ -122,6 +122,7 @@ func Read(reader io.Reader) (*Partition, error) {
 				return nil, fmt.Errorf("read result %d of client %x: %w", encoded.Sequence, stored.ClientId, err)
 			}
 			record.results = append(record.results, storedResult{encoded.Sequence, result})
+			record.highestSequence = max(record.highestSequence, encoded.Sequence)
 		}
 		putInMap(&p.sessions.byClient, stored.ClientId, record)
 	}

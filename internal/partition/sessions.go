@@ -28,13 +28,15 @@ type session struct {
 	// watermark is that of the table when the record was created. An earlier record of the same client may
 	// have held results up to that index.
 	watermark uint64
+	// highestSequence bounds the sequences of results, so that a new mutation need not load them from memory.
+	highestSequence uint64
 	// results is sorted by sequence.
 	results []storedResult
 }
 
 func (s *session) findResult(sequence uint64) (index int, found bool) {
-	if count := len(s.results); count == 0 || s.results[count-1].sequence < sequence {
-		return count, false
+	if sequence > s.highestSequence {
+		return len(s.results), false
 	}
 	return slices.BinarySearchFunc(s.results, sequence, func(stored storedResult, sequence uint64) int {
 		return cmp.Compare(stored.sequence, sequence)
@@ -59,9 +61,10 @@ func (p *Partition) CheckSession(request *pb.Session) (outcome Outcome, isAnswer
 			return Outcome{Result: record.results[index].result}, true
 		}
 		// The lowest unfinished sequence is always admitted, since only its end frees the others.
-		finishedCount, _ := record.findResult(request.LowestUnfinishedSequence)
-		if len(record.results)-finishedCount >= MaxStoredResults && request.Sequence > request.LowestUnfinishedSequence {
-			return Outcome{Disposition: SessionFull}, true
+		if len(record.results) >= MaxStoredResults && request.Sequence > request.LowestUnfinishedSequence {
+			if finishedCount, _ := record.findResult(request.LowestUnfinishedSequence); len(record.results)-finishedCount >= MaxStoredResults {
+				return Outcome{Disposition: SessionFull}, true
+			}
 		}
 		watermark = record.watermark
 	}
@@ -99,6 +102,7 @@ func (t *sessionTable) storeResult(request *pb.Session, index uint64, result *na
 	}
 	position, _ := record.findResult(request.Sequence)
 	record.results = slices.Insert(record.results, position, storedResult{request.Sequence, *result})
+	record.highestSequence = max(record.highestSequence, request.Sequence)
 }
 
 func (t *sessionTable) age() {
