@@ -20,7 +20,7 @@ import (
 
 const (
 	// concurrency bounds the batches and the single requests in flight.
-	concurrency = 128
+	concurrency = 256
 	// batchSize is the count of entries that are read and created together.
 	batchSize = 512
 	// maxPendingCreates bounds the creates in flight, so that one large directory does not fill the

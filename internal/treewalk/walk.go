@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// concurrency bounds the requests in flight.
-	concurrency = 64
+	// concurrency bounds the requests in flight. Most directories are small, so it is what fills log entries.
+	concurrency = 512
 	// pageSize is the count of entries per listing request during a traversal.
 	pageSize = 1024
 )
