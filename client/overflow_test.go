@@ -117,6 +117,39 @@ func TestBatchOfMkdirsCountsEveryLink(t *testing.T) {
 	})
 }
 
+// Each pair of moves would form a cycle, and each rmdir races with a create, while all wait for the same participants.
+func TestConcurrentMovesAndRemovalsExcludeEachOther(t *testing.T) {
+	runWithDefaults(t, func(t *testing.T, f *fixture) {
+		const count = 100
+		u := f.open(client.Config{DisablePathCache: true})
+		f.Network.SetDelay(500*time.Microsecond, time.Millisecond)
+		var calls sync.WaitGroup
+		var moves, removals [count][2]error
+		var numbers [count][3]uint64
+		for index := range count {
+			for position, prefix := range []string{"a", "b", "c"} {
+				numbers[index][position] = f.check(u.Mkdir(f.ctx, fmt.Sprint("/", prefix, index), 0o755)).Inode
+			}
+		}
+		for index := range count {
+			for position, prefix := range []string{"a", "b"} {
+				calls.Go(func() {
+					moves[index][position] = u.RenameAt(f.ctx, client.RootInode, fmt.Sprint(prefix, index), numbers[index][1-position], "moved", client.RenameOptions{})
+				})
+			}
+			calls.Go(func() { removals[index][0] = u.Rmdir(f.ctx, fmt.Sprint("/c", index)) })
+			calls.Go(func() { removals[index][1] = getError(u.MkdirAt(f.ctx, numbers[index][2], "child", 0o755)) })
+		}
+		calls.Wait()
+		for index := range count {
+			require.NotEqual(t, moves[index][0] == nil, moves[index][1] == nil, moves[index])
+			require.ErrorIs(t, errors.Join(moves[index][:]...), syscall.EINVAL)
+			require.NotEqual(t, removals[index][0] == nil, removals[index][1] == nil, removals[index])
+		}
+		f.RequireConsistent()
+	})
+}
+
 func TestBatchRetriesItsRequestsTogether(t *testing.T) {
 	runWithDefaults(t, func(t *testing.T, f *fixture) {
 		const delay, requestCount = 10 * time.Millisecond, 500
