@@ -62,7 +62,7 @@ func (s *server) newReplica(group *multiraft.Group, descriptor *pb.GroupDescript
 	}
 	r := &replica{server: s, group: group, fileSystem: s.getFileSystem(&identity), state: partition.New()}
 	r.leases = s.grantor.NewTable(identity.FileSystemId, descriptor.GroupId, group.HasLease)
-	r.driver = transaction.NewDriver(descriptor.GroupId, r, r.fileSystem, s.tasks.trySpawn, s.clock.WallTime)
+	r.driver = transaction.NewDriver(descriptor.GroupId, r, r.fileSystem, s.tasks.spawn, s.clock.WallTime)
 	return r
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -27,8 +26,6 @@ const (
 	batchTimeout = 700 * time.Millisecond
 )
 
-var errNotBatched = fmt.Errorf("%w: the mutation needs a transaction of its own", ErrRetry)
-
 // Admission is the result of Submit.
 type Admission uint8
 
@@ -49,11 +46,8 @@ type queueKey struct {
 
 type queuedMutation struct {
 	*transaction
-	size int
-	// A mutation from Submit has a proposal. One from Execute has a goroutine that waits for done: nil if it
-	// committed, errNotBatched if it must run by itself, or the failure.
 	proposal multiraft.Proposal
-	done     chan error
+	size     int
 }
 
 type batchQueue struct {
@@ -83,30 +77,11 @@ func (d *Driver) Submit(ctx context.Context, command *pb.PartitionCommand, propo
 	case len(txn.shares) == 0:
 		command.ExceedSizeLimit = txn.placement.ExceedSizeLimit
 		return Local
-	case len(txn.shares) == 1 && d.enqueue(queuedMutation{transaction: txn, size: command.Mutation.SizeVT(), proposal: proposal}):
+	case len(txn.shares) == 1 && d.enqueue(queuedMutation{txn, proposal, command.Mutation.SizeVT()}):
 		return Queued
 	default:
 		return Individual
 	}
-}
-
-// isBatchable reports whether a transaction that Execute has planned may join a batch. A link may not: its result
-// has the time of its plan, while a batch has one time for all its effects.
-func isBatchable(txn *transaction, mutation *pb.Mutation) bool {
-	// A participant may have to revoke leases to replace an entry, for which the rest of a batch must not wait.
-	replacesEntry := func(step *pb.Step) bool { return step.Kind == pb.StepKind_STEP_KIND_CHECK_DENTRY && step.Child != 0 }
-	return (mutation.Kind == pb.MutationKind_MUTATION_KIND_RMDIR || mutation.Kind == pb.MutationKind_MUTATION_KIND_RENAME) &&
-		len(txn.shares) == 1 && !slices.ContainsFunc(txn.shares[0].steps, replacesEntry)
-}
-
-// commitInBatch commits a transaction together with others. It changes the steps of txn, so after errNotBatched the
-// mutation must be planned again.
-func (d *Driver) commitInBatch(txn *transaction, mutation *pb.Mutation) error {
-	done := make(chan error, 1)
-	if !d.enqueue(queuedMutation{transaction: txn, size: mutation.SizeVT(), done: done}) {
-		return errNotBatched
-	}
-	return <-done
 }
 
 // enqueue reports whether the queues had room.
@@ -128,13 +103,8 @@ func (d *Driver) enqueue(mutation queuedMutation) bool {
 	table.queuedCount++
 	// A nonempty queue always has a runner that will return to it.
 	if queue.waiting = append(queue.waiting, mutation); len(queue.waiting)%maxBatchLength == 1 && queue.runningCount < maxRunningBatches {
-		if d.spawn(func(ctx context.Context) { d.runBatches(ctx, key) }) {
-			queue.runningCount++
-		} else if queue.runningCount == 0 {
-			delete(table.queues, key) // The server is stopping.
-			table.queuedCount--
-			return false
-		}
+		queue.runningCount++
+		d.spawn(func(ctx context.Context) { d.runBatches(ctx, key) })
 	}
 	return true
 }
@@ -178,7 +148,7 @@ func (d *Driver) executeBatch(ctx context.Context, key queueKey, batch []queuedM
 	d.completeBatch(conflicting, partition.Locked)
 	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
 	defer cancel()
-	switch outcome, err := d.commit(ctx, merged); {
+	switch outcome, err := d.commit(ctx, merged, nil); {
 	case outcome.IsCommitted:
 		d.completeBatch(members, partition.Done)
 		return nil
@@ -187,11 +157,7 @@ func (d *Driver) executeBatch(ctx context.Context, key queueKey, batch []queuedM
 		return err
 	default:
 		for _, member := range members {
-			if member.done != nil {
-				member.done <- err
-			} else {
-				member.proposal.Fail(err)
-			}
+			member.proposal.Fail(err)
 		}
 		return err
 	}
@@ -206,16 +172,11 @@ func getRetryDisposition(err error) partition.Disposition {
 }
 
 func (d *Driver) completeBatch(batch []queuedMutation, disposition partition.Disposition) {
-	proposals, outcomes := make([]multiraft.Proposal, 0, len(batch)), make([]partition.Outcome, 0, len(batch))
-	for _, mutation := range batch {
-		outcome, err := partition.Outcome{Disposition: disposition}, errNotBatched
+	proposals, outcomes := make([]multiraft.Proposal, len(batch)), make([]partition.Outcome, len(batch))
+	for index, mutation := range batch {
+		proposals[index], outcomes[index].Disposition = mutation.proposal, disposition
 		if disposition == partition.Done {
-			outcome.Result, err = mutation.planner.Result, nil
-		}
-		if mutation.done != nil {
-			mutation.done <- err
-		} else {
-			proposals, outcomes = append(proposals, mutation.proposal), append(outcomes, outcome)
+			outcomes[index].Result = mutation.planner.Result
 		}
 	}
 	d.replica.CompleteProposals(proposals, outcomes)
@@ -235,23 +196,12 @@ func mergeMutations(key queueKey, batch []queuedMutation) (merged *transaction, 
 			continue
 		}
 		members, merged.members = append(members, mutation), append(merged.members, mutation.transaction)
-		merged.addRevoked(mutation.revoked)
 		remote.steps = append(remote.steps, mutation.shares[0].steps...)
 		merged.localSteps = append(merged.localSteps, slices.DeleteFunc(mutation.localSteps, func(step *pb.Step) bool {
 			return absorbStep(directorySteps, step)
 		})...)
 	}
 	return merged, members, conflicting
-}
-
-// addRevoked ignores the keys of a second term, without which the decision is refused.
-func (t *transaction) addRevoked(revoked *pb.Revoked) {
-	if t.revoked == nil && revoked != nil {
-		t.revoked = &pb.Revoked{Term: revoked.Term}
-	}
-	if revoked != nil && revoked.Term == t.revoked.Term {
-		t.revoked.Keys = append(t.revoked.Keys, revoked.Keys...)
-	}
 }
 
 type directoryStepKey struct {

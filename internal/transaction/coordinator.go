@@ -37,9 +37,9 @@ var (
 func (d *Driver) Execute(ctx context.Context, command *pb.PartitionCommand) (partition.Outcome, error) {
 	guard := &leaseGuard{replica: d.replica}
 	defer guard.close()
-	for backoff, lockCount, isFirst := minConflictBackoff, 0, true; ; isFirst = false {
+	for backoff, lockCount := minConflictBackoff, 0; ; {
 		appliedIndex := d.replica.GetAppliedIndex()
-		outcome, err := d.attempt(ctx, command, guard, isFirst)
+		outcome, err := d.attempt(ctx, command, guard)
 		if err == nil {
 			switch outcome.Disposition {
 			case partition.NeedsRevocation:
@@ -58,7 +58,7 @@ func (d *Driver) Execute(ctx context.Context, command *pb.PartitionCommand) (par
 		switch {
 		case ctx.Err() != nil:
 			return outcome, err
-		case errors.Is(err, errRefused), errors.Is(err, errNotBatched):
+		case errors.Is(err, errRefused):
 			continue
 		case errors.Is(err, errLocked):
 			if lockCount++; lockCount <= maxImmediateRetries {
@@ -88,7 +88,6 @@ type transaction struct {
 	localSteps []*pb.Step
 	// leaseKeys is the leasable data that localSteps change.
 	leaseKeys []*pb.LeaseKey
-	revoked   *pb.Revoked
 	// shares are the steps of the other participants.
 	shares    []*share
 	placement Placement
@@ -132,7 +131,7 @@ func isPlannable(mutation *pb.Mutation) bool {
 	return namespace.ChangesEntries(mutation.Kind) && namespace.ValidateMutation(mutation) == 0
 }
 
-func (d *Driver) attempt(ctx context.Context, command *pb.PartitionCommand, guard *leaseGuard, mayBatch bool) (partition.Outcome, error) {
+func (d *Driver) attempt(ctx context.Context, command *pb.PartitionCommand, guard *leaseGuard) (partition.Outcome, error) {
 	if outcome, isAnswered := d.findAnswer(command); isAnswered {
 		return outcome, nil
 	}
@@ -150,11 +149,8 @@ func (d *Driver) attempt(ctx context.Context, command *pb.PartitionCommand, guar
 		command.Revoked, command.ExceedSizeLimit = guard.revoked, txn.placement.ExceedSizeLimit
 		return d.replica.Commit(command)
 	}
-	txn.members, txn.revoked = []*transaction{txn}, guard.revoked
-	if mayBatch && isBatchable(txn, command.Mutation) {
-		return partition.Outcome{Result: txn.planner.Result}, d.commitInBatch(txn, command.Mutation)
-	}
-	return d.commit(ctx, txn)
+	txn.members = []*transaction{txn}
+	return d.commit(ctx, txn, guard.revoked)
 }
 
 // plan runs the POSIX rules and divides the checks and effects among the partitions.
@@ -201,7 +197,7 @@ func (d *Driver) plan(view *recordingView, txn *transaction, command *pb.Partiti
 }
 
 // commit runs the two phases.
-func (d *Driver) commit(ctx context.Context, txn *transaction) (outcome partition.Outcome, err error) {
+func (d *Driver) commit(ctx context.Context, txn *transaction, revoked *pb.Revoked) (outcome partition.Outcome, err error) {
 	term := d.replica.GetServingTerm()
 	if term == 0 {
 		return outcome, errNotServing
@@ -214,7 +210,7 @@ func (d *Driver) commit(ctx context.Context, txn *transaction) (outcome partitio
 		for _, member := range txn.members[1:] {
 			decision.BatchedResults = append(decision.BatchedResults, &pb.BatchedResult{Session: member.session, Result: member.planner.Result.Encode()})
 		}
-		outcome, err = d.replica.Commit(&pb.PartitionCommand{Session: first.session, Revoked: txn.revoked, Decision: decision})
+		outcome, err = d.replica.Commit(&pb.PartitionCommand{Session: first.session, Revoked: revoked, Decision: decision})
 		if err != nil {
 			// The decision may still apply, so only a leader that has applied past it may abort.
 			d.endTransaction(key)

@@ -81,8 +81,8 @@ type Driver struct {
 	partitionID uint64
 	replica     Replica
 	peers       Peers
-	// spawn runs a task in the background, with a context that ends when the server stops. After that it returns false.
-	spawn   func(task func(context.Context)) bool
+	// spawn runs a task in the background, with a context that ends when the server stops.
+	spawn   func(task func(context.Context))
 	now     func() time.Time
 	batches batchTable
 
@@ -96,7 +96,7 @@ type Driver struct {
 }
 
 // NewDriver returns the driver of a replica.
-func NewDriver(partitionID uint64, replica Replica, peers Peers, spawn func(func(context.Context)) bool, now func() time.Time) *Driver {
+func NewDriver(partitionID uint64, replica Replica, peers Peers, spawn func(func(context.Context)), now func() time.Time) *Driver {
 	return &Driver{partitionID: partitionID, replica: replica, peers: peers, spawn: spawn, now: now}
 }
 
