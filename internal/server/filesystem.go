@@ -39,14 +39,6 @@ func (f *fileSystem) RefreshRoute(ctx context.Context) { f.routes.RefreshRoute(c
 
 // Call implements transaction.Peers.
 func (f *fileSystem) Call(ctx context.Context, partitionID uint64, request *pb.TransactionRequest) (*pb.Response, error) {
-	if target := f.server.getReplica(partitionID); target != nil && target.fileSystem == f && target.GetServingTerm() != 0 {
-		e := &exchange{server: f.server, replica: target}
-		e.request.Transaction = request
-		if err := e.serveTransaction(ctx); err != nil {
-			return nil, err
-		}
-		return &e.response, nil
-	}
 	entry := f.routes.GetRoute().GetPartition(partitionID)
 	if entry == nil {
 		f.RefreshRoute(ctx)
