@@ -94,7 +94,7 @@ func (t *fileTable) isDirty(number uint64) bool {
 }
 
 // hasNewerSize reports whether attributes that were requested at commitCount may miss a write of this
-// mount. The kernel would adopt their size, and the next append would overwrite data.
+// mount. The kernel would adopt their size, and discard the mapped pages beyond it.
 func (t *fileTable) hasNewerSize(number, commitCount uint64) bool {
 	return t.isDirty(number) || t.lastCommits[number%commitSlotCount].Load() > commitCount
 }

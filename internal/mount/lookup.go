@@ -2,84 +2,24 @@ package mount
 
 import (
 	"errors"
-	"sync"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/inode"
 )
-
-// retryDuration is how long after ESTALE the lookups of a thread count as the kernel's retry, and how long
-// such a lookup keeps its inode alive.
-const retryDuration = time.Second
-
-// lastLookup is the latest lookup of a thread, until a request uses it. Its number is zero for an absent name.
-type lastLookup struct {
-	threadID   uint32
-	parent     uint64
-	name       string
-	number     uint64
-	attributes client.Attributes
-	// isRetry is set if the lookup follows an ESTALE.
-	isRetry bool
-}
-
-// threadTable connects the requests of one system call. Threads that share a slot only lose that context.
-type threadTable struct {
-	slots [threadSlotCount]struct {
-		mutex       sync.Mutex
-		lookup      lastLookup
-		staleThread uint32
-		staleAt     time.Time
-	}
-}
-
-func (t *threadTable) recordLookup(lookup lastLookup) {
-	slot := &t.slots[lookup.threadID%threadSlotCount]
-	slot.mutex.Lock()
-	defer slot.mutex.Unlock()
-	slot.lookup = lookup
-}
-
-// takeLookup returns and clears the last lookup of a thread. It returns the zero value if there is none.
-func (t *threadTable) takeLookup(threadID uint32) (lookup lastLookup) {
-	slot := &t.slots[threadID%threadSlotCount]
-	slot.mutex.Lock()
-	defer slot.mutex.Unlock()
-	if slot.lookup.threadID == threadID {
-		lookup, slot.lookup = slot.lookup, lastLookup{}
-		if lookup.isRetry {
-			lookup.isRetry, slot.staleAt = time.Since(slot.staleAt) < retryDuration, time.Time{}
-		}
-	}
-	return lookup
-}
-
-func (t *threadTable) recordStale(threadID uint32) {
-	slot := &t.slots[threadID%threadSlotCount]
-	slot.mutex.Lock()
-	defer slot.mutex.Unlock()
-	slot.staleThread, slot.staleAt = threadID, time.Now()
-}
-
-func (t *threadTable) isRetrying(threadID uint32) bool {
-	slot := &t.slots[threadID%threadSlotCount]
-	slot.mutex.Lock()
-	defer slot.mutex.Unlock()
-	return slot.staleThread == threadID && !slot.staleAt.IsZero() && time.Since(slot.staleAt) < retryDuration
-}
 
 // Lookup implements fuse.RawFileSystem.
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	return f.serve(interrupt, header, func(c call) error {
-		lookup := lastLookup{threadID: c.threadID, parent: header.NodeId, name: name, isRetry: f.threads.isRetrying(c.threadID)}
+		lookup := lastLookup{parent: header.NodeId, name: name, isRetry: f.threads.isRetrying(c.threadID)}
 		err := repeatWhileDeleted(func() error { return f.resolveName(c, &lookup) })
+		if errors.Is(err, syscall.ESTALE) && lookup.attributes.LinkCount > 0 {
+			err = nil // Other clients keep replacing the inode, but the last result was current during the call.
+		}
 		if errors.Is(err, syscall.ENOENT) {
 			// The absent target of a rename needs no second lookup in removeName.
-			f.threads.recordLookup(lastLookup{threadID: c.threadID, parent: header.NodeId, name: name})
+			f.threads.recordLookup(c.threadID, lastLookup{parent: header.NodeId, name: name})
 		}
 		if err != nil {
 			return err
@@ -89,7 +29,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 				return err
 			}
 		}
-		f.threads.recordLookup(lookup)
+		f.threads.recordLookup(c.threadID, lookup)
 		f.fillEntry(out, lookup.number, &lookup.attributes)
 		return nil
 	})
@@ -114,10 +54,9 @@ func repeatWhileDeleted(attempt func() error) error {
 func (f *fileSystem) resolveName(c call, lookup *lastLookup) error {
 	commitCount := f.files.commitCount.Load()
 	entry, err := c.caller.LookupAt(c.ctx, lookup.parent, lookup.name)
-	if err != nil {
+	if lookup.number, lookup.attributes = entry.Inode, entry.Attributes; err != nil {
 		return err
 	}
-	lookup.number, lookup.attributes = entry.Inode, entry.Attributes
 	switch {
 	case !entry.HasAttributes:
 		// The kernel never reports these attributes of a cached directory, but O_NOATIME checks their owner.
@@ -133,9 +72,11 @@ func (f *fileSystem) resolveName(c call, lookup *lastLookup) error {
 	case !f.files.hasNewerSize(entry.Inode, commitCount):
 		return nil
 	}
-	if lookup.attributes, err = f.fetchAttributes(c.ctx, entry.Inode); errors.Is(err, syscall.ESTALE) {
+	attributes, err := f.fetchAttributes(c.ctx, entry.Inode)
+	if errors.Is(err, syscall.ESTALE) {
 		return errInodeDeleted
 	}
+	lookup.attributes = attributes
 	return err
 }
 

@@ -16,6 +16,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -35,6 +36,10 @@ const (
 	reclaimTimeout = 5 * time.Second
 	// maxBackgroundRequests bounds the concurrent read-ahead, write-back and release requests.
 	maxBackgroundRequests = 128
+	// idleReaderCount is about the number of goroutines that wait for a request, and minProcessorCount the
+	// least GOMAXPROCS. See newServer.
+	idleReaderCount   = 2
+	minProcessorCount = 6
 )
 
 // Config describes a mount.
@@ -112,7 +117,7 @@ func (m *Mount) start(ctx context.Context, config Config) (err error) {
 			return err
 		}
 	}
-	server, err := fuse.NewServer(f, m.mountPoint, &fuse.MountOptions{
+	server, err := newServer(f, m.mountPoint, &fuse.MountOptions{
 		FsName: config.FileSystemName, Name: "rangefs", Options: config.KernelOptions, DirectMount: true,
 		Logger:        slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 		MaxBackground: maxBackgroundRequests, EnableLocks: true,
@@ -139,6 +144,15 @@ func (m *Mount) start(ctx context.Context, config Config) (err error) {
 	// This only disables FUSE_POLL early. It fails if the root directory denies this process the search.
 	_ = server.WaitMount()
 	return nil
+}
+
+// newServer changes GOMAXPROCS, from which go-fuse derives its number of idle readers. Each blocks in
+// read(2) and holds a processor, so with the default none is left to poll for the servers' replies. See
+// journal/mount-request-loop.md.
+func newServer(f *fileSystem, mountPoint string, options *fuse.MountOptions) (*fuse.Server, error) {
+	processorCount := runtime.GOMAXPROCS(idleReaderCount)
+	defer runtime.GOMAXPROCS(max(processorCount, minProcessorCount))
+	return fuse.NewServer(f, mountPoint, options)
 }
 
 func (m *Mount) openFileSystem(ctx context.Context, config Config, timeout time.Duration) (*client.FileSystem, error) {

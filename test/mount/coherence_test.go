@@ -112,9 +112,8 @@ func TestRacingCreates(t *testing.T) {
 }
 
 // The inode of a name can be deleted between the kernel's lookup and its next request.
-func TestReplacedNameIsNeverStale(t *testing.T) {
-	f := startFixture(t)
-	a, b := f.mount(), f.mount()
+func TestOpenOfReplacedNameIsNeverStale(t *testing.T) {
+	a := startFixture(t).mount()
 	writeFile(t, a.Path("final"), "version")
 	var isDone atomic.Bool
 	var group errgroup.Group
@@ -125,12 +124,6 @@ func TestReplacedNameIsNeverStale(t *testing.T) {
 				if data, err = os.ReadFile(a.Path("final")); err == nil && string(data) != "version" {
 					err = fmt.Errorf("read %q", data)
 				}
-			}
-			return err
-		})
-		group.Go(func() (err error) {
-			for !isDone.Load() && err == nil {
-				_, err = os.Stat(b.Path("final"))
 			}
 			return err
 		})
@@ -148,6 +141,33 @@ func TestReplacedNameIsNeverStale(t *testing.T) {
 	err := writers.Wait()
 	isDone.Store(true)
 	require.NoError(t, errors.Join(err, group.Wait()))
+}
+
+func TestStatOfRemotelyReplacedNameIsNeverStale(t *testing.T) {
+	f := startFixture(t)
+	m, fileSystem := f.mount(), f.openFileSystem()
+	writeFile(t, m.Path("final"), "")
+	var isDone atomic.Bool
+	var readers, writers errgroup.Group
+	for index := range 16 {
+		readers.Go(func() (err error) {
+			for !isDone.Load() && err == nil {
+				_, err = os.Stat(m.Path("final"))
+			}
+			return err
+		})
+		writers.Go(func() (err error) {
+			for round := 0; round < 200 && err == nil; round++ {
+				temporary := fmt.Sprint("temporary", index)
+				_, err = fileSystem.Create(t.Context(), temporary, 0o644)
+				err = errors.Join(err, fileSystem.Rename(t.Context(), temporary, "final"))
+			}
+			return err
+		})
+	}
+	err := writers.Wait()
+	isDone.Store(true)
+	require.NoError(t, errors.Join(err, readers.Wait()))
 }
 
 func TestDepthAddsNoServerRequest(t *testing.T) {

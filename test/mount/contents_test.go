@@ -97,6 +97,16 @@ func TestContents(t *testing.T) {
 			require.Equal(t, line, string(data))
 		}
 	})
+	t.Run("a lookup does not truncate uncommitted pages", func(t *testing.T) {
+		file := openFile(t, a.Path("mapped"), os.O_CREATE|os.O_RDWR)
+		writeAt(t, file, "written", 0)
+		mapping, err := unix.Mmap(int(file.Fd()), 0, 7, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		require.NoError(t, err)
+		copy(mapping, "changed")
+		require.NoError(t, tryOpen(a.Path("mapped"), unix.O_PATH))
+		require.NoError(t, errors.Join(unix.Munmap(mapping), file.Close()))
+		requireText(t, "changed", b.Path("mapped"))
+	})
 	t.Run("fallocate", func(t *testing.T) {
 		file := openFile(t, a.Path("allocated"), os.O_CREATE|os.O_RDWR)
 		writeAt(t, file, "abcd", 0)
@@ -143,6 +153,17 @@ func TestContents(t *testing.T) {
 	})
 }
 
+func runLocked(file *os.File, action func() error) error {
+	err := unix.Flock(int(file.Fd()), unix.LOCK_EX)
+	for errors.Is(err, syscall.EINTR) {
+		err = unix.Flock(int(file.Fd()), unix.LOCK_EX)
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(action(), unix.Flock(int(file.Fd()), unix.LOCK_UN))
+}
+
 func TestLocksExcludeOtherMounts(t *testing.T) {
 	f := startFixture(t)
 	a, b := f.mount(), f.mount()
@@ -166,23 +187,27 @@ func TestLocksExcludeOtherMounts(t *testing.T) {
 		writeFile(t, a.Path("counter"), "\x00")
 		var group errgroup.Group
 		for _, m := range []*harness.Mount{a, a, b, b} {
-			counter, appender := openFile(t, m.Path("counter"), os.O_RDWR), openFile(t, m.Path("counter"), os.O_WRONLY|os.O_APPEND)
+			// The counter keeps its size, so only the lock can invalidate the kernel's page.
+			counter, log := openFile(t, m.Path("counter"), os.O_RDWR), openFile(t, m.Path("log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND)
 			group.Go(func() (err error) {
 				for round := 0; round < roundCount && err == nil; round++ {
-					for err = syscall.EINTR; errors.Is(err, syscall.EINTR); {
-						err = unix.Flock(int(counter.Fd()), unix.LOCK_EX)
-					}
-					var value [1]byte
-					_, readError := counter.ReadAt(value[:], 0)
-					_, writeError := counter.WriteAt([]byte{value[0] + 1}, 0)
-					_, appendError := appender.WriteString("+")
-					err = errors.Join(err, readError, writeError, appendError, unix.Flock(int(counter.Fd()), unix.LOCK_UN))
+					err = runLocked(counter, func() error {
+						var value [1]byte
+						_, readError := counter.ReadAt(value[:], 0)
+						_, writeError := counter.WriteAt([]byte{value[0] + 1}, 0)
+						return errors.Join(readError, writeError)
+					})
+					err = errors.Join(err, runLocked(log, func() error {
+						_, err := log.WriteString("+")
+						return err
+					}))
 				}
 				return err
 			})
 		}
 		require.NoError(t, group.Wait())
-		requireText(t, string(rune(4*roundCount))+strings.Repeat("+", 4*roundCount), a.Path("counter"))
+		requireText(t, string(rune(4*roundCount)), a.Path("counter"))
+		requireText(t, strings.Repeat("+", 4*roundCount), a.Path("log"))
 	})
 	t.Run("a crash releases them", func(t *testing.T) {
 		first, second := openFile(t, a.Path("crash"), os.O_CREATE|os.O_RDONLY), openFile(t, b.Path("crash"), os.O_RDONLY)

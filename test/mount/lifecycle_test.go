@@ -93,7 +93,8 @@ func TestCallsWaitForMajority(t *testing.T) {
 		return unix.Mkdir(m.Path("late"), 0o755)
 	})
 
-	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
+	// SIGINT would do too, but a background job inherits it as ignored.
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
 		command := exec.Command("cat", m.Path("frame"))
 		require.NoError(t, command.Start())
 		waitUntilBlocked(t, command.Process)
