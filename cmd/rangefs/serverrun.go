@@ -24,7 +24,7 @@ func newServerRunCommand(options *globalOptions) *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&config.Zone, "zone", "", "`NAME` of the rack or room; replicas are spread over zones")
 	flags.StringVar(&config.Host, "host", "", "`NAME` of the machine; replicas are spread over hosts (default: the host name)")
-	flags.BoolVar(&config.KeepDirectoriesWithParent, "keep-directories-with-parent", false, "allocate a new directory in its parent's partition unless that is busy")
+	flags.BoolVar(&config.SpreadDirectories, "spread-directories", false, "place every new directory by load alone, with no preference for its parent's partition")
 	flags.BoolVar(&config.NameFilters.IsDisabled, "disable-name-filters", false, "do not let clients cache the absent names of idle directories")
 	var memoryLimit byteSize
 	flags.Var(&memoryLimit, "memory-limit", "refuse growth near this resident size (default: the limit of the cgroup, or the machine's memory)")

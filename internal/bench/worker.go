@@ -28,7 +28,7 @@ const (
 	workerGCPercent    = 200
 	ballastBytesPerCPU = 32 << 20
 	// hugePageHeapSize is the part of a worker's heap that may use huge pages. Only what is used is resident.
-	hugePageHeapSize = 1 << 30
+	hugePageHeapSize = 512 << 20
 )
 
 type workerAssignment struct {

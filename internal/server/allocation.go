@@ -28,10 +28,12 @@ const (
 	directoryLoadHalfLife = time.Second
 	// maxFallbackCandidates bounds the newest partitions that are asked to exceed their size limit.
 	maxFallbackCandidates = 32
-	// With Config.KeepDirectoriesWithParent, a directory leaves its parent's partition when the parent has
-	// maxKeptSiblings subdirectories, or the partition has maxKeptLoadRatio times the load of another.
-	maxKeptSiblings  = 8
+	// A directory leaves its parent's partition when the parent has maxKeptSiblings subdirectories, or the load
+	// of the partition exceeds maxKeptLoadRatio times that of another by keptLoadMargin. See
+	// journal/directory-placement.md.
+	maxKeptSiblings  = 2
 	maxKeptLoadRatio = 1.25
+	keptLoadMargin   = 8 * directoryLoad
 )
 
 var errNoInodeNumbers = fmt.Errorf("%w: no reachable partition has an unused inode number", transaction.ErrRetry)
@@ -174,9 +176,9 @@ func (f *fileSystem) chooseOpenPartition(request transaction.PlacementRequest, n
 	if other.Load < chosen.Load {
 		chosen, other = other, chosen
 	}
-	if f.server.config.KeepDirectoriesWithParent && request.SiblingCount < maxKeptSiblings {
+	if !f.server.config.SpreadDirectories && request.SiblingCount < maxKeptSiblings {
 		if index := slices.IndexFunc(open, func(entry agent.OpenPartition) bool { return entry.ID == request.PartitionID }); index >= 0 {
-			if own := findUsable(uint64(index)); own.ID == request.PartitionID && own.Load <= maxKeptLoadRatio*other.Load+maxKeptSiblings*directoryLoad {
+			if own := findUsable(uint64(index)); own.ID == request.PartitionID && own.Load <= maxKeptLoadRatio*other.Load+keptLoadMargin {
 				chosen = own
 			}
 		}

@@ -41,10 +41,11 @@ type Config struct {
 	node.Config
 	// Zone and Host are the failure domains of the server.
 	Zone, Host string
-	// KeepDirectoriesWithParent allocates a new directory in the partition of its parent while that is open
-	// and not busier than average. See journal/directory-placement.md.
-	KeepDirectoriesWithParent bool
-	NameFilters               NameFilterPolicy
+	// SpreadDirectories places every new directory by load alone, which evens out the servers slightly better.
+	// It is off because a path then crosses twice as many partitions, and fails with any of them. Turn it on if
+	// a few sibling directories take most of the load. See journal/directory-placement.md.
+	SpreadDirectories bool
+	NameFilters       NameFilterPolicy
 	// MemoryLimit is the size, in bytes, below which the server keeps its memory by refusing growth. Zero for none.
 	MemoryLimit uint64
 	// GetMemoryUsage measures what counts toward MemoryLimit. The default is the resident set of the process.

@@ -30,6 +30,9 @@ type Config struct {
 	// Manager and Server are templates; names, addresses and directories are filled in.
 	Manager manager.Config
 	Server  server.Config
+	// KeepDirectoriesWithParent selects the servers' default placement. Without it every directory is spread, so
+	// that even a small tree exercises transactions.
+	KeepDirectoriesWithParent bool
 	// Logger defaults to standard error if RANGEFS_TEST_LOG is set, and otherwise discards.
 	Logger *slog.Logger
 	// WrapNetwork, if set, decorates the network of each run of a node and of each client.

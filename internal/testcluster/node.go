@@ -42,6 +42,7 @@ func (n *Node) Start() {
 		config.Managers, config.Insecure = n.cluster.ManagerAddresses, true
 	}
 	template.Server.Host = n.Name
+	template.Server.SpreadDirectories = !template.KeepDirectoriesWithParent
 	template.Server.GetMemoryUsage = func() (uint64, error) { return n.MemoryUsage.Load(), nil }
 	ctx, cancel := context.WithCancelCause(context.Background())
 	exited := make(chan struct{})

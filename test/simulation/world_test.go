@@ -121,7 +121,7 @@ func startWorld(t *testing.T, seed uint64, log io.Writer) *world {
 	config.Manager.StoreTuning, config.Server.StoreTuning = w.scenario.Store, w.scenario.Store
 	config.Manager.RepairDelay, config.Manager.ObserveRoute = w.scenario.RepairDelay, w.routes.observeRoute
 	config.Manager.DisableLeaderLeases, config.Server.DisableLeaderLeases = w.scenario.DisableLeaderLeases, w.scenario.DisableLeaderLeases
-	config.Server.KeepDirectoriesWithParent = w.scenario.KeepDirectoriesTogether
+	config.KeepDirectoriesWithParent = w.scenario.KeepDirectoriesTogether
 	config.Server.NameFilters = w.scenario.NameFilters
 	w.cluster = testcluster.Start(t, config)
 	w.cluster.Network.SetDelay(w.scenario.NetworkDelay/4, w.scenario.NetworkDelay)
