@@ -79,8 +79,9 @@ func startLocalCluster(ctx context.Context, r *runner) (_ *injector, err error) 
 	flags := []string{"--wal-segment-size=1MiB", "--wal-max-size=8MiB", "--checkpoint-log-size=16KiB"}
 	local, err := localcluster.Start(ctx, localcluster.Config{
 		Executable: r.executable, Directory: filepath.Join(r.outputDirectory, "cluster"), TLS: r.hasTLS,
-		ServerCount: r.serverCount, ManagerCount: r.managerCount, ServerFlags: flags, ManagerFlags: flags,
-		OnExit: func(_ localcluster.Node, err error) { r.addViolation(err) },
+		ServerCount: r.serverCount, ManagerCount: r.managerCount, ManagerFlags: flags,
+		ServerFlags: append([]string{"--spread-directories"}, flags...), // Small trees then need transactions too.
+		OnExit:      func(_ localcluster.Node, err error) { r.addViolation(err) },
 	})
 	if err != nil {
 		return nil, err

@@ -77,6 +77,9 @@ func (w *world) startProcesses() {
 	if size := w.cluster.Server.StoreTuning.CheckpointLogBytes; size != 0 {
 		config.ServerFlags = append(config.ServerFlags, fmt.Sprint("--checkpoint-log-size=", size))
 	}
+	if !w.cluster.KeepDirectoriesWithParent {
+		config.ServerFlags = append(config.ServerFlags, "--spread-directories")
+	}
 	w.processes = harness.StartCluster(w.t, config)
 	w.control, w.clientConfig = w.processes.Cluster, client.Config{Managers: w.processes.Managers()}
 	w.access = cut.Connect(rpc.TransportConfig{}, w.processes.Managers(), clock.System{})
