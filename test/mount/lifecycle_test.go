@@ -146,7 +146,7 @@ func TestMountErrors(t *testing.T) {
 	f := startFixture(t)
 	directory := harness.CreateMountPoint(t)
 	f.RequireFailure(1, "ENOENT", "mount", "absent", directory)
-	f.RequireFailure(1, `"absent"`, "mount", "absent", directory, "--background")
+	f.RequireFailure(1, `"absent"`, "mount", "absent", directory, "--background", "--log-file", os.DevNull)
 	f.RequireFailure(1, "mount point", "mount", fileSystemName, directory+"/absent")
 	f.RequireFailure(1, "ENOTDIR", "mount", fileSystemName, harness.GetBinary(t))
 	f.RequireFailure(2, `unknown mount option "sync"`, "mount", fileSystemName, directory, "-o", "sync")
@@ -155,7 +155,7 @@ func TestMountErrors(t *testing.T) {
 		require.NoError(t, f.Kill(node.Name))
 	}
 	f.RequireFailure(75, "unavailable", "mount", fileSystemName, directory, "--timeout", "300ms")
-	f.RequireFailure(75, "unavailable", "mount", fileSystemName, directory, "--timeout", "300ms", "--background")
+	f.RequireFailure(75, "unavailable", "mount", fileSystemName, directory, "--timeout", "300ms", "--background", "--log-file", os.DevNull)
 	require.False(t, harness.IsMounted(t, directory))
 }
 

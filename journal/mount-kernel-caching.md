@@ -1,0 +1,88 @@
+# The mount: no kernel cache, and who checks permissions
+
+## Problem
+
+What one mount has acknowledged, another must see on its next call, and a warm `stat` at depth 8 must cost no more server
+requests than one at depth 1. pjdfstest must pass in full. The kernel's `fs/fuse/dir.c` and `readdir.c`, and go-fuse 2.12.1,
+were read for each rule below. Figures come from the runs in [mount-request-loop.md](mount-request-loop.md).
+
+## Timeouts are zero
+
+The smallest other timeout is one jiffy, which is longer than a commit. A planted attribute timeout of 4 ms fails
+`TestOtherMountSeesEachChangeAtOnce`.
+
+Letting the kernel cache directory entries under the client's leases would remove three of the five FUSE requests of an
+mdtest `stat`. It was not built. A revocation would have to expire the entry in the kernel before it is acknowledged, and
+that notification takes the parent's lock, which this mount's own `rename` holds while it waits for the revocation. The
+kernel would also skip the search permission of a cached entry.
+
+Symbolic links are cached, since a target never changes and no inode number is reused.
+
+## `default_permissions` is off
+
+With it the kernel sends GETATTR for each directory on a path. Nothing tells that request from the GETATTR of a `stat`,
+and times and link counts are not leased, so each is a server request.
+
+| 16 processes, quiet machine, one run | Creates/s | Stats/s | Removals/s |
+|---|---|---|---|
+| Servers check | 4,910 | 13,346 | 5,689 |
+| `default_permissions` | 2,391 | 5,668 | 2,987 |
+
+Without it, the kernel reports no attribute of a LOOKUP reply to a program (short of `AT_STATX_DONT_SYNC`), so the lookup
+of a cached directory returns the last attributes seen. Zeros would not do: `O_NOATIME` compares their owner.
+
+The price is that the kernel opens FIFOs and connects to sockets with no check and no request. pjdfstest expects `EACCES`
+for FIFOs. The lookup therefore reads `/proc/TID/syscall`, only for a FIFO or socket on which the caller lacks a right.
+That is correct for ordinary programs and is no security boundary, so `default_permissions` stays as an option, and `dev`
+implies it.
+
+## A `stat` of a file is two server requests
+
+LOOKUP and GETATTR each ask the server. Answering GETATTR from the same thread's last lookup gave 17,200 stats/s against
+13,346, and `ls -l` of 2,000 entries in 563 ms against 845 (one quiet run). It is wrong: after `open(O_PATH)` and a `chmod`
+elsewhere, `fstat` sends the same GETATTR, and the two-mount test does exactly that. Proving from `/proc/TID/syscall` that
+both requests belong to one system call would take two more reads of `/proc` per `stat`; that was not measured.
+
+## READDIRPLUS is off
+
+With zero timeouts the kernel looks up each name again. In the same run, `ls -f` of 2,000 entries took 18 ms with it and
+7 without, and `ls -l` 921 ms against 845. `ls -l` also asks each file for a security label and an ACL; the mount answers
+`EOPNOTSUPP` itself, as it does for the `security.capability` that the kernel reads before writes.
+
+## An inode can vanish between LOOKUP and the next request
+
+Write-and-rename makes this common. The kernel repeats the path once after `ESTALE`, and gives the second one to the
+program. So the lookups of a thread that has just received `ESTALE` treat the inode as open for a second, which stops this
+mount from deleting it. If another client deletes it, GETATTR returns that lookup's attributes, which were current during
+the system call. Removing either half fails its test.
+
+The first table of threads had one entry per slot. The stat test failed once on a loaded machine, in a run with an
+unrelated planted bug, and the error was not kept. Two causes were possible: colliding thread ids, and a lookup that ran
+out of repetitions. Both are closed: slots hold four threads, and the last result of such a lookup is used.
+
+## Supplementary groups
+
+FUSE sends only the user and the primary group. Trying without groups and repeating after `EACCES` is wrong for a mode such
+as 0604. The groups come from `/proc/TID/status`: never for root, on each call for a thread that could change them
+(`CAP_SETGID`), and otherwise once a second.
+
+## Interrupts
+
+The kernel asks for an interrupt on every signal, and Go programs signal themselves all the time. A request that has
+reached the mount also blocks SIGKILL until it is answered. So a call is abandoned only when it is older than 100 ms and
+`/proc` shows a termination signal. Honoring every interrupt fails `TestCallsWaitForMajority`.
+
+## Results
+
+pjdfstest (commit 85a8aea) passed all 8,798 cases on its first run, with a partition threshold of 8 inodes and ranges of 32,
+over 49 partitions. It found no fault, so there is no regression test from it. These gave the same results as a local disk,
+written on one mount and read on another:
+
+- `tar x` and `diff -r` of Go's source tree (12,802 entries), and a part of it again while the root partition's leader was killed
+- `git clone`, `git gc` and `git fsck`
+- `rsync -aHX` of a tree with hard links, special files and extended attributes
+- `go build` of rangefs with its cache on the mount: an identical binary
+- `ffmpeg` writing 200 frames while the other mount compared each
+
+Eleven bugs were planted in the mount. Three passed the first tests: no fallback after a second `ESTALE`, no page
+invalidation on a lock, and a lookup that ignores uncommitted writes. Each now has a test that fails.
