@@ -84,5 +84,6 @@ written on one mount and read on another:
 - `go build` of rangefs with its cache on the mount: an identical binary
 - `ffmpeg` writing 200 frames while the other mount compared each
 
-Eleven bugs were planted in the mount. Three passed the first tests: no fallback after a second `ESTALE`, no page
-invalidation on a lock, and a lookup that ignores uncommitted writes. Each now has a test that fails.
+Eleven bugs were planted in the mount. Two passed the first tests: no fallback after a second `ESTALE`, and no page
+invalidation on a lock. A third, a lookup that ignores uncommitted writes, ended the test process without a named failure.
+Each of the three now has a test that fails.
