@@ -129,6 +129,9 @@ func (t *Tables) updateInode(step *pb.Step, now int64) {
 		}
 	}
 	t.putInode(step.Inode, &attributes)
+	if step.Kind == pb.StepKind_STEP_KIND_TOUCH_DIRECTORY {
+		t.touchedNumber, t.touchedAttributes = step.Inode, attributes
+	}
 }
 
 // advanceChangeTime sets the change time to now. It keeps the time strictly increasing across the commands

@@ -36,6 +36,10 @@ const (
 type Tables struct {
 	trees     [tableCount]*btree.Tree
 	sizeBytes uint64
+	// touchedNumber, unless it is zero, is the directory whose entries changed last, and touchedAttributes is a copy
+	// of its inode. A run of mutations in one directory would otherwise look it up twice each.
+	touchedNumber     uint64
+	touchedAttributes inode.Attributes
 }
 
 // NewTables returns empty tables.
@@ -87,6 +91,9 @@ func (t *Tables) GetEncodedInode(number uint64) []byte {
 
 // GetInode returns the attributes of an inode and whether it exists.
 func (t *Tables) GetInode(number uint64) (attributes inode.Attributes, found bool) {
+	if number == t.touchedNumber && number != 0 {
+		return t.touchedAttributes, true
+	}
 	encoded := t.GetEncodedInode(number)
 	if encoded == nil {
 		return attributes, false
@@ -122,9 +129,16 @@ func (t *Tables) putInode(number uint64, attributes *inode.Attributes) {
 }
 
 func (t *Tables) putEncodedInode(number uint64, encoded []byte) {
+	t.invalidateTouched(number)
 	key := encodeNumber(number)
 	if !t.trees[tableInodes].Put(key[:], encoded) {
 		t.sizeBytes += nominalInodeSize
+	}
+}
+
+func (t *Tables) invalidateTouched(number uint64) {
+	if number == t.touchedNumber {
+		t.touchedNumber = 0
 	}
 }
 

@@ -76,11 +76,15 @@ func (f *fixture) readProcessField(pid, number int) int64 {
 	return value
 }
 
+func (f *fixture) getCPUTime(pid int) time.Duration {
+	const userTimeField, systemTimeField = 14, 15
+	return time.Duration(f.readProcessField(pid, userTimeField)+f.readProcessField(pid, systemTimeField)) * clockTick
+}
+
 // getCPUTimes returns the CPU time of all nodes, and that of this process and its finished commands.
 func (f *fixture) getCPUTimes() (serverTime, clientTime time.Duration) {
-	const userTimeField, systemTimeField = 14, 15
 	for _, node := range f.Nodes() {
-		serverTime += time.Duration(f.readProcessField(node.PID, userTimeField)+f.readProcessField(node.PID, systemTimeField)) * clockTick
+		serverTime += f.getCPUTime(node.PID)
 	}
 	for _, who := range []int{syscall.RUSAGE_SELF, syscall.RUSAGE_CHILDREN} {
 		var usage syscall.Rusage

@@ -143,7 +143,10 @@ func (f *fixture) measureRestart(name string, count int) {
 		response, err := http.Get("http://" + node.HTTPAddress + "/readyz")
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 	})
-	fmt.Printf("%-44s %9d %8.2f\n", "restart of "+name, count, time.Since(start).Seconds())
+	elapsed := time.Since(start)
+	node, err = f.GetNode(name)
+	require.NoError(f.b, err)
+	fmt.Printf("%-44s %9d %8.2f, %.2f s of CPU\n", "restart of "+name, count, elapsed.Seconds(), f.getCPUTime(node.PID).Seconds())
 	f.RequireReady()
 }
 
