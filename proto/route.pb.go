@@ -384,9 +384,11 @@ type PartitionAssignment struct {
 	// In the first assignment that a group applies: it serves only after its range was loaded from a dump.
 	AwaitsLoad bool `protobuf:"varint,9,opt,name=awaits_load,json=awaitsLoad,proto3" json:"awaits_load,omitempty"`
 	// That of the whole file system. Zero for none.
-	InodeQuota    uint64 `protobuf:"varint,10,opt,name=inode_quota,json=inodeQuota,proto3" json:"inode_quota,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	InodeQuota uint64 `protobuf:"varint,10,opt,name=inode_quota,json=inodeQuota,proto3" json:"inode_quota,omitempty"`
+	// The multiple of threshold_inodes at which the partition is full. Zero means 4, as for threshold_bytes.
+	OverflowFactor uint64 `protobuf:"varint,11,opt,name=overflow_factor,json=overflowFactor,proto3" json:"overflow_factor,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PartitionAssignment) Reset() {
@@ -485,6 +487,13 @@ func (x *PartitionAssignment) GetAwaitsLoad() bool {
 func (x *PartitionAssignment) GetInodeQuota() uint64 {
 	if x != nil {
 		return x.InodeQuota
+	}
+	return 0
+}
+
+func (x *PartitionAssignment) GetOverflowFactor() uint64 {
+	if x != nil {
+		return x.OverflowFactor
 	}
 	return 0
 }
@@ -614,7 +623,7 @@ const file_route_proto_rawDesc = "" +
 	"next_start\x18\x05 \x01(\x04R\tnextStart\"c\n" +
 	"\x11PartitionIdentity\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12(\n" +
-	"\x10file_system_name\x18\x02 \x01(\tR\x0efileSystemName\"\xe7\x02\n" +
+	"\x10file_system_name\x18\x02 \x01(\tR\x0efileSystemName\"\x90\x03\n" +
 	"\x13PartitionAssignment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12)\n" +
@@ -628,7 +637,8 @@ const file_route_proto_rawDesc = "" +
 	"awaitsLoad\x12\x1f\n" +
 	"\vinode_quota\x18\n" +
 	" \x01(\x04R\n" +
-	"inodeQuota\"\x96\x02\n" +
+	"inodeQuota\x12'\n" +
+	"\x0foverflow_factor\x18\v \x01(\x04R\x0eoverflowFactor\"\x96\x02\n" +
 	"\x0fPartitionReport\x12-\n" +
 	"\x12assignment_version\x18\x01 \x01(\x04R\x11assignmentVersion\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.rangefs.PartitionStateR\x05state\x12\x1f\n" +

@@ -127,6 +127,7 @@ func (m *PartitionAssignment) CloneVT() *PartitionAssignment {
 	r.AllocationFloor = m.AllocationFloor
 	r.AwaitsLoad = m.AwaitsLoad
 	r.InodeQuota = m.InodeQuota
+	r.OverflowFactor = m.OverflowFactor
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -338,6 +339,9 @@ func (this *PartitionAssignment) EqualVT(that *PartitionAssignment) bool {
 		return false
 	}
 	if this.InodeQuota != that.InodeQuota {
+		return false
+	}
+	if this.OverflowFactor != that.OverflowFactor {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -650,6 +654,11 @@ func (m *PartitionAssignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OverflowFactor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverflowFactor))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.InodeQuota != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InodeQuota))
 		i--
@@ -909,6 +918,9 @@ func (m *PartitionAssignment) SizeVT() (n int) {
 	}
 	if m.InodeQuota != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InodeQuota))
+	}
+	if m.OverflowFactor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OverflowFactor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1771,6 +1783,25 @@ func (m *PartitionAssignment) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InodeQuota |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverflowFactor", wireType)
+			}
+			m.OverflowFactor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverflowFactor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

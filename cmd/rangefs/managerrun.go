@@ -24,10 +24,15 @@ address of each. To add one later, start it with an empty data directory and the
 	}
 	flags := command.Flags()
 	flags.DurationVar(&config.RepairDelay, "repair-delay", manager.DefaultRepairDelay, "how long a server must be down before its replicas are rebuilt")
+	flags.Uint64Var(&config.OverflowFactor, "overflow-factor", manager.DefaultOverflowFactor,
+		"multiple of the partition threshold at which the inodes of new files go to other partitions")
 	flags.BoolVar(&config.DisableBalancing, "disable-balancing", false, "do not move replicas or leaders only to even out the servers")
 	flags.StringSliceVar(&config.RebuildFrom, "rebuild-from", nil,
 		"after the permanent loss of the managers: addresses of servers from which one new manager rebuilds the cluster's state")
 	return completeDaemonCommand(options, command, func(ctx context.Context, environment node.Environment, nodeConfig node.Config) error {
+		if config.OverflowFactor == 0 {
+			return newUsageError("--overflow-factor is 0: expected 1 or more")
+		}
 		if config.RepairDelay <= 0 {
 			return newUsageError("--repair-delay is %s: expected a positive duration", config.RepairDelay)
 		}

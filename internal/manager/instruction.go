@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
@@ -126,7 +127,7 @@ func (c *controller) getInstruction(p *partition, s *server) *pb.Instruction {
 		return nil
 	}
 	if p.report.AssignmentVersion < record.AssignmentVersion {
-		return &pb.Instruction{Kind: pb.InstructionKind_INSTRUCTION_KIND_ASSIGN, PartitionId: record.Id, Assignment: c.state.GetAssignment(record)}
+		return &pb.Instruction{Kind: pb.InstructionKind_INSTRUCTION_KIND_ASSIGN, PartitionId: record.Id, Assignment: c.getAssignment(record)}
 	}
 	// Each step is based on a committed configuration, so that the state has seen every member.
 	if p.group.ConfigurationVersion != record.Group.ConfigurationVersion {
@@ -186,4 +187,13 @@ func (c *controller) chooseNextLeader(p *partition) (best *pb.GroupMember) {
 		}
 	}
 	return best
+}
+
+// DefaultOverflowFactor is the default of Config.OverflowFactor.
+const DefaultOverflowFactor = 16
+
+func (c *controller) getAssignment(record *pb.PartitionRecord) *pb.PartitionAssignment {
+	assignment := c.state.GetAssignment(record)
+	assignment.OverflowFactor = cmp.Or(c.config.OverflowFactor, DefaultOverflowFactor)
+	return assignment
 }

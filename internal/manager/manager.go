@@ -40,6 +40,10 @@ type Config struct {
 	// RepairDelay is how long a server must be silent before its replicas are rebuilt elsewhere.
 	// Zero selects DefaultRepairDelay.
 	RepairDelay time.Duration
+	// OverflowFactor is the multiple of the inode threshold at which the inodes of a partition's new files go to
+	// other partitions. Zero selects DefaultOverflowFactor. A lower one makes the largest partitions about a third
+	// smaller, and doubles the cost of their files. See journal/overflow-threshold.md.
+	OverflowFactor uint64
 	// DisableBalancing stops the moves of replicas and leaders that only even out the servers. It
 	// gains a fixed layout, for a test or while a fault is investigated. It is off because a new or
 	// restarted server then stays underused. See journal/placement-and-repair.md.

@@ -51,7 +51,7 @@ func (m *manager) recoverPartition(ctx context.Context, peer *rpc.Peer, request 
 	}
 	var assignment *pb.PartitionAssignment
 	if err := m.withRecoveredPartition(peer, request, func(c *controller, p *partition) error {
-		assignment = c.state.GetAssignment(p.record)
+		assignment = c.getAssignment(p.record)
 		return nil
 	}); err != nil {
 		return nil, err

@@ -6,12 +6,15 @@
 package partition
 
 import (
+	"cmp"
+
 	"github.com/mulberry-render-works/rangefs/internal/inode"
 	"github.com/mulberry-render-works/rangefs/internal/namespace"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
-// fullFactor is the multiple of the threshold at which the inodes of new files overflow to other partitions.
+// fullFactor is the multiple of the byte threshold at which the inodes of new files overflow to other partitions.
+// It applies to the inode threshold too, unless the assignment has an overflow_factor.
 const fullFactor = 4
 
 // Partition is the state of one replica.
@@ -79,7 +82,7 @@ func (p *Partition) GetState() pb.PartitionState {
 	switch {
 	case p.assignment == nil || p.isLoading:
 		return pb.PartitionState_PARTITION_STATE_CREATING
-	case !p.HasNumbers() || p.reachesThreshold(p.tables.InodeCount()/fullFactor, p.tables.SizeBytes()/fullFactor):
+	case !p.HasNumbers() || p.reachesThreshold(p.tables.InodeCount()/cmp.Or(p.assignment.OverflowFactor, fullFactor), p.tables.SizeBytes()/fullFactor):
 		return pb.PartitionState_PARTITION_STATE_FULL
 	case p.isSealed:
 		return pb.PartitionState_PARTITION_STATE_SEALED

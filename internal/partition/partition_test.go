@@ -128,6 +128,21 @@ func TestNoNumberIsIssuedAtOrPastTheLimit(t *testing.T) {
 	require.Equal(t, NeedsTransaction, f.apply(f.newCreate("c")).Disposition)
 }
 
+func TestOverflowFactorAppliesOnlyToInodes(t *testing.T) {
+	countLocalCreates := func(assignment *pb.PartitionAssignment) (count int) {
+		f := newFixture(t, 100, 0)
+		assignment.Version, assignment.Start = 2, inode.Root
+		f.apply(&pb.PartitionCommand{Assignment: assignment})
+		for f.apply(f.newCreate(string(rune('A'+count)))).Disposition == Done {
+			count++
+		}
+		return count
+	}
+	require.Equal(t, 2*16-1, countLocalCreates(&pb.PartitionAssignment{ThresholdInodes: 2, OverflowFactor: 16}))
+	require.Equal(t, countLocalCreates(&pb.PartitionAssignment{ThresholdBytes: 100}),
+		countLocalCreates(&pb.PartitionAssignment{ThresholdBytes: 100, OverflowFactor: 16}))
+}
+
 func TestStateFollowsTheThreshold(t *testing.T) {
 	f := newFixture(t, 100, 4)
 	names := "abcdefghijklmno"

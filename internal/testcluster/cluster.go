@@ -63,6 +63,9 @@ func Start(t testing.TB, config Config) *Cluster {
 	if config.ServerCount == 0 {
 		config.ServerCount = 3
 	}
+	if config.Manager.OverflowFactor == 0 {
+		config.Manager.OverflowFactor = 4 // Small tests must reach the overflow path too.
+	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 		if os.Getenv("RANGEFS_TEST_LOG") != "" {

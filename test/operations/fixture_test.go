@@ -45,8 +45,8 @@ type fixture struct {
 	fileSystem *client.FileSystem
 }
 
-func startFixture(b *testing.B, options client.FileSystemOptions) *fixture {
-	f := &fixture{Cluster: harness.StartCluster(b, localcluster.Config{HTTP: true}), b: b, ctx: b.Context()}
+func startFixture(b *testing.B, options client.FileSystemOptions, managerFlags ...string) *fixture {
+	f := &fixture{Cluster: harness.StartCluster(b, localcluster.Config{HTTP: true, ManagerFlags: managerFlags}), b: b, ctx: b.Context()}
 	var err error
 	f.client = f.Dial(client.Config{})
 	f.fileSystem, err = f.client.CreateFileSystem(f.ctx, fileSystemName, options)

@@ -16,16 +16,16 @@ import (
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
-// BenchmarkLargeDirectory fills one directory. With "overflow", the threshold is a tenth of the files, as the
-// default is for 10M, so the inodes of the last 60% are in other partitions. With "local", none is.
+// BenchmarkLargeDirectory fills one directory to ten times the partition threshold, as 10M files do by default.
+// With "overflow", the inodes of the last 60% are in other partitions.
 func BenchmarkLargeDirectory(b *testing.B) {
-	b.Run("overflow", func(b *testing.B) { measureLargeDirectory(b, *fileCount/10) })
-	b.Run("local", func(b *testing.B) { measureLargeDirectory(b, *fileCount) })
+	b.Run("default", func(b *testing.B) { measureLargeDirectory(b) })
+	b.Run("overflow", func(b *testing.B) { measureLargeDirectory(b, "--overflow-factor=4") })
 }
 
-func measureLargeDirectory(b *testing.B, threshold int) {
+func measureLargeDirectory(b *testing.B, managerFlags ...string) {
 	const batchSize, workerCount = 1000, 6
-	f := startFixture(b, client.FileSystemOptions{PartitionThreshold: uint64(threshold)})
+	f := startFixture(b, client.FileSystemOptions{PartitionThreshold: uint64(*fileCount / 10)}, managerFlags...)
 	directory, batchCount := f.createDirectory("/large"), *fileCount/batchSize
 	count := batchCount * batchSize
 	for _, percent := range [][2]int{{0, 40}, {40, 50}, {50, 100}} {
