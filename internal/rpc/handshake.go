@@ -63,7 +63,7 @@ func (t *Transport) runDialerHandshake(c *connection, kind StreamKind, timeout t
 		return err
 	}
 	if t.tls != nil {
-		if err := c.startTLS(tls.Client, t.tls.getState(t.logger).client); err != nil {
+		if err := c.startTLS(tls.Client, t.tls.getState(t.logger).client, nil); err != nil {
 			return err
 		}
 	}
@@ -99,7 +99,10 @@ func (t *Transport) runListenerHandshake(c *connection, admit func(StreamKind, *
 		return err
 	}
 	if t.tls != nil {
-		if err := c.startTLS(tls.Server, t.tls.getState(t.logger).server); err != nil {
+		if err := c.startTLS(tls.Server, t.tls.getState(t.logger).server, &handshakeSlot{admission: &t.admission}); err != nil {
+			if errors.Is(err, errHandshakeShed) {
+				return err
+			}
 			if errors.Is(err, ErrTLSMismatch) { // The dialer is not authenticated, so it learns nothing else.
 				_, _ = c.socket.conn.Write(encodeHello(hello{status: statusTLSMismatch}))
 			}
@@ -164,8 +167,12 @@ func (c *connection) getBlockingConn() net.Conn {
 	return c.socket.conn
 }
 
-func (c *connection) startTLS(wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) error {
-	c.session = &tlsSession{records: recordConn{Conn: c.socket.conn}}
+func (c *connection) startTLS(wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, slot *handshakeSlot) error {
+	c.session = &tlsSession{records: recordConn{Conn: c.socket.conn, slot: slot}}
+	defer func() {
+		slot.release()
+		c.session.records.slot = nil
+	}()
 	c.session.conn = wrap(&c.session.records, config)
 	return classifyTLSError(c.session.conn.Handshake())
 }

@@ -17,6 +17,8 @@ type tlsSession struct {
 // switched to buffers, after the handshake.
 type recordConn struct {
 	net.Conn
+	// slot is set during the TLS handshake of an accepted connection.
+	slot *handshakeSlot
 
 	isInputBuffered bool
 	input           []byte
@@ -36,7 +38,7 @@ func (noInputError) Temporary() bool { return true }
 
 func (c *recordConn) Read(destination []byte) (int, error) {
 	if !c.isInputBuffered {
-		return c.Conn.Read(destination)
+		return c.readAdmitted(destination)
 	}
 	if len(c.input) == 0 {
 		return 0, noInputError{}
@@ -48,7 +50,7 @@ func (c *recordConn) Read(destination []byte) (int, error) {
 
 func (c *recordConn) Write(records []byte) (int, error) {
 	if !c.isOutputBuffered {
-		return c.Conn.Write(records)
+		return c.writeAdmitted(records)
 	}
 	c.outputMutex.Lock()
 	defer c.outputMutex.Unlock()

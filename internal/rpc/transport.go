@@ -41,6 +41,7 @@ type Transport struct {
 	failureTimeout time.Duration
 	maxConnections int
 	batching       BatchingConfig
+	admission      handshakeAdmission
 	local          atomic.Pointer[Peer]
 	// loop is the event loop of the newest Server, which reads dialed streams too.
 	loop atomic.Pointer[eventLoop]
@@ -53,6 +54,7 @@ func NewTransport(config TransportConfig) *Transport {
 		tls:            config.TLS,
 		logger:         config.Logger,
 		batching:       config.Batching,
+		admission:      newHandshakeAdmission(),
 		failureTimeout: cmp.Or(config.FailureTimeout, defaultFailureTimeout),
 		maxConnections: cmp.Or(config.MaxConnections, defaultMaxConnections),
 	}
