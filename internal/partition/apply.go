@@ -37,6 +37,9 @@ const (
 	SessionFull
 	// Malformed means that a chunk of a dump is invalid. Its earlier records have been stored.
 	Malformed
+	// NotServing means that the replica no longer leads. As a follower it may have applied entries that the new
+	// leader has committed but not applied, so a result from its state could precede an older one from the leader.
+	NotServing
 )
 
 // Entry identifies the log entry of a command.

@@ -130,12 +130,7 @@ func (e *exchange) fail(err error) {
 	case errors.Is(err, multiraft.ErrLeadershipLost):
 		e.refuse(pb.Status_STATUS_UNKNOWN_OUTCOME, err.Error())
 	case errors.Is(err, multiraft.ErrNotLeader), errors.Is(err, multiraft.ErrClosed):
-		status := e.replica.group.Status()
-		e.resetResponse()
-		e.response.Status, e.response.LeaderTerm = pb.Status_STATUS_NOT_LEADER, status.Term
-		if !status.IsLeader && status.Leader != nil {
-			e.response.LeaderAddress = e.replica.getAddress(status.Leader)
-		}
+		e.setDisposition(partition.NotServing)
 		e.reply()
 	case errors.Is(err, multiraft.ErrOverloaded):
 		e.refuse(pb.Status_STATUS_OVERLOADED, err.Error())
@@ -164,6 +159,12 @@ func (e *exchange) setDisposition(disposition partition.Disposition) {
 	switch disposition {
 	case partition.NoRange:
 		message = "the partition has no range yet"
+	case partition.NotServing:
+		status, message = pb.Status_STATUS_NOT_LEADER, ""
+		group := e.replica.group.Status()
+		if e.response.LeaderTerm = group.Term; !group.IsLeader && group.Leader != nil {
+			e.response.LeaderAddress = e.replica.getAddress(group.Leader)
+		}
 	case partition.Redirect:
 		status, message = pb.Status_STATUS_REDIRECT, ""
 	case partition.Outdated, partition.NeedsRevocation:

@@ -73,6 +73,10 @@ func (e *exchange) executeRead(holder *lease.Holder, confirmation lease.Confirma
 	var notices []lease.Notice
 	r := e.replica
 	r.mutex.RLock()
+	if r.servingTerm.Load() == 0 { // The term ends before an entry of a later leader applies.
+		r.mutex.RUnlock()
+		return partition.NotServing
+	}
 	e.view = r.state.NewView()
 	disposition := e.view.Read(&e.credentials, &e.read, &e.response)
 	if disposition == partition.Done && len(e.response.Grants) > 0 {

@@ -122,6 +122,10 @@ func (d *Driver) findAnswer(command *pb.PartitionCommand) (outcome partition.Out
 			isAnswered = true
 			return
 		}
+		if d.replica.GetServingTerm() == 0 {
+			outcome.Disposition, isAnswered = partition.NotServing, true
+			return
+		}
 		outcome, isAnswered = state.CheckSession(command.Session)
 	})
 	return outcome, isAnswered

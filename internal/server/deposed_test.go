@@ -1,0 +1,132 @@
+package server_test
+
+import (
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/inode"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// rootPartition sends requests to chosen replicas of the root partition, without a client's retries.
+type rootPartition struct {
+	t            *testing.T
+	cluster      *testcluster.Cluster
+	pool         *rpc.Pool
+	fileSystemID uint64
+	info         *pb.PartitionInfo
+}
+
+func startRootPartition(t *testing.T) *rootPartition {
+	cluster, _ := startWithDirectories(t, testcluster.Config{}, client.FileSystemOptions{}, 0)
+	time.Sleep(5 * time.Second)
+	list, err := cluster.Admin.ListPartitions(t.Context(), "show")
+	require.NoError(t, err)
+	return &rootPartition{t, cluster, cluster.NewPool("requester", rpc.RoleServer), list.FileSystemId, list.Partitions[0]}
+}
+
+// startRequest sends a request, and returns the function that waits for its response.
+func (p *rootPartition) startRequest(address string, request *pb.Request) (waitForResponse func() *pb.Response) {
+	method, response := pb.Method_METHOD_TRANSACTION, &pb.Response{}
+	if request.Read != nil {
+		method = pb.Method_METHOD_READ
+	} else if request.Mutation != nil {
+		method = pb.Method_METHOD_MUTATE
+	}
+	request.FileSystemId, request.PartitionId = p.fileSystemID, p.info.Id
+	call := p.pool.Start(address, rpc.Method(method), request, response)
+	return func() *pb.Response {
+		require.NoError(p.t, call.Wait(p.t.Context(), 0))
+		return response
+	}
+}
+
+func newRootRead(kind pb.ReadKind, path string) *pb.Request {
+	return &pb.Request{Read: &pb.Read{Kind: kind, Inode: inode.Root, Path: []byte(path)}}
+}
+
+func newRootCreate(name string) *pb.Request {
+	return &pb.Request{
+		Session:  &pb.Session{ClientId: 7, Sequence: 1},
+		Mutation: &pb.Mutation{Kind: pb.MutationKind_MUTATION_KIND_CREATE, Inode: inode.Root, Name: []byte(name), Mode: syscall.S_IFREG},
+	}
+}
+
+// lockName commits an intent on a name in the root. Its coordinator does not exist, so only the returned request ends it.
+func (p *rootPartition) lockName(name string) (abort *pb.Request) {
+	id := &pb.TransactionID{Coordinator: 1 << 40, Term: 1, Counter: 1}
+	steps := []*pb.Step{{Kind: pb.StepKind_STEP_KIND_SET_DENTRY, Inode: inode.Root, Name: []byte(name)}}
+	response := p.startRequest(p.info.LeaderAddress, &pb.Request{Transaction: &pb.TransactionRequest{Prepare: &pb.Prepare{Id: id, Steps: steps}}})()
+	require.Equal(p.t, pb.Status_STATUS_OK, response.Status)
+	return &pb.Request{Transaction: &pb.TransactionRequest{Resolve: &pb.Resolve{Id: id}}}
+}
+
+// deposeLeader sends request to the leader repeatedly until another replica serves, so that some copies are
+// still waiting there. It returns that successor with a stalled disk: it commits entries but cannot apply them.
+func (p *rootPartition) deposeLeader(request *pb.Request) (successor string, pending []func() *pb.Response) {
+	leaderDisk := p.cluster.GetNode(p.info.LeaderAddress).Disk
+	leaderDisk.SetStalled(true) // A leader that cannot write steps down.
+	write := newRootCreate("other")
+	write.Session.ClientId++
+	p.startRequest(p.info.LeaderAddress, write)
+	testcluster.WaitUntil(p.t, time.Minute, "another replica serves", func() bool {
+		pending = append(pending, p.startRequest(p.info.LeaderAddress, request))
+		for _, server := range p.cluster.Servers() {
+			if server.Address != p.info.LeaderAddress && p.startRequest(server.Address, newRootRead(pb.ReadKind_READ_KIND_GET_INDEX, ""))().Status == pb.Status_STATUS_OK {
+				successor = server.Address
+			}
+		}
+		return successor != ""
+	})
+	leaderDisk.SetStalled(false)
+	time.Sleep(150 * time.Millisecond) // The successor obtains its leader lease.
+	p.cluster.GetNode(successor).Disk.SetStalled(true)
+	return successor, pending
+}
+
+func TestDeposedLeaderDoesNotListWhatItsSuccessorHasNotApplied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := startRootPartition(t)
+		abort := p.lockName("locked")
+		successor, listings := p.deposeLeader(newRootRead(pb.ReadKind_READ_KIND_LIST_NAMES, ""))
+		p.startRequest(successor, newRootCreate("created"))
+		p.startRequest(successor, abort)
+		time.Sleep(250 * time.Millisecond)
+		lookup := p.startRequest(successor, newRootRead(pb.ReadKind_READ_KIND_LOOKUP, "created"))()
+		require.EqualValues(t, syscall.ENOENT, lookup.Errno)
+		for _, waitForResponse := range listings {
+			require.NotContains(t, string(waitForResponse().Value), "created", "a later lookup found the name absent")
+		}
+	})
+}
+
+func TestDeposedLeaderDoesNotAcknowledgeWhatItsSuccessorHasNotApplied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := startRootPartition(t)
+		abort, mkdir := p.lockName("created"), newRootCreate("created")
+		mkdir.Mutation.Mode = syscall.S_IFDIR
+		successor, attempts := p.deposeLeader(mkdir)
+		deposedDisk := p.cluster.GetNode(p.info.LeaderAddress).Disk
+		deposedDisk.SetStalled(true) // Both entries commit together.
+		p.startRequest(successor, abort)
+		time.Sleep(time.Millisecond)
+		p.startRequest(successor, newRootCreate("created")) // The same session, and it needs no other partition.
+		time.Sleep(time.Millisecond)
+		deposedDisk.SetStalled(false)
+		time.Sleep(250 * time.Millisecond)
+		read := p.startRequest(successor, newRootRead(pb.ReadKind_READ_KIND_GET_INDEX, ""))()
+		require.Equal(t, pb.Status_STATUS_OK, read.Status)
+		for _, waitForResponse := range attempts {
+			if response := waitForResponse(); response.Status == pb.Status_STATUS_OK {
+				require.LessOrEqual(t, response.AppliedIndex, read.AppliedIndex, "a read after the acknowledgement saw an earlier state")
+			}
+		}
+	})
+}
