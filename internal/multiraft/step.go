@@ -119,6 +119,10 @@ func (g *Group) send(b *burst, m *raftpb.Message) {
 	case raftpb.MsgApp:
 		recipient.isQuiescent, recipient.quiesceWaitTicks = false, 0
 		if len(m.Entries) == 0 && !g.isRepairing {
+			// The next append or heartbeat carries the commit index, and the follower applies in that round.
+			if l := g.leadership; l != nil && l.change == nil && g.transfer == nil {
+				return
+			}
 			e.flags, isUrgent = flagCommitOnly, false
 		}
 	case raftpb.MsgHeartbeat:
