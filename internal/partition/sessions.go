@@ -32,6 +32,8 @@ type session struct {
 	highestSequence uint64
 	// results is sorted by sequence.
 	results []storedResult
+	// onlyResult backs results for a client with one mutation at a time, which saves a cache miss and an object.
+	onlyResult [1]storedResult
 }
 
 func (s *session) findResult(sequence uint64) (index int, found bool) {
@@ -95,10 +97,8 @@ func (t *sessionTable) storeResult(request *pb.Session, index uint64, result *na
 	record := t.touch(request.ClientId, index)
 	record.lowestUnfinished = max(record.lowestUnfinished, min(request.LowestUnfinishedSequence, request.Sequence))
 	finishedCount, _ := record.findResult(record.lowestUnfinished)
-	if finishedCount == len(record.results) && cap(record.results) <= 4 {
-		record.results = record.results[:0]
-	} else if record.results = record.results[finishedCount:]; len(record.results) == 0 {
-		record.results = nil
+	if record.results = record.results[finishedCount:]; len(record.results) == 0 {
+		record.results = record.onlyResult[:0]
 	}
 	position, _ := record.findResult(request.Sequence)
 	record.results = slices.Insert(record.results, position, storedResult{request.Sequence, *result})

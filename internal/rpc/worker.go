@@ -54,6 +54,7 @@ type worker struct {
 }
 
 func (w *worker) run() {
+	growStack(0)
 	buffer := acquireReadBuffer()
 	defer buffer.release()
 	w.serveQueue(buffer)
@@ -66,6 +67,15 @@ func (w *worker) run() {
 		w.serveQueue(buffer)
 	}
 	w.releaseSlot()
+}
+
+// growStack gives a new goroutine the stack that a Raft round needs. Growing an empty stack once is much cheaper
+// than doubling a deep one several times.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [12 << 10]byte
+	return frame[index]
 }
 
 // releaseSlot stops counting the worker against the limit of the loop.
