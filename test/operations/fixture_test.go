@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -132,8 +133,10 @@ func (c *lineCounter) Write(output []byte) (int, error) {
 
 // measureCommand times a command that handles count entries and must print at least minLineCount lines.
 func (f *fixture) measureCommand(count, minLineCount int, arguments ...string) {
-	command, lines := f.NewCommand(arguments...), &lineCounter{}
-	command.Stdout = lines
+	// A command from NewCommand would be killed after harness.Timeout, which a large removal may exceed.
+	template, lines := f.NewCommand(arguments...), &lineCounter{}
+	command := exec.CommandContext(f.ctx, template.Path, arguments...)
+	command.Env, command.SysProcAttr, command.Stdout = template.Env, template.SysProcAttr, lines
 	f.measureAction("rangefs "+strings.Join(arguments, " "), count, func() {
 		result := f.RunCommand(command)
 		require.Zero(f.b, result.ExitCode, result.Stderr)
