@@ -53,6 +53,9 @@ reject. An inode created with an unknown outcome has no number until a read repo
 Each has a regression test. The first attempts at two of those tests passed without the fix: the first bug needs three
 different partitions, and the follower of the third caught up from the log instead of a snapshot.
 
+One failure was a fault of the checker. A truncate by name gave up, and then applied to a file that was created later under
+that name. That is a valid late application, since the server looks the name up; the model had ended the walk too early.
+
 Two failures were faults of the simulation. It drained a new server that had not registered yet. It also required one run of
 `fsck` to compare every replica, and one such run lacked a replica's snapshot, probably because the balancer was moving it.
 It now repeats `fsck` for up to a minute until one run compares all; that is the check that found the snapshot bug.

@@ -55,6 +55,8 @@ func TestCheck(t *testing.T) {
 	unknown, unavailable := history.Output{Outcome: history.OutcomeUnknown}, history.Output{Outcome: history.OutcomeUnavailable}
 	file := history.Entry{Name: "f", Inode: 11, Type: syscall.S_IFREG}
 	createFile := newOperation(1, 2, create, "f", succeed(11))
+	createWithMode, withoutPermissions := newOperation(1, 2, create, "f", succeed(11)), succeed(11)
+	createWithMode.Input.Number, withoutPermissions.Attributes = 0o644, history.Attributes{Mode: syscall.S_IFREG, LinkCount: 1}
 	chains := operations{
 		newOperation(1, 2, mkdir, "a", succeed(11)), newOperation(3, 4, mkdir, "b", succeed(12)),
 		newOperation(5, 6, mkdir, "a/a", succeed(13)), newOperation(7, 8, mkdir, "b/b", succeed(14)),
@@ -73,6 +75,10 @@ func TestCheck(t *testing.T) {
 		{"unknown create changes its number", operations{
 			newOperation(1, 2, create, "f", unknown), newOperation(3, 4, lookup, "f", succeed(12)), newOperation(5, 6, lookup, "f", succeed(11)),
 		}, history.PropertyLinearizable},
+		{"unknown chmod looks up its name late", operations{
+			newOperation(0, 0, history.KindChmod, "f", unknown), createWithMode, newOperation(3, 4, history.KindStat, "f", withoutPermissions),
+		}, ""},
+		{"mode changes without a chmod", operations{createWithMode, newOperation(3, 4, history.KindStat, "f", withoutPermissions)}, history.PropertyLinearizable},
 		{"unavailable create applies", operations{
 			newOperation(1, 2, create, "f", unavailable), newOperation(3, 4, lookup, "f", succeed(11)),
 		}, history.PropertyLinearizable},

@@ -39,6 +39,13 @@ func (c cursor) isWalking() bool {
 	return c.phase < phaseFailed && c.position < len(c.call.walks[c.phase].components)
 }
 
+// isWalkingOnClient is false for the last component of an attribute change, which the server may look up when
+// it applies the change, even after the client has given up.
+func (c cursor) isWalkingOnClient() bool {
+	isAttributeChange := slices.Contains([]Kind{KindChmod, KindChown, KindTruncate, KindSetLayout}, c.call.Input.Kind)
+	return c.isWalking() && (!isAttributeChange || c.position < len(c.call.walks[0].components)-1)
+}
+
 // advance looks up the next component of a walk.
 func (c cursor) advance(t tree) (next cursor, errno syscall.Errno) {
 	w := &c.call.walks[c.phase]
@@ -125,7 +132,7 @@ func (m *model) applyStep(current *state, next step) []*state {
 	if next.kind == stepAction {
 		return m.applyAction(current, next)
 	}
-	result := current.cloneWithout(func(candidate cursor) bool { return candidate.call == c && candidate.isWalking() })
+	result := current.cloneWithout(func(candidate cursor) bool { return candidate.call == c && candidate.isWalkingOnClient() })
 	if next.kind == stepBegin {
 		result.addCursor(cursor{call: c, phase: phaseActing})
 		for phase := range c.walks {
