@@ -19,9 +19,9 @@ to some frames.
 | Option | Verdict |
 |---|---|
 | Keep records longer | Memory is clients x partitions, and the first contact still has index 0 once any record has expired. |
-| Read the index before a first mutation | Costs the round trip always, also where the watermark is still 0, and is one more rule for when an index is fresh. |
+| Read the index before a first mutation | Costs the round trip always, also where the watermark is still 0, and is one more rule for when an index is fresh. Chosen in the end, see below. |
 | Put the child partition's index in the lookup reply | The parent's partition does not know it. |
-| Reason from the age of the request | Chosen. |
+| Reason from the age of the request | Built first, then replaced. |
 
 A record outlives its last result by two aging intervals, 60 s. If the refusal arrives within 30 s of the first attempt,
 an attempt that had applied would still have its record, and the partition would have answered with the stored result.
@@ -32,6 +32,10 @@ previous command has finished, so slow commits cannot bunch up. After 30 s the o
 The refusal used to pass through the log. The leader now gives it before proposing. It needs no read barrier, since every
 later state repeats it. A first mutation costs one extra round trip instead of one extra commit; the gain by itself was not
 measured.
+
+The fault runner met the same error on separate machines, and the two fixes were written at the same time. The read of the
+index replaced the rule of 30 s, for the reasons in [fault-runner.md](fault-runner.md#an-unknown-outcome-after-a-short-fault).
+The refusal without a commit and the aging interval stay.
 
 ## A batch that waited for itself
 

@@ -34,7 +34,7 @@ func getFaultKinds() []faultKind {
 		{"pause-several", interrupt((*injector).chooseSeveralNodes, (*cluster).Pause, (*cluster).Resume)},
 		{"rollback", (*injector).rollBackDisk},
 		{"kill-manager-leader", interrupt((*injector).chooseManagerLeader, (*cluster).Kill, (*cluster).Restart)},
-		{"terminate", interrupt((*injector).chooseOneNode, (*cluster).Terminate, (*cluster).Restart)},
+		{"terminate", interrupt((*injector).chooseStartedNode, (*cluster).Terminate, (*cluster).Restart)},
 		{"kill-all", interrupt((*injector).listNodes, (*cluster).Kill, (*cluster).Restart)},
 	}
 }
@@ -124,6 +124,12 @@ func (i *injector) listNodes() (names []string) {
 }
 
 func (i *injector) chooseOneNode() []string { return i.listNodes()[:1] }
+
+// chooseStartedNode waits for the nodes to start, since SIGTERM kills a process whose main function has not begun.
+func (i *injector) chooseStartedNode() []string {
+	i.addViolation(i.retry("start of the nodes", i.local.WaitReady))
+	return i.chooseOneNode()
+}
 
 // chooseSeveralNodes may return a majority of any group.
 func (i *injector) chooseSeveralNodes() []string {
