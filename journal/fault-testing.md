@@ -96,3 +96,18 @@ with the first.
 The term of a decision matters only if one replica loses and regains leadership within one transaction, which 100 seeds did
 not produce; its directed test covers it. Five bugs were caught only by the simulation. Three of those fail fewer than one seed
 in ten, so the 20 seeds of `go test` can miss them: run a few hundred after a change to reads, leases or retries.
+
+## The long run
+
+`test/simulation/run.sh 1 10000 12 DIRECTORY`, after the fixes above, took 13 min 45 s and 8,528 CPU-seconds. 9,999 seeds
+passed. The other was the checker's fault described above; its saved history passes the corrected checker.
+
+| Over the 9,999 seeds | Count |
+|---|---|
+| Acknowledged operations | 34,132,832 |
+| Successful mutations | 8,830,824 |
+| Unavailable, and unknown outcomes | 99,192 and 195,770 |
+| Caps, and route versions | 209,569 and 453,807 |
+| Faults, and dropped, duplicated or delayed frames | 114,404 and 1,991,196 |
+
+Before the last three fixes, 60 seeds passed with the race detector and 500 with three threads per process.
