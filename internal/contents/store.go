@@ -2,6 +2,7 @@
 // on storage that every mount shares.
 //
 //	DATA_DIRECTORY/STORE_ID/reclaim.lock
+//	DATA_DIRECTORY/STORE_ID/leftover.lock
 //	DATA_DIRECTORY/STORE_ID/XX/INODE       both in hexadecimal; XX is the low byte of INODE
 //
 // The size in the inode is authoritative. A content file may be shorter, and the rest reads as zeros.
@@ -97,8 +98,8 @@ func (s *Store) Open(number uint64) (*File, error) {
 	return openFile(s.getPath(number), os.O_RDWR)
 }
 
-// Create opens the content file of an inode, and creates it if it does not exist.
-func (s *Store) Create(number uint64) (*File, error) {
+// create opens the content file of an inode, and creates it if it does not exist.
+func (s *Store) create(number uint64) (*File, error) {
 	if s.isReadOnly {
 		return nil, syscall.EROFS
 	}
@@ -118,7 +119,7 @@ func (s *Store) Create(number uint64) (*File, error) {
 
 // Shrink discards the contents of an inode from size on. It recreates a content file that was lost.
 func (s *Store) Shrink(number, size uint64) error {
-	file, err := s.Create(number)
+	file, err := s.create(number)
 	if err != nil {
 		return err
 	}

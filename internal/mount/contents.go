@@ -66,7 +66,7 @@ func (f *fileSystem) ensureContents(ctx context.Context, file *openFile) (*conte
 	if file.hasLayout {
 		return f.openContents(ctx, file)
 	}
-	content, err := f.store.Create(file.number)
+	content, err := f.store.Initialize(ctx, f.root, file.number)
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -288,4 +289,24 @@ func TestCrashedMountLeavesNoInodeOrContents(t *testing.T) {
 	f.StartMountOn(m.Directory, fileSystemName, "--data-dir", f.dataDirectory)
 	harness.WaitUntil(t, "the contents are reclaimed", func() bool { return len(f.listContentFiles()) == 0 })
 	f.RequireSuccess("fsck", fileSystemName)
+}
+
+// A data directory that is newer than a restored dump has contents under numbers that are issued again.
+func TestNewFileDoesNotShowContentsLeftUnderItsNumber(t *testing.T) {
+	f := startFixture(t)
+	first, second := f.mount(), f.mount()
+	writeFile(t, first.Path("earlier"), "text")
+	storeDirectory := filepath.Dir(filepath.Dir(f.listContentFiles()[0]))
+	firstFile := openFile(t, first.Path("file"), os.O_CREATE|os.O_RDWR)
+	secondFile := openFile(t, second.Path("file"), os.O_RDWR)
+	number := getOpenStatus(t, firstFile).Ino
+	leftover := fmt.Sprintf("%s/%02x/%x", storeDirectory, number&0xff, number)
+	require.NoError(t, os.MkdirAll(filepath.Dir(leftover), 0o700))
+	writeFile(t, leftover, "secret of another file")
+
+	writeAt(t, firstFile, "a", 2)
+	// This mount has not learned of the layout, and must not take the first write for a leftover.
+	writeAt(t, secondFile, "b", 5)
+	require.NoError(t, errors.Join(firstFile.Close(), secondFile.Close()))
+	requireText(t, "\x00\x00a\x00\x00b", first.Path("file"))
 }

@@ -1,0 +1,72 @@
+package contents
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/clock"
+)
+
+const leftoverLockPollInterval = 5 * time.Millisecond
+
+// Initialize opens the content file of an inode that had no layout when the caller last looked. The caller sets
+// the layout before it writes.
+//
+// A file that has bytes while its inode has no layout is a leftover, as in a data directory that is newer than a
+// restored dump, and is emptied. O_TRUNC would also discard the writes of a mount that has just set the layout.
+func (s *Store) Initialize(ctx context.Context, fileSystem *client.FileSystem, number uint64) (*File, error) {
+	file, err := s.create(number)
+	if err != nil {
+		return nil, err
+	}
+	isLeftover, err := file.isLeftover(ctx, fileSystem, number)
+	if isLeftover {
+		err = s.discardLeftover(ctx, fileSystem, number)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// isLeftover reads the size before the layout, because a writer changes them in the opposite order.
+func (f *File) isLeftover(ctx context.Context, fileSystem *client.FileSystem, number uint64) (bool, error) {
+	stored, err := f.file.Stat()
+	if err != nil || stored.Size() == 0 {
+		return false, err
+	}
+	info, err := fileSystem.LstatAt(ctx, number, "")
+	return err == nil && !info.Attributes.HasLayout, err
+}
+
+// discardLeftover repeats the test under a lock. No mount sets the layout while the file is a leftover, and only
+// the holder of the lock ends that state, so no write can fall between the test and the truncation.
+func (s *Store) discardLeftover(ctx context.Context, fileSystem *client.FileSystem, number uint64) error {
+	lock, err := openFile(filepath.Join(s.directory, "leftover.lock"), os.O_RDWR|os.O_CREATE)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	for err = lock.SetFileLock(syscall.LOCK_EX); errors.Is(err, syscall.EAGAIN); err = lock.SetFileLock(syscall.LOCK_EX) {
+		if err := clock.Sleep(ctx, leftoverLockPollInterval); err != nil {
+			return err
+		}
+	}
+	if err != nil {
+		return err
+	}
+	file, err := s.Open(number) // Close-to-open storage reports the current size only after an open.
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if isLeftover, err := file.isLeftover(ctx, fileSystem, number); !isLeftover {
+		return err
+	}
+	return errors.Join(file.file.Truncate(0), file.file.Sync())
+}
