@@ -44,6 +44,9 @@ func (o *operation) rename(oldDirectory uint64, oldPath string, newDirectory uin
 		}
 		return err
 	}
+	// The server checks the trailing slashes, atomically with the rename.
+	sourceHasSlash, destinationHasSlash := source.hasTrailingSlash, destination.hasTrailingSlash
+	source.hasTrailingSlash, destination.hasTrailingSlash = false, false
 	if err == nil && (!source.isOrdinary() || !destination.isOrdinary()) {
 		err = o.checkUnusualRename(source, destination, options)
 	}
@@ -54,6 +57,7 @@ func (o *operation) rename(oldDirectory uint64, oldPath string, newDirectory uin
 	defer o.client.releaseExchange(x)
 	mutation := x.setMutation(pb.MutationKind_MUTATION_KIND_RENAME, source.directory, source.name)
 	mutation.NewParent, mutation.NewName = destination.directory, x.storeName(destination.name)
+	mutation.NameHasTrailingSlash, mutation.NewNameHasTrailingSlash = sourceHasSlash, destinationHasSlash
 	if options.NoReplace {
 		mutation.Flags = renameNoReplace
 	} else if options.Exchange {
@@ -62,7 +66,7 @@ func (o *operation) rename(oldDirectory uint64, oldPath string, newDirectory uin
 	return o.executeRetaining(x, options.RetainInode)
 }
 
-// checkUnusualRename makes the checks of renameat2(2), in its order, up to those of trailing slashes.
+// checkUnusualRename returns the errno of renameat2(2) for a rename with ".", ".." or a name that is too long.
 func (o *operation) checkUnusualRename(source, destination lastComponent, options RenameOptions) error {
 	for _, last := range [...]lastComponent{source, destination} {
 		if err := o.failAfterParentSearch(last, nil); err != nil {
@@ -77,20 +81,9 @@ func (o *operation) checkUnusualRename(source, destination lastComponent, option
 	case destination.isSpecial():
 		return syscall.EBUSY
 	}
-	moved, err := o.lookupLast(source)
-	if err != nil {
+	if _, err := o.lookupLast(source); err != nil {
 		return err
 	}
-	replaced, err := o.lookupLast(destination)
-	switch {
-	case err != nil && (options.Exchange || !errors.Is(err, syscall.ENOENT)):
-		return err
-	case err == nil && options.NoReplace:
-		return syscall.EEXIST
-	case options.Exchange && destination.hasTrailingSlash && !replaced.IsDir():
-		return syscall.ENOTDIR
-	case !moved.IsDir() && (source.hasTrailingSlash || destination.hasTrailingSlash && !options.Exchange):
-		return syscall.ENOTDIR
-	}
-	return nil
+	_, err := o.lookupLast(destination)
+	return err
 }

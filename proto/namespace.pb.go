@@ -359,9 +359,12 @@ type Mutation struct {
 	Value       []byte                 `protobuf:"bytes,11,opt,name=value,proto3" json:"value,omitempty"`
 	// If the mutation removes the last link of this inode, the inode lives until the client releases it or
 	// stops renewing it.
-	RetainInode   uint64 `protobuf:"varint,12,opt,name=retain_inode,json=retainInode,proto3" json:"retain_inode,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RetainInode uint64 `protobuf:"varint,12,opt,name=retain_inode,json=retainInode,proto3" json:"retain_inode,omitempty"`
+	// For a rename: the path of name, or of new_name, ends in a slash.
+	NameHasTrailingSlash    bool `protobuf:"varint,21,opt,name=name_has_trailing_slash,json=nameHasTrailingSlash,proto3" json:"name_has_trailing_slash,omitempty"`
+	NewNameHasTrailingSlash bool `protobuf:"varint,22,opt,name=new_name_has_trailing_slash,json=newNameHasTrailingSlash,proto3" json:"new_name_has_trailing_slash,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -476,6 +479,20 @@ func (x *Mutation) GetRetainInode() uint64 {
 		return x.RetainInode
 	}
 	return 0
+}
+
+func (x *Mutation) GetNameHasTrailingSlash() bool {
+	if x != nil {
+		return x.NameHasTrailingSlash
+	}
+	return false
+}
+
+func (x *Mutation) GetNewNameHasTrailingSlash() bool {
+	if x != nil {
+		return x.NewNameHasTrailingSlash
+	}
+	return false
 }
 
 type AttributeChange struct {
@@ -725,7 +742,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\vCredentials\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xe9\x02\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xde\x03\n" +
 	"\bMutation\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.rangefs.MutationKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -740,7 +757,9 @@ const file_namespace_proto_rawDesc = "" +
 	"\x06device\x18\n" +
 	" \x01(\x04R\x06device\x12\x14\n" +
 	"\x05value\x18\v \x01(\fR\x05value\x12!\n" +
-	"\fretain_inode\x18\f \x01(\x04R\vretainInode\"\xcf\x01\n" +
+	"\fretain_inode\x18\f \x01(\x04R\vretainInode\x125\n" +
+	"\x17name_has_trailing_slash\x18\x15 \x01(\bR\x14nameHasTrailingSlash\x12<\n" +
+	"\x1bnew_name_has_trailing_slash\x18\x16 \x01(\bR\x17newNameHasTrailingSlash\"\xcf\x01\n" +
 	"\x0fAttributeChange\x12\x16\n" +
 	"\x06fields\x18\x01 \x01(\rR\x06fields\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +

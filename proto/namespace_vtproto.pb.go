@@ -57,6 +57,8 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.TargetInode = m.TargetInode
 	r.Device = m.Device
 	r.RetainInode = m.RetainInode
+	r.NameHasTrailingSlash = m.NameHasTrailingSlash
+	r.NewNameHasTrailingSlash = m.NewNameHasTrailingSlash
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -234,6 +236,12 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 		return false
 	}
 	if this.RetainInode != that.RetainInode {
+		return false
+	}
+	if this.NameHasTrailingSlash != that.NameHasTrailingSlash {
+		return false
+	}
+	if this.NewNameHasTrailingSlash != that.NewNameHasTrailingSlash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -440,6 +448,30 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NewNameHasTrailingSlash {
+		i--
+		if m.NewNameHasTrailingSlash {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.NameHasTrailingSlash {
+		i--
+		if m.NameHasTrailingSlash {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.RetainInode != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainInode))
@@ -779,6 +811,12 @@ func (m *Mutation) SizeVT() (n int) {
 	}
 	if m.RetainInode != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetainInode))
+	}
+	if m.NameHasTrailingSlash {
+		n += 3
+	}
+	if m.NewNameHasTrailingSlash {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1365,6 +1403,46 @@ func (m *Mutation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameHasTrailingSlash", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NameHasTrailingSlash = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewNameHasTrailingSlash", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NewNameHasTrailingSlash = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -17,7 +17,9 @@ func (p *Planner) planRename() syscall.Errno {
 	if errno := getFirstErrno(sourceErrno, destinationErrno,
 		errnoUnless(source.exists(), syscall.ENOENT),
 		errnoUnless(operation.Flags != unix.RENAME_NOREPLACE || !destination.exists(), syscall.EEXIST),
-		errnoUnless(!isExchange || destination.exists(), syscall.ENOENT)); errno != 0 {
+		errnoUnless(!isExchange || destination.exists(), syscall.ENOENT),
+		errnoUnless(!operation.NameHasTrailingSlash || source.isDirectory(), syscall.ENOTDIR),
+		errnoUnless(!operation.NewNameHasTrailingSlash || isExchange && destination.isDirectory() || !isExchange && source.isDirectory(), syscall.ENOTDIR)); errno != 0 {
 		return errno
 	}
 	if errno := p.checkAncestry(&source, &destination, isExchange); errno != 0 || source.target == destination.target {
