@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -87,10 +88,12 @@ func TestStatusAndExitCodeDuringOutages(t *testing.T) {
 	require.False(t, harness.RunJSON[[]member](c.CLI, "server", "list")[0].IsUp)
 
 	require.NoError(t, c.Kill("server-2"))
+	// A surviving leader may serve reads until its lease of 300 ms expires, and no longer.
+	leaseExpiry := time.After(300 * time.Millisecond)
 	require.Contains(t, waitForHealth(c.CLI, "unavailable").Problems[0].Summary, "(fs)")
-	// The mutation is first: a surviving leader may serve reads until its lease expires.
-	c.RequireFailure(75, "fs:/other", "touch", "--timeout", "1s", "fs:/other")
+	<-leaseExpiry
 	c.RequireFailure(75, "unavailable", "stat", "--timeout", "1s", "fs:/file")
+	c.RequireFailure(75, "fs:/other", "touch", "--timeout", "1s", "fs:/other")
 
 	require.NoError(t, c.Resume("server-1"))
 	c.RestartNodes("server-2")
