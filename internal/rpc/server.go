@@ -34,6 +34,7 @@ type Server struct {
 	closeHook atomic.Pointer[connectionHook]
 	// acceptCount is the epoch of idleConnection.
 	acceptCount atomic.Uint64
+	retention   retention
 
 	acceptWarning, evictionWarning, handshakeWarning, connectionWarning rate.Sometimes
 
@@ -78,6 +79,7 @@ func (t *Transport) Listen(address string, insecure bool) (*Server, error) {
 	for _, warning := range []*rate.Sometimes{&s.acceptWarning, &s.evictionWarning, &s.handshakeWarning, &s.connectionWarning} {
 		warning.Interval = warningInterval
 	}
+	s.retention.limit.Store(maxRetainedSize)
 	if _, isTCP := listener.(*net.TCPListener); isTCP {
 		if s.loop, err = startEventLoop(t.batching); err != nil {
 			return nil, errors.Join(err, listener.Close())

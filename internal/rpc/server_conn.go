@@ -21,7 +21,7 @@ const (
 
 // ServerConn is an accepted connection that carries calls. Its methods may be called from any
 // goroutine, encode their message before they return, and never block. A peer that leaves 32 MiB
-// unread is disconnected.
+// unread is disconnected, or a client that leaves less while all clients together exceed maxRetainedSize.
 type ServerConn struct {
 	// State belongs to the handlers and hooks, which use it on the connection's goroutine.
 	State any
@@ -31,6 +31,8 @@ type ServerConn struct {
 	// activeCount is the number of requests without a reply.
 	activeCount   atomic.Int64
 	lastUsedEpoch atomic.Uint64
+	// partialSize is the memory of an incomplete request, and retainedSize the last result of measureRetention.
+	partialSize, retainedSize atomic.Int64
 
 	// The remaining fields belong to the connection's goroutine.
 	batchRequestCount int
@@ -54,7 +56,10 @@ func (c *ServerConn) QueueReply(requestID uint64, m Message) {
 }
 
 // Flush writes the queued replies.
-func (c *ServerConn) Flush() { c.connection.flush() }
+func (c *ServerConn) Flush() {
+	c.connection.flush()
+	c.checkRetention()
+}
 
 // ReplyError makes the call fail with a *RemoteError that has the text of err.
 func (c *ServerConn) ReplyError(requestID uint64, err error) {
@@ -153,6 +158,7 @@ func (c *ServerConn) handleFrame(received frame) error {
 	if queuedSize := c.connection.queuedSize.Load(); queuedSize >= backpressureSize {
 		c.connection.socket.prepareToBlock()
 		c.runDrainHook()
+		c.checkRetention()
 		return c.connection.waitForQueuedSize(backpressureSize / 2)
 	} else if queuedSize >= corkedFlushSize {
 		c.connection.flushCorked()
@@ -182,6 +188,12 @@ func (c *ServerConn) endBatch() {
 	}
 	c.runDrainHook()
 	c.connection.uncork()
+	if partial := c.connection.decoder.partial; partial != nil {
+		c.partialSize.Store(int64(cap(partial.data)))
+	} else if c.partialSize.Load() != 0 {
+		c.partialSize.Store(0)
+	}
+	c.checkRetention()
 }
 
 func (c *ServerConn) runDrainHook() {

@@ -14,6 +14,13 @@ import (
 // maxRequestSize bounds a request of a client. The largest valid one has a value of 64 KiB and 65,536 groups.
 const maxRequestSize = 512 << 10
 
+// The queues bound requests by their count. maxLargeRequestBytes bounds the sum of the unanswered ones of
+// clients that exceed largeRequestSize, which take up to eight times as much once decoded.
+const (
+	largeRequestSize     = 8 << 10
+	maxLargeRequestBytes = 32 << 20
+)
+
 // exchange is one request and its response. Its messages keep their buffers between uses.
 type exchange struct {
 	server    *server
@@ -21,6 +28,8 @@ type exchange struct {
 	requestID uint64
 	replica   *replica
 	trace     telemetry.Trace
+	// largeSize is the size of the request if it counts toward maxLargeRequestBytes, and otherwise zero.
+	largeSize int64
 
 	request     pb.Request
 	credentials pb.Credentials
@@ -70,6 +79,25 @@ func (s *server) accept(conn *rpc.ServerConn, requestID uint64, payload []byte) 
 	return nil
 }
 
+// acceptFromClient is accept for a read or a mutation, whose memory it bounds.
+func (s *server) acceptFromClient(conn *rpc.ServerConn, requestID uint64, payload []byte) *exchange {
+	e := s.accept(conn, requestID, payload)
+	if e == nil {
+		return nil
+	}
+	if len(payload) > largeRequestSize {
+		if e.largeSize = int64(len(payload)); s.largeRequestBytes.Add(e.largeSize) > maxLargeRequestBytes {
+			e.refuseOverloaded()
+			return nil
+		}
+	}
+	if e.request.Transaction != nil || e.request.Load != nil {
+		e.refuse(pb.Status_STATUS_INVALID, "a read or a mutation must have neither a transaction nor a load")
+		return nil
+	}
+	return e
+}
+
 func (e *exchange) decode(payload []byte) error {
 	e.credentials = pb.Credentials{Groups: e.credentials.Groups[:0]}
 	e.read = pb.Read{Path: e.read.Path[:0]}
@@ -103,6 +131,10 @@ func (e *exchange) queueReply() {
 }
 
 func (e *exchange) release() {
+	if e.largeSize != 0 {
+		e.server.largeRequestBytes.Add(-e.largeSize)
+		return // In the pool, its buffers would pass to a request that is not counted.
+	}
 	e.conn, e.replica, e.view = nil, nil, partition.View{}
 	e.server.exchanges.put(e)
 }

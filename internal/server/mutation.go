@@ -34,12 +34,14 @@ func (p *mutationProposal) finish() *exchange {
 	e := p.exchange
 	p.exchange, p.command = nil, pb.PartitionCommand{}
 	e.server.proposalCount.Add(-1)
-	e.server.proposals.put(p)
+	if e.largeSize == 0 {
+		e.server.proposals.put(p)
+	}
 	return e
 }
 
 func (s *server) handleMutation(conn *rpc.ServerConn, requestID uint64, payload []byte) {
-	e := s.accept(conn, requestID, payload)
+	e := s.acceptFromClient(conn, requestID, payload)
 	if e == nil {
 		return
 	}

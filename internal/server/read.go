@@ -13,7 +13,7 @@ import (
 )
 
 func (s *server) handleRead(conn *rpc.ServerConn, requestID uint64, payload []byte) {
-	e := s.accept(conn, requestID, payload)
+	e := s.acceptFromClient(conn, requestID, payload)
 	if e == nil {
 		return
 	}

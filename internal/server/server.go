@@ -74,6 +74,7 @@ type server struct {
 	cuts    cutTable
 
 	clientWaiters, peerWaiters atomic.Int64
+	largeRequestBytes          atomic.Int64
 	proposalCount              atomic.Int64
 	recorder                   *telemetry.Recorder
 	exchanges                  pool[exchange]

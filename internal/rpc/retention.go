@@ -1,0 +1,68 @@
+package rpc
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync/atomic"
+)
+
+const (
+	// maxRetainedSize bounds the sum of unsent replies and incomplete requests over the clients of a Server.
+	maxRetainedSize = 256 << 20
+	// minRetainedSize is the size from which a connection counts, so that ordinary requests touch no shared counter.
+	minRetainedSize = 16 << 10
+	// checksPerLimit is the number of checks in which the sum can grow by the limit.
+	checksPerLimit = 8
+)
+
+var errRetainsTooMuch = fmt.Errorf("%w: the unread replies and incomplete requests of all clients exceed %d bytes", ErrOverloaded, maxRetainedSize)
+
+// retention decides when a Server sums the buffers of its connections.
+type retention struct {
+	limit atomic.Int64
+	// growth is what the buffers have gained since the last check.
+	growth atomic.Int64
+}
+
+// measureRetention returns the size of the connection's buffers, and its increase since the last call.
+func (c *ServerConn) measureRetention() (size, growth int64) {
+	if size = c.connection.queuedSize.Load() + c.partialSize.Load(); size < minRetainedSize {
+		size = 0
+	}
+	if size == c.retainedSize.Load() {
+		return size, 0
+	}
+	return size, size - c.retainedSize.Swap(size)
+}
+
+// checkRetention is called after the connection's buffers may have grown.
+func (c *ServerConn) checkRetention() {
+	if _, growth := c.measureRetention(); growth > 0 {
+		r := &c.server.retention
+		if total := r.growth.Add(growth); total >= r.limit.Load()/checksPerLimit && r.growth.CompareAndSwap(total, 0) {
+			c.server.enforceRetentionLimit()
+		}
+	}
+}
+
+// enforceRetentionLimit closes the connections of clients that retain most, until the rest is within the limit.
+func (s *Server) enforceRetentionLimit() {
+	type retainer struct {
+		conn *ServerConn
+		size int64
+	}
+	var retainers []retainer
+	excess := -s.retention.limit.Load()
+	for _, conn := range s.listConnections() {
+		// Only a connection that has finished its handshake has a size, and so a Peer.
+		if size, _ := conn.measureRetention(); size > 0 && !conn.IsClosed() && !conn.Peer().Role.IsDaemon() {
+			retainers, excess = append(retainers, retainer{conn, size}), excess+size
+		}
+	}
+	slices.SortFunc(retainers, func(a, b retainer) int { return cmp.Compare(b.size, a.size) })
+	for ; excess > 0; retainers = retainers[1:] {
+		_ = retainers[0].conn.connection.close(errRetainsTooMuch)
+		excess -= retainers[0].size
+	}
+}
