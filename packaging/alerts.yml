@@ -65,6 +65,24 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The data directory of {{ $labels.instance }} has {{ $value | humanizePercentage }} free."
+      - alert: RangefsMemoryHigh
+        expr: rangefs_memory_state == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is near its memory limit, and takes no new replicas or directories."
+      - alert: RangefsMemoryExhausted
+        expr: rangefs_memory_state == 2
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Creates fail with ENOSPC in the partitions that have a replica on {{ $labels.instance }}."
+      - alert: RangefsReplicasFailed
+        expr: rangefs_failed_replicas > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} cannot be loaded. Its log names the cause."
       - alert: RangefsFrequentElections
         # One failover, or the creation of file systems, gives at most about one election per replica.
         expr: increase(rangefs_elections_total[15m]) > 3 * max_over_time(rangefs_replicas[15m]) + 3

@@ -20,6 +20,9 @@ tests:
       - {series: 'rangefs_wal_stall_seconds{job="rangefs"}', values: '0x29 60+60x60'}
       - {series: 'rangefs_disk_size_bytes{job="rangefs"}', values: '100x90'}
       - {series: 'rangefs_disk_available_bytes{job="rangefs"}', values: '50x29 10x60'}
+      - {series: 'rangefs_memory_state{job="rangefs", instance="a"}', values: '0x9 1x4 0x14 1x60'}
+      - {series: 'rangefs_memory_state{job="rangefs", instance="b"}', values: '0x29 2x60'}
+      - {series: 'rangefs_failed_replicas{job="rangefs"}', values: '0x9 1 0x18 1x60'}
       - {series: 'rangefs_replicas{job="rangefs"}', values: '100x90'}
       - {series: 'rangefs_elections_total{job="rangefs"}', values: '0x9 100x19 150+50x60'}
       - {series: 'rangefs_certificate_expiry_timestamp_seconds{job="rangefs"}', values: '2594000x90'}
@@ -40,5 +43,8 @@ tests:
           - {labels: '{alertname="RangefsSlowRequests"}', value: 1}
           - {labels: '{alertname="RangefsSlowDisk"}', value: 1}
           - {labels: '{alertname="RangefsDiskAlmostFull"}', value: 1}
+          - {labels: '{alertname="RangefsMemoryHigh"}', value: 1}
+          - {labels: '{alertname="RangefsMemoryExhausted"}', value: 1}
+          - {labels: '{alertname="RangefsReplicasFailed"}', value: 1}
           - {labels: '{alertname="RangefsFrequentElections"}', value: 1}
           - {labels: '{alertname="RangefsCertificateExpiring"}', value: 1}

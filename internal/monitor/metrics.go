@@ -101,6 +101,7 @@ func (e Emitter) emitReplication(source *Source) {
 	statistics := source.Host.Statistics()
 	e.EmitGauge("replicas", "Replicas on this node.", float64(statistics.GroupCount))
 	e.EmitGauge("active_replicas", "Replicas that are not quiescent.", float64(statistics.ActiveGroupCount))
+	e.EmitGauge("failed_replicas", "Replicas that are out of service after an error.", float64(statistics.FailedGroupCount))
 	e.EmitGauge("leaders", "Replicas that lead their group.", float64(statistics.LeaderCount))
 	e.EmitCounter("campaigns_total", "Pre-vote rounds and leadership transfers started here.", statistics.Campaigns)
 	e.EmitCounter("elections_total", "Elections won here.", statistics.Elections)

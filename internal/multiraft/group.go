@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -33,6 +34,7 @@ type Group struct {
 	acceptsRequests atomic.Bool
 	isLoaded        atomic.Bool
 	isStopped       atomic.Bool
+	hasFailed       atomic.Bool
 	// These count the requests in the inbox and those that the owner has not yet proposed or answered.
 	queuedProposalCount, queuedProposalBytes, queuedReadCount atomic.Int64
 
@@ -81,6 +83,8 @@ type Group struct {
 	transfer         *transfer
 	handover         handover
 	incomingSnapshot *store.CheckpointFile
+	// reloadDelay is the time for which the predecessor of this replica was out of service, or 0.
+	reloadDelay time.Duration
 }
 
 // leadership is the state of a leader. It lasts for one term.
@@ -279,9 +283,8 @@ func (g *Group) guard(b *burst, operation func()) {
 		switch failure := recover().(type) {
 		case nil:
 		case replicaFailure:
-			g.host.logger.Error("replica is out of service until the process restarts",
-				"group", g.id, "replica", g.replicaID, "error", failure.err)
 			g.stop(b)
+			g.scheduleReload(failure.err)
 		default:
 			panic(failure)
 		}

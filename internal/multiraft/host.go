@@ -262,6 +262,11 @@ func (h *Host) Statistics() Statistics {
 	}
 	h.groupsMutex.RLock()
 	statistics.GroupCount = len(h.groups)
+	for _, g := range h.groups {
+		if g.hasFailed.Load() {
+			statistics.FailedGroupCount++
+		}
+	}
 	h.groupsMutex.RUnlock()
 	h.mutex.Lock()
 	statistics.ActiveGroupCount = len(h.activeGroups)

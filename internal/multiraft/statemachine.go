@@ -146,6 +146,8 @@ func (p Progress) IsConfigurationDurable() bool {
 // Statistics holds a Host's gauges and its counters since Start.
 type Statistics struct {
 	GroupCount, ActiveGroupCount, LeaderCount int
+	// FailedGroupCount counts the replicas that are out of service after an error.
+	FailedGroupCount int
 
 	// Campaigns counts pre-vote rounds and transfers started here; Elections counts those won.
 	Campaigns, Elections uint64

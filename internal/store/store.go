@@ -226,6 +226,9 @@ func (s *Store) IsBacklogged() bool { return s.log.PendingBytes() > maxBacklogBy
 // same goroutine, so that the responses of all groups can share a network write.
 func (s *Store) SetCompletionHook(hook func()) { s.completionHook.Store(&hook) }
 
+// Flush waits until every earlier write is durable, or the store has failed.
+func (s *Store) Flush() error { return s.log.Flush() }
+
 // PaceSyncs starts a sync of the queued records. If isPaced, later records wait for the next call.
 func (s *Store) PaceSyncs(isPaced bool) { s.log.Pace(isPaced) }
 

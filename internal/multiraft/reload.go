@@ -1,0 +1,39 @@
+package multiraft
+
+import (
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/clock"
+)
+
+// The delay before a failed replica is loaded again doubles with each failure in this run.
+const (
+	minReloadDelay = time.Second
+	maxReloadDelay = time.Minute
+)
+
+// scheduleReload replaces a replica that has just failed with a new one on the same stored state. Damage fails
+// the whole store instead, so the cause here is most often temporary, such as a lack of file descriptors.
+func (g *Group) scheduleReload(cause error) {
+	h, delay := g.host, min(max(2*g.reloadDelay, minReloadDelay), maxReloadDelay)
+	h.logger.Error("replica is out of service until it is loaded again", "group", g.id, "replica", g.replicaID, "delay", delay, "error", cause)
+	g.hasFailed.Store(true)
+	promised, votingStart := g.support, g.election.votingStart
+	h.startGoroutine(func() {
+		// Raft takes what the store returns for durable, and the failed replica may have writes in progress.
+		if clock.Sleep(h.ctx, delay) != nil || h.store.Flush() != nil || h.lockReplicas() != nil {
+			return
+		}
+		defer h.unlockReplicas()
+		if h.GetGroup(g.id) != g {
+			return
+		}
+		g.close()
+		reloaded := h.addGroup(g.replica)
+		// Unlike a restart, a reload does not end the epoch under which the leader counts this replica for its lease.
+		reloaded.support, reloaded.election.votingStart, reloaded.reloadDelay = promised, votingStart, delay
+		b := h.startBurst(false)
+		defer h.endBurst(b)
+		reloaded.load(b)
+	})
+}

@@ -1,0 +1,84 @@
+package multiraft
+
+import (
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
+)
+
+// failOpens makes the next count attempts to open a file with the suffix fail for lack of a descriptor.
+func (n *testNode) failOpens(suffix string, count int64) (remainingCount *atomic.Int64) {
+	remainingCount = new(atomic.Int64)
+	remainingCount.Store(count)
+	n.disk.SetFault(func(operation memorydisk.Operation, path string) error {
+		if operation == memorydisk.OperationOpen && strings.HasSuffix(path, suffix) && remainingCount.Add(-1) >= 0 {
+			return syscall.EMFILE
+		}
+		return nil
+	})
+	return remainingCount
+}
+
+func TestReplicaIsReloadedAfterItsCheckpointFailsToOpen(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		n := c.nodes[2]
+		c.createGroups(1, c.nodes...)
+		count := c.compactLog(c.nodes[0], 50)
+		n.crash()
+		remainingCount := n.failOpens(".checkpoint", 2)
+		n.start()
+		c.waitForCount(count, n)
+		require.Negative(t, remainingCount.Load())
+	}, checkpointOften)
+}
+
+func TestReplicaIsReloadedAfterASnapshotFailsToInstall(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		leader, n := c.nodes[0], c.nodes[2]
+		c.createGroups(1, c.nodes...)
+		n.crash()
+		count := c.compactLog(leader, 10)
+		remainingCount := n.failOpens(".checkpoint", 1)
+		n.start()
+		c.waitForCount(count, n)
+		require.Negative(t, remainingCount.Load())
+		c.nodes[1].crash()
+		require.Equal(t, count+1, c.mustIncrement(leader, 1))
+	}, checkpointOften)
+}
+
+func TestReloadedReplicaKeepsItsPromiseOfSupport(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.createGroups(1, c.nodes...)
+		leader, n := c.nodes[0], c.nodes[2]
+		c.mustIncrement(leader, 1)
+		c.waitForQuiescence(c.nodes...)
+		failed := n.group()
+		var promised support
+		_ = failed.execute(t.Context(), func(*burst) error {
+			promised = failed.support
+			abortOnError(syscall.EMFILE, "testing")
+			return nil
+		})
+		require.NotZero(t, promised.epoch)
+		require.Equal(t, 1, n.getStatistics().FailedGroupCount)
+		// The store goes on renewing the epoch, but the leader says nothing more about this group.
+		leaderGroup := leader.group()
+		require.NoError(t, leaderGroup.acquire(t.Context()))
+		defer leaderGroup.run(&burst{})
+		time.Sleep(2 * minReloadDelay)
+		require.Zero(t, n.getStatistics().FailedGroupCount)
+		reloaded := n.group()
+		require.NoError(t, reloaded.execute(t.Context(), func(*burst) error {
+			isEpochCurrent := promised.peer.supportEpoch.Load() == promised.epoch
+			require.True(t, !isEpochCurrent || reloaded.support == promised, "the replica may vote while the leader counts its support")
+			return nil
+		}))
+	})
+}
