@@ -15,9 +15,9 @@ const (
 	maxInlineDuration = time.Millisecond
 	maxInlineBytes    = 8 << 10
 	// A burst with more than maxInlineGroups groups gives the rest to the workers.
-	maxInlineGroups = 64
+	maxInlineGroups = 16
 	// A worker flushes after groupsPerFlush groups, and one worker is woken per that many groups.
-	groupsPerFlush = 32
+	groupsPerFlush = 12
 )
 
 // event is a set of notifications to a group. Repeated notifications coalesce.

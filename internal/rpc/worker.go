@@ -115,16 +115,22 @@ func (w *worker) endBatch() {
 }
 
 // serve gives a socket one read, and then gives up its ownership. If more input is pending, the socket goes
-// through the poll again, so that connections take turns however much one of them sends.
+// through the poll again, so that connections take turns however much one of them sends. A stream carries the
+// work of many clients, and is drained.
 func (w *worker) serve(polled *polledSocket, buffer *readBuffer) {
 	seenEvents := polled.pendingEvents.Load()
 	polled.owner = w
-	isDrained, err := readSocket(uintptr(polled.descriptor), buffer, func(chunk []byte) error {
+	consume := func(chunk []byte) error {
 		if len(chunk) > maxSharedChunkSize {
 			w.detach()
 		}
 		return polled.consume(chunk)
-	})
+	}
+	isDrained, err := readSocket(uintptr(polled.descriptor), buffer, consume)
+	for polled.isStream && !isDrained && err == nil {
+		w.detach()
+		isDrained, err = readSocket(uintptr(polled.descriptor), buffer, consume)
+	}
 	if err != nil {
 		polled.finished <- err
 		return
