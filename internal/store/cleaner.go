@@ -3,9 +3,11 @@ package store
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/mulberry-render-works/rangefs/internal/disk"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -16,6 +18,8 @@ const (
 	copyChunkBytes = 256 << 10
 	// tableRowBytes estimates the encoded size of a tombstone or of witnessed sequences.
 	tableRowBytes = 32
+	// cleanerRetryDelay follows a pass that lacked a file descriptor.
+	cleanerRetryDelay = time.Second
 )
 
 // runCleaner frees disk space: checkpoint files that no record names, and old WAL segments.
@@ -27,7 +31,14 @@ func (s *Store) runCleaner() {
 			return
 		}
 		s.removeUnusedFiles()
-		if err := s.cleanSegments(); err != nil {
+		if err := s.cleanSegments(); disk.IsExhausted(err) && s.Err() == nil {
+			s.config.Logger.Warn("cannot free old WAL segments; retrying", "error", err)
+			select {
+			case <-time.After(cleanerRetryDelay):
+				signal(s.wakeUpCleaner)
+			case <-s.Failed():
+			}
+		} else if err != nil {
 			s.log.Fail(err)
 		}
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -156,5 +157,34 @@ func TestSkippedReplicaIsOfferedAgain(t *testing.T) {
 			require.Same(t, r, offered)
 			require.Equal(t, time.Duration(i)*reofferDelay, time.Since(start))
 		}
+	})
+}
+
+func TestLackOfDescriptorsDoesNotFailTheStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := memorydisk.New(1)
+		s := openStore(t, newTestConfig(d))
+		startCheckpointer(t, s, "state")
+		idle := createReplica(t, s, 100)
+		lastIndex := appendEntries(t, idle, 3)
+		d.SetFault(func(operation memorydisk.Operation, path string) error {
+			if operation == memorydisk.OperationOpen && strings.HasSuffix(path, "0000000001.wal") {
+				return syscall.EMFILE
+			}
+			return nil
+		})
+		_, err := idle.Entries(2, lastIndex+1, 1<<20)
+		require.ErrorIs(t, err, syscall.EMFILE)
+		require.NoError(t, s.Err())
+		for range 500 { // The cleaner has to copy the idle replica's entries.
+			appendEntries(t, createReplica(t, s, 1), 4)
+			time.Sleep(time.Millisecond)
+		}
+		require.Greater(t, d.UsedBytes(), int64(200<<10))
+
+		d.SetFault(nil)
+		time.Sleep(2 * cleanerRetryDelay)
+		require.Less(t, d.UsedBytes(), int64(200<<10))
+		requireEntries(t, idle, 2, lastIndex)
 	})
 }

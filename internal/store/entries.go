@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/mulberry-render-works/rangefs/internal/disk"
 	"github.com/mulberry-render-works/rangefs/internal/wal"
 )
 
@@ -24,7 +25,7 @@ const (
 var errEntriesMoved = errors.New("entries moved during the read")
 
 // Entries implements raft.Storage. Entries that are no longer in memory are read from the WAL. If that
-// fails, so does the store, and the error is Store.Err.
+// fails, except for lack of a file descriptor, so does the store, and the error is Store.Err.
 func (r *Replica) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	for {
 		entries, uncached, err := r.getCachedEntries(lo, hi, maxSize)
@@ -81,7 +82,10 @@ func (r *Replica) readEntries(firstIndex uint64, references []entryReference, en
 	if hasMoved {
 		return errEntriesMoved
 	}
-	r.store.log.Fail(fmt.Errorf("read the log of group %d: %w", r.groupID, err))
+	if err = fmt.Errorf("read the log of group %d: %w", r.groupID, err); disk.IsExhausted(err) {
+		return err
+	}
+	r.store.log.Fail(err)
 	return r.store.Err()
 }
 
