@@ -82,6 +82,10 @@ func (g *Group) stepFromLeader(b *burst, m *message) {
 		g.owesAppendResponse = g.owesAppendResponse || m.flags&flagCommitOnly == 0
 	}
 	g.stepRaft(&m.raft)
+	if g.leadership != nil && m.term > g.term {
+		// The library would forward a ReadIndex or a transfer to the new leader, so the role must change first.
+		g.handleReady(b)
+	}
 }
 
 func (g *Group) stepResponse(sender *member, m *message) {
