@@ -10,7 +10,8 @@ leases. This entry covers the client's end: `internal/lease/cache.go` and `clien
 ## Structure
 
 One flat map from (file system, parent, name) to the child, the parent's permission bits and a pointer to the server's
-timer. A hit takes a read lock and writes nothing.
+timer. A hit takes a read lock and writes nothing. (Shortcuts for whole paths came later, and made that lock exclusive:
+`client-cpu.md`. `leader-leases-against-readindex.md` measures the cache against none.)
 
 | Choice | Alternative | Why |
 |---|---|---|

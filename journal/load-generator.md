@@ -34,7 +34,8 @@ allocations and library calls that it makes was 5.2%. System calls were 36%, and
 | 4 | 485, 494, 434 | 18,336, 10,185, 12,369 |
 
 So the default is one process per 4 CPUs even when descriptors do not require it. Why one process is slower was not
-profiled, and other counts were not measured. Neither was the gain of the workers' GC ballast.
+profiled, and other counts were not measured. Neither was the gain of the workers' GC ballast. It later became one process per
+CPU (`client-cpu.md`).
 
 ## Timers
 

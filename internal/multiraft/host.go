@@ -32,7 +32,7 @@ type Config struct {
 	// DisableLeaderLeases confirms every read with ReadIndex. It gains a failover that does not wait
 	// for a lease, and reads that do not depend on the clock's rate. It is off because a read then
 	// costs a round trip to a majority. Turn it on where CLOCK_BOOTTIME can stop while peers run.
-	// See journal/raft-liveness-and-leases.md.
+	// See journal/leader-leases-against-readindex.md.
 	DisableLeaderLeases bool
 	// SnapshotBytesPerSecond limits the sum of all outgoing snapshots.
 	SnapshotBytesPerSecond int

@@ -43,7 +43,7 @@ type Config struct {
 	Zone, Host string
 	// SpreadDirectories places every new directory by load alone, which evens out the servers slightly better.
 	// It is off because a path then crosses twice as many partitions, and fails with any of them. Turn it on if
-	// a few sibling directories take most of the load. See journal/directory-placement.md.
+	// the busiest server limits a cluster of small file systems. See journal/directory-placement.md.
 	SpreadDirectories bool
 	NameFilters       NameFilterPolicy
 	// MemoryLimit is the size, in bytes, below which the server keeps its memory by refusing growth. Zero for none.
