@@ -2,7 +2,10 @@ package rpc
 
 import (
 	"errors"
+	"fmt"
+	"os"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -103,4 +106,40 @@ func TestOverloadRefusesOnlyBeyondTheFairShare(t *testing.T) {
 		require.NoError(t, f.callEcho(), "a client with one request at a time")
 		return refusedCount.Load() > 1000 && servedCount.Load() > 1000
 	})
+}
+
+func countDescriptors(t *testing.T) int {
+	entries, err := os.ReadDir("/proc/self/fd")
+	require.NoError(t, err)
+	return len(entries)
+}
+
+// Descriptors are reused all the time here, so a stale event or write would reach another client.
+func TestCloseDuringConnectionChurnLeaksNothing(t *testing.T) {
+	runRound := func(t *testing.T) {
+		f := newLongTimeoutTCPFixture(t, func(config *TransportConfig) { config.Batching.MaxPollInterval = 5 * time.Millisecond })
+		f.server.Handle(methodTest, AllRoles(), func(conn *ServerConn, requestID uint64, _ []byte) {
+			go conn.Close()
+			go conn.Reply(requestID, make(Bytes, 1<<20))
+		})
+		var callCount atomic.Int64
+		stop := runClients(t, f, 64, func(pool *Pool) {
+			number := callCount.Add(1)
+			if number%16 == 0 {
+				_ = pool.Call(t.Context(), f.address, methodTest, Bytes(nil), nil)
+			}
+			request := Bytes(strings.Repeat(fmt.Sprint(number), 1<<(number%14)))
+			if err := callEcho(pool, f.address, request); err != nil && !errors.Is(err, ErrNotSent) {
+				assert.ErrorIs(t, err, ErrConnectionLost)
+			}
+			time.Sleep(time.Duration(number%20) * time.Millisecond)
+		})
+		waitUntil(t, func() bool { return callCount.Load() > 2000 })
+		require.NoError(t, f.server.Close())
+		stop()
+	}
+	t.Run("first", runRound) // It also starts the runtime's poller, which keeps its descriptors.
+	expectedCount := countDescriptors(t)
+	t.Run("second", runRound)
+	waitUntil(t, func() bool { return countDescriptors(t) <= expectedCount })
 }

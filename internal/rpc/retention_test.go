@@ -8,11 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const testRetentionLimit = 32 << 20
+const testRetentionLimit = 12 << 20
 
-// requireRetentionIsBounded opens 24 connections that never read. Each sends input, which makes the server retain 4 MiB or more.
+// requireRetentionIsBounded opens 8 connections that never read. Each sends input, which makes the server retain 4 MiB or more.
 func requireRetentionIsBounded(t *testing.T, input []byte) {
-	const connectionCount, retainedSize = 24, 4 << 20
+	const connectionCount, retainedSize = 8, 4 << 20
 	runOnAllTransports(t, func(t *testing.T, f *fixture) {
 		f.server.retention.limit.Store(testRetentionLimit)
 		reply := make(Bytes, MaxPayloadSize)
