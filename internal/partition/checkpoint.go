@@ -124,6 +124,7 @@ func Read(reader io.Reader) (*Partition, error) {
 			record.results = append(record.results, storedResult{encoded.Sequence, result})
 			record.highestSequence = max(record.highestSequence, encoded.Sequence)
 		}
+		p.sessions.resultCount += len(record.results)
 		putInMap(&p.sessions.byClient, stored.ClientId, record)
 	}
 	p.restoreNameFilters(state.NameFilters)

@@ -48,6 +48,8 @@ func (s *session) findResult(sequence uint64) (index int, found bool) {
 type sessionTable struct {
 	byClient map[uint64]*session
 	epoch    uint64
+	// resultCount is the sum of the lengths of all results.
+	resultCount int
 	// watermark is the highest log index at which an expired record stored a result.
 	watermark uint64
 }
@@ -76,6 +78,20 @@ func (p *Partition) CheckSession(request *pb.Session) (outcome Outcome, isAnswer
 	return Outcome{}, false
 }
 
+// StoredResultCount returns the number of results that the sessions hold.
+func (p *Partition) StoredResultCount() int { return p.sessions.resultCount }
+
+// AddsResult reports whether a mutation would add a session or enlarge one. The lowest unfinished sequence of
+// a session does not count, since its result replaces all earlier ones.
+func (p *Partition) AddsResult(request *pb.Session) bool {
+	record := p.sessions.byClient[request.ClientId]
+	if record == nil {
+		return true
+	}
+	_, isStored := record.findResult(request.Sequence)
+	return !isStored && request.Sequence > request.LowestUnfinishedSequence
+}
+
 // HasSessions reports whether any session has yet to expire.
 func (p *Partition) HasSessions() bool { return len(p.sessions.byClient) > 0 }
 
@@ -97,6 +113,7 @@ func (t *sessionTable) storeResult(request *pb.Session, index uint64, result *na
 	record := t.touch(request.ClientId, index)
 	record.lowestUnfinished = max(record.lowestUnfinished, min(request.LowestUnfinishedSequence, request.Sequence))
 	finishedCount, _ := record.findResult(record.lowestUnfinished)
+	t.resultCount += 1 - finishedCount
 	if record.results = record.results[finishedCount:]; len(record.results) == 0 {
 		record.results = record.onlyResult[:0]
 	}
@@ -110,6 +127,7 @@ func (t *sessionTable) age() {
 	for clientID, record := range t.byClient {
 		if t.epoch-record.lastEpoch >= SessionEpochCount {
 			t.watermark = max(t.watermark, record.lastIndex)
+			t.resultCount -= len(record.results)
 			deleteFromMap(&t.byClient, clientID)
 		}
 	}

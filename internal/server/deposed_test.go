@@ -11,6 +11,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/inode"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	"github.com/mulberry-render-works/rangefs/internal/server"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -24,8 +25,10 @@ type rootPartition struct {
 	info         *pb.PartitionInfo
 }
 
+const rootMemoryLimit = 1 << 30
+
 func startRootPartition(t *testing.T) *rootPartition {
-	cluster, _ := startWithDirectories(t, testcluster.Config{}, client.FileSystemOptions{}, 0)
+	cluster, _ := startWithDirectories(t, testcluster.Config{Server: server.Config{MemoryLimit: rootMemoryLimit}}, client.FileSystemOptions{}, 0)
 	time.Sleep(5 * time.Second)
 	list, err := cluster.Admin.ListPartitions(t.Context(), "show")
 	require.NoError(t, err)
@@ -78,9 +81,9 @@ func (p *rootPartition) deposeLeader(request *pb.Request) (successor string, pen
 	p.startRequest(p.info.LeaderAddress, write)
 	testcluster.WaitUntil(p.t, time.Minute, "another replica serves", func() bool {
 		pending = append(pending, p.startRequest(p.info.LeaderAddress, request))
-		for _, server := range p.cluster.Servers() {
-			if server.Address != p.info.LeaderAddress && p.startRequest(server.Address, newRootRead(pb.ReadKind_READ_KIND_GET_INDEX, ""))().Status == pb.Status_STATUS_OK {
-				successor = server.Address
+		for _, node := range p.cluster.Servers() {
+			if node.Address != p.info.LeaderAddress && p.startRequest(node.Address, newRootRead(pb.ReadKind_READ_KIND_GET_INDEX, ""))().Status == pb.Status_STATUS_OK {
+				successor = node.Address
 			}
 		}
 		return successor != ""

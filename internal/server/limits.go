@@ -14,6 +14,8 @@ const (
 	memoryHysteresisPercent = 3
 	// quotaReportDivisor: a partition that has used this fraction of the remaining quota reports early.
 	quotaReportDivisor = 64
+	// maxResultsWhenExhausted bounds the stored results of a partition that has stopped growing.
+	maxResultsWhenExhausted = 65536
 )
 
 // getMemoryState classifies usage, in bytes, given the previous state.
@@ -48,6 +50,17 @@ func (s *server) checkMemory() {
 	s.node.Logger.Warn("memory state changed", "state", state, "resident_bytes", usage, "limit_bytes", s.config.MemoryLimit)
 	s.host.SetMemoryExhausted(state == pb.MemoryState_MEMORY_STATE_EXHAUSTED)
 	s.agent.SetMemoryState(state)
+}
+
+// exceedsSessionMemory reports whether the leader must refuse a mutation before it proposes it. ENOSPC does not
+// stop the growth of sessions, because it is a stored result too.
+func (r *replica) exceedsSessionMemory(session *pb.Session) bool {
+	if !r.group.IsMemoryExhausted() {
+		return false
+	}
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.state.StoredResultCount() >= maxResultsWhenExhausted && r.state.AddsResult(session)
 }
 
 // attachLimits puts what the leader knows about the quota and the memory of the replicas into a command, so

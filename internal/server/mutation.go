@@ -53,7 +53,7 @@ func (s *server) handleMutation(conn *rpc.ServerConn, requestID uint64, payload 
 		e.refuse(pb.Status_STATUS_SESSION_EXPIRED, "")
 		return
 	}
-	if e.exceedsFairShare() {
+	if e.exceedsFairShare() || e.replica.exceedsSessionMemory(&e.session) {
 		e.refuseOverloaded()
 		return
 	}

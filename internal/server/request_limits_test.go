@@ -47,3 +47,39 @@ func TestWaitingLargeRequestsAreBoundedInBytes(t *testing.T) {
 		}
 	})
 }
+
+func TestSessionsStopGrowingAtTheMemoryLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const batchLength = 4096
+		p := startRootPartition(t)
+		// Each mutation fails with EEXIST or ENOSPC, so only its stored result takes memory.
+		createFromNewClients := func(firstClientID uint64) (counts map[pb.Status]int) {
+			var pending []func() *pb.Response
+			for offset := range uint64(batchLength) {
+				request := newRootCreate("name")
+				request.Session.ClientId = firstClientID + offset
+				pending = append(pending, p.startRequest(p.info.LeaderAddress, request))
+			}
+			counts = map[pb.Status]int{}
+			for _, waitForResponse := range pending {
+				counts[waitForResponse().Status]++
+			}
+			return counts
+		}
+		p.cluster.GetNode(p.info.LeaderAddress).MemoryUsage.Store(rootMemoryLimit)
+		time.Sleep(time.Second)
+		for clientID := uint64(1); clientID <= 65536; clientID += batchLength {
+			require.Equal(t, map[pb.Status]int{pb.Status_STATUS_OK: batchLength}, createFromNewClients(clientID))
+		}
+		require.Equal(t, map[pb.Status]int{pb.Status_STATUS_OVERLOADED: batchLength}, createFromNewClients(1<<20))
+		require.Equal(t, map[pb.Status]int{pb.Status_STATUS_OK: batchLength}, createFromNewClients(1), "a retry gets its stored result")
+		next := newRootCreate("name")
+		next.Session.Sequence, next.Session.LowestUnfinishedSequence = 2, 2
+		require.Equal(t, pb.Status_STATUS_OK, p.startRequest(p.info.LeaderAddress, next)().Status, "a result may replace another")
+
+		time.Sleep(2 * time.Minute)
+		request := newRootCreate("name")
+		request.Session = &pb.Session{ClientId: 1 << 30, Sequence: 1, ObservedIndex: 1 << 40}
+		require.Equal(t, pb.Status_STATUS_OK, p.startRequest(p.info.LeaderAddress, request)().Status, "expired results do not count")
+	})
+}
