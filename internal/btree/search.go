@@ -42,13 +42,14 @@ func (p *page) findBlock(head uint64, key []byte) int {
 	if head > p.head(count-1) { // Ascending keys take this branch on every level.
 		return count - 1
 	}
-	high := p.findHead(head, count)
-	if high == 0 || p.head(high) != head {
-		return high
-	}
-	low := 0
-	if head > 0 {
-		low = p.findHead(head-1, high)
+	low, high := 0, count-1
+	if head != p.head(high) || head != p.head(1) { // In a large directory, all heads of a page are equal.
+		if high = p.findHead(head, count); high == 0 || p.head(high) != head {
+			return high
+		}
+		if head > 0 {
+			low = p.findHead(head-1, high)
+		}
 	}
 	for low < high {
 		middle := (low + high + 1) / 2
