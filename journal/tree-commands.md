@@ -44,8 +44,34 @@ The sorted output of `find` on `/usr` equals that of the local `find`.
 
 The `du` figure is a miss. It listed the first 4M entries in 5 s, and the rest at about 130,000/s. A partition is full at 4M
 inodes, so the later inodes are in other partitions, and a listing needs one more read for each. Creating them was also
-slower: 26 s for the first 4M files and 158 s for the other 6M. A read that returns the attributes of many inodes would be
-the next step.
+slower: 26 s for the first 4M files and 158 s for the other 6M. `transaction-batching.md` and `overflow-threshold.md`
+describe what followed.
+
+## Concurrency
+
+The limit of 64 directories left log entries almost empty, since a real directory has about nine entries. `/usr` (153,565
+entries), three servers, two alternating runs at a load average of 50 to 90, in seconds:
+
+| | Wall, before | Wall, 512 | Server CPU, before | Server CPU, 512 |
+|---|---|---|---|---|
+| `import` (128 before) | 4.6, 6.0 | 3.4, 3.5 | 11.6, 9.5 | 7.0, 7.5 |
+| `find` | 1.0, 1.2 | 0.8, 1.0 | 0.45, 0.34 | 0.19, 0.24 |
+| `du -s` | 1.0, 1.3 | 0.6, 0.7 | 0.44, 0.44 | 0.32, 0.25 |
+| `rm -r` | 6.1, 8.3 | 4.1, 5.6 | 16.0, 16.6 | 8.9, 9.2 |
+
+The walk now uses 512. `import` uses 256, which cost 7.2 to 7.8 s of CPU, because each of its tasks holds descriptors.
+`GOGC=800` saved a third of the client's CPU time in `find`. It was not kept: 512 large directories can hold 130 MB of pages,
+and the heap would be nine times that.
+
+`rangefs version` takes 13 ms of CPU on that loaded machine, linked dynamically, where an empty Go program takes 6.5. No package
+takes more than 1 ms to initialize, so this was left alone.
+
+## A real tree, across a crash
+
+`/usr` had 153,776 entries: 17,371 directories, 5,809 symbolic links and 24 names of hard-linked files. With
+`--partition-threshold 3000` on five servers it made 37 partitions, one of them full. `find --json` gave the names, types, link
+counts and, for all but directories, the sizes of the local `find`, and `fsck` found nothing. Both held again after SIGKILL of
+every process and a restart.
 
 ## Can the tests fail?
 

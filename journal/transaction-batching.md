@@ -1,0 +1,78 @@
+# Mutations share transactions
+
+All figures are from `test/operations`, with three servers on 16 shared cores at a load average of 50 to 200. Wall times
+there varied by a factor of four between runs, so the comparisons use the CPU time of all daemons per operation, which
+varied by about 10%. Ranges are over three rounds in which both versions ran side by side; other figures are single runs.
+
+## Problem
+
+In one directory, creates fell from 155,000/s to 45,000/s once their inodes overflowed, and the first million of those took
+44 s. A batched local create cost 21 to 25 µs. An overflow create cost 188 to 209 µs: a goroutine with its stack and timer,
+two requests between servers, and three log commands on three replicas each. An unlink of such a file first wasted a commit,
+then fetched the inode, and then did the same. A listing sent one request per inode.
+
+The roofline of an overflow create is the work that cannot be shared: a local create, plus one plan on the leader and one
+more decoding and lock per replica. That is about 30 µs.
+
+## What each change gained
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| One transaction per batch | Overflow create | 188 to 209 µs | 47 to 49 µs |
+| | mkdir, 256 in flight | 230 to 241 µs | 132 to 146 µs |
+| The same, with no fetch and no wasted commit | `rm -r`, 60% of the inodes remote | 158 to 163 µs | 42 to 46 µs |
+| No fetch and no wasted commit, without a batch | One unlink of a remote inode at a time | 4,670 to 4,900 µs | 3,300 to 4,030 µs |
+| One read per partition for remote inodes | `du`, servers and client | 1.3 and 3.1 to 3.4 µs | 0.4 to 0.5 and 1.3 to 1.5 µs |
+| Retries of a pipeline run together | The 100,000 creates around a change of leader | 9.9 and 10.5 s | see below |
+| No backoff after waiting for an intent | `MkdirAll`, per directory | 3,540 to 4,310 µs | 2,480 to 2,710 µs |
+
+The later version also had a higher `GOGC` in the daemons. Operations that none of this touches, such as link, gained about
+10% between the two, so that much of each row is not its own. The first build with batches, before that setting, took 54 to
+58 µs per overflow create between transitions, and showed no gain in `MkdirAll`, so the last row is the least certain.
+
+## Design
+
+- **The protocol is the same.** A batch is one transaction with the steps of many mutations. The only additions are that a
+  decision stores several results and that an intent allocates consecutive numbers. Recovery, cuts and dumps did not change.
+- **All or none.** Outcomes per member would need a resolve that names a subset. Instead a batch that is refused returns
+  its members, which run one by one.
+- **Members are independent by the lock rules.** Two plans may share a batch if they could hold their intents at the same
+  time, so no second definition of a conflict exists. The check and the touch of a parent are merged.
+- **One queue per participant**, with three transactions in flight. One queue per coordinator would let a dead participant
+  delay the mkdirs that go elsewhere. There is no timer, so an idle partition sends at once.
+- **A file's inode is not read to unlink it**, unless the directory is sticky. It exists as long as its dentry does, the
+  decision checks the dentry, and the intent locks the inode.
+
+## The stall, and two wrong guesses
+
+The first build was still slow in the first tenth after the transition (97 µs per create, and 27 s for 200,000). The first guess
+was that the thousands of mutations in flight when a partition fills or its target seals all fell back to goroutines. That did
+happen, and they now return to a batch, up to three times. But the stall stayed: 10.5 s for 100,000, with 2,567 retries.
+
+The second guess was a timeout of the participant. Logging each failure showed "not the leader" instead: the hot partition
+changed its leader during the run. The client's pipeline then repeated its 512 requests one at a time, three commits each. It
+now completes them concurrently after the first retry. `TestBatchRetriesItsRequestsTogether` fails without that. In a later
+run, 300,000 creates with 1,797 retries cost 50 µs each, the same as without retries; the two stalled runs had cost 106 and 117.
+
+The prediction of remote unlinks had a similar fault. It stopped looking up names after 256 local ones, and a directory has
+runs of 1,000 local files, so each run of remote ones began with a whole window of goroutines.
+
+## Built and reverted
+
+| Commit | Result |
+|---|---|
+| "Batch rmdir and renames that read another partition" | With 256 in flight on three partitions: rmdir 309 to 244 µs, rename 393 to 329 µs, while link, which it did not touch, went from 348 to 322. `rm -r /usr`: 8.4 and 8.7 s of CPU to 6.9 and 7.3. The fetch and the goroutine remain, and with many partitions two such calls rarely share a participant. Not worth a second kind of member and merged lease revocations. |
+| "Call a participant on the same server directly" | Between 10% less and 9% more CPU across the six kinds of transaction, which is the noise. It applies to a third of the calls with three servers, and to 1 in 400 at full scale. |
+
+An rmdir that assumes an empty directory, and so needs no fetch, was rejected without being built: a failing rmdir would revoke
+leases and commit an intent.
+
+## What remains
+
+Link, rename across directories and rmdir cost 260 to 340 µs with 256 in flight, against about 130 for three local creates.
+One at a time they take two commits before the reply and one after it, which is the protocol's roofline.
+
+## Can the tests fail?
+
+Each of these planted bugs failed a test in `client/overflow_test.go`: no conflict check within a batch, merged touches that
+lose link counts, results of later members not stored, one inode number for all members, and retries in turn.
