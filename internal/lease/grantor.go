@@ -57,10 +57,6 @@ type Holder struct {
 // NewHolder returns a holder without grants.
 func NewHolder(connection Connection) *Holder { return &Holder{connection: connection} }
 
-// grantSet holds the hashes of a holder's keys in one partition. They have 64 bits and a secret seed, so
-// two keys of a set do not collide in practice.
-type grantSet struct{ hashes []uint64 }
-
 // Notice is a revocation that has yet to be pushed.
 type Notice struct {
 	connection Connection
@@ -93,7 +89,7 @@ func (g *Grantor) Grant(holder *Holder, table *Table, names [][]byte, renew bool
 	defer g.mutex.Unlock()
 	// A grant is covered by the running timer, so leadership must have been confirmed after that timer started.
 	isConfirmed := slices.Contains(confirmation.Tables, table) && holder.renewedAt <= confirmation.Since
-	if len(response.Grants) > 0 && table.isGranting && (isConfirmed || table.hasLeaderLease()) {
+	if len(response.Grants) > 0 && table.isGranting && (isConfirmed || table.hadLeaderLease(max(now, holder.renewedAt))) {
 		if set := holder.sets[table]; set != nil && len(set.hashes) >= maxKeysPerGrantSet {
 			notices = append(notices, table.revokeAll(holder, now))
 		}
@@ -107,22 +103,22 @@ func (g *Grantor) Grant(holder *Holder, table *Table, names [][]byte, renew bool
 	} else {
 		response.Grants = nil
 	}
-	if renew = renew && len(holder.findUnconfirmed(confirmation)) == 0; renew || len(response.Grants) > 0 {
+	if renew = renew && len(holder.findUnconfirmed(confirmation, now)) == 0; renew || len(response.Grants) > 0 {
 		response.Lease = g.getStatus(holder, renew, now)
 	}
 	return notices
 }
 
 // FindUnconfirmed returns the tables of the holder's grants that need a read barrier before a renewal.
-func (g *Grantor) FindUnconfirmed(holder *Holder) []*Table {
+func (g *Grantor) FindUnconfirmed(holder *Holder, now time.Duration) []*Table {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return holder.findUnconfirmed(Confirmation{})
+	return holder.findUnconfirmed(Confirmation{}, now)
 }
 
-func (h *Holder) findUnconfirmed(confirmation Confirmation) (tables []*Table) {
+func (h *Holder) findUnconfirmed(confirmation Confirmation, now time.Duration) (tables []*Table) {
 	for table := range h.sets {
-		if !slices.Contains(confirmation.Tables, table) && !table.hasLeaderLease() {
+		if !slices.Contains(confirmation.Tables, table) && !table.hadLeaderLease(now) {
 			tables = append(tables, table)
 		}
 	}
@@ -134,7 +130,7 @@ func (h *Holder) findUnconfirmed(confirmation Confirmation) (tables []*Table) {
 func (g *Grantor) Renew(holder *Holder, confirmation Confirmation, now time.Duration) (status *pb.LeaseStatus, notices []Notice) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	for _, table := range holder.findUnconfirmed(confirmation) {
+	for _, table := range holder.findUnconfirmed(confirmation, now) {
 		notices = append(notices, table.revokeAll(holder, now))
 	}
 	return g.getStatus(holder, true, now), notices

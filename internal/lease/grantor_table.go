@@ -11,14 +11,14 @@ import (
 type Table struct {
 	grantor                   *Grantor
 	fileSystemID, partitionID uint64
-	hasLeaderLease            func() bool
+	hadLeaderLease            func(at time.Duration) bool
 
 	// term is that of the leadership, or zero on a follower.
 	term       uint64
 	isGranting bool
 	// inheritedUntil is when the last grant of an earlier leader expires.
 	inheritedUntil time.Duration
-	sets           map[*Holder]*grantSet
+	sets           []summarizedSet
 	// blocked counts the blocks on each hash.
 	blocked map[uint64]int
 	pending []pendingRevocation
@@ -38,9 +38,10 @@ func (p *pendingRevocation) isFinished(now time.Duration) bool {
 	return p.holder.acknowledgedSequence >= p.sequence || p.deadline <= now
 }
 
-// NewTable returns the table of a replica that does not lead yet. hasLeaderLease must not block.
-func (g *Grantor) NewTable(fileSystemID, partitionID uint64, hasLeaderLease func() bool) *Table {
-	return &Table{grantor: g, fileSystemID: fileSystemID, partitionID: partitionID, hasLeaderLease: hasLeaderLease}
+// NewTable returns the table of a replica that does not lead yet. hadLeaderLease reports, without blocking,
+// whether the replica's leader lease covers a time that is not in the future.
+func (g *Grantor) NewTable(fileSystemID, partitionID uint64, hadLeaderLease func(at time.Duration) bool) *Table {
+	return &Table{grantor: g, fileSystemID: fileSystemID, partitionID: partitionID, hadLeaderLease: hadLeaderLease}
 }
 
 // PartitionID returns the id of the table's partition.
@@ -57,8 +58,8 @@ func (t *Table) SetTerm(term uint64, inheritedUntil, now time.Duration) []Notice
 }
 
 func (t *Table) revokeEveryHolder(now time.Duration) (notices []Notice) {
-	for holder := range t.sets {
-		notices = append(notices, t.revokeAll(holder, now))
+	for len(t.sets) > 0 {
+		notices = append(notices, t.revokeAll(t.sets[0].set.holder, now))
 	}
 	return notices
 }
@@ -67,28 +68,26 @@ func (t *Table) recordGrant(holder *Holder, parentHash, dentryHash uint64) bool 
 	if t.blocked[parentHash] > 0 || t.blocked[dentryHash] > 0 {
 		return false
 	}
-	set := t.sets[holder]
+	set := holder.sets[t]
 	if set == nil {
-		if t.sets == nil {
-			t.sets = map[*Holder]*grantSet{}
-		}
 		if holder.sets == nil {
 			holder.sets = map[*Table]*grantSet{}
 		}
-		set = &grantSet{}
-		t.sets[holder], holder.sets[t] = set, set
+		set = &grantSet{holder: holder, index: len(t.sets)}
+		t.sets, holder.sets[t] = append(t.sets, summarizedSet{set: set}), set
 	}
-	for _, hash := range [...]uint64{parentHash, dentryHash} {
-		if !slices.Contains(set.hashes, hash) {
-			set.hashes = append(set.hashes, hash)
-		}
-	}
+	summarized := &t.sets[set.index]
+	summarized.add(parentHash)
+	summarized.add(dentryHash)
 	return true
 }
 
 func (t *Table) removeHolder(holder *Holder) {
+	index, last := holder.sets[t].index, len(t.sets)-1
 	delete(holder.sets, t)
-	if delete(t.sets, holder); len(t.sets) == 0 {
+	t.sets[index] = t.sets[last]
+	t.sets[index].set.index = index
+	if t.sets = slices.Delete(t.sets, last, last+1); last == 0 {
 		t.sets = nil
 	}
 }
@@ -139,10 +138,9 @@ func (t *Table) Revoke(keys []*pb.LeaseKey, now time.Duration) (block *Block, no
 		hashes[index] = t.grantor.hashKey(key.Parent, key.Name)
 		t.blocked[hashes[index]]++
 	}
-	for holder, set := range t.sets {
-		if intersects(set.hashes, hashes) {
-			set.hashes = slices.DeleteFunc(set.hashes, func(hash uint64) bool { return slices.Contains(hashes, hash) })
-			notices = append(notices, t.revoke(holder, keys, hashes, now))
+	for index := range t.sets {
+		if summarized := &t.sets[index]; summarized.remove(hashes) {
+			notices = append(notices, t.revoke(summarized.set.holder, keys, hashes, now))
 		}
 	}
 	return t.newBlock(hashes, now), notices

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -22,7 +23,7 @@ const grantorTestDuration = 5 * time.Second
 
 func newGrantorFixture() *grantorFixture {
 	f := &grantorFixture{Grantor: NewGrantor(grantorTestDuration, 10), hasLeaderLease: true}
-	f.holder, f.table = NewHolder(f), f.NewTable(1, 2, func() bool { return f.hasLeaderLease })
+	f.holder, f.table = NewHolder(f), f.NewTable(1, 2, func(time.Duration) bool { return f.hasLeaderLease })
 	f.table.SetTerm(2, 0, 0)
 	return f
 }
@@ -83,7 +84,7 @@ func TestRenewalRevokesUnconfirmedPartitions(t *testing.T) {
 	f.isGranted("a", 0)
 	f.hasLeaderLease = false
 	require.Nil(t, f.requestGrant("b", Confirmation{}, time.Second).Lease)
-	confirmation := Confirmation{Tables: f.FindUnconfirmed(f.holder), Since: time.Second}
+	confirmation := Confirmation{Tables: f.FindUnconfirmed(f.holder, time.Second), Since: time.Second}
 	_, notices := f.Renew(f.holder, confirmation, 2*time.Second)
 	require.Empty(t, notices)
 	// The timer started after this barrier, so it must not cover a grant that rests on the barrier.
@@ -117,4 +118,24 @@ func TestGrantSetIsBounded(t *testing.T) {
 	require.Len(t, f.pushed, 1)
 	require.Len(t, f.holder.sets[f.table].hashes, 2)
 	require.Positive(t, f.revoke("0s", 0).GetRemainingWait(0))
+}
+
+func TestRevocationReachesExactlyTheHolders(t *testing.T) {
+	f := newGrantorFixture()
+	holders := make([]*Holder, 300)
+	for index := range holders {
+		f.holder = NewHolder(f)
+		holders[index] = f.holder
+		for offset := range 100 {
+			f.isGranted(strconv.Itoa(index+offset), 0)
+		}
+	}
+	f.Release(holders[100])
+	f.Release(holders[0])
+	f.revoke("150", 0)
+	f.revoke("150", 0)
+	for index, holder := range holders[1:100] {
+		require.Equal(t, index+1 > 50, holder.sequence == 1, "holder %d", index+1)
+	}
+	require.Len(t, f.pushed, 99)
 }

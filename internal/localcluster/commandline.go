@@ -75,8 +75,9 @@ func (c *Cluster) buildEnvironment() []string {
 	return append(environment, c.config.Environment...)
 }
 
-// computeMaxProcs gives each node twice its share of the CPUs, because load is uneven, and at least
-// two, so that a long computation does not delay heartbeats.
+// computeMaxProcs gives each node its share of the CPUs, and one more for the thread that waits for a sync.
+// With more, the nodes preempt each other's event loops (journal/event-loop.md).
 func computeMaxProcs(cpuCount, serverCount int) int {
-	return max(2, min(cpuCount, 2*cpuCount/max(serverCount, 1)))
+	serverCount = max(serverCount, 1)
+	return (cpuCount+serverCount-1)/serverCount + 1
 }

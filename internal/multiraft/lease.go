@@ -36,7 +36,11 @@ type support struct {
 
 // HasLease reports, without locking, whether a read of the applied state that is made after this
 // call is linearizable.
-func (g *Group) HasLease() bool {
+func (g *Group) HasLease() bool { return g.HadLease(g.host.clock.Now()) }
+
+// HadLease is HasLease for a time that the caller has read from the host's clock: the applied state includes
+// every write that was acknowledged before that time.
+func (g *Group) HadLease(now time.Duration) bool {
 	l := g.lease.Load()
 	if l == nil {
 		return false
@@ -45,7 +49,6 @@ func (g *Group) HasLease() bool {
 	if missingCount == 0 {
 		return true
 	}
-	now := g.host.clock.Now()
 	for _, a := range l.acknowledgements {
 		if grant := a.peer.grant.Load(); grant != nil && grant.epoch == a.epoch && now < grant.expiry {
 			if missingCount--; missingCount == 0 {

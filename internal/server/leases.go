@@ -56,7 +56,7 @@ func (s *server) handleRenewal(conn *rpc.ServerConn, requestID uint64, _ []byte)
 		lease.PushNotices(notices)
 		e.reply()
 	}
-	unconfirmed := s.grantor.FindUnconfirmed(holder)
+	unconfirmed := s.grantor.FindUnconfirmed(holder, s.clock.Now())
 	if len(unconfirmed) == 0 {
 		renew(lease.Confirmation{})
 	} else if !s.tasks.spawnWaiter(&s.clientWaiters, func(ctx context.Context) { renew(s.confirmLeadership(ctx, unconfirmed)) }) {

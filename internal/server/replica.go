@@ -61,7 +61,7 @@ func (s *server) newReplica(group *multiraft.Group, descriptor *pb.GroupDescript
 		s.node.Logger.Error("partition has a malformed identity", "partition", descriptor.GroupId, "error", err)
 	}
 	r := &replica{server: s, group: group, fileSystem: s.getFileSystem(&identity), state: partition.New()}
-	r.leases = s.grantor.NewTable(identity.FileSystemId, descriptor.GroupId, group.HasLease)
+	r.leases = s.grantor.NewTable(identity.FileSystemId, descriptor.GroupId, group.HadLease)
 	r.driver = transaction.NewDriver(descriptor.GroupId, r, r.fileSystem, s.tasks.spawn, s.clock.WallTime)
 	return r
 }
