@@ -103,10 +103,14 @@ checkpoints and recovery, but they could not have shown a missing `O_DSYNC`.
 
 On one heavily loaded machine, `-seed 7 -duration 15m -tls -frame-rate 100 -fault-interval 1s` injected 360 faults, 40 of
 each kind, and checked 612,363 operations in 40 rounds. Its only violation was the early SIGTERM above. The largest process
-had 216 MiB. A run of an hour was not made.
+had 216 MiB. After that correction, the same seed for 10 minutes had 275 faults, 755,127 operations and no violation. A run
+of an hour was not made.
 
 ## Not fixed
 
+- With `-race` and 16 CPUs, `test/faults` once ended with SIGSEGV inside the runtime, under `timer.maybeRunChan`. Go 1.26.8
+  has one race context for all timers of a bubble, and a `select` on any thread may run a timer with it, which would explain
+  the crash. The tests that had not finished passed with `GOMAXPROCS=1`. No data race was reported.
 - The growth storm meets its limit of 30 s, but not its aim of 2 s: 3.9 s in virtual time. The likely cause is that a new
   leader of the managers creates nothing until every server has reported or 3.5 s have passed, and one server is dead.
   That wait keeps a failover from creating needless partitions.
