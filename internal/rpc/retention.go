@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 )
 
@@ -23,6 +24,8 @@ type retention struct {
 	limit atomic.Int64
 	// growth is what the buffers have gained since the last check.
 	growth atomic.Int64
+	// mutex serializes the checks. Concurrent ones would each close a connection for the same excess.
+	mutex sync.Mutex
 }
 
 // measureRetention returns the size of the connection's buffers, and its increase since the last call.
@@ -52,6 +55,8 @@ func (s *Server) enforceRetentionLimit() {
 		conn *ServerConn
 		size int64
 	}
+	s.retention.mutex.Lock()
+	defer s.retention.mutex.Unlock()
 	var retainers []retainer
 	excess := -s.retention.limit.Load()
 	for _, conn := range s.listConnections() {
