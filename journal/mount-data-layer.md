@@ -23,8 +23,16 @@ a local disk was tested as the shared storage, so the handling of NFS follows nf
 With 1,000 files open and unlinked and the mount killed, the inodes were gone after 84 s, and the next mount removed the
 contents. A crash between the creation of a content file and the layout leaves an empty file.
 
-## Known weakness
+## Truncation
 
-Truncation changes the size first, since the server checks the permission, and the content file second. If the second step
-is lost, a later extension shows the file's former bytes. Trimming the content file before each extension would destroy the
-uncommitted writes of another mount.
+The first version committed the size and then shrank the content file, since the server checks the permission. If the second
+step was lost to a signal, a crash or a storage error, a later extension showed the former bytes.
+
+| Option | Verdict |
+|---|---|
+| Trim the content file before each extension | Destroys the uncommitted writes of another mount. |
+| A marker in the data directory that the next opener resolves | An abandoned commit can apply after the marker is gone. |
+| Check the permission in the mount, shrink and sync the content file, then commit (chosen) | A failure leaves the old size, with zeros in the range that the caller asked to discard. A signal ends the wait but not the commit. |
+
+It adds a server read to each truncation, and an fsync if bytes are discarded; neither was measured. The Go API can still
+shrink a file that has a layout without its contents, because a data layer uses that same call.

@@ -33,8 +33,13 @@ of a cached directory returns the last attributes seen. Zeros would not do: `O_N
 
 The price is that the kernel opens FIFOs and connects to sockets with no check and no request. pjdfstest expects `EACCES`
 for FIFOs. The lookup therefore reads `/proc/TID/syscall`, only for a FIFO or socket on which the caller lacks a right.
-That is correct for ordinary programs and is no security boundary, so `default_permissions` stays as an option, and `dev`
-implies it.
+That gives ordinary programs the right errno, but `O_PATH` and a reopen through `/proc/self/fd` evaded it. So a caller with no
+right now gets another node id, and with it another kernel inode, which has no connection to the real pipe or socket. The
+mount also makes the permission check of `fs.protected_hardlinks`, at one read per `link` by a user other than root.
+
+A caller with one right to a FIFO must share the real pipe, and can reopen it in the other direction with no request at all.
+Only `default_permissions` closes that. It halves the rates above and makes the requests of a `stat` grow with depth, and
+refusing such opens would be a wrong result too. So it stays an option, and `dev` implies it.
 
 ## A `stat` of a file is two server requests
 
@@ -59,6 +64,21 @@ the system call. Removing either half fails its test.
 The first table of threads had one entry per slot. The stat test failed once on a loaded machine, in a run with an
 unrelated planted bug, and the error was not kept. Two causes were possible: colliding thread ids, and a lookup that ran
 out of repetitions. Both are closed: slots hold four threads, and the last result of such a lookup is used.
+
+## The history checker through two mounts
+
+`test/faultrunner -mount-count 2` and `TestHistoryThroughTwoMounts` found what pjdfstest, with one mount, cannot.
+
+| Finding | Cause | Result |
+|---|---|---|
+| One of two concurrent exchanges was acknowledged and lost. Two mounts could both claim a file by renaming it. | Another mount moved the inode between the kernel's lookups of source and target. The kernel saw one inode twice and returned success with no request. | Fixed: the second lookup returns an alias, so the server decides. One in about 195,000 calls; the direct test failed within a second. |
+| A rename of a directory that another mount had moved always failed with `ESTALE`. | Moving the kernel's dentry needs the rename mutex, which the caller holds. | Fixed with an alias. The first version lost its table entry at any FORGET; it now counts lookups. Rotating aliases hid common ancestors from the kernel, and the checker saw `ENOTDIR` for `EINVAL`; an alias is now stable under one parent. |
+| About 1% of the workload's calls fail with `ESTALE` and have no effect. | Probably the same mutex, held by another thread's rename. | Open. An alias outside `rename` could become a working directory that `getcwd` then reports as deleted. |
+| `link` gives `ENOENT` when its source is replaced. | The kernel does not repeat the walk. tmpfs did the same in 35,926 of 67,692 racing calls. | The model allows it for system calls only. |
+| `stat` of a path reports no links. | The file was deleted after the walk, as it can be on a local disk. | The same. |
+| A rename fails with `EISDIR` where the model expected an error about the source. | The kernel decides it from two lookups, with no request. | The model allows an errno that the target explains, only for system calls and only during another mount's mutation. |
+
+The three changes to the model were made by the author of these tests and have not had an independent check.
 
 ## Supplementary groups
 

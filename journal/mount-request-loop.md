@@ -53,3 +53,10 @@ With two readers, on 6 cores of a machine with a load average of about 145, so i
 The worst gap is `rm -r`, which waits for one durable commit per entry. Only acknowledging before the commit would close
 it, and P1 forbids that. `rangefs rm -r` works in parallel instead. Likewise the kernel locks a directory during each
 create: 64 threads made 598 creates/s in one directory and 8,171 in 64 (loaded machine).
+
+## The requests of `rm -r`
+
+For 200 files in 11 directories the kernel sent 244 LOOKUP, 200 UNLINK, 11 RMDIR, 38 GETATTR, 22 OPENDIR and 33 READDIR
+requests, apart from FORGET and RELEASEDIR, for which nothing waits. So an unlink is two round trips, which make one server
+read and one commit. The kernel always sends the LOOKUP. Answering it from the listing would save the read, but a name that
+was replaced since would give a wrong errno or delete a file that is open here. Nothing was removed.

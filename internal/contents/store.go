@@ -117,7 +117,7 @@ func (s *Store) create(number uint64) (*File, error) {
 	return openFile(path, os.O_RDWR|os.O_CREATE)
 }
 
-// Shrink discards the contents of an inode from size on. It recreates a content file that was lost.
+// Shrink durably discards the contents of an inode from size on. It recreates a content file that was lost.
 func (s *Store) Shrink(number, size uint64) error {
 	file, err := s.create(number)
 	if err != nil {
@@ -125,7 +125,7 @@ func (s *Store) Shrink(number, size uint64) error {
 	}
 	info, err := file.file.Stat()
 	if err == nil && uint64(info.Size()) > size {
-		err = file.file.Truncate(int64(size))
+		err = errors.Join(file.file.Truncate(int64(size)), file.file.Sync())
 	}
 	return errors.Join(err, file.Close())
 }

@@ -55,17 +55,17 @@ func (t *attributeTable) remove(number uint64) {
 }
 
 // fillEntry leaves both timeouts at zero.
-func (f *fileSystem) fillEntry(out *fuse.EntryOut, number uint64, attributes *client.Attributes) {
-	out.NodeId = number
-	f.fillAttributes(&out.Attr, number, attributes)
+func (f *fileSystem) fillEntry(out *fuse.EntryOut, nodeID uint64, attributes *client.Attributes) {
+	out.NodeId = nodeID
+	f.fillAttributes(&out.Attr, nodeID, attributes)
 }
 
-func (f *fileSystem) fillAttributes(out *fuse.Attr, number uint64, attributes *client.Attributes) {
+func (f *fileSystem) fillAttributes(out *fuse.Attr, nodeID uint64, attributes *client.Attributes) {
 	if fileType := attributes.Type(); fileType != inode.TypeFile && fileType != inode.TypeSymlink {
-		f.lastSeen.put(number, attributes)
+		f.lastSeen.put(nodeID, attributes)
 	}
 	*out = fuse.Attr{
-		Ino: number, Size: attributes.Size, Blocks: (attributes.Size + sectorSize - 1) / sectorSize, Blksize: ioBlockSize,
+		Ino: nodeID &^ aliasMask, Size: attributes.Size, Blocks: (attributes.Size + sectorSize - 1) / sectorSize, Blksize: ioBlockSize,
 		Mode: attributes.Mode, Nlink: attributes.LinkCount, Owner: fuse.Owner{Uid: attributes.UID, Gid: attributes.GID},
 		Rdev: uint32(attributes.Device),
 	}
@@ -114,7 +114,7 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
 		attributes, err := f.getAttributes(c, in.NodeId)
 		if err == nil {
-			f.fillAttributes(&out.Attr, in.NodeId, &attributes)
+			f.fillAttributes(&out.Attr, c.nodeID, &attributes)
 		}
 		return err
 	})
@@ -137,7 +137,7 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 		f.threads.takeLookup(c.threadID)
 		attributes, err := f.setAttributes(c, in.NodeId, convertChange(in))
 		if err == nil {
-			f.fillAttributes(&out.Attr, in.NodeId, &attributes)
+			f.fillAttributes(&out.Attr, c.nodeID, &attributes)
 		}
 		return err
 	})
@@ -148,19 +148,10 @@ func (f *fileSystem) setAttributes(c call, number uint64, change client.Attribut
 	if _, _, err := f.commitInode(c.ctx, number); err != nil {
 		return attributes, err
 	}
-	changesSize := change.Fields&client.FieldSize != 0
-	if changesSize && f.store == nil {
-		if attributes, err = f.fetchAttributes(c.ctx, number); err == nil && attributes.HasLayout {
-			err = f.refuseContents()
-		}
-		if err != nil {
-			return attributes, err
-		}
+	if change.Fields&client.FieldSize != 0 {
+		return f.truncateFile(c, number, change)
 	}
 	info, err := c.caller.LsetAttrAt(c.ctx, number, "", change)
-	if err == nil && changesSize && info.Attributes.HasLayout && f.store != nil {
-		err = f.store.Shrink(number, change.Size)
-	}
 	return info.Attributes, err
 }
 

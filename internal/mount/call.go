@@ -20,6 +20,8 @@ type call struct {
 	caller *caller
 	// threadID identifies the calling thread. It is zero if the kernel itself made the request.
 	threadID uint32
+	// nodeID is the node id of the request, which may be an alias.
+	nodeID uint64
 }
 
 // interruptWatcher provides the context of a call. The kernel asks to interrupt a request for every
@@ -38,7 +40,7 @@ type watchedRequest struct {
 	threadID  uint32
 }
 
-// serve runs an operation and converts its error.
+// serve runs an operation and converts its error. It reduces header.NodeId to the inode number.
 func (f *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, operation func(c call) error) fuse.Status {
 	w, isReused := f.idleWatchers.Get().(*interruptWatcher)
 	if isReused {
@@ -49,7 +51,9 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, ope
 		w.timer = time.AfterFunc(interruptInterval, w.watchRequest)
 	}
 	w.request <- watchedRequest{interrupt, header.Pid}
-	err := operation(call{ctx: w.ctx, caller: f.callers.getCaller(f.root, header.Caller), threadID: header.Pid})
+	nodeID := header.NodeId
+	header.NodeId &^= aliasMask
+	err := operation(call{ctx: w.ctx, caller: f.callers.getCaller(f.root, header.Caller), threadID: header.Pid, nodeID: nodeID})
 	if w.timer.Stop() {
 		<-w.request
 		f.idleWatchers.Put(w)

@@ -75,24 +75,3 @@ func getOpenPermission(flags uint32) inode.Permission {
 	}
 	return inode.PermissionRead | inode.PermissionWrite
 }
-
-// checkSpecialFile checks the permission to open a FIFO or to connect to a socket. The kernel sends no
-// request for either, so the check is part of the lookup and depends on the caller's system call. A program
-// can evade it, for example through O_PATH; the option default_permissions is the strict alternative.
-func (c call) checkSpecialFile(attributes *client.Attributes) error {
-	const readWrite = inode.PermissionRead | inode.PermissionWrite
-	if c.caller.checkPermission(attributes, readWrite) == nil {
-		return nil
-	}
-	current, err := readSystemCall(c.threadID)
-	if err != nil {
-		return nil // A refusal would also make stat(2), chmod(2) and unlink(2) fail.
-	}
-	switch flags := uint32(current.arguments[2]); {
-	case current.number == unix.SYS_OPENAT && flags&(unix.O_PATH|unix.O_EXCL|unix.O_DIRECTORY) == 0:
-		return c.caller.checkPermission(attributes, getOpenPermission(flags&unix.O_ACCMODE))
-	case current.number == unix.SYS_CONNECT, current.number == unix.SYS_SENDTO, current.number == unix.SYS_SENDMSG:
-		return c.caller.checkPermission(attributes, inode.PermissionWrite)
-	}
-	return nil
-}

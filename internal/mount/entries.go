@@ -15,6 +15,9 @@ func (f *fileSystem) createNode(interrupt <-chan struct{}, header *fuse.InHeader
 		info, err := c.caller.MknodAt(c.ctx, header.NodeId, name, node)
 		if err == nil {
 			f.fillEntry(out, info.Inode, &info.Attributes)
+			if info.IsDir() {
+				f.parents.recordLookup(info.Inode, c.nodeID, true)
+			}
 		}
 		return err
 	})
@@ -48,13 +51,17 @@ func (f *fileSystem) Readlink(interrupt <-chan struct{}, header *fuse.InHeader) 
 // Link implements fuse.RawFileSystem.
 func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
+		number := in.Oldnodeid &^ aliasMask
 		// The kernel adopts the size in the reply.
-		if _, _, err := f.commitInode(c.ctx, in.Oldnodeid); err != nil {
+		if _, _, err := f.commitInode(c.ctx, number); err != nil {
 			return err
 		}
-		info, err := c.caller.LinkAt(c.ctx, in.Oldnodeid, "", in.NodeId, name)
+		if err := f.checkLinkSource(c, number); err != nil {
+			return err
+		}
+		info, err := c.caller.LinkAt(c.ctx, number, "", in.NodeId, name)
 		if err == nil {
-			f.fillEntry(out, info.Inode, &info.Attributes)
+			f.fillEntry(out, in.Oldnodeid, &info.Attributes)
 		}
 		return err
 	})
@@ -83,15 +90,24 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 		return fuse.EINVAL
 	}
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
+		newParent := in.Newdir &^ aliasMask
+		source, target := f.threads.getLastNodeIDs(c.threadID)
 		rename := func(retainedNumber uint64) error {
-			return c.caller.RenameAt(c.ctx, in.NodeId, oldName, in.Newdir, newName, client.RenameOptions{
+			err := c.caller.RenameAt(c.ctx, in.NodeId, oldName, newParent, newName, client.RenameOptions{
 				NoReplace: in.Flags&unix.RENAME_NOREPLACE != 0, Exchange: in.Flags&unix.RENAME_EXCHANGE != 0, RetainInode: retainedNumber,
 			})
+			if err == nil {
+				f.parents.recordRename(source, c.nodeID, in.Newdir)
+				if in.Flags&unix.RENAME_EXCHANGE != 0 {
+					f.parents.recordRename(target, in.Newdir, c.nodeID)
+				}
+			}
+			return err
 		}
 		if in.Flags != 0 {
 			return rename(0)
 		}
-		return f.removeName(c, in.Newdir, newName, rename)
+		return f.removeName(c, newParent, newName, rename)
 	})
 }
 

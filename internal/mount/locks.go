@@ -87,6 +87,7 @@ func (f *fileSystem) GetLk(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.L
 
 // SetLk implements fuse.RawFileSystem.
 func (f *fileSystem) SetLk(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status {
+	nodeID := in.NodeId // serve removes the alias.
 	status := f.applyToLocks(interrupt, in, func(content *contents.File) error {
 		if in.LkFlags&fuse.LK_FLOCK != 0 {
 			return content.SetFileLock(getFlockOperation(in.Lk.Typ))
@@ -97,7 +98,7 @@ func (f *fileSystem) SetLk(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status
 	})
 	if status.Ok() && in.Lk.Typ != syscall.F_UNLCK {
 		// The new holder must see the writes of the last one. If this fails, the kernel has no such inode.
-		_ = f.server.InodeNotify(in.NodeId, 0, 0)
+		_ = f.server.InodeNotify(nodeID, 0, 0)
 	}
 	return status
 }

@@ -24,13 +24,17 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 		if err != nil {
 			return err
 		}
+		lookup.nodeID = f.chooseNodeID(c, &lookup)
 		if fileType := lookup.attributes.Type(); (fileType == inode.TypeFIFO || fileType == inode.TypeSocket) && !f.kernelChecksPermissions {
 			if err := c.checkSpecialFile(&lookup.attributes); err != nil {
 				return err
 			}
+			if !c.caller.mayUseSpecialFile(&lookup.attributes) {
+				lookup.nodeID |= isolatedNodeBit
+			}
 		}
 		f.threads.recordLookup(c.threadID, lookup)
-		f.fillEntry(out, lookup.number, &lookup.attributes)
+		f.fillEntry(out, lookup.nodeID, &lookup.attributes)
 		return nil
 	})
 }
@@ -81,4 +85,8 @@ func (f *fileSystem) resolveName(c call, lookup *lastLookup) error {
 }
 
 // Forget implements fuse.RawFileSystem.
-func (f *fileSystem) Forget(number, _ uint64) { f.lastSeen.remove(number) }
+func (f *fileSystem) Forget(nodeID, lookupCount uint64) {
+	if !f.parents.forgetLookups(nodeID, lookupCount) {
+		f.lastSeen.remove(nodeID)
+	}
+}

@@ -1,6 +1,6 @@
 // Package mount serves a file system to the Linux kernel through FUSE.
 //
-// A node id is an inode number. The kernel caches no entry and no attribute, so every system call sees
+// A node id is an inode number or an alias of one (see aliasMask). The kernel caches no entry and no attribute, so every system call sees
 // what other mounts have acknowledged, and the client's path cache answers the lookups of directories.
 // The servers check permissions; this package checks only those of open(2) and access(2), for which no
 // server request exists. See journal/mount-kernel-caching.md.
@@ -83,6 +83,7 @@ type fileSystem struct {
 	callers      callerCache
 	threads      threadTable
 	lastSeen     attributeTable
+	parents      parentTable
 	files        fileTable
 	directories  directoryTable
 	usage        usageCache

@@ -113,5 +113,5 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 
 // Release implements fuse.RawFileSystem. No program waits for it.
 func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
-	f.dropHandle(in.NodeId, in.Fh)
+	f.dropHandle(in.NodeId&^aliasMask, in.Fh)
 }

@@ -20,6 +20,7 @@ type lastLookup struct {
 	parent     uint64
 	name       string
 	number     uint64
+	nodeID     uint64
 	attributes client.Attributes
 	// isRetry is set if the lookup follows an ESTALE.
 	isRetry bool
@@ -28,7 +29,9 @@ type lastLookup struct {
 type threadState struct {
 	threadID uint32
 	lookup   lastLookup
-	staleAt  time.Time
+	// previousNodeID is the result of the latest lookup of another name.
+	previousNodeID uint64
+	staleAt        time.Time
 }
 
 func (s *threadState) isRetrying() bool {
@@ -64,7 +67,28 @@ func (t *threadTable) update(threadID uint32, action func(*threadState)) {
 }
 
 func (t *threadTable) recordLookup(threadID uint32, lookup lastLookup) {
-	t.update(threadID, func(state *threadState) { state.lookup = lookup })
+	t.update(threadID, func(state *threadState) {
+		state.previousNodeID, state.lookup = state.getOtherNodeID(&lookup), lookup
+	})
+}
+
+func (s *threadState) getOtherNodeID(lookup *lastLookup) uint64 {
+	if s.lookup.parent == lookup.parent && s.lookup.name == lookup.name {
+		return s.previousNodeID
+	}
+	return s.lookup.nodeID
+}
+
+// getOtherNodeID returns the result of a thread's latest lookup of another name than that of lookup.
+func (t *threadTable) getOtherNodeID(threadID uint32, lookup *lastLookup) (nodeID uint64) {
+	t.update(threadID, func(state *threadState) { nodeID = state.getOtherNodeID(lookup) })
+	return nodeID
+}
+
+// getLastNodeIDs returns the results of a thread's lookups of two names: in a rename, its source and target.
+func (t *threadTable) getLastNodeIDs(threadID uint32) (previous, last uint64) {
+	t.update(threadID, func(state *threadState) { previous, last = state.previousNodeID, state.lookup.nodeID })
+	return previous, last
 }
 
 // takeLookup returns and clears the last lookup of a thread, which ends a retry. It returns the zero value

@@ -6,11 +6,13 @@ import (
 	"os"
 	"regexp"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -215,5 +217,55 @@ func TestTimesSurviveClose(t *testing.T) {
 		expected := unix.NsecToTimespec(instant.UnixNano())
 		require.Equal(t, [2]unix.Timespec{expected, expected}, [2]unix.Timespec{status.Atim, status.Mtim})
 		require.EqualValues(t, 8, status.Size)
+	}
+}
+
+func TestRenameOfRemotelyMovedDirectoryIsNotStale(t *testing.T) {
+	f := startTinyFixture(t)
+	a, b := f.mount(), f.mount()
+	runScript(t, `cd "$1"; mkdir -p x/moved/child y z; touch x/moved/file`, a.Directory)
+	held := openFile(t, a.Path("x/moved/child"), os.O_RDONLY)
+	requirePath := func(expected string) {
+		actual, err := os.Readlink(fmt.Sprint("/proc/self/fd/", held.Fd()))
+		require.NoError(t, err)
+		require.Equal(t, a.Path(expected), actual)
+	}
+	for range 20 {
+		require.NoError(t, unix.Rename(b.Path("x/moved"), b.Path("y/moved")))
+		require.ErrorIs(t, unix.Rename(a.Path("y/moved"), a.Path("y/moved/file")), syscall.EINVAL)
+		require.NoError(t, unix.Rename(a.Path("y/moved"), a.Path("z/moved")))
+		require.NoError(t, unix.Rename(a.Path("z/moved"), a.Path("x/moved")))
+		require.Equal(t, getOpenStatus(t, held), getStatus(t, a.Path("x/moved/child")))
+		requirePath("x/moved/child")
+	}
+	// The path of an open directory follows local renames at once.
+	for _, move := range [][2]string{{"x/moved", "y/moved"}, {"y/moved", "z/moved"}} {
+		require.NoError(t, unix.Rename(a.Path(move[0]), a.Path(move[1])))
+		requirePath(move[1] + "/child")
+	}
+}
+
+func TestEachSuccessfulRenameMovesTheName(t *testing.T) {
+	f := startFixture(t)
+	a, b := f.mount(), f.mount()
+	for name, create := range map[string]string{"file": "touch", "directory": "mkdir"} {
+		runScript(t, `mkdir "$1"; $2 "$1/free"`, a.Path(name), create)
+		var claimCount, releaseCount atomic.Int64
+		var workers sync.WaitGroup
+		for _, root := range []string{a.Path(name), b.Path(name)} {
+			workers.Go(func() {
+				for claimCount.Load() < 200 && !t.Failed() {
+					if unix.Rename(root+"/free", root+"/claimed") != nil {
+						continue
+					}
+					claimCount.Add(1)
+					if assert.NoError(t, unix.Rename(root+"/claimed", root+"/free"), "both mounts claimed the %s", name) {
+						releaseCount.Add(1)
+					}
+				}
+			})
+		}
+		workers.Wait()
+		require.Equal(t, claimCount.Load(), releaseCount.Load())
 	}
 }

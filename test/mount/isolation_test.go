@@ -1,0 +1,125 @@
+package mount
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/test/harness"
+)
+
+// reopenPath returns a name for path whose resolution sends no FUSE request.
+func reopenPath(t *testing.T, path string) string {
+	return fmt.Sprint("/proc/self/fd/", openFile(t, path, unix.O_PATH).Fd())
+}
+
+func TestUserWithoutPermissionNeverReachesFIFOOrSocket(t *testing.T) {
+	skipUnlessRoot(t)
+	m := startFixture(t).mount()
+	createOwnedNode(t, m.Path("fifo"), unix.S_IFIFO|0o660)
+	pipe, err := unix.Open(m.Path("fifo"), unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	require.NoError(t, err)
+	defer unix.Close(pipe)
+	listener, err := net.Listen("unix", m.Path("socket"))
+	require.NoError(t, err)
+	defer listener.Close()
+	expected := getStatus(t, m.Path("fifo"))
+
+	runAs(t, otherID, otherID, nil, func() {
+		require.Equal(t, expected, getStatus(t, m.Path("fifo")))
+		require.ErrorIs(t, tryOpen(reopenPath(t, m.Path("fifo")), unix.O_WRONLY|unix.O_NONBLOCK), syscall.ENXIO, "the pipe has no reader")
+		_, err := net.Dial("unix", reopenPath(t, m.Path("socket")))
+		require.ErrorIs(t, err, syscall.ECONNREFUSED)
+	})
+	runAs(t, otherID, otherID, []int{sharedGroupID}, func() {
+		require.NoError(t, tryOpen(m.Path("fifo"), unix.O_WRONLY|unix.O_NONBLOCK))
+	})
+	connection, err := net.Dial("unix", m.Path("socket"))
+	require.NoError(t, err)
+	require.NoError(t, connection.Close())
+}
+
+func TestProtectedHardLinksAreEnforced(t *testing.T) {
+	skipUnlessRoot(t)
+	m := startFixture(t).mount()
+	local := harness.CreateMountPoint(t)
+	var results [2][]error
+	for index, directory := range []string{local, m.Directory} {
+		require.NoError(t, os.Chmod(directory, 0o777))
+		for _, mode := range []uint32{0o644, 0o666} {
+			path := fmt.Sprintf("%s/%o", directory, mode)
+			createOwnedNode(t, path, unix.S_IFREG|mode)
+			runAs(t, otherID, otherID, nil, func() { results[index] = append(results[index], unix.Link(path, path+".link")) })
+		}
+		runScript(t, `rm "$1"/*`, directory)
+	}
+	require.Equal(t, results[0], results[1])
+}
+
+// TestFailedTruncationLeavesNoFormerBytes makes the data directory refuse a truncation, as an outage of the storage would.
+func TestFailedTruncationLeavesNoFormerBytes(t *testing.T) {
+	f := startFixture(t)
+	m := f.mount()
+	writeFile(t, m.Path("file"), "former")
+	content := f.listContentFiles()[0]
+	require.NoError(t, os.Rename(content, content+".saved"))
+	require.NoError(t, os.Mkdir(content, 0o700))
+	require.Error(t, os.Truncate(m.Path("file"), 2))
+	require.NoError(t, os.Remove(content))
+	require.NoError(t, os.Rename(content+".saved", content))
+	require.EqualValues(t, len("former"), getStatus(t, m.Path("file")).Size, "the size must not change while the bytes remain")
+	requireText(t, "former", m.Path("file"))
+}
+
+func TestInterruptedTruncationLeavesNoFormerBytes(t *testing.T) {
+	f := startFixture(t)
+	m, other := f.mount(), f.mount()
+	writeFile(t, m.Path("file"), "former")
+	file := openFile(t, m.Path("file"), os.O_RDWR)
+	for _, server := range f.listServers() {
+		require.NoError(t, f.Pause(server))
+	}
+	command := exec.Command("perl", "-e", "truncate STDOUT, 2")
+	command.Stdout = file
+	require.NoError(t, command.Start())
+	waitUntilBlocked(t, command.Process)
+	require.NoError(t, command.Process.Kill())
+	require.Error(t, command.Wait())
+	for _, server := range f.listServers() {
+		require.NoError(t, f.Resume(server))
+	}
+	writeFile(t, m.Path("later"), "")
+	size := getStatus(t, other.Path("file")).Size
+	require.NoError(t, os.Truncate(other.Path("file"), 8))
+	requireText(t, "former"[:size]+strings.Repeat("\x00", 8-int(size)), other.Path("file"))
+}
+
+func TestMountWithoutRoot(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	_, err := exec.LookPath("fusermount3")
+	if device, _ := os.Stat("/dev/fuse"); err != nil || device.Mode()&0o006 != 0o006 {
+		t.Skip("the test needs fusermount3, and a /dev/fuse that every user may open")
+	}
+	home := harness.CreateMountPoint(t)
+	defer runScript(t, `rm -rf "$1"/*`, home)
+	mountPoint := harness.CreateMountPoint(t)
+	runScript(t, `cp "$1" "$2/rangefs"; chown "$4" "$2" "$3"`, harness.GetBinary(t), home, mountPoint, "65534")
+	require.NoError(t, os.Chmod(f.StartMount(fileSystemName).Directory, 0o777))
+	command := f.NewCommand()
+	command.Path, command.Args = "/bin/sh", []string{"sh", "-ec", `
+		./rangefs mount "$1" "$2" --data-dir data --background --log-file log
+		echo text >"$2/file"; cat "$2/file"; stat -c %u "$2/file"; fusermount3 -u "$2"`, "sh", fileSystemName, mountPoint}
+	command.Dir, command.SysProcAttr.Credential = home, &syscall.Credential{Uid: 65534, Gid: 65534}
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Equal(t, "text\n65534\n", string(output))
+	require.False(t, harness.IsMounted(t, mountPoint))
+}
