@@ -31,7 +31,11 @@ func (a *action) execute() syscall.Errno {
 	case KindUnlink, KindRmdir:
 		return a.removeEntry(source)
 	case KindRename:
-		return a.tree.renameEntry(source, dentry{a.destination, a.walks[1].lastName}, a.Input.Flag)
+		destination := dentry{a.destination, a.walks[1].lastName}
+		if a.hasSystemCalls && a.overlapsRemoteMutation && a.isRefusedByTarget(destination) {
+			return a.Output.Errno
+		}
+		return a.tree.renameEntry(source, destination, a.Input.Flag)
 	case KindLookup:
 		child, errno := a.tree.lookupChild(source, a.Input.IsUnprivileged)
 		if errno == 0 {
@@ -49,6 +53,11 @@ func (a *action) execute() syscall.Errno {
 	switch {
 	case a.Input.Kind == KindRelease:
 		return 0
+	case target == nil && a.hasSystemCalls && a.Input.Kind == KindLink:
+		return syscall.ENOENT // link(2) does not repeat its walk if its source is replaced, on any file system.
+	case target == nil && a.hasSystemCalls && a.Output.Attributes.Mode != 0 && a.Output.Attributes.LinkCount == 0:
+		a.expect(a.tree.findNumber(a.Output.Inode) == absentID) // Nor does stat(2).
+		return 0
 	case target == nil:
 		// A call on a path repeats its walk, so only a call on an inode number may report this.
 		a.expect(a.Input.Path == "")
@@ -57,6 +66,21 @@ func (a *action) execute() syscall.Errno {
 		return a.changeNode(target)
 	}
 	return a.readNode(target)
+}
+
+// isRefusedByTarget reports whether the target of a rename explains its errno. The kernel refuses a rename by
+// itself after two lookups, between which another mount may have moved the source or an ancestor.
+func (a *action) isRefusedByTarget(destination dentry) bool {
+	target, _ := a.tree.lookupChild(destination, false)
+	switch {
+	case target == nil || a.Input.Flag == FlagExisting:
+		return false
+	case a.Input.Flag == FlagExclusive:
+		return a.Output.Errno == syscall.EEXIST
+	case target.isDirectory():
+		return a.Output.Errno == syscall.EISDIR
+	}
+	return a.Output.Errno == syscall.ENOTDIR
 }
 
 func (a *action) mayHaveExpired(retained *node) bool {

@@ -30,6 +30,8 @@ type call struct {
 	walks [2]walk
 	// actionCount is the count of steps after the walks.
 	actionCount int
+	// overlapsRemoteMutation is set for a refused rename during which another target may have changed the tree.
+	overlapsRemoteMutation bool
 }
 
 func parseWalk(location Location, stopsAtParent bool) (walk, error) {
@@ -128,6 +130,10 @@ func convertOperations(operations []*Operation) (steps []porcupine.Operation, er
 		if err != nil {
 			return nil, err
 		}
+		c.overlapsRemoteMutation = c.Input.Kind == KindRename && c.Output.Errno != 0 && slices.ContainsFunc(operations, func(other *Operation) bool {
+			return other.Target != c.Target && other.Input.Kind.IsMutation() && other.CallOrder < c.ReturnOrder &&
+				(other.Output.Outcome == OutcomeUnknown || other.Output.IsSuccess() && other.ReturnOrder > c.CallOrder)
+		})
 		steps = append(steps, c.getSteps()...)
 	}
 	return steps, nil

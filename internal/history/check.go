@@ -164,7 +164,7 @@ func (c *checker) checkLinearizability(subtree *Subtree, timeout time.Duration) 
 		c.addViolation(PropertyValidResult, subtree, "%v", err)
 		return
 	}
-	m := model{rootNumber: subtree.Inode, minRetention: c.history.MinRetention, issuedNumbers: c.issuedNumbers}
+	m := model{rootNumber: subtree.Inode, minRetention: c.history.MinRetention, issuedNumbers: c.issuedNumbers, hasSystemCalls: c.history.HasSystemCalls}
 	switch porcupine.CheckOperationsTimeout(m.getSpecification(), steps, timeout) {
 	case porcupine.Unknown:
 		c.addViolation(PropertyDecided, subtree, "the check of %d operations exceeded its timeout of %v", len(subtree.Operations), timeout)

@@ -205,7 +205,9 @@ type History struct {
 	StartTime time.Time `json:"start_time"`
 	// MinRetention is the time for which a retained inode must outlive the call that retained it.
 	MinRetention time.Duration `json:"min_retention"`
-	Subtrees     []*Subtree    `json:"subtrees"`
+	// HasSystemCalls is set if the operations passed through the kernel.
+	HasSystemCalls bool       `json:"has_system_calls,omitempty"`
+	Subtrees       []*Subtree `json:"subtrees"`
 }
 
 // Write encodes the history as JSON.

@@ -119,3 +119,25 @@ func TestEncodingRoundTrips(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 }
+
+func TestOnlySystemCallMayMissReplacedLinkSource(t *testing.T) {
+	for _, test := range []struct {
+		linkCallOrder           int64
+		hasSystemCalls, isValid bool
+	}{{5, true, true}, {5, false, false}, {8, true, false}} {
+		link := newOperation(test.linkCallOrder, 9, history.KindLink, "f", fail(syscall.ENOENT))
+		link.Input.Destination = locate("a")
+		recorded := newHistory(newOperation(1, 2, history.KindCreate, "f", succeed(11)), newOperation(3, 4, history.KindCreate, "g", succeed(12)), newRename(6, 7, "g", "f"), link)
+		recorded.HasSystemCalls = test.hasSystemCalls
+		require.Equal(t, test.isValid, len(getViolatedProperties(recorded)) == 0, "%+v", test)
+	}
+}
+
+func TestUnknownChmodDoesNotResolveItsParentLate(t *testing.T) {
+	created, changed := newOperation(5, 6, history.KindCreate, "a/f", succeed(12)), succeed(12)
+	created.Input.Number, changed.Attributes = 0o644, history.Attributes{Mode: syscall.S_IFREG, LinkCount: 1}
+	require.Equal(t, []history.Property{history.PropertyLinearizable}, getViolatedProperties(newHistory(
+		newOperation(1, 2, history.KindChmod, "a/f", history.Output{Outcome: history.OutcomeUnknown}),
+		newOperation(3, 4, history.KindMkdir, "a", succeed(11)), created, newOperation(7, 8, history.KindStat, "a/f", changed),
+	)))
+}

@@ -118,8 +118,9 @@ func (s *state) listResults(c *call, phase int) (results []nodeID) {
 
 // model is the sequential specification of one subtree.
 type model struct {
-	rootNumber   uint64
-	minRetention time.Duration
+	rootNumber     uint64
+	minRetention   time.Duration
+	hasSystemCalls bool
 	// issuedNumbers were reported by creations, so none belongs to a node whose number is not known.
 	issuedNumbers map[uint64]bool
 	// scratch is the tree that an action changes. Most actions leave it equal to the current one.

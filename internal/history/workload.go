@@ -256,7 +256,7 @@ func (w *Workload) GetStatistics() Statistics {
 func (w *Workload) GetHistory() *History {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	history := &History{Version: FormatVersion, StartTime: w.startTime, MinRetention: w.config.MinRetention}
+	history := &History{Version: FormatVersion, StartTime: w.startTime, MinRetention: w.config.MinRetention, HasSystemCalls: w.config.SystemCallsOnly}
 	for _, subtree := range w.subtrees {
 		history.Subtrees = append(history.Subtrees, new(subtree.Subtree))
 	}

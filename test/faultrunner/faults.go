@@ -67,12 +67,6 @@ type injector struct {
 }
 
 func startLocalCluster(ctx context.Context, r *runner) (_ *injector, err error) {
-	if r.executable == "" {
-		r.executable = filepath.Join(r.outputDirectory, "rangefs")
-		if err := harness.BuildBinary(r.executable); err != nil {
-			return nil, err
-		}
-	}
 	ctx, cancel := context.WithTimeout(ctx, r.recoveryTimeout)
 	defer cancel()
 	// The small log makes checkpoints and snapshots frequent.

@@ -24,7 +24,7 @@ type options struct {
 	seed                    uint64
 	duration, roundDuration time.Duration
 	recoveryTimeout         time.Duration
-	groupCount              int
+	groupCount, mountCount  int
 	partitionThreshold      uint64
 	frameRate               float64
 	outputDirectory         string
@@ -53,6 +53,7 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.DurationVar(&o.roundDuration, "round-duration", 20*time.Second, "duration of each history, which bounds the memory")
 	flags.DurationVar(&o.recoveryTimeout, "recovery-timeout", 3*time.Minute, "time after which a cluster that does not recover is a violation")
 	flags.IntVar(&o.groupCount, "group-count", 4, "subtrees in use at a time, with three workers each")
+	flags.IntVar(&o.mountCount, "mount-count", 0, "FUSE mounts through which the workers make system calls, instead of using the Go API; needs root")
 	flags.Uint64Var(&o.partitionThreshold, "partition-threshold", 200, "partition threshold and half of the range size")
 	flags.Float64Var(&o.frameRate, "frame-rate", 0, "frames per second of concurrent frame output; 0 disables it")
 	flags.StringVar(&o.outputDirectory, "output-directory", "", "`directory` for the local cluster and for failed histories (default: temporary, kept after a violation)")
@@ -72,6 +73,8 @@ func parseOptions(arguments []string) (*options, error) {
 		return nil, fmt.Errorf("unexpected argument %q", flags.Arg(0))
 	case min(o.duration, o.roundDuration) < time.Second || min(o.recoveryTimeout, o.faultInterval) <= 0:
 		return nil, errors.New("-duration and -round-duration must be at least 1s, and -recovery-timeout and -fault-interval positive")
+	case o.mountCount < 0 || o.mountCount > 0 && os.Geteuid() != 0:
+		return nil, errors.New("-mount-count must not be negative, and needs root")
 	case o.serverCount < 3 || o.managerCount < 3:
 		return nil, errors.New("-server-count and -manager-count must be at least 3, so that the loss of one disk loses no data")
 	}

@@ -19,6 +19,7 @@ import (
 type round struct {
 	fileSystemName string
 	workload       *history.Workload
+	mountPoints    []string
 }
 
 // runRounds checks each round during the next one, so the load has no gap and at most two histories are in memory.
@@ -68,8 +69,18 @@ func (r *runner) prepareRound(name string, seed uint64, clients []*client.Client
 	if err != nil {
 		return nil, err
 	}
-	workload, err := history.NewWorkload(config)
-	return &round{name, workload}, err
+	current := &round{fileSystemName: name}
+	if r.mountCount > 0 {
+		config.SystemCallsOnly = true
+		config.Targets, err = r.startMounts(current)
+	}
+	if err == nil {
+		current.workload, err = history.NewWorkload(config)
+	}
+	if err != nil {
+		return nil, errors.Join(err, current.stopMounts())
+	}
+	return current, nil
 }
 
 // checkRound checks the history and runs fsck. With mayDelete, it then deletes a file system that has no violation.
@@ -77,7 +88,7 @@ func (r *runner) checkRound(finished *round, mayDelete bool) error {
 	name := finished.fileSystemName
 	ctx, cancel := context.WithTimeout(context.Background(), r.recoveryTimeout)
 	defer cancel()
-	if err := finished.workload.ReadFinalState(ctx); err != nil {
+	if err := errors.Join(finished.workload.ReadFinalState(ctx), finished.stopMounts()); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
 	recorded := finished.workload.GetHistory()

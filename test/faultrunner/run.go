@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
@@ -83,6 +84,15 @@ func run(ctx context.Context, o *options, logger *slog.Logger) (_ *report, err e
 		}()
 	} else if err := os.MkdirAll(o.outputDirectory, 0o755); err != nil {
 		return nil, err
+	}
+	if o.executable == "" && (len(o.managers) == 0 || o.mountCount > 0) {
+		o.executable = filepath.Join(o.outputDirectory, "rangefs")
+		if err := harness.BuildBinary(o.executable); err != nil {
+			return nil, err
+		}
+	}
+	if o.mountCount > 0 {
+		syscall.Umask(0o022) // history.MountTarget needs it.
 	}
 	var faults *injector
 	if len(o.managers) == 0 {
