@@ -190,3 +190,16 @@ func TestClosedClientDelaysNoRename(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrUnavailable)
 	})
 }
+
+func TestRenameAfterATransferWaitsForACutOffHolder(t *testing.T) {
+	runWithDefaults(t, func(t *testing.T, f *fixture) {
+		a, b := f.open(client.Config{Timeout: time.Second}), f.open(client.Config{})
+		f.check(b.Mkdir(f.ctx, "old", 0o755))
+		f.check(a.Stat(f.ctx, "old"))
+		f.Network.Isolate(a.host)
+		leader := f.getPartition(client.RootInode).LeaderName
+		require.NoError(t, f.GetNode(leader).Stop())
+		require.NoError(t, b.Rename(f.ctx, "old", "new"))
+		require.ErrorIs(t, getError(a.LookupAt(f.ctx, client.RootInode, "old")), client.ErrUnavailable)
+	})
+}

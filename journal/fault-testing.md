@@ -95,7 +95,18 @@ with the first.
 
 The term of a decision matters only if one replica loses and regains leadership within one transaction, which 100 seeds did
 not produce; its directed test covers it. Five bugs were caught only by the simulation. Three of those fail fewer than one seed
-in ten, so the 20 seeds of `go test` can miss them: run a few hundred after a change to reads, leases or retries.
+in ten, so the 20 seeds of `go test` can miss them. Each now has a directed test, which failed with the bug planted again:
+`TestLeaderWithoutLeaseServesNoRead`, `TestDeposedLeaderDoesNotRefuseWhatItsSuccessorApplies` and
+`TestRenameAfterATransferWaitsForACutOffHolder`. The other rarely caught bugs already had package tests.
+
+## Independent review of the tests that changed after a failure
+
+| Change | Verdict |
+|---|---|
+| Path walks as sets of cursors (d75a5bf) | As strict as promised. Cursors start at the call, advance in order only through trees that existed during it, and the action stays atomic. The workload, the timeout and the histories that must be rejected did not change, and a timeout is still a violation. |
+| An abandoned attribute change looks up its name late (ac2cf73, the truncate of seed 6415) | Correct: `planSetAttributes` resolves the name on the server. It covers only an unknown outcome, and only the last component. Nothing tested that second limit; `TestUnknownChmodDoesNotResolveItsParentLate` now does. |
+| The final `fsck` repeats (df1e07b) | As strict as promised. A problem or an error in any run fails at once. Only "not compared" is retried, for a bounded time, and one run must still compare every replica. |
+| A drain skips a server that has not registered (df1e07b) | Too weak: it accepted `ENOENT` for any server, and from a resume after a successful drain, so a manager that forgot a server would pass. Both are errors again, except for the drain of a server that was added during the run. |
 
 ## The long run
 

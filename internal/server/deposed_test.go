@@ -133,3 +133,51 @@ func TestDeposedLeaderDoesNotAcknowledgeWhatItsSuccessorHasNotApplied(t *testing
 		}
 	})
 }
+
+// cutOffLeader disconnects the leader from the other servers, but not from the requester.
+func (p *rootPartition) cutOffLeader() {
+	for _, node := range p.cluster.Servers() {
+		if node.Name != p.info.LeaderName {
+			p.cluster.Network.Cut(p.info.LeaderName, node.Name)
+		}
+	}
+}
+
+func TestLeaderWithoutLeaseServesNoRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := startRootPartition(t)
+		p.cutOffLeader()
+		time.Sleep(400 * time.Millisecond) // The lease has expired, but the leader has not stepped down.
+		var reads []func() *pb.Response
+		for range 100 {
+			reads = append(reads, p.startRequest(p.info.LeaderAddress, newRootRead(pb.ReadKind_READ_KIND_LIST_NAMES, "")))
+			time.Sleep(20 * time.Millisecond)
+		}
+		for _, waitForResponse := range reads {
+			require.NotEqual(t, pb.Status_STATUS_OK, waitForResponse().Status)
+		}
+	})
+}
+
+func TestDeposedLeaderDoesNotRefuseWhatItsSuccessorApplies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := startRootPartition(t)
+		// The followers receive the entry, and the leader does not receive their acknowledgements.
+		for _, node := range p.cluster.Servers() {
+			if node.Name != p.info.LeaderName {
+				p.cluster.Network.Stall(node.Name, p.info.LeaderName, 10*time.Second)
+			}
+		}
+		response := p.startRequest(p.info.LeaderAddress, newRootCreate("created"))()
+		require.Equal(t, pb.Status_STATUS_UNKNOWN_OUTCOME, response.Status)
+		_, err := p.openFileSystem().Stat(t.Context(), "created")
+		require.NoError(t, err)
+	})
+}
+
+func (p *rootPartition) openFileSystem() *client.FileSystem {
+	dialed, _ := p.cluster.Dial(client.Config{})
+	fileSystem, err := dialed.OpenFileSystem(p.t.Context(), "show")
+	require.NoError(p.t, err)
+	return fileSystem
+}

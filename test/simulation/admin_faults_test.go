@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/admin"
 	"github.com/mulberry-render-works/rangefs/internal/fsck"
+	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -32,14 +34,18 @@ func (f *fault) drainWithoutHolder() {
 func (f *fault) drainUntilEnd(name string) {
 	err := f.callManagers(time.Second, func(ctx context.Context) error { return f.cluster.Admin.DrainServer(ctx, name) })
 	if errors.Is(err, syscall.ENOENT) {
-		return // a new server that has not registered
+		// Only a server that was added during the run may not have registered yet.
+		if slices.ContainsFunc(f.cluster.Servers()[:f.scenario.ServerCount], func(node *testcluster.Node) bool { return node.Name == name }) {
+			f.t.Errorf("drain %s: %v", name, err)
+		}
+		return
 	}
 	if err == nil {
 		f.record("server", name)
 		time.Sleep(f.duration)
 	}
-	if err := f.callManagers(repairTimeout, func(ctx context.Context) error { return f.cluster.Admin.ResumeServer(ctx, name) }); err != nil && !errors.Is(err, syscall.ENOENT) {
-		f.t.Errorf("resume %s: %v", name, err)
+	if resumeErr := f.callManagers(repairTimeout, func(ctx context.Context) error { return f.cluster.Admin.ResumeServer(ctx, name) }); resumeErr != nil && (err == nil || !errors.Is(resumeErr, syscall.ENOENT)) {
+		f.t.Errorf("resume %s: %v", name, resumeErr)
 	}
 }
 
