@@ -73,6 +73,7 @@ out of repetitions. Both are closed: slots hold four threads, and the last resul
 |---|---|---|
 | One of two concurrent exchanges was acknowledged and lost. Two mounts could both claim a file by renaming it. | Another mount moved the inode between the kernel's lookups of source and target. The kernel saw one inode twice and returned success with no request. | Fixed: the second lookup returns an alias, so the server decides. One in about 195,000 calls; the direct test failed within a second. |
 | A rename of a directory that another mount had moved always failed with `ESTALE`. | Moving the kernel's dentry needs the rename mutex, which the caller holds. | Fixed with an alias. The first version lost its table entry at any FORGET; it now counts lookups. Rotating aliases hid common ancestors from the kernel, and the checker saw `ENOTDIR` for `EINVAL`; an alias is now stable under one parent. |
+| A lookup failed with `ELOOP`. | Another mount had moved a directory below its former descendant, and the kernel cannot move a dentry below itself. | Fixed with an alias. |
 | About 1% of the workload's calls fail with `ESTALE` and have no effect. | Probably the same mutex, held by another thread's rename. | Open. An alias outside `rename` could become a working directory that `getcwd` then reports as deleted. |
 | `link` gives `ENOENT` when its source is replaced. | The kernel does not repeat the walk. tmpfs did the same in 35,926 of 67,692 racing calls. | The model allows it for system calls only. |
 | `stat` of a path reports no links. | The file was deleted after the walk, as it can be on a local disk. | The same. |

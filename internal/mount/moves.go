@@ -54,6 +54,17 @@ func (t *parentTable) recordRename(nodeID, expected, parent uint64) {
 	}
 }
 
+// isAncestor reports whether the kernel has the directory nodeID below ancestor.
+func (t *parentTable) isAncestor(ancestor, nodeID uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	// The bound ends the walk if a move that the kernel refused has left a cycle.
+	for remaining := len(t.byNodeID); remaining > 0 && nodeID != 0 && nodeID != ancestor; remaining-- {
+		nodeID = t.byNodeID[nodeID].parent
+	}
+	return nodeID == ancestor
+}
+
 // forgetLookups reports whether the node is a directory that the kernel still has.
 func (t *parentTable) forgetLookups(nodeID, lookupCount uint64) (isInUse bool) {
 	t.mutex.Lock()
@@ -67,8 +78,8 @@ func (t *parentTable) forgetLookups(nodeID, lookupCount uint64) (isInUse bool) {
 	return true
 }
 
-// chooseNodeID returns the node id for the result of a lookup. It is an alias only within rename(2), which
-// leaves the program no reference to it, or where a thread that cannot be inspected could lose a rename.
+// chooseNodeID returns the node id for the result of a lookup. It is an alias within rename(2), which leaves
+// the program no reference to it, and otherwise only where the inode number could give a wrong result.
 func (f *fileSystem) chooseNodeID(c call, lookup *lastLookup) uint64 {
 	// If another client moves the source to the target between their lookups, the kernel must not see one inode
 	// under both names: it would report success without a request.
@@ -79,7 +90,9 @@ func (f *fileSystem) chooseNodeID(c call, lookup *lastLookup) uint64 {
 	if acquireNodeID(lookup.number) {
 		return lookup.number
 	}
-	if isRename, err := isRenaming(c.threadID); isRename || err != nil && otherNodeID == lookup.number {
+	isRename, err := isRenaming(c.threadID)
+	// The kernel fails with ELOOP rather than move a dentry below itself.
+	if isRename || err != nil && otherNodeID == lookup.number || f.parents.isAncestor(lookup.number, c.nodeID) {
 		// Both paths of a rename get the same alias for a common ancestor, which the kernel's checks need.
 		for alias := uint64(1); alias <= aliasMask>>aliasShift; alias++ {
 			if nodeID := lookup.number | alias<<aliasShift; acquireNodeID(nodeID) {

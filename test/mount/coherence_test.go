@@ -269,3 +269,14 @@ func TestEachSuccessfulRenameMovesTheName(t *testing.T) {
 		require.Equal(t, claimCount.Load(), releaseCount.Load())
 	}
 }
+
+func TestLookupOfFormerAncestorIsNotALoop(t *testing.T) {
+	f := startFixture(t)
+	a, b := f.mount(), f.mount()
+	require.NoError(t, os.MkdirAll(a.Path("outer/inner"), 0o755))
+	inner := openFile(t, a.Path("outer/inner"), os.O_RDONLY)
+	runScript(t, `cd "$1"; mv outer/inner inner; mv outer inner/outer`, b.Directory)
+	var status unix.Stat_t
+	require.NoError(t, unix.Fstatat(int(inner.Fd()), "outer", &status, 0))
+	require.Equal(t, getStatus(t, b.Path("inner/outer")).Ino, status.Ino)
+}
