@@ -74,10 +74,14 @@ out of repetitions. Both are closed: slots hold four threads, and the last resul
 | One of two concurrent exchanges was acknowledged and lost. Two mounts could both claim a file by renaming it. | Another mount moved the inode between the kernel's lookups of source and target. The kernel saw one inode twice and returned success with no request. | Fixed: the second lookup returns an alias, so the server decides. One in about 195,000 calls; the direct test failed within a second. |
 | A rename of a directory that another mount had moved always failed with `ESTALE`. | Moving the kernel's dentry needs the rename mutex, which the caller holds. | Fixed with an alias. The first version lost its table entry at any FORGET; it now counts lookups. Rotating aliases hid common ancestors from the kernel, and the checker saw `ENOTDIR` for `EINVAL`; an alias is now stable under one parent. |
 | A lookup failed with `ELOOP`. | Another mount had moved a directory below its former descendant, and the kernel cannot move a dentry below itself. | Fixed with an alias. |
+| `link` gave `ENOENT` for a source that existed, once in about 1.3 million calls. It failed `TestHistoryThroughTwoMounts`. | From the history, not reproduced: another mount added a link during this mount's unlink of the other name, after which the kernel counted no links and refused by itself. | Open, and the checker still reports it. A larger count in lookup replies could reach a concurrent `stat`. |
 | About 1% of the workload's calls fail with `ESTALE` and have no effect. | Probably the same mutex, held by another thread's rename. | Open. An alias outside `rename` could become a working directory that `getcwd` then reports as deleted. |
 | `link` gives `ENOENT` when its source is replaced. | The kernel does not repeat the walk. tmpfs did the same in 35,926 of 67,692 racing calls. | The model allows it for system calls only. |
 | `stat` of a path reports no links. | The file was deleted after the walk, as it can be on a local disk. | The same. |
 | A rename fails with `EISDIR` where the model expected an error about the source. | The kernel decides it from two lookups, with no request. | The model allows an errno that the target explains, only for system calls and only during another mount's mutation. |
+
+The fault runner's last run, with the fixes, checked 186,501 calls in 130 s with no violation. The `ENOTDIR` appeared twice
+in 401,578 calls before its fix and not in 590,160 after it.
 
 The three changes to the model were made by the author of these tests and have not had an independent check.
 
