@@ -24,7 +24,7 @@ func (m *manager) serveMonitor(ctx context.Context) error {
 	// A pool of its own keeps the dashboard's large replies from delaying heartbeats.
 	pool := m.node.Transport.NewPool(rpc.PoolConfig{})
 	defer pool.Close()
-	page := dashboard.New(admin.New(pool, append([]string{m.getAddress()}, m.node.Config.Managers...)))
+	page := dashboard.New(admin.New(pool, append([]string{m.getAddress()}, m.node.Managers...)))
 	defer m.node.Monitor.Attach(monitor.Source{Store: m.node.Store, Host: m.host, CollectMetrics: m.collectMetrics, CheckReady: m.checkReady, Dashboard: page})()
 	page.Run(ctx)
 	return nil

@@ -1,0 +1,69 @@
+# An event loop that paces itself
+
+## Problem
+
+With a goroutine per connection, 12 servers at 4,500 requests/s each used 2,380 µs of CPU per frame, five times the saturated
+cost. Nothing batched: each request woke a thread, and each mutation had its own peer writes and three syncs.
+
+## Decision
+
+One loop per daemon reads all sockets, outside the Go runtime's poller. Under load it polls at intervals, defers writes to peers
+to the end of a batch, and lets the WAL sync every third poll. The interval is a sixteenth of the mean time between two requests
+of one connection, at most 500 µs, so a closed loop of few clients is never paced. A connection with 40 requests in 100 ms is read at once.
+
+## What each change gained
+
+Alternating runs on a separate 32-core machine, three each unless noted. Its host was at times heavily contended.
+
+| Change | Before | After |
+|---|---|---|
+| The loop, at 800 µs: CPU per frame at 4,500 requests/s per server | 2,377–2,394 µs | 1,459–1,528 µs |
+| The same: write p99, read p99 | 4.7–9.7, 1.7–2.2 ms | 9.7–10.2, 4.4 ms |
+| The same at 20,000 frames/s | 635–645 µs | 449–462 µs |
+| The same, saturated | 457–494 µs | 414–452 µs |
+| 500 µs, shares by measured cost and the fair queue, together, at 4,500 requests/s (one run, contended host) | | 2,089 µs; read p99 3.9 ms |
+| Commit index left to the next append, inline session result, one stack growth, together (contended host) | 568–609 µs | 540–587 µs: within the noise |
+| Streams drained, and 16 groups inline instead of 64: write p99 during churn at 20,000 frames/s | 125–287 ms | 17–29 ms |
+| 6 Go processors per server instead of 10 (one run): write p99 before churn | 9.5–11.5 ms | 7.8–8.1 ms |
+| Bloom filters for revocation, one clock read per renewal | not measured alone | |
+
+The shorter interval bought margin on the read limit, and gave back much of the CPU gain at low load. With 400 servers the
+cost was 1,337 µs per frame.
+
+## What failed, and wrong guesses
+
+- **12 µs per socket** was the first estimate for dividing a poll. The real cost was 25 to 35 µs, so the dispatcher took milliseconds
+  of work, and the median stat at 20,000 frames/s was 3.3 ms. Shares now follow measured cost.
+- **One read per turn for every socket** is fair to clients, but capped a Raft stream below the demand at 20,000 frames/s.
+  Writes queued for a second while reads were fine. The disk was suspected first.
+- **Sleeping in `ppoll` while holding the processor** (`4614d7d`, reverted by `0170818`) removed the runtime's monitor thread,
+  13% of the profile at low load, and 29% of the context switches. Work stealing took the time back: 1,368–1,570 against 1,492–1,495 µs.
+- **A 250 µs interval** and **`GOGC=500`** changed nothing beyond the noise (one run each); the second doubled RSS.
+- **No pacing, with the loop** (one run): the same median, but a write p99 of 24–45 ms and a read p99 of 13–30 ms.
+- **io_uring.** A C echo server with 3,000 connections, multishot receives and batched sends, three runs on a loaded machine:
+  8.7–9.6 µs per request against 9.6–10.1 for epoll when saturated, and 24–35 against 27–30 at 4,500/s. That is under 1 µs of 20,
+  and nothing at low load, so it was not built in Go. The time is in TCP, not in entering the kernel.
+- **Runs of 6 s** overstate the cost of a frame: nearly every client meets each directory with a cold cache.
+
+## Where a frame's time goes
+
+A profile of overloaded servers (606 µs per frame, on a loaded machine), inclusive shares:
+
+| Part | Share |
+|---|---|
+| `sendto`, with the receiver's TCP processing on loopback | 25% |
+| `recvmsg`, `epoll` | 12% |
+| Reads: decoding, trees, grants | 15% |
+| Raft rounds and the library, without apply | 11% |
+| Apply on three replicas | 7% |
+| WAL writes | 4% |
+| Go scheduler and its monitor thread | 9% |
+
+The kernel has half. No function in user space has more than 2% of its own; most of those samples are first touches of a connection,
+a group, a session or a page. That flat profile is what stops the 400 µs target.
+
+## Overload
+
+Ready sockets wait in one queue, streams first, and at most two shares per processor run. After 50 ms of queueing, only the requests
+beyond 16 per connection are refused. Offered 15,000 frames/s, two cores completed 3,516, at 574 µs each against 537 µs in a closed
+loop, with no election and no error (one run, loaded machine; memory was not recorded).
