@@ -129,7 +129,14 @@ func (System) Lock(path string) (io.Closer, error) {
 		}
 		return nil, &fs.PathError{Op: "flock", Path: path, Err: err}
 	}
-	return directory, nil
+	return directoryLock{directory}, nil
+}
+
+type directoryLock struct{ directory *os.File }
+
+// Close unlocks explicitly. A child that is between fork and exec shares the descriptor, and would keep the lock.
+func (l directoryLock) Close() error {
+	return errors.Join(unix.Flock(int(l.directory.Fd()), unix.LOCK_UN), l.directory.Close())
 }
 
 func (s System) getCounterPath(directory, store string) (string, error) {

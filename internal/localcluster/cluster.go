@@ -14,6 +14,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -103,7 +104,7 @@ const DescriptionFile = "cluster.json"
 // Cluster is a running cluster. Its methods are safe for concurrent use.
 type Cluster struct {
 	config Config
-	lock   *os.File
+	lock   io.Closer
 	ports  portReservations
 
 	mutex     sync.Mutex

@@ -5,9 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
-	"syscall"
+
+	"github.com/mulberry-render-works/rangefs/internal/disk"
 )
 
 const (
@@ -39,23 +41,16 @@ func HasCluster(directory string) bool {
 	return err == nil
 }
 
-// lockDirectory creates directory and takes an exclusive lock, which closing the file releases.
-func lockDirectory(directory string) (*os.File, error) {
+// lockDirectory creates directory and takes an exclusive lock, which Close releases.
+func lockDirectory(directory string) (io.Closer, error) {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return nil, err
 	}
-	file, err := os.Open(directory)
-	if err != nil {
-		return nil, err
+	lock, err := disk.System{}.Lock(directory)
+	if errors.Is(err, disk.ErrLocked) {
+		return nil, fmt.Errorf("directory %q is in use by another rangefs process", directory)
 	}
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		file.Close()
-		if errors.Is(err, syscall.EWOULDBLOCK) {
-			return nil, fmt.Errorf("directory %q is in use by another rangefs process", directory)
-		}
-		return nil, fmt.Errorf("lock directory %q: %w", directory, err)
-	}
-	return file, nil
+	return lock, err
 }
 
 // prepareLayout loads or creates the layout that config asks for, reserves its ports and stores it.
