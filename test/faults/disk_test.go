@@ -135,8 +135,15 @@ func TestDiskFaultOfALeaderCausesNoError(t *testing.T) {
 							victim, peers = w.listPartitions("history")[0].LeaderName, w.listServerNames()
 						}
 						storeID := w.getStoreID(victim)
+						// The load need not make the managers commit anything, and without a commit a backup is not old.
+						created := make(chan error, 1)
+						time.AfterFunc(diskFaultDuration/4, func() {
+							_, err := w.virtual.Admin.CreateFileSystem(t.Context(), "after-the-backup", nil)
+							created <- err
+						})
 						fault.inject(t, w.virtual.GetNode(victim))
 						w.virtual.GetNode(victim).Start()
+						require.NoError(t, <-created)
 						if fault.replacesStore {
 							w.waitUntil("the store is replaced", func() bool { current := w.getStoreID(victim); return current != storeID && current != 0 })
 						}
