@@ -317,7 +317,7 @@ func (c *Client) attachFileSystem(ctx context.Context, info *pb.FileSystemInfo) 
 		if err := state.fetchRouteFromManagers(ctx); err != nil {
 			return nil, err
 		}
-		if state.route.Load().Version() == 0 && router.Sleep(ctx, router.GetBackoff(0)) != nil {
+		if state.route.Load().Version() == 0 && clock.Sleep(ctx, router.GetBackoff(0)) != nil {
 			return nil, fmt.Errorf("%w: the file system has no partition yet", admin.ErrUnavailable)
 		}
 	}

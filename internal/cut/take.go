@@ -84,14 +84,14 @@ func Take(ctx context.Context, cluster Cluster, fileSystemID uint64) (*Cut, erro
 			var keepContext context.Context
 			keepContext, taken.stop = context.WithCancel(context.WithoutCancel(ctx))
 			taken.keeping.Go(func() {
-				for router.Sleep(keepContext, keepInterval) == nil {
+				for clock.Sleep(keepContext, keepInterval) == nil {
 					taken.broadcast(keepContext, pb.CutAction_CUT_ACTION_KEEP)
 				}
 			})
 			return taken, nil
 		}
 		taken.broadcast(context.WithoutCancel(ctx), pb.CutAction_CUT_ACTION_RELEASE)
-		if !errors.Is(err, admin.ErrUnavailable) || attempt == maxAttempts || router.Sleep(ctx, retryDelay) != nil {
+		if !errors.Is(err, admin.ErrUnavailable) || attempt == maxAttempts || clock.Sleep(ctx, retryDelay) != nil {
 			return nil, fmt.Errorf("take a consistent cut: %w", err)
 		}
 	}
@@ -210,7 +210,7 @@ func (t *taker) call(ctx context.Context, part *Part, method pb.Method, request 
 		if err == nil {
 			err = fmt.Errorf("%s %s", response.Status, response.Message)
 		}
-		if response.Status == pb.Status_STATUS_CONFLICT || router.Sleep(ctx, router.GetBackoff(time.Since(start))) != nil {
+		if response.Status == pb.Status_STATUS_CONFLICT || clock.Sleep(ctx, router.GetBackoff(time.Since(start))) != nil {
 			return nil, fmt.Errorf("partition %d: %w: %s", part.Entry.PartitionId, admin.ErrUnavailable, err.Error())
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mulberry-render-works/rangefs/internal/admin"
+	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/cut"
 	"github.com/mulberry-render-works/rangefs/internal/route"
 	"github.com/mulberry-render-works/rangefs/internal/router"
@@ -91,7 +92,7 @@ func (l *loader) run(ctx context.Context, decoder *decoder) error {
 
 // renewPeriodically returns when ctx ends or the managers have aborted the load.
 func (l *loader) renewPeriodically(ctx context.Context) error {
-	for router.Sleep(ctx, renewalInterval) == nil {
+	for clock.Sleep(ctx, renewalInterval) == nil {
 		if _, err := l.sendAction(ctx, pb.LoadAction_LOAD_ACTION_RENEW, nil); admin.IsRefusal(err) {
 			return err
 		}
@@ -162,7 +163,7 @@ func (l *loader) sendChunk(ctx context.Context, chunk *pb.DumpChunk) error {
 				cause = response.Message
 			}
 		}
-		if router.Sleep(ctx, router.GetBackoff(time.Since(start))) != nil {
+		if clock.Sleep(ctx, router.GetBackoff(time.Since(start))) != nil {
 			return fmt.Errorf("%w: %s", admin.ErrUnavailable, cause)
 		}
 	}

@@ -117,17 +117,5 @@ func WaitToRetry(ctx context.Context, delay time.Duration) error {
 		<-ctx.Done()
 		return ctx.Err()
 	}
-	return Sleep(ctx, delay)
-}
-
-// Sleep waits for duration, or returns the error of ctx if that ends first.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return clock.Sleep(ctx, delay)
 }

@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
+	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/lease"
 	"github.com/mulberry-render-works/rangefs/internal/multiraft"
-	"github.com/mulberry-render-works/rangefs/internal/router"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -61,7 +61,7 @@ func (s *server) closeConnection(conn *rpc.ServerConn) {
 	s.flushProposals(conn)
 	if holder := getConnection(conn).holder; holder != nil {
 		s.tasks.spawn(func(ctx context.Context) {
-			if router.Sleep(ctx, s.grantor.GetFullWait()+waitTimeout) == nil {
+			if clock.Sleep(ctx, s.grantor.GetFullWait()+waitTimeout) == nil {
 				s.grantor.Release(holder)
 			}
 		})

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/partition"
-	"github.com/mulberry-render-works/rangefs/internal/router"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -90,7 +90,7 @@ func (s *server) readCut(ctx context.Context, part *pb.CutPart, read func(*parti
 	ctx, cancel := context.WithTimeout(ctx, cutCatchUpTimeout)
 	defer cancel()
 	for target := s.getReplica(part.PartitionId); target != nil && target.appliedIndex.Load() < part.Index; {
-		if router.Sleep(ctx, 10*time.Millisecond) != nil {
+		if clock.Sleep(ctx, 10*time.Millisecond) != nil {
 			break
 		}
 	}

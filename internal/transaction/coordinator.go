@@ -9,10 +9,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/inode"
 	"github.com/mulberry-render-works/rangefs/internal/namespace"
 	"github.com/mulberry-render-works/rangefs/internal/partition"
-	"github.com/mulberry-render-works/rangefs/internal/router"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -71,7 +71,7 @@ func (d *Driver) Execute(ctx context.Context, command *pb.PartitionCommand) (par
 		case !errors.Is(err, errConflict):
 			return outcome, err
 		}
-		if router.Sleep(ctx, rand.N(backoff)) != nil {
+		if clock.Sleep(ctx, rand.N(backoff)) != nil {
 			return outcome, err
 		}
 		backoff = min(2*backoff, maxConflictBackoff)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/partition"
 	"github.com/mulberry-render-works/rangefs/internal/router"
 	pb "github.com/mulberry-render-works/rangefs/proto"
@@ -61,7 +62,7 @@ func (d *Driver) Recover() {
 func (d *Driver) repeatWhileServing(ctx context.Context, try func() error) error {
 	for start := time.Now(); ; {
 		err := try()
-		if err == nil || d.replica.GetServingTerm() == 0 || router.Sleep(ctx, router.GetBackoff(time.Since(start))) != nil {
+		if err == nil || d.replica.GetServingTerm() == 0 || clock.Sleep(ctx, router.GetBackoff(time.Since(start))) != nil {
 			return err
 		}
 	}
