@@ -149,11 +149,16 @@ func (a *Applier) executeMutation(p *Partition, entry Entry) Outcome {
 	switch a.mutation.Kind {
 	case pb.MutationKind_MUTATION_KIND_RENEW_RETAINED:
 		return Outcome{}
-	case pb.MutationKind_MUTATION_KIND_RELEASE_RETAINED:
-		p.tables.ReleaseRetained(a.mutation.Inode, a.session.ClientId)
-		return Outcome{}
-	case pb.MutationKind_MUTATION_KIND_ACKNOWLEDGE_DELETED:
-		p.tables.AcknowledgeDeleted(a.mutation.Inode)
+	case pb.MutationKind_MUTATION_KIND_RELEASE_RETAINED, pb.MutationKind_MUTATION_KIND_ACKNOWLEDGE_DELETED:
+		// An unlink is acknowledged before the intent on its inode is resolved, which then retains or queues it.
+		if p.locks.isHeld(a.mutation.Inode, nil, lockInodeWrite) {
+			return Outcome{Disposition: Locked}
+		}
+		if a.mutation.Kind == pb.MutationKind_MUTATION_KIND_RELEASE_RETAINED {
+			p.tables.ReleaseRetained(a.mutation.Inode, a.session.ClientId)
+		} else {
+			p.tables.AcknowledgeDeleted(a.mutation.Inode)
+		}
 		return Outcome{}
 	case pb.MutationKind_MUTATION_KIND_LINK:
 		// This precedes the plan, which would leave the link of a remote inode to a transaction.

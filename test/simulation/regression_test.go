@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -103,6 +104,33 @@ func TestFailedUnlinkDoesNotEndRetentionOfConcurrentOne(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		_, err = fileSystem.StatAt(t.Context(), file.Inode, "")
 		require.NoError(t, err)
+	})
+}
+
+func TestReleaseAndAcknowledgementWaitForTheIntentOfTheUnlink(t *testing.T) {
+	runCluster(t, testcluster.Config{ServerCount: 5}, func(t *testing.T, cluster *testcluster.Cluster) {
+		fileSystem, ctx := createFileSystem(t, cluster, client.FileSystemOptions{OpenPartitions: 5}), t.Context()
+		// The client's next request then overtakes the resolve, which the coordinator sends after its reply.
+		cluster.Network.SetDelay(100*time.Microsecond, 10*time.Millisecond)
+		for _, directory := range slices.Repeat(makeDirectories(t, fileSystem, 10), 4) {
+			for _, isRetained := range []bool{true, false} {
+				file, err := fileSystem.MknodAt(ctx, directory, "f", client.Node{Initial: client.AttributeChange{Fields: client.FieldLayout, Layout: []byte("x")}})
+				require.NoError(t, err)
+				require.NoError(t, fileSystem.RenameAt(ctx, directory, "f", client.RootInode, "f", client.RenameOptions{}))
+				if isRetained {
+					require.NoError(t, fileSystem.UnlinkAndRetain(ctx, client.RootInode, "f", file.Inode))
+					require.NoError(t, fileSystem.ReleaseInode(ctx, file.Inode))
+				} else {
+					require.NoError(t, fileSystem.Unlink(ctx, "/f"))
+				}
+				require.NoError(t, fileSystem.AcknowledgeDeleted(ctx, file.Inode))
+				_, err = fileSystem.StatAt(ctx, file.Inode, "")
+				require.ErrorIs(t, err, syscall.ESTALE)
+			}
+		}
+		for deleted, err := range fileSystem.ListDeleted(ctx) {
+			require.Failf(t, "the queue of deleted inodes is not empty", "%v, %v", deleted, err)
+		}
 	})
 }
 
