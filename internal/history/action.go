@@ -44,6 +44,9 @@ func (a *action) execute() syscall.Errno {
 		return errno
 	case KindReadPage, KindList:
 		return a.listEntries()
+	case KindSnapshot:
+		a.expectReads()
+		return 0
 	}
 	target := a.tree.getNode(a.source)
 	if target != nil && target.linkCount == 0 && (a.Input.Kind == KindRelease || a.mayHaveExpired(target)) {

@@ -30,6 +30,8 @@ type call struct {
 	walks [2]walk
 	// actionCount is the count of steps after the walks.
 	actionCount int
+	// reads are those of a snapshot.
+	reads []*call
 	// overlapsRemoteMutation is set for a refused rename during which another target may have changed the tree.
 	overlapsRemoteMutation bool
 }
@@ -69,6 +71,13 @@ func newCall(operation *Operation, index int) (prepared *call, err error) {
 	source.needsDirectory = source.needsDirectory || kind == KindList || kind == KindReadPage
 	if kind == KindList && operation.Output.IsSuccess() {
 		prepared.actionCount = len(names) // a listing observes each name at its own instant
+	}
+	for _, read := range operation.Output.Reads {
+		part, err := newCall(&Operation{Input: read.Input, Output: read.Output}, index)
+		if err != nil {
+			return nil, err
+		}
+		prepared.reads = append(prepared.reads, part)
 	}
 	if kind == KindRename || kind == KindLink {
 		prepared.walks[1], err = parseWalk(operation.Input.Destination, true)
@@ -111,11 +120,25 @@ func (c *call) getSteps() (steps []porcupine.Operation) {
 		for index := range c.actionCount {
 			addStep(stepAction, index, c.CallOrder, c.ReturnOrder)
 		}
-		return steps
+		return append(steps, c.getEntrySteps()...)
 	}
 	addStep(stepAction, 0, c.CallOrder, math.MaxInt64) // taking effect last is the same as never
 	if c.hasWalk() {
 		addStep(stepEnd, 0, c.ReturnOrder, c.ReturnOrder)
+	}
+	return steps
+}
+
+// getEntrySteps returns a stat by number for each entry that a listing returned with attributes.
+func (c *call) getEntrySteps() (steps []porcupine.Operation) {
+	for _, entry := range c.Output.Entries {
+		if entry.Attributes != (Attributes{}) {
+			operation := *c.Operation
+			operation.Input = Input{Kind: KindStat, Location: Location{Base: entry.Inode}}
+			operation.Output = Output{Outcome: OutcomeDone, Inode: entry.Inode, Attributes: entry.Attributes}
+			stat := call{Operation: &operation, id: -c.id, walks: [2]walk{{base: entry.Inode}}, actionCount: 1}
+			steps = append(steps, stat.getSteps()...)
+		}
 	}
 	return steps
 }

@@ -60,8 +60,11 @@ func completeOutput(output Output, err error) Output {
 }
 
 func convertInfo(info client.FileInfo, err error) Output {
-	a := &info.Attributes
-	return completeOutput(Output{Inode: info.Inode, Attributes: Attributes{a.Mode, a.UID, a.LinkCount, a.Size, a.Parent}}, err)
+	return completeOutput(Output{Inode: info.Inode, Attributes: convertAttributes(&info.Attributes)}, err)
+}
+
+func convertAttributes(a *client.Attributes) Attributes {
+	return Attributes{a.Mode, a.UID, a.LinkCount, a.Size, a.Parent}
 }
 
 func convertValue[Value string | []byte](value Value, err error) Output {
@@ -69,7 +72,11 @@ func convertValue[Value string | []byte](value Value, err error) Output {
 }
 
 func convertEntry(entry client.DirEntry) Entry {
-	return Entry{Name: entry.Name(), Inode: entry.Inode, Type: entry.Attributes.Mode & syscall.S_IFMT}
+	converted := Entry{Name: entry.Name(), Inode: entry.Inode, Type: entry.Attributes.Mode & syscall.S_IFMT}
+	if entry.HasAttributes {
+		converted.Attributes = convertAttributes(&entry.Attributes)
+	}
+	return converted
 }
 
 // getXattrFlags returns the flags of setxattr(2).

@@ -325,9 +325,13 @@ func (g *generator) runRetention() {
 	}
 	byNumber := Location{Base: file.number}
 	if output := g.runCall(Input{Kind: KindUnlink, Location: g.locateEntry(entry), Number: file.number}); output.IsSuccess() {
-		g.runCall(Input{Kind: KindStat, Location: byNumber})
+		// The stat waits for the intent of the unlink, so only without it can the release meet that intent.
+		if g.drawPercent(50) {
+			g.runCall(Input{Kind: KindStat, Location: byNumber})
+		}
 	} else if output.Outcome != OutcomeUnknown {
 		return
 	}
 	g.runCall(Input{Kind: KindRelease, Location: byNumber})
+	g.runCall(Input{Kind: KindStat, Location: byNumber})
 }

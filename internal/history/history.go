@@ -44,7 +44,8 @@ const (
 	KindRelease     Kind = "release"
 )
 
-// The reads. KindReadPage is one atomic page of names; KindList iterates over all pages.
+// The reads. KindReadPage is one atomic page of names; KindList iterates over all pages; KindSnapshot observes
+// the whole subtree at one instant.
 const (
 	KindLookup     Kind = "lookup"
 	KindLstat      Kind = "lstat"
@@ -55,12 +56,13 @@ const (
 	KindListXattrs Kind = "list_xattrs"
 	KindReadPage   Kind = "read_page"
 	KindList       Kind = "list"
+	KindSnapshot   Kind = "snapshot"
 )
 
 // IsMutation reports whether an operation of this kind can change the file system.
 func (k Kind) IsMutation() bool {
 	switch k {
-	case KindLookup, KindLstat, KindStat, KindReadlink, KindGetLayout, KindGetXattr, KindListXattrs, KindReadPage, KindList:
+	case KindLookup, KindLstat, KindStat, KindReadlink, KindGetLayout, KindGetXattr, KindListXattrs, KindReadPage, KindList, KindSnapshot:
 		return false
 	}
 	return true
@@ -137,6 +139,14 @@ type Entry struct {
 	Inode uint64 `json:"inode"`
 	// Type holds the type bits of the mode.
 	Type uint32 `json:"type"`
+	// Attributes are those of the inode at some instant of the call, or zero.
+	Attributes Attributes `json:"attributes,omitzero"`
+}
+
+// SnapshotRead is one read of a copy of the file system.
+type SnapshotRead struct {
+	Input  Input  `json:"input"`
+	Output Output `json:"output"`
 }
 
 // Output is the result of an operation. An Inode or Attributes that is zero is not checked.
@@ -149,6 +159,8 @@ type Output struct {
 	Value      string        `json:"value,omitzero"`
 	Entries    []Entry       `json:"entries,omitzero"`
 	HasMore    bool          `json:"has_more,omitzero"`
+	// Reads are the result of KindSnapshot.
+	Reads []SnapshotRead `json:"reads,omitzero"`
 	// RouteVersion is that of the target after the call.
 	RouteVersion uint64 `json:"route_version,omitzero"`
 }
@@ -237,6 +249,14 @@ type Statistics struct {
 	MutationCount     int `json:"mutation_count"`
 	UnavailableCount  int `json:"unavailable_count"`
 	UnknownCount      int `json:"unknown_count"`
+}
+
+// Add adds the counts of other.
+func (s *Statistics) Add(other Statistics) {
+	s.AcknowledgedCount += other.AcknowledgedCount
+	s.MutationCount += other.MutationCount
+	s.UnavailableCount += other.UnavailableCount
+	s.UnknownCount += other.UnknownCount
 }
 
 func (s *Statistics) addOperation(operation *Operation) {

@@ -37,6 +37,11 @@ func list(entries ...history.Entry) history.Output {
 	return history.Output{Outcome: history.OutcomeDone, Entries: entries}
 }
 
+func newSnapshot(callOrder, returnOrder int64, entries ...history.Entry) *history.Operation {
+	read := history.SnapshotRead{Input: history.Input{Kind: history.KindList, Location: locate("")}, Output: list(entries...)}
+	return newOperation(callOrder, returnOrder, history.KindSnapshot, "", history.Output{Outcome: history.OutcomeDone, Reads: []history.SnapshotRead{read}})
+}
+
 func newHistory(operations ...*history.Operation) *history.History {
 	subtree := &history.Subtree{Name: "s", Inode: rootInode, HasFinalState: true, Operations: operations}
 	return &history.History{Version: history.FormatVersion, Subtrees: []*history.Subtree{subtree}}
@@ -57,6 +62,9 @@ func TestCheck(t *testing.T) {
 	createFile := newOperation(1, 2, create, "f", succeed(11))
 	createWithMode, withoutPermissions := newOperation(1, 2, create, "f", succeed(11)), succeed(11)
 	createWithMode.Input.Number, withoutPermissions.Attributes = 0o644, history.Attributes{Mode: syscall.S_IFREG, LinkCount: 1}
+	listWithMode := func(mode uint32) history.Output {
+		return list(history.Entry{Name: "f", Inode: 11, Type: syscall.S_IFREG, Attributes: history.Attributes{Mode: syscall.S_IFREG | mode, LinkCount: 1}})
+	}
 	chains := operations{
 		newOperation(1, 2, mkdir, "a", succeed(11)), newOperation(3, 4, mkdir, "b", succeed(12)),
 		newOperation(5, 6, mkdir, "a/a", succeed(13)), newOperation(7, 8, mkdir, "b/b", succeed(14)),
@@ -90,6 +98,13 @@ func TestCheck(t *testing.T) {
 		{"stale path cache", slices.Concat(chains, operations{newRename(10, 11, "a", "c"), newOperation(12, 13, create, "a/f", succeed(15))}), history.PropertyLinearizable},
 		{"listing omits an entry", operations{createFile, newOperation(3, 4, history.KindList, "", list())}, history.PropertyLinearizable},
 		{"listing repeats an entry", operations{createFile, newOperation(3, 4, history.KindList, "", list(file, file))}, history.PropertyListingOrder},
+		{"listing has current attributes", operations{createWithMode, newOperation(3, 4, history.KindList, "", listWithMode(0o644))}, ""},
+		{"listing has stale attributes", operations{
+			createWithMode, newOperation(3, 4, history.KindChmod, "f", succeed(0)), newOperation(5, 6, history.KindList, "", listWithMode(0o644)),
+		}, history.PropertyLinearizable},
+		{"snapshot precedes a rename", operations{createFile, newRename(3, 6, "f", "g"), newSnapshot(4, 5, file)}, ""},
+		{"snapshot has half of a rename", operations{createFile, newRename(3, 6, "f", "g"), newSnapshot(4, 5)}, history.PropertyLinearizable},
+		{"snapshot lacks an acknowledged create", operations{createFile, newSnapshot(3, 4)}, history.PropertyLinearizable},
 		{"read with an unknown outcome", operations{newOperation(1, 2, lookup, "f", unknown)}, history.PropertyValidResult},
 		{"route version falls", operations{
 			newOperation(1, 2, create, "f", history.Output{Outcome: history.OutcomeDone, RouteVersion: 2}), newOperation(3, 4, create, "g", succeed(12)),

@@ -117,7 +117,7 @@ func listPath(path string) (output Output, err error) {
 		}
 		for record := buffer[:length]; len(record) > 0; record = record[binary.NativeEndian.Uint16(record[lengthOffset:]):] {
 			if name, _, _ := bytes.Cut(record[nameOffset:], []byte{0}); string(name) != "." && string(name) != ".." {
-				output.Entries = append(output.Entries, Entry{string(name), binary.NativeEndian.Uint64(record), uint32(record[typeOffset]) << typeShift})
+				output.Entries = append(output.Entries, Entry{Name: string(name), Inode: binary.NativeEndian.Uint64(record), Type: uint32(record[typeOffset]) << typeShift})
 			}
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -266,14 +265,13 @@ func (w *Workload) GetHistory() *History {
 // ReadFinalState reads and records every inode of every subtree, so that the check covers each acknowledged
 // mutation. It repeats a read that is unavailable, and fails when ctx ends. It must not be called during Run.
 func (w *Workload) ReadFinalState(ctx context.Context) error {
-	w.mutex.Lock()
-	subtrees := slices.Clone(w.subtrees)
-	w.mutex.Unlock()
 	var group errgroup.Group
 	group.SetLimit(finalReadParallelism)
-	for index, subtree := range subtrees {
+	for index, subtree := range w.listSubtrees() {
 		group.Go(func() error {
-			reader := finalReader{Workload: w, ctx: ctx, subtree: subtree, target: index % len(w.config.Targets)}
+			reader := treeReader{ctx: ctx, readsLayouts: !w.config.SystemCallsOnly, execute: func(input Input) Output {
+				return w.execute(ctx, subtree, index%len(w.config.Targets), input)[0]
+			}}
 			reader.readInode("/"+subtree.Name, syscall.S_IFDIR)
 			w.mutex.Lock()
 			defer w.mutex.Unlock()
@@ -282,47 +280,4 @@ func (w *Workload) ReadFinalState(ctx context.Context) error {
 		})
 	}
 	return group.Wait()
-}
-
-// finalReader reads one subtree by absolute paths, so that it also covers the dentry of the subtree's root.
-type finalReader struct {
-	*Workload
-	ctx     context.Context
-	subtree *activeSubtree
-	target  int
-	visited []uint64
-	err     error
-}
-
-func (r *finalReader) readInode(path string, fileType uint32) {
-	r.read(KindLstat, path)
-	if fileType == syscall.S_IFLNK {
-		r.read(KindReadlink, path)
-		return
-	}
-	r.read(KindGetXattr, path)
-	if fileType == syscall.S_IFDIR {
-		for _, entry := range r.read(KindList, path).Entries {
-			// A corrupt tree may have a cycle.
-			if !slices.Contains(r.visited, entry.Inode) {
-				r.visited = append(r.visited, entry.Inode)
-				r.readInode(path+"/"+entry.Name, entry.Type)
-			}
-		}
-	} else if !r.config.SystemCallsOnly {
-		r.read(KindGetLayout, path)
-	}
-}
-
-func (r *finalReader) read(kind Kind, path string) Output {
-	for r.err == nil {
-		output := r.execute(r.ctx, r.subtree, r.target, Input{Kind: kind, Location: Location{Path: path}})[0]
-		if output.Outcome != OutcomeUnavailable {
-			return output
-		}
-		if clock.Sleep(r.ctx, retryDelay) != nil {
-			r.err = fmt.Errorf("final %s of %q: %s: %w", kind, path, output.Error, r.ctx.Err())
-		}
-	}
-	return Output{}
 }

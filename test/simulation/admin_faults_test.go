@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,8 +9,11 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/admin"
+	"github.com/mulberry-render-works/rangefs/internal/dump"
 	"github.com/mulberry-render-works/rangefs/internal/fsck"
+	"github.com/mulberry-render-works/rangefs/internal/history"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -122,4 +126,65 @@ func (f *fault) churnFileSystems() {
 	if err != nil && (isCreated || !errors.Is(err, syscall.ENOENT)) {
 		f.t.Errorf("delete file system %q: %v", name, err)
 	}
+}
+
+// dumpAndLoad copies the file system during other faults. The dump may fail, but a dump that succeeds must load,
+// and the history must explain its content at one instant.
+func (f *fault) dumpAndLoad() {
+	var content bytes.Buffer
+	access := f.cluster.ConnectAdministrator()
+	snapshot, err := f.workload.TakeSnapshot(func() error {
+		return f.callManagers(10*time.Second, func(ctx context.Context) error {
+			_, err := dump.Write(ctx, access, fileSystemName, &content, dump.Options{})
+			return err
+		})
+	})
+	if err != nil {
+		f.logger.Warn("the dump failed", "error", err)
+		return
+	}
+	name := fmt.Sprintf("restored-%d", f.random.Uint32())
+	f.record("name", name)
+	err = f.callManagers(repairTimeout, func(ctx context.Context) error {
+		if _, err := dump.Load(ctx, access, name, &content, dump.Options{Timeout: progressTimeout}); err != nil {
+			return err
+		}
+		dialed, _ := f.cluster.Dial(client.Config{Timeout: progressTimeout})
+		restored, err := dialed.OpenFileSystem(ctx, name)
+		if err == nil {
+			err = f.workload.RecordSnapshot(ctx, snapshot, history.NewClientTarget(restored))
+		}
+		return errors.Join(err, dialed.Close(), f.cluster.Admin.DeleteFileSystem(ctx, name))
+	})
+	if err != nil && !f.isLimitRefusal(err) {
+		f.t.Errorf("load %q: %v", name, err)
+	}
+}
+
+func (f *fault) setFileSystem(settings *pb.FileSystemSettings) {
+	if err := f.callManagers(repairTimeout, func(ctx context.Context) error {
+		_, err := f.cluster.Admin.SetFileSystem(ctx, fileSystemName, settings, false)
+		return err
+	}); err != nil {
+		f.t.Errorf("set %v: %v", settings, err)
+	}
+}
+
+func (f *fault) changeSettings() {
+	drawn := drawScenario(f.random).FileSystem
+	f.record("settings", drawn)
+	f.setFileSystem(&pb.FileSystemSettings{ThresholdInodes: drawn.PartitionThreshold, RangeSize: drawn.RangeSize, OpenPartitions: uint32(drawn.OpenPartitions)})
+}
+
+// reachQuota sets a quota near the inode count of the file system, and removes it again.
+func (f *fault) reachQuota() {
+	if !f.acquireHost("quota") {
+		return
+	}
+	quota := uint64(1 + f.random.IntN(2*f.workload.GetStatistics().MutationCount/5+1))
+	f.record("quota", quota)
+	f.limitFaultCount.Add(1)
+	f.setFileSystem(&pb.FileSystemSettings{InodeQuota: &quota})
+	time.Sleep(f.duration)
+	f.setFileSystem(&pb.FileSystemSettings{InodeQuota: new(uint64)})
 }

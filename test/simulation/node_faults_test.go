@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -160,6 +159,16 @@ func (f *fault) failSync() {
 	node.Start()
 }
 
+// exhaustMemory brings a server to one of the levels at which it refuses replicas or growth.
+func (f *fault) exhaustMemory() {
+	node, usage := f.acquireFrom(f.cluster.Servers()), drawElement[uint64](f.random, 85, 95, 95)
+	f.record("usage", usage)
+	f.limitFaultCount.Add(1)
+	node.MemoryUsage.Store(usage)
+	time.Sleep(f.duration)
+	node.MemoryUsage.Store(0)
+}
+
 // killManagerLeader strikes at the next cap, if one comes soon.
 func (f *fault) killManagerLeader() {
 	var leader *testcluster.Node
@@ -180,69 +189,4 @@ func (f *fault) killManagerLeader() {
 	case <-time.After(2 * time.Second):
 	}
 	f.restartAfterEnd(leader, leader.Kill)
-}
-
-// A lost disk counts against its groups until they are repaired, and two in one group exceed what is promised.
-// So the next two faults start from full replication, and no other fault starts until it is restored.
-
-// isolatePeer isolates another node of the same role until the returned function is called.
-func (f *fault) isolatePeer(node *testcluster.Node) (rejoin func()) {
-	peers := f.cluster.Servers()
-	if !slices.Contains(peers, node) {
-		peers = f.cluster.Managers()
-	}
-	peer := f.acquireFrom(peers)
-	f.cluster.Network.Isolate(peer.Name)
-	return func() { f.cluster.Network.Rejoin(peer.Name) }
-}
-
-// loseWrites makes node lose writes that only it and one peer have, and then leaves it alone with the replica
-// that lacks them. If node voted, the two would form a majority without those writes.
-func (f *fault) loseWrites(node *testcluster.Node, replaceDisk func()) {
-	rejoinLagging := f.isolatePeer(node)
-	time.Sleep(drawDuration(f.random, 300*time.Millisecond, 3*time.Second))
-	f.waitForBurst()
-	rejoinCurrent := f.isolatePeer(node)
-	f.record()
-	replaceDisk()
-	node.Start()
-	rejoinLagging()
-	time.Sleep(f.duration)
-	rejoinCurrent()
-	// The managers need a moment to notice a replaced store.
-	time.Sleep(2 * time.Second)
-	f.requireRepair()
-}
-
-func (f *fault) wipeDisk() {
-	if !f.requireRepair() {
-		return
-	}
-	node := f.acquireNode()
-	f.loseWrites(node, func() {
-		node.Kill()
-		node.Disk = memorydisk.New(f.random.Uint64())
-		node.Disk.SetSyncLatency(f.scenario.SyncTime)
-	})
-}
-
-// rollBackDisk restores a backup, with a reboot or without.
-func (f *fault) rollBackDisk() {
-	if !f.requireRepair() {
-		return
-	}
-	node := f.acquireNode()
-	backup := node.Disk.Clone()
-	f.mutex.Lock()
-	f.rolledBackNodes[node.Name] = true
-	f.mutex.Unlock()
-	f.loseWrites(node, func() {
-		if f.random.IntN(2) == 0 {
-			node.Kill()
-			node.Disk = node.Disk.RollBack(backup)
-		} else {
-			node.LosePower()
-			node.Disk, node.Clock = backup, newMachineClock(f.random)
-		}
-	})
 }

@@ -22,6 +22,8 @@ type scenario struct {
 	NameFilters              server.NameFilterPolicy
 	ClientTimeouts           [clientCount]time.Duration
 	BurstInterval, FaultTime time.Duration
+	// MaxBatchLength and InodeQuota are zero unless the seed has that side workload.
+	MaxBatchLength, InodeQuota int
 }
 
 const clientCount = 3
@@ -59,6 +61,11 @@ func drawNameFilterPolicy(random *rand.Rand) server.NameFilterPolicy {
 		return server.NameFilterPolicy{}
 	}
 	return server.NameFilterPolicy{IdleTime: -24 * time.Hour, MissCount: 1, Lifetime: drawElement(random, time.Second, time.Minute)}
+}
+
+func (s *scenario) drawSideWorkloads(random *rand.Rand) {
+	s.MaxBatchLength = drawElement(random, 0, 0, 0, 0, 0, 16, 16, 64, 64, 700)
+	s.InodeQuota = drawElement(random, 0, 0, 0, 8)
 }
 
 func drawElement[Element any](random *rand.Rand, elements ...Element) Element {

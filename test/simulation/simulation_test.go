@@ -89,6 +89,9 @@ func checkRecords(t *testing.T, seed uint64, w *world, recorded *history.History
 	for _, count := range w.faultCounts {
 		faultCount += count
 	}
+	if w.batches != nil {
+		report.Add(w.batches.GetStatistics())
+	}
 	t.Logf("result seed=%d acknowledged=%d mutations=%d unavailable=%d unknown=%d caps=%d route_versions=%d faults=%d frame_faults=%d virtual_seconds=%.0f %v",
 		seed, report.AcknowledgedCount, report.MutationCount, report.UnavailableCount, report.UnknownCount,
 		len(w.routes.latest.Entries())-1, w.routes.latest.Version(), faultCount, w.frames.faultCount.Load(), virtualTime.Seconds(), w.faultCounts)

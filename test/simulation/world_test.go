@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 	progressTimeout = time.Minute
 	// repairTimeout bounds the return to full replication.
 	repairTimeout = 3 * time.Minute
+	// memoryLimit is that of each server. The measured usage is zero unless a fault sets it.
+	memoryLimit = 100
 )
 
 // world is the cluster of one seed, with its clients and the state of its faults.
@@ -36,8 +39,13 @@ type world struct {
 	cluster  *testcluster.Cluster
 	clients  []*simulatedClient
 	workload *history.Workload
-	frames   frameFaults
-	routes   routeChecker
+	// batches and quotaClient are nil unless the scenario has that workload.
+	batches     *history.BatchWorkload
+	quotaClient *client.FileSystem
+	// limitFaultCount counts the faults so far that allow ENOSPC and EDQUOT.
+	limitFaultCount atomic.Int32
+	frames          frameFaults
+	routes          routeChecker
 
 	mutex  sync.Mutex
 	random *rand.Rand
@@ -47,45 +55,6 @@ type world struct {
 	// rolledBackNodes may quarantine their stores.
 	rolledBackNodes map[string]bool
 	faultCounts     map[string]int
-}
-
-// simulatedClient is a history.Target whose process can be paused.
-type simulatedClient struct {
-	target     *history.ClientTarget
-	fileSystem *client.FileSystem
-	host       string
-	clock      *machineClock
-
-	mutex sync.Mutex
-	// resumed is nil unless new calls are blocked.
-	resumed chan struct{}
-}
-
-func (c *simulatedClient) Execute(ctx context.Context, inputs []history.Input) []history.Output {
-	return c.target.Execute(ctx, inputs)
-}
-
-// WaitUntilReady implements history.PausableTarget.
-func (c *simulatedClient) WaitUntilReady() {
-	c.mutex.Lock()
-	resumed := c.resumed
-	c.mutex.Unlock()
-	if resumed != nil {
-		<-resumed
-	}
-}
-
-// blockCalls makes new calls wait until the returned function is called.
-func (c *simulatedClient) blockCalls() (unblock func()) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.resumed = make(chan struct{})
-	return func() {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		close(c.resumed)
-		c.resumed = nil
-	}
 }
 
 func newLogger(output io.Writer) *slog.Logger {
@@ -109,6 +78,7 @@ func startWorld(t *testing.T, seed uint64, log io.Writer) *world {
 	}
 	w.scenario = drawScenario(w.random)
 	w.scenario.NameFilters = drawNameFilterPolicy(rand.New(rand.NewPCG(seed, 1)))
+	w.scenario.drawSideWorkloads(rand.New(rand.NewPCG(seed, 2)))
 	w.frames.random, w.frames.rules = w.forkRandom(), map[string]*frameRule{}
 	w.routes.versions, w.routes.capped = map[uint64][]inodeRange{}, make(chan struct{})
 	w.logger.Info("starting", "seed", seed, "scenario", w.scenario)
@@ -122,7 +92,7 @@ func startWorld(t *testing.T, seed uint64, log io.Writer) *world {
 	config.Manager.RepairDelay, config.Manager.ObserveRoute = w.scenario.RepairDelay, w.routes.observeRoute
 	config.Manager.DisableLeaderLeases, config.Server.DisableLeaderLeases = w.scenario.DisableLeaderLeases, w.scenario.DisableLeaderLeases
 	config.KeepDirectoriesWithParent = w.scenario.KeepDirectoriesTogether
-	config.Server.NameFilters = w.scenario.NameFilters
+	config.Server.NameFilters, config.Server.MemoryLimit = w.scenario.NameFilters, memoryLimit
 	w.cluster = testcluster.Start(t, config)
 	w.cluster.Network.SetDelay(w.scenario.NetworkDelay/4, w.scenario.NetworkDelay)
 	creator, _ := w.cluster.Dial(client.Config{})
@@ -131,14 +101,14 @@ func startWorld(t *testing.T, seed uint64, log io.Writer) *world {
 
 	workloadConfig := history.Config{Seed: seed, GroupCount: 3, BurstInterval: w.scenario.BurstInterval}
 	for _, timeout := range w.scenario.ClientTimeouts {
-		added := &simulatedClient{clock: newMachineClock(w.forkRandom())}
-		var dialed *client.Client
-		dialed, added.host = w.cluster.Dial(client.Config{Timeout: timeout, Clock: added.clock})
-		added.fileSystem, err = dialed.OpenFileSystem(t.Context(), fileSystemName)
+		added := &simulatedClient{world: w, clock: newMachineClock(w.forkRandom())}
+		added.connection, added.host = w.cluster.Dial(client.Config{Timeout: timeout, Clock: added.clock})
+		added.fileSystem, err = added.connection.OpenFileSystem(t.Context(), fileSystemName)
 		require.NoError(t, err)
 		added.target = history.NewClientTarget(added.fileSystem)
 		w.clients, workloadConfig.Targets = append(w.clients, added), append(workloadConfig.Targets, added)
 	}
+	w.prepareSideWorkloads(seed, creator)
 	w.workload, err = history.NewWorkload(workloadConfig)
 	require.NoError(t, err)
 	return w
@@ -156,7 +126,11 @@ func (w *world) run() {
 	finished := make(chan struct{})
 	go func() {
 		defer close(finished)
+		var sideWorkloads sync.WaitGroup
+		sideWorkloads.Go(func() { w.runBatches(ctx) })
+		sideWorkloads.Go(func() { w.runAtQuota(ctx) })
 		w.workload.Run(ctx)
+		sideWorkloads.Wait()
 	}()
 	w.injectFaults()
 	stopWorkload()
@@ -171,6 +145,7 @@ func (w *world) run() {
 	ctx, cancel := context.WithTimeout(w.t.Context(), progressTimeout)
 	defer cancel()
 	require.NoError(w.t, w.workload.ReadFinalState(ctx))
+	w.checkSideWorkloads()
 	require.NoError(w.t, w.waitUntilRepaired(repairTimeout))
 	for _, node := range w.listNodes(w.cluster.Nodes()) {
 		w.checkRunning(node)

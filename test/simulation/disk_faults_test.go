@@ -1,0 +1,133 @@
+package simulation
+
+import (
+	"bytes"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/internal/disk"
+	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
+	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+)
+
+// A lost disk counts against its groups until they are repaired, and two in one group exceed what is promised.
+// So the faults of this file start from full replication, and no other fault starts until it is restored.
+
+// isolatePeer isolates another node of the same role until the returned function is called.
+func (f *fault) isolatePeer(node *testcluster.Node) (rejoin func()) {
+	peers := f.cluster.Servers()
+	if !slices.Contains(peers, node) {
+		peers = f.cluster.Managers()
+	}
+	peer := f.acquireFrom(peers)
+	f.cluster.Network.Isolate(peer.Name)
+	return func() { f.cluster.Network.Rejoin(peer.Name) }
+}
+
+// loseWrites makes node lose writes that only it and one peer have, and then leaves it alone with the replica
+// that lacks them. If node voted, the two would form a majority without those writes.
+func (f *fault) loseWrites(node *testcluster.Node, replaceDisk func()) {
+	rejoinLagging := f.isolatePeer(node)
+	time.Sleep(drawDuration(f.random, 300*time.Millisecond, 3*time.Second))
+	f.waitForBurst()
+	rejoinCurrent := f.isolatePeer(node)
+	f.record()
+	replaceDisk()
+	node.Start()
+	rejoinLagging()
+	time.Sleep(f.duration)
+	rejoinCurrent()
+	// The managers need a moment to notice a replaced store.
+	time.Sleep(2 * time.Second)
+	f.requireRepair()
+}
+
+func (f *fault) wipeDisk() {
+	if !f.requireRepair() {
+		return
+	}
+	node := f.acquireNode()
+	f.loseWrites(node, func() {
+		node.Kill()
+		node.Disk = memorydisk.New(f.random.Uint64())
+		node.Disk.SetSyncLatency(f.scenario.SyncTime)
+	})
+}
+
+// rollBackDisk restores a backup, with a reboot or without.
+func (f *fault) rollBackDisk() {
+	if !f.requireRepair() {
+		return
+	}
+	node := f.acquireNode()
+	backup := node.Disk.Clone()
+	f.allowQuarantine(node)
+	f.loseWrites(node, func() {
+		if f.random.IntN(2) == 0 {
+			node.Kill()
+			node.Disk = node.Disk.RollBack(backup)
+		} else {
+			node.LosePower()
+			node.Disk, node.Clock = backup, newMachineClock(f.random)
+		}
+	})
+}
+
+func (f *fault) allowQuarantine(node *testcluster.Node) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.rolledBackNodes[node.Name] = true
+}
+
+// damageDisk changes, truncates or removes one file of a stopped node, with a reboot or without.
+func (f *fault) damageDisk() {
+	if !f.requireRepair() {
+		return
+	}
+	node := f.acquireNode()
+	f.allowQuarantine(node)
+	f.loseWrites(node, func() {
+		if f.random.IntN(2) == 0 {
+			node.Kill()
+		} else {
+			node.LosePower()
+			node.Clock = newMachineClock(f.random)
+		}
+		f.damageFile(node.Disk)
+	})
+}
+
+func (f *fault) damageFile(device *memorydisk.Disk) {
+	filePath := "/data/store/identity"
+	if directory := drawElement(f.random, "", "checkpoints", "checkpoints", "wal", "wal", "wal", "wal"); directory != "" {
+		names, err := device.List(path.Join("/data/store", directory))
+		if err == nil && len(names) > 0 {
+			filePath = path.Join("/data/store", directory, drawElement(f.random, names...))
+		}
+	}
+	content, err := disk.ReadFile(device, filePath, nil)
+	usedSize := len(bytes.TrimRight(content, "\x00"))
+	if err != nil || usedSize == 0 {
+		return
+	}
+	// Damage near the end of the WAL resembles a torn write, which only the witnesses can tell apart.
+	offset := usedSize - int(drawDuration(f.random, 1, time.Duration(usedSize)))
+	damage := drawElement(f.random, "invert", "invert", "zero", "truncate", "remove")
+	f.logger.Warn("damaging a file", "path", filePath, "damage", damage, "offset", offset, "used_size", usedSize)
+	switch damage {
+	case "invert":
+		content[offset] ^= 0xff
+	case "zero":
+		clear(content[offset:])
+	case "truncate":
+		content = content[:offset]
+	case "remove":
+		require.NoError(f.t, device.RemoveAll(filePath))
+		require.NoError(f.t, device.SyncDirectory(path.Dir(filePath)))
+		return
+	}
+	require.NoError(f.t, disk.ReplaceFile(device, filePath, content))
+}
