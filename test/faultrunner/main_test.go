@@ -34,6 +34,8 @@ func TestExistingClusterIsCheckedWithoutFaults(t *testing.T) {
 	require.Empty(t, result.Violations)
 	require.Empty(t, result.FaultCounts)
 	require.Positive(t, result.InodeCount)
+	require.Positive(t, result.Batches.MutationCount)
+	require.Positive(t, result.DumpCount)
 }
 
 func TestInvalidOptionsAreRefused(t *testing.T) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,12 @@ type round struct {
 	fileSystemName string
 	workload       *history.Workload
 	mountPoints    []string
+	// fileSystem is that of the client with the longest timeout.
+	fileSystem *client.FileSystem
+	batches    *history.BatchWorkload
+	// snapshot is nil unless dump is complete.
+	snapshot *history.Snapshot
+	dump     bytes.Buffer
 }
 
 // runRounds checks each round during the next one, so the load has no gap and at most two histories are in memory.
@@ -37,6 +44,8 @@ func (r *runner) runRounds(ctx context.Context, clients []*client.Client) {
 			checks.Go(func() { r.addViolation(r.checkRound(finished, true)) })
 		}
 		roundContext, cancel := context.WithTimeout(ctx, r.roundDuration)
+		checks.Go(func() { r.addViolation(current.batches.Run(roundContext, batchInterval)) })
+		checks.Go(func() { r.dumpRound(roundContext, current) })
 		current.workload.Run(roundContext)
 		cancel()
 		checks.Wait()
@@ -50,26 +59,48 @@ func (r *runner) runRounds(ctx context.Context, clients []*client.Client) {
 	}
 }
 
-func (r *runner) prepareRound(name string, seed uint64, clients []*client.Client) (*round, error) {
-	config := history.Config{Seed: seed, GroupCount: r.groupCount}
-	err := r.retry("create file system "+name, func(ctx context.Context) error {
+// createFileSystem returns one handle of a new file system for each client.
+func (r *runner) createFileSystem(name string, clients []*client.Client) (handles []*client.FileSystem, err error) {
+	err = r.retry("create file system "+name, func(ctx context.Context) error {
 		options := client.FileSystemOptions{PartitionThreshold: r.partitionThreshold, RangeSize: 2 * r.partitionThreshold}
 		if _, err := clients[len(clients)-1].CreateFileSystem(ctx, name, options); err != nil && !errors.Is(err, syscall.EEXIST) {
 			return err
 		}
-		for _, dialed := range clients[len(config.Targets):] {
+		for _, dialed := range clients[len(handles):] {
 			fileSystem, err := dialed.OpenFileSystem(ctx, name)
 			if err != nil {
 				return err
 			}
-			config.Targets = append(config.Targets, history.NewClientTarget(fileSystem))
+			handles = append(handles, fileSystem)
 		}
 		return nil
 	})
+	return handles, err
+}
+
+func (r *runner) deleteFileSystem(name string) error {
+	return r.retry("delete file system "+name, func(ctx context.Context) error {
+		if err := r.cluster.Admin.DeleteFileSystem(ctx, name); !errors.Is(err, syscall.ENOENT) {
+			return err
+		}
+		return nil
+	})
+}
+
+func (r *runner) prepareRound(name string, seed uint64, clients []*client.Client) (*round, error) {
+	handles, err := r.createFileSystem(name, clients)
 	if err != nil {
 		return nil, err
 	}
-	current := &round{fileSystemName: name}
+	config := history.Config{Seed: seed, GroupCount: r.groupCount}
+	for _, fileSystem := range handles {
+		config.Targets = append(config.Targets, history.NewClientTarget(fileSystem))
+	}
+	current := &round{fileSystemName: name, fileSystem: handles[len(handles)-1]}
+	if handles, err = r.createFileSystem(name+batchSuffix, clients); err != nil {
+		return nil, err
+	}
+	current.batches = history.NewBatchWorkload(history.BatchConfig{FileSystems: handles, Seed: seed, MaxBatchLength: maxBatchLength})
 	if r.mountCount > 0 {
 		config.SystemCallsOnly = true
 		config.Targets, err = r.startMounts(current)
@@ -91,7 +122,12 @@ func (r *runner) checkRound(finished *round, mayDelete bool) error {
 	if err := errors.Join(finished.workload.ReadFinalState(ctx), finished.stopMounts()); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
+	r.addViolation(r.loadSnapshot(finished))
+	r.addViolation(r.checkBatches(finished))
 	recorded := finished.workload.GetHistory()
+	if r.mountCount == 0 {
+		r.addViolation(r.checkWhenAvailable(name, func(ctx context.Context) error { return history.CheckDeletedInodes(ctx, finished.fileSystem, recorded) }))
+	}
 	result := history.Check(recorded, history.DefaultCheckTimeout)
 	for _, violation := range result.Violations {
 		r.addViolation(fmt.Errorf("%s: %v", name, violation))
@@ -107,22 +143,14 @@ func (r *runner) checkRound(finished *round, mayDelete bool) error {
 		"unknown", result.UnknownCount, "partitions", consistency.PartitionCount, "violations", len(result.Violations)+consistency.ProblemCount)
 	r.updateReport(func(total *report) {
 		total.RoundCount++
-		total.AcknowledgedCount += result.AcknowledgedCount
-		total.MutationCount += result.MutationCount
-		total.UnavailableCount += result.UnavailableCount
-		total.UnknownCount += result.UnknownCount
+		total.Add(result.Statistics)
 		total.PartitionCount += consistency.PartitionCount
 		total.InodeCount += consistency.InodeCount
 	})
 	if !mayDelete || len(result.Violations)+consistency.ProblemCount > 0 {
 		return nil
 	}
-	return r.retry("delete file system "+name, func(ctx context.Context) error {
-		if err := r.cluster.Admin.DeleteFileSystem(ctx, name); !errors.Is(err, syscall.ENOENT) {
-			return err
-		}
-		return nil
-	})
+	return r.deleteFileSystem(name)
 }
 
 func saveHistory(path string, recorded *history.History) error {

@@ -33,6 +33,9 @@ type report struct {
 	FaultCounts map[string]int `json:"fault_counts"`
 	RoundCount  int            `json:"round_count"`
 	history.Statistics
+	// Batches counts the elements of long batches, and DumpCount the dumps that were loaded and checked.
+	Batches   history.Statistics `json:"batches"`
+	DumpCount int                `json:"dump_count"`
 	// PartitionCount and InodeCount are the totals that fsck checked at the ends of the rounds.
 	PartitionCount int            `json:"partition_count"`
 	InodeCount     uint64         `json:"inode_count"`
@@ -163,6 +166,19 @@ func (r *runner) retry(description string, attempt func(context.Context) error) 
 			return fmt.Errorf("%s: no success within %v: %w", description, r.recoveryTimeout, cause)
 		}
 	}
+}
+
+// checkWhenAvailable returns the first result of check that does not match client.ErrUnavailable.
+func (r *runner) checkWhenAvailable(description string, check func(context.Context) error) (violation error) {
+	err := r.retry(description, func(ctx context.Context) error {
+		err := check(ctx)
+		if err == nil || errors.Is(err, client.ErrUnavailable) {
+			return err
+		}
+		violation = fmt.Errorf("%s: %w", description, err)
+		return nil
+	})
+	return errors.Join(err, violation)
 }
 
 func (r *runner) waitUntilRepaired() error {

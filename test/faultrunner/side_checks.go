@@ -1,0 +1,87 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/clock"
+	"github.com/mulberry-render-works/rangefs/internal/dump"
+	"github.com/mulberry-render-works/rangefs/internal/history"
+)
+
+const (
+	// batchSuffix names the file system of a round's batches.
+	batchSuffix   = "-batches"
+	batchInterval = 100 * time.Millisecond
+	// maxBatchLength exceeds the requests that the client has in flight for one call.
+	maxBatchLength = 700
+)
+
+// checkBatches checks and deletes the file system of a round's batches.
+func (r *runner) checkBatches(finished *round) error {
+	name := finished.fileSystemName + batchSuffix
+	r.updateReport(func(total *report) { total.Batches.Add(finished.batches.GetStatistics()) })
+	if err := r.checkWhenAvailable(name, finished.batches.CheckFinalState); err != nil {
+		return err
+	}
+	if result, err := r.runFsck(name); err != nil || result.ProblemCount > 0 {
+		return err
+	}
+	return r.deleteFileSystem(name)
+}
+
+// dumpRound dumps the file system in the middle of its round. A dump may fail during a fault.
+func (r *runner) dumpRound(ctx context.Context, current *round) {
+	if clock.Sleep(ctx, min(r.roundDuration, r.duration)/2) != nil {
+		return
+	}
+	snapshot, err := current.workload.TakeSnapshot(func() error {
+		_, err := dump.Write(ctx, r.cluster, current.fileSystemName, &current.dump, dump.Options{})
+		return err
+	})
+	if err != nil {
+		r.logger.Info("a dump failed", "file_system", current.fileSystemName, "error", err)
+		return
+	}
+	current.snapshot = snapshot
+}
+
+// loadSnapshot loads the dump of a round, and adds its content to the history. A long fault may end a load, so it
+// is repeated under another name.
+func (r *runner) loadSnapshot(finished *round) error {
+	if finished.snapshot == nil {
+		return nil
+	}
+	var name string
+	attemptCount := 0
+	if err := r.retry("load the dump of "+finished.fileSystemName, func(ctx context.Context) error {
+		attemptCount++
+		name = fmt.Sprintf("%s-copy-%d", finished.fileSystemName, attemptCount)
+		_, err := dump.Load(ctx, r.cluster, name, bytes.NewReader(finished.dump.Bytes()), dump.Options{})
+		if err != nil {
+			r.logger.Warn("a load failed", "file_system", name, "error", err)
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), r.recoveryTimeout)
+	defer cancel()
+	dialed, err := client.Dial(ctx, client.Config{Managers: r.managers, TLSDirectory: r.tlsDirectory, Timeout: r.recoveryTimeout})
+	if err != nil {
+		return err
+	}
+	restored, err := dialed.OpenFileSystem(ctx, name)
+	if err == nil {
+		err = finished.workload.RecordSnapshot(ctx, finished.snapshot, history.NewClientTarget(restored))
+	}
+	if err = errors.Join(err, dialed.Close()); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	r.updateReport(func(total *report) { total.DumpCount++ })
+	return r.deleteFileSystem(name)
+}
