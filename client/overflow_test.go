@@ -189,3 +189,72 @@ func TestBatchesApplyOnceWhileServersLosePower(t *testing.T) {
 		}
 	})
 }
+
+// Links, renames and rmdirs that read another partition share transactions too. One that applied twice would fail.
+func TestFetchingBatchesApplyOnceWhileServersLosePower(t *testing.T) {
+	runWithDefaults(t, func(t *testing.T, f *fixture) {
+		u, names := f.open(client.Config{}), generateNames("frame", 200)
+		remote := f.createRemoteDirectory(u, "/remote").Inode
+		f.Network.SetDelay(500*time.Microsecond, time.Millisecond)
+		for round := range 6 {
+			runWithFault := func(call func(index int, name string) error) {
+				victim, results := f.Servers()[round%len(f.Servers())], make([]error, len(names))
+				var calls sync.WaitGroup
+				for index, name := range names {
+					calls.Go(func() { results[index] = call(index, name) })
+				}
+				time.Sleep(time.Duration(3+3*round) * time.Millisecond)
+				victim.LosePower()
+				calls.Wait()
+				require.NoError(t, errors.Join(results...))
+				victim.Start()
+				time.Sleep(3 * time.Second)
+			}
+			files := f.requireCreated(u.CreateBatch(f.ctx, client.RootInode, getCreateRequests(names)))
+			linked := make([]client.FileInfo, len(names))
+			runWithFault(func(index int, name string) (err error) {
+				linked[index], err = u.LinkAt(f.ctx, files[index].Info.Inode, "", remote, name+".link")
+				return err
+			})
+			for index, name := range names {
+				require.Equal(t, f.check(u.StatAt(f.ctx, client.RootInode, name)).Attributes, linked[index].Attributes)
+			}
+			// Each round replaces the files of the previous one.
+			runWithFault(func(_ int, name string) error {
+				return u.RenameAt(f.ctx, client.RootInode, name, remote, name, client.RenameOptions{})
+			})
+			runWithFault(func(_ int, name string) error { return u.UnlinkAt(f.ctx, remote, name+".link") })
+			runWithFault(func(_ int, name string) error { return getError(u.MkdirAt(f.ctx, client.RootInode, name, 0o755)) })
+			runWithFault(func(_ int, name string) error { return u.RmdirAt(f.ctx, client.RootInode, name) })
+			require.EqualValues(t, 3, f.check(u.Stat(f.ctx, "/")).Attributes.LinkCount)
+		}
+		f.RequireConsistent()
+	})
+}
+
+// An rmdir that waits for an unreachable holder of a lease must not delay those that were queued with it.
+func TestLeasedDirectoryLeavesItsBatch(t *testing.T) {
+	runWithFullRoot(t, func(t *testing.T, f *fixture) {
+		u, holder, names := f.open(client.Config{}), f.open(client.Config{}), generateNames("shot", 100)
+		for _, name := range names {
+			f.check(u.MkdirAt(f.ctx, client.RootInode, name, 0o755))
+		}
+		const leasedIndex = 50
+		f.check(holder.Create(f.ctx, "/"+names[leasedIndex]+"/file", 0o644))
+		require.NoError(t, holder.Unlink(f.ctx, "/"+names[leasedIndex]+"/file"))
+		f.Network.Isolate(holder.host)
+		f.Network.SetDelay(500*time.Microsecond, time.Millisecond)
+		results, durations := make([]error, len(names)), make([]time.Duration, len(names))
+		var calls sync.WaitGroup
+		for index, name := range names {
+			calls.Go(func() {
+				durations[index] = measure(func() { results[index] = u.RmdirAt(f.ctx, client.RootInode, name) })
+			})
+		}
+		calls.Wait()
+		require.NoError(t, errors.Join(results...))
+		for index, duration := range durations {
+			require.Equal(t, index == leasedIndex, duration > time.Second, "rmdir %d took %s", index, duration)
+		}
+	})
+}

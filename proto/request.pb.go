@@ -267,6 +267,7 @@ type Response struct {
 	Deleted       []*DeletedInode `protobuf:"bytes,16,rep,name=deleted,proto3" json:"deleted,omitempty"`
 	IntentIndex   uint64          `protobuf:"varint,17,opt,name=intent_index,json=intentIndex,proto3" json:"intent_index,omitempty"`
 	Participants  []*Participant  `protobuf:"bytes,18,rep,name=participants,proto3" json:"participants,omitempty"`
+	Fetched       []*Fetched      `protobuf:"bytes,19,rep,name=fetched,proto3" json:"fetched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -427,6 +428,13 @@ func (x *Response) GetParticipants() []*Participant {
 	return nil
 }
 
+func (x *Response) GetFetched() []*Fetched {
+	if x != nil {
+		return x.Fetched
+	}
+	return nil
+}
+
 var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
@@ -446,7 +454,7 @@ const file_request_proto_rawDesc = "" +
 	"\vtransaction\x18\t \x01(\v2\x1b.rangefs.TransactionRequestR\vtransaction\x12'\n" +
 	"\x06freeze\x18\n" +
 	" \x01(\v2\x0f.rangefs.FreezeR\x06freeze\x12&\n" +
-	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\xfe\x04\n" +
+	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\xaa\x05\n" +
 	"\bResponse\x12'\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x0f.rangefs.StatusR\x06status\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12#\n" +
@@ -469,7 +477,8 @@ const file_request_proto_rawDesc = "" +
 	"\amessage\x18\x0f \x01(\tR\amessage\x12/\n" +
 	"\adeleted\x18\x10 \x03(\v2\x15.rangefs.DeletedInodeR\adeleted\x12!\n" +
 	"\fintent_index\x18\x11 \x01(\x04R\vintentIndex\x128\n" +
-	"\fparticipants\x18\x12 \x03(\v2\x14.rangefs.ParticipantR\fparticipants*\x8e\x02\n" +
+	"\fparticipants\x18\x12 \x03(\v2\x14.rangefs.ParticipantR\fparticipants\x12*\n" +
+	"\afetched\x18\x13 \x03(\v2\x10.rangefs.FetchedR\afetched*\x8e\x02\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x01\x12\x15\n" +
@@ -514,6 +523,7 @@ var file_request_proto_goTypes = []any{
 	(*LeaseStatus)(nil),        // 11: rangefs.LeaseStatus
 	(*DeletedInode)(nil),       // 12: rangefs.DeletedInode
 	(*Participant)(nil),        // 13: rangefs.Participant
+	(*Fetched)(nil),            // 14: rangefs.Fetched
 }
 var file_request_proto_depIdxs = []int32{
 	3,  // 0: rangefs.Request.credentials:type_name -> rangefs.Credentials
@@ -528,11 +538,12 @@ var file_request_proto_depIdxs = []int32{
 	11, // 9: rangefs.Response.lease:type_name -> rangefs.LeaseStatus
 	12, // 10: rangefs.Response.deleted:type_name -> rangefs.DeletedInode
 	13, // 11: rangefs.Response.participants:type_name -> rangefs.Participant
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	14, // 12: rangefs.Response.fetched:type_name -> rangefs.Fetched
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }

@@ -95,6 +95,13 @@ func (m *Response) CloneVT() *Response {
 		}
 		r.Participants = tmpContainer
 	}
+	if rhs := m.Fetched; rhs != nil {
+		tmpContainer := make([]*Fetched, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Fetched = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -251,6 +258,23 @@ func (this *Response) EqualVT(that *Response) bool {
 			}
 			if q == nil {
 				q = &Participant{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.Fetched) != len(that.Fetched) {
+		return false
+	}
+	for i, vx := range this.Fetched {
+		vy := that.Fetched[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Fetched{}
+			}
+			if q == nil {
+				q = &Fetched{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -426,6 +450,20 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Fetched) > 0 {
+		for iNdEx := len(m.Fetched) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Fetched[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x9a
+		}
 	}
 	if len(m.Participants) > 0 {
 		for iNdEx := len(m.Participants) - 1; iNdEx >= 0; iNdEx-- {
@@ -685,6 +723,12 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if len(m.Participants) > 0 {
 		for _, e := range m.Participants {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Fetched) > 0 {
+		for _, e := range m.Fetched {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1576,6 +1620,40 @@ func (m *Response) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Participants = append(m.Participants, &Participant{})
 			if err := m.Participants[len(m.Participants)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 19:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fetched", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Fetched = append(m.Fetched, &Fetched{})
+			if err := m.Fetched[len(m.Fetched)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -472,7 +472,7 @@ func (x *Participant) GetIntentIndex() uint64 {
 	return 0
 }
 
-// TransactionRequest is a message between partitions. One field is set.
+// TransactionRequest is a message between partitions. It has one of prepare, resolve, query, fetch and fetches.
 type TransactionRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Prepare *Prepare               `protobuf:"bytes,1,opt,name=prepare,proto3" json:"prepare,omitempty"`
@@ -482,7 +482,14 @@ type TransactionRequest struct {
 	Query *TransactionID `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
 	// Reads an inode, or with a name a dentry, without a permission check. Returns attributes and has_more
 	// (the directory has an entry), or inode and type.
-	Fetch         *LeaseKey `protobuf:"bytes,4,opt,name=fetch,proto3" json:"fetch,omitempty"`
+	Fetch *LeaseKey `protobuf:"bytes,4,opt,name=fetch,proto3" json:"fetch,omitempty"`
+	// Is fetch for many keys, and waits for no intent. Returns fetched, which is parallel to it.
+	Fetches []*LeaseKey `protobuf:"bytes,5,rep,name=fetches,proto3" json:"fetches,omitempty"`
+	// With prepare: resolves an earlier transaction first. Returns a resolved_count of 1 if it did.
+	EarlierResolve *Resolve `protobuf:"bytes,6,opt,name=earlier_resolve,json=earlierResolve,proto3" json:"earlier_resolve,omitempty"`
+	// With prepare: the steps are those of several mutations, which must not all wait for a lease that concerns one.
+	// If they change leasable data, the status is STATUS_CONFLICT.
+	IsBatch       bool `protobuf:"varint,7,opt,name=is_batch,json=isBatch,proto3" json:"is_batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -545,6 +552,107 @@ func (x *TransactionRequest) GetFetch() *LeaseKey {
 	return nil
 }
 
+func (x *TransactionRequest) GetFetches() []*LeaseKey {
+	if x != nil {
+		return x.Fetches
+	}
+	return nil
+}
+
+func (x *TransactionRequest) GetEarlierResolve() *Resolve {
+	if x != nil {
+		return x.EarlierResolve
+	}
+	return nil
+}
+
+func (x *TransactionRequest) GetIsBatch() bool {
+	if x != nil {
+		return x.IsBatch
+	}
+	return false
+}
+
+// Fetched is an inode or a dentry that a coordinator has read.
+type Fetched struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of an inode; empty if it is absent.
+	Attributes []byte `protobuf:"bytes,1,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	HasEntries bool   `protobuf:"varint,2,opt,name=has_entries,json=hasEntries,proto3" json:"has_entries,omitempty"`
+	// Of a dentry; zero if it is absent.
+	Inode uint64 `protobuf:"varint,3,opt,name=inode,proto3" json:"inode,omitempty"`
+	Type  uint32 `protobuf:"varint,4,opt,name=type,proto3" json:"type,omitempty"`
+	// An intent holds the key, or the partition does not own it.
+	IsUnavailable bool `protobuf:"varint,5,opt,name=is_unavailable,json=isUnavailable,proto3" json:"is_unavailable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fetched) Reset() {
+	*x = Fetched{}
+	mi := &file_transaction_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fetched) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fetched) ProtoMessage() {}
+
+func (x *Fetched) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
+func (*Fetched) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Fetched) GetAttributes() []byte {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+func (x *Fetched) GetHasEntries() bool {
+	if x != nil {
+		return x.HasEntries
+	}
+	return false
+}
+
+func (x *Fetched) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *Fetched) GetType() uint32 {
+	if x != nil {
+		return x.Type
+	}
+	return 0
+}
+
+func (x *Fetched) GetIsUnavailable() bool {
+	if x != nil {
+		return x.IsUnavailable
+	}
+	return false
+}
+
 // Session makes a mutation apply at most once. Sequences count per client and partition, from 1.
 type Session struct {
 	state                    protoimpl.MessageState `protogen:"open.v1"`
@@ -559,7 +667,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_transaction_proto_msgTypes[6]
+	mi := &file_transaction_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +679,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[6]
+	mi := &file_transaction_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +692,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{6}
+	return file_transaction_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Session) GetClientId() uint64 {
@@ -629,7 +737,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_transaction_proto_msgTypes[7]
+	mi := &file_transaction_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +749,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[7]
+	mi := &file_transaction_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +762,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{7}
+	return file_transaction_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Result) GetErrno() uint32 {
@@ -702,7 +810,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_transaction_proto_msgTypes[8]
+	mi := &file_transaction_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +822,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[8]
+	mi := &file_transaction_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +835,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{8}
+	return file_transaction_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Decision) GetId() *TransactionID {
@@ -783,7 +891,7 @@ type BatchedResult struct {
 
 func (x *BatchedResult) Reset() {
 	*x = BatchedResult{}
-	mi := &file_transaction_proto_msgTypes[9]
+	mi := &file_transaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +903,7 @@ func (x *BatchedResult) String() string {
 func (*BatchedResult) ProtoMessage() {}
 
 func (x *BatchedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[9]
+	mi := &file_transaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +916,7 @@ func (x *BatchedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchedResult.ProtoReflect.Descriptor instead.
 func (*BatchedResult) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{9}
+	return file_transaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BatchedResult) GetSession() *Session {
@@ -836,7 +944,7 @@ type Revoked struct {
 
 func (x *Revoked) Reset() {
 	*x = Revoked{}
-	mi := &file_transaction_proto_msgTypes[10]
+	mi := &file_transaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +956,7 @@ func (x *Revoked) String() string {
 func (*Revoked) ProtoMessage() {}
 
 func (x *Revoked) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[10]
+	mi := &file_transaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +969,7 @@ func (x *Revoked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoked.ProtoReflect.Descriptor instead.
 func (*Revoked) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{10}
+	return file_transaction_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Revoked) GetTerm() uint64 {
@@ -914,12 +1022,24 @@ const file_transaction_proto_rawDesc = "" +
 	"\x16committed_intent_index\x18\x02 \x01(\x04R\x14committedIntentIndex\"S\n" +
 	"\vParticipant\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12!\n" +
-	"\fintent_index\x18\x02 \x01(\x04R\vintentIndex\"\xc3\x01\n" +
+	"\fintent_index\x18\x02 \x01(\x04R\vintentIndex\"\xc6\x02\n" +
 	"\x12TransactionRequest\x12*\n" +
 	"\aprepare\x18\x01 \x01(\v2\x10.rangefs.PrepareR\aprepare\x12*\n" +
 	"\aresolve\x18\x02 \x01(\v2\x10.rangefs.ResolveR\aresolve\x12,\n" +
 	"\x05query\x18\x03 \x01(\v2\x16.rangefs.TransactionIDR\x05query\x12'\n" +
-	"\x05fetch\x18\x04 \x01(\v2\x11.rangefs.LeaseKeyR\x05fetch\"\xa7\x01\n" +
+	"\x05fetch\x18\x04 \x01(\v2\x11.rangefs.LeaseKeyR\x05fetch\x12+\n" +
+	"\afetches\x18\x05 \x03(\v2\x11.rangefs.LeaseKeyR\afetches\x129\n" +
+	"\x0fearlier_resolve\x18\x06 \x01(\v2\x10.rangefs.ResolveR\x0eearlierResolve\x12\x19\n" +
+	"\bis_batch\x18\a \x01(\bR\aisBatch\"\x9b\x01\n" +
+	"\aFetched\x12\x1e\n" +
+	"\n" +
+	"attributes\x18\x01 \x01(\fR\n" +
+	"attributes\x12\x1f\n" +
+	"\vhas_entries\x18\x02 \x01(\bR\n" +
+	"hasEntries\x12\x14\n" +
+	"\x05inode\x18\x03 \x01(\x04R\x05inode\x12\x12\n" +
+	"\x04type\x18\x04 \x01(\rR\x04type\x12%\n" +
+	"\x0eis_unavailable\x18\x05 \x01(\bR\risUnavailable\"\xa7\x01\n" +
 	"\aSession\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12<\n" +
@@ -974,7 +1094,7 @@ func file_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_transaction_proto_goTypes = []any{
 	(StepKind)(0),              // 0: rangefs.StepKind
 	(*Step)(nil),               // 1: rangefs.Step
@@ -983,12 +1103,13 @@ var file_transaction_proto_goTypes = []any{
 	(*Resolve)(nil),            // 4: rangefs.Resolve
 	(*Participant)(nil),        // 5: rangefs.Participant
 	(*TransactionRequest)(nil), // 6: rangefs.TransactionRequest
-	(*Session)(nil),            // 7: rangefs.Session
-	(*Result)(nil),             // 8: rangefs.Result
-	(*Decision)(nil),           // 9: rangefs.Decision
-	(*BatchedResult)(nil),      // 10: rangefs.BatchedResult
-	(*Revoked)(nil),            // 11: rangefs.Revoked
-	(*LeaseKey)(nil),           // 12: rangefs.LeaseKey
+	(*Fetched)(nil),            // 7: rangefs.Fetched
+	(*Session)(nil),            // 8: rangefs.Session
+	(*Result)(nil),             // 9: rangefs.Result
+	(*Decision)(nil),           // 10: rangefs.Decision
+	(*BatchedResult)(nil),      // 11: rangefs.BatchedResult
+	(*Revoked)(nil),            // 12: rangefs.Revoked
+	(*LeaseKey)(nil),           // 13: rangefs.LeaseKey
 }
 var file_transaction_proto_depIdxs = []int32{
 	0,  // 0: rangefs.Step.kind:type_name -> rangefs.StepKind
@@ -998,20 +1119,22 @@ var file_transaction_proto_depIdxs = []int32{
 	3,  // 4: rangefs.TransactionRequest.prepare:type_name -> rangefs.Prepare
 	4,  // 5: rangefs.TransactionRequest.resolve:type_name -> rangefs.Resolve
 	2,  // 6: rangefs.TransactionRequest.query:type_name -> rangefs.TransactionID
-	12, // 7: rangefs.TransactionRequest.fetch:type_name -> rangefs.LeaseKey
-	2,  // 8: rangefs.Decision.id:type_name -> rangefs.TransactionID
-	1,  // 9: rangefs.Decision.steps:type_name -> rangefs.Step
-	5,  // 10: rangefs.Decision.participants:type_name -> rangefs.Participant
-	8,  // 11: rangefs.Decision.result:type_name -> rangefs.Result
-	10, // 12: rangefs.Decision.batched_results:type_name -> rangefs.BatchedResult
-	7,  // 13: rangefs.BatchedResult.session:type_name -> rangefs.Session
-	8,  // 14: rangefs.BatchedResult.result:type_name -> rangefs.Result
-	12, // 15: rangefs.Revoked.keys:type_name -> rangefs.LeaseKey
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	13, // 7: rangefs.TransactionRequest.fetch:type_name -> rangefs.LeaseKey
+	13, // 8: rangefs.TransactionRequest.fetches:type_name -> rangefs.LeaseKey
+	4,  // 9: rangefs.TransactionRequest.earlier_resolve:type_name -> rangefs.Resolve
+	2,  // 10: rangefs.Decision.id:type_name -> rangefs.TransactionID
+	1,  // 11: rangefs.Decision.steps:type_name -> rangefs.Step
+	5,  // 12: rangefs.Decision.participants:type_name -> rangefs.Participant
+	9,  // 13: rangefs.Decision.result:type_name -> rangefs.Result
+	11, // 14: rangefs.Decision.batched_results:type_name -> rangefs.BatchedResult
+	8,  // 15: rangefs.BatchedResult.session:type_name -> rangefs.Session
+	9,  // 16: rangefs.BatchedResult.result:type_name -> rangefs.Result
+	13, // 17: rangefs.Revoked.keys:type_name -> rangefs.LeaseKey
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_transaction_proto_init() }
@@ -1026,7 +1149,7 @@ func file_transaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_transaction_proto_rawDesc), len(file_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

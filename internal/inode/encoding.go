@@ -26,12 +26,17 @@ const (
 	flagXattrs     // no field
 
 	fixedSize = 11
+	// usualEncodedSize suffices for most inodes, so that an encoding takes one allocation.
+	usualEncodedSize = 32
 )
 
 // Append appends the encoding of the attributes to buffer.
 func (a *Attributes) Append(buffer []byte) []byte {
 	start := len(buffer)
 	var flags byte
+	if cap(buffer) == 0 {
+		buffer = make([]byte, 0, usualEncodedSize)
+	}
 	buffer = append(buffer, 0, byte(a.Mode), byte(a.Mode>>8))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(a.ChangeTime))
 	if a.UID != 0 || a.GID != 0 {

@@ -33,23 +33,25 @@ func SetNewInode(steps []*pb.Step, number uint64) {
 	}
 }
 
-// GetFingerprint encodes the attributes on which a plan may depend. It omits the times and the link count
+// AppendFingerprint appends the attributes on which a plan may depend. It omits the times and the link count
 // of a directory, which change with every entry, so that mutations of different names do not conflict.
-func GetFingerprint(attributes inode.Attributes, found bool) []byte {
+func AppendFingerprint(buffer []byte, attributes inode.Attributes, found bool) []byte {
 	if !found {
-		return nil
+		return buffer
 	}
 	if attributes.IsDirectory() {
 		attributes = inode.Attributes{Mode: attributes.Mode, UID: attributes.UID, GID: attributes.GID, Parent: attributes.Parent}
 	}
-	return attributes.Append(nil)
+	return attributes.Append(buffer)
 }
 
 // Check reports whether the precondition of a step holds. An effect has none.
 func (t *Tables) Check(step *pb.Step) bool {
 	switch step.Kind {
 	case pb.StepKind_STEP_KIND_CHECK_INODE:
-		return bytes.Equal(GetFingerprint(t.GetInode(step.Inode)), step.Attributes)
+		var buffer [inode.MaxEncodedSize]byte
+		attributes, found := t.GetInode(step.Inode)
+		return bytes.Equal(AppendFingerprint(buffer[:0], attributes, found), step.Attributes)
 	case pb.StepKind_STEP_KIND_CHECK_DENTRY:
 		return t.GetDentry(step.Inode, step.Name).Number == step.Child
 	case pb.StepKind_STEP_KIND_CHECK_EMPTY:

@@ -212,8 +212,10 @@ func (p *Partition) checkSteps(entry Entry, steps []*pb.Step, revoked *pb.Revoke
 	// A name can become a directory between propose and apply, and a revocation by the leader of another
 	// term says nothing about the grants of this one.
 	keys := p.GetLeaseKeys(steps)
-	for _, key := range keys {
-		if revoked.GetTerm() != entry.Term || !slices.ContainsFunc(revoked.GetKeys(), key.EqualVT) {
+	for index, key := range keys {
+		// The revoked keys of a batch are usually in the order of its steps.
+		if revoked.GetTerm() != entry.Term || !slices.ContainsFunc(revoked.GetKeys()[min(index, len(revoked.GetKeys())):], key.EqualVT) &&
+			!slices.ContainsFunc(revoked.GetKeys(), key.EqualVT) {
 			return Outcome{Disposition: NeedsRevocation, LeaseKeys: keys}
 		}
 	}

@@ -27,17 +27,17 @@ func (v *View) Read(caller *pb.Credentials, read *pb.Read, response *pb.Response
 }
 
 // Fetch reads an inode or a dentry for a transaction, without a permission check.
-func (v *View) Fetch(key *pb.LeaseKey, response *pb.Response) Disposition {
+func (v *View) Fetch(key *pb.LeaseKey, fetched *pb.Fetched) Disposition {
 	if disposition := v.partition.CheckOwnership(key.Parent); disposition != Done {
 		return disposition
 	}
 	if len(key.Name) > 0 {
 		target := v.GetDentry(key.Parent, key.Name)
-		response.Inode, response.Type = target.Number, uint32(target.Type)
+		fetched.Inode, fetched.Type = target.Number, uint32(target.Type)
 	} else if attributes, found := v.GetInode(key.Parent); found {
-		response.Attributes = attributes.Append(response.Attributes)
+		fetched.Attributes = attributes.Append(make([]byte, 0, inode.MaxEncodedSize))
 		// A pending entry makes this stale, which the transaction finds out when it checks the emptiness.
-		response.HasMore = attributes.IsDirectory() && !v.partition.tables.IsEmpty(key.Parent)
+		fetched.HasEntries = attributes.IsDirectory() && !v.partition.tables.IsEmpty(key.Parent)
 	}
 	return v.Disposition
 }

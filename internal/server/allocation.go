@@ -50,9 +50,16 @@ const (
 func (p *mutationProposal) resubmit() bool {
 	target := p.exchange.replica
 	target.targetLookupBudget.Store(maxTargetLookups)
-	p.resubmissionCount++
+	if p.resubmissionCount++; p.resubmissionCount > maxResubmissions {
+		return false
+	}
+	p.unblockGrants()
 	p.command.ExceedSizeLimit = false
-	return p.resubmissionCount <= maxResubmissions && target.driver.Submit(target.server.tasks.ctx, &p.command, p) == transaction.Queued
+	admission, releaseLeases := target.driver.Submit(target.server.tasks.ctx, &p.command, p)
+	if releaseLeases != nil {
+		releaseLeases()
+	}
+	return admission == transaction.Queued
 }
 
 // isTargetRemote predicts whether a mutation names an inode of another partition. Most partitions have none but

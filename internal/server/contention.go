@@ -77,6 +77,20 @@ func (c *contention) notifyLocked() {
 	}
 }
 
+// isContended reports whether a request waits for an inode of steps.
+func (c *contention) isContended(steps []*pb.Step) bool {
+	if c.waiterCount.Load() == 0 {
+		return false
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isContendedLocked(steps)
+}
+
+func (c *contention) isContendedLocked(steps []*pb.Step) bool {
+	return slices.ContainsFunc(steps, func(step *pb.Step) bool { return c.byInode[step.Inode] > 0 })
+}
+
 // yield waits, for up to maxPrepareDelay, until no request waits for an inode of steps.
 func (c *contention) yield(ctx context.Context, steps []*pb.Step) {
 	if c.waiterCount.Load() == 0 {
@@ -86,8 +100,7 @@ func (c *contention) yield(ctx context.Context, steps []*pb.Step) {
 	defer cancel()
 	for {
 		c.mutex.Lock()
-		isContended := slices.ContainsFunc(steps, func(step *pb.Step) bool { return c.byInode[step.Inode] > 0 })
-		changed := c.getSignalLocked()
+		isContended, changed := c.isContendedLocked(steps), c.getSignalLocked()
 		c.mutex.Unlock()
 		if !isContended || waitForSignal(ctx, changed) != nil {
 			return

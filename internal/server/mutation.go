@@ -23,6 +23,8 @@ type mutationProposal struct {
 	command           pb.PartitionCommand
 	encoded           []byte
 	resubmissionCount int
+	// releaseLeases, if set, allows grants of the leasable data that the command changes.
+	releaseLeases func()
 }
 
 func (p *mutationProposal) Command() []byte { return p.encoded }
@@ -32,12 +34,20 @@ func (p *mutationProposal) Fail(err error) { p.finish().fail(err) }
 // finish recycles the proposal and returns its exchange.
 func (p *mutationProposal) finish() *exchange {
 	e := p.exchange
+	p.unblockGrants()
 	p.exchange, p.command = nil, pb.PartitionCommand{}
 	e.server.proposalCount.Add(-1)
 	if e.largeSize == 0 {
 		e.server.proposals.put(p)
 	}
 	return e
+}
+
+func (p *mutationProposal) unblockGrants() {
+	if p.releaseLeases != nil {
+		p.releaseLeases()
+		p.releaseLeases, p.command.Revoked = nil, nil
+	}
 }
 
 func (s *server) handleMutation(conn *rpc.ServerConn, requestID uint64, payload []byte) {
@@ -62,7 +72,9 @@ func (s *server) handleMutation(conn *rpc.ServerConn, requestID uint64, payload 
 	proposal.exchange, proposal.resubmissionCount = e, 0
 	e.initializeCommand(&proposal.command)
 	if isRefused := e.replica.attachLimits(&proposal.command); !isRefused && e.needsPlan() {
-		switch e.replica.driver.Submit(s.tasks.ctx, &proposal.command, proposal) {
+		switch admission, releaseLeases := e.replica.driver.Submit(s.tasks.ctx, &proposal.command, proposal); admission {
+		case transaction.Local:
+			proposal.releaseLeases = releaseLeases
 		case transaction.Queued:
 			return
 		case transaction.Individual:
@@ -142,37 +154,48 @@ func (e *exchange) setResult(result *namespace.Result) {
 	}
 }
 
+// complete returns the exchange with its response, or nil if the mutation goes on in the driver.
+func (p *mutationProposal) complete(outcome *partition.Outcome) *exchange {
+	if outcome.Disposition == partition.NeedsTransaction && p.resubmit() {
+		return nil
+	}
+	e := p.finish()
+	switch outcome.Disposition {
+	case partition.Locked, partition.NeedsTransaction, partition.NeedsRevocation:
+		e.executeWithDriver()
+		return nil
+	}
+	e.setOutcome(outcome)
+	return e
+}
+
 // completeProposals answers the proposals of one entry, with one write per connection.
 func (s *server) completeProposals(proposals []multiraft.Proposal, outcomes []partition.Outcome) {
 	var buffer [maxInlineFlushes]*rpc.ServerConn
 	unflushed := buffer[:0]
 	for index, proposal := range proposals {
-		outcome := &outcomes[index]
-		switch proposal := proposal.(type) {
+		var e *exchange
+		switch outcome := &outcomes[index]; proposal := proposal.(type) {
 		case *blockingProposal:
 			proposal.outcome = *outcome
 			proposal.done.Done()
 		case *mutationProposal:
-			if outcome.Disposition == partition.NeedsTransaction && proposal.resubmit() {
-				continue
-			}
-			e := proposal.finish()
-			switch outcome.Disposition {
-			case partition.Locked, partition.NeedsTransaction, partition.NeedsRevocation:
-				e.executeWithDriver()
-				continue
-			}
-			if len(unflushed) == 0 || unflushed[len(unflushed)-1] != e.conn {
-				if len(unflushed) == maxInlineFlushes {
-					conns := slices.Clone(unflushed)
-					s.tasks.spawn(func(context.Context) { flushConnections(conns) })
-					unflushed = unflushed[:0]
-				}
-				unflushed = append(unflushed, e.conn)
-			}
-			e.setOutcome(outcome)
-			e.queueReply()
+			e = proposal.complete(outcome)
+		case *participantProposal:
+			e = proposal.complete(outcome, nil)
 		}
+		if e == nil {
+			continue
+		}
+		if len(unflushed) == 0 || unflushed[len(unflushed)-1] != e.conn {
+			if len(unflushed) == maxInlineFlushes {
+				conns := slices.Clone(unflushed)
+				s.tasks.spawn(func(context.Context) { flushConnections(conns) })
+				unflushed = unflushed[:0]
+			}
+			unflushed = append(unflushed, e.conn)
+		}
+		e.queueReply()
 	}
 	flushConnections(unflushed)
 }

@@ -188,7 +188,16 @@ func (r *replica) getInheritedLeaseWait(status multiraft.Status) time.Duration {
 // GetServingTerm implements transaction.Replica.
 func (r *replica) GetServingTerm() uint64 { return r.servingTerm.Load() }
 
-// Inspect implements transaction.Replica.
+// LockState implements transaction.Replica.
+func (r *replica) LockState() *partition.Partition {
+	r.mutex.RLock()
+	return r.state
+}
+
+// UnlockState implements transaction.Replica.
+func (r *replica) UnlockState() { r.mutex.RUnlock() }
+
+// Inspect calls read with the applied state, which read must not retain.
 func (r *replica) Inspect(read func(*partition.Partition)) {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
@@ -213,10 +222,14 @@ func (r *replica) WaitForUnlock(ctx context.Context, number, appliedIndex uint64
 	return waitForSignal(ctx, changed)
 }
 
+func (r *replica) encodeCommand(command *pb.PartitionCommand) ([]byte, error) {
+	r.attachLimits(command)
+	return command.MarshalVT()
+}
+
 // Commit implements transaction.Replica.
 func (r *replica) Commit(command *pb.PartitionCommand) (partition.Outcome, error) {
-	r.attachLimits(command)
-	encoded, err := command.MarshalVT()
+	encoded, err := r.encodeCommand(command)
 	if err != nil {
 		return partition.Outcome{}, err
 	}

@@ -1,13 +1,12 @@
 package transaction
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
+	"github.com/mulberry-render-works/rangefs/internal/inode"
 	"github.com/mulberry-render-works/rangefs/internal/multiraft"
 	"github.com/mulberry-render-works/rangefs/internal/partition"
 	pb "github.com/mulberry-render-works/rangefs/proto"
@@ -32,7 +31,7 @@ type Admission uint8
 const (
 	// Queued means that the driver will complete or fail the proposal.
 	Queued Admission = iota
-	// Local means that the command involves no other partition and no lease, and can be proposed as it is.
+	// Local means that the command involves no other partition and waits for no lease, and can be proposed as it is.
 	Local
 	// Individual means that the command needs Execute.
 	Individual
@@ -46,13 +45,18 @@ type queueKey struct {
 
 type queuedMutation struct {
 	*transaction
+	command  *pb.PartitionCommand
 	proposal multiraft.Proposal
 	size     int
+	// missingKeys is what the plan needs from the participant. Unless it is empty, the plan is incomplete.
+	missingKeys []*pb.LeaseKey
 }
 
 type batchQueue struct {
 	waiting      []queuedMutation
 	runningCount int
+	// arrivalCount counts the mutations since the queue was last idle.
+	arrivalCount int
 }
 
 type batchTable struct {
@@ -61,32 +65,56 @@ type batchTable struct {
 	queuedCount int
 }
 
-// Submit plans a mutation without blocking. If the plan reads only this partition, changes no leased data and
-// has one participant, it shares a transaction with the other mutations that wait for that participant. That
-// covers mkdir, an overflow create, and an unlink or a rename of a file whose inode is in another partition.
-// command must stay valid until proposal is completed; its Command method is not used.
-func (d *Driver) Submit(ctx context.Context, command *pb.PartitionCommand, proposal multiraft.Proposal) Admission {
+// Submit plans a mutation without blocking. If it has one participant, it shares a transaction with the other
+// mutations that wait for that participant. That covers all but most moves of directories, and renames that
+// involve three partitions. command must stay valid until proposal is completed; its Command method is not used.
+//
+// With Local, release may be set. The caller calls it once the command has applied or failed.
+func (d *Driver) Submit(ctx context.Context, command *pb.PartitionCommand, proposal multiraft.Proposal) (_ Admission, release func()) {
 	if _, isAnswered := d.findAnswer(command); isAnswered || !isPlannable(command.Mutation) {
-		return Individual
+		return Individual, nil
 	}
-	txn := d.newTransaction(command)
-	if err := d.plan(&recordingView{ctx: ctx, driver: d, isLocalOnly: true}, txn, command); err != nil || len(txn.leaseKeys) > 0 {
-		return Individual
+	mutation := queuedMutation{transaction: d.newTransaction(command), command: command, proposal: proposal, size: command.Mutation.SizeVT()}
+	view := &recordingView{ctx: ctx, driver: d, isNonBlocking: true}
+	var key queueKey
+	switch err := d.plan(view, mutation.transaction, command); {
+	case errors.Is(err, errRemoteRead):
+		key.participantID, mutation.missingKeys = d.predictRemoteReads(command.Mutation, view.missingKey)
+	case err != nil:
+	case len(mutation.shares) == 1:
+		key = queueKey{mutation.shares[0].partitionID, mutation.placement}
+	case len(mutation.shares) == 0:
+		if guard := (leaseGuard{replica: d.replica}); guard.tryRevoke(ctx, mutation.leaseKeys) {
+			command.Revoked, command.ExceedSizeLimit = guard.revoked, mutation.placement.ExceedSizeLimit
+			return Local, guard.release
+		}
 	}
-	switch {
-	case len(txn.shares) == 0:
-		command.ExceedSizeLimit = txn.placement.ExceedSizeLimit
-		return Local
-	case len(txn.shares) == 1 && d.enqueue(queuedMutation{txn, proposal, command.Mutation.SizeVT()}):
-		return Queued
-	default:
-		return Individual
+	if key.participantID != 0 && d.enqueue(key, mutation) {
+		return Queued, nil
 	}
+	return Individual, nil
+}
+
+// predictRemoteReads returns the partition and the keys that a plan is going to read, given the first. The
+// partition is zero if the plan probably involves several.
+func (d *Driver) predictRemoteReads(mutation *pb.Mutation, first *pb.LeaseKey) (participantID uint64, keys []*pb.LeaseKey) {
+	participantID, _ = d.findRemoteOwner(first.Parent)
+	if mutation.Kind != pb.MutationKind_MUTATION_KIND_RENAME || first.Parent != mutation.NewParent {
+		return participantID, []*pb.LeaseKey{first}
+	}
+	d.inspect(func(state *partition.Partition) {
+		view := state.NewView()
+		source := view.GetDentry(mutation.Inode, mutation.Name)
+		if source.Type == inode.TypeDirectory || !state.Owns(source.Number) && d.peers.FindOwner(source.Number) != participantID {
+			participantID = 0
+		}
+	})
+	return participantID, []*pb.LeaseKey{first, {Parent: mutation.NewParent, Name: mutation.NewName}}
 }
 
 // enqueue reports whether the queues had room.
-func (d *Driver) enqueue(mutation queuedMutation) bool {
-	key, table := queueKey{mutation.shares[0].partitionID, mutation.placement}, &d.batches
+func (d *Driver) enqueue(key queueKey, mutation queuedMutation) bool {
+	table := &d.batches
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	if table.queuedCount == maxQueuedMutations {
@@ -101,8 +129,10 @@ func (d *Driver) enqueue(mutation queuedMutation) bool {
 		table.queues[key] = queue
 	}
 	table.queuedCount++
-	// A nonempty queue always has a runner that will return to it.
-	if queue.waiting = append(queue.waiting, mutation); len(queue.waiting)%maxBatchLength == 1 && queue.runningCount < maxRunningBatches {
+	queue.waiting, queue.arrivalCount = append(queue.waiting, mutation), queue.arrivalCount+1
+	// A nonempty queue always has a runner that will return to it. A small batch costs as many messages as a large
+	// one, so a further runner starts only for half a batch, or for two mutations that overlap by chance.
+	if queue.arrivalCount <= 2 || len(queue.waiting)%(maxBatchLength/2) == 0 && queue.runningCount < maxRunningBatches {
 		queue.runningCount++
 		d.spawn(func(ctx context.Context) { d.runBatches(ctx, key) })
 	}
@@ -128,39 +158,101 @@ func (t *batchTable) takeBatch(key queueKey) []queuedMutation {
 	return batch
 }
 
+// batchRunner executes the batches of one queue in turn.
+type batchRunner struct {
+	*Driver
+	key queueKey
+	// unresolved is the last transaction. Its resolve shares a request and a log entry with the next prepare.
+	unresolved *committedTransaction
+}
+
 func (d *Driver) runBatches(ctx context.Context, key queueKey) {
+	runner := batchRunner{Driver: d, key: key}
 	var err error
 	for batch := d.batches.takeBatch(key); len(batch) > 0; batch = d.batches.takeBatch(key) {
 		if err == nil || errors.Is(err, errConflict) {
-			err = d.executeBatch(ctx, key, batch)
+			err = runner.executeBatch(ctx, batch)
 		} else {
 			// The participant is closed or unreachable. Asking it once per batch would add up the timeouts.
 			d.completeBatch(batch, getRetryDisposition(err))
 		}
 	}
+	if runner.unresolved != nil {
+		d.resolveDecision(ctx, runner.unresolved)
+	}
 }
 
 // executeBatch commits the mutations that do not conflict with each other, all or none, and returns the rest to
 // the replica.
-func (d *Driver) executeBatch(ctx context.Context, key queueKey, batch []queuedMutation) error {
-	merged, members, conflicting := mergeMutations(key, batch)
-	merged.time = d.now().UnixNano()
-	d.completeBatch(conflicting, partition.Locked)
+func (r *batchRunner) executeBatch(ctx context.Context, batch []queuedMutation) error {
 	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
 	defer cancel()
-	switch outcome, err := d.commit(ctx, merged, nil); {
-	case outcome.IsCommitted:
-		d.completeBatch(members, partition.Done)
-		return nil
-	case err == nil || ctx.Err() == nil && (errors.Is(err, errConflict) || errors.Is(err, errRefused) || errors.Is(err, errStaleRoute)):
-		d.completeBatch(members, getRetryDisposition(err))
-		return err
-	default:
-		for _, member := range members {
-			member.proposal.Fail(err)
-		}
+	now := r.now().UnixNano()
+	batch, err := r.completePlans(ctx, batch, now)
+	var guard batchLeaseGuard
+	defer guard.close()
+	batch = r.keepMutations(batch, func(mutation *queuedMutation) bool { return guard.tryRevoke(ctx, r.replica, mutation.leaseKeys) })
+	merger := newBatchMerger(r.key, len(batch), now)
+	if batch = r.keepMutations(batch, merger.tryAdd); len(batch) == 0 {
+		r.resolveInBackground(r.unresolved)
+		r.unresolved = nil
 		return err
 	}
+	merger.merged.unresolved = r.unresolved
+	outcome, err := r.commit(ctx, merger.merged, guard.revoked)
+	r.unresolved = merger.merged.unresolved
+	switch {
+	case outcome.IsCommitted:
+		r.completeBatch(batch, partition.Done)
+	case err == nil || ctx.Err() == nil && (errors.Is(err, errConflict) || errors.Is(err, errRefused) || errors.Is(err, errStaleRoute)):
+		r.completeBatch(batch, getRetryDisposition(err))
+	default:
+		for _, member := range batch {
+			member.proposal.Fail(err)
+		}
+	}
+	return err
+}
+
+// keepMutations returns the mutations that isKept accepts, and leaves the others to Execute.
+func (d *Driver) keepMutations(batch []queuedMutation, isKept func(*queuedMutation) bool) []queuedMutation {
+	kept, rejected := batch[:0], []queuedMutation(nil)
+	for index := range batch {
+		if isKept(&batch[index]) {
+			kept = append(kept, batch[index])
+		} else {
+			rejected = append(rejected, batch[index])
+		}
+	}
+	if len(rejected) > 0 {
+		d.completeBatch(rejected, partition.Locked)
+	}
+	return kept
+}
+
+// completePlans reads the missing keys of a batch with one request, and plans their mutations again with the time
+// of the transaction. It returns the mutations that still belong to the queue, also if the request failed.
+func (r *batchRunner) completePlans(ctx context.Context, batch []queuedMutation, now int64) ([]queuedMutation, error) {
+	var keys []*pb.LeaseKey
+	for index := range batch {
+		keys = append(keys, batch[index].missingKeys...)
+	}
+	if len(keys) == 0 {
+		return batch, nil
+	}
+	response, err := r.call(ctx, r.key.participantID, &pb.TransactionRequest{Fetches: keys})
+	fetched := response.GetFetched()
+	isComplete := err == nil && len(fetched) == len(keys)
+	return r.keepMutations(batch, func(mutation *queuedMutation) bool {
+		count := len(mutation.missingKeys)
+		if count == 0 || !isComplete {
+			return count == 0
+		}
+		view := &recordingView{ctx: ctx, driver: r.Driver, isNonBlocking: true, fetchedKeys: mutation.missingKeys, fetched: fetched[:count]}
+		fetched, mutation.time = fetched[count:], now
+		return r.plan(view, mutation.transaction, mutation.command) == nil &&
+			len(mutation.shares) == 1 && mutation.shares[0].partitionID == r.key.participantID
+	}), err
 }
 
 // getRetryDisposition chooses between Submit and Execute for the mutations of a batch that did not commit.
@@ -180,47 +272,4 @@ func (d *Driver) completeBatch(batch []queuedMutation, disposition partition.Dis
 		}
 	}
 	d.replica.CompleteProposals(proposals, outcomes)
-}
-
-// mergeMutations builds one transaction from the mutations whose steps could hold their locks at the same
-// time. No effect of one then changes what another has checked, so they may apply in any order.
-func mergeMutations(key queueKey, batch []queuedMutation) (merged *transaction, members, conflicting []queuedMutation) {
-	remote := &share{partitionID: key.participantID}
-	merged = &transaction{shares: []*share{remote}, placement: key.placement}
-	var locks partition.LockSet
-	directorySteps := map[directoryStepKey]*pb.Step{}
-	members = batch[:0]
-	for _, mutation := range batch {
-		if len(batch) > 1 && !locks.TryAcquire(mutation.localSteps, mutation.shares[0].steps) {
-			conflicting = append(conflicting, mutation)
-			continue
-		}
-		members, merged.members = append(members, mutation), append(merged.members, mutation.transaction)
-		remote.steps = append(remote.steps, mutation.shares[0].steps...)
-		merged.localSteps = append(merged.localSteps, slices.DeleteFunc(mutation.localSteps, func(step *pb.Step) bool {
-			return absorbStep(directorySteps, step)
-		})...)
-	}
-	return merged, members, conflicting
-}
-
-type directoryStepKey struct {
-	kind  pb.StepKind
-	inode uint64
-}
-
-// absorbStep reports whether an earlier step now covers step. The mutations of one directory all check it and
-// touch it, and a transaction needs to do that once.
-func absorbStep(earlierSteps map[directoryStepKey]*pb.Step, step *pb.Step) bool {
-	if step.Kind != pb.StepKind_STEP_KIND_CHECK_INODE && step.Kind != pb.StepKind_STEP_KIND_TOUCH_DIRECTORY {
-		return false
-	}
-	key := directoryStepKey{step.Kind, step.Inode}
-	earlier := earlierSteps[key]
-	if earlier == nil || !bytes.Equal(earlier.Attributes, step.Attributes) {
-		earlierSteps[key] = step
-		return false
-	}
-	earlier.LinkDelta += step.LinkDelta
-	return true
 }

@@ -83,7 +83,9 @@ type transaction struct {
 	session *pb.Session
 	planner namespace.Planner
 	// members are the transactions whose sessions and results this one commits: itself, or those of a batch.
-	members    []*transaction
+	members []*transaction
+	// isBatch keeps the participant from waiting for leases, which would delay the other mutations of the queue.
+	isBatch    bool
 	time       int64
 	localSteps []*pb.Step
 	// leaseKeys is the leasable data that localSteps change.
@@ -91,6 +93,15 @@ type transaction struct {
 	// shares are the steps of the other participants.
 	shares    []*share
 	placement Placement
+	// unresolved is a committed transaction that its participants may not know about. Before commit it may hold an
+	// earlier one with the same single participant, whose resolve then shares the request of the prepare.
+	unresolved *committedTransaction
+}
+
+// committedTransaction is a decision that has applied.
+type committedTransaction struct {
+	key          partition.TransactionKey
+	participants []*pb.Participant
 }
 
 // share is the part of a transaction in one other partition.
@@ -115,7 +126,7 @@ func (d *Driver) newTransaction(command *pb.PartitionCommand) *transaction {
 
 // findAnswer returns the refusal or the stored result for a command, unless it has yet to be executed.
 func (d *Driver) findAnswer(command *pb.PartitionCommand) (outcome partition.Outcome, isAnswered bool) {
-	d.replica.Inspect(func(state *partition.Partition) {
+	d.inspect(func(state *partition.Partition) {
 		// Only the owner of the parent may coordinate: it holds the client's result, and its plan allocates.
 		// It owns the number for good, so the decision need not check again.
 		if outcome.Disposition = state.CheckOwnership(command.Mutation.Inode); outcome.Disposition != partition.Done {
@@ -154,7 +165,9 @@ func (d *Driver) attempt(ctx context.Context, command *pb.PartitionCommand, guar
 		return d.replica.Commit(command)
 	}
 	txn.members = []*transaction{txn}
-	return d.commit(ctx, txn, guard.revoked)
+	outcome, err := d.commit(ctx, txn, guard.revoked)
+	d.resolveInBackground(txn.unresolved)
+	return outcome, err
 }
 
 // plan runs the POSIX rules and divides the checks and effects among the partitions.
@@ -167,7 +180,7 @@ func (d *Driver) plan(view *recordingView, txn *transaction, command *pb.Partiti
 	}
 	var remoteSteps []*pb.Step
 	request := PlacementRequest{PartitionID: d.partitionID, Parent: command.Mutation.Inode}
-	d.replica.Inspect(func(state *partition.Partition) {
+	d.inspect(func(state *partition.Partition) {
 		request.State, request.HasNumbers = state.GetState(), state.HasNumbers()
 		steps := slices.Concat(view.checks, txn.planner.Steps)
 		txn.localSteps = steps[:0]
@@ -200,7 +213,7 @@ func (d *Driver) plan(view *recordingView, txn *transaction, command *pb.Partiti
 	return err
 }
 
-// commit runs the two phases.
+// commit runs the two phases. The caller must resolve txn.unresolved.
 func (d *Driver) commit(ctx context.Context, txn *transaction, revoked *pb.Revoked) (outcome partition.Outcome, err error) {
 	term := d.replica.GetServingTerm()
 	if term == 0 {
@@ -221,7 +234,7 @@ func (d *Driver) commit(ctx context.Context, txn *transaction, revoked *pb.Revok
 			return outcome, err
 		}
 		if outcome.IsCommitted {
-			d.spawn(func(ctx context.Context) { d.resolveDecision(ctx, key, participants) })
+			txn.unresolved = &committedTransaction{key, participants}
 			return outcome, nil
 		}
 	}
@@ -238,10 +251,17 @@ func (d *Driver) commit(ctx context.Context, txn *transaction, revoked *pb.Revok
 func (d *Driver) prepare(ctx context.Context, txn *transaction, key partition.TransactionKey) (participants []*pb.Participant, err error) {
 	runInParallel(len(txn.shares), func(index int) {
 		remote := txn.shares[index]
-		remote.response, remote.err = d.call(ctx, remote.partitionID, &pb.TransactionRequest{Prepare: &pb.Prepare{
-			Id: key.ID(), Steps: remote.steps, ExceedSizeLimit: txn.placement.ExceedSizeLimit, Time: txn.time,
-		}})
+		remote.response, remote.err = d.call(ctx, remote.partitionID, &pb.TransactionRequest{
+			Prepare:        &pb.Prepare{Id: key.ID(), Steps: remote.steps, ExceedSizeLimit: txn.placement.ExceedSizeLimit, Time: txn.time},
+			EarlierResolve: txn.unresolved.getResolve(0), IsBatch: txn.isBatch,
+		})
 	})
+	if earlier := txn.unresolved; earlier != nil && txn.shares[0].response.GetResolvedCount() == 1 {
+		d.recordResolved(earlier.key)
+	} else {
+		d.resolveInBackground(earlier)
+	}
+	txn.unresolved = nil
 	for _, remote := range txn.shares {
 		allocates := remote.partitionID == txn.placement.PartitionID
 		switch {

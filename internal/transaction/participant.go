@@ -16,7 +16,7 @@ func (d *Driver) Prepare(ctx context.Context, prepare *pb.Prepare) (partition.Ou
 	guard := &leaseGuard{replica: d.replica}
 	defer guard.close()
 	var keys []*pb.LeaseKey
-	d.replica.Inspect(func(state *partition.Partition) { keys = state.GetLeaseKeys(prepare.Steps) })
+	d.inspect(func(state *partition.Partition) { keys = state.GetLeaseKeys(prepare.Steps) })
 	if err := guard.revoke(ctx, keys); err != nil {
 		return partition.Outcome{}, err
 	}
@@ -35,7 +35,7 @@ func (d *Driver) Query(ctx context.Context, id *pb.TransactionID) (participants 
 	if err := d.replica.WaitReadBarrier(ctx); err != nil {
 		return nil, err
 	}
-	d.replica.Inspect(func(state *partition.Partition) { participants = state.GetDecision(key) })
+	d.inspect(func(state *partition.Partition) { participants = state.GetDecision(key) })
 	if participants == nil && isActive {
 		return nil, errPending
 	}

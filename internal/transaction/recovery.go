@@ -33,7 +33,7 @@ type recoveryState struct {
 // earlier leaders, and forgets the resolved ones. It does not block.
 func (d *Driver) Recover() {
 	var tasks []func(context.Context)
-	d.replica.Inspect(func(state *partition.Partition) {
+	d.inspect(func(state *partition.Partition) {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
 		for key, intent := range state.Intents() {
@@ -43,7 +43,7 @@ func (d *Driver) Recover() {
 		}
 		for key, participants := range state.Decisions() {
 			if len(tasks) < maxRecoveriesPerInterval && addKey(&d.active, key) {
-				tasks = append(tasks, func(ctx context.Context) { d.resolveDecision(ctx, key, participants) })
+				tasks = append(tasks, func(ctx context.Context) { d.resolveDecision(ctx, &committedTransaction{key, participants}) })
 			}
 		}
 		d.recovery.previousIndex = state.AppliedIndex()
@@ -68,20 +68,40 @@ func (d *Driver) repeatWhileServing(ctx context.Context, try func() error) error
 	}
 }
 
+// getResolve returns the request for the participant at index, or nil if t is nil.
+func (t *committedTransaction) getResolve(index int) *pb.Resolve {
+	if t == nil {
+		return nil
+	}
+	return &pb.Resolve{Id: t.key.ID(), CommittedIntentIndex: t.participants[index].IntentIndex}
+}
+
+// resolveInBackground starts resolveDecision, unless committed is nil.
+func (d *Driver) resolveInBackground(committed *committedTransaction) {
+	if committed != nil {
+		d.spawn(func(ctx context.Context) { d.resolveDecision(ctx, committed) })
+	}
+}
+
 // resolveDecision tells every participant of an active transaction that it committed.
-func (d *Driver) resolveDecision(ctx context.Context, key partition.TransactionKey, participants []*pb.Participant) {
-	failures := make([]error, len(participants))
-	runInParallel(len(participants), func(index int) {
-		request := &pb.TransactionRequest{Resolve: &pb.Resolve{Id: key.ID(), CommittedIntentIndex: participants[index].IntentIndex}}
+func (d *Driver) resolveDecision(ctx context.Context, committed *committedTransaction) {
+	failures := make([]error, len(committed.participants))
+	runInParallel(len(failures), func(index int) {
+		request := &pb.TransactionRequest{Resolve: committed.getResolve(index)}
 		failures[index] = d.repeatWhileServing(ctx, func() error {
-			_, err := d.call(ctx, participants[index].PartitionId, request)
+			_, err := d.call(ctx, committed.participants[index].PartitionId, request)
 			return err
 		})
 	})
 	if errors.Join(failures...) != nil {
-		d.endTransaction(key)
+		d.endTransaction(committed.key)
 		return
 	}
+	d.recordResolved(committed.key)
+}
+
+// recordResolved queues a decision for forgetDecisions.
+func (d *Driver) recordResolved(key partition.TransactionKey) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.resolved = append(d.resolved, key.ID())

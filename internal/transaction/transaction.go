@@ -30,8 +30,9 @@ var ErrRetry = errors.New("retry")
 type Replica interface {
 	// GetServingTerm returns the term in which the replica leads, or zero.
 	GetServingTerm() uint64
-	// Inspect calls read with the applied state, which read must not retain.
-	Inspect(read func(*partition.Partition))
+	// LockState returns the applied state, which the caller may read until UnlockState.
+	LockState() *partition.Partition
+	UnlockState()
 	// Commit proposes a command and waits until it has applied or failed.
 	Commit(command *pb.PartitionCommand) (partition.Outcome, error)
 	// CompleteProposals answers the proposals that Submit has queued. Unless the disposition is Done, a mutation
@@ -100,6 +101,13 @@ func NewDriver(partitionID uint64, replica Replica, peers Peers, spawn func(func
 	return &Driver{partitionID: partitionID, replica: replica, peers: peers, spawn: spawn, now: now}
 }
 
+// inspect calls read with the applied state, which read must not retain.
+func (d *Driver) inspect(read func(*partition.Partition)) {
+	state := d.replica.LockState()
+	defer d.replica.UnlockState()
+	read(state)
+}
+
 // beginTransaction allocates an id. A term has one leader, which runs once, so the id is unique.
 func (d *Driver) beginTransaction(term uint64) partition.TransactionKey {
 	d.mutex.Lock()
@@ -146,6 +154,16 @@ func (g *leaseGuard) revoke(ctx context.Context, keys []*pb.LeaseKey) error {
 	return err
 }
 
+// tryRevoke is revoke without a wait, and reports whether no client can use keys.
+func (g *leaseGuard) tryRevoke(ctx context.Context, keys []*pb.LeaseKey) bool {
+	if len(keys) == 0 {
+		return true
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	cancel()
+	return g.revoke(ctx, keys) == nil
+}
+
 func (g *leaseGuard) close() {
 	if g.release != nil {
 		g.release()
@@ -154,6 +172,10 @@ func (g *leaseGuard) close() {
 
 // runInParallel calls task for each index below count, and waits for all.
 func runInParallel(count int, task func(index int)) {
+	if count == 1 {
+		task(0)
+		return
+	}
 	var group sync.WaitGroup
 	for index := 1; index < count; index++ {
 		group.Go(func() { task(index) })

@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -22,79 +23,119 @@ var (
 type recordingView struct {
 	ctx    context.Context
 	driver *Driver
-	// isLocalOnly makes a read of another partition fail, so that the view never blocks.
-	isLocalOnly bool
-	checks      []*pb.Step
-	// inodes makes repeated reads of an inode consistent.
-	inodes map[uint64]*pb.Response
+	// isNonBlocking limits the reads of other partitions to fetchedKeys. Any other fails with errRemoteRead.
+	isNonBlocking bool
+	fetchedKeys   []*pb.LeaseKey
+	fetched       []*pb.Fetched
+	// missingKey is the read that failed with errRemoteRead.
+	missingKey *pb.LeaseKey
+	checks     []*pb.Step
+	// firstInode and laterInodes make repeated reads of an inode consistent. Most plans read only one.
+	firstInode  recordedInode
+	laterInodes map[uint64]*recordedInode
 	// err is the first failure, after which the plan is void.
 	err error
 }
 
-// fetch reads an inode, or with a name a dentry, in its partition. After a failure it returns "absent".
-func (v *recordingView) fetch(number uint64, name []byte) *pb.Response {
-	response, key := &pb.Response{}, &pb.LeaseKey{Parent: number, Name: name}
+type recordedInode struct {
+	number        uint64
+	attributes    inode.Attributes
+	isRead, found bool
+	// remote is nil for an inode of the coordinator.
+	remote *pb.Fetched
+}
+
+// readLocal calls read with a view of the coordinator, and reports whether the data is in another partition.
+func (v *recordingView) readLocal(read func(*partition.View)) (isRemote bool) {
 	if v.err != nil {
-		return response
+		return false
 	}
-	var disposition partition.Disposition
-	v.driver.replica.Inspect(func(state *partition.Partition) {
-		view := state.NewView()
-		disposition = view.Fetch(key, response)
-	})
-	switch {
-	case disposition == partition.Done:
-		return response
-	case disposition == partition.Locked:
+	view := v.driver.replica.LockState().NewView()
+	read(&view)
+	v.driver.replica.UnlockState()
+	if view.Disposition == partition.Locked {
 		v.err = errLocked
-	case v.isLocalOnly:
-		v.err = errRemoteRead
-	default:
-		var owner uint64
-		if owner, v.err = v.driver.findRemoteOwner(number); v.err == nil {
-			response, v.err = v.driver.call(v.ctx, owner, &pb.TransactionRequest{Fetch: key})
+	}
+	return view.Disposition == partition.NeedsTransaction
+}
+
+// fetchRemote reads an inode, or with a name a dentry, of another partition. After a failure it returns nil.
+func (v *recordingView) fetchRemote(number uint64, name []byte) *pb.Fetched {
+	for index, key := range v.fetchedKeys {
+		if key.Parent == number && bytes.Equal(key.Name, name) && !v.fetched[index].IsUnavailable {
+			return v.fetched[index]
 		}
 	}
-	if v.err != nil {
-		return &pb.Response{}
+	key := &pb.LeaseKey{Parent: number, Name: name}
+	if v.isNonBlocking {
+		v.err, v.missingKey = errRemoteRead, key
+		return nil
 	}
-	return response
+	var owner uint64
+	if owner, v.err = v.driver.findRemoteOwner(number); v.err != nil {
+		return nil
+	}
+	var response *pb.Response
+	if response, v.err = v.driver.call(v.ctx, owner, &pb.TransactionRequest{Fetch: key}); v.err != nil {
+		return nil
+	}
+	return &pb.Fetched{Attributes: response.Attributes, HasEntries: response.HasMore, Inode: response.Inode, Type: response.Type}
+}
+
+// recordInode reads an inode once per plan.
+func (v *recordingView) recordInode(number uint64) *recordedInode {
+	record := &v.firstInode
+	switch {
+	case !record.isRead:
+	case record.number == number:
+		return record
+	case v.laterInodes[number] != nil:
+		return v.laterInodes[number]
+	default:
+		if record = new(recordedInode); v.laterInodes == nil {
+			v.laterInodes = map[uint64]*recordedInode{}
+		}
+		v.laterInodes[number] = record
+	}
+	record.number, record.isRead = number, true
+	if v.readLocal(func(view *partition.View) { record.attributes, record.found = view.GetInode(number) }) {
+		record.remote = v.fetchRemote(number, nil)
+		if encoded := record.remote.GetAttributes(); len(encoded) > 0 {
+			record.found, v.err = true, record.attributes.Decode(encoded)
+		}
+	}
+	v.checks = append(v.checks, &pb.Step{
+		Kind: pb.StepKind_STEP_KIND_CHECK_INODE, Inode: number, Attributes: namespace.AppendFingerprint(nil, record.attributes, record.found),
+	})
+	return record
 }
 
 func (v *recordingView) GetInode(number uint64) (attributes inode.Attributes, found bool) {
-	response, isRecorded := v.inodes[number]
-	if !isRecorded {
-		response = v.fetch(number, nil)
-		if v.inodes == nil {
-			v.inodes = map[uint64]*pb.Response{}
-		}
-		v.inodes[number] = response
-	}
-	if found = len(response.Attributes) > 0; found {
-		v.err = errors.Join(v.err, attributes.Decode(response.Attributes))
-	}
-	if !isRecorded {
-		v.checks = append(v.checks, &pb.Step{
-			Kind: pb.StepKind_STEP_KIND_CHECK_INODE, Inode: number, Attributes: namespace.GetFingerprint(attributes, found),
-		})
-	}
-	return attributes, found
+	record := v.recordInode(number)
+	return record.attributes, record.found
 }
 
-func (v *recordingView) GetDentry(parent uint64, name []byte) inode.Reference {
-	response := v.fetch(parent, name)
-	v.checks = append(v.checks, &pb.Step{Kind: pb.StepKind_STEP_KIND_CHECK_DENTRY, Inode: parent, Name: name, Child: response.Inode})
-	return inode.Reference{Number: response.Inode, Type: inode.Type(response.Type)}
+func (v *recordingView) GetDentry(parent uint64, name []byte) (target inode.Reference) {
+	if v.readLocal(func(view *partition.View) { target = view.GetDentry(parent, name) }) {
+		fetched := v.fetchRemote(parent, name)
+		target = inode.Reference{Number: fetched.GetInode(), Type: inode.Type(fetched.GetType())}
+	}
+	v.checks = append(v.checks, &pb.Step{Kind: pb.StepKind_STEP_KIND_CHECK_DENTRY, Inode: parent, Name: name, Child: target.Number})
+	return target
 }
 
-func (v *recordingView) IsEmpty(directory uint64) bool {
-	v.GetInode(directory)
-	check := &pb.Step{Kind: pb.StepKind_STEP_KIND_CHECK_EMPTY, Inode: directory}
-	if v.inodes[directory].HasMore {
-		check.Kind = pb.StepKind_STEP_KIND_CHECK_NOT_EMPTY
+func (v *recordingView) IsEmpty(directory uint64) (isEmpty bool) {
+	if remote := v.recordInode(directory).remote; remote != nil {
+		isEmpty = !remote.HasEntries
+	} else {
+		v.readLocal(func(view *partition.View) { isEmpty = view.IsEmpty(directory) })
+	}
+	check := &pb.Step{Kind: pb.StepKind_STEP_KIND_CHECK_NOT_EMPTY, Inode: directory}
+	if isEmpty {
+		check.Kind = pb.StepKind_STEP_KIND_CHECK_EMPTY
 	}
 	v.checks = append(v.checks, check)
-	return check.Kind == pb.StepKind_STEP_KIND_CHECK_EMPTY
+	return isEmpty
 }
 
 // findRemoteOwner returns the partition of an inode that the local partition does not own.

@@ -14,7 +14,7 @@ import (
 func BenchmarkCalls(b *testing.B) {
 	f := startFixture(b, client.FileSystemOptions{})
 	f.measureCalls(1, 300)
-	f.measureCalls(256, 20_000)
+	f.measureCalls(256, *callCount)
 	f.measureDeepPaths()
 }
 
