@@ -156,3 +156,15 @@ func TestUnknownChmodDoesNotResolveItsParentLate(t *testing.T) {
 		newOperation(3, 4, history.KindMkdir, "a", succeed(11)), created, newOperation(7, 8, history.KindStat, "a/f", changed),
 	)))
 }
+
+// FuzzRead checks that any saved history is refused or can be checked.
+func FuzzRead(f *testing.F) {
+	var buffer bytes.Buffer
+	require.NoError(f, newHistory(newOperation(1, 2, history.KindCreate, "f", succeed(11)), newRename(3, 6, "f", "g"), newSnapshot(4, 5)).Write(&buffer))
+	f.Add(buffer.Bytes())
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if recorded, err := history.Read(bytes.NewReader(encoded)); err == nil {
+			require.Equal(t, len(recorded.Subtrees), history.Check(recorded, history.DefaultCheckTimeout).SubtreeCount)
+		}
+	})
+}
