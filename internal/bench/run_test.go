@@ -106,6 +106,7 @@ func TestFramesMatchTheDefinition(t *testing.T) {
 		require.Equal(t, config.ClientCount, report.ActiveDirectoryCount)
 		require.GreaterOrEqual(t, report.PrefillRatio, 0.25)
 		const busiestShare = 1 / 2.718
+		var busiestCount, nextBusiestCount float64
 		for period, perFileSystem := range createCounts {
 			busiest := (fileSystemCount - period) % fileSystemCount
 			nextBusiest := (busiest + fileSystemCount - 1) % fileSystemCount
@@ -116,7 +117,12 @@ func TestFramesMatchTheDefinition(t *testing.T) {
 			require.InEpsilon(t, rate/2, total, 0.2, "period %d", period)
 			require.InDelta(t, busiestShare, perFileSystem[busiest]/total, 0.1, "period %d", period)
 			require.InDelta(t, busiestShare/fileSystemCount, perFileSystem[nextBusiest]/total, 0.04, "period %d", period)
+			busiestCount, nextBusiestCount = busiestCount+perFileSystem[busiest], nextBusiestCount+perFileSystem[nextBusiest]
 		}
+		// The sums have less noise than one period, so they also bound the rates themselves.
+		const nominalCount = float64(len(createCounts)) * rate / 2
+		require.InDelta(t, busiestShare, busiestCount/nominalCount, 0.06)
+		require.InDelta(t, busiestShare/fileSystemCount, nextBusiestCount/nominalCount, 0.025)
 	})
 }
 

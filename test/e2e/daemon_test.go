@@ -57,6 +57,23 @@ func TestDaemonRefusesBadConfiguration(t *testing.T) {
 	c.RequireSuccess("stat", "fs:/file")
 }
 
+func TestDaemonExitsCleanlyOnSIGTERMBeforeItIsReady(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Config{ManagerCount: 3})
+	require.NoError(t, c.KillAll())
+	require.NoError(t, c.Wipe("manager-2"))
+	require.NoError(t, c.Wipe("server-2"))
+	// Each node runs alone, so it never gets a leader or registers.
+	for _, name := range []string{"manager-1", "manager-2", "server-1", "server-2"} {
+		require.NoError(t, c.Restart(name))
+		require.Eventually(t, func() bool {
+			conn, err := net.Dial("tcp", getNode(c, name).Address)
+			return err == nil && conn.Close() == nil
+		}, time.Minute, time.Millisecond)
+		require.NoError(t, c.Terminate(name))
+	}
+}
+
 // encodeHello returns the handshake of a client, as internal/rpc documents it.
 func encodeHello() []byte {
 	const bodySize = 37

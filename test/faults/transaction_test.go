@@ -176,7 +176,11 @@ func TestIntentOfALostCoordinatorBlocksOnlyItsName(t *testing.T) {
 			page, outageErr := prober.ReadDirPageAt(t.Context(), f.destination, "", client.ListOptions{NamesOnly: true})
 			if errors.Is(outageErr, client.ErrUnavailable) {
 				blockedCount++
-				_, err := prober.CreateAt(t.Context(), f.destination, name, 0o644)
+				_, err := prober.StatAt(t.Context(), f.destination, name+".other")
+				require.NoError(t, err)
+				_, err = prober.LookupAt(t.Context(), f.destination, name)
+				require.ErrorIs(t, err, client.ErrUnavailable)
+				_, err = prober.CreateAt(t.Context(), f.destination, name, 0o644)
 				require.True(t, errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrUnknownOutcome), "%v", err)
 			}
 			f.applyToNodes(f.control.Restart, f.sourceServers...)
