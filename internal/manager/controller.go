@@ -23,6 +23,9 @@ type controller struct {
 	startTime time.Duration
 	// isInformed is true once every server has reported or has had the time to.
 	isInformed bool
+	// canPlace is true once enough servers have reported to create partitions. reportTime is when the last one did.
+	canPlace   bool
+	reportTime time.Duration
 
 	servers         map[uint64]*server
 	fileSystems     map[uint64]*fileSystem
@@ -44,13 +47,15 @@ type controller struct {
 	repairs           repairQueue
 	sweep             []*partition
 
+	window                   creationWindow
 	creatingCount, moveCount int
 	isBalancing              bool
 	openVersion              uint64
 	tickTime, reviewTime     time.Duration
-	// commands and pushes are the output of the next pass.
+	// commands, pushes and probes are the output of the next pass.
 	commands []*pb.ManagerCommand
 	pushes   []push
+	probes   []probe
 }
 
 type partitionSet map[uint64]*partition
@@ -66,6 +71,8 @@ type server struct {
 	isLive, isDead  bool
 	// livenessTime is when isLive last changed.
 	livenessTime time.Duration
+	// hasRefused is true if a probe found no process at the server's address.
+	hasRefused bool
 	// isReported is true if hosted is complete.
 	isReported bool
 	// hosted maps a partition id to the id of the replica that the server has.
@@ -109,6 +116,8 @@ type fileSystem struct {
 	abandonCount          int
 	load                  int64
 	inodeCount, sizeBytes uint64
+	// isIdle is true if load was zero at the last review.
+	isIdle bool
 	// loadDeadline is when a load that is not renewed is aborted. Zero until this leader has seen the load.
 	loadDeadline time.Duration
 }
@@ -161,7 +170,8 @@ func newController(config *Config, committed *state.State, clock clock.Clock, lo
 	c := &controller{config: config, state: committed, clock: clock, logger: logger, term: term, startTime: now, tickTime: now, reviewTime: now,
 		servers: map[uint64]*server{}, fileSystems: map[uint64]*fileSystem{}, partitions: map[uint64]*partition{},
 		managerReports: map[uint64]managerReport{}, placement: placement.NewCluster(), openVersion: term << 24,
-		changedPartitions: partitionSet{}, changedFileSystems: map[uint64]*fileSystem{}, waitingPartitions: partitionSet{}}
+		changedPartitions: partitionSet{}, changedFileSystems: map[uint64]*fileSystem{}, waitingPartitions: partitionSet{},
+		window: creationWindow{decreaseTime: now, blocked: map[uint64]*fileSystem{}}}
 	for id := range committed.Servers {
 		c.mirrorServer(id)
 	}
@@ -225,6 +235,7 @@ func (c *controller) mirrorFileSystem(id uint64) {
 	if stored == nil {
 		delete(c.fileSystems, id)
 		delete(c.changedFileSystems, id)
+		delete(c.window.blocked, id)
 		return
 	}
 	if f == nil {

@@ -16,13 +16,15 @@ const (
 	// lateReplicaTimeout is how long a ready group waits for a live member that lacks its replica.
 	lateReplicaTimeout = 300 * time.Millisecond
 
-	maxCreationsPerPass  = 256
-	maxCreatingPerServer = 32
+	maxCreationsPerPass = 256
 )
 
 // reconcileCreation abandons a half-built group that is unlikely to become ready.
 func (c *controller) reconcileCreation(p *partition) {
 	now, f := c.clock.Now(), p.fileSystem
+	if p.readyTime == 0 {
+		c.observeCreation(p)
+	}
 	if p.hasLeader() {
 		if p.readyTime == 0 {
 			p.readyTime = now
@@ -72,7 +74,7 @@ func (c *controller) reconcileFileSystem(f *fileSystem, plan *reservations) {
 			RaiseLimit: &pb.LimitRaise{PartitionId: tail.record.Id, ExpectedLimit: tail.record.AllocationLimit}}})
 	}
 	c.activatePartitions(f)
-	if c.isInformed {
+	if c.canPlace {
 		c.createPartitions(f, tail, plan)
 	}
 }
@@ -113,7 +115,7 @@ func (c *controller) activatePartitions(f *fileSystem) {
 // createPartitions starts the root, the successors that no reopened partition can replace, and a
 // fresh successor for a tail near its threshold.
 func (c *controller) createPartitions(f *fileSystem, tail *partition, plan *reservations) {
-	count := f.openTarget - len(f.classes[classFresh]) - len(f.classes[classExpected])
+	count := f.openTarget - f.countUsable()
 	needsRoot := tail == nil
 	for id := range f.Creating {
 		needsRoot = needsRoot && !c.partitions[id].record.IsRoot
@@ -121,14 +123,15 @@ func (c *controller) createPartitions(f *fileSystem, tail *partition, plan *rese
 	if f.IsLoading() {
 		count = f.CountMissingRanges() - len(f.Creating)
 	}
-	if needsRoot || (tail != nil && !f.IsLoading() && isNearThreshold(tail) && len(f.Creating) == 0) {
+	isUrgent := tail != nil && !f.IsLoading() && (isNearThreshold(tail) || f.countUsable() == 0) && len(f.Creating) == 0
+	if needsRoot || isUrgent {
 		count = max(count, 1)
-	}
-	if !needsRoot {
-		count = min(count, maxCreatingPerServer*c.liveServerCount-c.creatingCount-plan.creationCount)
 	}
 	if count <= 0 {
 		return
+	}
+	if count = c.limitCreations(f, count, isUrgent, plan); needsRoot {
+		count = max(count, 1)
 	}
 	openLeaders := countLeaders(f.open, f.classes[classExpected])
 	for ; count > 0; count, needsRoot = count-1, false {

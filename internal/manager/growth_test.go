@@ -256,6 +256,30 @@ func TestSuccessorServesWithoutWaitingForATimer(t *testing.T) {
 	})
 }
 
+// A killed server refuses connections, so the new leader need not wait for it. A silent one delays only the listings.
+func TestGrowthResumesWithoutTheReportOfADeadServer(t *testing.T) {
+	for _, isSilent := range []bool{false, true} {
+		t.Run(fmt.Sprint("silent=", isSilent), func(t *testing.T) {
+			runCluster(t, testcluster.Config{ServerCount: 6}, func(t *testing.T, c cluster) {
+				time.Sleep(2 * time.Second)
+				leader := c.getManagerLeader()
+				if isSilent {
+					c.Servers()[0].LosePower()
+				} else {
+					c.Servers()[0].Kill()
+				}
+				leader.Kill()
+				start := time.Now()
+				c.createFileSystem("show", client.FileSystemOptions{})
+				if !isSilent {
+					require.EqualValues(t, 5, c.getStatus().LiveServerCount)
+				}
+				require.Less(t, time.Since(start), 2*time.Second)
+			})
+		})
+	}
+}
+
 func TestGrowthStormSurvivesKills(t *testing.T) {
 	for _, delay := range []time.Duration{time.Millisecond, 3 * time.Millisecond, 8 * time.Millisecond} {
 		t.Run(delay.String(), func(t *testing.T) {

@@ -167,7 +167,7 @@ func (c *controller) applyReports(s *server, heartbeat *pb.ServerHeartbeat) {
 		c.applyReport(s, report)
 	}
 	if !heartbeat.HasMore && !s.isReported {
-		s.isReported = true
+		s.isReported, c.reportTime = true, c.clock.Now()
 		c.examineServer(s)
 	}
 }

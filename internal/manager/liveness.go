@@ -1,6 +1,9 @@
 package manager
 
 import (
+	"context"
+	"errors"
+	"syscall"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
@@ -9,6 +12,10 @@ import (
 
 // serverTimeout is the silence after which a server is down: three heartbeats and some slack.
 const serverTimeout = 3500 * time.Millisecond
+
+// reportGap is the time without a further first report after which a new leader places partitions on the majority
+// that has reported. It exceeds the backoff of a server that looks for the leader.
+const reportGap = 300 * time.Millisecond
 
 type urgency uint8
 
@@ -66,20 +73,49 @@ func (c *controller) updateLiveness(s *server) {
 	}
 }
 
+// updateInformed lets growth resume without the servers that are down. A partition that nobody has reported counts
+// as open during its grace period, so an early decision creates too few partitions, never too many.
 func (c *controller) updateInformed() {
 	if c.isInformed {
 		return
 	}
-	if c.clock.Now()-c.startTime < serverTimeout {
-		for _, s := range c.servers {
-			if s.IsCurrent() && !s.isReported {
-				return
+	now, currentCount, reportedCount, refusingCount := c.clock.Now(), 0, 0, 0
+	for _, s := range c.servers {
+		if s.IsCurrent() {
+			if currentCount++; s.isReported {
+				reportedCount++
+			} else if s.hasRefused && s.conn == nil {
+				refusingCount++
 			}
 		}
 	}
-	c.isInformed = true
-	for _, f := range c.fileSystems {
-		c.markFileSystem(f)
+	c.isInformed = reportedCount+refusingCount == currentCount || now-c.startTime >= serverTimeout
+	if c.isInformed || !c.canPlace && reportedCount > currentCount/2 && now-c.reportTime >= reportGap {
+		c.canPlace = true
+		for _, f := range c.fileSystems {
+			c.markFileSystem(f)
+		}
+		for _, s := range c.servers {
+			if !c.isInformed && s.IsCurrent() && s.conn == nil {
+				c.probes = append(c.probes, probe{s, s.Record.Address})
+			}
+		}
+	}
+}
+
+// probe is a connection attempt to a server that has not reported to a new leader.
+type probe struct {
+	server  *server
+	address string
+}
+
+// probeServer ends the wait for a server whose process is not running, as a closed connection does for the old leader.
+func (m *manager) probeServer(ctx context.Context, p probe) {
+	if _, err := m.node.Pool.GetPeer(ctx, p.address); errors.Is(err, syscall.ECONNREFUSED) {
+		m.mutex.Lock()
+		p.server.hasRefused = true
+		m.mutex.Unlock()
+		m.wakeReconciler()
 	}
 }
 

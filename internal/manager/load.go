@@ -44,7 +44,7 @@ func (c *controller) reconcileLoad(f *fileSystem, plan *reservations) {
 		return
 	}
 	c.activatePartitions(f)
-	if c.isInformed {
+	if c.canPlace {
 		c.createPartitions(f, c.partitions[f.GetTailID()], plan)
 	}
 }

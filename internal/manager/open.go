@@ -19,6 +19,9 @@ const (
 	// minimumLoadPerServer is a floor, in requests per second, on the cluster load of which a file
 	// system has a share. Without it one request in an idle cluster would be a share of 100%.
 	minimumLoadPerServer = 200
+	// maxIdleOpenCount bounds the partitions that are open without load. They only have to carry the seconds in
+	// which the count follows a new load.
+	maxIdleOpenCount = 64
 	// extraSpareCandidates is how many more spare partitions than needed are compared.
 	extraSpareCandidates = 32
 )
@@ -115,7 +118,7 @@ func (c *controller) expireGrace() {
 // requests per second. See journal/open-partition-count.md.
 func computeOpenTarget(serverCount int, load, clusterLoad int64) int {
 	share := float64(load) / float64(max(clusterLoad, int64(serverCount)*minimumLoadPerServer, 1))
-	return max(1, min(serverCount, max(8, serverCount/8, int(math.Ceil(4*share*float64(serverCount))))))
+	return max(1, min(serverCount, max(8, min(serverCount/8, maxIdleOpenCount), int(math.Ceil(4*share*float64(serverCount))))))
 }
 
 // updateOpenTarget follows a rise of the load at once, and a fall after openTargetHold.
@@ -185,15 +188,28 @@ func (c *controller) publishOpenList(f *fileSystem) {
 	c.openVersion++
 	f.openList = &pb.OpenPartitionList{Version: c.openVersion, PartitionIds: slices.Sorted(maps.Keys(f.open))}
 	for _, id := range f.openList.PartitionIds {
-		f.openList.Loads = append(f.openList.Loads, float32(f.open[id].load))
+		f.openList.Loads = append(f.openList.Loads, f.open[id].getPlacementLoad())
 	}
 }
 
-// publishLoads makes a new version of the list if a load has changed. The servers fetch it with
-// their periodic heartbeats.
+// getPlacementLoad is the load by which servers compare open partitions. It is mostly that of the leader, which may
+// also lead other open partitions, busy sealed ones, or the root. See journal/directory-placement.md.
+func (p *partition) getPlacementLoad() float32 {
+	if p.leader == nil {
+		return float32(p.load)
+	}
+	return float32(p.leader.load)
+}
+
+// publishLoads makes a new version of the list if a load has changed and the file system has requests. The servers
+// fetch it with their periodic heartbeats.
 func (c *controller) publishLoads(f *fileSystem) {
+	wasIdle := f.isIdle
+	if f.isIdle = f.load == 0; f.isIdle && wasIdle {
+		return
+	}
 	for index, id := range f.openList.GetPartitionIds() {
-		if f.openList.Loads[index] != float32(f.open[id].load) {
+		if f.openList.Loads[index] != f.open[id].getPlacementLoad() {
 			c.publishOpenList(f)
 			return
 		}

@@ -3,6 +3,7 @@ package manager
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/clock"
@@ -26,6 +27,8 @@ const (
 func (m *manager) runReconciler(ctx context.Context) error {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
+	var probing sync.WaitGroup
+	defer probing.Wait()
 	for {
 		isTick := false
 		select {
@@ -35,7 +38,10 @@ func (m *manager) runReconciler(ctx context.Context) error {
 		case <-ticker.C:
 			isTick = true
 		}
-		commands, pushes := m.planPass(isTick)
+		commands, pushes, probes := m.planPass(isTick)
+		for _, p := range probes {
+			probing.Go(func() { m.probeServer(ctx, p) })
+		}
 		for _, p := range pushes {
 			p.conn.Push(&pb.HeartbeatRequest{IsUrgent: p.urgency == urgencyInstruction})
 		}
@@ -53,23 +59,24 @@ func (m *manager) runReconciler(ctx context.Context) error {
 	}
 }
 
-func (m *manager) planPass(isTick bool) (commands []*pb.ManagerCommand, pushes []push) {
+func (m *manager) planPass(isTick bool) (commands []*pb.ManagerCommand, pushes []push, probes []probe) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.controller == nil {
 		if !m.status.IsServing {
-			return nil, nil
+			return nil, nil, nil
 		}
 		m.node.Logger.Info("leading the managers", "term", m.status.Term, "partition_count", len(m.state.Partitions))
 		m.controller = newController(&m.config, m.state, m.node.Clock, m.node.Logger, m.state.Counters.TermOffset+m.status.Term)
 	}
 	c := m.controller
 	c.reconcile(isTick)
-	commands, pushes, c.commands, c.pushes = c.commands, c.pushes, nil, nil
+	commands, pushes, probes = c.commands, c.pushes, c.probes
+	c.commands, c.pushes, c.probes = nil, nil, nil
 	if c.hasWork() {
 		m.wakeReconciler()
 	}
-	return commands, pushes
+	return commands, pushes, probes
 }
 
 func (c *controller) addCommand(command *pb.ManagerCommand) { c.commands = append(c.commands, command) }
@@ -95,8 +102,8 @@ func (c *controller) reconcile(isTick bool) {
 	}
 	plan := reservations{controller: c}
 	defer plan.release()
-	for id, f := range c.changedFileSystems {
-		delete(c.changedFileSystems, id)
+	c.unblockFileSystems(isTick)
+	for _, f := range c.takeChangedFileSystems() {
 		c.reconcileFileSystem(f, &plan)
 	}
 	for _, f := range c.deferredFileSystems {

@@ -78,21 +78,29 @@ func (m *model) sendHeartbeat(s *modelServer) {
 	}
 }
 
-// runSecond is one heartbeat of every server and ten ticks.
-func (m *model) runSecond(t testing.TB) {
+func (m *model) sendHeartbeats() {
 	for _, s := range m.models {
 		m.sendHeartbeat(s)
 	}
-	for range time.Second / tickInterval {
-		m.time.now += tickInterval
-		for isTick := true; isTick || m.hasWork(); isTick = false {
-			m.reconcile(isTick)
-			commands := m.commands
-			m.commands, m.pushes = nil, nil
-			for _, command := range commands {
-				m.applyCommand(t, command)
-			}
+}
+
+func (m *model) runTick(t testing.TB) {
+	m.time.now += tickInterval
+	for isTick := true; isTick || m.hasWork(); isTick = false {
+		m.reconcile(isTick)
+		commands := m.commands
+		m.commands, m.pushes = nil, nil
+		for _, command := range commands {
+			m.applyCommand(t, command)
 		}
+	}
+}
+
+// runSecond is one heartbeat of every server and ten ticks.
+func (m *model) runSecond(t testing.TB) {
+	m.sendHeartbeats()
+	for range time.Second / tickInterval {
+		m.runTick(t)
 	}
 }
 
@@ -112,7 +120,8 @@ func newModel(t testing.TB, serverCount, partitionCount int) *model {
 		m.applyCommand(t, &pb.ManagerCommand{Operation: &pb.ManagerCommand_CreateFileSystem{CreateFileSystem: &pb.FileSystemRequest{Name: fmt.Sprint("show-", index), Settings: settings}}})
 	}
 	for len(m.partitions) < partitionCount || m.creatingCount > 0 {
-		m.runSecond(t)
+		m.sendHeartbeats()
+		m.runTick(t)
 	}
 	for name := range m.state.FileSystemsByName {
 		m.applyCommand(t, &pb.ManagerCommand{Operation: &pb.ManagerCommand_SetFileSystem{SetFileSystem: &pb.FileSystemRequest{Name: name, ResetOpenPartitions: true}}})
@@ -136,11 +145,51 @@ func TestFailoverCreatesNoPartitionAndKeepsLeadersSpread(t *testing.T) {
 	}
 }
 
+func TestCreationWindowFollowsTheLatencyAndFavorsBusyFileSystems(t *testing.T) {
+	m := newModel(t, 400, 2000)
+	setOpenCount := func(name string) *fileSystem {
+		m.applyCommand(t, &pb.ManagerCommand{Operation: &pb.ManagerCommand_SetFileSystem{SetFileSystem: &pb.FileSystemRequest{
+			Name: name, Settings: &pb.FileSystemSettings{OpenPartitions: 2000}}}})
+		return m.fileSystems[m.state.FileSystemsByName[name].Record.Id]
+	}
+	idle, busy := setOpenCount("show-0"), setOpenCount("show-1")
+	busy.load = 1000
+	m.runTick(t)
+	require.Len(t, busy.Creating, minCreationWindow)
+	require.Empty(t, idle.Creating)
+
+	for range 4 {
+		m.sendHeartbeats()
+		m.sendHeartbeats()
+		m.runTick(t)
+	}
+	grown := m.getCreationWindow()
+	require.GreaterOrEqual(t, grown, 4*minCreationWindow)
+	m.sendHeartbeats()
+	for range 1 + slowCreationThreshold/tickInterval {
+		m.runTick(t)
+	}
+	require.Equal(t, grown/2, m.getCreationWindow())
+}
+
+func TestOpenListHasTheLoadsOfTheLeaders(t *testing.T) {
+	m := newModel(t, 12, 400)
+	f := m.fileSystems[m.state.FileSystemsByName["show-0"].Record.Id]
+	first := f.open[f.openList.PartitionIds[0]]
+	for _, p := range first.leader.led {
+		m.storeReport(p, p.leader, p.report, 100)
+	}
+	m.publishLoads(f)
+	require.Greater(t, len(first.leader.led), 1)
+	require.EqualValues(t, 100*len(first.leader.led), f.openList.Loads[0])
+}
+
 func TestComputeOpenTarget(t *testing.T) {
 	require.Equal(t, 3, computeOpenTarget(3, 0, 0))
 	require.Equal(t, 8, computeOpenTarget(12, 0, 0))
 	require.Equal(t, 50, computeOpenTarget(400, 10, 10), "a few requests in an idle cluster")
 	require.Equal(t, 50, computeOpenTarget(400, 45_000, 1_800_000))
+	require.Equal(t, 64, computeOpenTarget(2000, 0, 0))
 	require.Equal(t, 160, computeOpenTarget(400, 180_000, 1_800_000))
 	require.Equal(t, 400, computeOpenTarget(400, 1_800_000, 1_800_000))
 }
