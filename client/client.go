@@ -76,7 +76,7 @@ type Statistics struct {
 	// CacheHitCount counts the path components that the cache resolved, and CacheMissCount the lookups sent.
 	CacheHitCount  uint64
 	CacheMissCount uint64
-	// RenewalCount counts the requests sent only to renew an expired lease.
+	// RenewalCount counts the requests sent only to renew a lease.
 	RenewalCount    uint64
 	RevocationCount uint64
 	// RouteRefreshCount counts the searches for a newer route.
@@ -111,6 +111,7 @@ type Client struct {
 
 	mutex       sync.Mutex
 	fileSystems map[uint64]*fileSystemState
+	renewals    map[string]renewal
 }
 
 // Dial checks config and returns a client. Connections open on demand, so an unreachable cluster is
@@ -129,7 +130,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	}
 	c := &Client{
 		id: rand.Uint64() | 1, timeout: min(cmp.Or(config.Timeout, DefaultTimeout), math.MaxInt64/4),
-		clock: cmp.Or[clock.Clock](config.Clock, clock.System{}), fileSystems: map[uint64]*fileSystemState{},
+		clock: cmp.Or[clock.Clock](config.Clock, clock.System{}), fileSystems: map[uint64]*fileSystemState{}, renewals: map[string]renewal{},
 	}
 	if config.Credentials != nil {
 		c.credentials = *config.Credentials

@@ -10,8 +10,8 @@ import (
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
-// acknowledgementTimeout bounds the delivery of an acknowledgement. Later, the lease has expired anyway.
-const acknowledgementTimeout = 10 * time.Second
+// leaseRequestTimeout bounds a renewal or an acknowledgement. Later, the lease has expired anyway.
+const leaseRequestTimeout = 10 * time.Second
 
 // resolveCached resolves as many components as the cache holds, after renewing the expired timers among them.
 func (o *operation) resolveCached(directory uint64, components string) lease.CachedPrefix {
@@ -21,53 +21,94 @@ func (o *operation) resolveCached(directory uint64, components string) lease.Cac
 	}
 	prefix := c.cache.Resolve(o.id, directory, components, o.credentials, c.clock.Now())
 	if len(prefix.ExpiredServers) > 0 {
+		c.renewEarly(&prefix)
 		c.renewLeases(o.ctx, prefix.ExpiredServers)
 		prefix = c.cache.Resolve(o.id, directory, components, o.credentials, c.clock.Now())
 	}
+	c.renewEarly(&prefix)
 	if prefix.ComponentCount > 0 {
 		c.counters.cacheHits.Add(uint64(prefix.ComponentCount))
 	}
 	return prefix
 }
 
+// renewal is the one request in flight for the timer of a server. All calls that need the timer share it.
+type renewal struct {
+	sentAt time.Duration
+	done   chan struct{}
+}
+
+// renewEarly renews a timer that is in use before it expires, so that no call waits for it.
+func (c *Client) renewEarly(prefix *lease.CachedPrefix) {
+	if prefix.ExpiringServer != "" {
+		c.startRenewal(prefix.ExpiringServer)
+	}
+}
+
+func (c *Client) startRenewal(address string) renewal {
+	c.mutex.Lock()
+	current, isInFlight := c.renewals[address]
+	if !isInFlight {
+		current = renewal{sentAt: c.clock.Now(), done: make(chan struct{})}
+		c.renewals[address] = current
+	}
+	c.mutex.Unlock()
+	if !isInFlight {
+		c.counters.requests.Add(1)
+		c.counters.renewals.Add(1)
+		c.startTask(leaseRequestTimeout, func(ctx context.Context) { c.executeRenewal(ctx, address, current) })
+	}
+	return current
+}
+
+// executeRenewal outlasts the calls that wait for it, since the late reply of a busy server still ends their lookups.
+func (c *Client) executeRenewal(ctx context.Context, address string, current renewal) {
+	var response pb.Response
+	err := c.pool.Call(ctx, address, rpc.Method(pb.Method_METHOD_RENEW_LEASE), &pb.Request{RenewLease: true}, &response)
+	if err == nil && response.Lease != nil {
+		c.cache.ApplyReply(lease.CacheReply{Address: address, SentAt: current.sentAt, Status: response.Lease}, c.clock.Now())
+	}
+	if err != nil || response.Lease.GetRenewedNanoseconds() == 0 {
+		c.cache.RecordRenewalFailure(address, c.clock.Now())
+	}
+	c.mutex.Lock()
+	delete(c.renewals, address)
+	c.mutex.Unlock()
+	close(current.done)
+}
+
+// renewLeases renews expired timers in parallel, and waits for each until its server is suspected.
 func (c *Client) renewLeases(ctx context.Context, addresses []string) {
-	c.counters.requests.Add(uint64(len(addresses)))
-	c.counters.renewals.Add(uint64(len(addresses)))
-	sentAt := c.clock.Now()
-	c.broadcast(ctx, addresses, pb.Method_METHOD_RENEW_LEASE, &pb.Request{RenewLease: true}, func(address string, response *pb.Response) {
-		if response.GetLease() != nil {
-			c.cache.ApplyReply(lease.CacheReply{Address: address, SentAt: sentAt, Status: response.Lease}, c.clock.Now())
-		}
-		if response.GetLease().GetRenewedNanoseconds() == 0 && ctx.Err() == nil {
+	renewals := make([]renewal, len(addresses))
+	for index, address := range addresses {
+		renewals[index] = c.startRenewal(address)
+	}
+	for index, address := range addresses {
+		now := c.clock.Now()
+		timer := time.NewTimer(renewals[index].sentAt + c.caller.GetSilenceTimeout(address, now) - now)
+		select {
+		case <-renewals[index].done:
+		case <-ctx.Done():
+		case <-timer.C:
 			c.cache.RecordRenewalFailure(address, c.clock.Now())
 		}
-	})
+		timer.Stop()
+	}
 }
 
-// releaseLeases empties the cache for good, and tells the servers so.
+// releaseLeases empties the cache for good, tells the servers so, and waits briefly for their replies.
 func (c *Client) releaseLeases() {
-	if c.cache != nil {
-		addresses := c.cache.Close(c.clock.Now())
-		c.broadcast(c.lifetime, addresses, pb.Method_METHOD_RELEASE_LEASE, &pb.Empty{}, func(string, *pb.Response) {})
+	if c.cache == nil {
+		return
 	}
-}
-
-// broadcast sends request to all addresses at once, and waits briefly. handle receives nil for a server
-// that failed or did not respond in time.
-func (c *Client) broadcast(ctx context.Context, addresses []string, method pb.Method, request rpc.Message, handle func(address string, response *pb.Response)) {
 	deadline := time.Now().Add(router.SilenceTimeout)
-	calls := make([]*rpc.PendingCall, len(addresses))
-	responses := make([]pb.Response, len(addresses))
-	for index, address := range addresses {
-		calls[index] = c.pool.Start(address, rpc.Method(method), request, &responses[index])
+	var calls []*rpc.PendingCall
+	for _, address := range c.cache.Close(c.clock.Now()) {
+		calls = append(calls, c.pool.Start(address, rpc.Method(pb.Method_METHOD_RELEASE_LEASE), &pb.Empty{}, nil))
 	}
-	for index, call := range calls {
-		response := &responses[index]
-		if call.Wait(ctx, max(time.Until(deadline), time.Nanosecond)) != nil {
-			call.Cancel()
-			response = nil
-		}
-		handle(addresses[index], response)
+	for _, call := range calls {
+		_ = call.Wait(c.lifetime, max(time.Until(deadline), time.Nanosecond)) // Without the release, a server waits for the timer.
+		call.Cancel()
 	}
 }
 
@@ -89,7 +130,7 @@ func (c *Client) handleRevocation(address string, payload []byte) {
 	}
 	c.counters.revocations.Add(1)
 	acknowledgement := c.cache.ApplyRevocation(address, &revocation, c.clock.Now())
-	c.startTask(acknowledgementTimeout, func(ctx context.Context) {
+	c.startTask(leaseRequestTimeout, func(ctx context.Context) {
 		// A lost acknowledgement only makes the server wait for the timer.
 		_ = c.pool.Call(ctx, address, rpc.Method(pb.Method_METHOD_ACKNOWLEDGE_REVOCATION), acknowledgement, nil)
 	})

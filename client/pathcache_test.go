@@ -3,10 +3,12 @@ package client_test
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
@@ -68,6 +70,40 @@ func TestExpiredTimersAreRenewedOnUseAndInParallel(t *testing.T) {
 		after := u.client.Statistics()
 		require.Equal(t, before.CacheMissCount, after.CacheMissCount)
 		require.Greater(t, after.RenewalCount, before.RenewalCount+1)
+	})
+}
+
+func TestConcurrentCallsShareTheRenewalOfASlowServer(t *testing.T) {
+	runWithDefaults(t, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		f.check(u.Mkdir(f.ctx, "d", 0o755))
+		f.check(u.Stat(f.ctx, "d"))
+		time.Sleep(2 * leaseDuration)
+		for _, server := range f.Servers() {
+			f.Network.SetLinkDelay(u.host, server.Name, 100*time.Millisecond, 100*time.Millisecond)
+		}
+		require.EqualValues(t, 1, u.countRequests(func() {
+			var calls sync.WaitGroup
+			for range 50 {
+				calls.Go(func() { assert.NoError(t, getError(u.LookupAt(f.ctx, client.RootInode, "d"))) })
+			}
+			calls.Wait()
+		}))
+	})
+}
+
+func TestTimerInUseIsRenewedBeforeItExpires(t *testing.T) {
+	runWithDefaults(t, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		f.createDeepDirectory(u)
+		f.check(u.Stat(f.ctx, deepDirectory))
+		for range 200 {
+			time.Sleep(leaseDuration / 50)
+			require.Zero(t, measure(func() {
+				require.NoError(t, getError(u.LookupAt(f.ctx, client.RootInode, strings.TrimPrefix(deepDirectory, "/"))))
+			}))
+		}
+		require.LessOrEqual(t, u.client.Statistics().RenewalCount, uint64(6*len(f.Servers())))
 	})
 }
 

@@ -59,6 +59,8 @@ type serverLease struct {
 	expiresAt       time.Duration
 	// renewAt is the middle of the timer.
 	renewAt time.Duration
+	// refreshAt is three quarters into the timer. From then on a use of an entry asks for a renewal.
+	refreshAt time.Duration
 	// suspectedUntil ends the backoff after a failed renewal.
 	suspectedUntil time.Duration
 	entryCount     int
@@ -112,6 +114,7 @@ func (c *Cache) ApplyReply(reply CacheReply, now time.Duration) {
 	}
 	if duration := time.Duration(status.RenewedNanoseconds); duration > 0 && reply.SentAt+duration > server.expiresAt {
 		server.expiresAt, server.renewAt, server.suspectedUntil = reply.SentAt+duration, reply.SentAt+duration/2, 0
+		server.refreshAt = server.expiresAt - duration/4
 	}
 	// A revocation that has overtaken the reply may have named its grants.
 	if status.RevocationSequence == server.sequence {

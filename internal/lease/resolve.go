@@ -17,7 +17,7 @@ const minShortcutLength = 2
 type shortcut struct {
 	directory      uint64
 	componentCount int
-	// expiresAt is the earliest timer of the entries. A renewal does not extend it.
+	// expiresAt is the earliest refreshAt of the entries. A renewal does not extend it.
 	expiresAt time.Duration
 	// caller may search every parent on the way. It is nil if everybody may.
 	caller *pb.Credentials
@@ -35,6 +35,9 @@ type CachedPrefix struct {
 	IsAbsent bool
 	// ExpiredServers are the addresses whose renewal would extend the prefix.
 	ExpiredServers []string
+	// ExpiringServer, unless empty, is an address whose timer is still valid and should be renewed. It is reported
+	// once per timer.
+	ExpiringServer string
 }
 
 // Resolve follows the components of path, which single slashes separate, from directory for as long
@@ -83,6 +86,8 @@ func (c *Cache) followEntries(fileSystemID uint64, prefix *CachedPrefix, caller 
 			if !slices.Contains(prefix.ExpiredServers, server.address) {
 				prefix.ExpiredServers = append(prefix.ExpiredServers, server.address)
 			}
+		} else if now >= server.refreshAt && prefix.ExpiringServer == "" {
+			prefix.ExpiringServer, server.refreshAt = server.address, server.expiresAt
 		}
 		if entry.filter != "" {
 			// The filter outlives an rmdir, after which the error is ENOENT for every caller.
@@ -102,7 +107,7 @@ func (c *Cache) followEntries(fileSystemID uint64, prefix *CachedPrefix, caller 
 		}
 		prefix.Directory, prefix.Rest = directory, path
 		prefix.ComponentCount++
-		followed.directory, followed.expiresAt = directory, min(followed.expiresAt, entry.server.expiresAt)
+		followed.directory, followed.expiresAt = directory, min(followed.expiresAt, entry.server.refreshAt)
 		followed.componentCount++
 	}
 	return followed

@@ -45,6 +45,9 @@ type Pass struct {
 	primary     attempt
 	probe       attempt
 	outcome     Outcome
+	// wasSilent is set once a wait has timed out. A slow server is not suspected again before quietUntil.
+	wasSilent  bool
+	quietUntil time.Duration
 
 	// The current round tries each address once.
 	visited      []string
@@ -102,7 +105,7 @@ func (p *Pass) run(ctx context.Context) error {
 		now := p.caller.clock.Now()
 		// An attempt that outlasts an election waits for an overloaded leader, together with many others.
 		age := now - p.primary.sentAt
-		timeout = max(SilenceTimeout-age, probeInterval, min((age-passTimeout)/2, maxBackoff, p.deadline-now))
+		timeout = max(SilenceTimeout-age, probeInterval, min((age-passTimeout)/2, maxBackoff, p.deadline-now), min(p.quietUntil, p.deadline)-now)
 	}
 }
 
@@ -144,6 +147,7 @@ func resetResponse(response *pb.Response) {
 // handleResponse reports whether the response ends the pass.
 func (p *Pass) handleResponse(answered *attempt) bool {
 	p.outcome.Address, p.outcome.SentAt = answered.address, answered.sentAt
+	p.observeLatency(answered)
 	switch p.response.Status {
 	case pb.Status_STATUS_NO_REPLICA:
 		p.handleError(answered.address, errNoReplica)
@@ -168,6 +172,18 @@ func (p *Pass) handleResponse(answered *attempt) bool {
 	return true
 }
 
+// observeLatency ignores a response that the server has held on purpose, or that the caller has read late.
+func (p *Pass) observeLatency(answered *attempt) {
+	table := &p.caller.latencies
+	if (!p.wasSilent && !table.hasSamples.Load()) || p.response.Status == pb.Status_STATUS_RETRY {
+		return
+	}
+	now := p.caller.clock.Now()
+	if latency := now - answered.sentAt; p.wasSilent || latency < SilenceTimeout {
+		table.recordLatency(answered.address, latency, now)
+	}
+}
+
 func (p *Pass) handleError(address string, err error) {
 	p.lastError, p.lastAddress = err, address
 	p.isOverloaded = p.isOverloaded || errors.Is(err, rpc.ErrOverloaded)
@@ -178,15 +194,20 @@ func (p *Pass) handleError(address string, err error) {
 
 // handleSilence probes another replica if none was probed recently, or ends the pass.
 func (p *Pass) handleSilence(ctx context.Context) error {
-	p.lastError, p.lastAddress = errSilent, p.primary.address
+	p.lastError, p.lastAddress, p.wasSilent = errSilent, p.primary.address, true
 	now := p.caller.clock.Now()
-	if now-p.probe.sentAt >= SilenceTimeout {
+	latency := p.caller.latencies.getLatency(p.primary.address, now)
+	if p.quietUntil = p.primary.sentAt + latency*3/2; now < min(p.quietUntil, p.deadline) {
+		return nil
+	}
+	p.quietUntil = now + latency/2
+	if now-p.probe.sentAt >= p.caller.GetSilenceTimeout(p.probe.address, now) {
 		p.cancel(&p.probe)
 	}
 	var target string
 	isExpired := now >= p.deadline
 	p.caller.updateState(p.entry, func(state *leaderState) {
-		limit := passTimeout + min(state.observeFailure(now), maxPassExtension)/2
+		limit := passTimeout + 3*latency + min(state.observeFailure(now), maxPassExtension)/2
 		if state.address != p.knownLeader || isExpired {
 			return
 		}
@@ -220,10 +241,13 @@ func (p *Pass) replacePrimary(ctx context.Context) error {
 		p.visited = p.visited[:0]
 	}
 	p.cancel(&p.primary)
-	p.knownLeader = leader
+	p.knownLeader, p.quietUntil = leader, 0
 	if p.probe.call != nil && p.probe.address == leader {
 		p.primary, p.probe = p.probe, attempt{}
 		return nil
+	}
+	if p.lastAddress == leader && errors.Is(p.lastError, rpc.ErrOverloaded) {
+		return p.getError() // The followers would only name the server that has refused.
 	}
 	target := p.getUnvisitedAddress()
 	if target == "" {

@@ -3,7 +3,8 @@
 // A pass starts at the last known leader. A refusal or a lost connection moves it to the hinted
 // leader or to the next replica. A silent server keeps its attempt while the same request probes the
 // other replicas: a follower answers it with a hint, and a new leader executes it. So a paused leader
-// is replaced as soon as it has a successor, and a slow one receives no duplicate.
+// is replaced as soon as it has a successor, and a slow one receives no duplicate. A server that
+// has recently been slow gets more time before the first probe.
 //
 // Every request must be safe to execute twice.
 package router
@@ -53,6 +54,8 @@ type Outcome struct {
 type Caller struct {
 	pool  *rpc.Pool
 	clock clock.Clock
+
+	latencies latencyTable
 
 	mutex sync.RWMutex
 	// leaders holds only the partitions for which a route entry's hint has failed.

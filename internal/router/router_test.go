@@ -184,6 +184,27 @@ func TestSlowLeaderReceivesNoDuplicate(t *testing.T) {
 	})
 }
 
+func TestServerThatWasSlowIsNotProbedWithinItsLatency(t *testing.T) {
+	runWithGroup(t, func(t *testing.T, g *group) {
+		callSlowLeader := func(delay time.Duration) (extraAttemptCount int) {
+			g.update(func() { g.leaderDelay = delay })
+			outcome, err := g.call(t.Context(), 10*time.Second)
+			require.NoError(t, err)
+			return outcome.ExtraAttemptCount
+		}
+		require.Positive(t, callSlowLeader(2*time.Second))
+		require.Zero(t, callSlowLeader(2*time.Second))
+		require.Zero(t, callSlowLeader(0))
+		require.Positive(t, callSlowLeader(600*time.Millisecond), "a fast response restores the default")
+
+		g.network.Pause("a")
+		g.electAfter(1100*time.Millisecond, "b:1")
+		start := time.Now()
+		callSlowLeader(0)
+		require.Less(t, time.Since(start), 1500*time.Millisecond)
+	})
+}
+
 func TestPassEndsWhenEveryReplicaIsSilent(t *testing.T) {
 	runWithGroup(t, func(t *testing.T, g *group) {
 		g.network.Isolate("client")
@@ -213,6 +234,7 @@ func TestPassEndsAtOnceIfTheRouteIsStaleOrTheLeaderOverloaded(t *testing.T) {
 		_, err := g.call(t.Context(), time.Second)
 		require.ErrorIs(t, err, rpc.ErrOverloaded)
 		require.Equal(t, 1, g.getRequestCount("a:1"))
+		require.Zero(t, g.getRequestCount("b:1", "c:1"))
 
 		g.update(func() { g.isMoved = true })
 		outcome, err := g.call(t.Context(), time.Second)
