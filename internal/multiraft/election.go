@@ -38,6 +38,7 @@ type electionState struct {
 	// votingStart is when the support that the previous run may have promised has expired.
 	votingStart   time.Duration
 	campaignAt    time.Duration
+	campaignedAt  time.Duration
 	campaignCount int
 	// formerLeaderID is the last leader, who campaigns after all others.
 	formerLeaderID uint64
@@ -118,7 +119,7 @@ func (g *Group) reviewElection(b *burst) {
 		return
 	}
 	if now := g.host.clock.Now(); now >= e.campaignAt && g.releaseSupport() {
-		e.campaignAt = now + e.getBackoff()
+		e.campaignAt, e.campaignedAt = now+e.getBackoff(), now
 		e.campaignCount++
 		g.host.counters.campaigns.Add(1)
 		_ = g.raw.Campaign()
@@ -144,9 +145,22 @@ func (g *Group) stepVoteRequest(b *burst, sender *member, m *message) {
 			g.queryLeader(b)
 		}
 		return
+	case m.kind == raftpb.MsgPreVote && g.winsSimultaneousCampaign(m):
+		return
 	}
 	g.stepRaft(&m.raft)
 	g.advance(b)
+}
+
+// winsSimultaneousCampaign reports whether a pre-vote request crossed that of this replica, which has the same log
+// and the lower id. If each granted the other's, both would vote for themselves and wait for a timeout.
+func (g *Group) winsSimultaneousCampaign(request *message) bool {
+	if g.role != raft.StatePreCandidate || g.host.clock.Now()-g.election.campaignedAt >= campaignStagger ||
+		request.from < g.replicaID || request.term != g.term+1 || request.index != g.lastIndex {
+		return false
+	}
+	lastTerm, err := g.replica.Term(g.lastIndex)
+	return err == nil && request.logTerm == lastTerm
 }
 
 // observeOwnVote yields to a candidate that got this replica's vote. A refusal usually means that this

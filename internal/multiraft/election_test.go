@@ -254,3 +254,29 @@ func TestFollowersReplaceLeaderWhoseReplicaIsGone(t *testing.T) {
 		require.True(t, host.GetGroup(2).HasLease(), "a read renews the lease under the new epoch")
 	})
 }
+
+// The followers notice a silent leader at their own ticks, which can cancel the stagger between their campaigns.
+func TestSimultaneousCampaignsDoNotSplitTheVote(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.createGroups(1, c.nodes...)
+		c.network.SetDelay(5*time.Millisecond, 5*time.Millisecond)
+		c.waitForQuiescence(c.nodes...)
+		term := c.nodes[0].group().Status().Term
+		c.network.Isolate("node0")
+		for _, n := range c.nodes[1:] {
+			require.NoError(t, n.group().acquire(t.Context()))
+		}
+		time.Sleep(2 * time.Second)
+		for _, n := range c.nodes[1:] {
+			g := n.group()
+			_ = g.raw.ForgetLeader()
+			g.advance(&burst{})
+			g.election.campaignAt = 0
+			g.host.submit(g)
+		}
+		start := time.Now()
+		leader := c.waitForLeader(c.nodes[1:]...)
+		require.Equal(t, term+1, leader.group().Status().Term)
+		require.Less(t, time.Since(start), campaignStagger)
+	})
+}
