@@ -2,6 +2,7 @@ package manager
 
 import (
 	"iter"
+	"math"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
@@ -19,10 +20,23 @@ const (
 	transferCooldown = 30 * time.Second
 	// loadSmoothing is the weight of the latest second in the average load of a server.
 	loadSmoothing = 0.1
+	// A server that has just settled accepts transfers up to slowStartLoad, in requests per second. That limit
+	// doubles in every slowStartInterval.
+	slowStartLoad     = 100
+	slowStartInterval = 3 * time.Second
 )
 
 func (c *controller) isSettled(s *server) bool {
 	return s.isLive && s.isReported && s.isActive() && c.clock.Now()-s.livenessTime >= settleDuration
+}
+
+// getLoadLimit returns the load up to which a settled server accepts transfers. No client is connected to a server
+// that has returned, and with its whole share at once all would wait for each other's TLS handshakes. Under an
+// exponential limit, at most about a tenth of the clients connect per second, whatever the load. See
+// journal/returning-servers.md.
+func (c *controller) getLoadLimit(storeID uint64) float64 {
+	elapsed := c.clock.Now() - c.servers[storeID].livenessTime - settleDuration
+	return slowStartLoad * math.Exp2(elapsed.Seconds()/slowStartInterval.Seconds())
 }
 
 // isStable reports whether the partition has neither a fault nor a change in progress.
@@ -83,7 +97,7 @@ func (c *controller) balanceLeaders() {
 	if c.config.DisableBalancing {
 		return
 	}
-	moves := c.placement.PlanLeaderTransfers(loads, func(id uint64) iter.Seq[placement.Candidate] {
+	moves := c.placement.PlanLeaderTransfers(loads, c.getLoadLimit, func(id uint64) iter.Seq[placement.Candidate] {
 		return c.listCandidates(id, func(p *partition) bool {
 			return p.leader == c.servers[id] && (p.transferDeadline == 0 || now > p.transferDeadline+transferCooldown)
 		})

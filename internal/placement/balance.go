@@ -90,9 +90,10 @@ func containsPartition(moves []Move, partitionID uint64) bool {
 type leaderPlan struct {
 	cluster *Cluster
 	// loads has the servers that take part.
-	loads  map[uint64]float64
-	deltas map[uint64]int
-	moves  []Move
+	loads        map[uint64]float64
+	getLoadLimit func(id uint64) float64
+	deltas       map[uint64]int
+	moves        []Move
 }
 
 func (p *leaderPlan) getLeaderCount(id uint64) int {
@@ -106,7 +107,8 @@ func (p *leaderPlan) addTransfers(source uint64, candidates []Candidate, limit i
 		var bestGain, bestLoad float64
 		for _, candidate := range candidates {
 			for _, target := range candidate.Servers {
-				if _, takesPart := p.loads[target]; !takesPart || target == source {
+				load, takesPart := p.loads[target]
+				if !takesPart || target == source || candidate.Load > 0 && load+candidate.Load > p.getLoadLimit(target) {
 					continue
 				}
 				if gain := getGain(candidate, target); gain > bestGain && !containsPartition(p.moves, candidate.PartitionID) {
@@ -125,10 +127,10 @@ func (p *leaderPlan) addTransfers(source uint64, candidates []Candidate, limit i
 
 // PlanLeaderTransfers returns transfers that relieve servers with a high load, and that even out
 // the leader counts without creating such a server. loads holds the persistent load, in requests
-// per second, of each server that may take part; the plan modifies it. listLed returns the movable
-// partitions that a server leads.
-func (c *Cluster) PlanLeaderTransfers(loads map[uint64]float64, listLed func(id uint64) iter.Seq[Candidate]) []Move {
-	plan := &leaderPlan{cluster: c, loads: loads, deltas: map[uint64]int{}}
+// per second, of each server that may take part; the plan modifies it. No transfer raises a load above
+// getLoadLimit. listLed returns the movable partitions that a server leads.
+func (c *Cluster) PlanLeaderTransfers(loads map[uint64]float64, getLoadLimit func(id uint64) float64, listLed func(id uint64) iter.Seq[Candidate]) []Move {
+	plan := &leaderPlan{cluster: c, loads: loads, getLoadLimit: getLoadLimit, deltas: map[uint64]int{}}
 	takesPart := func(id uint64) bool { _, found := loads[id]; return found }
 	servers := c.listAvailable(takesPart, func(m *member) float64 { return -loads[m.ID] })
 	var meanLoad, meanCount float64

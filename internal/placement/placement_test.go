@@ -3,6 +3,7 @@ package placement
 import (
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"testing"
 
@@ -172,7 +173,7 @@ func TestLeaderTransfersRelieveLoadAndDoNotOscillate(t *testing.T) {
 		for index, leader := range leaders {
 			serverLoads[leader] += loads[index]
 		}
-		moves := l.PlanLeaderTransfers(serverLoads, func(id uint64) iter.Seq[Candidate] {
+		moves := l.PlanLeaderTransfers(serverLoads, func(uint64) float64 { return math.Inf(1) }, func(id uint64) iter.Seq[Candidate] {
 			var led []Candidate
 			for index, leader := range leaders {
 				if leader == id {
