@@ -203,3 +203,33 @@ func TestFirstMutationAfterAnExpirySurvivesALeaderFailure(t *testing.T) {
 		f.check(u.Create(f.ctx, "frame", 0o644))
 	})
 }
+
+func TestPathThroughSeveralSilentLeadersWaitsInFullOnlyOnce(t *testing.T) {
+	config := testcluster.Config{ServerCount: 12, PrepareNode: func(node *testcluster.Node) { node.Zone = fmt.Sprint(int(node.Name[len(node.Name)-1]) % 3) }}
+	config.Manager.DisableBalancing = true
+	runWithCluster(t, config, client.FileSystemOptions{OpenPartitions: 12}, func(t *testing.T, f *fixture) {
+		builder := f.open(client.Config{})
+		getLeader := func(number uint64) *testcluster.Node { return f.GetNode(f.getPartition(number).LeaderName) }
+		// Every directory of the path is led from the zone of the root's leader, by another server than its parent.
+		path, leaders := "", []*testcluster.Node{getLeader(client.RootInode)}
+		for index := 0; len(leaders) < 6; index++ {
+			child := fmt.Sprint(path, "/", index)
+			leader := getLeader(f.check(builder.Mkdir(f.ctx, child, 0o755)).Inode)
+			if leader.Zone == leaders[0].Zone && leader != leaders[len(leaders)-1] {
+				path, leaders = child, append(leaders, leader)
+			}
+		}
+		u := f.open(client.Config{})
+		f.check(u.Stat(f.ctx, path))
+		time.Sleep(10 * time.Second)
+		for _, server := range f.Servers() {
+			if server.Zone == leaders[0].Zone {
+				f.Network.Isolate(server.Name)
+			}
+		}
+		time.Sleep(2 * time.Second)
+		stall := measure(func() { f.check(u.Stat(f.ctx, path)) })
+		t.Log(stall)
+		require.Less(t, stall, 750*time.Millisecond)
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/route"
+	"github.com/mulberry-render-works/rangefs/internal/router"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -85,10 +86,19 @@ type operation struct {
 	// symlinkCount counts the symbolic links followed in the current path.
 	symlinkCount int
 	bypassCache  bool
+	// hasMetSilentServer shortens the wait for each further one.
+	hasMetSilentServer bool
 	// lastParent is reused for the next path with the same parent, in a rename or a batch.
 	lastParent resolvedParent
 	// failures holds the partitions on which the call has given up, so that a batch waits for each only once.
 	failures map[uint64]error
+}
+
+func (o *operation) getSilenceTimeout() time.Duration {
+	if o.hasMetSilentServer {
+		return router.RepeatedSilenceTimeout
+	}
+	return router.SilenceTimeout
 }
 
 func (f *FileSystem) newOperation(ctx context.Context) operation {

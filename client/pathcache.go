@@ -22,7 +22,7 @@ func (o *operation) resolveCached(directory uint64, components string) lease.Cac
 	prefix := c.cache.Resolve(o.id, directory, components, o.credentials, c.clock.Now())
 	if len(prefix.ExpiredServers) > 0 {
 		c.renewEarly(&prefix)
-		c.renewLeases(o.ctx, prefix.ExpiredServers)
+		o.renewLeases(prefix.ExpiredServers)
 		prefix = c.cache.Resolve(o.id, directory, components, o.credentials, c.clock.Now())
 	}
 	c.renewEarly(&prefix)
@@ -78,18 +78,24 @@ func (c *Client) executeRenewal(ctx context.Context, address string, current ren
 }
 
 // renewLeases renews expired timers in parallel, and waits for each until its server is suspected.
-func (c *Client) renewLeases(ctx context.Context, addresses []string) {
+func (o *operation) renewLeases(addresses []string) {
+	c := o.client
 	renewals := make([]renewal, len(addresses))
 	for index, address := range addresses {
 		renewals[index] = c.startRenewal(address)
 	}
 	for index, address := range addresses {
 		now := c.clock.Now()
-		timer := time.NewTimer(renewals[index].sentAt + c.caller.GetSilenceTimeout(address, now) - now)
+		timeout := c.caller.GetSilenceTimeout(address, now)
+		if timeout == router.SilenceTimeout { // The server is not known to be slow.
+			timeout = o.getSilenceTimeout()
+		}
+		timer := time.NewTimer(renewals[index].sentAt + timeout - now)
 		select {
 		case <-renewals[index].done:
-		case <-ctx.Done():
+		case <-o.ctx.Done():
 		case <-timer.C:
+			o.hasMetSilentServer = true
 			c.cache.RecordRenewalFailure(address, c.clock.Now())
 		}
 		timer.Stop()

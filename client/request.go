@@ -152,7 +152,9 @@ func (o *operation) complete(x *exchange) error {
 // waitForPass waits for a leader's response, and records what it shows.
 func (o *operation) waitForPass(x *exchange, deadline time.Duration) (router.Outcome, error) {
 	c := o.client
+	x.pass.SetSilenceTimeout(o.getSilenceTimeout())
 	outcome, err := x.pass.Wait(o.ctx, min(deadline-x.pass.StartedAt(), slowLeaderTimeout))
+	o.hasMetSilentServer = o.hasMetSilentServer || outcome.HasReplacedSilentLeader
 	if count := uint64(outcome.ExtraAttemptCount); count > 0 {
 		c.counters.requests.Add(count)
 		c.counters.retries.Add(count)

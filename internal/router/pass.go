@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,6 +38,10 @@ type Pass struct {
 	response  *pb.Response
 	isQueued  bool
 	isAwaited bool
+	// silenceTimeout replaces SilenceTimeout before the first probe, unless it is zero.
+	silenceTimeout time.Duration
+	// silentAddress is the first server that did not respond in time.
+	silentAddress string
 
 	startedAt time.Duration
 	deadline  time.Duration
@@ -67,6 +72,9 @@ func (p *Pass) StartedAt() time.Duration {
 	return p.startedAt
 }
 
+// SetSilenceTimeout changes the delay of the first probe. It must be called between the start and Wait.
+func (p *Pass) SetSilenceTimeout(timeout time.Duration) { p.silenceTimeout = timeout }
+
 // Wait completes the pass, with the results of Caller.Call. It waits for a slow server for as long as
 // the other replicas name it as the leader, until timeout after the start of the pass. The last attempt
 // gets SilenceTimeout regardless, since an unread refusal would count as an unknown outcome.
@@ -79,7 +87,7 @@ func (p *Pass) Wait(ctx context.Context, timeout time.Duration) (Outcome, error)
 }
 
 func (p *Pass) run(ctx context.Context) error {
-	timeout := SilenceTimeout
+	timeout := cmp.Or(p.silenceTimeout, SilenceTimeout)
 	if p.isQueued && (p.deadline <= p.startedAt || p.caller.GetLeader(p.entry) != p.knownLeader) {
 		timeout = 0 // an earlier pass of the same batch has already waited for this server
 	}
@@ -87,8 +95,10 @@ func (p *Pass) run(ctx context.Context) error {
 		finished, err := p.waitForAttempt(ctx, max(timeout, time.Nanosecond))
 		switch {
 		case finished == nil:
+			p.silentAddress = cmp.Or(p.silentAddress, p.primary.address)
 			err = p.handleSilence(ctx)
 		case err == nil && p.handleResponse(finished):
+			p.outcome.HasReplacedSilentLeader = p.silentAddress != "" && p.silentAddress != finished.address
 			return nil
 		case ctx.Err() != nil:
 			return ctx.Err()

@@ -24,6 +24,9 @@ import (
 const (
 	// SilenceTimeout is how long a server may take to respond before it is suspected.
 	SilenceTimeout = 250 * time.Millisecond
+	// RepeatedSilenceTimeout replaces SilenceTimeout in a call that has already met a silent server. When a zone is
+	// cut off, each component of a path may be led by another of its servers.
+	RepeatedSilenceTimeout = 50 * time.Millisecond
 	// passTimeout bounds a pass in which no replica names the silent server as the leader.
 	passTimeout = time.Second
 	// deadlineMargin is the time before the deadline of a context in which no retry starts. An attempt
@@ -48,6 +51,8 @@ type Outcome struct {
 	MayHaveExecuted bool
 	// ExtraAttemptCount counts the attempts after the first, probes included.
 	ExtraAttemptCount int
+	// HasReplacedSilentLeader is set if the response came from the successor of a server that stayed silent.
+	HasReplacedSilentLeader bool
 }
 
 // Caller remembers the leaders of partitions. It is safe for concurrent use and has no goroutine.

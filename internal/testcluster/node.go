@@ -1,6 +1,7 @@
 package testcluster
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 
@@ -15,6 +16,8 @@ import (
 // Node is one manager or server. One goroutine at a time may start and stop it.
 type Node struct {
 	Name, Address string
+	// Zone is the failure domain of a server.
+	Zone string
 	// Disk and Clock may be replaced while the node is stopped.
 	Disk  *memorydisk.Disk
 	Clock clock.Clock
@@ -41,7 +44,7 @@ func (n *Node) Start() {
 		config.Name, config.ListenAddress, config.DataDirectory = n.Name, n.Address, "/data"
 		config.Managers, config.Insecure = n.cluster.ManagerAddresses, true
 	}
-	template.Server.Host = n.Name
+	template.Server.Host, template.Server.Zone = n.Name, cmp.Or(n.Zone, template.Server.Zone)
 	template.Server.SpreadDirectories = !template.KeepDirectoriesWithParent
 	template.Server.GetMemoryUsage = func() (uint64, error) { return n.MemoryUsage.Load(), nil }
 	ctx, cancel := context.WithCancelCause(context.Background())
