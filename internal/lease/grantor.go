@@ -34,6 +34,11 @@ func NewGrantor(duration time.Duration, firstEpoch uint64) *Grantor {
 	return &Grantor{duration: duration, lastEpoch: firstEpoch, seed: maphash.MakeSeed()}
 }
 
+// GetClientDuration returns the duration to grant, so that with its margin a lease lasts fullWait.
+func GetClientDuration(fullWait time.Duration) time.Duration {
+	return fullWait * marginDivisor / (marginDivisor + 1)
+}
+
 // GetFullWait returns how long after a grant or renewal a client may still use it.
 func (g *Grantor) GetFullWait() time.Duration { return g.duration + g.duration/marginDivisor }
 

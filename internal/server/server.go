@@ -26,8 +26,8 @@ import (
 )
 
 const (
-	// LeaseDuration is the life of a path-cache lease. It is not a setting, because a new leader waits for
-	// the leases of its predecessor and so must know their duration.
+	// LeaseDuration is how long a server honours a path-cache lease. It is not a setting, because a new leader waits
+	// for the leases of its predecessor and so must know their duration.
 	LeaseDuration = 5 * time.Second
 	// waitTimeout bounds how long a request waits for locks, leases and other partitions.
 	waitTimeout = 700 * time.Millisecond
@@ -97,7 +97,7 @@ func newServer(process *node.Node, config Config) *server {
 	s := &server{
 		config: config, node: process, clock: process.Clock,
 		caller:      router.NewCaller(process.Pool, process.Clock),
-		grantor:     lease.NewGrantor(LeaseDuration, rand.Uint64()>>1),
+		grantor:     lease.NewGrantor(lease.GetClientDuration(LeaseDuration), rand.Uint64()>>1),
 		recorder:    telemetry.NewRecorder(),
 		fileSystems: map[uint64]*fileSystem{},
 		leaders:     map[*replica]struct{}{},
