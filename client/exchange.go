@@ -83,7 +83,7 @@ func (x *exchange) isMutation() bool { return x.method == pb.Method_METHOD_MUTAT
 // setChange adds the selected fields of change to the mutation.
 func (x *exchange) setChange(change *AttributeChange) error {
 	fields, encoded := change.Fields, &x.change
-	encoded.Fields, encoded.Mode, encoded.Uid, encoded.Gid = uint32(fields), change.Mode, change.UID, change.GID
+	encoded.Fields, encoded.Mode, encoded.Uid, encoded.Gid = encodeFields(fields), change.Mode, change.UID, change.GID
 	encoded.Size = change.Size
 	if fields&FieldAccessTime != 0 {
 		encoded.AccessTime = toNanoseconds(change.AccessTime)

@@ -41,7 +41,7 @@ const (
 	MutationKind_MUTATION_KIND_SET_ATTRIBUTES MutationKind = 6
 	// inode, name, value, flags (XATTR_CREATE or XATTR_REPLACE).
 	MutationKind_MUTATION_KIND_SET_XATTR MutationKind = 7
-	// inode, name.
+	// inode, name, value (if it is not empty, any other value fails with ENODATA).
 	MutationKind_MUTATION_KIND_REMOVE_XATTR MutationKind = 8
 	// inode. Keeps alive every inode that the client retains in the partition that owns this one.
 	MutationKind_MUTATION_KIND_RENEW_RETAINED MutationKind = 9
@@ -129,6 +129,11 @@ const (
 	AttributeField_ATTRIBUTE_FIELD_OPEN_FOR_WRITE AttributeField = 512
 	// The size changes only if it increases, so that writers of different ranges do not truncate each other.
 	AttributeField_ATTRIBUTE_FIELD_GROW_ONLY AttributeField = 1024
+	// If the size of a file with a layout decreases, the extended attribute trusted.rangefs.discarded records the
+	// range that its data layer must erase.
+	AttributeField_ATTRIBUTE_FIELD_RECORD_DISCARDED AttributeField = 2048
+	// The change fails with EUCLEAN while such a range is recorded.
+	AttributeField_ATTRIBUTE_FIELD_REQUIRE_NO_DISCARDED AttributeField = 4096
 )
 
 // Enum value maps for AttributeField.
@@ -146,20 +151,24 @@ var (
 		256:  "ATTRIBUTE_FIELD_LAYOUT",
 		512:  "ATTRIBUTE_FIELD_OPEN_FOR_WRITE",
 		1024: "ATTRIBUTE_FIELD_GROW_ONLY",
+		2048: "ATTRIBUTE_FIELD_RECORD_DISCARDED",
+		4096: "ATTRIBUTE_FIELD_REQUIRE_NO_DISCARDED",
 	}
 	AttributeField_value = map[string]int32{
-		"ATTRIBUTE_FIELD_NONE":            0,
-		"ATTRIBUTE_FIELD_MODE":            1,
-		"ATTRIBUTE_FIELD_UID":             2,
-		"ATTRIBUTE_FIELD_GID":             4,
-		"ATTRIBUTE_FIELD_SIZE":            8,
-		"ATTRIBUTE_FIELD_ACCESS_TIME":     16,
-		"ATTRIBUTE_FIELD_MODIFY_TIME":     32,
-		"ATTRIBUTE_FIELD_ACCESS_TIME_NOW": 64,
-		"ATTRIBUTE_FIELD_MODIFY_TIME_NOW": 128,
-		"ATTRIBUTE_FIELD_LAYOUT":          256,
-		"ATTRIBUTE_FIELD_OPEN_FOR_WRITE":  512,
-		"ATTRIBUTE_FIELD_GROW_ONLY":       1024,
+		"ATTRIBUTE_FIELD_NONE":                 0,
+		"ATTRIBUTE_FIELD_MODE":                 1,
+		"ATTRIBUTE_FIELD_UID":                  2,
+		"ATTRIBUTE_FIELD_GID":                  4,
+		"ATTRIBUTE_FIELD_SIZE":                 8,
+		"ATTRIBUTE_FIELD_ACCESS_TIME":          16,
+		"ATTRIBUTE_FIELD_MODIFY_TIME":          32,
+		"ATTRIBUTE_FIELD_ACCESS_TIME_NOW":      64,
+		"ATTRIBUTE_FIELD_MODIFY_TIME_NOW":      128,
+		"ATTRIBUTE_FIELD_LAYOUT":               256,
+		"ATTRIBUTE_FIELD_OPEN_FOR_WRITE":       512,
+		"ATTRIBUTE_FIELD_GROW_ONLY":            1024,
+		"ATTRIBUTE_FIELD_RECORD_DISCARDED":     2048,
+		"ATTRIBUTE_FIELD_REQUIRE_NO_DISCARDED": 4096,
 	}
 )
 
@@ -794,7 +803,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\x1cMUTATION_KIND_RENEW_RETAINED\x10\t\x12\"\n" +
 	"\x1eMUTATION_KIND_RELEASE_RETAINED\x10\n" +
 	"\x12%\n" +
-	"!MUTATION_KIND_ACKNOWLEDGE_DELETED\x10\v*\xff\x02\n" +
+	"!MUTATION_KIND_ACKNOWLEDGE_DELETED\x10\v*\xd1\x03\n" +
 	"\x0eAttributeField\x12\x18\n" +
 	"\x14ATTRIBUTE_FIELD_NONE\x10\x00\x12\x18\n" +
 	"\x14ATTRIBUTE_FIELD_MODE\x10\x01\x12\x17\n" +
@@ -807,7 +816,9 @@ const file_namespace_proto_rawDesc = "" +
 	"\x1fATTRIBUTE_FIELD_MODIFY_TIME_NOW\x10\x80\x01\x12\x1b\n" +
 	"\x16ATTRIBUTE_FIELD_LAYOUT\x10\x80\x02\x12#\n" +
 	"\x1eATTRIBUTE_FIELD_OPEN_FOR_WRITE\x10\x80\x04\x12\x1e\n" +
-	"\x19ATTRIBUTE_FIELD_GROW_ONLY\x10\x80\b*\xc6\x02\n" +
+	"\x19ATTRIBUTE_FIELD_GROW_ONLY\x10\x80\b\x12%\n" +
+	" ATTRIBUTE_FIELD_RECORD_DISCARDED\x10\x80\x10\x12)\n" +
+	"$ATTRIBUTE_FIELD_REQUIRE_NO_DISCARDED\x10\x80 *\xc6\x02\n" +
 	"\bReadKind\x12\x19\n" +
 	"\x15READ_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10READ_KIND_LOOKUP\x10\x01\x12\x1c\n" +

@@ -44,22 +44,31 @@ func (f *File) isLeftover(ctx context.Context, fileSystem *client.FileSystem, nu
 	return err == nil && !info.Attributes.HasLayout, err
 }
 
+// acquireLock waits for the lock that orders the erasures of all mounts. Closing the result releases it.
+func (s *Store) acquireLock(ctx context.Context) (*File, error) {
+	lock, err := openFile(filepath.Join(s.directory, "leftover.lock"), os.O_RDWR|os.O_CREATE)
+	if err != nil {
+		return nil, err
+	}
+	for err = lock.SetFileLock(syscall.LOCK_EX); errors.Is(err, syscall.EAGAIN); err = lock.SetFileLock(syscall.LOCK_EX) {
+		if err = clock.Sleep(ctx, leftoverLockPollInterval); err != nil {
+			break
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
+}
+
 // discardLeftover repeats the test under a lock. No mount sets the layout while the file is a leftover, and only
 // the holder of the lock ends that state, so no write can fall between the test and the truncation.
 func (s *Store) discardLeftover(ctx context.Context, fileSystem *client.FileSystem, number uint64) error {
-	lock, err := openFile(filepath.Join(s.directory, "leftover.lock"), os.O_RDWR|os.O_CREATE)
+	lock, err := s.acquireLock(ctx)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	for err = lock.SetFileLock(syscall.LOCK_EX); errors.Is(err, syscall.EAGAIN); err = lock.SetFileLock(syscall.LOCK_EX) {
-		if err := clock.Sleep(ctx, leftoverLockPollInterval); err != nil {
-			return err
-		}
-	}
-	if err != nil {
-		return err
-	}
 	file, err := s.Open(number) // Close-to-open storage reports the current size only after an open.
 	if err != nil {
 		return err

@@ -25,9 +25,6 @@ func (t MountTarget) Execute(_ context.Context, inputs []Input) (outputs []Outpu
 	for _, input := range inputs {
 		output := completeOutput(t.executeSystemCall(&input))
 		switch output.Errno {
-		case syscall.EAGAIN, syscall.ESTALE:
-			// The kernel repeats a path walk only once after ESTALE.
-			output.Outcome, output.Errno = OutcomeUnavailable, 0
 		case syscall.EIO, syscall.EINTR, syscall.ETIMEDOUT, syscall.ENOTCONN:
 			if output.Outcome, output.Errno = OutcomeUnavailable, 0; input.Kind.IsMutation() {
 				output.Outcome = OutcomeUnknown

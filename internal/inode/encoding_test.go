@@ -30,6 +30,15 @@ func FuzzAttributes(f *testing.F) {
 	})
 }
 
+func FuzzByteRange(f *testing.F) {
+	f.Add(ByteRange{2, 1 << 40}.Encode())
+	f.Fuzz(func(t *testing.T, value []byte) {
+		if decoded := DecodeByteRange(value); !decoded.IsEmpty() {
+			require.Equal(t, value, decoded.Encode())
+		}
+	})
+}
+
 func FuzzCutAttributes(f *testing.F) {
 	f.Add(AppendAttributes(AppendAttributes(nil, []byte("attributes")), nil))
 	f.Fuzz(func(t *testing.T, list []byte) {

@@ -20,33 +20,32 @@ const (
 	sectorSize = 512
 )
 
-// attributeTable holds the last attributes that the kernel received for each directory and special file,
-// until the kernel forgets the inode.
-type attributeTable struct {
+// nodeMap holds a value for an inode until the kernel forgets it.
+type nodeMap[Value comparable] struct {
 	mutex    sync.RWMutex
-	byNumber map[uint64]client.Attributes
+	byNumber map[uint64]Value
 }
 
-func (t *attributeTable) get(number uint64) (attributes client.Attributes, found bool) {
+func (t *nodeMap[Value]) get(number uint64) (value Value, found bool) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	attributes, found = t.byNumber[number]
-	return attributes, found
+	value, found = t.byNumber[number]
+	return value, found
 }
 
-func (t *attributeTable) put(number uint64, attributes *client.Attributes) {
-	if known, found := t.get(number); found && known == *attributes {
+func (t *nodeMap[Value]) put(number uint64, value Value) {
+	if known, found := t.get(number); found && known == value {
 		return
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.byNumber == nil {
-		t.byNumber = map[uint64]client.Attributes{}
+		t.byNumber = map[uint64]Value{}
 	}
-	t.byNumber[number] = *attributes
+	t.byNumber[number] = value
 }
 
-func (t *attributeTable) remove(number uint64) {
+func (t *nodeMap[Value]) remove(number uint64) {
 	if _, found := t.get(number); found {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
@@ -61,11 +60,14 @@ func (f *fileSystem) fillEntry(out *fuse.EntryOut, nodeID uint64, attributes *cl
 }
 
 func (f *fileSystem) fillAttributes(out *fuse.Attr, nodeID uint64, attributes *client.Attributes) {
-	if fileType := attributes.Type(); fileType != inode.TypeFile && fileType != inode.TypeSymlink {
-		f.lastSeen.put(nodeID, attributes)
+	number := f.nodes.getNumber(nodeID)
+	if fileType := attributes.Type(); fileType == inode.TypeDirectory {
+		f.lastSeen.put(number, *attributes)
+	} else if fileType != inode.TypeFile && fileType != inode.TypeSymlink {
+		f.lastSeen.put(nodeID, *attributes)
 	}
 	*out = fuse.Attr{
-		Ino: nodeID &^ aliasMask, Size: attributes.Size, Blocks: (attributes.Size + sectorSize - 1) / sectorSize, Blksize: ioBlockSize,
+		Ino: number, Size: attributes.Size, Blocks: (attributes.Size + sectorSize - 1) / sectorSize, Blksize: ioBlockSize,
 		Mode: attributes.Mode, Nlink: attributes.LinkCount, Owner: fuse.Owner{Uid: attributes.UID, Gid: attributes.GID},
 		Rdev: uint32(attributes.Device),
 	}
@@ -91,12 +93,12 @@ func (f *fileSystem) fetchAttributes(ctx context.Context, number uint64) (client
 
 // getAttributes is fetchAttributes for an inode that the kernel may still use after its deletion.
 func (f *fileSystem) getAttributes(c call, number uint64) (client.Attributes, error) {
-	lookup := f.threads.takeLookup(c.threadID)
+	lookup := &c.thread.lookup
 	attributes, err := f.fetchAttributes(c.ctx, number)
 	if !errors.Is(err, syscall.ESTALE) {
 		return attributes, err
 	}
-	if lookup.number == number && lookup.isRetry {
+	if c.isPathRetry() {
 		// A second ESTALE would reach the program. These attributes were current during its system call.
 		return lookup.attributes, nil
 	}
@@ -114,10 +116,27 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
 		attributes, err := f.getAttributes(c, in.NodeId)
 		if err == nil {
+			f.protectLinkCount(c, in, &attributes)
 			f.fillAttributes(&out.Attr, c.nodeID, &attributes)
 		}
 		return err
 	})
+}
+
+// protectLinkCount keeps the kernel from adopting a count of one that it may decrement again. See claimTable.
+func (f *fileSystem) protectLinkCount(c call, in *fuse.GetAttrIn, attributes *client.Attributes) {
+	lookup := &c.thread.lookup
+	if lookup.number != in.NodeId {
+		lookup = &lastLookup{}
+	}
+	switch {
+	case attributes.LinkCount != 1 || !f.threads.claims.isContended(in.NodeId, c.threadID, lookup):
+	case in.Flags()&fuse.FUSE_GETATTR_FH != 0:
+		attributes.LinkCount++ // This request refreshes the size for a read or a seek. No program receives it.
+	default:
+		// The kernel passes a reply that is older than an invalidation to stat(2), but does not store it.
+		_ = f.server.InodeNotify(c.nodeID, -1, 0) // It fails only if the kernel has no such inode.
+	}
 }
 
 // Access implements fuse.RawFileSystem. The kernel sends it for access(2) and chdir(2).
@@ -134,8 +153,15 @@ func (f *fileSystem) Access(interrupt <-chan struct{}, in *fuse.AccessIn) fuse.S
 // SetAttr implements fuse.RawFileSystem.
 func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
-		f.threads.takeLookup(c.threadID)
-		attributes, err := f.setAttributes(c, in.NodeId, convertChange(in))
+		// The reply describes the inode of the request, even if the change goes to its replacement.
+		attributes := c.thread.lookup.attributes
+		err := f.applyToInode(c, in.NodeId, func(number uint64) error {
+			changed, err := f.setAttributes(c, number, convertChange(in))
+			if err == nil && number == in.NodeId {
+				attributes = changed
+			}
+			return err
+		})
 		if err == nil {
 			f.fillAttributes(&out.Attr, c.nodeID, &attributes)
 		}

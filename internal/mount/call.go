@@ -14,6 +14,16 @@ import (
 // interruptInterval is the age at which a call becomes interruptible, and the period of the later checks.
 const interruptInterval = 100 * time.Millisecond
 
+// The opcodes of fuse(4), which go-fuse does not export.
+const (
+	opcodeLookup   = 1
+	opcodeGetAttr  = 3
+	opcodeReadlink = 5
+	opcodeUnlink   = 10
+	opcodeRename   = 12
+	opcodeRename2  = 45
+)
+
 // call is one FUSE request in progress.
 type call struct {
 	ctx    context.Context
@@ -22,6 +32,8 @@ type call struct {
 	threadID uint32
 	// nodeID is the node id of the request, which may be an alias.
 	nodeID uint64
+	// thread is what the earlier requests of the system call have left.
+	thread *threadState
 }
 
 // interruptWatcher provides the context of a call. The kernel asks to interrupt a request for every
@@ -33,6 +45,8 @@ type interruptWatcher struct {
 	timer  *time.Timer
 	// request passes the request to the goroutine of the timer.
 	request chan watchedRequest
+	// thread is the storage of call.thread.
+	thread threadState
 }
 
 type watchedRequest struct {
@@ -51,9 +65,10 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, ope
 		w.timer = time.AfterFunc(interruptInterval, w.watchRequest)
 	}
 	w.request <- watchedRequest{interrupt, header.Pid}
-	nodeID := header.NodeId
-	header.NodeId &^= aliasMask
-	err := operation(call{ctx: w.ctx, caller: f.callers.getCaller(f.root, header.Caller), threadID: header.Pid, nodeID: nodeID})
+	c := call{ctx: w.ctx, caller: f.callers.getCaller(f.root, header.Caller), threadID: header.Pid, nodeID: header.NodeId, thread: &w.thread}
+	f.loadThread(c, header.Opcode)
+	header.NodeId = f.nodes.getNumber(c.nodeID)
+	err := operation(c)
 	if w.timer.Stop() {
 		<-w.request
 		f.idleWatchers.Put(w)
@@ -67,6 +82,16 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, ope
 	return status
 }
 
+// loadThread fills c.thread, and starts a retry if the kernel may have failed the thread's last lookup.
+func (f *fileSystem) loadThread(c call, opcode uint32) {
+	isWalk := opcode == opcodeLookup || opcode == opcodeReadlink || opcode == opcodeGetAttr && f.kernelChecksPermissions
+	isRemoval := opcode == opcodeUnlink || opcode == opcodeRename || opcode == opcodeRename2
+	*c.thread = f.threads.beginRequest(c.threadID, !isWalk, isRemoval)
+	if lookup := &c.thread.lookup; lookup.attributes.IsDirectory() && f.nodes.confirmReply(lookup.node, c.nodeID) && opcode == opcodeLookup {
+		c.thread.staleAt = time.Now()
+	}
+}
+
 func (w *interruptWatcher) watchRequest() {
 	request := <-w.request
 	select {
@@ -77,6 +102,13 @@ func (w *interruptWatcher) watchRequest() {
 		time.Sleep(interruptInterval)
 	}
 	w.cancel()
+}
+
+func ignoreStale(err error) error {
+	if errors.Is(err, syscall.ESTALE) {
+		return nil
+	}
+	return err
 }
 
 // convertError returns the errno for the calling program, and logs what an errno cannot explain.

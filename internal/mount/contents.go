@@ -30,6 +30,9 @@ func (f *fileSystem) prepareContents(ctx context.Context, file *openFile, attrib
 		return nil
 	}
 	file.hasLayout = true
+	if attributes.HasXattrs {
+		file.pendingDiscardChecks.Add(1)
+	}
 	var err error
 	if content := file.contents.Load(); content != nil {
 		err = content.Revalidate()
@@ -89,7 +92,11 @@ func (f *fileSystem) modifyContents(c call, number uint64, change func(*openFile
 		return f.refuseContents()
 	}
 	return f.lockFile(c.ctx, number, func(file *openFile) error {
+		mayHaveDiscarded := file.hasLayout && !file.isDirty.Load()
 		content, err := f.ensureContents(c.ctx, file)
+		if err == nil && mayHaveDiscarded {
+			err = f.eraseDiscarded(c.ctx, file)
+		}
 		if err != nil {
 			return err
 		}
@@ -123,7 +130,11 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 					return 0, err
 				}
 			}
-			return offset + uint64(len(data)), content.WriteAt(data, offset)
+			end = offset + uint64(len(data))
+			if err := f.recordWrite(c.ctx, file, client.ByteRange{Start: offset, End: end}); err != nil {
+				return 0, err
+			}
+			return end, content.WriteAt(data, offset)
 		})
 	})
 }
@@ -167,7 +178,8 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 }
 
 func (f *fileSystem) readContents(ctx context.Context, in *fuse.ReadIn, buffer []byte) ([]byte, error) {
-	content := f.files.find(in.NodeId).contents.Load()
+	file := f.files.find(in.NodeId)
+	content := file.contents.Load()
 	// The kernel itself limits a buffered read to the size. It takes a short reply for a new size.
 	if content == nil || in.Flags&syscall.O_DIRECT != 0 || in.Fh&appendHandleBit != 0 {
 		attributes, err := f.fetchAttributes(ctx, in.NodeId)
@@ -183,13 +195,20 @@ func (f *fileSystem) readContents(ctx context.Context, in *fuse.ReadIn, buffer [
 			return nil, f.refuseContents()
 		}
 		if err := f.lockFile(ctx, in.NodeId, func(file *openFile) (err error) {
-			file.hasLayout = true
+			if file.hasLayout = true; content == nil && attributes.HasXattrs {
+				file.pendingDiscardChecks.Add(1)
+			}
 			content, err = f.openContents(ctx, file)
 			return err
 		}); err != nil {
 			return nil, err
 		}
 	}
+	discarded, err := f.getDiscarded(ctx, file)
+	if err != nil {
+		return nil, err
+	}
+	defer clearRange(buffer, in.Offset, discarded)
 	storedCount, err := content.ReadAt(buffer, in.Offset)
 	// The rest is a hole or past the end, unless the storage still has an old size of a file that another
 	// host extends.

@@ -1,7 +1,9 @@
 package mount
 
 import (
+	"errors"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -14,10 +16,11 @@ func (f *fileSystem) createNode(interrupt <-chan struct{}, header *fuse.InHeader
 	return f.serve(interrupt, header, func(c call) error {
 		info, err := c.caller.MknodAt(c.ctx, header.NodeId, name, node)
 		if err == nil {
-			f.fillEntry(out, info.Inode, &info.Attributes)
+			nodeID := info.Inode
 			if info.IsDir() {
-				f.parents.recordLookup(info.Inode, c.nodeID, true)
+				nodeID = f.nodes.acquire(nodeRequest{number: info.Inode, parent: c.nodeID, name: name}).id
 			}
+			f.fillEntry(out, nodeID, &info.Attributes)
 		}
 		return err
 	})
@@ -41,37 +44,61 @@ func (f *fileSystem) Symlink(interrupt <-chan struct{}, header *fuse.InHeader, t
 // Readlink implements fuse.RawFileSystem.
 func (f *fileSystem) Readlink(interrupt <-chan struct{}, header *fuse.InHeader) (target []byte, status fuse.Status) {
 	status = f.serve(interrupt, header, func(c call) error {
-		text, err := c.caller.ReadlinkAt(c.ctx, header.NodeId, "")
+		if err := f.checkSymlink(c); err != nil {
+			return err
+		}
+		text, err := f.readTarget(c, header.NodeId)
 		target = []byte(text)
 		return err
 	})
 	return target, status
 }
 
+// readTarget caches the target of a symbolic link, which never changes.
+func (f *fileSystem) readTarget(c call, number uint64) (target string, err error) {
+	target, found := f.linkTargets.get(number)
+	if !found {
+		if target, err = c.caller.ReadlinkAt(c.ctx, number, ""); err == nil {
+			f.linkTargets.put(number, target)
+		}
+	}
+	return target, err
+}
+
 // Link implements fuse.RawFileSystem.
 func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
 		number := in.Oldnodeid &^ aliasMask
-		// The kernel adopts the size in the reply.
-		if _, _, err := f.commitInode(c.ctx, number); err != nil {
-			return err
-		}
-		if err := f.checkLinkSource(c, number); err != nil {
-			return err
-		}
-		info, err := c.caller.LinkAt(c.ctx, number, "", in.NodeId, name)
+		attributes, err := f.addLink(c, number, in.NodeId, name)
 		if err == nil {
-			f.fillEntry(out, in.Oldnodeid, &info.Attributes)
+			f.fillEntry(out, number|in.Oldnodeid&isolatedAlias, &attributes)
+		} else if errors.Is(err, syscall.ESTALE) && c.thread.isRetrying() {
+			return syscall.ENOENT // As on a local disk, when the source is deleted after its lookup.
 		}
 		return err
 	})
 }
 
+func (f *fileSystem) addLink(c call, number, parent uint64, name string) (attributes client.Attributes, err error) {
+	// The kernel adopts the size in the reply.
+	if _, _, err := f.commitInode(c.ctx, number); err != nil {
+		return attributes, err
+	}
+	if err := f.checkLinkSource(c, number); err != nil {
+		return attributes, err
+	}
+	info, err := c.caller.LinkAt(c.ctx, number, "", parent, name)
+	return info.Attributes, err
+}
+
 // Rmdir implements fuse.RawFileSystem.
 func (f *fileSystem) Rmdir(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	return f.serve(interrupt, header, func(c call) error {
-		f.threads.takeLookup(c.threadID)
-		return c.caller.RmdirAt(c.ctx, header.NodeId, name)
+		err := c.caller.RmdirAt(c.ctx, header.NodeId, name)
+		if err == nil {
+			f.nodes.recordRemoval(c.thread.lookup.node.id)
+		}
+		return err
 	})
 }
 
@@ -90,16 +117,18 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 		return fuse.EINVAL
 	}
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
-		newParent := in.Newdir &^ aliasMask
-		source, target := f.threads.getLastNodeIDs(c.threadID)
+		newParent := f.nodes.getNumber(in.Newdir)
+		source, target := c.thread.previousNodeID, c.thread.lookup.node.id
 		rename := func(retainedNumber uint64) error {
 			err := c.caller.RenameAt(c.ctx, in.NodeId, oldName, newParent, newName, client.RenameOptions{
 				NoReplace: in.Flags&unix.RENAME_NOREPLACE != 0, Exchange: in.Flags&unix.RENAME_EXCHANGE != 0, RetainInode: retainedNumber,
 			})
 			if err == nil {
-				f.parents.recordRename(source, c.nodeID, in.Newdir)
+				f.nodes.recordRename(source, in.Newdir, newName)
 				if in.Flags&unix.RENAME_EXCHANGE != 0 {
-					f.parents.recordRename(target, in.Newdir, c.nodeID)
+					f.nodes.recordRename(target, c.nodeID, oldName)
+				} else {
+					f.nodes.recordRemoval(target)
 				}
 			}
 			return err
@@ -115,14 +144,16 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 // It holds the lock of that inode, so a concurrent open either is seen or finds the inode deleted.
 func (f *fileSystem) removeName(c call, parent uint64, name string, mutate func(retainedNumber uint64) error) error {
 	// The kernel has just looked the name up, and holds the lock of the parent.
-	lookup := f.threads.takeLookup(c.threadID)
+	lookup := &c.thread.lookup
 	if lookup.parent != parent || lookup.name != name {
 		entry, _ := c.caller.LookupAt(c.ctx, parent, name) // The mutation reports any failure.
-		lookup.number = entry.Inode
+		lookup = &lastLookup{parent: parent, name: name, number: entry.Inode, attributes: entry.Attributes}
 	}
 	if lookup.number == 0 {
 		return mutate(0)
 	}
+	f.threads.claimName(c.threadID, lookup, true, time.Time{})
+	defer func() { f.threads.claimName(c.threadID, lookup, true, time.Now()) }()
 	return f.lockFile(c.ctx, lookup.number, func(file *openFile) error {
 		if file.handleCount == 0 {
 			return mutate(0)

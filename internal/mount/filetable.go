@@ -28,6 +28,8 @@ type openFile struct {
 	// contents is nil until the inode is known to have a layout, and then stays open until the last handle
 	// closes. It changes under the lock.
 	contents atomic.Pointer[contents.File]
+	// pendingDiscardChecks counts the opens and locks since a read last found no discarded range.
+	pendingDiscardChecks atomic.Uint64
 
 	// lock guards the fields below. It is a channel so that a wait for it can be interrupted.
 	lock        chan struct{}
@@ -41,6 +43,8 @@ type openFile struct {
 	// writtenEnd is the end of the writes since the last commit, and writer the last user among them.
 	writtenEnd uint64
 	writer     *caller
+	// written holds the ranges of those writes.
+	written []client.ByteRange
 	// isEndKnown is set if writtenEnd includes the size on the server.
 	isEndKnown bool
 	locks      map[lockOwner]*heldLocks
@@ -186,15 +190,22 @@ func (f *fileSystem) commitFile(ctx context.Context, file *openFile) (attributes
 	if err := content.Flush(); err != nil {
 		return attributes, false, err
 	}
-	info, err := file.writer.LsetAttrAt(ctx, file.number, "", client.AttributeChange{
-		Fields: client.FieldSize | client.FieldGrowOnly | client.FieldOpenForWrite, Size: file.writtenEnd,
-	})
+	change := client.AttributeChange{
+		Fields: client.FieldSize | client.FieldGrowOnly | client.FieldOpenForWrite | client.FieldRequireNoDiscarded, Size: file.writtenEnd,
+	}
+	info, err := file.writer.LsetAttrAt(ctx, file.number, "", change)
+	for errors.Is(err, syscall.EUCLEAN) {
+		if err := f.store.EraseDiscarded(ctx, f.root, file.number, file.written); err != nil {
+			return attributes, false, err
+		}
+		info, err = file.writer.LsetAttrAt(ctx, file.number, "", change)
+	}
 	if err != nil {
 		return attributes, false, err
 	}
 	f.files.recordCommit(file.number)
 	file.isDirty.Store(false)
-	file.writtenEnd, file.isEndKnown = 0, false
+	file.writtenEnd, file.isEndKnown, file.written = 0, false, file.written[:0]
 	return info.Attributes, true, nil
 }
 

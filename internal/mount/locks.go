@@ -68,6 +68,7 @@ func (f *fileSystem) applyToLocks(interrupt <-chan struct{}, in *fuse.LkIn, acti
 			if _, _, err := f.commitFile(c.ctx, file); err != nil {
 				return err
 			}
+			file.pendingDiscardChecks.Add(1)
 			return action(file.locks[owner].content)
 		})
 	})

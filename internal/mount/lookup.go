@@ -3,6 +3,7 @@ package mount
 import (
 	"errors"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -12,31 +13,82 @@ import (
 // Lookup implements fuse.RawFileSystem.
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	return f.serve(interrupt, header, func(c call) error {
-		lookup := lastLookup{parent: header.NodeId, name: name, isRetry: f.threads.isRetrying(c.threadID)}
+		lookup := lastLookup{parent: header.NodeId, name: name, isRetry: c.thread.isRetrying()}
+		if lookup.isRetry {
+			lookup.systemCall, _ = readSystemCall(c.threadID) // See isPathRetry for an unknown call.
+		}
 		err := repeatWhileDeleted(func() error { return f.resolveName(c, &lookup) })
 		if errors.Is(err, syscall.ESTALE) && lookup.attributes.LinkCount > 0 {
 			err = nil // Other clients keep replacing the inode, but the last result was current during the call.
 		}
 		if errors.Is(err, syscall.ENOENT) {
 			// The absent target of a rename needs no second lookup in removeName.
-			f.threads.recordLookup(c.threadID, lastLookup{parent: header.NodeId, name: name})
+			f.threads.recordLookup(c.threadID, &lastLookup{parent: header.NodeId, name: name, isRetry: lookup.isRetry})
 		}
 		if err != nil {
 			return err
 		}
-		lookup.nodeID = f.chooseNodeID(c, &lookup)
-		if fileType := lookup.attributes.Type(); (fileType == inode.TypeFIFO || fileType == inode.TypeSocket) && !f.kernelChecksPermissions {
-			if err := c.checkSpecialFile(&lookup.attributes); err != nil {
+		attributes := lookup.attributes
+		if attributes.IsDirectory() {
+			lookup.node = f.chooseDirectoryNode(c, &lookup)
+		} else {
+			f.threads.claimName(c.threadID, &lookup, false, time.Now())
+			isContended := f.threads.claims.isContended(lookup.number, c.threadID, &lookup)
+			if lookup.node.id, err = f.chooseFileNode(c, &lookup, isContended); err != nil {
 				return err
 			}
-			if !c.caller.mayUseSpecialFile(&lookup.attributes) {
-				lookup.nodeID |= isolatedNodeBit
+			if isContended {
+				attributes.LinkCount++ // No program receives the attributes of a lookup.
 			}
 		}
-		f.threads.recordLookup(c.threadID, lookup)
-		f.fillEntry(out, lookup.nodeID, &lookup.attributes)
+		f.threads.recordLookup(c.threadID, &lookup)
+		f.fillEntry(out, lookup.node.id, &attributes)
 		return nil
 	})
+}
+
+// chooseDirectoryNode returns the node for the lookup of a directory.
+func (f *fileSystem) chooseDirectoryNode(c call, lookup *lastLookup) nodeReply {
+	// If another client moves the source of a rename to the target between their lookups, the kernel must not see
+	// one node under both names: it would report success without a request.
+	request := nodeRequest{number: lookup.number, parent: c.nodeID, name: lookup.name, excludedID: c.thread.getOtherNodeID(lookup)}
+	if reply, isAcquired := f.nodes.acquireUnmoved(request); isAcquired {
+		return reply
+	}
+	current, err := readSystemCall(c.threadID)
+	if err == nil && current.kind != callRename {
+		request.excludedID = 0
+	}
+	// rename(2) itself holds the mutex that a move needs, and the kernel never repeats the lookup of a new name.
+	request.isTemporary = current.kind == callRename || current.kind == callCreate || current.kind == callLink
+	request.mayMove = err == nil && !request.isTemporary && !lookup.isRetry
+	return f.nodes.acquire(request)
+}
+
+// chooseFileNode returns the node id for the lookup of any other inode. It is an alias only in system calls that
+// leave the program no reference to the contents.
+func (f *fileSystem) chooseFileNode(c call, lookup *lastLookup, isContended bool) (nodeID uint64, err error) {
+	nodeID, otherNodeID := lookup.number, c.thread.getOtherNodeID(lookup)
+	if isContended || nodeID == otherNodeID {
+		switch current, err := readSystemCall(c.threadID); {
+		case isContended && current.kind == callLink:
+			nodeID |= linkAlias
+		case isContended && (current.kind == callUnlink || current.kind == callRename) && otherNodeID != nodeID|removalAlias:
+			nodeID |= removalAlias
+		case current.kind == callRename || err != nil && nodeID == otherNodeID:
+			nodeID |= targetAlias // See chooseDirectoryNode.
+		}
+	}
+	if fileType := lookup.attributes.Type(); (fileType == inode.TypeFIFO || fileType == inode.TypeSocket) && !f.kernelChecksPermissions {
+		mayReachPeer, err := f.checkSpecialFile(c, lookup)
+		if !mayReachPeer {
+			if nodeID |= isolatedAlias; nodeID == otherNodeID {
+				nodeID ^= targetAlias
+			}
+		}
+		return nodeID, err
+	}
+	return nodeID, nil
 }
 
 // errInodeDeleted means that the inode of a name was deleted during its lookup, which must be repeated.
@@ -54,6 +106,14 @@ func repeatWhileDeleted(attempt func() error) error {
 	return syscall.ESTALE
 }
 
+// convertStale replaces ESTALE with errInodeDeleted.
+func convertStale(err error) error {
+	if errors.Is(err, syscall.ESTALE) {
+		return errInodeDeleted
+	}
+	return err
+}
+
 // resolveName sets the number and the attributes of lookup.
 func (f *fileSystem) resolveName(c call, lookup *lastLookup) error {
 	commitCount := f.files.commitCount.Load()
@@ -62,31 +122,65 @@ func (f *fileSystem) resolveName(c call, lookup *lastLookup) error {
 		return err
 	}
 	switch {
-	case !entry.HasAttributes:
-		// The kernel never reports these attributes of a cached directory, but O_NOATIME checks their owner.
-		var found bool
-		if lookup.attributes, found = f.lastSeen.get(entry.Inode); found {
-			return nil
-		}
+	case lookup.isRetry && entry.Attributes.Type() == inode.TypeSymlink:
+		_, err := f.readTarget(c, entry.Inode)
+		return convertStale(err)
 	case lookup.isRetry && !entry.IsDir():
 		// The kernel retries only once, so no unlink or rename of this mount may delete the inode again.
 		if err := f.pinFile(c.ctx, entry.Inode, retryDuration); err != nil {
 			return err
 		}
+	case !entry.HasAttributes:
+		// Only a retry reports these attributes of a cached directory, but O_NOATIME checks their owner.
+		if known, found := f.lastSeen.get(entry.Inode); found && !lookup.isRetry {
+			lookup.attributes = known
+			return nil
+		}
 	case !f.files.hasNewerSize(entry.Inode, commitCount):
 		return nil
 	}
 	attributes, err := f.fetchAttributes(c.ctx, entry.Inode)
-	if errors.Is(err, syscall.ESTALE) {
-		return errInodeDeleted
+	if err == nil {
+		lookup.attributes = attributes
 	}
-	lookup.attributes = attributes
-	return err
+	return convertStale(err)
+}
+
+// isPathRetry reports whether the request belongs to the kernel's retry of a call on a path, so that ESTALE
+// would reach the program. A call on a descriptor has no lookup of its own.
+func (c call) isPathRetry() bool {
+	lookup := &c.thread.lookup
+	if !lookup.isRetry || lookup.node.id != c.nodeID || !c.thread.isRetrying() {
+		return false
+	}
+	current, err := readSystemCall(c.threadID)
+	return current == lookup.systemCall && (err == nil || !lookup.isOpened)
+}
+
+// applyToInode calls apply with the inode of a request. If the kernel cannot resolve the path again after that
+// inode was deleted, this function does.
+func (f *fileSystem) applyToInode(c call, number uint64, apply func(number uint64) error) error {
+	if err := apply(number); !errors.Is(err, syscall.ESTALE) || !c.isPathRetry() {
+		return err
+	}
+	lookup := &c.thread.lookup
+	if lookup.isOpened {
+		return nil // O_TRUNC belongs to the file that was opened.
+	}
+	return repeatWhileDeleted(func() error {
+		entry, err := c.caller.LookupAt(c.ctx, lookup.parent, lookup.name)
+		if err != nil {
+			return err
+		}
+		if entry.Attributes.Type() == inode.TypeSymlink && lookup.attributes.Type() != inode.TypeSymlink {
+			return syscall.ENOENT // Only the kernel can follow the link, and the file that it had found is gone.
+		}
+		return convertStale(apply(entry.Inode))
+	})
 }
 
 // Forget implements fuse.RawFileSystem.
 func (f *fileSystem) Forget(nodeID, lookupCount uint64) {
-	if !f.parents.forgetLookups(nodeID, lookupCount) {
-		f.lastSeen.remove(nodeID)
-	}
+	f.lastSeen.remove(f.nodes.forgetLookups(nodeID, lookupCount))
+	f.linkTargets.remove(nodeID &^ aliasMask)
 }

@@ -52,7 +52,9 @@ type Config struct {
 	DataDirectory string
 	// KernelOptions are mount(8) options that the kernel interprets, such as ro and default_permissions.
 	KernelOptions []string
-	Logger        *slog.Logger
+	// SettingsDirectory holds the kernel's protected_* settings. The default is /proc/sys/fs.
+	SettingsDirectory string
+	Logger            *slog.Logger
 }
 
 // Mount is a mounted file system.
@@ -82,11 +84,14 @@ type fileSystem struct {
 	idleWatchers sync.Pool
 	callers      callerCache
 	threads      threadTable
-	lastSeen     attributeTable
-	parents      parentTable
-	files        fileTable
-	directories  directoryTable
-	usage        usageCache
+	nodes        nodeTable
+	protections  protectionCache
+	// lastSeen holds the last attributes that the kernel received for each directory and special file.
+	lastSeen    nodeMap[client.Attributes]
+	linkTargets nodeMap[string]
+	files       fileTable
+	directories directoryTable
+	usage       usageCache
 	// noStoreWarning limits the log to one explanation.
 	noStoreWarning sync.Once
 }
@@ -109,7 +114,7 @@ func (m *Mount) start(ctx context.Context, config Config) (err error) {
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), logger: config.Logger,
 		kernelChecksPermissions: slices.Contains(config.KernelOptions, "default_permissions"),
 	}
-	m.fileSystem = f
+	m.fileSystem, f.protections.directory = f, cmp.Or(config.SettingsDirectory, "/proc/sys/fs")
 	if f.root, err = m.openFileSystem(ctx, config, cmp.Or(config.Client.Timeout, math.MaxInt64)); err != nil {
 		return err
 	}
@@ -122,8 +127,8 @@ func (m *Mount) start(ctx context.Context, config Config) (err error) {
 		FsName: config.FileSystemName, Name: "rangefs", Options: config.KernelOptions, DirectMount: true,
 		Logger:        slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 		MaxBackground: maxBackgroundRequests, EnableLocks: true,
-		// The target of a symbolic link never changes, and no inode number is reused.
-		EnableSymlinkCaching: true,
+		// Otherwise checkSymlink needs a request each time that a link is followed.
+		EnableSymlinkCaching: f.kernelChecksPermissions,
 		// The kernel would look up each name again, so the attributes in a listing would be wasted.
 		DisableReadDirPlus: true,
 		// The servers clear the set-user-ID and set-group-ID bits.

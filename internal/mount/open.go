@@ -16,6 +16,16 @@ const appendHandleBit = 1 << 63
 // Open implements fuse.RawFileSystem. For O_TRUNC the kernel sends SETATTR afterwards.
 func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
+		if lookup := &c.thread.lookup; lookup.node.id == c.nodeID {
+			if err := f.checkCreatingOpen(c, lookup, f.protections.get().regularFiles); err != nil {
+				return err
+			}
+			if lookup.isRetry {
+				opened := *lookup
+				opened.isOpened = true
+				defer f.threads.recordLookup(c.threadID, &opened) // The retry continues with O_TRUNC.
+			}
+		}
 		return f.openInode(c, in.NodeId, in.Flags, out, func() (client.Attributes, error) {
 			attributes, err := f.getAttributes(c, in.NodeId)
 			if err != nil {
@@ -78,8 +88,13 @@ func (f *fileSystem) openExisting(c call, in *fuse.CreateIn, name string, out *f
 		return errInodeDeleted
 	case err != nil:
 		return err
+	case entry.IsDir():
+		return syscall.EISDIR
 	case entry.Attributes.Type() != inode.TypeFile:
 		return syscall.ESTALE // The kernel resolves the path again.
+	}
+	if err := f.checkCreatingOpen(c, &lastLookup{parent: in.NodeId, attributes: entry.Attributes}, f.protections.get().regularFiles); err != nil {
+		return err
 	}
 	err = f.openInode(c, entry.Inode, in.Flags, &out.OpenOut, func() (client.Attributes, error) {
 		attributes, err := f.fetchAttributes(c.ctx, entry.Inode)
@@ -94,10 +109,7 @@ func (f *fileSystem) openExisting(c call, in *fuse.CreateIn, name string, out *f
 		}
 		return attributes, err
 	})
-	if errors.Is(err, syscall.ESTALE) {
-		return errInodeDeleted
-	}
-	return err
+	return convertStale(err)
 }
 
 // Flush implements fuse.RawFileSystem. The kernel sends it in each close(2).

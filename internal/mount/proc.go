@@ -6,7 +6,6 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
-	"time"
 )
 
 // terminationSignals is the mask of the signals that interrupt a call. The kernel adds SIGKILL to every
@@ -49,28 +48,4 @@ func hasTerminationSignal(threadID uint32) bool {
 	status, err := readThreadStatus(threadID)
 	pending := (status.getMask("SigPnd") | status.getMask("ShdPnd")) &^ status.getMask("SigBlk")
 	return err != nil || pending&terminationSignals != 0
-}
-
-// systemCall is the system call in which a thread waits.
-type systemCall struct {
-	number    int
-	arguments [3]uint64
-}
-
-// readSystemCall needs the permission to trace the thread. A thread that has just queued its request may
-// still be running, so it retries briefly.
-func readSystemCall(threadID uint32) (current systemCall, err error) {
-	const maxAttempts = 1000
-	for range maxAttempts {
-		text, err := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", threadID))
-		if err != nil {
-			return current, err
-		}
-		if !strings.HasPrefix(string(text), "running") {
-			_, err = fmt.Sscan(string(text), &current.number, &current.arguments[0], &current.arguments[1], &current.arguments[2])
-			return current, err
-		}
-		time.Sleep(time.Millisecond)
-	}
-	return current, fmt.Errorf("thread %d does not wait for its request", threadID)
 }

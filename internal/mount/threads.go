@@ -20,10 +20,14 @@ type lastLookup struct {
 	parent     uint64
 	name       string
 	number     uint64
-	nodeID     uint64
+	node       nodeReply
 	attributes client.Attributes
-	// isRetry is set if the lookup follows an ESTALE.
-	isRetry bool
+	// isRetry is set if the lookup may be part of the kernel's only retry. systemCall is then its system call, or
+	// zero if that is not known.
+	isRetry    bool
+	systemCall systemCall
+	// isOpened is set if the retry has opened the file.
+	isOpened bool
 }
 
 type threadState struct {
@@ -32,10 +36,20 @@ type threadState struct {
 	// previousNodeID is the result of the latest lookup of another name.
 	previousNodeID uint64
 	staleAt        time.Time
+	// claimedNumber is the file of the thread's nameClaim, or zero.
+	claimedNumber uint64
 }
 
 func (s *threadState) isRetrying() bool {
 	return !s.staleAt.IsZero() && time.Since(s.staleAt) < retryDuration
+}
+
+// getOtherNodeID returns the result of the latest lookup of another name than that of lookup.
+func (s *threadState) getOtherNodeID(lookup *lastLookup) uint64 {
+	if s.lookup.parent == lookup.parent && s.lookup.name == lookup.name {
+		return s.previousNodeID
+	}
+	return s.lookup.node.id
 }
 
 // threadTable connects the requests of one system call. An evicted thread only loses that context.
@@ -45,6 +59,7 @@ type threadTable struct {
 		// states is ordered from the most recently used.
 		states [threadsPerSlot]threadState
 	}
+	claims claimTable
 }
 
 // update calls action with the state of a thread locked.
@@ -59,6 +74,8 @@ func (t *threadTable) update(threadID uint32, action func(*threadState)) {
 		}
 		if states[index].threadID == threadID {
 			state = states[index]
+		} else {
+			t.releaseClaim(&states[index])
 		}
 		copy(states[1:index+1], states[:index])
 		states[0] = state
@@ -66,47 +83,48 @@ func (t *threadTable) update(threadID uint32, action func(*threadState)) {
 	action(&slot.states[0])
 }
 
-func (t *threadTable) recordLookup(threadID uint32, lookup lastLookup) {
-	t.update(threadID, func(state *threadState) {
-		state.previousNodeID, state.lookup = state.getOtherNodeID(&lookup), lookup
-	})
-}
-
-func (s *threadState) getOtherNodeID(lookup *lastLookup) uint64 {
-	if s.lookup.parent == lookup.parent && s.lookup.name == lookup.name {
-		return s.previousNodeID
+func (t *threadTable) releaseClaim(state *threadState) {
+	if state.claimedNumber != 0 {
+		t.claims.remove(state.claimedNumber, state.threadID)
+		state.claimedNumber = 0
 	}
-	return s.lookup.nodeID
 }
 
-// getOtherNodeID returns the result of a thread's latest lookup of another name than that of lookup.
-func (t *threadTable) getOtherNodeID(threadID uint32, lookup *lastLookup) (nodeID uint64) {
-	t.update(threadID, func(state *threadState) { nodeID = state.getOtherNodeID(lookup) })
-	return nodeID
-}
-
-// getLastNodeIDs returns the results of a thread's lookups of two names: in a rename, its source and target.
-func (t *threadTable) getLastNodeIDs(threadID uint32) (previous, last uint64) {
-	t.update(threadID, func(state *threadState) { previous, last = state.previousNodeID, state.lookup.nodeID })
-	return previous, last
-}
-
-// takeLookup returns and clears the last lookup of a thread, which ends a retry. It returns the zero value
-// if there is none.
-func (t *threadTable) takeLookup(threadID uint32) (lookup lastLookup) {
+// claimName replaces the claim of a thread. It ignores a directory and an absent name.
+func (t *threadTable) claimName(threadID uint32, lookup *lastLookup, isRemoval bool, repliedAt time.Time) {
+	if lookup.number == 0 || lookup.attributes.IsDirectory() {
+		return
+	}
 	t.update(threadID, func(state *threadState) {
-		lookup = state.lookup
-		lookup.isRetry = lookup.isRetry && state.isRetrying()
-		*state = threadState{threadID: threadID}
+		t.releaseClaim(state)
+		state.claimedNumber = lookup.number
+		t.claims.add(lookup.number, nameClaim{threadID, lookup.parent, lookup.name, isRemoval && lookup.attributes.LinkCount > 1, repliedAt})
 	})
-	return lookup
+}
+
+// beginRequest returns the state that the earlier requests of a thread have left. With endsCall it clears that
+// state, which ends a retry.
+func (t *threadTable) beginRequest(threadID uint32, endsCall, keepsClaim bool) (previous threadState) {
+	t.update(threadID, func(state *threadState) {
+		if !keepsClaim {
+			t.releaseClaim(state)
+		}
+		if previous = *state; endsCall {
+			*state = threadState{threadID: threadID, claimedNumber: state.claimedNumber}
+		}
+	})
+	return previous
+}
+
+func (t *threadTable) recordLookup(threadID uint32, lookup *lastLookup) {
+	t.update(threadID, func(state *threadState) {
+		state.previousNodeID, state.lookup = state.getOtherNodeID(lookup), *lookup
+		if lookup.isRetry {
+			state.staleAt = time.Now() // The lookup may have waited for a failover.
+		}
+	})
 }
 
 func (t *threadTable) recordStale(threadID uint32) {
 	t.update(threadID, func(state *threadState) { state.staleAt = time.Now() })
-}
-
-func (t *threadTable) isRetrying(threadID uint32) (isRetrying bool) {
-	t.update(threadID, func(state *threadState) { isRetrying = state.isRetrying() })
-	return isRetrying
 }

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -10,13 +11,17 @@ func TestThreadsThatShareSlotKeepTheirState(t *testing.T) {
 	table := new(threadTable)
 	getThreadID := func(index int) uint32 { return uint32(7 + index*threadSlotCount) }
 	for index := range threadsPerSlot + 1 {
-		table.recordStale(getThreadID(index))
-		table.recordLookup(getThreadID(index), lastLookup{number: uint64(100 + index), isRetry: true})
+		lookup := lastLookup{number: uint64(100 + index), isRetry: true}
+		table.recordLookup(getThreadID(index), &lookup)
+		table.claimName(getThreadID(index), &lookup, false, time.Now())
 	}
+	require.Len(t, table.claims.byNumber, threadsPerSlot, "an evicted thread loses its claim")
 	for index := 1; index <= threadsPerSlot; index++ {
-		require.EqualValues(t, 100+index, table.takeLookup(getThreadID(index)).number)
-		require.False(t, table.isRetrying(getThreadID(index)))
-		require.Zero(t, table.takeLookup(getThreadID(index)))
+		state := table.beginRequest(getThreadID(index), true, false)
+		require.EqualValues(t, 100+index, state.lookup.number)
+		require.True(t, state.isRetrying())
+		require.Equal(t, threadState{threadID: getThreadID(index)}, table.beginRequest(getThreadID(index), true, false))
 	}
-	require.Zero(t, table.takeLookup(getThreadID(0)), "the least recently used thread is evicted")
+	require.Zero(t, table.beginRequest(getThreadID(0), true, false).lookup, "the least recently used thread is evicted")
+	require.Empty(t, table.claims.byNumber)
 }

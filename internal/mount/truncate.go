@@ -55,6 +55,9 @@ func (f *fileSystem) truncateFile(c call, number uint64, change client.Attribute
 
 // commitSize also discards what other mounts have written past the new size in the meantime.
 func (f *fileSystem) commitSize(ctx context.Context, caller *caller, number uint64, change client.AttributeChange) (client.Attributes, error) {
+	if f.store != nil {
+		change.Fields |= client.FieldContentsTruncated
+	}
 	info, err := caller.LsetAttrAt(ctx, number, "", change)
 	if err == nil && info.Attributes.HasLayout && f.store != nil {
 		err = f.store.Shrink(number, change.Size)

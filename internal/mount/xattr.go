@@ -7,13 +7,14 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/contents"
+	"github.com/mulberry-render-works/rangefs/internal/inode"
 )
 
-// isXattrSupported excludes the attribute of the data layer, and those that the kernel asks for before
+// isXattrSupported excludes the attributes of the data layer, and those that the kernel asks for before
 // writes and ls(1) for each file. After EOPNOTSUPP, ls stops asking.
 func isXattrSupported(name string) bool {
 	switch name {
-	case contents.StoreIDXattr, "security.capability", "security.selinux", "system.posix_acl_access", "system.posix_acl_default":
+	case contents.StoreIDXattr, inode.DiscardedXattr, "security.capability", "security.selinux", "system.posix_acl_access", "system.posix_acl_default":
 		return false
 	}
 	return true
@@ -33,11 +34,13 @@ func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, header *fuse.InHeader, 
 		return 0, fuse.ENOTSUP
 	}
 	status = f.serve(interrupt, header, func(c call) error {
-		value, err := c.caller.GetXattrAt(c.ctx, header.NodeId, "", name)
-		if err == nil {
-			size, err = copyValue(destination, value)
-		}
-		return err
+		return f.applyToInode(c, header.NodeId, func(number uint64) error {
+			value, err := c.caller.GetXattrAt(c.ctx, number, "", name)
+			if err == nil {
+				size, err = copyValue(destination, value)
+			}
+			return err
+		})
 	})
 	return size, status
 }
@@ -45,7 +48,11 @@ func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, header *fuse.InHeader, 
 // ListXAttr implements fuse.RawFileSystem.
 func (f *fileSystem) ListXAttr(interrupt <-chan struct{}, header *fuse.InHeader, destination []byte) (size uint32, status fuse.Status) {
 	status = f.serve(interrupt, header, func(c call) error {
-		names, err := c.caller.ListXattrsAt(c.ctx, header.NodeId, "")
+		var names []string
+		err := f.applyToInode(c, header.NodeId, func(number uint64) (err error) {
+			names, err = c.caller.ListXattrsAt(c.ctx, number, "")
+			return err
+		})
 		if err != nil {
 			return err
 		}
@@ -67,7 +74,9 @@ func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, na
 		return fuse.ENOTSUP
 	}
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
-		return c.caller.SetXattrAt(c.ctx, in.NodeId, "", name, value, client.XattrFlags(in.Flags))
+		return f.applyToInode(c, in.NodeId, func(number uint64) error {
+			return c.caller.SetXattrAt(c.ctx, number, "", name, value, client.XattrFlags(in.Flags))
+		})
 	})
 }
 
@@ -76,5 +85,7 @@ func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, header *fuse.InHeade
 	if !isXattrSupported(name) {
 		return fuse.ENOTSUP
 	}
-	return f.serve(interrupt, header, func(c call) error { return c.caller.RemoveXattrAt(c.ctx, header.NodeId, "", name) })
+	return f.serve(interrupt, header, func(c call) error {
+		return f.applyToInode(c, header.NodeId, func(number uint64) error { return c.caller.RemoveXattrAt(c.ctx, number, "", name) })
+	})
 }

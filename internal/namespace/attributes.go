@@ -39,13 +39,37 @@ func (p *Planner) planSetAttributes(view LocalView) syscall.Errno {
 	if !found {
 		return syscall.ESTALE
 	}
+	previousSize := attributes.Size
 	advanceChangeTime(&attributes, operation.Time)
 	isOpenForWrite := hasField(operation.Change, pb.AttributeField_ATTRIBUTE_FIELD_OPEN_FOR_WRITE)
 	if errno := changeAttributes(&attributes, operation.Change, operation.Caller, attributes.ChangeTime, isOpenForWrite); errno != 0 {
 		return errno
 	}
+	if errno := p.planDiscard(view, number, &attributes, previousSize); errno != 0 {
+		return errno
+	}
 	p.Result = Result{Inode: number, Attributes: attributes}
 	p.addInodeStep(pb.StepKind_STEP_KIND_SET_ATTRIBUTES, number)
+	return 0
+}
+
+// planDiscard widens the range that the data layer must erase, so that a later extension reads as zeros.
+func (p *Planner) planDiscard(view LocalView, number uint64, attributes *inode.Attributes, previousSize uint64) syscall.Errno {
+	change, discarded := p.operation.Change, inode.ByteRange{Start: attributes.Size, End: previousSize}
+	isRecorded := attributes.HasLayout && !discarded.IsEmpty() && hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_RECORD_DISCARDED)
+	requiresNone := hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_REQUIRE_NO_DISCARDED)
+	if attributes.HasXattrs && (isRecorded || requiresNone) {
+		if earlier := inode.DecodeByteRange(view.GetXattr(number, []byte(inode.DiscardedXattr))); !earlier.IsEmpty() {
+			if requiresNone {
+				return syscall.EUCLEAN
+			}
+			discarded = inode.ByteRange{Start: min(discarded.Start, earlier.Start), End: max(discarded.End, earlier.End)}
+		}
+	}
+	if isRecorded {
+		step := p.addStep(pb.StepKind_STEP_KIND_SET_XATTR, number)
+		step.Name, step.Value, attributes.HasXattrs = []byte(inode.DiscardedXattr), discarded.Encode(), true
+	}
 	return 0
 }
 

@@ -19,6 +19,7 @@ type View interface {
 type LocalView interface {
 	View
 	Owns(number uint64) bool
+	GetXattr(number uint64, name []byte) []byte
 	GetXattrUsage(number uint64, name []byte) (found bool, listSize int)
 }
 

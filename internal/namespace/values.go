@@ -69,6 +69,12 @@ func (t *Tables) deleteValuesWithPrefix(prefix []byte) {
 	}
 }
 
+// GetXattr returns the value of an extended attribute, or nil.
+func (t *Tables) GetXattr(number uint64, name []byte) []byte {
+	value, _ := t.appendValue(nil, number, valueXattr, name)
+	return value
+}
+
 // appendXattrNames appends the name of each extended attribute that isListed accepts, followed by NUL.
 func (t *Tables) appendXattrNames(names []byte, number uint64, isListed func(name []byte) bool) []byte {
 	var buffer keyBuffer

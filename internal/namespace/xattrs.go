@@ -42,7 +42,7 @@ func checkXattrAccess(attributes *inode.Attributes, caller *pb.Credentials, name
 }
 
 func isXattrListed(caller *pb.Credentials, name []byte) bool {
-	return isRoot(caller) || !bytes.HasPrefix(name, []byte("trusted."))
+	return isRoot(caller) && string(name) != inode.DiscardedXattr || !bytes.HasPrefix(name, []byte("trusted."))
 }
 
 func (p *Planner) planXattrChange(view LocalView) syscall.Errno {
@@ -57,7 +57,7 @@ func (p *Planner) planXattrChange(view LocalView) syscall.Errno {
 	exists, listSize := view.GetXattrUsage(operation.Inode, operation.Name)
 	if operation.Kind == pb.MutationKind_MUTATION_KIND_REMOVE_XATTR {
 		p.addStep(pb.StepKind_STEP_KIND_REMOVE_XATTR, operation.Inode).Name = operation.Name
-		return errnoUnless(exists, syscall.ENODATA)
+		return errnoUnless(exists && (len(operation.Value) == 0 || bytes.Equal(operation.Value, view.GetXattr(operation.Inode, operation.Name))), syscall.ENODATA)
 	}
 	step := p.addStep(pb.StepKind_STEP_KIND_SET_XATTR, operation.Inode)
 	step.Name, step.Value = operation.Name, operation.Value

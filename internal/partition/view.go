@@ -78,6 +78,11 @@ func (v *View) IsEmpty(directory uint64) bool {
 	return v.admit(directory, nil, lockEntriesWrite) && v.partition.tables.IsEmpty(directory)
 }
 
+// GetXattr implements namespace.LocalView.
+func (v *View) GetXattr(number uint64, name []byte) []byte {
+	return v.partition.tables.GetXattr(number, name)
+}
+
 // GetXattrUsage implements namespace.LocalView.
 func (v *View) GetXattrUsage(number uint64, name []byte) (found bool, listSize int) {
 	return v.partition.tables.GetXattrUsage(number, name)

@@ -2,6 +2,8 @@ package mount
 
 import (
 	"fmt"
+	"io/fs"
+	"log/slog"
 	"net"
 	"os"
 	"os/exec"
@@ -12,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/mount"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
@@ -44,6 +48,54 @@ func TestUserWithoutPermissionNeverReachesFIFOOrSocket(t *testing.T) {
 	connection, err := net.Dial("unix", m.Path("socket"))
 	require.NoError(t, err)
 	require.NoError(t, connection.Close())
+}
+
+func TestUserWithOneRightReachesFIFOOnlyInThatDirection(t *testing.T) {
+	skipUnlessRoot(t)
+	m := startFixture(t).mount()
+	createOwnedNode(t, m.Path("fifo"), unix.S_IFIFO|0o664)
+	pipe, err := unix.Open(m.Path("fifo"), unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	require.NoError(t, err)
+	defer unix.Close(pipe)
+	_, err = unix.Write(pipe, []byte("x"))
+	require.NoError(t, err)
+	runAs(t, otherID, otherID, nil, func() {
+		require.ErrorIs(t, tryOpen(m.Path("fifo"), unix.O_WRONLY|unix.O_NONBLOCK), syscall.EACCES)
+		_, err := unix.Openat2(unix.AT_FDCWD, m.Path("fifo"), &unix.OpenHow{Flags: unix.O_WRONLY | unix.O_NONBLOCK | unix.O_CLOEXEC})
+		require.ErrorIs(t, err, syscall.EACCES)
+		require.ErrorIs(t, tryOpen(reopenPath(t, m.Path("fifo")), unix.O_WRONLY|unix.O_NONBLOCK), syscall.ENXIO, "the pipe has no reader")
+		length, err := openFile(t, m.Path("fifo"), unix.O_RDONLY|unix.O_NONBLOCK).Read(make([]byte, 8))
+		require.NoError(t, err)
+		require.Equal(t, 1, length)
+	})
+}
+
+// TestStickyDirectoryProtectionsAreEnforced runs the mount in this process, to give it its own settings.
+func TestStickyDirectoryProtectionsAreEnforced(t *testing.T) {
+	skipUnlessRoot(t)
+	f, settings, directory := startFixture(t), t.TempDir(), harness.CreateMountPoint(t)
+	runScript(t, `cd "$1"; echo 1 >protected_symlinks; echo 1 >protected_fifos; echo 2 >protected_regular`, settings)
+	mounted, err := mount.Start(t.Context(), mount.Config{
+		Client: client.Config{Managers: f.Managers()}, FileSystemName: fileSystemName, MountPoint: directory,
+		KernelOptions: []string{"allow_other"}, SettingsDirectory: settings, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	defer mounted.Close()
+	runScript(t, `cd "$1"; mkdir shared target; touch target/file shared/file; mkfifo shared/fifo; ln -s ../target shared/link
+		chown -h 60001 shared/*; ln -s ../target shared/own`, directory)
+	// Each command prints its name if it is refused.
+	const probes = `cd "$1"; probe() { name=$1; shift; ("$@") >/dev/null 2>&1 || printf '%s ' "$name"; }
+		probe follow stat -L shared/link; probe inner stat shared/link/file; probe readlink readlink shared/link
+		probe own stat -L shared/own; probe read cat shared/file
+		probe regular sh -c ': >>shared/file'; probe fifo sh -c ': <>shared/fifo'`
+	fileSystem := f.openFileSystem()
+	for _, test := range []struct {
+		mode    fs.FileMode
+		refused string
+	}{{0o777, ""}, {fs.ModeSticky | 0o777, "follow regular fifo "}, {fs.ModeSticky | 0o775, "regular "}, {fs.ModeSticky | 0o755, ""}} {
+		require.NoError(t, fileSystem.Chmod(t.Context(), "shared", test.mode))
+		require.Equal(t, test.refused, runScript(t, probes, directory), "mode %v", test.mode)
+	}
 }
 
 func TestProtectedHardLinksAreEnforced(t *testing.T) {

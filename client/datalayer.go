@@ -1,0 +1,50 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"github.com/mulberry-render-works/rangefs/internal/inode"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// The fields with which a data layer qualifies [FieldSize].
+const (
+	// FieldGrowOnly keeps a size that is already larger, as write(2) does.
+	FieldGrowOnly = Field(pb.AttributeField_ATTRIBUTE_FIELD_GROW_ONLY)
+	// FieldContentsTruncated states that the caller itself removes the contents past the new size. Without
+	// it, shrinking a file that has a layout records a range for [FileSystem.GetDiscarded].
+	FieldContentsTruncated Field = 1 << 30
+	// FieldRequireNoDiscarded makes the change fail with EUCLEAN while such a range is recorded.
+	FieldRequireNoDiscarded = Field(pb.AttributeField_ATTRIBUTE_FIELD_REQUIRE_NO_DISCARDED)
+)
+
+// ByteRange is the offsets from Start up to End, exclusive.
+type ByteRange = inode.ByteRange
+
+// encodeFields returns the fields of a request. The recording has the opposite default there, so that the log
+// entries of earlier versions apply as they did.
+func encodeFields(fields Field) uint32 {
+	if fields&(FieldSize|FieldGrowOnly|FieldContentsTruncated) == FieldSize {
+		fields |= Field(pb.AttributeField_ATTRIBUTE_FIELD_RECORD_DISCARDED)
+	}
+	return uint32(fields &^ FieldContentsTruncated)
+}
+
+// GetDiscarded returns the range of a file that must read as zeros, because truncations have discarded it
+// without the data layer. It is empty unless Attributes.HasXattrs is set. The caller must be root.
+func (f *FileSystem) GetDiscarded(ctx context.Context, number uint64) (ByteRange, error) {
+	value, err := f.GetXattrAt(ctx, number, "", inode.DiscardedXattr)
+	if errors.Is(err, syscall.ENODATA) {
+		err = nil
+	}
+	return inode.DecodeByteRange(value), err
+}
+
+// AcknowledgeDiscarded deletes the result of [FileSystem.GetDiscarded] once the data layer has erased it. It
+// fails with ENODATA if the range has changed.
+func (f *FileSystem) AcknowledgeDiscarded(ctx context.Context, number uint64, erased ByteRange) error {
+	err := f.mutateXattr(ctx, pb.MutationKind_MUTATION_KIND_REMOVE_XATTR, number, "", inode.DiscardedXattr, erased.Encode(), 0)
+	return wrapPathError("acknowledge", formatInode(number), err)
+}

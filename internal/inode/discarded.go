@@ -1,0 +1,26 @@
+package inode
+
+import "encoding/binary"
+
+// DiscardedXattr is the unlisted extended attribute that holds the ByteRange of a file's contents that a
+// truncation has discarded and that its data layer still stores.
+const DiscardedXattr = "trusted.rangefs.discarded"
+
+// ByteRange is the offsets from Start up to End, exclusive.
+type ByteRange struct{ Start, End uint64 }
+
+// IsEmpty reports whether the range has no offset.
+func (r ByteRange) IsEmpty() bool { return r.Start >= r.End }
+
+// Encode returns Start and End as big-endian integers of 8 bytes.
+func (r ByteRange) Encode() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, r.Start), r.End)
+}
+
+// DecodeByteRange returns an empty range unless value is the result of Encode.
+func DecodeByteRange(value []byte) ByteRange {
+	if len(value) != 16 {
+		return ByteRange{}
+	}
+	return ByteRange{binary.BigEndian.Uint64(value), binary.BigEndian.Uint64(value[8:])}
+}

@@ -1,0 +1,67 @@
+package mount
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// claimDuration is how long the kernel may take to act on a reply.
+const claimDuration = time.Second
+
+// nameClaim is a thread's use of one name of a file, from its lookup to the thread's next request. A removal of
+// that name extends it to the request after that.
+type nameClaim struct {
+	threadID uint32
+	parent   uint64
+	name     string
+	// removesOneOfSeveral is set for the removal of a name of a file that had other names.
+	removesOneOfSeveral bool
+	// repliedAt is zero while the removal is in progress.
+	repliedAt time.Time
+}
+
+// claimTable finds the replies that could make the kernel count no links of a file that has one.
+//
+// After a removal the kernel decrements the count of the latest reply, although that may already include the
+// removal or miss a link of another client. link(2) then fails with ENOENT and sends no request. See
+// journal/mount-kernel-races.md.
+type claimTable struct {
+	mutex    sync.Mutex
+	byNumber map[uint64][]nameClaim
+}
+
+func (t *claimTable) add(number uint64, claim nameClaim) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.byNumber == nil {
+		t.byNumber = map[uint64][]nameClaim{}
+	}
+	t.byNumber[number] = append(t.byNumber[number], claim)
+}
+
+func (t *claimTable) remove(number uint64, threadID uint32) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	remaining := slices.DeleteFunc(t.byNumber[number], func(claim nameClaim) bool { return claim.threadID == threadID })
+	if len(remaining) == 0 {
+		delete(t.byNumber, number)
+	} else {
+		t.byNumber[number] = remaining
+	}
+}
+
+// isContended reports whether another thread may remove a name of the file other than that of lookup, whose
+// name is empty for a call on a descriptor.
+func (t *claimTable) isContended(number uint64, threadID uint32, lookup *lastLookup) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.ContainsFunc(t.byNumber[number], func(claim nameClaim) bool {
+		hasOtherName := lookup.name != "" && (claim.parent != lookup.parent || claim.name != lookup.name)
+		return claim.threadID != threadID && (hasOtherName || claim.removesOneOfSeveral) &&
+			(claim.repliedAt.IsZero() || time.Since(claim.repliedAt) < claimDuration) &&
+			!errors.Is(syscall.Kill(int(claim.threadID), 0), syscall.ESRCH)
+	})
+}

@@ -1,0 +1,231 @@
+package mount
+
+import (
+	"slices"
+	"sync"
+)
+
+// The bits of a node id above the inode number select an alias: a separate kernel inode for the same inode.
+const (
+	aliasShift = 60
+	aliasMask  = 0xf << aliasShift
+
+	// linkAlias and removalAlias keep link(2) and the removal of another name apart. See claimTable.
+	linkAlias    = 1 << aliasShift
+	removalAlias = 2 << aliasShift
+	// targetAlias is the target of a rename whose source is the same inode.
+	targetAlias = 3 << aliasShift
+	// directoryAlias is followed by a sequence number in place of the inode number.
+	directoryAlias = 4 << aliasShift
+	// isolatedAlias is a FIFO or socket for a caller that may not use it. Pipes and bound sockets belong to a
+	// kernel inode, so no system call on this alias reaches the peer.
+	isolatedAlias = 8 << aliasShift
+)
+
+// directoryNode is one kernel inode of a directory.
+type directoryNode struct {
+	id, number uint64
+	// parent is the node id under which the kernel has the dentry, unless isUncertain is set.
+	parent uint64
+	// lookupCount counts the replies that the kernel has not forgotten.
+	lookupCount uint64
+	// moveCount counts the lookups that have changed parent.
+	moveCount uint64
+	// isUncertain is set from a reply that makes the kernel move the dentry until the move is known to have succeeded.
+	isUncertain bool
+	// isTemporary is set if no program can refer to the node.
+	isTemporary bool
+	// temporaryName is the name of a temporary node until a reply replaces its dentry.
+	temporaryName string
+	// isDead is set once the kernel has removed the directory, after which it refuses every lookup there.
+	isDead bool
+}
+
+// nodeTable mirrors the kernel's tree of directories.
+//
+// The kernel keeps one dentry per directory, and moves it when a lookup finds the directory under another
+// parent. It fails with ESTALE if the rename mutex or the former parent is locked, and repeats the path only
+// once. So a system call gets one attempt at a move, which keeps getcwd(3) right, and then an alias, which needs
+// none. See journal/mount-kernel-races.md.
+type nodeTable struct {
+	mutex      sync.Mutex
+	byNodeID   map[uint64]*directoryNode
+	byNumber   map[uint64][]*directoryNode
+	aliasCount uint64
+}
+
+// nodeRequest states which nodes a lookup may return.
+type nodeRequest struct {
+	number, parent uint64
+	name           string
+	// excludedID is a node id that the lookup must not return.
+	excludedID uint64
+	// isTemporary is set if the system call leaves the program no reference to the directory.
+	isTemporary bool
+	mayMove     bool
+}
+
+// nodeReply is what a lookup has asked of the kernel.
+type nodeReply struct {
+	id, moveCount uint64
+	isMove        bool
+	// replacesDentry is set if the kernel only discards its dentry, and then repeats the lookup.
+	replacesDentry bool
+}
+
+// getNumber returns the inode number of a node id.
+func (t *nodeTable) getNumber(nodeID uint64) uint64 {
+	if nodeID&directoryAlias == 0 {
+		return nodeID &^ aliasMask
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if node := t.byNodeID[nodeID]; node != nil {
+		return node.number
+	}
+	return 0
+}
+
+// acquireUnmoved counts a reply, unless it would need a move or an alias.
+func (t *nodeTable) acquireUnmoved(request nodeRequest) (reply nodeReply, isAcquired bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	node := t.findUnmoved(request, false)
+	if len(t.byNumber[request.number]) == 0 && request.excludedID != request.number {
+		node = t.addNode(request)
+	}
+	if node == nil {
+		return reply, false
+	}
+	node.lookupCount++
+	return nodeReply{id: node.id, moveCount: node.moveCount}, true
+}
+
+// acquire counts a reply.
+func (t *nodeTable) acquire(request nodeRequest) (reply nodeReply) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	node, temporary := t.findUnmoved(request, false), t.findUnmoved(request, true)
+	if node == nil && request.mayMove {
+		if node = t.findMovable(request); node != nil {
+			if node.parent != request.parent {
+				node.parent = request.parent
+				node.moveCount++
+			}
+			node.isUncertain, reply.isMove = true, true
+			if temporary != nil {
+				reply.replacesDentry, temporary.temporaryName = temporary.temporaryName == request.name, ""
+			}
+		}
+	}
+	if node == nil {
+		if node = temporary; node == nil {
+			node = t.addNode(request)
+		}
+		node.isTemporary, node.temporaryName = request.isTemporary && node.id != node.number, request.name
+	}
+	node.lookupCount++
+	reply.id, reply.moveCount = node.id, node.moveCount
+	return reply
+}
+
+func (t *nodeTable) findUnmoved(request nodeRequest, isTemporary bool) *directoryNode {
+	for _, node := range t.byNumber[request.number] {
+		if node.parent == request.parent && node.isTemporary == isTemporary && !node.isUncertain && !node.isDead && node.id != request.excludedID {
+			return node
+		}
+	}
+	return nil
+}
+
+func (t *nodeTable) findMovable(request nodeRequest) *directoryNode {
+	for _, node := range t.byNumber[request.number] {
+		if !node.isTemporary && !node.isDead && node.id != request.excludedID && !t.mayBeAncestor(node, request.parent) {
+			return node
+		}
+	}
+	return nil
+}
+
+// mayBeAncestor reports whether the kernel may have nodeID below ancestor. It fails such a move with ELOOP.
+func (t *nodeTable) mayBeAncestor(ancestor *directoryNode, nodeID uint64) bool {
+	// The bound ends the walk if racing moves have left a cycle.
+	for range len(t.byNodeID) {
+		node := t.byNodeID[nodeID]
+		if node == nil || node == ancestor || node.isUncertain {
+			return node != nil
+		}
+		nodeID = node.parent
+	}
+	return true
+}
+
+func (t *nodeTable) addNode(request nodeRequest) *directoryNode {
+	if t.byNodeID == nil {
+		t.byNodeID, t.byNumber = map[uint64]*directoryNode{}, map[uint64][]*directoryNode{}
+	}
+	node := &directoryNode{id: request.number, number: request.number, parent: request.parent}
+	if t.byNodeID[node.id] != nil || node.id == request.excludedID {
+		t.aliasCount++
+		node.id = directoryAlias | t.aliasCount
+	}
+	t.byNodeID[node.id], t.byNumber[node.number] = node, append(t.byNumber[node.number], node)
+	return node
+}
+
+// confirmReply reports whether the kernel may have failed a reply with ESTALE. nextNodeID is the node of the
+// same thread's next request, which is the node of the reply only if the kernel has accepted it.
+func (t *nodeTable) confirmReply(reply nodeReply, nextNodeID uint64) (mayHaveFailed bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	node, isAccepted := t.byNodeID[reply.id], nextNodeID == reply.id
+	switch {
+	case node != nil && node.moveCount != reply.moveCount:
+		// The kernel has received replies with different parents, in an unknown order.
+		node.isUncertain = true
+		return !isAccepted
+	case node != nil && reply.isMove && isAccepted:
+		node.isUncertain = false
+	}
+	return reply.isMove && !isAccepted && !reply.replacesDentry
+}
+
+// recordRename notes that the kernel moves a node itself. It ignores a node that is not a directory.
+func (t *nodeTable) recordRename(nodeID, parent uint64, name string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if node := t.byNodeID[nodeID]; node != nil {
+		node.parent, node.temporaryName = parent, name
+	}
+}
+
+// recordRemoval notes that the kernel takes a node for removed. If another client had replaced its name since
+// the lookup, the directory still exists.
+func (t *nodeTable) recordRemoval(nodeID uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if node := t.byNodeID[nodeID]; node != nil {
+		node.isDead = true
+	}
+}
+
+// forgetLookups returns the key of the node in fileSystem.lastSeen, or zero if the kernel still has the directory.
+func (t *nodeTable) forgetLookups(nodeID, lookupCount uint64) (unusedKey uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	node := t.byNodeID[nodeID]
+	if node == nil {
+		return nodeID
+	}
+	if node.lookupCount -= min(lookupCount, node.lookupCount); node.lookupCount > 0 {
+		return 0
+	}
+	delete(t.byNodeID, nodeID)
+	remaining := slices.DeleteFunc(t.byNumber[node.number], func(other *directoryNode) bool { return other == node })
+	if len(remaining) > 0 {
+		t.byNumber[node.number] = remaining
+		return 0
+	}
+	delete(t.byNumber, node.number)
+	return node.number
+}

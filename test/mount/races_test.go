@@ -1,0 +1,136 @@
+package mount
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+// startLoops repeats each action on its own goroutine. The result stops them and requires that none has failed.
+func startLoops(t *testing.T, actions ...func() error) (stop func()) {
+	var isDone atomic.Bool
+	var group errgroup.Group
+	for _, action := range actions {
+		group.Go(func() (err error) {
+			for !isDone.Load() && err == nil {
+				err = action()
+			}
+			return err
+		})
+	}
+	return func() {
+		isDone.Store(true)
+		require.NoError(t, group.Wait())
+	}
+}
+
+func ignoreErrnos(err error, ignored ...syscall.Errno) error {
+	for _, errno := range ignored {
+		if errors.Is(err, errno) {
+			return nil
+		}
+	}
+	return err
+}
+
+// The kernel decrements its link count after an unlink, even if a reply has already reported the result.
+func TestLinkDuringUnlinkOfAnotherName(t *testing.T) {
+	f := startFixture(t)
+	m, fileSystem := f.mount(), f.openFileSystem()
+	runScript(t, `cd "$1"; mkdir kept links; touch kept/file`, m.Directory)
+	var status unix.Stat_t
+	stop := startLoops(t, func() error { return unix.Stat(m.Path("kept/file"), &status) },
+		func() error { return unix.Access(m.Path("kept/file"), unix.F_OK) })
+	defer stop()
+	for range 300 {
+		_, err := fileSystem.Link(t.Context(), "kept/file", "links/first")
+		require.NoError(t, err)
+		var group errgroup.Group
+		group.Go(func() error { return unix.Unlink(m.Path("links/first")) })
+		group.Go(func() error { return unix.Link(m.Path("kept/file"), m.Path("kept/second")) })
+		require.NoError(t, group.Wait())
+		require.NoError(t, fileSystem.Unlink(t.Context(), "kept/second"))
+	}
+}
+
+// The kernel can move the dentry of a directory only while no rename runs.
+func TestRemotelyMovedDirectoryIsNotStaleDuringRenames(t *testing.T) {
+	f := startFixture(t)
+	m, fileSystem := f.mount(), f.openFileSystem()
+	runScript(t, `cd "$1"; mkdir -p left right; touch left/busy; for i in $(seq 0 40); do mkdir $i; done; mkdir -p 0/moved/child`, m.Directory)
+	defer startLoops(t, func() error {
+		return errors.Join(unix.Rename(m.Path("left/busy"), m.Path("right/busy")), unix.Rename(m.Path("right/busy"), m.Path("left/busy")))
+	})()
+	for index := range 40 {
+		moved := fmt.Sprint(index+1, "/moved")
+		require.NoError(t, fileSystem.Rename(t.Context(), fmt.Sprint(index, "/moved"), moved))
+		if index%2 == 0 {
+			require.ErrorIs(t, unix.Mkdir(m.Path(moved), 0o755), syscall.EEXIST)
+		}
+		held := openFile(t, m.Path(moved+"/child"), os.O_RDONLY)
+		getStatus(t, m.Path(moved+"/child"))
+		path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", held.Fd()))
+		require.NoError(t, err)
+		require.Equal(t, m.Path(moved+"/child"), path, "a working directory keeps its path")
+	}
+}
+
+func TestCallsOnRemotelyReplacedNameAreNeverStale(t *testing.T) {
+	f := startFixture(t)
+	m, fileSystem := f.mount(), f.openFileSystem()
+	file, link := m.Path("file"), m.Path("link")
+	runScript(t, `touch "$1"; ln -s target "$2"`, file, link)
+	var writers []func() error
+	for index := range 8 {
+		temporary := fmt.Sprint("temporary", index)
+		writers = append(writers, func() error {
+			_, err := fileSystem.Create(t.Context(), temporary, 0o644)
+			err = errors.Join(err, fileSystem.Rename(t.Context(), temporary, "file"))
+			_, linkError := fileSystem.Symlink(t.Context(), "target", temporary)
+			return errors.Join(err, linkError, fileSystem.Rename(t.Context(), temporary, "link"))
+		})
+	}
+	defer startLoops(t, writers...)()
+	var group errgroup.Group
+	for name, call := range map[string]func() error{
+		"chmod":       func() error { return unix.Chmod(file, 0o600) },
+		"truncate":    func() error { return unix.Truncate(file, 1) },
+		"open":        func() error { return tryOpen(file, unix.O_WRONLY|unix.O_TRUNC) },
+		"setxattr":    func() error { return unix.Setxattr(file, "user.take", nil, 0) },
+		"removexattr": func() error { return ignoreErrnos(unix.Removexattr(file, "user.take"), syscall.ENODATA) },
+		"link":        func() error { return ignoreErrnos(unix.Link(file, file+".link"), syscall.ENOENT, syscall.EEXIST) },
+		"listxattr":   func() error { _, err := unix.Listxattr(file, nil); return err },
+		"readlink":    func() error { _, err := os.Readlink(link); return err },
+	} {
+		group.Go(func() error {
+			for range 100 {
+				if err := call(); err != nil {
+					return fmt.Errorf("%s: %w", name, err)
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
+}
+
+func TestRetryNeverRedirectsCallOnDescriptor(t *testing.T) {
+	f := startFixture(t)
+	m, other := f.mount(), f.mount()
+	writeFile(t, m.Path("file"), "")
+	// The first ESTALE makes the mount take the thread's next lookup for the kernel's retry.
+	runScript(t, `perl -e '
+		for (1..2) {
+			sysopen(my $handle, $ARGV[0], 010000000) or die "open: $!";
+			system("touch $ARGV[1].new; mv $ARGV[1].new $ARGV[1]");
+			chmod(0600, "/proc/self/fd/" . fileno($handle)) and die "chmod reached the replacement";
+		}' "$1" "$2"`, m.Path("file"), other.Path("file"))
+	require.EqualValues(t, unix.S_IFREG|0o644, getStatus(t, m.Path("file")).Mode)
+}
