@@ -51,13 +51,14 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 func (f *fileSystem) chooseDirectoryNode(c call, lookup *lastLookup) nodeReply {
 	// If another client moves the source of a rename to the target between their lookups, the kernel must not see
 	// one node under both names: it would report success without a request.
-	request := nodeRequest{number: lookup.number, parent: c.nodeID, name: lookup.name, excludedID: c.thread.getOtherNodeID(lookup)}
+	request := nodeRequest{number: lookup.number, parent: c.nodeID, name: lookup.name}
+	request.excludedID, request.startedAt = c.thread.getOtherNodeID(lookup), c.thread.startedAt
 	if reply, isAcquired := f.nodes.acquireUnmoved(request); isAcquired {
 		return reply
 	}
 	current, err := readSystemCall(c.threadID)
 	if err == nil && current.kind != callRename {
-		request.excludedID = 0
+		request.excludedID, request.startedAt = 0, time.Time{}
 	}
 	// rename(2) itself holds the mutex that a move needs, and the kernel never repeats the lookup of a new name.
 	request.isTemporary = current.kind == callRename || current.kind == callCreate || current.kind == callLink

@@ -3,6 +3,7 @@ package mount
 import (
 	"slices"
 	"sync"
+	"time"
 )
 
 // The bits of a node id above the inode number select an alias: a separate kernel inode for the same inode.
@@ -27,6 +28,7 @@ type directoryNode struct {
 	id, number uint64
 	// parent is the node id under which the kernel has the dentry, unless isUncertain is set.
 	parent uint64
+	name   string
 	// lookupCount counts the replies that the kernel has not forgotten.
 	lookupCount uint64
 	// moveCount counts the lookups that have changed parent.
@@ -35,8 +37,10 @@ type directoryNode struct {
 	isUncertain bool
 	// isTemporary is set if no program can refer to the node.
 	isTemporary bool
-	// temporaryName is the name of a temporary node until a reply replaces its dentry.
-	temporaryName string
+	// isReplaced is set once a reply has made the kernel discard the dentry of a temporary node.
+	isReplaced bool
+	// falseAncestorAt is when a rename last put a directory below this one in the kernel only.
+	falseAncestorAt time.Time
 	// isDead is set once the kernel has removed the directory, after which it refuses every lookup there.
 	isDead bool
 }
@@ -60,9 +64,17 @@ type nodeRequest struct {
 	name           string
 	// excludedID is a node id that the lookup must not return.
 	excludedID uint64
+	// startedAt is the start of a system call that may be a rename, and otherwise zero.
+	startedAt time.Time
 	// isTemporary is set if the system call leaves the program no reference to the directory.
 	isTemporary bool
 	mayMove     bool
+}
+
+// allows reports whether the lookup may return node. A rename that resolved its parents before node became a
+// false ancestor of one of them would fail with EINVAL, without a request.
+func (r *nodeRequest) allows(node *directoryNode) bool {
+	return !node.isDead && node.id != r.excludedID && (r.startedAt.IsZero() || node.falseAncestorAt.Before(r.startedAt))
 }
 
 // nodeReply is what a lookup has asked of the kernel.
@@ -98,6 +110,7 @@ func (t *nodeTable) acquireUnmoved(request nodeRequest) (reply nodeReply, isAcqu
 		return reply, false
 	}
 	node.lookupCount++
+	node.name = request.name
 	return nodeReply{id: node.id, moveCount: node.moveCount}, true
 }
 
@@ -114,7 +127,7 @@ func (t *nodeTable) acquire(request nodeRequest) (reply nodeReply) {
 			}
 			node.isUncertain, reply.isMove = true, true
 			if temporary != nil {
-				reply.replacesDentry, temporary.temporaryName = temporary.temporaryName == request.name, ""
+				reply.replacesDentry, temporary.isReplaced = !temporary.isReplaced && temporary.name == request.name, true
 			}
 		}
 	}
@@ -122,16 +135,16 @@ func (t *nodeTable) acquire(request nodeRequest) (reply nodeReply) {
 		if node = temporary; node == nil {
 			node = t.addNode(request)
 		}
-		node.isTemporary, node.temporaryName = request.isTemporary && node.id != node.number, request.name
+		node.isTemporary, node.isReplaced = request.isTemporary && node.id != node.number, false
 	}
 	node.lookupCount++
-	reply.id, reply.moveCount = node.id, node.moveCount
+	reply.id, reply.moveCount, node.name = node.id, node.moveCount, request.name
 	return reply
 }
 
 func (t *nodeTable) findUnmoved(request nodeRequest, isTemporary bool) *directoryNode {
 	for _, node := range t.byNumber[request.number] {
-		if node.parent == request.parent && node.isTemporary == isTemporary && !node.isUncertain && !node.isDead && node.id != request.excludedID {
+		if node.parent == request.parent && node.isTemporary == isTemporary && !node.isUncertain && request.allows(node) {
 			return node
 		}
 	}
@@ -140,7 +153,7 @@ func (t *nodeTable) findUnmoved(request nodeRequest, isTemporary bool) *director
 
 func (t *nodeTable) findMovable(request nodeRequest) *directoryNode {
 	for _, node := range t.byNumber[request.number] {
-		if !node.isTemporary && !node.isDead && node.id != request.excludedID && !t.mayBeAncestor(node, request.parent) {
+		if !node.isTemporary && request.allows(node) && !t.mayBeAncestor(node, request.parent) {
 			return node
 		}
 	}
@@ -190,12 +203,29 @@ func (t *nodeTable) confirmReply(reply nodeReply, nextNodeID uint64) (mayHaveFai
 	return reply.isMove && !isAccepted && !reply.replacesDentry
 }
 
-// recordRename notes that the kernel moves a node itself. It ignores a node that is not a directory.
-func (t *nodeTable) recordRename(nodeID, parent uint64, name string) {
+// recordRename notes that the kernel moves a node itself. If that is a directory with a new parent, it returns
+// copies of the parent and its ancestors, from the bottom up.
+func (t *nodeTable) recordRename(nodeID, parent uint64, name string) (ancestors []directoryNode) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if node := t.byNodeID[nodeID]; node != nil {
-		node.parent, node.temporaryName = parent, name
+	node := t.byNodeID[nodeID]
+	if node == nil {
+		return nil
+	}
+	for next := t.byNodeID[parent]; node.parent != parent && next != nil && len(ancestors) < len(t.byNodeID); next = t.byNodeID[next.parent] {
+		ancestors = append(ancestors, *next)
+	}
+	node.parent, node.name = parent, name
+	return ancestors
+}
+
+func (t *nodeTable) recordFalseAncestors(ancestors []directoryNode) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index := range ancestors {
+		if node := t.byNodeID[ancestors[index].id]; node != nil {
+			node.falseAncestorAt = time.Now()
+		}
 	}
 }
 

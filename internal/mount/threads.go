@@ -35,7 +35,9 @@ type threadState struct {
 	lookup   lastLookup
 	// previousNodeID is the result of the latest lookup of another name.
 	previousNodeID uint64
-	staleAt        time.Time
+	// startedAt is the time of the first request since one that ended a system call.
+	startedAt time.Time
+	staleAt   time.Time
 	// claimedNumber is the file of the thread's nameClaim, or zero.
 	claimedNumber uint64
 }
@@ -108,6 +110,9 @@ func (t *threadTable) beginRequest(threadID uint32, endsCall, keepsClaim bool) (
 	t.update(threadID, func(state *threadState) {
 		if !keepsClaim {
 			t.releaseClaim(state)
+		}
+		if !endsCall && state.startedAt.IsZero() {
+			state.startedAt = time.Now()
 		}
 		if previous = *state; endsCall {
 			*state = threadState{threadID: threadID, claimedNumber: state.claimedNumber}

@@ -134,3 +134,22 @@ func TestRetryNeverRedirectsCallOnDescriptor(t *testing.T) {
 		}' "$1" "$2"`, m.Path("file"), other.Path("file"))
 	require.EqualValues(t, unix.S_IFREG|0o644, getStatus(t, m.Path("file")).Mode)
 }
+
+// A rename into an open directory that another client has moved leaves the kernel with a false ancestor.
+func TestFalseAncestorDoesNotRefuseRename(t *testing.T) {
+	f := startFixture(t)
+	m, fileSystem := f.mount(), f.openFileSystem()
+	for round := range 20 {
+		root := fmt.Sprint("round", round)
+		runScript(t, `mkdir "$1"; cd "$1"; mkdir -p outer/inner source/child`, m.Path(root))
+		inner := openFile(t, m.Path(root+"/outer/inner"), os.O_RDONLY)
+		require.NoError(t, fileSystem.Rename(t.Context(), root+"/outer/inner", root+"/inner"))
+		var group errgroup.Group
+		group.Go(func() error {
+			// If the exchange comes first, only the open directory has a false ancestor, which no request reveals.
+			return ignoreErrnos(unix.Renameat(unix.AT_FDCWD, m.Path(root+"/source"), int(inner.Fd()), "source"), syscall.EINVAL)
+		})
+		err := unix.Renameat2(unix.AT_FDCWD, m.Path(root+"/source/child"), unix.AT_FDCWD, m.Path(root+"/outer"), unix.RENAME_EXCHANGE)
+		require.NoError(t, errors.Join(ignoreErrnos(err, syscall.ENOENT), group.Wait()))
+	}
+}
