@@ -1,0 +1,74 @@
+package faults
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"regexp"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/bench"
+	"github.com/mulberry-render-works/rangefs/internal/localcluster"
+	"github.com/mulberry-render-works/rangefs/test/harness"
+)
+
+var (
+	overloadDuration    = flag.Duration("overload-duration", 5*time.Second, "duration of each phase of the overload test")
+	overloadClientCount = flag.Int("overload-client-count", 256, "count of clients in the overload test")
+)
+
+func getLastAllowedCPU(t *testing.T) (last int) {
+	var allowed unix.CPUSet
+	require.NoError(t, unix.SchedGetaffinity(0, &allowed))
+	for cpu, remainingCount := 0, allowed.Count(); remainingCount > 0; cpu++ {
+		if allowed.IsSet(cpu) {
+			last, remainingCount = cpu, remainingCount-1
+		}
+	}
+	return last
+}
+
+func getPeakRSSMebibytes(t *testing.T, nodes []localcluster.Node) (peak int) {
+	for _, node := range nodes {
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.PID))
+		require.NoError(t, err)
+		kibibytes, err := strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1]))
+		require.NoError(t, err)
+		peak = max(peak, kibibytes>>10)
+	}
+	return peak
+}
+
+// Virtual time has no CPU to exhaust, so this test uses processes. They share one CPU, which lets the clients
+// offer several times the capacity. Throughput is compared per second of their CPU time, which other load on
+// the machine does not change.
+func TestThreeTimesTheCapacityCausesNoCollapse(t *testing.T) {
+	const maxRSSMebibytes = 256
+	cluster := harness.StartCluster(t, localcluster.Config{ServerCount: 3, ManagerCount: 1, CPUs: []int{getLastAllowedCPU(t)}, MaxProcs: 1,
+		ManagerFlags: []string{"--disable-balancing"}})
+	runFrames := func(name string, rate float64) *bench.Report {
+		// A new group would count as an election, so the partitions are fixed.
+		settings := bench.Settings{RunID: name, ClientCount: *overloadClientCount, FileSystemCount: 2, Rate: rate, ExpectedRate: 500,
+			Duration: *overloadDuration, Seed: 1, PartitionThreshold: 100_000_000, OpenPartitions: 6}
+		report, err := bench.Run(t.Context(), bench.Config{Settings: settings, ProcessCount: 1,
+			Client: client.Config{Managers: cluster.Managers(), Timeout: 5 * time.Minute}})
+		require.NoError(t, err)
+		t.Logf("%s: offered %.0f frames/s, completed %.0f, %.0f per server core; %.1f requests per frame, %d elections, peak RSS %d MiB",
+			name, rate, report.TasksPerSecond, report.TasksPerServerCore, float64(report.RequestCount)/report.TasksPerSecond/settings.Duration.Seconds(),
+			report.ElectionCount, getPeakRSSMebibytes(t, cluster.Nodes()))
+		require.NoError(t, report.GetFailure())
+		require.Zero(t, report.ElectionCount)
+		return report
+	}
+	capacity := runFrames("closed-loop", 0)
+	overload := runFrames("overload", 3*capacity.TasksPerServerCore)
+	require.Less(t, overload.TasksPerSecond, 0.75*overload.Settings.Rate, "the cluster was not overloaded")
+	require.Greater(t, overload.TasksPerServerCore, capacity.TasksPerServerCore/2)
+	require.Less(t, getPeakRSSMebibytes(t, cluster.Nodes()), maxRSSMebibytes)
+}
