@@ -110,8 +110,10 @@ type ReplicaReport struct {
 	IsConfigurationDurable bool             `protobuf:"varint,5,opt,name=is_configuration_durable,json=isConfigurationDurable,proto3" json:"is_configuration_durable,omitempty"`
 	Partition              *PartitionReport `protobuf:"bytes,6,opt,name=partition,proto3" json:"partition,omitempty"`
 	RequestsPerSecond      float32          `protobuf:"fixed32,7,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Zero unless the replica is out of service. It is then how often the replica has failed in this run of the server.
+	FailureCount  uint32 `protobuf:"varint,8,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -189,6 +191,13 @@ func (x *ReplicaReport) GetPartition() *PartitionReport {
 func (x *ReplicaReport) GetRequestsPerSecond() float32 {
 	if x != nil {
 		return x.RequestsPerSecond
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetFailureCount() uint32 {
+	if x != nil {
+		return x.FailureCount
 	}
 	return 0
 }
@@ -1328,7 +1337,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\arangefs\x1a\vgroup.proto\x1a\rmanager.proto\x1a\x13manager_state.proto\x1a\vroute.proto\"\xb7\x02\n" +
+	"\rcontrol.proto\x12\arangefs\x1a\vgroup.proto\x1a\rmanager.proto\x1a\x13manager_state.proto\x1a\vroute.proto\"\xdc\x02\n" +
 	"\rReplicaReport\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x1d\n" +
 	"\n" +
@@ -1337,7 +1346,8 @@ const file_control_proto_rawDesc = "" +
 	"\x05group\x18\x04 \x01(\v2\x18.rangefs.GroupDescriptorR\x05group\x128\n" +
 	"\x18is_configuration_durable\x18\x05 \x01(\bR\x16isConfigurationDurable\x126\n" +
 	"\tpartition\x18\x06 \x01(\v2\x18.rangefs.PartitionReportR\tpartition\x12.\n" +
-	"\x13requests_per_second\x18\a \x01(\x02R\x11requestsPerSecond\"\x81\x01\n" +
+	"\x13requests_per_second\x18\a \x01(\x02R\x11requestsPerSecond\x12#\n" +
+	"\rfailure_count\x18\b \x01(\rR\ffailureCount\"\x81\x01\n" +
 	"\x11RouteSubscription\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12!\n" +

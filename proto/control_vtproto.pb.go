@@ -33,6 +33,7 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.IsConfigurationDurable = m.IsConfigurationDurable
 	r.Partition = m.Partition.CloneVT()
 	r.RequestsPerSecond = m.RequestsPerSecond
+	r.FailureCount = m.FailureCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -458,6 +459,9 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 		return false
 	}
 	if this.RequestsPerSecond != that.RequestsPerSecond {
+		return false
+	}
+	if this.FailureCount != that.FailureCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1092,6 +1096,11 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FailureCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailureCount))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.RequestsPerSecond != 0 {
 		i -= 4
@@ -2249,6 +2258,9 @@ func (m *ReplicaReport) SizeVT() (n int) {
 	if m.RequestsPerSecond != 0 {
 		n += 5
 	}
+	if m.FailureCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailureCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2860,6 +2872,25 @@ func (m *ReplicaReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.RequestsPerSecond = float32(math.Float32frombits(v))
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailureCount", wireType)
+			}
+			m.FailureCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailureCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

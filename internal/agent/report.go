@@ -112,10 +112,11 @@ func (r *reporter) reportChange(replica *replicaState, now time.Duration, isPeri
 		partition = r.agent.Partitions.GetReport(group.ID())
 	}
 	if partition == nil {
-		if sent.GetReplicaId() == group.ReplicaID() && sent.Term == 0 {
+		failureCount := group.GetFailureCount()
+		if sent.GetReplicaId() == group.ReplicaID() && sent.Term == 0 && sent.FailureCount == failureCount {
 			return nil
 		}
-		replica.sent = &pb.ReplicaReport{PartitionId: group.ID(), ReplicaId: group.ReplicaID()}
+		replica.sent = &pb.ReplicaReport{PartitionId: group.ID(), ReplicaId: group.ReplicaID(), FailureCount: failureCount}
 		replica.sampleTime, replica.requestRate = 0, 0
 		return replica.sent
 	}

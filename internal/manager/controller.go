@@ -77,7 +77,9 @@ type server struct {
 	isReported bool
 	// hosted maps a partition id to the id of the replica that the server has.
 	hosted map[uint64]uint64
-	led    partitionSet
+	// failureCounts has the partitions whose replica on the server is out of service.
+	failureCounts map[uint64]uint32
+	led           partitionSet
 	// instructed holds the partitions that may have an instruction for the server.
 	instructed map[uint64]instructionKey
 	// confirmed holds the completed deletions whose confirmation is not committed yet.
@@ -201,7 +203,7 @@ func (c *controller) observeChanges(changes state.Changes) {
 func (c *controller) mirrorServer(id uint64) {
 	s := c.servers[id]
 	if s == nil {
-		s = &server{Server: c.state.Servers[id], heartbeatTime: c.clock.Now(), livenessTime: c.clock.Now(), hosted: map[uint64]uint64{},
+		s = &server{Server: c.state.Servers[id], heartbeatTime: c.clock.Now(), livenessTime: c.clock.Now(), hosted: map[uint64]uint64{}, failureCounts: map[uint64]uint32{},
 			led: partitionSet{}, instructed: map[uint64]instructionKey{}, confirmed: map[uint64]confirmation{}}
 		c.servers[id] = s
 	}
@@ -367,10 +369,10 @@ func (c *controller) storeReport(p *partition, leader *server, report *pb.Partit
 	p.leader, p.report, p.load = leader, report, load
 }
 
-// isReplicaLive reports whether the member's server is up and has its replica.
+// isReplicaLive reports whether the member's server is up and runs its replica.
 func (c *controller) isReplicaLive(p *partition, member *pb.GroupMember) bool {
 	s := c.servers[member.StoreId]
-	return s.isLive && s.hosted[p.record.Id] == member.ReplicaId
+	return s.isLive && s.hosted[p.record.Id] == member.ReplicaId && s.failureCounts[p.record.Id] == 0
 }
 
 // countLiveVoters ignores the replica whose id is exceptID.

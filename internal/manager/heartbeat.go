@@ -159,6 +159,7 @@ func (c *controller) applyReports(s *server, heartbeat *pb.ServerHeartbeat) {
 	if heartbeat.IsReset {
 		s.isReported = false
 		clear(s.hosted)
+		clear(s.failureCounts)
 		for _, p := range s.led {
 			c.withdrawLeader(p)
 		}
@@ -174,7 +175,10 @@ func (c *controller) applyReports(s *server, heartbeat *pb.ServerHeartbeat) {
 
 func (c *controller) applyReport(s *server, report *pb.ReplicaReport) {
 	id, p := report.PartitionId, c.partitions[report.PartitionId]
-	isChanged := s.hosted[id] != report.ReplicaId
+	isChanged := s.hosted[id] != report.ReplicaId || s.failureCounts[id] != report.FailureCount
+	if delete(s.failureCounts, id); report.FailureCount != 0 {
+		s.failureCounts[id] = report.FailureCount
+	}
 	if s.hosted[id] = report.ReplicaId; report.ReplicaId == 0 {
 		delete(s.hosted, id)
 	}

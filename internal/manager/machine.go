@@ -2,12 +2,16 @@ package manager
 
 import (
 	"context"
+	"fmt"
 	"io"
 
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
 	"github.com/mulberry-render-works/rangefs/internal/multiraft"
+	"github.com/mulberry-render-works/rangefs/internal/schema"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
+
+var commandSchema = schema.New(&pb.ManagerCommand{})
 
 // stateMachine connects the manager's state to its Raft group.
 type stateMachine struct{ manager *manager }
@@ -20,6 +24,11 @@ func (m *manager) newStateMachine() multiraft.StateMachine {
 }
 
 func (s stateMachine) Apply(batch *multiraft.Batch) {
+	if batch.Proposals == nil {
+		if batch.Refusal = commandSchema.CheckEach(batch.Commands); batch.Refusal != nil {
+			return
+		}
+	}
 	m := s.manager
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -109,6 +118,9 @@ func (m *manager) commitCommands(ctx context.Context, commands ...*pb.ManagerCom
 		encoded, err := command.MarshalVT()
 		if err != nil {
 			return err
+		}
+		if err := commandSchema.Check(encoded); err != nil {
+			return fmt.Errorf("%w: %w", state.ErrInvalid, err)
 		}
 		proposals[index] = &proposal{command: encoded, result: make(chan error, 1)}
 	}

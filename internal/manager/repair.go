@@ -16,6 +16,8 @@ const (
 	// A move is cancelled if its target is down for moveTargetTimeout, or after moveTimeout.
 	moveTargetTimeout = 10 * time.Second
 	moveTimeout       = 10 * time.Minute
+	// maxFailureCount is the failure at which a replica is replaced. Its server has then tried to load it for a minute.
+	maxFailureCount = 7
 	// sweepLength partitions are examined at every tick, for the needs that no event announces, such
 	// as a new failure domain. A cycle over 60,000 partitions takes a minute.
 	sweepLength = 100
@@ -53,7 +55,7 @@ func (c *controller) checkMove(p *partition) {
 	now, record, isStuck := c.clock.Now(), p.record, false
 	if record.Incoming != nil {
 		target := c.servers[record.Incoming.StoreId]
-		isStuck = !target.isActive() || (!target.isLive && now-target.livenessTime > moveTargetTimeout) ||
+		isStuck = !target.isActive() || c.isBroken(p, record.Incoming) || (!target.isLive && now-target.livenessTime > moveTargetTimeout) ||
 			now-p.stepTime > moveTimeout || (!p.hasLeader() && now-p.graceDeadline > moveTargetTimeout)
 	} else if record.OutgoingReplicaId != 0 {
 		// The outgoing replica is better than a remaining one that has failed meanwhile.
@@ -102,12 +104,18 @@ func (c *controller) isMissing(p *partition, member *pb.GroupMember) bool {
 		c.clock.Now()-p.stepTime >= graceDuration
 }
 
+// isBroken reports whether a live server has failed to load the member's replica so often that it never may.
+func (c *controller) isBroken(p *partition, member *pb.GroupMember) bool {
+	s := c.servers[member.StoreId]
+	return s.isLive && s.hosted[p.record.Id] == member.ReplicaId && s.failureCounts[p.record.Id] >= maxFailureCount
+}
+
 // findUnfitVoters returns the voters that have to leave, those without a live replica first, and the
 // stores of the others. A server that is down for less than the repair delay is fit.
 func (c *controller) findUnfitVoters(p *partition) (unfit []*pb.GroupMember, fit []uint64) {
 	for _, member := range p.record.Group.Members {
 		switch s := c.servers[member.StoreId]; {
-		case s.isActive() && !s.isDead && !c.isMissing(p, member):
+		case s.isActive() && !s.isDead && !c.isMissing(p, member) && !c.isBroken(p, member):
 			fit = append(fit, member.StoreId)
 		case c.isReplicaLive(p, member):
 			unfit = append(unfit, member)
@@ -193,6 +201,9 @@ func (c *controller) planRepair(p *partition) *pb.ReplicaMove {
 	case len(unfit) > 0 || len(fit) < minimum:
 		move := &pb.ReplicaMove{IncomingStoreId: c.placement.ChooseAddition(fit, isMember)}
 		if move.IncomingStoreId == 0 {
+			if len(unfit) > 0 && c.isBroken(p, unfit[0]) {
+				return c.planRemoval(p, unfit[0]) // Its own server then takes the new replica.
+			}
 			return nil
 		}
 		if len(unfit) > 0 {

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -51,6 +52,10 @@ type counterMachine struct {
 }
 
 func (m *counterMachine) Apply(batch *Batch) {
+	if m.node.refusesCommands.Load() && len(batch.Commands) > 0 {
+		batch.Refusal = errors.ErrUnsupported
+		return
+	}
 	if delay := m.node.applyDelay.Load(); delay > 0 && len(batch.Commands) > 0 {
 		time.Sleep(time.Duration(delay))
 	}
@@ -135,6 +140,7 @@ type testNode struct {
 	host      atomic.Pointer[Host]
 
 	applyDelay, snapshotPadding atomic.Int64
+	refusesCommands             atomic.Bool
 }
 
 // open starts the node on any network and disk.

@@ -219,6 +219,7 @@ func (g *Group) tickFollower(b *burst) {
 func (g *Group) tickLeader(b *burst) {
 	l := g.leadership
 	g.tickReads()
+	l.readAhead.dropOldWindows()
 	g.updateRetention()
 	if l.noQuorumTicks++; g.hasLiveQuorum() {
 		l.noQuorumTicks = 0

@@ -1,11 +1,13 @@
 package multiraft
 
 import (
+	"cmp"
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/mulberry-render-works/rangefs/internal/schema"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -48,6 +50,17 @@ func decodeMemberChange(data []byte) (*pb.RaftMemberChange, error) {
 	}
 	change := &pb.RaftMemberChange{}
 	return change, change.UnmarshalVT(wrapper.Context)
+}
+
+var memberChangeSchema = schema.New(&pb.RaftMemberChange{})
+
+// checkMemberChangeIsKnown fails for a change that only a later release can apply.
+func checkMemberChangeIsKnown(change *pb.RaftMemberChange) error {
+	if change.Type > uint32(forceSoleVoter) {
+		return fmt.Errorf("type %d is %w", change.Type, schema.ErrUnknown)
+	}
+	encoded, err := change.MarshalVT()
+	return cmp.Or(err, memberChangeSchema.Check(encoded))
 }
 
 // validateEntry keeps an entry that could not be applied out of the log.

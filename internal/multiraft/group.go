@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -35,6 +34,8 @@ type Group struct {
 	isLoaded        atomic.Bool
 	isStopped       atomic.Bool
 	hasFailed       atomic.Bool
+	// failureCount counts the failures of this replica since the process started.
+	failureCount atomic.Uint32
 	// These count the requests in the inbox and those that the owner has not yet proposed or answered.
 	queuedProposalCount, queuedProposalBytes, queuedReadCount atomic.Int64
 
@@ -63,6 +64,8 @@ type Group struct {
 	owesAppendResponse bool
 	// isRepairing is true if an empty MsgApp in the next Ready may replace a lost message.
 	isRepairing bool
+	// isAwaitingEntries is true if the library was last refused entries only because they are not in memory.
+	isAwaitingEntries bool
 
 	pendingWrites []pendingWrite
 	// responses await sending. What they acknowledge is durable.
@@ -83,16 +86,15 @@ type Group struct {
 	transfer         *transfer
 	handover         handover
 	incomingSnapshot *store.CheckpointFile
-	// reloadDelay is the time for which the predecessor of this replica was out of service, or 0.
-	reloadDelay time.Duration
 }
 
 // leadership is the state of a leader. It lasts for one term.
 type leadership struct {
-	waiting  []queuedProposal
-	inflight []inflightEntry
-	reads    readState
-	change   *pendingChange
+	waiting   []queuedProposal
+	inflight  []inflightEntry
+	reads     readState
+	readAhead readAhead
+	change    *pendingChange
 	// isLeaseRevoked is set before MsgTimeoutNow is sent.
 	isLeaseRevoked bool
 	// isTicking is true while the heartbeats of a tick are sent.
@@ -147,6 +149,7 @@ func (g *Group) load(b *burst) {
 		g.restoreCheckpoint()
 		g.startRaft(b)
 		g.advance(b)
+		abortOnError(g.replica.LoadUnappliedEntries(g.appliedIndex), "reading the uncommitted log")
 		if g.appliedIndex > 0 {
 			g.durableVersion = g.descriptor.ConfigurationVersion
 		}

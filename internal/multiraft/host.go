@@ -87,6 +87,7 @@ type Host struct {
 
 	snapshotJobs    chan snapshotJob
 	receiveSlots    chan struct{}
+	readSlots       chan struct{}
 	snapshotLimiter *rate.Limiter
 
 	counters counters
@@ -118,6 +119,7 @@ func NewHost(config Config) *Host {
 		livenessSignal:  make(chan struct{}, 1),
 		snapshotJobs:    make(chan snapshotJob, maxQueuedSnapshots),
 		receiveSlots:    make(chan struct{}, maxIncomingSnapshots),
+		readSlots:       make(chan struct{}, maxConcurrentReads),
 		snapshotLimiter: newByteLimiter(cmp.Or(config.SnapshotBytesPerSecond, defaultSnapshotBytesPerSecond)),
 	}
 	if h.clock == nil {

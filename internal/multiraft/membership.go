@@ -37,6 +37,9 @@ func (g *Group) ChangeMembers(ctx context.Context, expectedVersion uint64, chang
 		return fmt.Errorf("%w: type %d, member %v", ErrInvalidChange, change.Type, change.Member)
 	}
 	request := &pb.RaftMemberChange{ExpectedVersion: expectedVersion, Type: uint32(change.Type), Member: change.Member.CloneVT()}
+	if err := checkMemberChangeIsKnown(request); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidChange, err)
+	}
 	result := make(chan error, 1)
 	var successorID uint64
 	err := g.execute(ctx, func(*burst) error {
@@ -127,6 +130,9 @@ func computeDescriptor(current *pb.GroupDescriptor, change *pb.RaftMemberChange)
 
 func (g *Group) applyMemberChange(entry *raftpb.Entry) {
 	change, err := decodeMemberChange(entry.Data)
+	if err == nil {
+		err = checkMemberChangeIsKnown(change)
+	}
 	abortOnError(err, "decoding a committed membership change")
 	next, err := computeDescriptor(g.descriptor, change)
 	if err == nil {

@@ -50,6 +50,7 @@ func (g *Group) updateActivity() {
 	g.setActive(isActive)
 	if l := g.leadership; l != nil && !isActive {
 		l.waiting, l.inflight, l.reads.waiting, l.reads.inflight = nil, nil, nil, nil
+		l.readAhead.windows = nil
 		g.releaseEntries()
 	}
 }

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -232,6 +233,9 @@ func (g *Group) applyEntry(b *burst, entry *raftpb.Entry) {
 	}
 	g.stateMachine.Apply(batch)
 	batch.Commands, batch.Proposals = clearSlice(batch.Commands), nil
+	if batch.Refusal != nil {
+		abortOnError(batch.Refusal, fmt.Sprintf("applying entry %d", entry.GetIndex()))
+	}
 	isNewTerm := entry.GetTerm() != g.appliedTerm
 	g.appliedIndex, g.appliedTerm = entry.GetIndex(), entry.GetTerm()
 	if entry.GetType() != raftpb.EntryNormal {
@@ -252,5 +256,5 @@ func (g *Group) releaseEntries() {
 			}
 		}
 	}
-	g.replica.ReleaseEntries(index)
+	g.replica.ReleaseEntries(index, g.appliedIndex)
 }

@@ -12,10 +12,18 @@ const (
 	maxReloadDelay = time.Minute
 )
 
+// GetFailureCount returns 0 unless the replica is out of service, and then how often it has failed in this process.
+func (g *Group) GetFailureCount() uint32 {
+	if !g.hasFailed.Load() {
+		return 0
+	}
+	return g.failureCount.Load()
+}
+
 // scheduleReload replaces a replica that has just failed with a new one on the same stored state. Damage fails
 // the whole store instead, so the cause here is most often temporary, such as a lack of file descriptors.
 func (g *Group) scheduleReload(cause error) {
-	h, delay := g.host, min(max(2*g.reloadDelay, minReloadDelay), maxReloadDelay)
+	h, delay := g.host, min(minReloadDelay<<min(g.failureCount.Add(1)-1, 8), maxReloadDelay)
 	h.logger.Error("replica is out of service until it is loaded again", "group", g.id, "replica", g.replicaID, "delay", delay, "error", cause)
 	g.hasFailed.Store(true)
 	promised, votingStart := g.support, g.election.votingStart
@@ -31,7 +39,8 @@ func (g *Group) scheduleReload(cause error) {
 		g.close()
 		reloaded := h.addGroup(g.replica)
 		// Unlike a restart, a reload does not end the epoch under which the leader counts this replica for its lease.
-		reloaded.support, reloaded.election.votingStart, reloaded.reloadDelay = promised, votingStart, delay
+		reloaded.support, reloaded.election.votingStart = promised, votingStart
+		reloaded.failureCount.Store(g.failureCount.Load())
 		b := h.startBurst(false)
 		defer h.endBurst(b)
 		reloaded.load(b)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
+	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
 // failOpens makes the next count attempts to open a file with the suffix fail for lack of a descriptor.
@@ -80,5 +81,35 @@ func TestReloadedReplicaKeepsItsPromiseOfSupport(t *testing.T) {
 			require.True(t, !isEpochCurrent || reloaded.support == promised, "the replica may vote while the leader counts its support")
 			return nil
 		}))
+	})
+}
+
+func TestReplicaStopsAtARefusedEntryUntilItIsUpgraded(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.createGroups(2, c.nodes...)
+		leader, n := c.nodes[0], c.nodes[2]
+		n.refusesCommands.Store(true)
+		count := c.mustIncrement(leader, 5)
+		time.Sleep(10 * time.Second)
+		require.Equal(t, 1, n.getStatistics().FailedGroupCount)
+		require.EqualValues(t, 4, n.group().GetFailureCount())
+		require.Zero(t, getState(n.group()).Count)
+		n.crash()
+		n.refusesCommands.Store(false)
+		n.start()
+		c.waitForCount(count, n)
+	})
+}
+
+func TestUnknownMemberChangeStopsEveryReplica(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.createGroups(1, c.nodes...)
+		g := c.nodes[0].group()
+		require.NoError(t, g.execute(t.Context(), func(*burst) error {
+			return g.proposeMemberChange(&pb.RaftMemberChange{ExpectedVersion: 1, Type: uint32(forceSoleVoter) + 1}, make(chan error, 1))
+		}))
+		for _, n := range c.nodes {
+			c.waitUntil("the replica stops", func() bool { return n.group().GetFailureCount() > 0 })
+		}
 	})
 }

@@ -64,6 +64,9 @@ type Batch struct {
 	// Proposals is parallel to Commands if this process proposed the entry and has not failed
 	// its proposals. Otherwise it is nil.
 	Proposals []Proposal
+	// Refusal is set by a state machine that does not understand a command, and has applied none. The replica
+	// then stops. A batch with Proposals must not be refused: their commands are checked before they are proposed.
+	Refusal error
 }
 
 // Proposal is a command that awaits its result. Exactly one of two things happens to it: it appears

@@ -24,12 +24,32 @@ func (s *logStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 	return hardState, confState, nil
 }
 
+// Entries reads the disk only while the replica loads: afterwards, every entry that has not applied is in memory.
 func (s *logStorage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+	if low <= s.appliedIndex {
+		return s.getAppliedEntries(low, high, maxSize)
+	}
 	entries, err := s.replica.Entries(low, high, maxSize)
-	if errors.Is(err, raft.ErrCompacted) && low <= s.appliedIndex {
+	abortOnError(err, "reading log entries")
+	return entries, nil
+}
+
+// getAppliedEntries serves a follower. Entries that are only in the WAL count as compacted, with a snapshot that is
+// temporarily unavailable, so the library sends nothing and asks again after the follower's next response.
+func (s *logStorage) getAppliedEntries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
+	entries, err := s.replica.GetEntriesFromMemory(low, high, maxSize)
+	if errors.Is(err, raft.ErrCompacted) {
 		return nil, raft.ErrCompacted
 	}
 	abortOnError(err, "reading log entries")
+	if len(entries) == 0 && s.leadership != nil {
+		if entries = s.leadership.readAhead.takeEntries(low, maxSize); entries == nil {
+			(*Group)(s).startReadAhead(low)
+		}
+	}
+	if s.isAwaitingEntries = len(entries) == 0; s.isAwaitingEntries {
+		return nil, raft.ErrCompacted
+	}
 	return entries, nil
 }
 
@@ -56,6 +76,10 @@ func (s *logStorage) LastIndex() (uint64, error) {
 
 // Snapshot only triggers a MsgSnap. The sender captures the state when its turn comes.
 func (s *logStorage) Snapshot() (*raftpb.Snapshot, error) {
+	if s.isAwaitingEntries {
+		s.isAwaitingEntries = false
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(s.appliedIndex), Term: new(s.appliedTerm)}}, nil
 }
 

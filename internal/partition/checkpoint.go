@@ -11,8 +11,11 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/mulberry-render-works/rangefs/internal/namespace"
+	"github.com/mulberry-render-works/rangefs/internal/schema"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
+
+var checkpointSchema = schema.New(&pb.PartitionCheckpoint{})
 
 // checkpointVersion is the version of this layout, in which integers are little-endian:
 //
@@ -151,6 +154,9 @@ func readState(reader io.Reader) (*pb.PartitionCheckpoint, error) {
 	// The buffer grows as bytes arrive, so a damaged length allocates nothing.
 	var encoded bytes.Buffer
 	if _, err := io.CopyN(&encoded, reader, int64(header.Length)); err != nil {
+		return nil, err
+	}
+	if err := checkpointSchema.Check(encoded.Bytes()); err != nil {
 		return nil, err
 	}
 	state := &pb.PartitionCheckpoint{}

@@ -55,6 +55,11 @@ func (s *server) handleMutation(conn *rpc.ServerConn, requestID uint64, payload 
 	if e == nil {
 		return
 	}
+	// The decoder keeps unknown fields, so they would enter the log.
+	if err := requestSchema.Check(payload); err != nil {
+		e.refuse(pb.Status_STATUS_INVALID, "the server cannot execute the mutation: "+err.Error())
+		return
+	}
 	if e.session.ClientId == 0 || e.session.Sequence == 0 || e.mutation.Kind == pb.MutationKind_MUTATION_KIND_UNSPECIFIED {
 		e.refuse(pb.Status_STATUS_INVALID, "a mutation needs a kind, a client_id and a sequence")
 		return

@@ -12,6 +12,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/lease"
 	"github.com/mulberry-render-works/rangefs/internal/multiraft"
 	"github.com/mulberry-render-works/rangefs/internal/partition"
+	"github.com/mulberry-render-works/rangefs/internal/schema"
 	"github.com/mulberry-render-works/rangefs/internal/transaction"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -19,6 +20,8 @@ import (
 // maxInlineReplies is the number of proposals of one entry that the applying goroutine answers itself. Applying
 // is the serial part of a busy partition, so more are answered in parallel with the next entry.
 const maxInlineReplies = 64
+
+var commandSchema, requestSchema = schema.New(&pb.PartitionCommand{}), schema.New(&pb.Request{})
 
 // replica connects the state of one partition to its Raft group. It implements multiraft.StateMachine and
 // transaction.Replica.
@@ -68,6 +71,11 @@ func (s *server) newReplica(group *multiraft.Group, descriptor *pb.GroupDescript
 
 // Apply implements multiraft.StateMachine.
 func (r *replica) Apply(batch *multiraft.Batch) {
+	if batch.Proposals == nil {
+		if batch.Refusal = commandSchema.CheckEach(batch.Commands); batch.Refusal != nil {
+			return
+		}
+	}
 	buffers := r.server.appliers.get()
 	entry := partition.Entry{Index: batch.Index, Term: batch.Term, Time: batch.WallTime}
 	outcomes := buffers.outcomes[:0]
@@ -224,7 +232,11 @@ func (r *replica) WaitForUnlock(ctx context.Context, number, appliedIndex uint64
 
 func (r *replica) encodeCommand(command *pb.PartitionCommand) ([]byte, error) {
 	r.attachLimits(command)
-	return command.MarshalVT()
+	encoded, err := command.MarshalVT()
+	if err == nil {
+		err = commandSchema.Check(encoded)
+	}
+	return encoded, err
 }
 
 // Commit implements transaction.Replica.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -81,5 +82,24 @@ func TestSessionsStopGrowingAtTheMemoryLimit(t *testing.T) {
 		request := newRootCreate("name")
 		request.Session = &pb.Session{ClientId: 1 << 30, Sequence: 1, ObservedIndex: 1 << 40}
 		require.Equal(t, pb.Status_STATUS_OK, p.startRequest(p.info.LeaderAddress, request)().Status, "expired results do not count")
+	})
+}
+
+func TestRequestOfALaterReleaseDoesNotEnterTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := startRootPartition(t)
+		unknownField := protowire.AppendVarint(protowire.AppendTag(nil, 999, protowire.VarintType), 1)
+		withField, withKind, resolve := newRootCreate("name"), newRootCreate("name"), p.lockName("locked")
+		withField.Mutation.ProtoReflect().SetUnknown(unknownField)
+		withKind.Mutation.Kind = 999
+		resolve.Transaction.Resolve.ProtoReflect().SetUnknown(unknownField)
+		for _, request := range []*pb.Request{withField, withKind, resolve} {
+			response := p.startRequest(p.info.LeaderAddress, request)()
+			require.NotEqual(t, pb.Status_STATUS_OK, response.Status)
+			require.Contains(t, response.Message, "unknown to this release")
+		}
+		response := p.startRequest(p.info.LeaderAddress, newRootCreate("name"))()
+		require.Equal(t, pb.Status_STATUS_OK, response.Status)
+		require.Zero(t, response.Errno)
 	})
 }

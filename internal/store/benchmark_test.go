@@ -37,7 +37,7 @@ func BenchmarkAppend(b *testing.B) {
 		r.Append(HardState{Term: 1, Commit: *index - 1}, entries, done)
 		if *index%1024 == 0 {
 			require.NoError(b, s.log.Flush())
-			r.ReleaseEntries(*index)
+			r.ReleaseEntries(*index, 0)
 		}
 	}
 }
@@ -53,7 +53,7 @@ func BenchmarkRestart(b *testing.B) {
 	}
 	for range s.config.MaxLiveLogBytes / groupCount / int64(len(getEntryData(1))+entryOverhead) {
 		for _, r := range replicas {
-			r.ReleaseEntries(queueEntries(r, 1, nil))
+			r.ReleaseEntries(queueEntries(r, 1, nil), 0)
 		}
 		require.NoError(b, s.log.Flush())
 	}

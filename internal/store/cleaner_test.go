@@ -140,7 +140,7 @@ func TestCacheIsBounded(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, entries, expectedCount)
 	}
-	r.ReleaseEntries(lastIndex)
+	r.ReleaseEntries(lastIndex, 0)
 	require.Nil(t, r.log.cache)
 	require.Zero(t, r.log.cacheBytes)
 }

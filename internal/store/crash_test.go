@@ -164,7 +164,7 @@ func (c *crashTest) changeReplica(r *Replica, m modelReplica, done func()) (mode
 			entries = append(entries, newEntry(m.getLastIndex(), m.Term, m.Entries[len(m.Entries)-1].Data))
 		}
 		r.Append(HardState{Term: m.Term, Vote: m.Vote, Commit: m.CheckpointIndex}, entries, done)
-		r.ReleaseEntries(m.getLastIndex() - c.random.Uint64N(2))
+		r.ReleaseEntries(m.getLastIndex()-c.random.Uint64N(2), 0)
 		r.RetainEntries(m.CheckpointIndex - c.random.Uint64N(m.CheckpointIndex+1))
 	}
 	return m, nil

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -39,6 +40,38 @@ func (r *Replica) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 			return nil, err
 		}
 	}
+}
+
+// GetEntriesFromMemory is Entries without I/O. It returns no entries if the first is only in the WAL.
+func (r *Replica) GetEntriesFromMemory(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	entries, uncached, err := r.getCachedEntries(lo, hi, maxSize)
+	if len(uncached) > 0 {
+		return nil, nil
+	}
+	return entries, err
+}
+
+// LoadUnappliedEntries reads the entries after appliedIndex into memory, and keeps them and later ones there until
+// ReleaseEntries reports that they have applied. No Append may run meanwhile.
+func (r *Replica) LoadUnappliedEntries(appliedIndex uint64) error {
+	r.mutex.Lock()
+	r.appliedIndex = appliedIndex
+	cacheOffset := r.log.getCacheOffset()
+	r.mutex.Unlock()
+	if cacheOffset <= appliedIndex {
+		return nil
+	}
+	entries, err := r.Entries(appliedIndex+1, cacheOffset+1, math.MaxUint64)
+	if err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.isDeleted {
+		r.log.cacheBytes += sumLogBytes(r.log.getReferencesAfter(appliedIndex)[:len(entries)])
+		r.log.cache = append(entries, r.log.cache...)
+	}
+	return nil
 }
 
 // getCachedEntries returns the result of Entries with nil in place of the leading, uncached entries.

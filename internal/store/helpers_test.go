@@ -75,7 +75,7 @@ func appendEntries(t testing.TB, r *Replica, count int) uint64 {
 	t.Helper()
 	lastIndex := queueEntries(r, count, nil)
 	require.NoError(t, r.store.log.Flush())
-	r.ReleaseEntries(lastIndex)
+	r.ReleaseEntries(lastIndex, 0)
 	return lastIndex
 }
 

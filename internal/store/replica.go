@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"time"
@@ -37,6 +38,8 @@ type Replica struct {
 	// replayBytes is the size of the entries after the checkpoint.
 	replayBytes int64
 	retainAfter uint64
+	// appliedIndex is the last entry that may leave the cache for its size. At zero, any may.
+	appliedIndex uint64
 	// stateSegment and stateBytes describe the latest pb.StoredReplica.
 	stateSegment uint32
 	stateBytes   int32
@@ -174,7 +177,7 @@ func (r *Replica) writeEntriesLocked(keptIndex uint64, entries []*raftpb.Entry, 
 	r.replayBytes += size
 	log.cache, log.cacheBytes = append(log.cache, entries...), log.cacheBytes+size
 	if log.cacheBytes > maxCacheBytes {
-		log.evict(log.getLastIndex(), s.log.DurableEnd(), maxCacheBytes*3/4)
+		log.evict(cmp.Or(r.appliedIndex, log.getLastIndex()), s.log.DurableEnd(), maxCacheBytes*3/4)
 	}
 }
 
@@ -200,9 +203,11 @@ func (r *Replica) saveStateLocked(resetsLog bool, done func()) {
 }
 
 // ReleaseEntries drops the durable entries up to index from memory. They stay readable from the WAL.
-func (r *Replica) ReleaseEntries(index uint64) {
+// Those up to appliedIndex may be dropped later, when the cache is full.
+func (r *Replica) ReleaseEntries(index, appliedIndex uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.appliedIndex = appliedIndex
 	r.log.evict(index, r.store.log.DurableEnd(), 0)
 }
 

@@ -1,13 +1,16 @@
 package faults
 
 import (
+	"fmt"
 	"path"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/bench"
 	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
 	"github.com/mulberry-render-works/rangefs/internal/store"
@@ -162,5 +165,48 @@ func TestDiskFaultOfALeaderCausesNoError(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// With three servers the new replica goes to the same server, after the old one has left the group.
+func TestReplicaThatNeverLoadsIsReplaced(t *testing.T) {
+	skipWithProcesses(t)
+	for _, serverCount := range []int{3, 4} {
+		t.Run(fmt.Sprint(serverCount, " servers"), func(t *testing.T) {
+			s := setup{cluster: testcluster.Config{ServerCount: serverCount}}
+			s.cluster.Manager.DisableBalancing, s.cluster.Server.StoreTuning.CheckpointLogBytes = true, 512
+			runWorld(t, s, func(t *testing.T, w *world) {
+				fileSystem := w.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
+				for index := range 100 {
+					_, err := fileSystem.Create(t.Context(), fmt.Sprint(index), 0o644)
+					require.NoError(t, err)
+				}
+				time.Sleep(5 * time.Second)
+				before := w.listPartitions("show")[0]
+				victim := w.virtual.GetNode(before.LeaderName)
+				storeID := w.getStoreID(victim.Name)
+				victim.Kill()
+				unreadableNames, err := victim.Disk.List("/data/store/checkpoints")
+				require.NoError(t, err)
+				require.NotEmpty(t, unreadableNames)
+				victim.Disk.SetFault(func(operation memorydisk.Operation, name string) error {
+					if operation == memorydisk.OperationOpen && slices.Contains(unreadableNames, path.Base(name)) {
+						return syscall.EACCES
+					}
+					return nil
+				})
+				victim.Start()
+				time.Sleep(30 * time.Second)
+				require.EqualValues(t, 1, w.getStatus().UnderReplicatedPartitionCount)
+				require.Equal(t, before.ConfigurationVersion, w.listPartitions("show")[0].ConfigurationVersion)
+				time.Sleep(40 * time.Second)
+				require.Zero(t, w.getStatus().UnderReplicatedPartitionCount)
+				require.Greater(t, w.listPartitions("show")[0].ConfigurationVersion, before.ConfigurationVersion)
+				require.Equal(t, storeID, w.getStoreID(victim.Name))
+				entries, err := fileSystem.ReadDir(t.Context(), "/")
+				require.NoError(t, err)
+				require.Len(t, entries, 100)
+			})
+		})
 	}
 }

@@ -1,12 +1,14 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
 
+	"github.com/mulberry-render-works/rangefs/internal/schema"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -40,7 +42,7 @@ func Read(reader io.Reader) (*State, error) {
 		return nil, err
 	}
 	checkpoint := new(pb.ManagerCheckpoint)
-	if err := checkpoint.UnmarshalVT(encoded); err != nil {
+	if err := cmp.Or(checkpoint.UnmarshalVT(encoded), schema.New(checkpoint).Check(encoded)); err != nil {
 		return nil, fmt.Errorf("decode the manager checkpoint: %w", err)
 	}
 	return Restore(checkpoint)

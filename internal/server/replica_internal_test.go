@@ -1,0 +1,18 @@
+package server
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/mulberry-render-works/rangefs/internal/multiraft"
+	"github.com/mulberry-render-works/rangefs/internal/schema"
+)
+
+// The state machine has no state, so it would panic if it applied the first, valid command.
+func TestEntryOfALaterReleaseIsRefusedAsAWhole(t *testing.T) {
+	batch := &multiraft.Batch{Commands: [][]byte{{}, protowire.AppendVarint(protowire.AppendTag(nil, 999, protowire.VarintType), 1)}}
+	new(replica).Apply(batch)
+	require.ErrorIs(t, batch.Refusal, schema.ErrUnknown)
+}
