@@ -8,8 +8,12 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// snapshotTarget is the Operation.Target of a snapshot, which no client of the workload takes.
-const snapshotTarget = -1
+const (
+	// snapshotTarget is the Operation.Target of a snapshot, which no client of the workload takes.
+	snapshotTarget = -1
+	// snapshotBurstCount prolongs a burst during a snapshot, which would otherwise copy an idle file system.
+	snapshotBurstCount = 150
+)
 
 // Snapshot is the interval in which a copy of the file system was taken.
 type Snapshot struct {
@@ -22,7 +26,9 @@ type Snapshot struct {
 func (w *Workload) TakeSnapshot(take func() error) (*Snapshot, error) {
 	snapshot := &Snapshot{subtrees: w.listSubtrees(), interval: Operation{Target: snapshotTarget}}
 	snapshot.interval.CallOrder, snapshot.interval.CallTime = w.takeTimestamp()
+	w.skippedPauseBudget.Store(snapshotBurstCount)
 	err := take()
+	w.skippedPauseBudget.Store(0)
 	snapshot.interval.ReturnOrder, snapshot.interval.ReturnTime = w.takeTimestamp()
 	return snapshot, err
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -51,6 +52,8 @@ type Config struct {
 type Workload struct {
 	config    Config
 	startTime time.Time
+	// skippedPauseBudget, while positive, makes the workers continue instead of waiting for the next burst.
+	skippedPauseBudget atomic.Int64
 
 	mutex      sync.Mutex
 	order      int64
@@ -119,7 +122,7 @@ func (w *Workload) runWorker(ctx context.Context, group *workerGroup, target int
 		if subtree := w.acquireSubtree(callContext, group, target); subtree != nil {
 			g := generator{Workload: w, ctx: callContext, subtree: subtree, target: target, random: random}
 			if g.runAction() {
-				if delay = 0; w.config.BurstInterval > 0 && random.IntN(meanBurstLength) == 0 {
+				if delay = 0; w.config.BurstInterval > 0 && random.IntN(meanBurstLength) == 0 && w.skippedPauseBudget.Add(-1) < 0 {
 					delay = w.GetTimeUntilBurst()
 				}
 			}

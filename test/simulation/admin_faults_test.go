@@ -11,6 +11,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/admin"
+	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/dump"
 	"github.com/mulberry-render-works/rangefs/internal/fsck"
 	"github.com/mulberry-render-works/rangefs/internal/history"
@@ -133,8 +134,10 @@ func (f *fault) churnFileSystems() {
 func (f *fault) dumpAndLoad() {
 	var content bytes.Buffer
 	access := f.cluster.ConnectAdministrator()
+	time.Sleep(f.workload.GetTimeUntilBurst()) // Every worker is then active.
 	snapshot, err := f.workload.TakeSnapshot(func() error {
 		return f.callManagers(10*time.Second, func(ctx context.Context) error {
+			go f.delayAdministrator(ctx, f.drawServerName())
 			_, err := dump.Write(ctx, access, fileSystemName, &content, dump.Options{})
 			return err
 		})
@@ -158,6 +161,14 @@ func (f *fault) dumpAndLoad() {
 	})
 	if err != nil && !f.isLimitRefusal(err) {
 		f.t.Errorf("load %q: %v", name, err)
+	}
+}
+
+// delayAdministrator delays the requests to one server until ctx ends, so that whole transactions fit between the
+// freezes of two partitions.
+func (f *fault) delayAdministrator(ctx context.Context, server string) {
+	for delay := 2 * f.scenario.getCallTime(); ctx.Err() == nil; _ = clock.Sleep(ctx, delay+time.Microsecond) {
+		f.cluster.Network.Stall("admin", server, delay)
 	}
 }
 

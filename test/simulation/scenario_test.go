@@ -63,6 +63,9 @@ func drawNameFilterPolicy(random *rand.Rand) server.NameFilterPolicy {
 	return server.NameFilterPolicy{IdleTime: -24 * time.Hour, MissCount: 1, Lifetime: drawElement(random, time.Second, time.Minute)}
 }
 
+// getCallTime estimates the duration of a mutation across partitions.
+func (s *scenario) getCallTime() time.Duration { return 4 * (s.NetworkDelay + s.SyncTime) }
+
 func (s *scenario) drawSideWorkloads(random *rand.Rand) {
 	s.MaxBatchLength = drawElement(random, 0, 0, 0, 0, 0, 16, 16, 64, 64, 700)
 	s.InodeQuota = drawElement(random, 0, 0, 0, 8)

@@ -110,8 +110,7 @@ func (w *world) injectFaults() {
 
 // waitForBurst returns while calls are likely to be in progress.
 func (f *fault) waitForBurst() {
-	callTime := 4 * (f.scenario.NetworkDelay + f.scenario.SyncTime)
-	time.Sleep(f.workload.GetTimeUntilBurst() + time.Duration(f.random.Int64N(int64(2*callTime))))
+	time.Sleep(f.workload.GetTimeUntilBurst() + time.Duration(f.random.Int64N(int64(2*f.scenario.getCallTime()))))
 }
 
 // record counts and logs the fault as it takes effect.
