@@ -1,0 +1,98 @@
+# The independent check of the finished product
+
+The author of this check, a model, had written none of the product or of its tests. All runs were on a heavily loaded
+32-core machine, so times are indicative only.
+
+## The problem
+
+The simulation and the fault runner predate dumps, quotas, memory limits, name filters and transaction batches. I listed what
+P1 to P7, the README and `docs/` claim, and looked for the test that checks each against what clients get back under faults.
+
+| Claim | Before | Now |
+|---|---|---|
+| P1, P2, P3, P6; extended attributes; the path cache with directory renames and chmod; name filters; drain | Every history | Unchanged |
+| `ErrUnavailable` has no effect | Only calls that reached their `Timeout` | Also contexts that are cancelled at random points |
+| Each element of a batch is its own operation; overflow inodes | Batches of two | Up to 700, which exceeds the client's pipeline, in a directory that overflows |
+| A listing has attributes, and returns once each entry that exists throughout | Names, numbers and types of five names | Attributes too, and hundreds of names in random pages while three workers change the directory |
+| A dump is one instant; a load survives failures | One fixed fault each | An atomic read in the model, under random faults |
+| `EDQUOT` and `ENOSPC` have no effect; one partition never exceeds its quota | Directed tests | Under random faults, with changes of settings |
+| The queue of deleted inodes is durable | Without faults | Compared with each history |
+| `ReleaseInode` deletes the inode | Always after a stat, and seldom read afterwards | With or without the stat, and always read afterwards |
+| P7 for a damaged disk | Every file damaged at one offset | One file, at a random offset that favors its end: inverted, zeroed, truncated or removed |
+| A rolling restart causes no error | `TestKillOfAnyProcessCausesNoError`, the upgrade test, and the `stop` fault | Unchanged |
+
+Long batches did not go into the model, whose search is exponential in the calls that overlap. Each name belongs to one worker
+instead, so each result is known in advance.
+
+## The bug
+
+**A release could be lost.** An unlink whose inode is in another partition is acknowledged at the coordinator's commit, before
+that partition resolves its intent. `ReleaseInode` checked no lock. If it came first it succeeded without effect, the resolve
+then retained the inode, and it stayed, with its contents and its share of the quota, until the client had been idle in that
+partition for a minute. `AcknowledgeDeleted` was lost in the same way. No fault is needed.
+
+I found it by looking for commands that skip the locks. The workload had hidden it: its stat between the two calls waited for
+the intent. Without that stat, 10 of 100 seeds failed. Both commands now wait for the intent, and the regression test failed
+10 of 10 runs without the fix.
+
+One case remains. If the unlink ends with `ErrUnknownOutcome`, and its prepare reaches the inode's partition only after the
+release, the inode is retained until the client's session there expires.
+
+## Planted bugs
+
+| Planted bug | Failed seeds |
+|---|---|
+| A listing returns the attributes of an inode that has an intent | 5 of 30 |
+| A cancelled mutation is reported as `ErrUnavailable` | 3 of 30 |
+| An inode with a layout and an extended attribute skips the deletion queue | 11 of 30 |
+| A batched decision stores only its first result | 7 of 30 |
+| The quota allows one more inode | 7 of 30 |
+| A damaged frame in the middle of the WAL ends the process | 9 of 30, with only `damage_disk` |
+| A freeze does not stop mutations | 0 of 30, 0 of 30, then 18 of 20, with `dump_and_load` |
+| A dump omits committed intents | 16 of 20, with `dump_and_load` |
+
+The first check of dumps was nearly vacuous. The freeze came after the workload's burst had ended, so I prolonged the burst.
+That was not enough: the freezes of two partitions were closer together than one transaction is long. Now the administrator's
+requests to one server are delayed too. Three of my first plants changed nothing that the workload could see, because they
+were in a redundant condition or on another path; the table has their replacements.
+
+## Review of the tests that changed after a failure
+
+| Change | Verdict |
+|---|---|
+| The probe of the failover limit alternates its mode | Stricter: each chmod now needs a revocation. |
+| The test of intents lists names instead of a stat | Weaker. Nothing looked up the locked name, and nothing read its neighbor. It now requires `ErrUnavailable` for the first and success for the second. |
+| The test of an undecided proposal prevents an election | Stricter: it now fails with the planted bug. |
+| The runner sends SIGTERM only to a node that has started | Correct for a signal before `main`, but it also dropped every signal during recovery and the wait for the managers. `TestDaemonExitsCleanlyOnSIGTERMBeforeItIsReady` covers those. |
+| `TestFramesMatchTheDefinition` divides by the actual count (83b90b1) | Weaker. It accepted 107 to 281 creates for the busiest file system, where the old test accepted 134 to 234. The sum over the six periods must now be within 0.06 of the nominal share, against 0.1 per period in the old test. 40 of 40 runs pass. |
+| The managers commit after the backup in the old-disk test (7ddb41f) | As strict. A backup without a later write is not old, every assertion remains, and that commit must now succeed too. |
+| Path walks as sets of cursors; the late lookup of an abandoned attribute change; the repeated final `fsck`; the drain of a new server | I agree with the review in [fault-testing.md](fault-testing.md), whose tightenings are in the code. |
+
+## The crash under the race detector is Go's
+
+In Go 1.26.8, `timer.unlockAndRun` uses one race context for all timers of a bubble, and `maybeRunChan` calls it on whichever
+thread receives from an expired timer. This program has no rangefs code:
+
+```go
+synctest.Test(t, func(t *testing.T) {
+	var group sync.WaitGroup
+	for range 16 {
+		group.Go(func() { for range 2000 { <-time.After(0) } })
+	}
+	group.Wait()
+})
+```
+
+Repeated 20 times per run, it ended with "ThreadSanitizer: CHECK failed" in 3 of 3 runs with `-race -cpu 8`, and passed with
+`-cpu 1` and without `-race`. golang/go issue 78156 is an open report of that message under synctest. The SIGSEGV that was
+seen earlier was in the same function, but this program did not reproduce that symptom.
+
+## Reading
+
+I read the leases, name filters, sessions, transactions, leader leases, membership changes, snapshots, the WAL, its cleaner and
+recovery, and the old-disk check against the design. Apart from the bug above I found no broken promise. Two things are safe but
+surprising:
+
+- `ListDeleted` does not wait for intents, so it can miss an inode whose unlink has just been acknowledged. The next listing has it.
+- Damage that turns `format_version` in `identity` into a higher number stops the process instead of causing a quarantine,
+  because the version is checked before the checksum.
