@@ -5,7 +5,7 @@ The author of this check, a model, had written none of the product or of its tes
 
 ## The problem
 
-The simulation and the fault runner predate dumps, quotas, memory limits, name filters and transaction batches. I listed what
+The product had grown since the simulation and the fault runner were written. I listed what
 P1 to P7, the README and `docs/` claim, and looked for the test that checks each against what clients get back under faults.
 
 | Claim | Before | Now |
@@ -14,9 +14,9 @@ P1 to P7, the README and `docs/` claim, and looked for the test that checks each
 | `ErrUnavailable` has no effect | Only calls that reached their `Timeout` | Also contexts that are cancelled at random points |
 | Each element of a batch is its own operation; overflow inodes | Batches of two | Up to 700, which exceeds the client's pipeline, in a directory that overflows |
 | A listing has attributes, and returns once each entry that exists throughout | Names, numbers and types of five names | Attributes too, and hundreds of names in random pages while three workers change the directory |
-| A dump is one instant; a load survives failures | One fixed fault each | An atomic read in the model, under random faults |
+| A dump is one instant; a load survives failures | Directed tests | An atomic read in the model, under random faults |
 | `EDQUOT` and `ENOSPC` have no effect; one partition never exceeds its quota | Directed tests | Under random faults, with changes of settings |
-| The queue of deleted inodes is durable | Without faults | Compared with each history |
+| The queue of deleted inodes is durable | Directed tests | Compared with each history |
 | `ReleaseInode` deletes the inode | Always after a stat, and seldom read afterwards | With or without the stat, and always read afterwards |
 | P7 for a damaged disk | Every file damaged at one offset | One file, at a random offset that favors its end: inverted, zeroed, truncated or removed |
 | A rolling restart causes no error | `TestKillOfAnyProcessCausesNoError`, the upgrade test, and the `stop` fault | Unchanged |
@@ -55,6 +55,9 @@ The first check of dumps was nearly vacuous. The freeze came after the workload'
 That was not enough: the freezes of two partitions were closer together than one transaction is long. Now the administrator's
 requests to one server are delayed too. Three of my first plants changed nothing that the workload could see, because they
 were in a redundant condition or on another path; the table has their replacements.
+
+One failure was a fault of my own check. It allowed a load to fail at the memory limit, as documented, but expected `ENOSPC`
+where `load` has a message of its own (seed 45033). It now accepts that message, and only after a fault of a limit.
 
 ## Review of the tests that changed after a failure
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -129,8 +130,8 @@ func (f *fault) churnFileSystems() {
 	}
 }
 
-// dumpAndLoad copies the file system during other faults. The dump may fail, but a dump that succeeds must load,
-// and the history must explain its content at one instant.
+// dumpAndLoad copies the file system during other faults. The dump may fail, but a dump that succeeds must load
+// unless memory is exhausted, and the history must explain its content at one instant.
 func (f *fault) dumpAndLoad() {
 	var content bytes.Buffer
 	access := f.cluster.ConnectAdministrator()
@@ -159,7 +160,7 @@ func (f *fault) dumpAndLoad() {
 		}
 		return errors.Join(err, dialed.Close(), f.cluster.Admin.DeleteFileSystem(ctx, name))
 	})
-	if err != nil && !f.isLimitRefusal(err) {
+	if err != nil && (f.limitFaultCount.Load() == 0 || !strings.Contains(err.Error(), "near its memory limit")) {
 		f.t.Errorf("load %q: %v", name, err)
 	}
 }
