@@ -19,6 +19,8 @@ const (
 	// The allocator retains up to minRetainedPages free pages, plus one per retainedPageDivisor in use.
 	minRetainedPages    = 2048
 	retainedPageDivisor = 32
+	// reservedPages is what ReservePages keeps free: the growth of 0.3 s at the highest rate of creates.
+	reservedPages = 1024
 	// trimBatchPages bounds the time that one call spends returning pages to the kernel.
 	trimBatchPages = 256
 )
@@ -68,7 +70,7 @@ func (a *allocator) allocatePage() *page {
 		if len(a.trimmedPages) > 0 {
 			stack = &a.trimmedPages
 		} else {
-			a.addChunk()
+			a.addPages(a.takeChunk())
 		}
 	}
 	last := len(*stack) - 1
@@ -78,7 +80,27 @@ func (a *allocator) allocatePage() *page {
 	return p
 }
 
-func (a *allocator) addChunk() {
+// ReservePages makes a few free pages resident once the trees have outgrown as many. The first access to a huge
+// page takes up to 8 ms in a virtual machine, for which a mutation would otherwise block its partition.
+// It may block for that long itself, and is meant to be called several times a second.
+func ReservePages() {
+	a := &processAllocator
+	for range reservedPages * pageSize / chunkSize {
+		a.mutex.Lock()
+		if a.usedCount < reservedPages || len(a.freePages)+len(a.trimmedPages) >= reservedPages {
+			a.mutex.Unlock()
+			return
+		}
+		chunk := a.takeChunk()
+		a.mutex.Unlock()
+		populateMemory(chunk)
+		a.mutex.Lock()
+		a.addPages(chunk)
+		a.mutex.Unlock()
+	}
+}
+
+func (a *allocator) takeChunk() []byte {
 	if len(a.unusedChunks) == 0 {
 		memory, err := unix.Mmap(-1, 0, regionSize+chunkSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 		if err != nil {
@@ -89,10 +111,15 @@ func (a *allocator) addChunk() {
 		adviseHugePages(a.unusedChunks, true)
 		a.regions = append(a.regions, region{a.unusedChunks, true})
 	}
-	for offset := chunkSize - pageSize; offset >= 0; offset -= pageSize {
-		a.freePages = append(a.freePages, (*page)(unsafe.Pointer(&a.unusedChunks[offset])))
-	}
+	chunk := a.unusedChunks[:chunkSize]
 	a.unusedChunks = a.unusedChunks[chunkSize:]
+	return chunk
+}
+
+func (a *allocator) addPages(chunk []byte) {
+	for offset := chunkSize - pageSize; offset >= 0; offset -= pageSize {
+		a.freePages = append(a.freePages, (*page)(unsafe.Pointer(&chunk[offset])))
+	}
 }
 
 func (a *allocator) freePage(p *page) {

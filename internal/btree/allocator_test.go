@@ -42,3 +42,19 @@ func TestFreePagesAreReturnedToTheKernelAndReused(t *testing.T) {
 	checkStructure(t, tree)
 	require.Len(t, processAllocator.regions, regionCount)
 }
+
+func TestReservePagesKeepsABoundedReserve(t *testing.T) {
+	tree, value := New(), make([]byte, MaxValueLength)
+	defer tree.Free()
+	for index := uint64(0); tree.SizeBytes() < 4*reservedPages*pageSize; index++ {
+		tree.Put(encodeNumber(nil, index), value)
+		if index%500 == 0 && UsedBytes() >= reservedPages*pageSize {
+			ReservePages()
+			require.GreaterOrEqual(t, len(processAllocator.freePages)+len(processAllocator.trimmedPages), reservedPages)
+		}
+	}
+	ReservePages()
+	residentBytes := ResidentBytes()
+	ReservePages()
+	require.Equal(t, residentBytes, ResidentBytes())
+}

@@ -12,6 +12,8 @@ const (
 	maxAverageBytes = pageCapacity * 95 / 100
 	// mergeThresholdBytes is the fill below which a page tries to merge with its siblings.
 	mergeThresholdBytes = maxAverageBytes * (windowSize - 1) / windowSize
+	// mergeIntervalBytes is the shrinkage of a leaf between two attempts to merge it.
+	mergeIntervalBytes = 256
 )
 
 // appendBlocks appends all blocks of the page blocks, which it consumes, to the page of the same

@@ -7,9 +7,34 @@ func (p *page) canGrowBlock(index, byteCount int) bool {
 	return byteCount <= p.freeBytes() && p.blockLength(index)+byteCount <= maxBlockLength
 }
 
-// spliceLeaf replaces data[from:to] in the leaf and block of path, and then splits or merges blocks
-// and pages as needed. The path must be private, and is invalid afterwards.
-func (t *Tree) spliceLeaf(path *treePath, from, to int, replacement []byte) {
+// spliceLeaf replaces data[at.offset:to] in the leaf and block of key, and then splits or merges blocks and
+// pages as needed. key may alias a page, so it is not used after the first change.
+func (t *Tree) spliceLeaf(key []byte, at *location, to int, replacement []byte) {
+	delta := len(replacement) - (to - at.offset)
+	if !at.isPrivate || delta > 0 && !at.leaf.canGrowBlock(at.blockIndex, delta) || delta < 0 && at.leaf.isMergeDue(-delta) {
+		var path treePath
+		path.descend(t.root, key)
+		t.beginMutation(&path)
+		t.splicePath(&path, at.offset, to, replacement)
+		return
+	}
+	t.version++
+	t.forgetPositions(at.leaf)
+	if at.leaf.spliceBytes(at.blockIndex, at.offset, to, replacement); delta < 0 {
+		at.leaf.mergeBlock(at.blockIndex)
+	}
+}
+
+// isMergeDue reports whether the leaf p should look at its siblings after it has lost byteCount bytes. Doing so
+// after every deletion would cost three cache misses each.
+func (p *page) isMergeDue(byteCount int) bool {
+	remaining := int(p.dataLength) - byteCount
+	return remaining < mergeIntervalBytes ||
+		p.usedBytes()-byteCount <= mergeThresholdBytes && remaining/mergeIntervalBytes != int(p.dataLength)/mergeIntervalBytes
+}
+
+// splicePath is spliceLeaf for a private path, which is invalid afterwards.
+func (t *Tree) splicePath(path *treePath, from, to int, replacement []byte) {
 	leaf, index := path.pages[0], path.index(0)
 	delta := len(replacement) - (to - from)
 	if delta <= 0 || leaf.canGrowBlock(index, delta) {

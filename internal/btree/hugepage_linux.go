@@ -10,3 +10,6 @@ func adviseHugePages(memory []byte, enable bool) {
 	}
 	_ = unix.Madvise(memory, advice) // A kernel without transparent huge pages rejects the advice.
 }
+
+// populateMemory makes memory resident. Before Linux 5.14 it fails, and the first access does that.
+func populateMemory(memory []byte) { _ = unix.Madvise(memory, unix.MADV_POPULATE_WRITE) }

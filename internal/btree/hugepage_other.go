@@ -3,3 +3,5 @@
 package btree
 
 func adviseHugePages([]byte, bool) {}
+
+func populateMemory([]byte) {}

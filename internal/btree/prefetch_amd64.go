@@ -4,3 +4,8 @@ package btree
 //
 //go:noescape
 func prefetchPage(p *page)
+
+// prefetchBytes starts to load length bytes into the cache.
+//
+//go:noescape
+func prefetchBytes(start *byte, length int)

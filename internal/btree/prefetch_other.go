@@ -3,3 +3,5 @@
 package btree
 
 func prefetchPage(*page) {}
+
+func prefetchBytes(*byte, int) {}

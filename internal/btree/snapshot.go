@@ -12,6 +12,7 @@ type Snapshot struct {
 
 // Snapshot returns the current version of the tree in constant time. The caller must release it.
 func (t *Tree) Snapshot() *Snapshot {
+	t.clearFingers()
 	if t.root != nil {
 		t.root.references.Add(1)
 	}

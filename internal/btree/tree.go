@@ -10,13 +10,15 @@ const (
 
 // Tree is an ordered map of byte keys to byte values. The zero value is an empty tree.
 //
-// Concurrent readers are safe. The caller excludes all other use during Put, Delete, Free and
+// Concurrent readers are safe. The caller excludes all other use during GetForUpdate, Put, Delete, Free and
 // Snapshot. No method retains its arguments.
 type Tree struct {
-	root       *page // nil if the tree is empty
-	entryCount int
-	pageCount  int
-	version    uint64 // incremented by each mutation, to invalidate cursors
+	root         *page // nil if the tree is empty
+	entryCount   int
+	pageCount    int
+	version      uint64 // incremented by each mutation, to invalidate cursors
+	fingers      [fingerCount]finger
+	newestFinger int
 }
 
 // New returns an empty tree, which holds no page.
@@ -64,46 +66,47 @@ func (t *Tree) Put(key, value []byte) (replaced bool) {
 	if t.root == nil {
 		t.root, t.pageCount = newPage(0), 1
 	}
-	var path treePath
-	leaf := path.descend(t.root, key)
-	position := leaf.searchBlock(path.index(0), key)
-	if !position.found {
+	at := t.locateKey(key)
+	leaf, endOffset := at.leaf, at.offset
+	data := leaf.data()
+	if !at.found {
 		t.entryCount++
+	} else if current := decodeEntry(data, at.offset); at.isPrivate && current.valueLength() == len(value) {
+		t.version++
+		copy(current.value(data), value)
+		return true
+	} else {
+		endOffset = current.endOffset
 	}
 
 	// The arguments are copied before any page changes, because they may alias one.
 	var buffer [maxEntryLength + maxEntryHeaderLength]byte
-	replacement := appendEntry(buffer[:0], position.previousCommon, key, value)
-	data, endOffset := leaf.data(), position.offset
-	switch {
-	case position.found:
-		endOffset = decodeEntry(data, position.offset).endOffset
-	case t.needsNewBlock(&path, position.offset, len(replacement)):
-		blocks := newPage(0)
-		blocks.appendBlock(key, value)
-		t.beginMutation(&path)
-		t.appendBlocks(&path, blocks)
+	replacement := appendEntry(buffer[:0], at.previousCommon, key, value)
+	if !at.found && at.offset == len(data) && (leaf.blockCount() == 0 || !leaf.canGrowBlock(at.blockIndex, len(replacement))) && t.tryAppendBlock(key, value) {
 		return false
-	case position.offset < leaf.blockOffset(path.index(0)+1):
+	}
+	if !at.found && at.offset < leaf.blockOffset(at.blockIndex+1) {
 		// The next entry may share a longer prefix with key than with its present predecessor.
-		next := decodeEntry(data, position.offset)
-		gain := position.nextCommon - next.sharedLength
-		replacement = appendEntryHeader(replacement, position.nextCommon, next.suffixLength()-gain, next.valueLength())
+		next := decodeEntry(data, at.offset)
+		gain := at.nextCommon - next.sharedLength
+		replacement = appendEntryHeader(replacement, at.nextCommon, next.suffixLength()-gain, next.valueLength())
 		endOffset = next.suffixOffset + gain
 	}
-	t.beginMutation(&path)
-	t.spliceLeaf(&path, position.offset, endOffset, replacement)
-	return position.found
+	t.spliceLeaf(key, at, endOffset, replacement)
+	return at.found
 }
 
-// needsNewBlock reports whether an entry to be inserted at offset of the leaf is the first of that
-// leaf, or is the last of the tree and does not fit in the last block.
-func (t *Tree) needsNewBlock(path *treePath, offset, entryLength int) bool {
-	leaf := path.pages[0]
-	if leaf.blockCount() == 0 {
-		return true
+// tryAppendBlock gives a key that follows all others of its leaf a new block, if that leaf is empty or the last.
+func (t *Tree) tryAppendBlock(key, value []byte) bool {
+	var path treePath
+	if leaf := path.descend(t.root, key); leaf.blockCount() > 0 && !t.isLastPage(&path, 0) {
+		return false
 	}
-	return offset == len(leaf.data()) && !leaf.canGrowBlock(path.index(0), entryLength) && t.isLastPage(path, 0)
+	blocks := newPage(0)
+	blocks.appendBlock(key, value)
+	t.beginMutation(&path)
+	t.appendBlocks(&path, blocks)
+	return true
 }
 
 // isLastPage reports whether the page at level of path is the last of that level.
@@ -121,10 +124,8 @@ func (t *Tree) Delete(key []byte) (found bool) {
 	if t.root == nil {
 		return false
 	}
-	var path treePath
-	leaf := path.descend(t.root, key)
-	position := leaf.searchBlock(path.index(0), key)
-	if !position.found {
+	at := t.locateKey(key)
+	if !at.found {
 		return false
 	}
 	if t.entryCount--; t.entryCount == 0 {
@@ -133,10 +134,10 @@ func (t *Tree) Delete(key []byte) (found bool) {
 	}
 
 	var buffer [maxEntryHeaderLength + MaxKeyLength]byte
-	data := leaf.data()
-	deleted := decodeEntry(data, position.offset)
+	data := at.leaf.data()
+	deleted := decodeEntry(data, at.offset)
 	replacement, endOffset := buffer[:0], deleted.endOffset
-	if endOffset < leaf.blockOffset(path.index(0)+1) {
+	if endOffset < at.leaf.blockOffset(at.blockIndex+1) {
 		// The next entry takes over the bytes that it shared only with the deleted key.
 		next := decodeEntry(data, endOffset)
 		if loss := next.sharedLength - deleted.sharedLength; loss > 0 {
@@ -145,14 +146,14 @@ func (t *Tree) Delete(key []byte) (found bool) {
 			endOffset = next.suffixOffset
 		}
 	}
-	t.beginMutation(&path)
-	t.spliceLeaf(&path, position.offset, endOffset, replacement)
+	t.spliceLeaf(key, at, endOffset, replacement)
 	return true
 }
 
-// beginMutation invalidates cursors and makes every page of path private.
+// beginMutation invalidates cursors and fingers, and makes every page of path private.
 func (t *Tree) beginMutation(path *treePath) {
 	t.version++
+	t.clearFingers()
 	if t.root.isShared() {
 		t.root = t.root.unshare()
 		path.pages[t.root.level] = t.root

@@ -158,6 +158,31 @@ func (m *modelMachine) PutEntries(t *rapid.T) {
 	}
 }
 
+// RepeatKeys alternates between a few keys, as a rename does, so that fingers hit after their leaf has changed.
+func (m *modelMachine) RepeatKeys(t *rapid.T) {
+	generateEntry, _ := m.drawGenerator(t)
+	var keys [3]string
+	for index := range keys {
+		key, _ := generateEntry()
+		keys[index] = string(key)
+	}
+	for _, choice := range rapid.SliceOfN(rapid.IntRange(0, 3*len(keys)-1), 10, 60).Draw(t, "choices") {
+		key := keys[choice/3]
+		expectedValue, expected := m.model[key]
+		switch choice % 3 {
+		case 0:
+			value, found := m.tree.GetForUpdate([]byte(key))
+			require.Equal(t, []any{expected, expectedValue}, []any{found, string(value)})
+		case 1:
+			_, value := generateEntry()
+			m.putEntry(t, []byte(key), value)
+		default:
+			delete(m.model, key)
+			require.Equal(t, expected, m.tree.Delete([]byte(key)))
+		}
+	}
+}
+
 func (m *modelMachine) ReplaceValues(t *rapid.T) {
 	generateEntry, _ := m.drawGenerator(t)
 	for _, key := range m.drawKeys(t) {
@@ -193,6 +218,9 @@ func (m *modelMachine) SeekKeys(t *rapid.T) {
 		index, expected := slices.BinarySearch(keys, target)
 		if value, found := m.tree.Get([]byte(target)); found != expected || string(value) != m.model[target] {
 			t.Fatalf("Get(%q) = %q, %t", target, value, found)
+		}
+		if value, found := m.tree.GetForUpdate([]byte(target)); found != expected || string(value) != m.model[target] {
+			t.Fatalf("GetForUpdate(%q) = %q, %t", target, value, found)
 		}
 		m.cursor.Seek(m.tree, []byte(target))
 		for i := index; i < index+2; i++ {

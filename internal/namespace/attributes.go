@@ -48,7 +48,7 @@ func (p *Planner) planSetAttributes(view LocalView) syscall.Errno {
 	if errno := p.planDiscard(view, number, &attributes, previousSize); errno != 0 {
 		return errno
 	}
-	p.Result = Result{Inode: number, Attributes: attributes}
+	p.Result, p.ConcernsDirectory = Result{Inode: number, Attributes: attributes}, attributes.IsDirectory()
 	p.addInodeStep(pb.StepKind_STEP_KIND_SET_ATTRIBUTES, number)
 	return 0
 }

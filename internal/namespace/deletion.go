@@ -12,7 +12,7 @@ const maxDeletedPageBytes = 1 << 20
 // deleteInode removes an inode. One with a layout enters the queue of deleted inodes.
 func (t *Tables) deleteInode(number uint64, attributes *inode.Attributes) {
 	key := encodeNumber(number)
-	t.invalidateTouched(number)
+	t.invalidateCached(number)
 	t.trees[tableInodes].Delete(key[:])
 	t.sizeBytes -= nominalInodeSize
 	if attributes.Type() == inode.TypeSymlink {

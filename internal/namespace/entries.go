@@ -35,6 +35,7 @@ func (p *Planner) findEntry(parent uint64, name []byte) (found entry, errno sysc
 	found = entry{parentNumber: parent, name: name}
 	if found.parent, errno = getSearchableDirectory(p.view, p.operation.Caller, parent); errno == 0 {
 		found.target = p.view.GetDentry(parent, name)
+		p.ConcernsDirectory = p.ConcernsDirectory || found.isDirectory()
 	}
 	return found, errno
 }

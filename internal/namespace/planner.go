@@ -66,6 +66,8 @@ type Planner struct {
 	// Steps are the effects of the mutation; there are none if it fails.
 	Steps  []*pb.Step
 	Result Result
+	// ConcernsDirectory is false if no step replaces or removes the dentry of a directory, or sets its attributes.
+	ConcernsDirectory bool
 
 	view      View
 	operation Operation
@@ -109,7 +111,7 @@ func (p *Planner) SetNewInode(number uint64) {
 }
 
 func (p *Planner) begin(view View, operation Operation) {
-	p.view, p.operation, p.Steps, p.Result = view, operation, p.Steps[:0], Result{}
+	p.view, p.operation, p.Steps, p.Result, p.ConcernsDirectory = view, operation, p.Steps[:0], Result{}, false
 }
 
 func (p *Planner) finish(errno syscall.Errno) {

@@ -120,7 +120,8 @@ func (t *Tables) list(view ReadView, caller *pb.Credentials, read *pb.Read, resp
 	includeAttributes := read.Kind == pb.ReadKind_READ_KIND_LIST && directory.Permits(caller, inode.PermissionExecute)
 
 	var buffer keyBuffer
-	var dentries, inodes btree.Cursor
+	var dentries btree.Cursor
+	var batch attributeBatch
 	// No name contains NUL, so this key sorts directly after that of read.Path.
 	start := append(buffer.encode(read.Inode, read.Path), 0)
 	dentries.Seek(t.trees[tableDentries], start)
@@ -130,35 +131,26 @@ func (t *Tables) list(view ReadView, caller *pb.Credentials, read *pb.Read, resp
 			break
 		}
 		remaining--
-		var attributes []byte
-		if includeAttributes {
-			attributes = t.findSettledInode(view, &inodes, inode.DecodeReference(dentries.Value()).Number)
+		response.Value = inode.AppendListingEntry(response.Value, dentries.Key()[numberSize:], dentries.Value(), nil)
+		if includeAttributes && batch.add(inode.DecodeReference(dentries.Value()).Number, len(response.Value)) {
+			response.Value = t.insertAttributes(view, &batch, response.Value)
 		}
-		response.Value = inode.AppendListingEntry(response.Value, dentries.Key()[numberSize:], dentries.Value(), attributes)
 	}
+	response.Value = t.insertAttributes(view, &batch, response.Value)
 	return 0
-}
-
-// findSettledInode returns the encoded attributes of an inode, or nil if it is absent, remote or about to change.
-func (t *Tables) findSettledInode(view ReadView, cursor *btree.Cursor, number uint64) []byte {
-	if !view.IsSettled(number) {
-		return nil
-	}
-	key := encodeNumber(number)
-	if cursor.Seek(t.trees[tableInodes], key[:]); !isAtPrefix(cursor, key[:]) {
-		return nil
-	}
-	return cursor.Value()
 }
 
 func (t *Tables) getManyAttributes(view ReadView, numbers []uint64, response *pb.Response) syscall.Errno {
 	if len(numbers) > inode.MaxListingEntries {
 		return syscall.E2BIG
 	}
-	var cursor btree.Cursor
+	var batch attributeBatch
 	for _, number := range numbers {
-		response.Value = inode.AppendAttributes(response.Value, t.findSettledInode(view, &cursor, number))
+		if response.Value = inode.AppendAttributes(response.Value, nil); batch.add(number, len(response.Value)) {
+			response.Value = t.insertAttributes(view, &batch, response.Value)
+		}
 	}
+	response.Value = t.insertAttributes(view, &batch, response.Value)
 	return 0
 }
 

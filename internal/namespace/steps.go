@@ -132,7 +132,7 @@ func (t *Tables) updateInode(step *pb.Step, now int64) {
 	}
 	t.putInode(step.Inode, &attributes)
 	if step.Kind == pb.StepKind_STEP_KIND_TOUCH_DIRECTORY {
-		t.touchedNumber, t.touchedAttributes = step.Inode, attributes
+		t.cachedNumber, t.cachedAttributes = step.Inode, attributes
 	}
 }
 

@@ -36,10 +36,12 @@ const (
 type Tables struct {
 	trees     [tableCount]*btree.Tree
 	sizeBytes uint64
-	// touchedNumber, unless it is zero, is the directory whose entries changed last, and touchedAttributes is a copy
-	// of its inode. A run of mutations in one directory would otherwise look it up twice each.
-	touchedNumber     uint64
-	touchedAttributes inode.Attributes
+	// isWriting is set while the writer has excluded the readers, so that its reads may update caches.
+	isWriting bool
+	// cachedNumber, unless it is zero, is the directory that the writer used last, and cachedAttributes is a copy of
+	// its inode. A mutation would otherwise look it up two or three times.
+	cachedNumber     uint64
+	cachedAttributes inode.Attributes
 }
 
 // NewTables returns empty tables.
@@ -82,17 +84,29 @@ func encodeNumber(number uint64) (key [numberSize]byte) {
 
 func decodeNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key) }
 
+// SetWriting states whether the caller has exclusive use of the tables. Meanwhile a read makes the following
+// change of the same key cheaper.
+func (t *Tables) SetWriting(isWriting bool) { t.isWriting = isWriting }
+
+func (t *Tables) getValue(table int, key []byte) (value []byte) {
+	if t.isWriting {
+		value, _ = t.trees[table].GetForUpdate(key)
+	} else {
+		value, _ = t.trees[table].Get(key)
+	}
+	return value
+}
+
 // GetEncodedInode returns the encoded attributes of an inode, valid until the next mutation, or nil.
 func (t *Tables) GetEncodedInode(number uint64) []byte {
 	key := encodeNumber(number)
-	encoded, _ := t.trees[tableInodes].Get(key[:])
-	return encoded
+	return t.getValue(tableInodes, key[:])
 }
 
 // GetInode returns the attributes of an inode and whether it exists.
 func (t *Tables) GetInode(number uint64) (attributes inode.Attributes, found bool) {
-	if number == t.touchedNumber && number != 0 {
-		return t.touchedAttributes, true
+	if number == t.cachedNumber && number != 0 {
+		return t.cachedAttributes, true
 	}
 	encoded := t.GetEncodedInode(number)
 	if encoded == nil {
@@ -101,14 +115,16 @@ func (t *Tables) GetInode(number uint64) (attributes inode.Attributes, found boo
 	if err := attributes.Decode(encoded); err != nil {
 		panic(fmt.Sprintf("inode %d in memory: %v", number, err))
 	}
+	if t.isWriting && attributes.IsDirectory() {
+		t.cachedNumber, t.cachedAttributes = number, attributes
+	}
 	return attributes, true
 }
 
 // GetDentry returns the target of a dentry, or the zero Reference.
 func (t *Tables) GetDentry(parent uint64, name []byte) inode.Reference {
 	var buffer keyBuffer
-	encoded, _ := t.trees[tableDentries].Get(buffer.encode(parent, name))
-	return inode.DecodeReference(encoded)
+	return inode.DecodeReference(t.getValue(tableDentries, buffer.encode(parent, name)))
 }
 
 // IsEmpty reports whether a directory has no entry.
@@ -129,16 +145,16 @@ func (t *Tables) putInode(number uint64, attributes *inode.Attributes) {
 }
 
 func (t *Tables) putEncodedInode(number uint64, encoded []byte) {
-	t.invalidateTouched(number)
+	t.invalidateCached(number)
 	key := encodeNumber(number)
 	if !t.trees[tableInodes].Put(key[:], encoded) {
 		t.sizeBytes += nominalInodeSize
 	}
 }
 
-func (t *Tables) invalidateTouched(number uint64) {
-	if number == t.touchedNumber {
-		t.touchedNumber = 0
+func (t *Tables) invalidateCached(number uint64) {
+	if number == t.cachedNumber {
+		t.cachedNumber = 0
 	}
 }
 

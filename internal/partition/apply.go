@@ -83,6 +83,8 @@ func (a *Applier) Apply(p *Partition, entry Entry, encoded []byte) (outcome Outc
 	if err := a.decode(encoded); err != nil {
 		return outcome, fmt.Errorf("decode a command of entry %d: %w", entry.Index, err)
 	}
+	p.tables.SetWriting(true)
+	defer p.tables.SetWriting(false)
 	if a.command.QuotaThreshold != 0 {
 		p.quotaThreshold = a.command.QuotaThreshold
 	}
@@ -178,10 +180,16 @@ func (a *Applier) executeMutation(p *Partition, entry Entry) Outcome {
 	if a.view.Disposition != Done {
 		return Outcome{Disposition: a.view.Disposition}
 	}
-	if outcome := p.checkSteps(entry, planner.Steps, a.command.Revoked); outcome.Disposition == Redirect {
+	if disposition := p.checkPreconditions(planner.Steps); disposition == Redirect {
 		return Outcome{Disposition: NeedsTransaction}
-	} else if outcome.Disposition != Done {
-		return outcome
+	} else if disposition != Done {
+		return Outcome{Disposition: disposition}
+	}
+	// The plan has read the current state, so most mutations need no second look at their dentries.
+	if planner.ConcernsDirectory || p.HasNameFilters() && slices.ContainsFunc(planner.Steps, p.changesNameFilter) {
+		if outcome := p.checkRevocation(entry, planner.Steps, a.command.Revoked); outcome.Disposition != Done {
+			return outcome
+		}
 	}
 	if errno := p.checkGrowth(&a.command, planner.Steps); errno != 0 {
 		return Outcome{Result: namespace.Result{Errno: errno}}
@@ -199,16 +207,27 @@ func (a *Applier) executeMutation(p *Partition, entry Entry) Outcome {
 // checkSteps tests whether steps may be applied or prepared in entry, and if so drops the name filters that
 // they would invalidate.
 func (p *Partition) checkSteps(entry Entry, steps []*pb.Step, revoked *pb.Revoked) Outcome {
+	if disposition := p.checkPreconditions(steps); disposition != Done {
+		return Outcome{Disposition: disposition}
+	}
+	return p.checkRevocation(entry, steps, revoked)
+}
+
+func (p *Partition) checkPreconditions(steps []*pb.Step) Disposition {
 	for _, step := range steps {
 		switch {
 		case step.Kind != pb.StepKind_STEP_KIND_CREATE_INODE && !p.Owns(step.Inode):
-			return Outcome{Disposition: Redirect}
+			return Redirect
 		case p.locks.conflictsWith(step):
-			return Outcome{Disposition: Locked}
+			return Locked
 		case !p.tables.Check(step):
-			return Outcome{Disposition: Outdated}
+			return Outdated
 		}
 	}
+	return Done
+}
+
+func (p *Partition) checkRevocation(entry Entry, steps []*pb.Step, revoked *pb.Revoked) Outcome {
 	// A name can become a directory between propose and apply, and a revocation by the leader of another
 	// term says nothing about the grants of this one.
 	keys := p.GetLeaseKeys(steps)

@@ -52,7 +52,7 @@ func (p *Partition) Snapshot() *Snapshot {
 	for clientID, record := range p.sessions.byClient {
 		copied := sessionCopy{clientID, *record}
 		results = append(results, record.results...)
-		copied.results = results[len(results)-len(record.results):]
+		copied.results, copied.storage = results[len(results)-len(record.results):], nil
 		snapshot.sessions = append(snapshot.sessions, copied)
 	}
 	for _, intent := range p.intents {

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"math/bits"
 	"slices"
 
 	pb "github.com/mulberry-render-works/rangefs/proto"
@@ -48,44 +49,56 @@ func getLockRule(kind pb.StepKind) lockRule {
 	}
 }
 
-// lockKey names a dentry, or with an empty name an inode.
-type lockKey struct {
-	inode uint64
-	name  string
+type dentryKey struct {
+	parent uint64
+	name   string
 }
 
 // lockCounts is the number of steps that hold each mode.
 type lockCounts [lockModeCount]int32
 
-// lockTable is derived from the intents.
-type lockTable map[lockKey]lockCounts
-
-func (t lockTable) isHeld(number uint64, name []byte, modes lockMode) bool {
-	if len(t) == 0 || modes == 0 {
-		return false
-	}
-	for bit, count := range t[lockKey{number, string(name)}] {
-		if count > 0 && modes&(1<<bit) != 0 {
+func (c lockCounts) hasAny(modes lockMode) bool {
+	for remaining := uint8(modes); remaining != 0; remaining &= remaining - 1 {
+		if c[bits.TrailingZeros8(remaining)] > 0 {
 			return true
 		}
 	}
 	return false
 }
 
-func (t lockTable) conflictsWith(step *pb.Step) bool {
-	if len(t) == 0 {
+// lockTable is derived from the intents. An inode also counts the locks on its dentries, so that most tests
+// hash no name.
+type lockTable struct {
+	inodes   map[uint64]lockCounts
+	dentries map[dentryKey]lockCounts
+}
+
+// isHeld tests a dentry, or with an empty name an inode.
+func (t *lockTable) isHeld(number uint64, name []byte, modes lockMode) bool {
+	return len(t.inodes) > 0 && modes != 0 && t.inodes[number].hasAny(modes) &&
+		(len(name) == 0 || t.dentries[dentryKey{number, string(name)}].hasAny(modes))
+}
+
+func (t *lockTable) conflictsWith(step *pb.Step) bool {
+	if len(t.inodes) == 0 {
+		return false
+	}
+	counts, isLocked := t.inodes[step.Inode]
+	if !isLocked {
 		return false
 	}
 	rule := getLockRule(step.Kind)
-	return t.isHeld(step.Inode, nil, rule.inodeConflicts) || t.isHeld(step.Inode, step.Name, rule.dentryConflicts)
+	return counts.hasAny(rule.inodeConflicts) || t.isHeld(step.Inode, step.Name, rule.dentryConflicts)
 }
 
 // adjust acquires the locks of steps with a delta of 1, and releases them with -1.
 func (t *lockTable) adjust(steps []*pb.Step, delta int32) {
 	for _, step := range steps {
 		rule := getLockRule(step.Kind)
-		t.adjustKey(lockKey{inode: step.Inode}, rule.inodeHolds, delta)
-		t.adjustKey(lockKey{step.Inode, string(step.Name)}, rule.dentryHolds, delta)
+		adjustCounts(&t.inodes, step.Inode, rule.inodeHolds|rule.dentryHolds, delta)
+		if rule.dentryHolds != 0 {
+			adjustCounts(&t.dentries, dentryKey{step.Inode, string(step.Name)}, rule.dentryHolds, delta)
+		}
 	}
 }
 
@@ -105,10 +118,7 @@ func (s *LockSet) TryAcquire(localSteps, remoteSteps []*pb.Step) bool {
 	return true
 }
 
-func (t *lockTable) adjustKey(key lockKey, modes lockMode, delta int32) {
-	if modes == 0 {
-		return
-	}
+func adjustCounts[Key comparable](t *map[Key]lockCounts, key Key, modes lockMode, delta int32) {
 	counts := (*t)[key]
 	for bit := range counts {
 		if modes&(1<<bit) != 0 {

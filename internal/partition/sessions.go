@@ -32,6 +32,8 @@ type session struct {
 	highestSequence uint64
 	// results is sorted by sequence.
 	results []storedResult
+	// storage is the array of which results is a window, unless that is onlyResult.
+	storage []storedResult
 	// onlyResult backs results for a client with one mutation at a time, which saves a cache miss and an object.
 	onlyResult [1]storedResult
 }
@@ -40,9 +42,23 @@ func (s *session) findResult(sequence uint64) (index int, found bool) {
 	if sequence > s.highestSequence {
 		return len(s.results), false
 	}
+	// Sequences rarely have gaps.
+	if len(s.results) == 0 || sequence < s.results[0].sequence {
+		return 0, false
+	} else if offset := sequence - s.results[0].sequence; offset < uint64(len(s.results)) && s.results[offset].sequence == sequence {
+		return int(offset), true
+	}
 	return slices.BinarySearchFunc(s.results, sequence, func(stored storedResult, sequence uint64) int {
 		return cmp.Compare(stored.sequence, sequence)
 	})
+}
+
+// makeRoom moves the results to the start of an array of 1.5 to 4 times their length.
+func (s *session) makeRoom() {
+	if length := len(s.results); len(s.storage) <= length*3/2 || len(s.storage) > 4*length {
+		s.storage = make([]storedResult, 2*length)
+	}
+	s.results = s.storage[:copy(s.storage, s.results)]
 }
 
 type sessionTable struct {
@@ -115,7 +131,9 @@ func (t *sessionTable) storeResult(request *pb.Session, index uint64, result *na
 	finishedCount, _ := record.findResult(record.lowestUnfinished)
 	t.resultCount += 1 - finishedCount
 	if record.results = record.results[finishedCount:]; len(record.results) == 0 {
-		record.results = record.onlyResult[:0]
+		record.results, record.storage = record.onlyResult[:0], nil
+	} else if len(record.results) == cap(record.results) {
+		record.makeRoom()
 	}
 	position, _ := record.findResult(request.Sequence)
 	record.results = slices.Insert(record.results, position, storedResult{request.Sequence, *result})

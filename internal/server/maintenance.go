@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/mulberry-render-works/rangefs/internal/btree"
 	"github.com/mulberry-render-works/rangefs/internal/partition"
 	"github.com/mulberry-render-works/rangefs/internal/transaction"
 	pb "github.com/mulberry-render-works/rangefs/proto"
@@ -37,6 +38,7 @@ func (s *server) runMaintenance(ctx context.Context) {
 		now := s.clock.Now()
 		s.cuts.expire(now)
 		s.checkMemory()
+		btree.ReservePages()
 		s.mutex.Lock()
 		for leader := range s.leaders {
 			if leader.hasTransactions.Load() || leader.hasSessions.Load() || leader.hasNameFilters() {
