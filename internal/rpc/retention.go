@@ -9,15 +9,15 @@ import (
 )
 
 const (
-	// maxRetainedSize bounds the sum of unsent replies and incomplete requests over the clients of a Server.
-	maxRetainedSize = 256 << 20
+	// MaxRetainedSize is the default bound on the sum of unsent replies and incomplete requests over the clients of a Server.
+	MaxRetainedSize = 256 << 20
 	// minRetainedSize is the size from which a connection counts, so that ordinary requests touch no shared counter.
 	minRetainedSize = 16 << 10
 	// checksPerLimit is the number of checks in which the sum can grow by the limit.
 	checksPerLimit = 8
 )
 
-var errRetainsTooMuch = fmt.Errorf("%w: the unread replies and incomplete requests of all clients exceed %d bytes", ErrOverloaded, maxRetainedSize)
+var errRetainsTooMuch = fmt.Errorf("%w: the unread replies and incomplete requests of all clients exceed their limit", ErrOverloaded)
 
 // retention decides when a Server sums the buffers of its connections.
 type retention struct {
@@ -27,6 +27,9 @@ type retention struct {
 	// mutex serializes the checks. Concurrent ones would each close a connection for the same excess.
 	mutex sync.Mutex
 }
+
+// SetRetentionLimit replaces MaxRetainedSize with limit, in bytes.
+func (s *Server) SetRetentionLimit(limit int64) { s.retention.limit.Store(limit) }
 
 // measureRetention returns the size of the connection's buffers, and its increase since the last call.
 func (c *ServerConn) measureRetention() (size, growth int64) {

@@ -15,7 +15,7 @@ const testRetentionLimit = 2*MaxPayloadSize + 1<<20
 func requireRetentionIsBounded(t *testing.T, input []byte) {
 	const connectionCount, retainedSize = 8, 4 << 20
 	runOnAllTransports(t, func(t *testing.T, f *fixture) {
-		f.server.retention.limit.Store(testRetentionLimit)
+		f.server.SetRetentionLimit(testRetentionLimit)
 		reply := make(Bytes, MaxPayloadSize)
 		f.server.Handle(methodTest, AllRoles(), func(conn *ServerConn, requestID uint64, _ []byte) {
 			go func() {

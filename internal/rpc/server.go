@@ -79,7 +79,7 @@ func (t *Transport) Listen(address string, insecure bool) (*Server, error) {
 	for _, warning := range []*rate.Sometimes{&s.acceptWarning, &s.evictionWarning, &s.handshakeWarning, &s.connectionWarning} {
 		warning.Interval = warningInterval
 	}
-	s.retention.limit.Store(maxRetainedSize)
+	s.SetRetentionLimit(MaxRetainedSize)
 	if _, isTCP := listener.(*net.TCPListener); isTCP {
 		if s.loop, err = startEventLoop(t.batching); err != nil {
 			return nil, errors.Join(err, listener.Close())

@@ -21,7 +21,7 @@ const (
 
 // ServerConn is an accepted connection that carries calls. Its methods may be called from any
 // goroutine, encode their message before they return, and never block. A peer that leaves 32 MiB
-// unread is disconnected, or a client that leaves less while all clients together exceed maxRetainedSize.
+// unread is disconnected, or a client that leaves less while all clients together exceed the retention limit.
 type ServerConn struct {
 	// State belongs to the handlers and hooks, which use it on the connection's goroutine.
 	State any

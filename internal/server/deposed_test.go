@@ -25,7 +25,7 @@ type rootPartition struct {
 	info         *pb.PartitionInfo
 }
 
-const rootMemoryLimit = 1 << 30
+const rootMemoryLimit = 16 << 30
 
 func startRootPartition(t *testing.T) *rootPartition {
 	cluster, _ := startWithDirectories(t, testcluster.Config{Server: server.Config{MemoryLimit: rootMemoryLimit}}, client.FileSystemOptions{}, 0)

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 
+	"github.com/mulberry-render-works/rangefs/internal/multiraft"
 	"github.com/mulberry-render-works/rangefs/internal/partition"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
 	pb "github.com/mulberry-render-works/rangefs/proto"
@@ -32,6 +33,7 @@ func (s *server) sendExport(stream *rpc.Stream) {
 }
 
 func (s *server) handleLoad(conn *rpc.ServerConn, requestID uint64, payload []byte) {
+	size := len(payload)
 	s.handleBlocking(conn, requestID, payload, func(e *exchange, _ context.Context) error {
 		if e.request.Load == nil {
 			e.response.Status, e.response.Message = pb.Status_STATUS_INVALID, "a load needs a chunk"
@@ -40,6 +42,9 @@ func (s *server) handleLoad(conn *rpc.ServerConn, requestID uint64, payload []by
 		if e.replica.group.IsMemoryExhausted() {
 			e.response.Status, e.response.Message = pb.Status_STATUS_INVALID, "a server of the partition is near its memory limit; see 'rangefs status'"
 			return nil
+		}
+		if !e.admitGrowth(size) {
+			return multiraft.ErrOverloaded
 		}
 		return e.commit(&pb.PartitionCommand{Load: e.request.Load})
 	})

@@ -14,13 +14,6 @@ import (
 // maxRequestSize bounds a request of a client. The largest valid one has a value of 64 KiB and 65,536 groups.
 const maxRequestSize = 512 << 10
 
-// The queues bound requests by their count. maxLargeRequestBytes bounds the sum of the unanswered ones of
-// clients that exceed largeRequestSize, which take up to eight times as much once decoded.
-const (
-	largeRequestSize     = 8 << 10
-	maxLargeRequestBytes = 32 << 20
-)
-
 // exchange is one request and its response. Its messages keep their buffers between uses.
 type exchange struct {
 	server    *server
@@ -85,11 +78,9 @@ func (s *server) acceptFromClient(conn *rpc.ServerConn, requestID uint64, payloa
 	if e == nil {
 		return nil
 	}
-	if len(payload) > largeRequestSize {
-		if e.largeSize = int64(len(payload)); s.largeRequestBytes.Add(e.largeSize) > maxLargeRequestBytes {
-			e.refuseOverloaded()
-			return nil
-		}
+	if len(payload) > largeRequestSize && !e.admitLargeRequest(len(payload)) {
+		e.refuseOverloaded()
+		return nil
 	}
 	if e.request.Transaction != nil || e.request.Load != nil {
 		e.refuse(pb.Status_STATUS_INVALID, "a read or a mutation must have neither a transaction nor a load")
@@ -132,7 +123,7 @@ func (e *exchange) queueReply() {
 
 func (e *exchange) release() {
 	if e.largeSize != 0 {
-		e.server.largeRequestBytes.Add(-e.largeSize)
+		e.server.admission.largeBytes.Add(-e.largeSize)
 		return // In the pool, its buffers would pass to a request that is not counted.
 	}
 	e.conn, e.replica, e.view = nil, nil, partition.View{}
@@ -143,13 +134,6 @@ func (e *exchange) refuse(status pb.Status, message string) {
 	e.resetResponse()
 	e.response.Status, e.response.Message = status, message
 	e.reply()
-}
-
-// exceedsFairShare reports whether the server's queues are half full and this connection has more than its
-// share of them. The other half is kept for the connections that send little.
-func (e *exchange) exceedsFairShare() bool {
-	return e.conn.ExceedsFairShare() &&
-		(e.server.proposalCount.Load() > multiraft.MaxQueuedProposals/2 || e.server.clientWaiters.Load() > maxWaitingRequests/2)
 }
 
 func (e *exchange) refuseOverloaded() {

@@ -36,12 +36,14 @@ func getMemoryState(usage, limit uint64, previous pb.MemoryState) pb.MemoryState
 	}
 }
 
-// checkMemory tells the peers and the managers when the server's memory state has changed.
+// checkMemory tells the peers and the managers when the server's memory state has changed, and then
+// renews the growth budget.
 func (s *server) checkMemory() {
 	if s.config.MemoryLimit == 0 {
 		return
 	}
 	usage, err := s.config.GetMemoryUsage()
+	defer s.admission.admittedBytes.Store(0)
 	previous := s.agent.GetMemoryState()
 	state := getMemoryState(usage, s.config.MemoryLimit, previous)
 	if err != nil || state == previous {

@@ -36,7 +36,7 @@ func (p *mutationProposal) finish() *exchange {
 	e := p.exchange
 	p.unblockGrants()
 	p.exchange, p.command = nil, pb.PartitionCommand{}
-	e.server.proposalCount.Add(-1)
+	e.server.admission.proposalCount.Add(-1)
 	if e.largeSize == 0 {
 		e.server.proposals.put(p)
 	}
@@ -68,11 +68,11 @@ func (s *server) handleMutation(conn *rpc.ServerConn, requestID uint64, payload 
 		e.refuse(pb.Status_STATUS_SESSION_EXPIRED, "")
 		return
 	}
-	if e.exceedsFairShare() || e.replica.exceedsSessionMemory(&e.session) {
+	if e.exceedsFairShare() || e.replica.exceedsSessionMemory(&e.session) || !e.admitGrowth(len(payload)) {
 		e.refuseOverloaded()
 		return
 	}
-	s.proposalCount.Add(1)
+	s.admission.proposalCount.Add(1)
 	proposal := s.proposals.get()
 	proposal.exchange, proposal.resubmissionCount = e, 0
 	e.initializeCommand(&proposal.command)

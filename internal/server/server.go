@@ -74,8 +74,7 @@ type server struct {
 	cuts    cutTable
 
 	clientWaiters, peerWaiters atomic.Int64
-	largeRequestBytes          atomic.Int64
-	proposalCount              atomic.Int64
+	admission                  *admission
 	recorder                   *telemetry.Recorder
 	exchanges                  pool[exchange]
 	proposals                  pool[mutationProposal]
@@ -98,6 +97,7 @@ func newServer(process *node.Node, config Config) *server {
 		config: config, node: process, clock: process.Clock,
 		caller:      router.NewCaller(process.Pool, process.Clock),
 		grantor:     lease.NewGrantor(lease.GetClientDuration(LeaseDuration), rand.Uint64()>>1),
+		admission:   newAdmission(config.MemoryLimit),
 		recorder:    telemetry.NewRecorder(),
 		fileSystems: map[uint64]*fileSystem{},
 		leaders:     map[*replica]struct{}{},
@@ -132,6 +132,7 @@ func (s *server) serve(ctx context.Context) error {
 
 func (s *server) registerHandlers() {
 	listener := s.node.Server
+	listener.SetRetentionLimit(s.admission.maxRetainedBytes)
 	listener.Handle(rpc.Method(pb.Method_METHOD_READ), rpc.AllRoles(), s.handleRead)
 	listener.Handle(rpc.Method(pb.Method_METHOD_MUTATE), rpc.AllRoles(), s.handleMutation)
 	listener.Handle(rpc.Method(pb.Method_METHOD_TRANSACTION), []rpc.Role{rpc.RoleServer}, s.handleTransaction)

@@ -56,14 +56,18 @@ func BuildBinary(path string) error {
 	if err != nil {
 		return err
 	}
-	build, _ := debug.ReadBuildInfo()
-	hasRaceDetector := slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-	command := exec.Command("go", "build", fmt.Sprint("-race=", hasRaceDetector), "-buildvcs=false", "-o", path, "./cmd/rangefs")
+	command := exec.Command("go", "build", fmt.Sprint("-race=", HasRaceDetector()), "-buildvcs=false", "-o", path, "./cmd/rangefs")
 	command.Dir = getModuleDirectory()
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("build rangefs: %w\n%s", err, output)
 	}
 	return nil
+}
+
+// HasRaceDetector reports whether the running program was built with -race.
+func HasRaceDetector() bool {
+	build, _ := debug.ReadBuildInfo()
+	return slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
 func getModuleDirectory() string {
