@@ -13,7 +13,7 @@ const (
 	// maxIncomingPerServer bounds the rate of repair: that many replicas catch up on a server at once.
 	maxIncomingPerServer = 4
 	maxRepairsPerPass    = 64
-	// A move is cancelled if its target is down for moveTargetTimeout, or after moveTimeout.
+	// A move is cancelled if its target is out of memory or down for moveTargetTimeout, or after moveTimeout.
 	moveTargetTimeout = 10 * time.Second
 	moveTimeout       = 10 * time.Minute
 	// maxFailureCount is the failure at which a replica is replaced. Its server has then tried to load it for a minute.
@@ -55,7 +55,8 @@ func (c *controller) checkMove(p *partition) {
 	now, record, isStuck := c.clock.Now(), p.record, false
 	if record.Incoming != nil {
 		target := c.servers[record.Incoming.StoreId]
-		isStuck = !target.isActive() || c.isBroken(p, record.Incoming) || (!target.isLive && now-target.livenessTime > moveTargetTimeout) ||
+		isStuck = !target.isActive() || c.isBroken(p, record.Incoming) || target.memoryState == pb.MemoryState_MEMORY_STATE_EXHAUSTED ||
+			(!target.isLive && now-target.livenessTime > moveTargetTimeout) ||
 			now-p.stepTime > moveTimeout || (!p.hasLeader() && now-p.graceDeadline > moveTargetTimeout)
 	} else if record.OutgoingReplicaId != 0 {
 		// The outgoing replica is better than a remaining one that has failed meanwhile.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -81,6 +82,8 @@ type Host struct {
 	livenessSignal                chan struct{}
 	isDiskSlow                    atomic.Bool
 	isMemoryExhausted, isStopping atomic.Bool
+	// availableMemory is what remains of the value of SetAvailableMemory.
+	availableMemory atomic.Int64
 	// exhaustedPeers holds the store ids of the live peers that are out of memory, or is nil.
 	exhaustedPeers atomic.Pointer[[]uint64]
 	isDiskStalled  atomic.Bool
@@ -125,6 +128,7 @@ func NewHost(config Config) *Host {
 	if h.clock == nil {
 		h.clock = clock.System{}
 	}
+	h.SetAvailableMemory(math.MaxInt64)
 	h.raftLogger = newRaftLogger(h.logger)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.workers.signals = make(chan struct{}, min(max(runtime.GOMAXPROCS(0), 4), 16))

@@ -175,6 +175,9 @@ func (h *Host) receiveSnapshot(senderStoreID uint64, chunks *chunkStream) error 
 	if err != nil {
 		return err
 	}
+	if err := g.checkSnapshotSize(header.Group); err != nil {
+		return err
+	}
 	select {
 	case h.receiveSlots <- struct{}{}:
 		defer func() { <-h.receiveSlots }()
@@ -192,6 +195,9 @@ func (h *Host) receiveSnapshot(senderStoreID uint64, chunks *chunkStream) error 
 	}
 	defer file.Discard()
 	chunks.stopTimeout()
+	if err := g.reserveSnapshotMemory(header.Group, file.Size()); err != nil {
+		return err
+	}
 	return g.execute(h.ctx, func(b *burst) error {
 		// Entries that are already committed apply first; none may apply on top of the snapshot.
 		b.isInline = false

@@ -44,12 +44,16 @@ func (s *server) checkMemory() {
 	}
 	usage, err := s.config.GetMemoryUsage()
 	defer s.admission.admittedBytes.Store(0)
-	previous := s.agent.GetMemoryState()
-	state := getMemoryState(usage, s.config.MemoryLimit, previous)
-	if err != nil || state == previous {
+	if err != nil {
 		return
 	}
-	s.node.Logger.Warn("memory state changed", "state", state, "resident_bytes", usage, "limit_bytes", s.config.MemoryLimit)
+	s.host.SetAvailableMemory(int64(s.config.MemoryLimit/100*exhaustedMemoryPercent) - int64(usage))
+	previous := s.agent.GetMemoryState()
+	state := getMemoryState(usage, s.config.MemoryLimit, previous)
+	if state == previous {
+		return
+	}
+	s.node.Logger.Warn("memory state changed", "state", state, "usage_bytes", usage, "limit_bytes", s.config.MemoryLimit)
 	s.host.SetMemoryExhausted(state == pb.MemoryState_MEMORY_STATE_EXHAUSTED)
 	s.agent.SetMemoryState(state)
 }

@@ -155,13 +155,13 @@ func findOwner(t *testing.T, cluster *testcluster.Cluster, number uint64) *pb.Pa
 
 func TestFollowerNearItsMemoryLimitStopsGrowth(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, config := t.Context(), testcluster.Config{ServerCount: 4, Server: server.Config{MemoryLimit: 100}}
+		ctx, config := t.Context(), testcluster.Config{ServerCount: 4, Server: server.Config{MemoryLimit: 100 << 30}}
 		config.Manager.DisableBalancing = true
 		cluster, fileSystem := startWithDirectories(t, config, client.FileSystemOptions{OpenPartitions: 2}, 0)
 		root := findOwner(t, cluster, client.RootInode)
 		follower := cluster.GetNode(root.Replicas[slices.IndexFunc(root.Replicas, func(r *pb.ReplicaInfo) bool { return r.ServerName != root.LeaderName })].ServerName)
 		setUsage := func(percent uint64, expected health.Level) {
-			follower.MemoryUsage.Store(percent)
+			follower.MemoryUsage.Store(percent << 30)
 			time.Sleep(time.Second)
 			status, err := cluster.Admin.GetStatus(ctx)
 			require.NoError(t, err)
@@ -202,7 +202,7 @@ func TestFollowerNearItsMemoryLimitStopsGrowth(t *testing.T) {
 		for _, node := range cluster.Managers() {
 			node.Kill()
 		}
-		follower.MemoryUsage.Store(95)
+		follower.MemoryUsage.Store(95 << 30)
 		time.Sleep(time.Second)
 		require.ErrorIs(t, getError(fileSystem.Create(ctx, "/another", 0o644)), syscall.ENOSPC)
 	})
@@ -210,9 +210,9 @@ func TestFollowerNearItsMemoryLimitStopsGrowth(t *testing.T) {
 
 func TestAddedServersRelieveAFullCluster(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster, fileSystem := startWithDirectories(t, testcluster.Config{Server: server.Config{MemoryLimit: 100}}, client.FileSystemOptions{}, 0)
+		cluster, fileSystem := startWithDirectories(t, testcluster.Config{Server: server.Config{MemoryLimit: 100 << 30}}, client.FileSystemOptions{}, 0)
 		for _, node := range cluster.Servers() {
-			node.MemoryUsage.Store(95)
+			node.MemoryUsage.Store(95 << 30)
 		}
 		time.Sleep(time.Minute)
 		require.ErrorIs(t, getError(fileSystem.Mkdir(t.Context(), "/new", 0o755)), syscall.ENOSPC)
@@ -222,5 +222,29 @@ func TestAddedServersRelieveAFullCluster(t *testing.T) {
 		}
 		testcluster.WaitUntil(t, time.Minute, "a directory is created", func() bool { return getError(fileSystem.Mkdir(t.Context(), "/new", 0o755)) == nil })
 		require.NoError(t, getError(fileSystem.Create(t.Context(), "/new/file", 0o644)))
+	})
+}
+
+func TestNewReplicaThatDoesNotFitIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit = 1 << 20
+		ctx, config := t.Context(), testcluster.Config{Server: server.Config{MemoryLimit: limit}}
+		config.Manager.DisableBalancing = true
+		cluster, fileSystem := startWithDirectories(t, config, client.FileSystemOptions{OpenPartitions: 1}, 0)
+		for index := range 8 {
+			require.NoError(t, fileSystem.SetXattr(ctx, "/", fmt.Sprint("user.", index), make([]byte, limit/16), 0))
+		}
+		drained, added := cluster.Servers()[0], cluster.AddServer()
+		added.MemoryUsage.Store(limit / 2)
+		time.Sleep(time.Second)
+		require.NoError(t, cluster.Admin.DrainServer(ctx, drained.Name))
+		time.Sleep(time.Minute)
+		require.True(t, hasReplicaOn(findOwner(t, cluster, client.RootInode), drained.Name))
+		require.NoError(t, getError(fileSystem.Create(ctx, "/file", 0o644)))
+
+		added.MemoryUsage.Store(limit / 4)
+		time.Sleep(time.Minute)
+		require.False(t, hasReplicaOn(findOwner(t, cluster, client.RootInode), drained.Name))
+		cluster.RequireConsistent()
 	})
 }

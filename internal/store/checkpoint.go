@@ -107,6 +107,9 @@ type CheckpointFile struct {
 	isConsumed atomic.Bool
 }
 
+// Size returns the length of the file in bytes.
+func (f *CheckpointFile) Size() int64 { return int64(f.stored.FileSize) }
+
 // WriteCheckpoint lets write stream a payload, either local state or a received snapshot, into a synced
 // file. Pass the result to CommitCheckpoint or InstallCheckpoint, or Discard it. An error, such as a full
 // disk, leaves no file and does not fail the store. The caller limits the rate.

@@ -13,6 +13,9 @@ const (
 	targetPercent = 75
 	// minHeapGrowthPercent is the garbage that is always allowed, so that collections never run back to back.
 	minHeapGrowthPercent = 25
+	// maxReserve, or a quarter of the limit if that is less, is kept for the buffers of Raft and the WAL. They
+	// grow when the process falls behind, by an amount that does not depend on the limit.
+	maxReserve = 64 << 20
 )
 
 // GetMemoryLimit returns the memory of the machine, or the limit of this process's cgroup if that is lower.
@@ -41,22 +44,23 @@ func NewMemoryMeter(limit uint64) *MemoryMeter {
 	}}
 }
 
-// Measure returns the resident size, and gives the Go runtime as its soft limit what the rest of the process,
+// Measure returns the resident size plus the reserve, and gives the Go runtime as its soft limit what the rest of the process,
 // mostly the pages of the trees, leaves of targetPercent.
 func (m *MemoryMeter) Measure() (uint64, error) {
-	resident, err := GetResidentBytes()
+	usage, err := GetResidentBytes()
 	if err != nil {
 		return 0, err
 	}
+	usage += min(m.limit/4, maxReserve)
 	metrics.Read(m.samples)
 	get := func(index int) int64 { return int64(m.samples[index].Value.Uint64()) }
 	goBytes, freeBytes, objectBytes, liveBytes := get(0)-get(1), get(2), get(3), get(4)
-	room := int64(m.limit/100*targetPercent) - max(int64(resident)-goBytes, 0)
+	available := int64(m.limit/100*targetPercent) - max(int64(usage)-goBytes, 0)
 	required := goBytes - freeBytes - objectBytes + liveBytes + liveBytes*minHeapGrowthPercent/100
 	// A change stops the world, so small ones are skipped.
-	if goLimit := min(max(room, required), m.configuredGoLimit); max(goLimit-m.goLimit, m.goLimit-goLimit) > int64(m.limit/100) {
+	if goLimit := min(max(available, required), m.configuredGoLimit); max(goLimit-m.goLimit, m.goLimit-goLimit) > int64(m.limit/100) {
 		m.goLimit = goLimit
 		debug.SetMemoryLimit(goLimit)
 	}
-	return resident, nil
+	return usage, nil
 }

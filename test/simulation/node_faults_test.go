@@ -164,7 +164,7 @@ func (f *fault) exhaustMemory() {
 	node, usage := f.acquireFrom(f.cluster.Servers()), drawElement[uint64](f.random, 85, 95, 95)
 	f.record("usage", usage)
 	f.limitFaultCount.Add(1)
-	node.MemoryUsage.Store(usage)
+	node.MemoryUsage.Store(memoryLimit / 100 * usage)
 	time.Sleep(f.duration)
 	node.MemoryUsage.Store(0)
 }

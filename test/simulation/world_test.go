@@ -28,7 +28,7 @@ const (
 	// repairTimeout bounds the return to full replication.
 	repairTimeout = 3 * time.Minute
 	// memoryLimit is that of each server. The measured usage is zero unless a fault sets it.
-	memoryLimit = 100
+	memoryLimit = 100 << 30
 )
 
 // world is the cluster of one seed, with its clients and the state of its faults.
