@@ -4,14 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
-	"math"
 	"net"
 	"os"
 	"strings"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/mulberry-render-works/rangefs/internal/monitor"
@@ -81,7 +78,9 @@ func (d *daemonOptions) runDaemon(ctx context.Context, options *globalOptions, r
 	tuneRuntime()
 	logger.Info("starting", "role", role, "name", config.Name, "version", getBuildInfo().Version,
 		"listen", config.ListenAddress, "data_dir", config.DataDirectory, "tls", config.TLS != nil)
-	if err := run(ctx, node.SystemEnvironment(logger), config); err != nil {
+	if err := run(ctx, node.SystemEnvironment(logger), config); errors.Is(err, rpc.ErrClusterMismatch) {
+		return fmt.Errorf("%w. Correct --managers, or start with an empty --data-dir instead of %q", err, config.DataDirectory)
+	} else if err != nil {
 		return err
 	}
 	logger.Info("stopped")
@@ -115,20 +114,6 @@ func (d *daemonOptions) buildConfig(options *globalOptions) (config node.Config,
 	return config, err
 }
 
-func newLogger(output io.Writer, levelName, format string) (*slog.Logger, error) {
-	var level slog.Level
-	if err := level.UnmarshalText([]byte(levelName)); err != nil {
-		return nil, newUsageError("invalid --log-level %q: expected debug, info, warn or error", levelName)
-	}
-	switch handlerOptions := (&slog.HandlerOptions{Level: level}); strings.ToLower(format) {
-	case "text":
-		return slog.New(slog.NewTextHandler(output, handlerOptions)), nil
-	case "json":
-		return slog.New(slog.NewJSONHandler(output, handlerOptions)), nil
-	}
-	return nil, newUsageError("invalid --log-format %q: expected text or json", format)
-}
-
 // startMonitor serves metrics, health checks, pprof and, on a manager, the dashboard.
 func startMonitor(address, role string, config node.Config, logger *slog.Logger) (*monitor.Monitor, error) {
 	if err := validateAddress("--http-listen", address); err != nil {
@@ -148,21 +133,4 @@ func startMonitor(address, role string, config node.Config, logger *slog.Logger)
 	}
 	logger.Info("serving HTTP", "url", started.URL())
 	return started, nil
-}
-
-// byteSize is a flag whose value is a positive size with an optional unit. Zero means unset.
-type byteSize int64
-
-func (s *byteSize) Type() string { return "SIZE" }
-
-func (s *byteSize) String() string { return fmt.Sprint(int64(*s)) }
-
-func (s *byteSize) Set(text string) error {
-	size, err := humanize.ParseBytes(text)
-	// ParseBytes ignores commas, so it would read a decimal comma as a thousands separator.
-	if err != nil || size == 0 || size > math.MaxInt64 || strings.Contains(text, ",") {
-		return errors.New("expected a positive size, such as 65536 or 64MiB")
-	}
-	*s = byteSize(size)
-	return nil
 }

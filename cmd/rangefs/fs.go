@@ -48,12 +48,14 @@ func newFsCommand(options *globalOptions) *cobra.Command {
 func addFileSystemFlags(command *cobra.Command, settings *pb.FileSystemSettings) []string {
 	flags := command.Flags()
 	flags.Uint64Var(&settings.ThresholdInodes, "partition-threshold", 0, "seal a partition and start a successor at `N` inodes (initially 1000000)")
-	flags.Uint64Var(&settings.ThresholdBytes, "partition-bytes", 0, "the same at `N` bytes of metadata (initially 256 MiB)")
+	var thresholdBytes byteSize
+	flags.Var(&thresholdBytes, "partition-bytes", "the same at this size of its metadata (initially 256MiB)")
 	flags.Uint64Var(&settings.RangeSize, "range-size", 0, "grant `N` inode numbers to a partition at a time (initially 2^36)")
 	flags.Uint32Var(&settings.OpenPartitions, "open-partitions", 0, "keep `N` partitions open; 0 follows the load")
 	inodeQuota := flags.Uint64("inode-quota", 0, "refuse creates with EDQUOT at `N` inodes; 0 for no quota")
-	positiveFlags := []string{"partition-threshold", "partition-bytes", "range-size"}
+	positiveFlags := []string{"partition-threshold", "range-size"}
 	command.PreRunE = func(*cobra.Command, []string) error {
+		settings.ThresholdBytes = uint64(thresholdBytes)
 		if flags.Changed("inode-quota") {
 			settings.InodeQuota = inodeQuota
 		}
@@ -64,7 +66,7 @@ func addFileSystemFlags(command *cobra.Command, settings *pb.FileSystemSettings)
 		}
 		return nil
 	}
-	return append(positiveFlags, "open-partitions", "inode-quota")
+	return append(positiveFlags, "partition-bytes", "open-partitions", "inode-quota")
 }
 
 func newFsCreateCommand(options *globalOptions) *cobra.Command {

@@ -48,7 +48,7 @@ func listCommandGroups() []commandGroup {
 			newImportCommand,
 			newMountCommand,
 		}},
-		{"Tools", constructors{
+		{"Other", constructors{
 			newFsckCommand,
 			newDumpCommand,
 			newLoadCommand,
@@ -101,8 +101,9 @@ Paths are written FS:/a/b. Exit codes: 0 success, 1 failure, 2 usage error, 75 u
 			root.AddCommand(command)
 		}
 	}
-	root.SetHelpCommandGroupID("Tools")
-	root.SetCompletionCommandGroupID("Tools")
+	options.addCompletions(root)
+	root.SetHelpCommandGroupID("Other")
+	root.SetCompletionCommandGroupID("Other")
 	return root
 }
 

@@ -21,6 +21,29 @@ type fileSystemInfo struct {
 	OpenPartitions     int    `json:"open_partitions"`
 }
 
+func TestCompletionAsksTheCluster(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Config{})
+	c.RequireSuccess("fs", "create", "show", "--partition-bytes", "64MiB")
+	c.RequireSuccess("mkdir", "-p", "show:/shots/010")
+	c.RequireSuccess("touch", "show:/a", "show:/sh", "show:/sh\x1b[2J", "show:/sh$(id)", "show:/z")
+	for commandLine, expected := range map[string]string{
+		"fs delete ":               "show\n:4\n",
+		"dump s":                   "show\n:4\n",
+		"dump show ":               ":0\n",
+		"server drain ":            "server-1\nserver-2\nserver-3\n:4\n",
+		"manager remove ":          "manager-1\n:4\n",
+		"ls -l ":                   "show:/\n:6\n",
+		"mv show:/a show:/sh":      "show:/sh\nshow:/shots/\n:4\n",
+		"rm show:/shots/":          "show:/shots/010/\n:6\n",
+		"ls absent:/":              ":4\n",
+		"server run --log-format ": "text\njson\n:4\n",
+	} {
+		require.Equal(t, expected, c.RequireSuccess(strings.Split("__complete "+commandLine, " ")...), commandLine)
+	}
+	require.Contains(t, c.RequireSuccess("fs", "list", "--json"), "67108864")
+}
+
 func TestFileSystemCommands(t *testing.T) {
 	t.Parallel()
 	c := harness.StartCluster(t, localcluster.Config{})
