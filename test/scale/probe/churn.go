@@ -78,10 +78,14 @@ type churnDirectory struct {
 	inode uint64
 }
 
+func getFrameName(prefix string, frame int) string {
+	return fmt.Sprintf("%s.beauty.%04d.exr", prefix, frame)
+}
+
 func (d *churnDirectory) listFileNames() []string {
 	names := make([]string, filesPerDirectory)
 	for frame := range names {
-		names[frame] = fmt.Sprintf("%s.beauty.%04d.exr", d.name, frame)
+		names[frame] = getFrameName(d.name, frame)
 	}
 	return names
 }
@@ -100,11 +104,15 @@ func (d *churnDirectory) replace(ctx context.Context, fileSystem *client.FileSys
 		return err
 	}
 	d.name, d.inode = name, info.Inode
-	var requests []client.CreateRequest
-	for _, fileName := range d.listFileNames() {
-		requests = append(requests, client.CreateRequest{Path: fileName, Node: client.Node{Mode: 0o644}})
+	return createFrames(ctx, fileSystem, d.inode, name)
+}
+
+func createFrames(ctx context.Context, fileSystem *client.FileSystem, directory uint64, prefix string) (err error) {
+	requests := make([]client.CreateRequest, filesPerDirectory)
+	for frame := range requests {
+		requests[frame] = client.CreateRequest{Path: getFrameName(prefix, frame), Node: client.Node{Mode: 0o644}}
 	}
-	for _, result := range fileSystem.CreateBatch(ctx, d.inode, requests) {
+	for _, result := range fileSystem.CreateBatch(ctx, directory, requests) {
 		err = errors.Join(err, result.Err)
 	}
 	return err

@@ -4,6 +4,7 @@
 //	probe storm [flags]     make the open partitions of all file systems cross their thresholds together
 //	probe routes [flags]    the size of the largest route and of its last delta
 //	probe churn [flags]     replace all files of a new file system ten times; one line of resource use per round
+//	probe grow [flags]      fill a new file system at a fixed rate; one line of rate and latency per tenth
 package main
 
 import (
@@ -32,8 +33,10 @@ type session struct {
 	duration time.Duration
 	// minimumThreshold is the lowest partition threshold that storm sets.
 	minimumThreshold uint64
-	// liveFileCount is the count of files that churn keeps.
+	// liveFileCount is the count of files that churn keeps, or that grow creates.
 	liveFileCount int
+	// fileRate is the files per second that grow creates.
+	fileRate float64
 }
 
 func main() {
@@ -49,10 +52,10 @@ func main() {
 func runCommand(ctx context.Context, arguments []string) error {
 	commands := map[string]func(*session, context.Context) error{
 		"observe": (*session).observeCluster, "storm": (*session).runStorm, "routes": (*session).measureRoutes,
-		"churn": (*session).runChurn,
+		"churn": (*session).runChurn, "grow": (*session).runGrowth,
 	}
 	if len(arguments) == 0 || commands[arguments[0]] == nil {
-		return fmt.Errorf("the first argument of %q must be observe, storm, routes or churn", arguments)
+		return fmt.Errorf("the first argument of %q must be observe, storm, routes, churn or grow", arguments)
 	}
 	s := &session{output: json.NewEncoder(os.Stdout)}
 	flags := flag.NewFlagSet(arguments[0], flag.ExitOnError)
@@ -60,7 +63,8 @@ func runCommand(ctx context.Context, arguments []string) error {
 	tlsDirectory := flags.String("tls-dir", os.Getenv("RANGEFS_TLS_DIR"), "directory with an administrator's certificate")
 	flags.DurationVar(&s.duration, "duration", time.Minute, "how long observe runs; the timeout of the other subcommands")
 	flags.Uint64Var(&s.minimumThreshold, "minimum-threshold", 1000, "lowest partition threshold that storm sets, in inodes")
-	flags.IntVar(&s.liveFileCount, "live-files", 1_000_000, "count of files that churn keeps")
+	flags.IntVar(&s.liveFileCount, "live-files", 1_000_000, "count of files that churn keeps, or that grow creates")
+	flags.Float64Var(&s.fileRate, "rate", 200_000, "files per second that grow creates")
 	if err := flags.Parse(arguments[1:]); err != nil {
 		return err
 	}
@@ -69,6 +73,9 @@ func runCommand(ctx context.Context, arguments []string) error {
 	}
 	if s.liveFileCount < filesPerDirectory {
 		return fmt.Errorf("--live-files is %d, and must be at least %d", s.liveFileCount, filesPerDirectory)
+	}
+	if s.fileRate <= 0 {
+		return fmt.Errorf("--rate is %g, and must be positive", s.fileRate)
 	}
 	s.clientConfig = client.Config{Managers: strings.Split(*managers, ","), TLSDirectory: *tlsDirectory}
 	config := rpc.TransportConfig{Local: rpc.Peer{Role: rpc.RoleAdmin}}
