@@ -32,14 +32,23 @@ func (s *server) GetAssignment(partitionID uint64) (assignment *pb.PartitionAssi
 	return assignment
 }
 
-// Assign implements agent.Partitions.
-func (s *server) Assign(_ context.Context, partitionID uint64, assignment *pb.PartitionAssignment) error {
+// Assign implements agent.Partitions. It returns when ctx ends, since the agent stops before the host does.
+func (s *server) Assign(ctx context.Context, partitionID uint64, assignment *pb.PartitionAssignment) error {
 	target := s.getReplica(partitionID)
 	if target == nil {
 		return multiraft.ErrNotLeader
 	}
-	_, err := target.Commit(&pb.PartitionCommand{Assignment: assignment})
-	return err
+	result := make(chan error, 1)
+	s.tasks.spawn(func(context.Context) {
+		_, err := target.Commit(&pb.PartitionCommand{Assignment: assignment})
+		result <- err
+	})
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // TransferLeadership implements agent.Partitions.
