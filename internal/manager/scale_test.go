@@ -19,11 +19,15 @@ type manualClock struct{ now time.Duration }
 func (c *manualClock) Now() time.Duration  { return c.now }
 func (c *manualClock) WallTime() time.Time { return time.Unix(0, int64(c.now)) }
 
-// modelServer executes creations and assignments at once, and leads the groups that list it first.
+// modelServer executes creations, assignments and transfers at once, and at first leads the groups that list it first.
 type modelServer struct {
 	heartbeat     *pb.ServerHeartbeat
 	replicas      map[uint64]*pb.ReplicaReport
 	subscriptions map[uint64]*pb.RouteSubscription
+}
+
+func (s *modelServer) putReport(report *pb.ReplicaReport) {
+	s.replicas[report.PartitionId], s.heartbeat.Reports = report, append(s.heartbeat.Reports, report)
 }
 
 func (*modelServer) Push(rpc.Message) {}
@@ -63,6 +67,16 @@ func (m *model) sendHeartbeat(s *modelServer) {
 	}
 	for _, instruction := range result.Instructions {
 		record := m.state.Partitions[instruction.PartitionId]
+		if instruction.Kind == pb.InstructionKind_INSTRUCTION_KIND_TRANSFER_LEADERSHIP {
+			moved := s.replicas[record.Id].CloneVT()
+			moved.ReplicaId, moved.Term = instruction.Member.ReplicaId, moved.Term+1
+			m.models[instruction.Member.StoreId-1].putReport(moved)
+			s.putReport(&pb.ReplicaReport{PartitionId: record.Id, ReplicaId: s.replicas[record.Id].ReplicaId})
+			continue
+		}
+		if instruction.Kind != pb.InstructionKind_INSTRUCTION_KIND_CREATE_REPLICA && instruction.Assignment == nil {
+			continue
+		}
 		report := &pb.ReplicaReport{PartitionId: record.Id, ReplicaId: state.FindStore(record.Group, s.heartbeat.Server.StoreId).ReplicaId}
 		if report.ReplicaId == 1 {
 			report.Term, report.Group, report.Partition = 1, record.Group, &pb.PartitionReport{}
@@ -70,7 +84,7 @@ func (m *model) sendHeartbeat(s *modelServer) {
 		if assignment := instruction.Assignment; assignment != nil {
 			report.Partition = &pb.PartitionReport{AssignmentVersion: assignment.Version, State: pb.PartitionState_PARTITION_STATE_OPEN, NextInode: assignment.Start}
 		}
-		s.replicas[record.Id], s.heartbeat.Reports = report, append(s.heartbeat.Reports, report)
+		s.putReport(report)
 		if s.subscriptions[record.FileSystemId] == nil {
 			s.subscriptions[record.FileSystemId] = &pb.RouteSubscription{FileSystemId: record.FileSystemId}
 			s.heartbeat.Subscriptions = append(s.heartbeat.Subscriptions, s.subscriptions[record.FileSystemId])

@@ -33,7 +33,8 @@ var (
 
 // The proportions of the studio's peak.
 const (
-	clientsPerGenerator = 27
+	// clientsPerGenerator is the least that one directory needs. Most generators then have no directory in the root partition.
+	clientsPerGenerator = 16
 	// thresholdPerFrame times the frame rate of one server gives partitions the lifetime that they have there.
 	thresholdPerFrame = 50_000 / 375
 )
@@ -75,7 +76,11 @@ func TestFrames(t *testing.T) {
 		require.NoError(t, report.GetFailure())
 		t.Logf("frames/s %.0f, busiest/mean %.2f, partitions %d, elections %d", report.TasksPerSecond, report.BusiestServerRatio, report.GroupCount, report.ElectionCount)
 		<-measured
-		logRequests(t, counts, report.TasksPerSecond*duration.Seconds())
+		fileSystems, err := cluster.Admin.ListFileSystems(t.Context())
+		require.NoError(t, err)
+		partitions, err := cluster.Admin.ListPartitions(t.Context(), fileSystems[0].Name)
+		require.NoError(t, err)
+		logRequests(t, counts, report.TasksPerSecond*duration.Seconds(), partitions.Partitions[0].LeaderAddress)
 		for _, call := range report.Operations {
 			unit := float64(*roundTrip) / float64(time.Millisecond)
 			t.Logf("round trips of %-16s p50 %.1f, p99 %.1f, p99.9 %.1f, max %.1f", call.Name,
@@ -88,7 +93,8 @@ func sortByCount(counts map[string]int) []string {
 	return slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Compare(counts[b], counts[a]) })
 }
 
-func logRequests(t *testing.T, counts map[requestKey]int, frameCount float64) {
+// logRequests lists the three busiest servers, and then the leader of the root partition.
+func logRequests(t *testing.T, counts map[requestKey]int, frameCount float64, rootAddress string) {
 	byKind, byServer, total := map[string]int{}, map[string]int{}, 0
 	for key, count := range counts {
 		if !strings.HasPrefix(key.address, "server") {
@@ -108,7 +114,7 @@ func logRequests(t *testing.T, counts map[requestKey]int, frameCount float64) {
 	}
 	t.Logf("requests per frame %.2f%s", float64(total)/frameCount, formatKinds(func(kind string) float64 { return float64(byKind[kind]) / frameCount }))
 	mean := float64(total) / float64(len(byServer))
-	for _, address := range sortByCount(byServer)[:3] {
+	for _, address := range append(sortByCount(byServer)[:3], rootAddress) {
 		t.Logf("%s over the mean %.2f%s", address, float64(byServer[address])/mean,
 			formatKinds(func(kind string) float64 { return float64(counts[requestKey{address, kind}]) / mean }))
 	}
