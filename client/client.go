@@ -45,6 +45,10 @@ type Config struct {
 	// partition on the path. In return, no rename, rmdir, chmod or chown of a directory ever waits for
 	// this client. Set it for a client that is often suspended; see journal/client-path-cache.md.
 	DisablePathCache bool
+	// DisableSharedPolling reads each reply at once. By default, a process with many connections that awaits
+	// many replies polls for them every 200 µs at most, which saves wake-ups. Set it for a client whose latency
+	// must not depend on the other clients of its process; see journal/reply-wake-ups.md.
+	DisableSharedPolling bool
 	// PathCacheEntries bounds the cached directories. The default is DefaultPathCacheEntries.
 	PathCacheEntries int
 	// Logger receives connection errors. The default discards them.
@@ -146,7 +150,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 			return nil, err
 		}
 	}
-	var poolConfig rpc.PoolConfig
+	poolConfig := rpc.PoolConfig{SharesPolling: !config.DisableSharedPolling}
 	if !config.DisablePathCache {
 		c.cache = lease.NewCache(cmp.Or(config.PathCacheEntries, DefaultPathCacheEntries))
 		poolConfig.OnPush = c.handleRevocation

@@ -3,14 +3,31 @@ package main
 import (
 	"os"
 	"runtime/debug"
+
+	"github.com/mulberry-render-works/rangefs/internal/usage"
 )
 
-// daemonGCPercent trades little memory for fewer collections, since the namespace is outside the Go heap.
-const daemonGCPercent = 200
+const (
+	// daemonGCPercent trades little memory for fewer collections, since the namespace is outside the Go heap.
+	daemonGCPercent = 200
+	// A heap of up to smallHeapSize keeps small pages, so that an idle server stays small.
+	smallHeapSize = 16 << 20
+	// hugePageHeapSize bounds the memory that huge pages can keep resident after the heap has shrunk. A server
+	// uses them only if that is a small part of its memory limit.
+	hugePageHeapSize          = 384 << 20
+	minMemoryLimitForHugeHeap = 16 * hugePageHeapSize
+)
 
 // tuneRuntime sets up the Go runtime for a manager or a server.
 func tuneRuntime() {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(daemonGCPercent)
+	}
+}
+
+// tuneServerHeap gives the heap of a busy server huge pages.
+func tuneServerHeap(memoryLimit uint64) {
+	if memoryLimit >= minMemoryLimitForHugeHeap {
+		usage.AdviseHugeHeapPages(smallHeapSize, hugePageHeapSize)
 	}
 }

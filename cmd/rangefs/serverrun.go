@@ -37,6 +37,7 @@ func newServerRunCommand(options *globalOptions) *cobra.Command {
 		if config.MemoryLimit = uint64(memoryLimit); memoryLimit == 0 {
 			config.MemoryLimit = usage.GetMemoryLimit()
 		}
+		tuneServerHeap(config.MemoryLimit)
 		config.GetMemoryUsage = usage.NewMemoryMeter(config.MemoryLimit).Measure
 		return server.Run(ctx, environment, config)
 	})

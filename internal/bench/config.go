@@ -81,7 +81,8 @@ const (
 type Config struct {
 	Settings
 	// Client configures every simulated client. Worker processes receive only Managers, TLSDirectory,
-	// Timeout and DisablePathCache. With a Network, Run can execute inside a synctest bubble.
+	// Timeout, DisablePathCache and DisableSharedPolling.
+	// With a Network, Run can execute inside a synctest bubble.
 	Client client.Config
 	// ShardIndex is in [0, ShardCount). Shard 0 samples the resource use of the cluster.
 	ShardIndex int

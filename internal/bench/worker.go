@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/usage"
 )
 
 // A worker process reads JSON values from its standard input: one workerAssignment, and then steps. It
@@ -32,11 +33,12 @@ const (
 )
 
 type workerAssignment struct {
-	Plan             generatorPlan
-	Managers         []string
-	TLSDirectory     string
-	Timeout          time.Duration
-	DisablePathCache bool
+	Plan                 generatorPlan
+	Managers             []string
+	TLSDirectory         string
+	Timeout              time.Duration
+	DisablePathCache     bool
+	DisableSharedPolling bool
 	// CleanupDirectory, if set, makes the worker do nothing but remove this directory when its input ends.
 	CleanupDirectory string
 }
@@ -44,7 +46,7 @@ type workerAssignment struct {
 func newGeneratorAssignment(plan generatorPlan, config *client.Config) workerAssignment {
 	return workerAssignment{
 		Plan: plan, Managers: config.Managers, TLSDirectory: config.TLSDirectory,
-		Timeout: config.Timeout, DisablePathCache: config.DisablePathCache,
+		Timeout: config.Timeout, DisablePathCache: config.DisablePathCache, DisableSharedPolling: config.DisableSharedPolling,
 	}
 }
 
@@ -70,7 +72,7 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 	}
 	target, err := newRemoteCluster(ctx, client.Config{
 		Managers: assignment.Managers, TLSDirectory: assignment.TLSDirectory,
-		Timeout: assignment.Timeout, DisablePathCache: assignment.DisablePathCache,
+		Timeout: assignment.Timeout, DisablePathCache: assignment.DisablePathCache, DisableSharedPolling: assignment.DisableSharedPolling,
 	})
 	if err != nil {
 		return err
@@ -80,19 +82,12 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 		debug.SetGCPercent(workerGCPercent)
 		ballast := make([]byte, ballastBytesPerCPU*runtime.GOMAXPROCS(0))
 		defer runtime.KeepAlive(ballast)
-		adviseHugePages(hugePageHeapSize)
+		usage.AdviseHugeHeapPages(0, hugePageHeapSize)
 	}
 	g := newGenerator(assignment.Plan, target)
 	defer g.Close()
 	serveSteps(ctx, g, decoder, json.NewEncoder(output))
 	return nil
-}
-
-// adviseHugePages marks the next size bytes of the heap for transparent huge pages. The clients' state is
-// scattered, so with small pages most accesses miss the TLB. See journal/client-cpu.md.
-func adviseHugePages(size int) {
-	_ = unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE) // A kernel without them is only slower.
-	debug.FreeOSMemory()
 }
 
 // serveSteps executes steps until the input ends, which also cancels the step in progress.

@@ -26,6 +26,7 @@ func TestChooseInterval(t *testing.T) {
 		"sixteen clients in closed loop": {5000, 16, 0},
 		"256 clients in closed loop":     {8000, 256, 200 * time.Microsecond},
 		"many clients that send little":  {450, 80, DefaultMaxPollInterval},
+		"a full batch comes sooner":      {8000, 3000, 300 * time.Microsecond},
 	} {
 		assert.Equal(t, load.expected, chooseInterval(pacingWindow, load.eventCount, load.socketCount, DefaultMaxPollInterval), name)
 	}

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 )
 
@@ -11,8 +12,11 @@ const (
 	// minPollInterval is the shortest interval that saves more than its timer costs.
 	minPollInterval = 100 * time.Microsecond
 	minSleep        = 30 * time.Microsecond
-	// pollsPerSync is the number of intervals whose log records share one sync.
-	pollsPerSync = 3
+	// eventsPerPoll is the batch beyond which a longer interval adds latency and saves little.
+	eventsPerPoll = 24
+	// The log records of eventsPerSync events share one sync, or those of pollsPerSync intervals if that is sooner.
+	eventsPerSync = 32
+	pollsPerSync  = 3
 
 	// pacingWindow is the time over which the load is measured.
 	pacingWindow = 100 * time.Millisecond
@@ -33,6 +37,9 @@ type BatchingConfig struct {
 	// OnSyncDue, if not nil, is called whenever the log should write what it has. If isPaced, it will be called
 	// again soon, so later records may wait for that. It must not block.
 	OnSyncDue func(isPaced bool)
+
+	// unfinishedCallCount is set for a loop that reads replies.
+	unfinishedCallCount *atomic.Int64
 }
 
 func (c *BatchingConfig) notify(isPaced bool) {
@@ -47,14 +54,16 @@ type pacer struct {
 	origin time.Time
 
 	// interval is zero while every event is served at once.
-	interval           time.Duration
-	nextPoll, nextSync time.Duration
-	urgent             []*polledSocket
+	interval, syncInterval time.Duration
+	nextPoll, nextSync     time.Duration
+	urgent                 []*polledSocket
 
 	window                  uint32
 	windowStart             time.Duration
 	eventCount, socketCount int
 	busySockets             []*polledSocket
+	// callCountSum is the sum of the unfinished calls at each of pollCount polls.
+	pollCount, callCountSum int
 }
 
 func newPacer(config BatchingConfig) pacer {
@@ -77,29 +86,49 @@ func (p *pacer) countEvent(polled *polledSocket) {
 // recordPoll schedules the next poll, and reports whether a window has ended.
 func (p *pacer) recordPoll() (hasWindowEnded bool) {
 	now := p.getTime()
+	if counter := p.config.unfinishedCallCount; counter != nil {
+		p.pollCount, p.callCountSum = p.pollCount+1, p.callCountSum+int(counter.Load())
+	}
 	if elapsed := now - p.windowStart; elapsed >= pacingWindow {
 		hasWindowEnded = true
-		p.interval, p.urgent = chooseInterval(elapsed, p.eventCount, p.socketCount, p.config.MaxPollInterval), nil
+		p.interval, p.urgent = chooseInterval(elapsed, p.eventCount, p.estimateConcurrency(), p.config.MaxPollInterval), nil
 		if p.interval != 0 {
-			p.urgent = p.busySockets
+			p.urgent, p.syncInterval = p.busySockets, chooseSyncInterval(elapsed, p.eventCount, p.interval)
 		}
+		p.pollCount, p.callCountSum = 0, 0
 		p.window, p.windowStart, p.eventCount, p.socketCount, p.busySockets = p.window+1, now, 0, 0, nil
 	}
 	p.nextPoll = now + p.interval
 	return hasWindowEnded
 }
 
-// chooseInterval returns the interval for a window in which socketCount connections had eventCount reads.
-func chooseInterval(window time.Duration, eventCount, socketCount int, maxInterval time.Duration) time.Duration {
+// estimateConcurrency returns the number of callers that took turns in the window. For requests that is the
+// number of connections. A caller spends part of its time outside its call, so an unfinished call counts twice.
+func (p *pacer) estimateConcurrency() int {
+	if p.pollCount == 0 {
+		return p.socketCount
+	}
+	return 2 * p.callCountSum / p.pollCount
+}
+
+// chooseInterval returns the interval for a window in which concurrency callers caused eventCount reads.
+func chooseInterval(window time.Duration, eventCount, concurrency int, maxInterval time.Duration) time.Duration {
 	if eventCount == 0 {
 		return 0
 	}
 	betweenEvents := window / time.Duration(eventCount)
-	interval := min(betweenEvents*time.Duration(socketCount)/intervalDivisor, maxInterval)
+	interval := min(betweenEvents*time.Duration(concurrency)/intervalDivisor, max(betweenEvents*eventsPerPoll, 2*minPollInterval), maxInterval)
 	if interval < minPollInterval || interval < betweenEvents {
 		return 0
 	}
 	return interval
+}
+
+// chooseSyncInterval returns the least time between two syncs. It is half a poll short of a multiple of
+// pollInterval, since polls are not exactly periodic.
+func chooseSyncInterval(window time.Duration, eventCount int, pollInterval time.Duration) time.Duration {
+	pollCount := min(max(window*eventsPerSync/time.Duration(eventCount)/pollInterval, 1), pollsPerSync)
+	return pollCount*pollInterval - pollInterval/2
 }
 
 // finishCycle lets the log sync if that is due.
@@ -108,7 +137,7 @@ func (p *pacer) finishCycle() {
 		return
 	}
 	if now := p.getTime(); now >= p.nextSync {
-		p.nextSync = now + pollsPerSync*p.interval - p.interval/2
+		p.nextSync = now + p.syncInterval
 		p.config.notify(true)
 	}
 }

@@ -16,7 +16,7 @@ const (
 	maxFreeCallCount = 1024
 )
 
-// PoolConfig configures a Pool. Its callbacks may be nil. They run on a connection's goroutine and
+// PoolConfig configures a Pool. Its callbacks may be nil. They run on the goroutine that reads a connection, and
 // must not block; they may call Start and Cancel.
 type PoolConfig struct {
 	// OnPush receives a ServerConn.Push. payload is valid only during the call.
@@ -24,6 +24,8 @@ type PoolConfig struct {
 	// OnDisconnect runs after the last OnPush of an established connection, and before the pool
 	// dials that address again.
 	OnDisconnect func(address string)
+	// SharesPolling lets the event loop of the process read the connections (shared_loop.go).
+	SharesPolling bool
 }
 
 // Pool makes calls over one connection per address, which it dials on demand. It is safe for
@@ -33,6 +35,8 @@ type Pool struct {
 	config    PoolConfig
 	ctx       context.Context
 	cancel    context.CancelFunc
+	// sharedLoop is nil unless the pool shares polling on TCP.
+	sharedLoop *sharedLoop
 
 	// monitor runs checkConnections. It is armed only while a reply is expected.
 	monitor        *time.Timer
@@ -50,6 +54,9 @@ type Pool struct {
 // NewPool returns a Pool without connections.
 func (t *Transport) NewPool(config PoolConfig) *Pool {
 	p := &Pool{transport: t, config: config, connections: map[string]*clientConn{}}
+	if _, isTCP := t.network.(TCP); isTCP && config.SharesPolling {
+		p.sharedLoop = &processLoop
+	}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.monitor = time.AfterFunc(time.Hour, p.checkConnections)
 	p.monitor.Stop()
@@ -124,6 +131,7 @@ func (p *Pool) GetPeer(ctx context.Context, address string) (Peer, error) {
 
 func (p *Pool) startCall(address string, method Method, request Message, response Decodable, shouldFlush bool) *call {
 	var c *call
+	p.sharedLoop.countCalls(1)
 	p.mutex.Lock()
 	conn := p.getConnectionLocked(address)
 	if last := len(p.freeCalls) - 1; last >= 0 {
@@ -150,6 +158,7 @@ func (p *Pool) startCall(address string, method Method, request Message, respons
 }
 
 func (p *Pool) releaseCall(c *call) {
+	p.sharedLoop.countCalls(-1)
 	if c.payload != nil {
 		c.payload.release()
 	}
