@@ -10,18 +10,13 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/internal/clock"
 )
 
 // sleepUntil waits for deadline with a timer of the Go runtime.
 func sleepUntil(ctx context.Context, deadline time.Time) error {
-	timer := time.NewTimer(time.Until(deadline))
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return clock.Sleep(ctx, time.Until(deadline))
 }
 
 // forEachWindowBoundary calls visit at the start of the measurement (boundary 0) and at the end of each window.

@@ -15,6 +15,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/mulberry-render-works/rangefs/internal/localcluster"
+
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/usage"
 )
@@ -139,7 +141,7 @@ func startWorker(commandLine []string, cpus []int, maxProcs int, assignment work
 	if err != nil {
 		return nil, errors.Join(err, input.Close())
 	}
-	if err := startOnCPUs(command, cpus); err != nil {
+	if err := localcluster.StartOnCPUs(command, cpus); err != nil {
 		return nil, fmt.Errorf("start a worker process: %w", err)
 	}
 	w := &workerProcess{command: command, input: input, decoder: json.NewDecoder(output)}
@@ -148,27 +150,6 @@ func startWorker(commandLine []string, cpus []int, maxProcs int, assignment work
 		return nil, fmt.Errorf("send the assignment to worker process %d: %w", command.Process.Pid, err)
 	}
 	return w, nil
-}
-
-// startOnCPUs starts command from a thread that is pinned to cpus, whose affinity the process inherits.
-func startOnCPUs(command *exec.Cmd, cpus []int) error {
-	if len(cpus) == 0 {
-		return command.Start()
-	}
-	result := make(chan error)
-	go func() {
-		runtime.LockOSThread() // Without an unlock, the thread ends with the goroutine.
-		var set unix.CPUSet
-		for _, cpu := range cpus {
-			set.Set(cpu)
-		}
-		if err := unix.SchedSetaffinity(0, &set); err != nil {
-			result <- fmt.Errorf("set CPU affinity to %v: %w", cpus, err)
-			return
-		}
-		result <- command.Start()
-	}()
-	return <-result
 }
 
 // Execute sends a step and waits for its result.

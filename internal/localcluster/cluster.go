@@ -17,22 +17,9 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
-	"syscall"
 
 	"golang.org/x/sync/errgroup"
-)
-
-// Defaults of a new cluster.
-const (
-	DefaultServerCount  = 5
-	DefaultManagerCount = 3
-	// DefaultBasePort is below the ephemeral port range. It is the default of `rangefs dev`.
-	DefaultBasePort = 7400
-	// MaxServerCount and MaxManagerCount bound the corresponding fields of Config.
-	MaxServerCount  = 4096
-	MaxManagerCount = 9
 )
 
 // Role is the daemon that a node runs.
@@ -43,36 +30,6 @@ const (
 	RoleManager Role = "manager"
 	RoleServer  Role = "server"
 )
-
-// Config describes a cluster. Only Directory is required.
-type Config struct {
-	// Executable is the rangefs binary. The default is the running executable.
-	Executable string
-	// Directory is created if it does not exist. If it holds a cluster, that cluster is restarted.
-	Directory string
-	// ServerCount and ManagerCount default to the counts in Directory, or else to DefaultServerCount
-	// and DefaultManagerCount. A higher ServerCount adds servers to an existing cluster.
-	ServerCount, ManagerCount int
-	// BasePort is the first of consecutive ports, managers first. Zero keeps the ports in Directory,
-	// or else selects free ports.
-	BasePort int
-	// TLS enables mutual TLS with a certificate authority in Directory.
-	TLS bool
-	// HTTP gives each node an --http-listen address on a free port.
-	HTTP bool
-	// Dashboard does that for the managers only.
-	Dashboard bool
-	// CPUs pins every node to this set of CPU numbers. The default is the parent's set.
-	CPUs []int
-	// MaxProcs is the GOMAXPROCS of each node. The default divides the CPUs among the servers.
-	MaxProcs int
-	// ManagerFlags and ServerFlags are appended to the command line of each manager or server.
-	ManagerFlags, ServerFlags []string
-	// Environment holds additional KEY=VALUE entries. RANGEFS_* variables are not inherited.
-	Environment []string
-	// OnExit is called, on its own goroutine, when a process exits that this package did not signal.
-	OnExit func(node Node, err error)
-}
 
 // Node describes one process. Its JSON encoding is an element of "nodes" in cluster.json.
 type Node struct {
@@ -130,26 +87,6 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 		return nil, err
 	}
 	return cluster, nil
-}
-
-func (c *Config) normalize() (err error) {
-	switch {
-	case c.Directory == "":
-		return errors.New("the cluster directory is not set")
-	case c.ServerCount < 0 || c.ServerCount > MaxServerCount:
-		return fmt.Errorf("server count %d is outside [1, %d]", c.ServerCount, MaxServerCount)
-	case c.ManagerCount < 0 || c.ManagerCount > MaxManagerCount:
-		return fmt.Errorf("manager count %d is outside [1, %d]", c.ManagerCount, MaxManagerCount)
-	case c.BasePort < 0 || c.BasePort > maxPort:
-		return fmt.Errorf("base port %d is outside [0, %d]", c.BasePort, maxPort)
-	}
-	if c.Executable == "" {
-		if c.Executable, err = os.Executable(); err != nil {
-			return err
-		}
-	}
-	c.Directory, err = filepath.Abs(c.Directory)
-	return err
 }
 
 func (c *Cluster) startNodes(ctx context.Context) (err error) {
@@ -226,55 +163,6 @@ func (c *Cluster) getProcess(name string) (*process, error) {
 		return process, nil
 	}
 	return nil, fmt.Errorf("the cluster has no node %q", name)
-}
-
-func (c *Cluster) applyToProcess(name string, action func(*process) error) error {
-	process, err := c.getProcess(name)
-	if err != nil {
-		return err
-	}
-	return action(process)
-}
-
-// Kill sends SIGKILL to a node and waits until its process has exited.
-func (c *Cluster) Kill(name string) error { return c.applyToProcess(name, (*process).kill) }
-
-// KillAll sends SIGKILL to every node at once and waits until all have exited.
-func (c *Cluster) KillAll() error { return c.applyToAll((*process).kill) }
-
-// Terminate stops a node with SIGTERM. It returns an error unless the process exits with code 0.
-func (c *Cluster) Terminate(name string) error { return c.applyToProcess(name, (*process).terminate) }
-
-// Pause suspends a node with SIGSTOP.
-func (c *Cluster) Pause(name string) error {
-	return c.applyToProcess(name, func(p *process) error { return p.handle.Signal(syscall.SIGSTOP) })
-}
-
-// Resume continues a paused node.
-func (c *Cluster) Resume(name string) error {
-	return c.applyToProcess(name, func(p *process) error { return p.handle.Signal(syscall.SIGCONT) })
-}
-
-// Wipe kills a node and deletes its data directory. Restart then starts it with an empty disk.
-func (c *Cluster) Wipe(name string) error {
-	return c.applyToProcess(name, func(p *process) error {
-		if err := p.kill(); err != nil {
-			return err
-		}
-		return os.RemoveAll(p.node.DataDirectory)
-	})
-}
-
-// Restart starts a new process for a node, after killing the current one if it still runs. It does
-// not wait until the node serves; WaitReady does.
-func (c *Cluster) Restart(name string) error {
-	if err := c.Kill(name); err != nil {
-		return err
-	}
-	c.mutex.Lock()
-	node := c.layout.Nodes[slices.IndexFunc(c.layout.Nodes, func(n nodeLayout) bool { return n.Name == name })]
-	c.mutex.Unlock()
-	return c.startNode(node)
 }
 
 // AddServer starts one more server. It does not wait until the server is up; WaitReady does.

@@ -49,7 +49,7 @@ func startProcess(node Node, environment []string, cpus []int, onExit func(Node,
 		// this one, by returning while locked: the thread may have started other children earlier.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		err := startOnCPUs(command, cpus)
+		err := StartOnCPUs(command, cpus)
 		if err != nil {
 			started <- err
 			return
@@ -65,11 +65,14 @@ func startProcess(node Node, environment []string, cpus []int, onExit func(Node,
 	return p, <-started
 }
 
-// startOnCPUs starts command, which inherits the affinity of the calling thread. That must be locked.
-func startOnCPUs(command *exec.Cmd, cpus []int) error {
+// StartOnCPUs starts command pinned to cpus, or with the caller's affinity if cpus is empty.
+func StartOnCPUs(command *exec.Cmd, cpus []int) error {
 	if len(cpus) == 0 {
 		return command.Start()
 	}
+	// The child inherits the affinity of the calling thread.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	var original, requested unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &original); err != nil {
 		return fmt.Errorf("get CPU affinity: %w", err)

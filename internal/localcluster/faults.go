@@ -1,0 +1,56 @@
+package localcluster
+
+import (
+	"os"
+	"slices"
+	"syscall"
+)
+
+func (c *Cluster) applyToProcess(name string, action func(*process) error) error {
+	process, err := c.getProcess(name)
+	if err != nil {
+		return err
+	}
+	return action(process)
+}
+
+// Kill sends SIGKILL to a node and waits until its process has exited.
+func (c *Cluster) Kill(name string) error { return c.applyToProcess(name, (*process).kill) }
+
+// KillAll sends SIGKILL to every node at once and waits until all have exited.
+func (c *Cluster) KillAll() error { return c.applyToAll((*process).kill) }
+
+// Terminate stops a node with SIGTERM. It returns an error unless the process exits with code 0.
+func (c *Cluster) Terminate(name string) error { return c.applyToProcess(name, (*process).terminate) }
+
+// Pause suspends a node with SIGSTOP.
+func (c *Cluster) Pause(name string) error {
+	return c.applyToProcess(name, func(p *process) error { return p.handle.Signal(syscall.SIGSTOP) })
+}
+
+// Resume continues a paused node.
+func (c *Cluster) Resume(name string) error {
+	return c.applyToProcess(name, func(p *process) error { return p.handle.Signal(syscall.SIGCONT) })
+}
+
+// Wipe kills a node and deletes its data directory. Restart then starts it with an empty disk.
+func (c *Cluster) Wipe(name string) error {
+	return c.applyToProcess(name, func(p *process) error {
+		if err := p.kill(); err != nil {
+			return err
+		}
+		return os.RemoveAll(p.node.DataDirectory)
+	})
+}
+
+// Restart starts a new process for a node, after killing the current one if it still runs. It does
+// not wait until the node serves; WaitReady does.
+func (c *Cluster) Restart(name string) error {
+	if err := c.Kill(name); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	node := c.layout.Nodes[slices.IndexFunc(c.layout.Nodes, func(n nodeLayout) bool { return n.Name == name })]
+	c.mutex.Unlock()
+	return c.startNode(node)
+}
