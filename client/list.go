@@ -36,7 +36,7 @@ func (f *FileSystem) ReadDirAt(ctx context.Context, directory uint64, path strin
 }
 
 // List iterates over the entries of a directory in the order of their names, and holds one page at a
-// time. It yields exactly once each entry that exists throughout. An error is the last thing that it yields.
+// time. It yields exactly once each entry that exists throughout. It yields nothing after an error.
 func (f *FileSystem) List(ctx context.Context, path string, options ListOptions) iter.Seq2[DirEntry, error] {
 	return f.ListAt(ctx, getStart(path), path, options)
 }

@@ -169,16 +169,16 @@ func TestBatchesApplyOnceWhileServersLosePower(t *testing.T) {
 		u := f.open(client.Config{})
 		f.Network.SetDelay(500*time.Microsecond, time.Millisecond)
 		for round := range 12 {
-			victim := f.Servers()[round%len(f.Servers())]
+			faultyNode := f.Servers()[round%len(f.Servers())]
 			runWithFault := func(action func()) {
 				var fault sync.WaitGroup
 				fault.Go(func() {
 					time.Sleep(time.Duration(3+2*round) * time.Millisecond)
-					victim.LosePower()
+					faultyNode.LosePower()
 				})
 				action()
 				fault.Wait()
-				victim.Start()
+				faultyNode.Start()
 				time.Sleep(3 * time.Second)
 			}
 			names := generateNames(fmt.Sprint("round", round), 600)
@@ -198,16 +198,16 @@ func TestFetchingBatchesApplyOnceWhileServersLosePower(t *testing.T) {
 		f.Network.SetDelay(500*time.Microsecond, time.Millisecond)
 		for round := range 6 {
 			runWithFault := func(call func(index int, name string) error) {
-				victim, results := f.Servers()[round%len(f.Servers())], make([]error, len(names))
+				faultyNode, results := f.Servers()[round%len(f.Servers())], make([]error, len(names))
 				var calls sync.WaitGroup
 				for index, name := range names {
 					calls.Go(func() { results[index] = call(index, name) })
 				}
 				time.Sleep(time.Duration(3+3*round) * time.Millisecond)
-				victim.LosePower()
+				faultyNode.LosePower()
 				calls.Wait()
 				require.NoError(t, errors.Join(results...))
-				victim.Start()
+				faultyNode.Start()
 				time.Sleep(3 * time.Second)
 			}
 			files := f.requireCreated(u.CreateBatch(f.ctx, client.RootInode, getCreateRequests(names)))

@@ -102,7 +102,7 @@ func (o *operation) renewLeases(addresses []string) {
 	}
 }
 
-// releaseLeases empties the cache for good, tells the servers so, and waits briefly for their replies.
+// releaseLeases empties the cache permanently, tells the servers so, and waits briefly for their replies.
 func (c *Client) releaseLeases() {
 	if c.cache == nil {
 		return

@@ -41,7 +41,7 @@ func (o *operation) execute(x *exchange) error {
 	return o.complete(x)
 }
 
-// waitAndSend polls for room in the session window, which is full only behind a stalled mutation.
+// waitAndSend polls for a free slot in the session window, which is full only behind a stalled mutation.
 func (o *operation) waitAndSend(x *exchange) error {
 	startedAt := o.client.clock.Now()
 	for waited := time.Duration(0); waited < o.client.timeout; waited = o.client.clock.Now() - startedAt {

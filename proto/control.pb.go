@@ -696,7 +696,7 @@ type ServerHeartbeatResult struct {
 	ManagerAddresses []string       `protobuf:"bytes,8,rep,name=manager_addresses,json=managerAddresses,proto3" json:"manager_addresses,omitempty"`
 	// The least time between this heartbeat and one that only fetches updates.
 	UpdateIntervalNanoseconds int64 `protobuf:"varint,9,opt,name=update_interval_nanoseconds,json=updateIntervalNanoseconds,proto3" json:"update_interval_nanoseconds,omitempty"`
-	// The quarantined stores whose groups are all whole again.
+	// The quarantined stores whose groups are all fully replicated again.
 	ReleasedStoreIds []uint64 `protobuf:"varint,10,rep,packed,name=released_store_ids,json=releasedStoreIds,proto3" json:"released_store_ids,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

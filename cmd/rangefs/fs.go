@@ -158,7 +158,7 @@ func newFsDeleteCommand(options *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			warning := fmt.Sprintf("This deletes file system %s and its %d inodes for good.", name, info.InodeCount)
+			warning := fmt.Sprintf("This deletes file system %s and its %d inodes permanently.", name, info.InodeCount)
 			if err := options.confirmAction(ctx, isConfirmed, warning, name); err != nil {
 				return err
 			}

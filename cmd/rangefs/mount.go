@@ -75,7 +75,7 @@ func applyMountOptions(command *cobra.Command, optionList []string) ([]string, e
 	for _, option := range optionList {
 		name, value, hasValue := strings.Cut(strings.TrimSpace(option), "=")
 		switch name = strings.ToLower(name); {
-		// default_permissions makes the kernel check permissions too, which a program cannot evade for
+		// default_permissions makes the kernel check permissions too, which a program cannot bypass for
 		// FIFOs and sockets. It is off because it adds a server request per path component; turn it on
 		// where local users are not trusted. See journal/mount-kernel-caching.md.
 		case slices.Contains([]string{"ro", "noexec", "suid", "dev", "allow_other", "default_permissions"}, name) && !hasValue:

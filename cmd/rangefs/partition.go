@@ -122,9 +122,9 @@ func newPartitionRecoverCommand(options *globalOptions) *cobra.Command {
 	var acceptsDataLoss bool
 	command := &cobra.Command{
 		Use:   "recover FS ID",
-		Short: "Restart a partition whose majority is lost for good",
+		Short: "Restart a partition whose majority is permanently lost",
 		Long: `Restart a partition from its most advanced live replica, after the disks of a majority of its
-replicas are lost for good. If those servers can return, restart them instead: that loses nothing.
+replicas are permanently lost. If those servers can return, restart them instead: that loses nothing.
 
 Acknowledged mutations that the survivor has not received are lost. Inode numbers are still never
 reused. Without --accept-data-loss, the command only describes the recovery.`,

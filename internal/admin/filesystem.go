@@ -98,7 +98,7 @@ func (c *Client) ListPartitions(ctx context.Context, fileSystemName string) (*pb
 	}
 }
 
-// RecoverPartition restarts a partition that has lost its majority for good from its most advanced
+// RecoverPartition restarts a partition that has lost its majority permanently from its most advanced
 // live replica. Unless acceptDataLoss is set, it only describes what it would do.
 func (c *Client) RecoverPartition(ctx context.Context, fileSystemName string, partitionID uint64, acceptDataLoss bool) (*pb.PartitionRecovery, error) {
 	return fetchResult[pb.PartitionRecovery](ctx, c, pb.ManagerMethod_MANAGER_METHOD_RECOVER_PARTITION,

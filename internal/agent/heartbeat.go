@@ -227,7 +227,7 @@ func (l *heartbeatLoop) releaseQuarantined(storeIDs []uint64) {
 		l.quarantinedIDs = slices.DeleteFunc(l.quarantinedIDs, func(id uint64) bool { return id == storeID })
 		l.tasks.Go(func() {
 			err := l.Node.Store.DeleteQuarantined(storeID)
-			l.Node.Logger.Info("deleted the files of a quarantined store, whose groups are whole again", "store_id", storeID, "error", err)
+			l.Node.Logger.Info("deleted the files of a quarantined store, whose groups are fully replicated again", "store_id", storeID, "error", err)
 		})
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"fmt"
 )
 
-// The bulky parts of a Measurement are sequences of uvarints, stored in JSON as base64 text.
+// The large parts of a Measurement are sequences of uvarints, stored in JSON as base64 text.
 
 func encodeText(encoded []byte) []byte { return base64.RawStdEncoding.AppendEncode(nil, encoded) }
 

@@ -13,8 +13,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/mulberry-render-works/rangefs/internal/localcluster"
 
 	"github.com/mulberry-render-works/rangefs/client"

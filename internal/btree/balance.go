@@ -66,7 +66,7 @@ func (t *Tree) replaceBlocks(path *treePath, from, to int, replacement *page) {
 	t.replaceWindow(path, window, children)
 }
 
-// mergePage merges the page at level of path into its siblings if they have room.
+// mergePage merges the page at level of path into its siblings if they have enough free space.
 func (t *Tree) mergePage(path *treePath, level int) {
 	p := path.pages[level]
 	if p == t.root {

@@ -132,7 +132,7 @@ func (t *taker) freezeAndThaw(ctx context.Context, taken *Cut) (err error) {
 	if err != nil {
 		return err
 	}
-	// This round finds the leaders and opens the connections, so that no partition is frozen in vain.
+	// This round finds the leaders and opens the connections, so that no partition is frozen for a cut that then fails.
 	if err := runForEach(newParts(route.Entries), func(part *Part) error {
 		_, err := t.call(ctx, part, pb.Method_METHOD_READ, &pb.Request{Read: &pb.Read{
 			Kind: pb.ReadKind_READ_KIND_LIST_DELETED, Inode: part.Entry.Start, Limit: 1,

@@ -45,7 +45,7 @@ func Diagnose(status *pb.ClusterStatus, servers []*pb.ServerInfo, unavailableFil
 	}
 	if count := status.UnavailablePartitionCount; count != 0 {
 		addProblem(LevelUnavailable, "Restart the servers that are down. 'rangefs partition list FS' shows which ones each partition needs. "+
-			"If their disks are lost for good, see 'rangefs partition recover --help'.",
+			"If their disks are permanently lost, see 'rangefs partition recover --help'.",
 			"Partitions without a leader: %d%s. Operations on their directories fail with a retryable error.", count, formatNames(unavailableFileSystems))
 	}
 	if status.ServerCount == 0 {
@@ -59,7 +59,7 @@ func Diagnose(status *pb.ClusterStatus, servers []*pb.ServerInfo, unavailableFil
 		}
 		return names
 	}
-	const memoryAction = "Add servers or delete files. If other servers have room, run 'rangefs server drain NAME'; " +
+	const memoryAction = "Add servers or delete files. If other servers have free memory, run 'rangefs server drain NAME'; " +
 		"if the machine has, raise --memory-limit."
 	if names := listInState(pb.MemoryState_MEMORY_STATE_EXHAUSTED); len(names) != 0 {
 		addProblem(LevelUnavailable, memoryAction, "Servers at their memory limit: %d%s. Creates in their partitions fail with ENOSPC.", len(names), formatNames(names))

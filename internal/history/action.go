@@ -117,7 +117,7 @@ func (a *action) expectNode(n *node) {
 }
 
 func (a *action) createNode(entry dentry, created node) syscall.Errno {
-	if errno := a.tree.checkVacancy(entry); errno != 0 {
+	if errno := a.tree.checkNameUnused(entry); errno != 0 {
 		return errno
 	}
 	created.id, created.number = a.id, a.Output.Inode
@@ -128,25 +128,25 @@ func (a *action) createNode(entry dentry, created node) syscall.Errno {
 }
 
 func (a *action) removeEntry(entry dentry) syscall.Errno {
-	victim, errno := a.tree.lookupChild(entry, false)
+	target, errno := a.tree.lookupChild(entry, false)
 	if errno == 0 {
-		errno = checkRemoval(victim, a.Input.Kind == KindRmdir)
+		errno = checkRemoval(target, a.Input.Kind == KindRmdir)
 	}
 	if errno != 0 {
 		return errno
 	}
-	isRetained := a.Input.Number != 0 && a.Input.Number == victim.number && victim.linkCount == 1
+	isRetained := a.Input.Number != 0 && a.Input.Number == target.number && target.linkCount == 1
 	if isRetained {
-		victim.retainedAt = a.CallTime
+		target.retainedAt = a.CallTime
 	}
 	a.tree.setChild(entry, absentID)
-	a.tree.dropLink(victim.id, isRetained)
+	a.tree.dropLink(target.id, isRetained)
 	return 0
 }
 
 func (a *action) linkNode(target *node) syscall.Errno {
 	entry := dentry{a.destination, a.walks[1].lastName}
-	switch errno := a.tree.checkVacancy(entry); {
+	switch errno := a.tree.checkNameUnused(entry); {
 	case errno != 0:
 		return errno
 	case target.isDirectory():

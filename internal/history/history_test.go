@@ -20,12 +20,12 @@ func newOperation(callOrder, returnOrder int64, kind history.Kind, path string, 
 }
 
 func newRename(callOrder, returnOrder int64, source, destination string) *history.Operation {
-	operation := newOperation(callOrder, returnOrder, history.KindRename, source, succeed(0))
+	operation := newOperation(callOrder, returnOrder, history.KindRename, source, newSuccess(0))
 	operation.Input.Destination = locate(destination)
 	return operation
 }
 
-func succeed(inode uint64) history.Output {
+func newSuccess(inode uint64) history.Output {
 	return history.Output{Outcome: history.OutcomeDone, Inode: inode}
 }
 
@@ -59,15 +59,15 @@ func TestCheck(t *testing.T) {
 	type operations = []*history.Operation
 	unknown, unavailable := history.Output{Outcome: history.OutcomeUnknown}, history.Output{Outcome: history.OutcomeUnavailable}
 	file := history.Entry{Name: "f", Inode: 11, Type: syscall.S_IFREG}
-	createFile := newOperation(1, 2, create, "f", succeed(11))
-	createWithMode, withoutPermissions := newOperation(1, 2, create, "f", succeed(11)), succeed(11)
+	createFile := newOperation(1, 2, create, "f", newSuccess(11))
+	createWithMode, withoutPermissions := newOperation(1, 2, create, "f", newSuccess(11)), newSuccess(11)
 	createWithMode.Input.Number, withoutPermissions.Attributes = 0o644, history.Attributes{Mode: syscall.S_IFREG, LinkCount: 1}
 	listWithMode := func(mode uint32) history.Output {
 		return list(history.Entry{Name: "f", Inode: 11, Type: syscall.S_IFREG, Attributes: history.Attributes{Mode: syscall.S_IFREG | mode, LinkCount: 1}})
 	}
 	chains := operations{
-		newOperation(1, 2, mkdir, "a", succeed(11)), newOperation(3, 4, mkdir, "b", succeed(12)),
-		newOperation(5, 6, mkdir, "a/a", succeed(13)), newOperation(7, 8, mkdir, "b/b", succeed(14)),
+		newOperation(1, 2, mkdir, "a", newSuccess(11)), newOperation(3, 4, mkdir, "b", newSuccess(12)),
+		newOperation(5, 6, mkdir, "a/a", newSuccess(13)), newOperation(7, 8, mkdir, "b/b", newSuccess(14)),
 	}
 	for _, test := range []struct {
 		name       string
@@ -78,36 +78,36 @@ func TestCheck(t *testing.T) {
 		{"stale read", operations{createFile, newOperation(3, 4, lookup, "f", fail(syscall.ENOENT))}, history.PropertyLinearizable},
 		{"create applied twice", operations{newOperation(1, 2, create, "f", fail(syscall.EEXIST))}, history.PropertyLinearizable},
 		{"unknown create applies late", operations{
-			newOperation(1, 2, create, "f", unknown), newOperation(3, 4, lookup, "f", fail(syscall.ENOENT)), newOperation(5, 6, lookup, "f", succeed(11)),
+			newOperation(1, 2, create, "f", unknown), newOperation(3, 4, lookup, "f", fail(syscall.ENOENT)), newOperation(5, 6, lookup, "f", newSuccess(11)),
 		}, ""},
 		{"unknown create changes its number", operations{
-			newOperation(1, 2, create, "f", unknown), newOperation(3, 4, lookup, "f", succeed(12)), newOperation(5, 6, lookup, "f", succeed(11)),
+			newOperation(1, 2, create, "f", unknown), newOperation(3, 4, lookup, "f", newSuccess(12)), newOperation(5, 6, lookup, "f", newSuccess(11)),
 		}, history.PropertyLinearizable},
 		{"unknown chmod looks up its name late", operations{
 			newOperation(0, 0, history.KindChmod, "f", unknown), createWithMode, newOperation(3, 4, history.KindStat, "f", withoutPermissions),
 		}, ""},
 		{"mode changes without a chmod", operations{createWithMode, newOperation(3, 4, history.KindStat, "f", withoutPermissions)}, history.PropertyLinearizable},
 		{"unavailable create applies", operations{
-			newOperation(1, 2, create, "f", unavailable), newOperation(3, 4, lookup, "f", succeed(11)),
+			newOperation(1, 2, create, "f", unavailable), newOperation(3, 4, lookup, "f", newSuccess(11)),
 		}, history.PropertyLinearizable},
-		{"number issued twice", operations{createFile, newOperation(3, 4, create, "g", succeed(11))}, history.PropertyUniqueInodes},
+		{"number issued twice", operations{createFile, newOperation(3, 4, create, "g", newSuccess(11))}, history.PropertyUniqueInodes},
 		{"directory cycle", slices.Concat(chains, operations{newRename(9, 11, "a", "b/b/c"), newRename(10, 12, "b", "a/a/c")}), history.PropertyLinearizable},
 		{"path resolved at two instants", slices.Concat(chains, operations{
-			newOperation(9, 20, lookup, "a/f", succeed(15)), newRename(10, 11, "a", "c"), newOperation(12, 13, create, "c/f", succeed(15)),
+			newOperation(9, 20, lookup, "a/f", newSuccess(15)), newRename(10, 11, "a", "c"), newOperation(12, 13, create, "c/f", newSuccess(15)),
 		}), ""},
-		{"stale path cache", slices.Concat(chains, operations{newRename(10, 11, "a", "c"), newOperation(12, 13, create, "a/f", succeed(15))}), history.PropertyLinearizable},
+		{"stale path cache", slices.Concat(chains, operations{newRename(10, 11, "a", "c"), newOperation(12, 13, create, "a/f", newSuccess(15))}), history.PropertyLinearizable},
 		{"listing omits an entry", operations{createFile, newOperation(3, 4, history.KindList, "", list())}, history.PropertyLinearizable},
 		{"listing repeats an entry", operations{createFile, newOperation(3, 4, history.KindList, "", list(file, file))}, history.PropertyListingOrder},
 		{"listing has current attributes", operations{createWithMode, newOperation(3, 4, history.KindList, "", listWithMode(0o644))}, ""},
 		{"listing has stale attributes", operations{
-			createWithMode, newOperation(3, 4, history.KindChmod, "f", succeed(0)), newOperation(5, 6, history.KindList, "", listWithMode(0o644)),
+			createWithMode, newOperation(3, 4, history.KindChmod, "f", newSuccess(0)), newOperation(5, 6, history.KindList, "", listWithMode(0o644)),
 		}, history.PropertyLinearizable},
 		{"snapshot precedes a rename", operations{createFile, newRename(3, 6, "f", "g"), newSnapshot(4, 5, file)}, ""},
 		{"snapshot has half of a rename", operations{createFile, newRename(3, 6, "f", "g"), newSnapshot(4, 5)}, history.PropertyLinearizable},
 		{"snapshot lacks an acknowledged create", operations{createFile, newSnapshot(3, 4)}, history.PropertyLinearizable},
 		{"read with an unknown outcome", operations{newOperation(1, 2, lookup, "f", unknown)}, history.PropertyValidResult},
 		{"route version falls", operations{
-			newOperation(1, 2, create, "f", history.Output{Outcome: history.OutcomeDone, RouteVersion: 2}), newOperation(3, 4, create, "g", succeed(12)),
+			newOperation(1, 2, create, "f", history.Output{Outcome: history.OutcomeDone, RouteVersion: 2}), newOperation(3, 4, create, "g", newSuccess(12)),
 		}, history.PropertyRouteVersion},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -142,25 +142,25 @@ func TestOnlySystemCallMayMissReplacedLinkSource(t *testing.T) {
 	}{{5, true, true}, {5, false, false}, {8, true, false}} {
 		link := newOperation(test.linkCallOrder, 9, history.KindLink, "f", fail(syscall.ENOENT))
 		link.Input.Destination = locate("a")
-		recorded := newHistory(newOperation(1, 2, history.KindCreate, "f", succeed(11)), newOperation(3, 4, history.KindCreate, "g", succeed(12)), newRename(6, 7, "g", "f"), link)
+		recorded := newHistory(newOperation(1, 2, history.KindCreate, "f", newSuccess(11)), newOperation(3, 4, history.KindCreate, "g", newSuccess(12)), newRename(6, 7, "g", "f"), link)
 		recorded.HasSystemCalls = test.hasSystemCalls
 		require.Equal(t, test.isValid, len(getViolatedProperties(recorded)) == 0, "%+v", test)
 	}
 }
 
 func TestUnknownChmodDoesNotResolveItsParentLate(t *testing.T) {
-	created, changed := newOperation(5, 6, history.KindCreate, "a/f", succeed(12)), succeed(12)
+	created, changed := newOperation(5, 6, history.KindCreate, "a/f", newSuccess(12)), newSuccess(12)
 	created.Input.Number, changed.Attributes = 0o644, history.Attributes{Mode: syscall.S_IFREG, LinkCount: 1}
 	require.Equal(t, []history.Property{history.PropertyLinearizable}, getViolatedProperties(newHistory(
 		newOperation(1, 2, history.KindChmod, "a/f", history.Output{Outcome: history.OutcomeUnknown}),
-		newOperation(3, 4, history.KindMkdir, "a", succeed(11)), created, newOperation(7, 8, history.KindStat, "a/f", changed),
+		newOperation(3, 4, history.KindMkdir, "a", newSuccess(11)), created, newOperation(7, 8, history.KindStat, "a/f", changed),
 	)))
 }
 
 // FuzzRead checks that any saved history is refused or can be checked.
 func FuzzRead(f *testing.F) {
 	var buffer bytes.Buffer
-	require.NoError(f, newHistory(newOperation(1, 2, history.KindCreate, "f", succeed(11)), newRename(3, 6, "f", "g"), newSnapshot(4, 5)).Write(&buffer))
+	require.NoError(f, newHistory(newOperation(1, 2, history.KindCreate, "f", newSuccess(11)), newRename(3, 6, "f", "g"), newSnapshot(4, 5)).Write(&buffer))
 	f.Add(buffer.Bytes())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if recorded, err := history.Read(bytes.NewReader(encoded)); err == nil {

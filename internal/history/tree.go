@@ -119,7 +119,7 @@ func (t tree) setChild(entry dentry, child nodeID) {
 	}
 }
 
-func (t tree) checkVacancy(entry dentry) syscall.Errno {
+func (t tree) checkNameUnused(entry dentry) syscall.Errno {
 	switch parent := t.getNode(entry.parent); {
 	case parent == nil:
 		return syscall.ENOENT
@@ -139,14 +139,14 @@ func (t *tree) dropLink(id nodeID, isRetained bool) {
 	}
 }
 
-// checkRemoval returns the errno of removing victim with rmdir, if expectDirectory, or else with unlink.
-func checkRemoval(victim *node, expectDirectory bool) syscall.Errno {
+// checkRemoval returns the errno of removing target with rmdir, if expectDirectory, or else with unlink.
+func checkRemoval(target *node, expectDirectory bool) syscall.Errno {
 	switch {
-	case expectDirectory && !victim.isDirectory():
+	case expectDirectory && !target.isDirectory():
 		return syscall.ENOTDIR
-	case !expectDirectory && victim.isDirectory():
+	case !expectDirectory && target.isDirectory():
 		return syscall.EISDIR
-	case !victim.isEmpty():
+	case !target.isEmpty():
 		return syscall.ENOTEMPTY
 	}
 	return 0

@@ -170,7 +170,7 @@ func (h *Holder) acknowledge(sequence uint64) {
 	}
 }
 
-// Release forgets every grant of a holder that has dropped them, or whose timer has expired for good.
+// Release forgets every grant of a holder that has dropped them, or whose timer has expired permanently.
 func (g *Grantor) Release(holder *Holder) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

@@ -19,7 +19,7 @@ type shortcut struct {
 	componentCount int
 	// expiresAt is the earliest refreshAt of the entries. A renewal does not extend it.
 	expiresAt time.Duration
-	// caller may search every parent on the way. It is nil if everybody may.
+	// caller may search every parent on the way. It is nil if every user may.
 	caller *pb.Credentials
 }
 

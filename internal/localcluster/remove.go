@@ -24,7 +24,7 @@ func RemoveCounters(directory string) error {
 	return err
 }
 
-// Remove removes a stopped cluster for good.
+// Remove removes a stopped cluster permanently.
 func Remove(directory string) error {
 	return errors.Join(RemoveCounters(directory), os.RemoveAll(directory))
 }

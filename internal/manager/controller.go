@@ -114,7 +114,7 @@ type fileSystem struct {
 	// encodedRoute is the first page of the whole route at encodedVersion. A change of a leader clears it.
 	encodedRoute   []byte
 	encodedVersion uint64
-	// abandonCount is the count of timeouts since a partition last got a range.
+	// abandonCount is the count of timeouts since a partition last received a range.
 	abandonCount          int
 	load                  int64
 	inodeCount, sizeBytes uint64

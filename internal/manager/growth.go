@@ -79,7 +79,7 @@ func (c *controller) reconcileFileSystem(f *fileSystem, plan *reservations) {
 	}
 }
 
-// needsLimitRaise reports whether the tail has less than half a grant left and room for more inodes.
+// needsLimitRaise reports whether the tail has less than half a grant left and capacity for more inodes.
 func needsLimitRaise(tail *partition) bool {
 	return tail.report.GetAssignmentVersion() > 0 && !isNearThreshold(tail) &&
 		countRemainingNumbers(tail) < (tail.fileSystem.Record.Settings.RangeSize+1)/2

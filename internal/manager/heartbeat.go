@@ -91,19 +91,19 @@ func (c *controller) checkRegistration(heartbeat *pb.ServerHeartbeat) (bool, err
 		own.Record.Zone == sender.Zone && own.Record.Host == sender.Host {
 		return true, nil
 	}
-	rivals := []*server{own}
+	conflictingServers := []*server{own}
 	if holder := c.state.ServersByName[sender.Name]; holder != nil {
-		rivals = append(rivals, c.servers[holder.Record.StoreId])
+		conflictingServers = append(conflictingServers, c.servers[holder.Record.StoreId])
 	}
-	for _, rival := range rivals {
-		if rival == nil || rival.Record.Address == sender.Address {
+	for _, conflicting := range conflictingServers {
+		if conflicting == nil || conflicting.Record.Address == sender.Address {
 			continue
 		}
-		if c.updateLiveness(rival); rival.isLive {
+		if c.updateLiveness(conflicting); conflicting.isLive {
 			return false, admin.NewError(pb.ManagerCode_MANAGER_CODE_EXISTS,
-				"server %q at %s is running with the same name or with a copy of this data directory", rival.Record.Name, rival.Record.Address)
+				"server %q at %s is running with the same name or with a copy of this data directory", conflicting.Record.Name, conflicting.Record.Address)
 		}
-		if rival != own {
+		if conflicting != own {
 			if err := c.checkReportsComplete(); err != nil {
 				return false, err
 			}

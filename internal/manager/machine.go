@@ -101,7 +101,7 @@ func (s snapshot) WriteTo(writer io.Writer) (int64, error) {
 
 type proposal struct {
 	command []byte
-	result  chan error // has room for the one result
+	result  chan error // buffers the one result
 }
 
 func (p *proposal) Command() []byte { return p.command }

@@ -32,7 +32,7 @@ type partitionClass uint8
 const (
 	// classClosed is sealed, full, or has not served for graceDuration.
 	classClosed partitionClass = iota
-	// classFresh serves and has room.
+	// classFresh serves and has capacity.
 	classFresh
 	// classNearlyFull is unsealed, but its successor is due. It stays open until that one serves.
 	classNearlyFull

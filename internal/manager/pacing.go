@@ -25,7 +25,7 @@ type creationWindow struct {
 	size int
 	// decreaseTime is that of the last decrease. The creations that were dispatched before it cause no other.
 	decreaseTime time.Duration
-	// blocked holds the file systems that wait for room.
+	// blocked holds the file systems that wait for a slot in the window.
 	blocked map[uint64]*fileSystem
 }
 
@@ -64,7 +64,7 @@ func (c *controller) limitCreations(f *fileSystem, count int, isUrgent bool, pla
 	return allowed
 }
 
-// unblockFileSystems waits for room for several creations, so that one commit starts them all.
+// unblockFileSystems waits for slots for several creations, so that one commit starts them all.
 func (c *controller) unblockFileSystems(isTick bool) {
 	if len(c.window.blocked) == 0 && c.creatingCount == 0 {
 		c.window.size = 0
@@ -76,7 +76,7 @@ func (c *controller) unblockFileSystems(isTick bool) {
 	}
 }
 
-// takeChangedFileSystems returns the changed file systems in the order in which they get room in the window: those
+// takeChangedFileSystems returns the changed file systems in the order in which they get slots in the window: those
 // with the most requests per usable partition, and then those with the fewest usable partitions.
 func (c *controller) takeChangedFileSystems() []*fileSystem {
 	changed := slices.SortedFunc(maps.Values(c.changedFileSystems), func(a, b *fileSystem) int {
@@ -89,7 +89,7 @@ func (c *controller) takeChangedFileSystems() []*fileSystem {
 	return changed
 }
 
-// countUsable counts the partitions that have room, or are likely to soon.
+// countUsable counts the partitions that have capacity, or are likely to soon.
 func (f *fileSystem) countUsable() int {
 	return len(f.classes[classFresh]) + len(f.classes[classExpected])
 }

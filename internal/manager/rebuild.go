@@ -26,7 +26,7 @@ const (
 func (m *manager) startRebuild(ctx context.Context) (*pb.ManagerBootstrap, error) {
 	probes, _ := m.probeManagers(ctx) // the lost managers do not answer
 	if index := slices.IndexFunc(probes, func(probe *pb.ManagerProbe) bool { return probe.Bootstrap != nil }); index >= 0 {
-		return nil, fmt.Errorf("cannot rebuild while the manager at %s runs; stop every old manager for good", probes[index].Address)
+		return nil, fmt.Errorf("cannot rebuild while the manager at %s runs; stop every old manager permanently", probes[index].Address)
 	}
 	pages, err := m.fetchInventory(ctx, m.config.RebuildFrom[0])
 	if err != nil {

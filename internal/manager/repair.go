@@ -23,15 +23,15 @@ const (
 	sweepLength = 100
 )
 
-// repairPriority orders the work: the lowest value is the most endangered.
+// repairPriority orders the work: the lowest value has the least redundancy.
 type repairPriority int
 
 const (
 	// priorityLastMajority is a partition that one more failure would stop.
 	priorityLastMajority repairPriority = iota
 	priorityDegraded
-	// priorityWhole is a partition whose replicas are all live, but one is on a draining server.
-	priorityWhole
+	// priorityDraining is a partition whose replicas are all live, but one is on a draining server.
+	priorityDraining
 	priorityCount
 )
 
@@ -145,7 +145,7 @@ func (c *controller) queueRepair(p *partition) {
 			return
 		}
 	}
-	priority := priorityWhole
+	priority := priorityDraining
 	if liveCount == voterCount/2+1 {
 		priority = priorityLastMajority
 	} else if liveCount < voterCount {
@@ -169,9 +169,9 @@ func (c *controller) startRepairs(plan *reservations) {
 			if move == nil {
 				continue
 			}
-			// Whole partitions leave half of a server's slots to endangered ones.
+			// Fully replicated partitions leave half of a server's slots to under-replicated ones.
 			limit := maxIncomingPerServer
-			if repairPriority(priority) == priorityWhole {
+			if repairPriority(priority) == priorityDraining {
 				limit /= 2
 			}
 			if target := c.servers[move.IncomingStoreId]; target != nil && target.incomingCount >= limit {

@@ -35,12 +35,12 @@ func (c cluster) countReplicas(server *testcluster.Node) uint64 {
 func TestRestartMovesNothingAndDeathIsRepaired(t *testing.T) {
 	runCluster(t, testcluster.Config{ServerCount: 4, Manager: manager.Config{RepairDelay: 15 * time.Second}}, func(t *testing.T, c cluster) {
 		fileSystem := c.createFileSystem("show", client.FileSystemOptions{})
-		stopLoad, victim := startLoad(t, fileSystem), c.Servers()[0]
+		stopLoad, faultyNode := startLoad(t, fileSystem), c.Servers()[0]
 		time.Sleep(8 * time.Second) // the balancer may still even out the first placement
 		before := c.listPartitions("show")
-		victim.Kill()
+		faultyNode.Kill()
 		time.Sleep(10 * time.Second)
-		victim.Start()
+		faultyNode.Start()
 		time.Sleep(8 * time.Second)
 		c.waitUntilSettled(5 * time.Second)
 		require.Len(t, c.listPartitions("show"), 4)
@@ -48,11 +48,11 @@ func TestRestartMovesNothingAndDeathIsRepaired(t *testing.T) {
 			require.Equal(t, before[index].ConfigurationVersion, partition.ConfigurationVersion)
 		}
 
-		victim.LosePower()
+		faultyNode.LosePower()
 		time.Sleep(5 * time.Second)
 		c.waitUntilSettled(20 * time.Second)
 		require.Zero(t, c.listServers().Servers[0].ReplicaCount)
-		victim.Start()
+		faultyNode.Start()
 		c.waitUntil(30*time.Second, "the server has replicas and leaders again", func() bool { return c.listServers().Servers[0].LeaderCount > 0 })
 		c.waitUntilSettled(10 * time.Second)
 		stopLoad()
@@ -76,18 +76,18 @@ func TestEmptyDiskReplacesStoreWithoutDelay(t *testing.T) {
 
 func TestQuarantinedFilesAreDeletedOnceGroupsAreWhole(t *testing.T) {
 	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
-		fileSystem, victim := c.createFileSystem("show", client.FileSystemOptions{}), c.Servers()[0]
-		oldStoreID, oldDisk := c.listServers().Servers[0].StoreId, victim.Disk.Clone()
+		fileSystem, faultyNode := c.createFileSystem("show", client.FileSystemOptions{}), c.Servers()[0]
+		oldStoreID, oldDisk := c.listServers().Servers[0].StoreId, faultyNode.Disk.Clone()
 		inodes := makeDirectories(t, fileSystem, "a", 50)
 		time.Sleep(2 * time.Second)
-		victim.Kill()
-		victim.Disk = oldDisk
-		victim.Start()
+		faultyNode.Kill()
+		faultyNode.Disk = oldDisk
+		faultyNode.Start()
 		c.waitUntil(30*time.Second, "the store is replaced", func() bool { return c.listServers().Servers[0].StoreId != oldStoreID })
 		c.waitUntilSettled(15 * time.Second)
 		time.Sleep(3 * time.Second)
-		require.NoError(t, victim.Stop())
-		opened, err := store.Open(store.Config{FileSystem: victim.Disk, Directory: "/data", Role: rpc.RoleServer.String()})
+		require.NoError(t, faultyNode.Stop())
+		opened, err := store.Open(store.Config{FileSystem: faultyNode.Disk, Directory: "/data", Role: rpc.RoleServer.String()})
 		require.NoError(t, err)
 		defer opened.Close()
 		quarantined, err := opened.ListQuarantined()

@@ -40,12 +40,12 @@ func (p *Planner) findEntry(parent uint64, name []byte) (found entry, errno sysc
 	return found, errno
 }
 
-// findVacantEntry returns the entry that the mutation names, if the caller may create it.
-func (p *Planner) findVacantEntry() (entry, syscall.Errno) {
-	vacant, errno := p.findEntry(p.operation.Inode, p.operation.Name)
-	return vacant, getFirstErrno(errno,
-		errnoUnless(!vacant.exists(), syscall.EEXIST),
-		checkPermission(&vacant.parent, p.operation.Caller, inode.PermissionWrite))
+// findUnusedEntry returns the entry that the mutation names, if the caller may create it.
+func (p *Planner) findUnusedEntry() (entry, syscall.Errno) {
+	unused, errno := p.findEntry(p.operation.Inode, p.operation.Name)
+	return unused, getFirstErrno(errno,
+		errnoUnless(!unused.exists(), syscall.EEXIST),
+		checkPermission(&unused.parent, p.operation.Caller, inode.PermissionWrite))
 }
 
 // checkRemoval tests whether the caller may remove or replace an existing entry, and returns its attributes if
@@ -99,7 +99,7 @@ func (p *Planner) planLink() syscall.Errno {
 	if !found {
 		return syscall.ESTALE
 	}
-	vacant, errno := p.findVacantEntry()
+	unused, errno := p.findUnusedEntry()
 	if errno = getFirstErrno(errno,
 		errnoUnless(!attributes.IsDirectory(), syscall.EPERM),
 		errnoUnless(attributes.LinkCount > 0, syscall.ENOENT),
@@ -107,8 +107,8 @@ func (p *Planner) planLink() syscall.Errno {
 		return errno
 	}
 	p.addStep(pb.StepKind_STEP_KIND_RELINK_INODE, number).LinkDelta = 1
-	p.setDentry(vacant.parentNumber, vacant.name, inode.Reference{Number: number, Type: attributes.Type()})
-	p.touchDirectory(vacant.parentNumber, 0)
+	p.setDentry(unused.parentNumber, unused.name, inode.Reference{Number: number, Type: attributes.Type()})
+	p.touchDirectory(unused.parentNumber, 0)
 	attributes.LinkCount++
 	advanceChangeTime(&attributes, p.operation.Time)
 	p.Result = Result{Inode: number, Attributes: attributes}
@@ -116,12 +116,12 @@ func (p *Planner) planLink() syscall.Errno {
 }
 
 func (p *Planner) planCreate() syscall.Errno {
-	vacant, errno := p.findVacantEntry()
+	unused, errno := p.findUnusedEntry()
 	if errno != 0 {
 		return errno
 	}
 	attributes := &p.Result.Attributes
-	if errno := p.initializeInode(attributes, &vacant); errno != 0 {
+	if errno := p.initializeInode(attributes, &unused); errno != 0 {
 		return errno
 	}
 	if change := p.operation.Change; change.GetFields() != 0 {
@@ -131,25 +131,25 @@ func (p *Planner) planCreate() syscall.Errno {
 		}
 	}
 	p.addInodeStep(pb.StepKind_STEP_KIND_CREATE_INODE, 0).Value = p.operation.Value
-	p.setDentry(vacant.parentNumber, vacant.name, inode.Reference{Number: unallocated, Type: attributes.Type()})
-	p.touchDirectory(vacant.parentNumber, countSubdirectory(attributes.Type()))
+	p.setDentry(unused.parentNumber, unused.name, inode.Reference{Number: unallocated, Type: attributes.Type()})
+	p.touchDirectory(unused.parentNumber, countSubdirectory(attributes.Type()))
 	return 0
 }
 
-func (p *Planner) initializeInode(attributes *inode.Attributes, vacant *entry) syscall.Errno {
+func (p *Planner) initializeInode(attributes *inode.Attributes, unused *entry) syscall.Errno {
 	operation := &p.operation
 	*attributes = inode.Attributes{
 		Mode: operation.Mode & (syscall.S_IFMT | permissionBits), UID: operation.Caller.GetUid(), GID: operation.Caller.GetGid(),
 		LinkCount: 1, AccessTime: operation.Time, ModifyTime: operation.Time, ChangeTime: operation.Time,
 	}
-	inheritedSetgid := vacant.parent.Mode & syscall.S_ISGID
+	inheritedSetgid := unused.parent.Mode & syscall.S_ISGID
 	if inheritedSetgid != 0 {
-		attributes.GID = vacant.parent.GID
+		attributes.GID = unused.parent.GID
 	}
 	switch attributes.Type() {
 	case inode.TypeDirectory:
 		attributes.Mode = attributes.Mode&^(syscall.S_ISUID|syscall.S_ISGID) | inheritedSetgid
-		attributes.LinkCount, attributes.Parent = emptyDirectoryLinkCount, vacant.parentNumber
+		attributes.LinkCount, attributes.Parent = emptyDirectoryLinkCount, unused.parentNumber
 		return 0
 	case inode.TypeSymlink:
 		attributes.Mode, attributes.Size = syscall.S_IFLNK|0o777, uint64(len(operation.Value))

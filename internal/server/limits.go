@@ -91,7 +91,7 @@ func (r *replica) attachLimits(command *pb.PartitionCommand) (isRefused bool) {
 	if !isReported {
 		reportedCount = r.inheritedInodeCount.Load()
 	}
-	// Each partition may use all that remains, so none refuses while the file system has room.
+	// Each partition may use all that remains, so none refuses while the file system is below its quota.
 	command.QuotaThreshold = uint64(max(int64(reportedCount)+quota.Remaining, 0)) + 1
 	count := r.inodeCount.Load()
 	if int64(count-reportedCount) >= quota.Remaining/quotaReportDivisor {

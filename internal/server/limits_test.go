@@ -216,7 +216,7 @@ func TestAddedServersRelieveAFullCluster(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		require.ErrorIs(t, getError(fileSystem.Mkdir(t.Context(), "/new", 0o755)), syscall.ENOSPC)
-		require.Equal(t, 3, cluster.RequireConsistent().PartitionCount, "no partition is created in vain")
+		require.Equal(t, 3, cluster.RequireConsistent().PartitionCount, "no further partition is created")
 		for range 3 {
 			cluster.AddServer()
 		}

@@ -30,7 +30,7 @@ func (g *taskGroup) trySpawn(task func(context.Context)) bool {
 	return !g.isStopped
 }
 
-// spawnWaiter runs a request that may wait for up to waitTimeout, and reports whether waiterCount had room.
+// spawnWaiter runs a request that may wait for up to waitTimeout, and reports whether waiterCount was below its bound.
 func (g *taskGroup) spawnWaiter(waiterCount *atomic.Int64, task func(context.Context)) bool {
 	isSpawned := waiterCount.Add(1) <= maxWaitingRequests && g.trySpawn(func(ctx context.Context) {
 		defer waiterCount.Add(-1)

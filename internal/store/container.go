@@ -27,7 +27,7 @@ const (
 type checkpointWriter struct {
 	file         disk.File
 	fileID       uint64
-	block        []byte // starts with room for the header
+	block        []byte // starts with space for the header
 	offset       int64
 	syncedOffset int64
 	err          error

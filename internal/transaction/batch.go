@@ -112,7 +112,7 @@ func (d *Driver) predictRemoteReads(mutation *pb.Mutation, first *pb.LeaseKey) (
 	return participantID, []*pb.LeaseKey{first, {Parent: mutation.NewParent, Name: mutation.NewName}}
 }
 
-// enqueue reports whether the queues had room.
+// enqueue reports whether the queues had capacity.
 func (d *Driver) enqueue(key queueKey, mutation queuedMutation) bool {
 	table := &d.batches
 	table.mutex.Lock()

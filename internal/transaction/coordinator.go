@@ -128,7 +128,7 @@ func (d *Driver) newTransaction(command *pb.PartitionCommand) *transaction {
 func (d *Driver) findAnswer(command *pb.PartitionCommand) (outcome partition.Outcome, isAnswered bool) {
 	d.inspect(func(state *partition.Partition) {
 		// Only the owner of the parent may coordinate: it holds the client's result, and its plan allocates.
-		// It owns the number for good, so the decision need not check again.
+		// It owns the number permanently, so the decision need not check again.
 		if outcome.Disposition = state.CheckOwnership(command.Mutation.Inode); outcome.Disposition != partition.Done {
 			isAnswered = true
 			return

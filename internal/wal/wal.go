@@ -117,7 +117,7 @@ func (l *Log) append(record []byte, done func(), shouldAnnounce bool) Position {
 	return l.end - Position(len(record))
 }
 
-// getOpenBatch returns a queued batch with room for size more bytes. A record that is larger than a
+// getOpenBatch returns a queued batch with space for size more bytes. A record that is larger than a
 // segment gets a segment of its own, and extends the file.
 func (l *Log) getOpenBatch(size int) *batch {
 	available := l.segments.getSize(l.end.Segment()) - l.end.getOffset()

@@ -34,7 +34,7 @@ func (b *batch) getEnd() Position { return b.start + Position(len(b.buffer)-b.ge
 
 func roundUpToBlock(size int) int { return (size + disk.BlockSize - 1) &^ (disk.BlockSize - 1) }
 
-// reserve makes room for size more bytes and for padding to a whole block.
+// reserve allocates space for size more bytes and for padding to a whole block.
 func (b *batch) reserve(size int) {
 	if needed := len(b.buffer) + size; needed > cap(b.buffer) {
 		b.buffer = append(disk.NewAlignedBuffer(roundUpToBlock(max(needed, 2*cap(b.buffer))))[:0], b.buffer...)

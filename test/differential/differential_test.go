@@ -52,9 +52,9 @@ func compareWithLinux(t *testing.T, seed uint64) {
 
 	counts := map[syscall.Errno]int{}
 	for index := range operationsPerSeed {
-		caller := pick(c.random, c.callers)
+		caller := chooseElement(c.random, c.callers)
 		next := c.drawOperation(&caller)
-		c.remote = pick(c.random, handles).WithCredentials(caller)
+		c.remote = chooseElement(c.random, handles).WithCredentials(caller)
 		var expected string
 		expectedErr := c.local.run(caller, func() (err error) {
 			expected, err = next.local()
@@ -84,7 +84,7 @@ func getErrno(err error) syscall.Errno {
 	return errno
 }
 
-func pick[Value any](random *rand.Rand, values []Value) Value {
+func chooseElement[Value any](random *rand.Rand, values []Value) Value {
 	return values[random.IntN(len(values))]
 }
 
@@ -126,7 +126,7 @@ func (c *comparison) drawName() string {
 	case draw < 10 && isPrivileged:
 		return ".."
 	default:
-		return pick(c.random, []string{"a", "b", "c", "d", "\xff e"})
+		return chooseElement(c.random, []string{"a", "b", "c", "d", "\xff e"})
 	}
 }
 
@@ -135,9 +135,9 @@ func (c *comparison) drawPath() string {
 	if len(c.usedPaths) > 0 {
 		switch c.random.IntN(5) {
 		case 0, 1:
-			path = pick(c.random, c.usedPaths)
+			path = chooseElement(c.random, c.usedPaths)
 		case 2, 3:
-			path = pick(c.random, c.usedPaths) + "/" + path
+			path = chooseElement(c.random, c.usedPaths) + "/" + path
 		}
 	}
 	if c.random.IntN(30) == 0 {
@@ -156,10 +156,10 @@ func (c *comparison) rememberPath(path string, err error) error {
 
 func (c *comparison) drawMode() uint32 {
 	if len(c.callers) == 1 && !isPrivileged {
-		return pick(c.random, []uint32{0o777, 0o755, 0o700, 0o755, 0o555, 0o300})
+		return chooseElement(c.random, []uint32{0o777, 0o755, 0o700, 0o755, 0o555, 0o300})
 	}
 	// No mode is both sticky and writable by all, where the fs.protected_symlinks setting would matter.
-	return pick(c.random, []uint32{0o777, 0o777, 0o777, 0o777, 0o775, 0o755, 0o1775, 0o2777, 0o6755, 0o2666, 0o700, 0o333, 0o444})
+	return chooseElement(c.random, []uint32{0o777, 0o777, 0o777, 0o777, 0o775, 0o755, 0o1775, 0o2777, 0o6755, 0o2666, 0o700, 0o333, 0o444})
 }
 
 func (c *comparison) drawOperation(caller *client.Credentials) operation {
@@ -175,7 +175,7 @@ func (c *comparison) drawOperation(caller *client.Credentials) operation {
 	case draw < 18:
 		return newMutation(describe("mkdir"), func() error { return unix.Mkdir(path, mode) }, mknod(client.Node{Mode: unix.S_IFDIR | mode}))
 	case draw < 28:
-		mode |= pick(c.random, []uint32{unix.S_IFREG, unix.S_IFREG, unix.S_IFREG, unix.S_IFIFO})
+		mode |= chooseElement(c.random, []uint32{unix.S_IFREG, unix.S_IFREG, unix.S_IFREG, unix.S_IFIFO})
 		return newMutation(describe("mknod"), func() error { return unix.Mknod(path, mode, 0) }, mknod(client.Node{Mode: mode}))
 	case draw < 31:
 		if isPrivileged && c.random.IntN(2) == 0 {
@@ -188,7 +188,7 @@ func (c *comparison) drawOperation(caller *client.Credentials) operation {
 		return newMutation(describe("link"), func() error { return unix.Link(path, other) },
 			func() error { return c.rememberPath(other, dropInfo(c.remote.Link(ctx, path, other))) })
 	case draw < 56:
-		flags := pick(c.random, []uint{0, 0, 0, unix.RENAME_NOREPLACE, unix.RENAME_EXCHANGE})
+		flags := chooseElement(c.random, []uint{0, 0, 0, unix.RENAME_NOREPLACE, unix.RENAME_EXCHANGE})
 		options := client.RenameOptions{NoReplace: flags == unix.RENAME_NOREPLACE, Exchange: flags == unix.RENAME_EXCHANGE}
 		rename := newMutation(describe(fmt.Sprint("rename ", flags)), func() error { return unix.Renameat2(unix.AT_FDCWD, path, unix.AT_FDCWD, other, flags) },
 			func() error {
@@ -203,7 +203,7 @@ func (c *comparison) drawOperation(caller *client.Credentials) operation {
 	case draw < 72:
 		return newMutation(describe("chmod"), func() error { return unix.Chmod(path, mode) }, setAttributes(client.AttributeChange{Fields: client.FieldMode, Mode: mode}))
 	case draw < 75:
-		uid, gid := pick(c.random, c.callers).UID, pick(c.random, c.callers).GID
+		uid, gid := chooseElement(c.random, c.callers).UID, chooseElement(c.random, c.callers).GID
 		return newMutation(describe(fmt.Sprint("chown ", uid, gid)), func() error { return unix.Chown(path, int(uid), int(gid)) },
 			setAttributes(client.AttributeChange{Fields: client.FieldUID | client.FieldGID, UID: uid, GID: gid}))
 	case draw < 78:

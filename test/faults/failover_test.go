@@ -98,10 +98,10 @@ func TestFailoverStall(t *testing.T) {
 				report := w.runUnderLoad(load{frames: bench.Settings{Duration: 15 * time.Second, Rate: 100}}, func() {
 					mode := fs.FileMode(0o755)
 					stopProbe := startProbe(t, func() error { mode ^= 0o001; return fileSystem.Chmod(ctx, "/a", mode) })
-					victim := w.listPartitions("show")[0].LeaderName
-					end := test.begin(w, victim)
+					faultyNode := w.listPartitions("show")[0].LeaderName
+					end := test.begin(w, faultyNode)
 					time.Sleep(8 * time.Second)
-					w.applyToNodes(end, victim)
+					w.applyToNodes(end, faultyNode)
 					time.Sleep(4 * time.Second)
 					directoryStall = stopProbe()
 				})

@@ -124,19 +124,19 @@ func TestGrowthStorm(t *testing.T) {
 		tasks.Wait()
 
 		w.runUnderLoad(load{frames: bench.Settings{Duration: 10 * time.Second}}, func() {
-			victims := []string{w.listServerNames()[0], w.getManagerLeader()}
+			faultyNodes := []string{w.listServerNames()[0], w.getManagerLeader()}
 			initialCount, startTime := w.getStatus().PartitionCount, time.Now()
 			for index, fileSystem := range fileSystems {
 				for _, directory := range directories[index] {
 					tasks.Go(func() { createFiles(t, fileSystem, directory, threshold) })
 				}
 			}
-			for index, victim := range victims {
+			for index, faultyNode := range faultyNodes {
 				for status := w.getStatus(); status.CreatingPartitionCount == 0 || status.PartitionCount < initialCount+uint64(100+200*index); status = w.getStatus() {
-					require.Less(t, time.Since(startTime), successorTimeout, "the kill of %s found no creation in progress: %v", victim, status)
+					require.Less(t, time.Since(startTime), successorTimeout, "the kill of %s found no creation in progress: %v", faultyNode, status)
 					time.Sleep(100 * time.Microsecond)
 				}
-				w.applyToNodes(w.control.Kill, victim)
+				w.applyToNodes(w.control.Kill, faultyNode)
 			}
 			tasks.Wait()
 			for _, fileSystem := range fileSystems {
@@ -151,7 +151,7 @@ func TestGrowthStorm(t *testing.T) {
 			ratio := float64(highest) * serverCount / float64(total)
 			t.Logf("%d groups created; the highest replica count is %.3f times the mean", w.getStatus().PartitionCount-initialCount, ratio)
 			assert.LessOrEqual(t, ratio, 1.2)
-			w.applyToNodes(w.control.Restart, victims...)
+			w.applyToNodes(w.control.Restart, faultyNodes...)
 		})
 	})
 }
@@ -162,14 +162,14 @@ func TestSuccessorsServeWith49PercentOfServersDown(t *testing.T) {
 		fileSystem := w.createFileSystem("show", client.FileSystemOptions{PartitionThreshold: threshold, OpenPartitions: 1})
 		w.runUnderLoad(load{frames: bench.Settings{Duration: 20 * time.Second}, allowsErrors: true}, func() {
 			// The first partition needs a majority to pass its threshold.
-			root, names, victims := w.listPartitions("show")[0], w.listServerNames(), []string{w.getManagerLeader()}
+			root, names, faultyNodes := w.listPartitions("show")[0], w.listServerNames(), []string{w.getManagerLeader()}
 			for _, index := range rand.New(rand.NewPCG(1, 1)).Perm(serverCount) {
-				if extended := append(slices.Clone(victims), names[index]); len(victims) <= downCount && hasMajority(root, extended) {
-					victims = extended
+				if extended := append(slices.Clone(faultyNodes), names[index]); len(faultyNodes) <= downCount && hasMajority(root, extended) {
+					faultyNodes = extended
 				}
 			}
-			require.Len(t, victims, 1+downCount)
-			for _, name := range victims {
+			require.Len(t, faultyNodes, 1+downCount)
+			for _, name := range faultyNodes {
 				if w.virtual != nil {
 					w.virtual.GetNode(name).LosePower()
 				} else {
@@ -192,7 +192,7 @@ func TestSuccessorsServeWith49PercentOfServersDown(t *testing.T) {
 				}))
 			}
 			w.checkDuration("slowest successor", slowest, successorTimeout)
-			w.applyToNodes(w.control.Restart, victims...)
+			w.applyToNodes(w.control.Restart, faultyNodes...)
 		})
 	})
 }

@@ -75,13 +75,13 @@ func testMajorityLoss(t *testing.T, w *world, role string) {
 	ctx := t.Context()
 	directories := makeOutputDirectories(t, w.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 12}), directoryCount)
 	fileSystem, partitions := w.openFileSystem("show", shortTimeout), w.listPartitions("show")
-	var victims []string
+	var faultyNodes []string
 	if role == "root" {
-		victims = selectMajority(partitions[0])
+		faultyNodes = selectMajority(partitions[0])
 	} else {
-		victims = selectMajority(partitions[map[string]int{"tail": len(partitions) - 1, "middle": len(partitions) / 2}[role]])
+		faultyNodes = selectMajority(partitions[map[string]int{"tail": len(partitions) - 1, "middle": len(partitions) / 2}[role]])
 	}
-	isDown := func(number uint64) bool { return !hasMajority(findOwner(partitions, number), victims) }
+	isDown := func(number uint64) bool { return !hasMajority(findOwner(partitions, number), faultyNodes) }
 	var pathSuccessCount, relativeSuccessCount atomic.Int64
 	// checkResult requires success if no inode is on a partition without a majority, and otherwise a refusal.
 	checkResult := func(err error, inodes ...uint64) {
@@ -92,7 +92,7 @@ func testMajorityLoss(t *testing.T, w *world, role string) {
 		}
 	}
 	w.runUnderLoad(load{frames: bench.Settings{Duration: 20 * time.Second}, allowsErrors: true}, func() {
-		w.applyToNodes(w.control.Kill, victims...)
+		w.applyToNodes(w.control.Kill, faultyNodes...)
 		time.Sleep(2 * time.Second)
 		var writers sync.WaitGroup
 		for _, directory := range directories {
@@ -112,9 +112,9 @@ func testMajorityLoss(t *testing.T, w *world, role string) {
 			})
 		}
 		writers.Wait()
-		w.applyToNodes(w.control.Restart, victims...)
+		w.applyToNodes(w.control.Restart, faultyNodes...)
 	})
-	downCount := len(slices.DeleteFunc(slices.Clone(partitions), func(p *pb.PartitionInfo) bool { return hasMajority(p, victims) }))
+	downCount := len(slices.DeleteFunc(slices.Clone(partitions), func(p *pb.PartitionInfo) bool { return hasMajority(p, faultyNodes) }))
 	t.Logf("%d of %d partitions down: of %d frames, %d succeed by full path and %d relative to their directory",
 		downCount, len(partitions), directoryCount, pathSuccessCount.Load(), relativeSuccessCount.Load())
 	require.Positive(t, relativeSuccessCount.Load())

@@ -15,12 +15,12 @@ import (
 func TestRecoveryOfEveryPartitionFromOneServer(t *testing.T) {
 	runWorld(t, setup{cluster: testcluster.Config{ServerCount: 3}}, func(t *testing.T, w *world) {
 		w.runUnderLoad(load{frames: bench.Settings{Duration: 25 * time.Second}, allowsErrors: true}, func() {
-			victims := w.listServerNames()[:2]
-			for _, name := range victims {
+			faultyNodes := w.listServerNames()[:2]
+			for _, name := range faultyNodes {
 				w.applyToNodes(w.control.Wipe, name)
 				time.Sleep(2 * time.Second)
 			}
-			w.applyToNodes(w.control.Restart, victims...)
+			w.applyToNodes(w.control.Restart, faultyNodes...)
 			time.Sleep(5 * time.Second)
 			startTime, recoveredCount := time.Now(), 0
 			for _, fileSystem := range queryManagers(w, w.access.Admin.ListFileSystems) {

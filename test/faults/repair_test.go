@@ -44,15 +44,15 @@ func TestDeadServersAreRepairedWithoutAnOperator(t *testing.T) {
 	s := setup{cluster: testcluster.Config{ServerCount: 7}}
 	s.cluster.Manager.RepairDelay = 5 * time.Second
 	runWorld(t, s, func(t *testing.T, w *world) {
-		victims := w.listServerNames()[:2]
+		faultyNodes := w.listServerNames()[:2]
 		w.runUnderLoad(load{frames: bench.Settings{Duration: 30 * time.Second, OpenPartitions: 50}}, func() {
-			for index, name := range victims {
+			for index, name := range faultyNodes {
 				replicaCount := w.listServers()[index].ReplicaCount
 				w.applyToNodes(w.control.Kill, name)
 				elapsed := w.waitUntil("the replicas are rebuilt", func() bool { return w.listServers()[index].ReplicaCount == 0 })
 				t.Logf("%d replicas were rebuilt %v after the kill, with a repair delay of 5s", replicaCount, elapsed)
 			}
-			w.applyToNodes(w.control.Restart, victims...)
+			w.applyToNodes(w.control.Restart, faultyNodes...)
 		})
 	})
 }

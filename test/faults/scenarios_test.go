@@ -286,7 +286,7 @@ func TestFailoverWithAThousandClientsHappensOnce(t *testing.T) {
 		directory, err := fileSystem.MkdirAll(t.Context(), "/a/b", 0o755)
 		require.NoError(t, err)
 		createFiles(t, fileSystem, directory.Inode, 50_000)
-		victim, endTime := w.virtual.GetNode(w.listPartitions("show")[0].LeaderName), time.Now().Add(10*time.Second)
+		faultyNode, endTime := w.virtual.GetNode(w.listPartitions("show")[0].LeaderName), time.Now().Add(10*time.Second)
 		var clients sync.WaitGroup
 		for index := range 1000 {
 			writer := w.openFileSystem("show", 0)
@@ -299,11 +299,11 @@ func TestFailoverWithAThousandClientsHappensOnce(t *testing.T) {
 			})
 		}
 		time.Sleep(2 * time.Second)
-		victim.Kill()
+		faultyNode.Kill()
 		time.Sleep(time.Second)
 		successor := w.listPartitions("show")[0].LeaderName
 		electionCount := w.getUsage(w.virtual.GetNode(successor)).ElectionCount
-		victim.Start()
+		faultyNode.Start()
 		clients.Wait()
 		root := w.listPartitions("show")[0]
 		require.Equal(t, successor, root.LeaderName)

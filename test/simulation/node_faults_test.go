@@ -169,7 +169,7 @@ func (f *fault) exhaustMemory() {
 	node.MemoryUsage.Store(0)
 }
 
-// killManagerLeader strikes at the next cap, if one comes soon.
+// killManagerLeader kills the leader at the next cap, if one comes soon.
 func (f *fault) killManagerLeader() {
 	var leader *testcluster.Node
 	_ = f.callManagers(time.Second, func(ctx context.Context) error {
