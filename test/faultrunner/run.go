@@ -214,9 +214,11 @@ func (r *runner) checkCluster() error {
 
 // runFrameOutput runs the benchmark's main workload. Its clients retry for recoveryTimeout, so any error is a violation.
 func (r *runner) runFrameOutput(ctx context.Context) error {
+	// The benchmark adds a warm-up of a tenth, which must not outlast the faults.
+	measured := max((r.duration * 10 / 11).Truncate(time.Second), time.Second)
 	result, err := bench.Run(ctx, bench.Config{
 		Settings: bench.Settings{
-			ClientCount: 64, FileSystemCount: 4, Rate: r.frameRate, Duration: r.duration.Truncate(time.Second), Seed: r.seed, PartitionThreshold: 5000,
+			ClientCount: 64, FileSystemCount: 4, Rate: r.frameRate, Duration: measured, Seed: r.seed, PartitionThreshold: 5000,
 		},
 		Client:       client.Config{Managers: r.managers, TLSDirectory: r.tlsDirectory, Timeout: r.recoveryTimeout},
 		ProcessCount: 1,
