@@ -8,13 +8,13 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/inode"
 )
 
-// CreateBatch is [FileSystem.MknodAt] for each request. A batch is a pipeline of ordinary requests: its
+// CreateBatch is [FileSystem.MknodAt] for each request. A batch is not atomic: its
 // elements succeed or fail independently and in no particular order, so none may depend on another.
 // The results are parallel to requests.
 func (f *FileSystem) CreateBatch(ctx context.Context, directory uint64, requests []CreateRequest) []Result {
 	o := f.newOperation(ctx)
 	results := make([]Result, len(requests))
-	o.runPipeline(len(requests), func(index int, x *exchange) error {
+	o.runMutations(len(requests), func(index int, x *exchange) error {
 		return o.prepareCreate(x, directory, requests[index].Path, &requests[index].Node)
 	}, func(index int, x *exchange, err error) {
 		var entry DirEntry
@@ -26,11 +26,11 @@ func (f *FileSystem) CreateBatch(ctx context.Context, directory uint64, requests
 	return results
 }
 
-// UnlinkBatch is [FileSystem.UnlinkAt] for each path, pipelined as in [FileSystem.CreateBatch].
+// UnlinkBatch is [FileSystem.UnlinkAt] for each path, as a batch like [FileSystem.CreateBatch].
 func (f *FileSystem) UnlinkBatch(ctx context.Context, directory uint64, paths []string) []error {
 	o := f.newOperation(ctx)
 	results := make([]error, len(paths))
-	o.runPipeline(len(paths), func(index int, x *exchange) error {
+	o.runMutations(len(paths), func(index int, x *exchange) error {
 		return o.prepareUnlink(x, directory, paths[index])
 	}, func(index int, _ *exchange, err error) {
 		results[index] = wrapPathError("unlink", paths[index], err)

@@ -37,6 +37,8 @@ type exchange struct {
 	pass   router.Pass
 	// mayApply is set once an attempt of the mutation has ended without a definite answer.
 	mayApply bool
+	// furtherSequenceCount is the number of sequences after that of session that a batch uses.
+	furtherSequenceCount uint64
 	// isPipelined is set while the call has other unfinished requests.
 	isPipelined bool
 	// wasRetried is set once the request has been sent more than once.

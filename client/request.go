@@ -86,7 +86,7 @@ func (o *operation) send(x *exchange, isQueued bool) error {
 	now := c.clock.Now()
 	if !x.isMutation() {
 		x.request.RenewLease = c.cache != nil && c.cache.NeedsRenewal(x.leader, now)
-	} else if x.session.Sequence == 0 && !o.beginSequence(entry.PartitionId, &x.session) {
+	} else if x.session.Sequence == 0 && !o.beginSequence(entry.PartitionId, &x.session, x.furtherSequenceCount) {
 		return errWindowFull
 	}
 	c.counters.requests.Add(1)
@@ -109,6 +109,11 @@ func (o *operation) endMutation(x *exchange) {
 // A pipelined request that needs a new sequence may instead fail with errWindowFull, without any effect.
 func (o *operation) complete(x *exchange) error {
 	defer o.endMutation(x)
+	return o.waitForResult(x)
+}
+
+// waitForResult is complete without the end of the sequence.
+func (o *operation) waitForResult(x *exchange) error {
 	c := o.client
 	startedAt, timeout := x.pass.StartedAt(), c.timeout
 	if o.failures[x.entry.PartitionId] != nil {

@@ -100,7 +100,7 @@ func TestPipelineDoesNotWaitForItsOwnRequests(t *testing.T) {
 			x.setMutation(pb.MutationKind_MUTATION_KIND_UNLINK, 1, "a")
 			o.client.pool.Flush("server:1")
 			synctest.Wait()
-			for header := new(pb.Session); index == 2 && o.beginSequence(1, header); {
+			for header := new(pb.Session); index == 2 && o.beginSequence(1, header, 0); {
 				o.endSequence(1, header.Sequence)
 			}
 			return nil

@@ -20,6 +20,8 @@ type session struct {
 	lastSequence uint64
 	// unfinished is sorted.
 	unfinished []uint64
+	// windowMoved, unless it is nil, is closed when the lowest unfinished sequence ends.
+	windowMoved chan struct{}
 	// observedIndex is the highest applied index that a response has shown.
 	observedIndex uint64
 	// observedIndexExpiry is a time of the client's clock.
@@ -53,29 +55,49 @@ func (o *operation) fetchIndex(number uint64) error {
 	return err
 }
 
-// beginSequence fills header for a new mutation. It returns false if the window is full.
-func (s *fileSystemState) beginSequence(partitionID uint64, header *pb.Session) bool {
+// beginSequence fills header for a new mutation. It returns false if the window is full. The furtherCount
+// sequences that follow are unfinished for as long as that of header is.
+func (s *fileSystemState) beginSequence(partitionID uint64, header *pb.Session, furtherCount uint64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	current := s.getSession(partitionID)
-	if len(current.unfinished) > 0 && current.lastSequence+1-current.unfinished[0] >= sessionWindow {
+	if len(current.unfinished) > 0 && current.lastSequence+1+furtherCount-current.unfinished[0] >= sessionWindow {
 		return false
 	}
 	current.lastSequence++
 	current.unfinished = append(current.unfinished, current.lastSequence)
 	header.ClientId, header.Sequence = s.client.id, current.lastSequence
 	header.LowestUnfinishedSequence, header.ObservedIndex = current.unfinished[0], current.observedIndex
+	current.lastSequence += furtherCount
 	return true
 }
 
-// endSequence states that the mutation with this sequence will not be sent again.
-func (s *fileSystemState) endSequence(partitionID, sequence uint64) {
+// endSequence states that the mutation or the batch with this sequence will not be sent again, except for the
+// members of the batch in kept, which is sorted. Those must be ended one by one.
+func (s *fileSystemState) endSequence(partitionID, sequence uint64, kept ...uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	current := s.getSession(partitionID)
-	if index, found := slices.BinarySearch(current.unfinished, sequence); found {
-		current.unfinished = slices.Delete(current.unfinished, index, index+1)
+	index, found := slices.BinarySearch(current.unfinished, sequence)
+	if !found {
+		return
 	}
+	current.unfinished = slices.Replace(current.unfinished, index, index+1, kept...)
+	if index == 0 && current.windowMoved != nil {
+		close(current.windowMoved)
+		current.windowMoved = nil
+	}
+}
+
+// getWindowSignal returns a channel that is closed when the window of a partition may have more room.
+func (s *fileSystemState) getWindowSignal(partitionID uint64) <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current := s.getSession(partitionID)
+	if current.windowMoved == nil {
+		current.windowMoved = make(chan struct{})
+	}
+	return current.windowMoved
 }
 
 // observeResponse records the applied index and the route version that a response shows.

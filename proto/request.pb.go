@@ -126,6 +126,9 @@ type Request struct {
 	// For METHOD_MUTATE.
 	Session  *Session  `protobuf:"bytes,7,opt,name=session,proto3" json:"session,omitempty"`
 	Mutation *Mutation `protobuf:"bytes,8,opt,name=mutation,proto3" json:"mutation,omitempty"`
+	// For METHOD_MUTATE, instead of mutation: up to 512 encoded Mutations of one kind, each after its length as a
+	// varint. They have consecutive sequences, from that of session on. Returns results.
+	Mutations []byte `protobuf:"bytes,11,opt,name=mutations,proto3" json:"mutations,omitempty"`
 	// For METHOD_TRANSACTION.
 	Transaction *TransactionRequest `protobuf:"bytes,9,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// For METHOD_FREEZE.
@@ -222,6 +225,13 @@ func (x *Request) GetMutation() *Mutation {
 	return nil
 }
 
+func (x *Request) GetMutations() []byte {
+	if x != nil {
+		return x.Mutations
+	}
+	return nil
+}
+
 func (x *Request) GetTransaction() *TransactionRequest {
 	if x != nil {
 		return x.Transaction
@@ -268,6 +278,11 @@ type Response struct {
 	IntentIndex   uint64          `protobuf:"varint,17,opt,name=intent_index,json=intentIndex,proto3" json:"intent_index,omitempty"`
 	Participants  []*Participant  `protobuf:"bytes,18,rep,name=participants,proto3" json:"participants,omitempty"`
 	Fetched       []*Fetched      `protobuf:"bytes,19,rep,name=fetched,proto3" json:"fetched,omitempty"`
+	// Parallel to Request.mutations.
+	Results []*Result `protobuf:"bytes,20,rep,name=results,proto3" json:"results,omitempty"`
+	// Bit i%8 of byte i/8 is set if this attempt did not execute mutation i, which must be sent by itself with
+	// the same sequence.
+	Deferred      []byte `protobuf:"bytes,21,opt,name=deferred,proto3" json:"deferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -435,12 +450,26 @@ func (x *Response) GetFetched() []*Fetched {
 	return nil
 }
 
+func (x *Response) GetResults() []*Result {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *Response) GetDeferred() []byte {
+	if x != nil {
+		return x.Deferred
+	}
+	return nil
+}
+
 var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
 	"\n" +
 	"\rrequest.proto\x12\arangefs\x1a\tcut.proto\x1a\n" +
-	"dump.proto\x1a\vlease.proto\x1a\x0fnamespace.proto\x1a\x11transaction.proto\"\xde\x03\n" +
+	"dump.proto\x1a\vlease.proto\x1a\x0fnamespace.proto\x1a\x11transaction.proto\"\xfc\x03\n" +
 	"\aRequest\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12#\n" +
@@ -450,11 +479,12 @@ const file_request_proto_rawDesc = "" +
 	"renewLease\x12!\n" +
 	"\x04read\x18\x06 \x01(\v2\r.rangefs.ReadR\x04read\x12*\n" +
 	"\asession\x18\a \x01(\v2\x10.rangefs.SessionR\asession\x12-\n" +
-	"\bmutation\x18\b \x01(\v2\x11.rangefs.MutationR\bmutation\x12=\n" +
+	"\bmutation\x18\b \x01(\v2\x11.rangefs.MutationR\bmutation\x12\x1c\n" +
+	"\tmutations\x18\v \x01(\fR\tmutations\x12=\n" +
 	"\vtransaction\x18\t \x01(\v2\x1b.rangefs.TransactionRequestR\vtransaction\x12'\n" +
 	"\x06freeze\x18\n" +
 	" \x01(\v2\x0f.rangefs.FreezeR\x06freeze\x12&\n" +
-	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\xaa\x05\n" +
+	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\xf1\x05\n" +
 	"\bResponse\x12'\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x0f.rangefs.StatusR\x06status\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12#\n" +
@@ -478,7 +508,9 @@ const file_request_proto_rawDesc = "" +
 	"\adeleted\x18\x10 \x03(\v2\x15.rangefs.DeletedInodeR\adeleted\x12!\n" +
 	"\fintent_index\x18\x11 \x01(\x04R\vintentIndex\x128\n" +
 	"\fparticipants\x18\x12 \x03(\v2\x14.rangefs.ParticipantR\fparticipants\x12*\n" +
-	"\afetched\x18\x13 \x03(\v2\x10.rangefs.FetchedR\afetched*\x8e\x02\n" +
+	"\afetched\x18\x13 \x03(\v2\x10.rangefs.FetchedR\afetched\x12)\n" +
+	"\aresults\x18\x14 \x03(\v2\x0f.rangefs.ResultR\aresults\x12\x1a\n" +
+	"\bdeferred\x18\x15 \x01(\fR\bdeferred*\x8e\x02\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x01\x12\x15\n" +
@@ -524,6 +556,7 @@ var file_request_proto_goTypes = []any{
 	(*DeletedInode)(nil),       // 12: rangefs.DeletedInode
 	(*Participant)(nil),        // 13: rangefs.Participant
 	(*Fetched)(nil),            // 14: rangefs.Fetched
+	(*Result)(nil),             // 15: rangefs.Result
 }
 var file_request_proto_depIdxs = []int32{
 	3,  // 0: rangefs.Request.credentials:type_name -> rangefs.Credentials
@@ -539,11 +572,12 @@ var file_request_proto_depIdxs = []int32{
 	12, // 10: rangefs.Response.deleted:type_name -> rangefs.DeletedInode
 	13, // 11: rangefs.Response.participants:type_name -> rangefs.Participant
 	14, // 12: rangefs.Response.fetched:type_name -> rangefs.Fetched
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	15, // 13: rangefs.Response.results:type_name -> rangefs.Result
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }

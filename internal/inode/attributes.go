@@ -23,6 +23,8 @@ const (
 	MaxLinkCount = 65000
 	// MaxListingEntries bounds one page of a listing.
 	MaxListingEntries = 4096
+	// MaxBatchLength bounds the mutations of one request.
+	MaxBatchLength = 512
 )
 
 // Type is the type bits of a mode, shifted right by 12. The values equal those of d_type.

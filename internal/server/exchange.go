@@ -23,6 +23,8 @@ type exchange struct {
 	trace     telemetry.Trace
 	// largeSize is the size of the request if it counts toward maxLargeRequestBytes, and otherwise zero.
 	largeSize int64
+	// batch, if set, is the storage of the response's results.
+	batch *mutationBatch
 
 	request     pb.Request
 	credentials pb.Credentials
@@ -122,6 +124,11 @@ func (e *exchange) queueReply() {
 }
 
 func (e *exchange) release() {
+	if e.batch != nil {
+		e.response.Results = nil
+		e.server.batches.put(e.batch)
+		e.batch = nil
+	}
 	if e.largeSize != 0 {
 		e.server.admission.largeBytes.Add(-e.largeSize)
 		return // In the pool, its buffers would pass to a request that is not counted.

@@ -60,7 +60,7 @@ func (s *server) handleMutation(conn *rpc.ServerConn, requestID uint64, payload 
 		e.refuse(pb.Status_STATUS_INVALID, "the server cannot execute the mutation: "+err.Error())
 		return
 	}
-	if e.session.ClientId == 0 || e.session.Sequence == 0 || e.mutation.Kind == pb.MutationKind_MUTATION_KIND_UNSPECIFIED {
+	if e.session.ClientId == 0 || e.session.Sequence == 0 || (e.mutation.Kind == pb.MutationKind_MUTATION_KIND_UNSPECIFIED) == (len(e.request.Mutations) == 0) {
 		e.refuse(pb.Status_STATUS_INVALID, "a mutation needs a kind, a client_id and a sequence")
 		return
 	}
@@ -70,6 +70,10 @@ func (s *server) handleMutation(conn *rpc.ServerConn, requestID uint64, payload 
 	}
 	if e.exceedsFairShare() || e.replica.exceedsSessionMemory(&e.session) || !e.admitGrowth(len(payload)) {
 		e.refuseOverloaded()
+		return
+	}
+	if len(e.request.Mutations) > 0 {
+		e.proposeBatch()
 		return
 	}
 	s.admission.proposalCount.Add(1)
@@ -186,6 +190,8 @@ func (s *server) completeProposals(proposals []multiraft.Proposal, outcomes []pa
 			proposal.done.Done()
 		case *mutationProposal:
 			e = proposal.complete(outcome)
+		case *batchElement:
+			e = proposal.complete(outcome, nil)
 		case *participantProposal:
 			e = proposal.complete(outcome, nil)
 		}

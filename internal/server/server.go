@@ -78,6 +78,7 @@ type server struct {
 	recorder                   *telemetry.Recorder
 	exchanges                  pool[exchange]
 	proposals                  pool[mutationProposal]
+	batches                    pool[mutationBatch]
 	appliers                   pool[applier]
 
 	mutex       sync.Mutex

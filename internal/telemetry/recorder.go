@@ -98,6 +98,18 @@ func (r *Recorder) End(trace *Trace, request *pb.Request, response *pb.Response,
 	}
 }
 
+// CountBatch precedes End for a request with many mutations, of which request.Mutation is one. It counts them as
+// requests, except for the one that End counts.
+func (r *Recorder) CountBatch(trace *Trace, request *pb.Request, successCount, errnoCount int, peerAddress string) {
+	operation := classifyRequest(request)
+	successCount = max(successCount-1, 0)
+	trace.shard[operation][statusOK].Add(uint64(successCount))
+	trace.shard[operation][statusErrno].Add(uint64(errnoCount))
+	for range (successCount + errnoCount + rand.IntN(SamplePeriod)) / SamplePeriod {
+		r.endSample(trace, operation, request, false, peerAddress)
+	}
+}
+
 func (r *Recorder) endSample(trace *Trace, operation Operation, request *pb.Request, isExecuted bool, peerAddress string) {
 	now := time.Since(r.startTime)
 	if isExecuted {
