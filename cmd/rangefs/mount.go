@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -52,6 +53,9 @@ as NAME=VALUE. For /etc/fstab, link /sbin/mount.rangefs to this program; see doc
 			config := mount.Config{
 				Client: options.getClientConfig(), FileSystemName: strings.TrimSuffix(arguments[0], ":"), MountPoint: arguments[1],
 				DataDirectory: mounting.dataDirectory, KernelOptions: kernelOptions,
+			}
+			if os.Getenv("GOMAXPROCS") == "" {
+				config.MaxProcessorCount = runtime.GOMAXPROCS(0)
 			}
 			if !command.Flags().Changed("timeout") {
 				config.Client.Timeout = 0

@@ -3,6 +3,8 @@ package mount
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -14,8 +16,6 @@ import (
 )
 
 const (
-	// ioBlockSize is st_blksize, the size of the largest FUSE read or write.
-	ioBlockSize = 128 << 10
 	// sectorSize is the unit of st_blocks.
 	sectorSize = 512
 )
@@ -67,7 +67,7 @@ func (f *fileSystem) fillAttributes(out *fuse.Attr, nodeID uint64, attributes *c
 		f.lastSeen.put(nodeID, *attributes)
 	}
 	*out = fuse.Attr{
-		Ino: number, Size: attributes.Size, Blocks: (attributes.Size + sectorSize - 1) / sectorSize, Blksize: ioBlockSize,
+		Ino: number, Size: attributes.Size, Blocks: (attributes.Size + sectorSize - 1) / sectorSize, Blksize: maxTransferSize,
 		Mode: attributes.Mode, Nlink: attributes.LinkCount, Owner: fuse.Owner{Uid: attributes.UID, Gid: attributes.GID},
 		Rdev: uint32(attributes.Device),
 	}
@@ -114,13 +114,36 @@ func (f *fileSystem) getAttributes(c call, number uint64) (client.Attributes, er
 // GetAttr implements fuse.RawFileSystem.
 func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
-		attributes, err := f.getAttributes(c, in.NodeId)
-		if err == nil {
-			f.protectLinkCount(c, in, &attributes)
-			f.fillAttributes(&out.Attr, c.nodeID, &attributes)
+		attributes := c.thread.lookup.attributes
+		if !c.continuesStat() || f.files.hasNewerSize(in.NodeId, c.thread.lookup.commitCount) {
+			var err error
+			if attributes, err = f.getAttributes(c, in.NodeId); err != nil {
+				return err
+			}
 		}
-		return err
+		f.protectLinkCount(c, in, &attributes)
+		f.fillAttributes(&out.Attr, c.nodeID, &attributes)
+		return nil
 	})
+}
+
+// readStatOf reports whether the thread is in a stat of a path that has name as its last component only. It does not wait.
+func (c call) readStatOf(name string) (current systemCall, isStat bool) {
+	if current, _ = c.systemCalls.read(c.threadID); current.kind != callStat {
+		return current, false
+	}
+	components := strings.Split(readPath(c.threadID, current.arguments[1]), "/")
+	return current, slices.Index(components, name) == len(components)-1
+}
+
+// continuesStat reports whether a GETATTR belongs to the same system call as the thread's lookup, whose
+// attributes were then current during that call. See journal/mount-kernel-caching.md.
+func (c call) continuesStat() bool {
+	if lookup := &c.thread.lookup; lookup.isStat && lookup.node.id == c.nodeID {
+		current, _ := c.systemCalls.read(c.threadID)
+		return current == lookup.systemCall
+	}
+	return false
 }
 
 // protectLinkCount keeps the kernel from adopting a count of one that it may decrement again. See claimTable.
@@ -135,7 +158,7 @@ func (f *fileSystem) protectLinkCount(c call, in *fuse.GetAttrIn, attributes *cl
 		attributes.LinkCount++ // This request refreshes the size for a read or a seek. No program receives it.
 	default:
 		// The kernel passes a reply that is older than an invalidation to stat(2), but does not store it.
-		_ = f.server.InodeNotify(c.nodeID, -1, 0) // It fails only if the kernel has no such inode.
+		f.loop.invalidateInode(c.nodeID, false)
 	}
 }
 

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"syscall"
@@ -16,12 +17,20 @@ const interruptInterval = 100 * time.Millisecond
 
 // The opcodes of fuse(4), which go-fuse does not export.
 const (
-	opcodeLookup   = 1
-	opcodeGetAttr  = 3
-	opcodeReadlink = 5
-	opcodeUnlink   = 10
-	opcodeRename   = 12
-	opcodeRename2  = 45
+	opcodeLookup      = 1
+	opcodeForget      = 2
+	opcodeGetAttr     = 3
+	opcodeReadlink    = 5
+	opcodeUnlink      = 10
+	opcodeRename      = 12
+	opcodeRead        = 15
+	opcodeWrite       = 16
+	opcodeRelease     = 18
+	opcodeFlush       = 25
+	opcodeReleaseDir  = 29
+	opcodeInterrupt   = 36
+	opcodeBatchForget = 42
+	opcodeRename2     = 45
 )
 
 // call is one FUSE request in progress.
@@ -33,7 +42,8 @@ type call struct {
 	// nodeID is the node id of the request, which may be an alias.
 	nodeID uint64
 	// thread is what the earlier requests of the system call have left.
-	thread *threadState
+	thread      *threadState
+	systemCalls *systemCallReader
 }
 
 // interruptWatcher provides the context of a call. The kernel asks to interrupt a request for every
@@ -54,6 +64,21 @@ type watchedRequest struct {
 	threadID  uint32
 }
 
+// mayWait predicts whether a request waits for a server or for the data layer. A wrong result costs only time.
+func (f *fileSystem) mayWait(header *fuse.InHeader, payload []byte) bool {
+	switch header.Opcode {
+	case opcodeForget, opcodeBatchForget, opcodeInterrupt, opcodeReleaseDir:
+		return false
+	case opcodeLookup:
+		name, _, _ := bytes.Cut(payload, []byte{0})
+		return !f.root.IsDirectoryCached(f.nodes.getNumber(header.NodeId), string(name))
+	case opcodeFlush, opcodeRelease:
+		file := f.files.find(header.NodeId &^ aliasMask)
+		return file == nil || file.contents.Load() != nil || file.isRetained.Load() || len(file.lock) > 0
+	}
+	return true
+}
+
 // serve runs an operation and converts its error. It reduces header.NodeId to the inode number.
 func (f *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, operation func(c call) error) fuse.Status {
 	w, isReused := f.idleWatchers.Get().(*interruptWatcher)
@@ -65,7 +90,7 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, ope
 		w.timer = time.AfterFunc(interruptInterval, w.watchRequest)
 	}
 	w.request <- watchedRequest{interrupt, header.Pid}
-	c := call{ctx: w.ctx, caller: f.callers.getCaller(f.root, header.Caller), threadID: header.Pid, nodeID: header.NodeId, thread: &w.thread}
+	c := call{ctx: w.ctx, caller: f.callers.getCaller(f.root, header.Caller), threadID: header.Pid, nodeID: header.NodeId, thread: &w.thread, systemCalls: &f.systemCalls}
 	f.loadThread(c, header.Opcode)
 	header.NodeId = f.nodes.getNumber(c.nodeID)
 	err := operation(c)
@@ -85,8 +110,7 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, ope
 // loadThread fills c.thread, and starts a retry if the kernel may have failed the thread's last lookup.
 func (f *fileSystem) loadThread(c call, opcode uint32) {
 	isWalk := opcode == opcodeLookup || opcode == opcodeReadlink || opcode == opcodeGetAttr && f.kernelChecksPermissions
-	isRemoval := opcode == opcodeUnlink || opcode == opcodeRename || opcode == opcodeRename2
-	*c.thread = f.threads.beginRequest(c.threadID, !isWalk, isRemoval)
+	*c.thread = f.threads.beginRequest(c.threadID, opcode, !isWalk)
 	if lookup := &c.thread.lookup; lookup.attributes.IsDirectory() && f.nodes.confirmReply(lookup.node, c.nodeID) && opcode == opcodeLookup {
 		c.thread.staleAt = time.Now()
 	}

@@ -170,7 +170,7 @@ func (f *fileSystem) removeName(c call, parent uint64, name string, mutate func(
 		if file.handleCount == 0 {
 			return mutate(0)
 		}
-		file.isRetained = true
+		file.isRetained.Store(true)
 		return mutate(file.number)
 	})
 }

@@ -28,14 +28,14 @@ type openFile struct {
 	// contents is nil until the inode is known to have a layout, and then stays open until the last handle
 	// closes. It changes under the lock.
 	contents atomic.Pointer[contents.File]
+	// isRetained is set if the servers may keep the inode for this client. It changes under the lock.
+	isRetained atomic.Bool
 	// pendingDiscardChecks counts the opens and locks since a read last found no discarded range.
 	pendingDiscardChecks atomic.Uint64
 
 	// lock guards the fields below. It is a channel so that a wait for it can be interrupted.
 	lock        chan struct{}
 	handleCount int
-	// isRetained is set if the servers may keep the inode for this client.
-	isRetained bool
 	// hasLayout is set once the inode is known to have a layout.
 	hasLayout bool
 	// hasPrivileges is set if the inode had a set-user-ID or set-group-ID bit when it was last opened.
@@ -154,10 +154,9 @@ func (f *fileSystem) dropHandle(number, handle uint64) {
 }
 
 func (f *fileSystem) releaseRetained(ctx context.Context, file *openFile) error {
-	if !file.isRetained {
+	if !file.isRetained.Swap(false) {
 		return nil
 	}
-	file.isRetained = false
 	return f.root.ReleaseInode(ctx, file.number)
 }
 

@@ -98,8 +98,8 @@ func (f *fileSystem) SetLk(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status
 		return content.SetRangeLock(lock)
 	})
 	if status.Ok() && in.Lk.Typ != syscall.F_UNLCK {
-		// The new holder must see the writes of the last one. If this fails, the kernel has no such inode.
-		_ = f.server.InodeNotify(nodeID, 0, 0)
+		// The new holder must see the writes of the last one.
+		f.loop.invalidateInode(nodeID, true)
 	}
 	return status
 }
@@ -112,6 +112,8 @@ func (f *fileSystem) SetLkw(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Statu
 		}
 		select {
 		case <-interrupt:
+			return fuse.EINTR
+		case <-f.loop.ended:
 			return fuse.EINTR
 		case <-time.After(delay):
 		}

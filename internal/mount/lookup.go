@@ -15,7 +15,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 	return f.serve(interrupt, header, func(c call) error {
 		lookup := lastLookup{parent: header.NodeId, name: name, isRetry: c.thread.isRetrying()}
 		if lookup.isRetry {
-			lookup.systemCall, _ = readSystemCall(c.threadID) // See isPathRetry for an unknown call.
+			lookup.systemCall, _ = c.readSystemCall() // See isPathRetry for an unknown call.
 		}
 		err := repeatWhileDeleted(func() error { return f.resolveName(c, &lookup) })
 		if errors.Is(err, syscall.ESTALE) && lookup.attributes.LinkCount > 0 {
@@ -37,6 +37,9 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 			if lookup.node.id, err = f.chooseFileNode(c, &lookup, isContended); err != nil {
 				return err
 			}
+			if c.thread.expectsStat && !lookup.isRetry && attributes.Type() == inode.TypeFile && !f.kernelChecksPermissions {
+				lookup.systemCall, lookup.isStat = c.readStatOf(name)
+			}
 			if isContended {
 				attributes.LinkCount++ // No program receives the attributes of a lookup.
 			}
@@ -56,7 +59,7 @@ func (f *fileSystem) chooseDirectoryNode(c call, lookup *lastLookup) nodeReply {
 	if reply, isAcquired := f.nodes.acquireUnmoved(request); isAcquired {
 		return reply
 	}
-	current, err := readSystemCall(c.threadID)
+	current, err := c.readSystemCall()
 	if err == nil && current.kind != callRename {
 		request.excludedID, request.startedAt = 0, time.Time{}
 	}
@@ -71,7 +74,7 @@ func (f *fileSystem) chooseDirectoryNode(c call, lookup *lastLookup) nodeReply {
 func (f *fileSystem) chooseFileNode(c call, lookup *lastLookup, isContended bool) (nodeID uint64, err error) {
 	nodeID, otherNodeID := lookup.number, c.thread.getOtherNodeID(lookup)
 	if isContended || nodeID == otherNodeID {
-		switch current, err := readSystemCall(c.threadID); {
+		switch current, err := c.readSystemCall(); {
 		case isContended && current.kind == callLink:
 			nodeID |= linkAlias
 		case isContended && (current.kind == callUnlink || current.kind == callRename) && otherNodeID != nodeID|removalAlias:
@@ -117,7 +120,7 @@ func convertStale(err error) error {
 
 // resolveName sets the number and the attributes of lookup.
 func (f *fileSystem) resolveName(c call, lookup *lastLookup) error {
-	commitCount := f.files.commitCount.Load()
+	lookup.commitCount = f.files.commitCount.Load()
 	entry, err := c.caller.LookupAt(c.ctx, lookup.parent, lookup.name)
 	if lookup.number, lookup.attributes = entry.Inode, entry.Attributes; err != nil {
 		return err
@@ -137,7 +140,7 @@ func (f *fileSystem) resolveName(c call, lookup *lastLookup) error {
 			lookup.attributes = known
 			return nil
 		}
-	case !f.files.hasNewerSize(entry.Inode, commitCount):
+	case !f.files.hasNewerSize(entry.Inode, lookup.commitCount):
 		return nil
 	}
 	attributes, err := f.fetchAttributes(c.ctx, entry.Inode)
@@ -154,7 +157,7 @@ func (c call) isPathRetry() bool {
 	if !lookup.isRetry || lookup.node.id != c.nodeID || !c.thread.isRetrying() {
 		return false
 	}
-	current, err := readSystemCall(c.threadID)
+	current, err := c.readSystemCall()
 	return current == lookup.systemCall && (err == nil || !lookup.isOpened)
 }
 

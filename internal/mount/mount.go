@@ -14,16 +14,13 @@ import (
 	"log/slog"
 	"math"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/contents"
@@ -36,10 +33,6 @@ const (
 	reclaimTimeout = 5 * time.Second
 	// maxBackgroundRequests bounds the concurrent read-ahead, write-back and release requests.
 	maxBackgroundRequests = 128
-	// idleReaderCount is about the number of goroutines that wait for a request, and minProcessorCount the
-	// least GOMAXPROCS. See newServer.
-	idleReaderCount   = 2
-	minProcessorCount = 6
 )
 
 // Config describes a mount.
@@ -52,6 +45,8 @@ type Config struct {
 	DataDirectory string
 	// KernelOptions are mount(8) options that the kernel interprets, such as ro and default_permissions.
 	KernelOptions []string
+	// MaxProcessorCount, unless it is zero, lets the mount set GOMAXPROCS up to that value.
+	MaxProcessorCount int
 	// SettingsDirectory holds the kernel's protected_* settings. The default is /proc/sys/fs.
 	SettingsDirectory string
 	Logger            *slog.Logger
@@ -76,7 +71,7 @@ type fileSystem struct {
 	root *client.FileSystem
 	// store is nil without a data directory.
 	store  *contents.Store
-	server *fuse.Server
+	loop   requestLoop
 	logger *slog.Logger
 	// kernelChecksPermissions is set by the option default_permissions.
 	kernelChecksPermissions bool
@@ -85,6 +80,7 @@ type fileSystem struct {
 	callers      callerCache
 	threads      threadTable
 	nodes        nodeTable
+	systemCalls  systemCallReader
 	protections  protectionCache
 	// lastSeen holds the last attributes that the kernel received for each directory and special file.
 	lastSeen    nodeMap[client.Attributes]
@@ -123,8 +119,10 @@ func (m *Mount) start(ctx context.Context, config Config) (err error) {
 			return err
 		}
 	}
-	server, err := newServer(f, m.mountPoint, &fuse.MountOptions{
-		FsName: config.FileSystemName, Name: "rangefs", Options: config.KernelOptions, DirectMount: true,
+	f.loop.mayWait, f.loop.logger, f.loop.ended = f.mayWait, config.Logger, m.unmounted
+	f.loop.tuner.maxCount = config.MaxProcessorCount
+	f.loop.protocol = fuse.NewProtocolServer(f, &fuse.MountOptions{
+		MaxWrite:      maxTransferSize,
 		Logger:        slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 		MaxBackground: maxBackgroundRequests, EnableLocks: true,
 		// Otherwise checkSymlink needs a request each time that a link is followed.
@@ -136,29 +134,16 @@ func (m *Mount) start(ctx context.Context, config Config) (err error) {
 		// Contents are revalidated by open(2). AUTO_INVAL_DATA would add a server request to each read(2).
 		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA,
 	})
-	if err != nil {
+	if f.loop.device, err = attachMount(config.FileSystemName, m.mountPoint, config.KernelOptions); err != nil {
 		return fmt.Errorf("mount on %q (needs /dev/fuse, and root or fusermount3): %w", m.mountPoint, err)
 	}
-	f.server = server
-	go func() {
-		server.Serve()
-		close(m.unmounted)
-	}()
-	if m.device, err = getDevice(m.mountPoint); err != nil {
+	if err = f.loop.start(); err == nil {
+		m.device, err = getDevice(m.mountPoint)
+	}
+	if err != nil {
 		return errors.Join(err, detachMount(m.mountPoint))
 	}
-	// This only disables FUSE_POLL early. It fails if the root directory denies this process the search.
-	_ = server.WaitMount()
 	return nil
-}
-
-// newServer changes GOMAXPROCS, from which go-fuse derives its number of idle readers. Each blocks in
-// read(2) and holds a processor, so with the default none is left to poll for the servers' replies. See
-// journal/mount-request-loop.md.
-func newServer(f *fileSystem, mountPoint string, options *fuse.MountOptions) (*fuse.Server, error) {
-	processorCount := runtime.GOMAXPROCS(idleReaderCount)
-	defer runtime.GOMAXPROCS(max(processorCount, minProcessorCount))
-	return fuse.NewServer(f, mountPoint, options)
 }
 
 func (m *Mount) openFileSystem(ctx context.Context, config Config, timeout time.Duration) (*client.FileSystem, error) {
@@ -207,25 +192,6 @@ func prepareMountPoint(path string) (string, error) {
 	return filepath.EvalSymlinks(path)
 }
 
-// getDevice returns the device number of path without a FUSE request.
-func getDevice(path string) (uint64, error) {
-	var status unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, 0, &status)
-	return unix.Mkdev(status.Dev_major, status.Dev_minor), err
-}
-
-// detachMount removes a mount from the namespace even if it is in use.
-func detachMount(path string) error {
-	err := unix.Unmount(path, unix.MNT_DETACH)
-	if errors.Is(err, syscall.EPERM) {
-		err = exec.Command("fusermount3", "-u", "-z", "--", path).Run()
-	}
-	if err != nil {
-		return fmt.Errorf("unmount %q: %w", path, err)
-	}
-	return nil
-}
-
 // Unmounted is closed when the file system has been unmounted, for example by umount(8).
 func (m *Mount) Unmounted() <-chan struct{} { return m.unmounted }
 
@@ -257,6 +223,9 @@ func (m *Mount) Close() (err error) {
 func (m *Mount) releaseResources() {
 	m.stopReclaimer()
 	m.reclaimer.Wait()
+	if m.fileSystem != nil {
+		m.fileSystem.systemCalls.close()
+	}
 	for _, connection := range m.clients {
 		connection.Close()
 	}

@@ -64,7 +64,7 @@ func (f *fileSystem) checkSpecialFile(c call, lookup *lastLookup) (mayReachPeer 
 		return true, nil
 	}
 	isOwner := c.caller.identity.Uid == attributes.UID // The owner could get both rights with chmod(2).
-	switch current, err := readSystemCall(c.threadID); {
+	switch current, err := c.readSystemCall(); {
 	case err != nil:
 		// A refusal would also make stat(2), chmod(2) and unlink(2) fail.
 		return isOwner || c.caller.checkPermission(attributes, inode.PermissionWrite) == nil ||
@@ -92,7 +92,7 @@ func (f *fileSystem) checkCreatingOpen(c call, lookup *lastLookup, level int) er
 	if level == 0 || lookup.attributes.UID == c.caller.identity.Uid || f.kernelChecksPermissions {
 		return nil
 	}
-	if current, _ := readSystemCall(c.threadID); current.openFlags&(unix.O_CREAT|unix.O_EXCL|unix.O_PATH) != unix.O_CREAT {
+	if current, _ := c.readSystemCall(); current.openFlags&(unix.O_CREAT|unix.O_EXCL|unix.O_PATH) != unix.O_CREAT {
 		return nil
 	}
 	if level == 1 {
@@ -108,7 +108,7 @@ func (f *fileSystem) checkSymlink(c call) error {
 	if lookup.node.id != c.nodeID || lookup.attributes.UID == c.caller.identity.Uid || f.kernelChecksPermissions || f.protections.get().symlinks == 0 {
 		return nil
 	}
-	current, err := readSystemCall(c.threadID)
+	current, err := c.readSystemCall()
 	if err != nil || current.kind == callReadlink || current.hasInnerComponent(c.threadID, lookup.name) {
 		return nil
 	}

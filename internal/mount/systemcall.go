@@ -3,11 +3,14 @@ package mount
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -27,9 +30,14 @@ const (
 	callUnlink
 	callRename
 	callReadlink
+	// callStat sends GETATTR after its last lookup.
+	callStat
 	// callSend reaches a socket by its name.
 	callSend
 )
+
+// systemCallSlotCount bounds the descriptors of a systemCallReader.
+const systemCallSlotCount = 256
 
 // The system calls of amd64 that newer architectures do not have.
 const (
@@ -46,26 +54,84 @@ type systemCall struct {
 	openFlags uint32
 }
 
-// readSystemCall needs the permission to trace the thread. A thread that has just queued its request may
-// still be running, so it retries briefly.
-func readSystemCall(threadID uint32) (current systemCall, err error) {
-	const maxAttempts = 1000
-	for range maxAttempts {
-		text, err := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", threadID))
+// errThreadRunning means that a thread has queued its request but does not wait for it yet.
+var errThreadRunning = errors.New("the thread is still running")
+
+// systemCallFile is an open /proc/ID/syscall.
+type systemCallFile struct {
+	*os.File
+	threadID uint32
+}
+
+// systemCallReader keeps the files of recent threads open, which saves two of three system calls.
+type systemCallReader struct {
+	slots [systemCallSlotCount]atomic.Pointer[systemCallFile]
+}
+
+// read needs the permission to trace the thread.
+func (r *systemCallReader) read(threadID uint32) (current systemCall, err error) {
+	var buffer [256]byte
+	length, slot := 0, &r.slots[threadID%systemCallSlotCount]
+	if file := slot.Load(); file != nil && file.threadID == threadID {
+		length = readOnce(file.File, buffer[:]) // The file of an earlier thread with this id is empty.
+	}
+	if length == 0 {
+		file, err := os.Open(fmt.Sprintf("/proc/%d/syscall", threadID))
 		if err != nil {
 			return current, err
 		}
-		if !bytes.HasPrefix(text, []byte("running")) {
-			arguments := &current.arguments
-			if _, err := fmt.Sscan(string(text), &current.number, &arguments[0], &arguments[1], &arguments[2], &arguments[3]); err != nil {
-				return systemCall{}, err
-			}
-			current.kind, current.openFlags = current.classify(threadID)
-			return current, nil
+		length = readOnce(file, buffer[:])
+		if previous := slot.Swap(&systemCallFile{file, threadID}); previous != nil {
+			previous.Close()
+		}
+	}
+	return parseSystemCall(string(buffer[:length]), threadID)
+}
+
+// readOnce returns the length of the text at the start of file, or zero.
+func readOnce(file *os.File, buffer []byte) (length int) {
+	if connection, err := file.SyscallConn(); err == nil {
+		_ = connection.Control(func(descriptor uintptr) { length, _ = unix.Pread(int(descriptor), buffer, 0) })
+	}
+	return max(length, 0)
+}
+
+func (r *systemCallReader) close() {
+	for index := range r.slots {
+		if file := r.slots[index].Swap(nil); file != nil {
+			file.Close()
+		}
+	}
+}
+
+// parseSystemCall decodes the decimal number and the hexadecimal arguments of /proc/ID/syscall.
+func parseSystemCall(text string, threadID uint32) (current systemCall, err error) {
+	if strings.HasPrefix(text, "running") {
+		return current, errThreadRunning
+	}
+	field, text, _ := strings.Cut(text, " ")
+	current.number, err = strconv.Atoi(field)
+	for index := 0; index < len(current.arguments) && err == nil; index++ {
+		field, text, _ = strings.Cut(text, " ")
+		current.arguments[index], err = strconv.ParseUint(field, 0, 64)
+	}
+	if err != nil {
+		return systemCall{}, fmt.Errorf("system call of thread %d: %w", threadID, err)
+	}
+	current.kind, current.openFlags = current.classify(threadID)
+	return current, nil
+}
+
+// readSystemCall waits briefly for a thread that is still running.
+func (c call) readSystemCall() (systemCall, error) {
+	const maxAttempts = 1000
+	for range maxAttempts {
+		if current, err := c.systemCalls.read(c.threadID); !errors.Is(err, errThreadRunning) {
+			return current, err
 		}
 		time.Sleep(time.Millisecond)
 	}
-	return current, fmt.Errorf("thread %d does not wait for its request", threadID)
+	return systemCall{}, errThreadRunning
 }
 
 func (s *systemCall) classify(threadID uint32) (kind callKind, openFlags uint32) {
@@ -84,6 +150,12 @@ func (s *systemCall) classify(threadID uint32) (kind callKind, openFlags uint32)
 		return callUnlink, 0
 	case unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2:
 		return callRename, 0
+	case unix.SYS_NEWFSTATAT:
+		return callStat, 0
+	case unix.SYS_STATX:
+		if s.arguments[2]&unix.AT_STATX_DONT_SYNC == 0 && s.arguments[3]&unix.STATX_BASIC_STATS != 0 {
+			return callStat, 0
+		}
 	case unix.SYS_READLINKAT:
 		return callReadlink, 0
 	case unix.SYS_CONNECT, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG:
@@ -114,8 +186,7 @@ func (s *systemCall) classify(threadID uint32) (kind callKind, openFlags uint32)
 // hasInnerComponent reports whether name is a component of a path among the arguments, and the last one of none.
 func (s *systemCall) hasInnerComponent(threadID uint32, name string) (found bool) {
 	for _, address := range s.arguments {
-		path, _, _ := bytes.Cut(readMemory(threadID, address, inode.MaxPathLength), []byte{0})
-		components := strings.Split(strings.TrimRight(string(path), "/"), "/")
+		components := strings.Split(strings.TrimRight(readPath(threadID, address), "/"), "/")
 		if components[len(components)-1] == name {
 			return false
 		}
@@ -124,14 +195,22 @@ func (s *systemCall) hasInnerComponent(threadID uint32, name string) (found bool
 	return found
 }
 
-// readMemory returns up to length bytes of a thread's memory, and none at an invalid address.
-func readMemory(threadID uint32, address uint64, length int) []byte {
-	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", threadID))
-	if err != nil {
-		return nil
+// readPath returns the string at address, which is empty if the address is invalid.
+func readPath(threadID uint32, address uint64) string {
+	const usualLength = 256
+	for _, length := range [...]int{usualLength, inode.MaxPathLength + 1} {
+		if path, _, found := bytes.Cut(readMemory(threadID, address, length), []byte{0}); found {
+			return string(path)
+		}
 	}
-	defer memory.Close()
+	return ""
+}
+
+// readMemory returns the bytes of a thread's memory from address up to length or the first unmapped page.
+func readMemory(threadID uint32, address uint64, length int) []byte {
 	buffer := make([]byte, length)
-	readCount, _ := memory.ReadAt(buffer, int64(address)) // The range may end in an unmapped page.
-	return buffer[:readCount]
+	local := unix.Iovec{Base: &buffer[0]}
+	local.SetLen(length)
+	readCount, _ := unix.ProcessVMReadv(int(threadID), []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(address), Len: length}}, 0)
+	return buffer[:max(readCount, 0)]
 }

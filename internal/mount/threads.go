@@ -22,10 +22,14 @@ type lastLookup struct {
 	number     uint64
 	node       nodeReply
 	attributes client.Attributes
+	// commitCount is fileTable.commitCount before the attributes were read.
+	commitCount uint64
 	// isRetry is set if the lookup may be part of the kernel's only retry. systemCall is then its system call, or
 	// zero if that is not known.
 	isRetry    bool
 	systemCall systemCall
+	// isStat is set if systemCall is a stat of this name, which can use attributes.
+	isStat bool
 	// isOpened is set if the retry has opened the file.
 	isOpened bool
 }
@@ -38,6 +42,8 @@ type threadState struct {
 	// startedAt is the time of the first request since one that ended a system call.
 	startedAt time.Time
 	staleAt   time.Time
+	// expectsStat is set if the last system call was a stat.
+	expectsStat bool
 	// claimedNumber is the file of the thread's nameClaim, or zero.
 	claimedNumber uint64
 }
@@ -106,16 +112,16 @@ func (t *threadTable) claimName(threadID uint32, lookup *lastLookup, isRemoval b
 
 // beginRequest returns the state that the earlier requests of a thread have left. With endsCall it clears that
 // state, which ends a retry.
-func (t *threadTable) beginRequest(threadID uint32, endsCall, keepsClaim bool) (previous threadState) {
+func (t *threadTable) beginRequest(threadID, opcode uint32, endsCall bool) (previous threadState) {
 	t.update(threadID, func(state *threadState) {
-		if !keepsClaim {
+		if isRemoval := opcode == opcodeUnlink || opcode == opcodeRename || opcode == opcodeRename2; !isRemoval {
 			t.releaseClaim(state)
 		}
 		if !endsCall && state.startedAt.IsZero() {
 			state.startedAt = time.Now()
 		}
 		if previous = *state; endsCall {
-			*state = threadState{threadID: threadID, claimedNumber: state.claimedNumber}
+			*state = threadState{threadID: threadID, claimedNumber: state.claimedNumber, expectsStat: opcode == opcodeGetAttr}
 		}
 	})
 	return previous

@@ -17,11 +17,11 @@ func TestThreadsThatShareSlotKeepTheirState(t *testing.T) {
 	}
 	require.Len(t, table.claims.byNumber, threadsPerSlot, "an evicted thread loses its claim")
 	for index := 1; index <= threadsPerSlot; index++ {
-		state := table.beginRequest(getThreadID(index), true, false)
+		state := table.beginRequest(getThreadID(index), opcodeFlush, true)
 		require.EqualValues(t, 100+index, state.lookup.number)
 		require.True(t, state.isRetrying())
-		require.Equal(t, threadState{threadID: getThreadID(index)}, table.beginRequest(getThreadID(index), true, false))
+		require.Equal(t, threadState{threadID: getThreadID(index)}, table.beginRequest(getThreadID(index), opcodeFlush, true))
 	}
-	require.Zero(t, table.beginRequest(getThreadID(0), true, false).lookup, "the least recently used thread is evicted")
+	require.Zero(t, table.beginRequest(getThreadID(0), opcodeFlush, true).lookup, "the least recently used thread is evicted")
 	require.Empty(t, table.claims.byNumber)
 }

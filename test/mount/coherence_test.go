@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -195,6 +197,41 @@ func TestDepthAddsNoServerRequest(t *testing.T) {
 	require.GreaterOrEqual(t, shallowCount, statCount)
 	// The first stat fills the cache, and a leader change or an expired lease may empty it.
 	require.Less(t, deepCount, shallowCount+statCount/2, "%d stats at depth %d", statCount, depth)
+}
+
+// A stat uses the attributes of its own lookup, but never those of an earlier system call.
+func TestStatNeverReusesEarlierLookup(t *testing.T) {
+	f := startFixture(t)
+	m, fileSystem := f.mount(), f.openFileSystem()
+	writeFile(t, m.Path("file"), "")
+	held := openFile(t, m.Path("file"), unix.O_PATH)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	// The stats through these buffers have the same arguments.
+	var status unix.Stat_t
+	var path [unix.PathMax]byte
+	stat := func(text string) syscall.Errno {
+		copy(path[:], text+"\x00")
+		directory := unix.AT_FDCWD
+		_, _, errno := unix.Syscall6(unix.SYS_NEWFSTATAT, uintptr(directory), uintptr(unsafe.Pointer(&path)), uintptr(unsafe.Pointer(&status)), 0, 0, 0)
+		return errno
+	}
+	for index, endAfterLookup := range []func(){
+		func() { require.Zero(t, stat(m.Path("file"))) },
+		func() { require.Equal(t, syscall.ENOTDIR, stat(m.Path("file/"))) },
+		func() { require.Equal(t, syscall.ENOTDIR, stat(m.Path("file/child"))) },
+		func() { require.Equal(t, syscall.ENOTDIR, stat(m.Path("file/file"))) },
+		func() { require.NoError(t, tryOpen(m.Path("file"), unix.O_PATH)) },
+		func() {
+			require.NoError(t, unix.Statx(0, m.Path("file"), unix.AT_STATX_DONT_SYNC, unix.STATX_ALL, new(unix.Statx_t)))
+		},
+	} {
+		require.Zero(t, stat(m.Path("file")))
+		endAfterLookup()
+		require.NoError(t, fileSystem.Truncate(t.Context(), "file", int64(index+1)))
+		require.Zero(t, stat(fmt.Sprint("/proc/self/fd/", held.Fd())))
+		require.EqualValues(t, index+1, status.Size)
+	}
 }
 
 func TestTimesSurviveClose(t *testing.T) {

@@ -246,10 +246,15 @@ func TestUnlinkedOpenFileLivesUntilClose(t *testing.T) {
 	}
 
 	// Another mount does not know that the file is open, and the writer learns of the loss.
-	file := openFile(t, a.Path("remote"), os.O_CREATE|os.O_RDWR)
-	writeAt(t, file, "data", 0)
-	require.NoError(t, os.Remove(b.Path("remote")))
-	require.ErrorIs(t, file.Close(), syscall.ESTALE)
+	func() {
+		// A child of a parallel test would close its copy of the descriptor, which commits the write early.
+		syscall.ForkLock.RLock()
+		defer syscall.ForkLock.RUnlock()
+		file := openFile(t, a.Path("remote"), os.O_CREATE|os.O_RDWR)
+		writeAt(t, file, "data", 0)
+		require.NoError(t, os.Remove(b.Path("remote")))
+		require.ErrorIs(t, file.Close(), syscall.ESTALE)
+	}()
 	harness.WaitUntil(t, "the contents and the queue are empty", func() bool {
 		queuedCount := 0
 		for _, err := range fileSystem.ListDeleted(t.Context()) {

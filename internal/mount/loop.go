@@ -1,0 +1,173 @@
+package mount
+
+import (
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// messageBufferSize holds the largest transfer with its headers.
+	messageBufferSize = maxTransferSize + 4096
+	// maxIdleWorkers bounds the workers that keep their buffers and stacks between bursts.
+	maxIdleWorkers = 64
+	// stallTimeout bounds the delay of other requests when one waits that was expected not to.
+	stallTimeout = 10 * time.Millisecond
+)
+
+// requestLoop reads the kernel's requests. A worker serves each request that it reads, and reads again before
+// it sleeps, so a request changes neither goroutine nor thread. Another worker starts only when every one waits
+// for a server. See journal/mount-request-loop.md.
+type requestLoop struct {
+	device     *os.File
+	connection syscall.RawConn
+	protocol   *fuse.ProtocolServer
+	// mayWait predicts whether a request waits for a server or for the data layer.
+	mayWait func(header *fuse.InHeader, payload []byte) bool
+	logger  *slog.Logger
+	tuner   processorTuner
+
+	// readerCount counts the workers that will read without waiting for anything else. It stays positive.
+	readerCount atomic.Int32
+	// hasPoller is set while one of them waits for the device.
+	hasPoller atomic.Bool
+	idleCount atomic.Int32
+	resume    chan struct{}
+	// ended is closed when the kernel has ended the connection.
+	ended   chan struct{}
+	endOnce sync.Once
+}
+
+func (l *requestLoop) start() (err error) {
+	if l.connection, err = l.device.SyscallConn(); err == nil {
+		l.resume = make(chan struct{})
+		l.readerCount.Store(1)
+		go l.runWorker()
+	}
+	return err
+}
+
+// removeReader finds a replacement for the last reader.
+func (l *requestLoop) removeReader() {
+	if l.readerCount.Add(-1) > 0 {
+		return
+	}
+	l.readerCount.Add(1)
+	select {
+	case l.resume <- struct{}{}:
+	default:
+		go l.runWorker()
+	}
+}
+
+// worker holds the buffers of one goroutine, and the result of its last system call.
+type worker struct {
+	request, reply []byte
+	length         int
+	errno          syscall.Errno
+}
+
+// transfer bypasses the scheduler, which is safe because no read or reply of the device blocks.
+func (w *worker) transfer(trap, descriptor uintptr, buffer []byte) {
+	length, _, errno := unix.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+	w.length, w.errno = int(length), errno
+}
+
+func (l *requestLoop) runWorker() {
+	w := &worker{request: make([]byte, messageBufferSize), reply: make([]byte, messageBufferSize)}
+	read := func(descriptor uintptr) { w.transfer(unix.SYS_READ, descriptor, w.request) }
+	poll := func(descriptor uintptr) bool { read(descriptor); return w.errno != syscall.EAGAIN }
+	write := func(descriptor uintptr) { w.transfer(unix.SYS_WRITE, descriptor, w.reply[:w.length]) }
+	stallTimer := time.AfterFunc(time.Hour, l.removeReader)
+	stallTimer.Stop()
+	for {
+		var err error
+		if l.hasPoller.CompareAndSwap(false, true) {
+			err = l.connection.Read(poll)
+			l.hasPoller.Store(false)
+		} else {
+			err = l.connection.Control(read)
+		}
+		switch {
+		case err == nil && w.errno == 0:
+			l.serveRequest(w, stallTimer, write)
+		case err == nil && w.errno == syscall.EAGAIN:
+			if !l.waitUntilNeeded() {
+				return
+			}
+		case err == nil && (w.errno == syscall.EINTR || w.errno == syscall.ENOENT): // The caller has withdrawn the request.
+		default:
+			// After an unmount, a read fails with ENODEV and the poller reports an error.
+			l.endOnce.Do(func() { l.device.Close(); close(l.ended) })
+			return
+		}
+	}
+}
+
+func (l *requestLoop) serveRequest(w *worker, stallTimer *time.Timer, write func(descriptor uintptr)) {
+	request, header := w.request[:w.length], (*fuse.InHeader)(unsafe.Pointer(&w.request[0]))
+	mayWait := l.mayWait(header, request[unsafe.Sizeof(*header):])
+	if mayWait {
+		l.tuner.beginRequest(header.Opcode)
+		l.removeReader()
+	} else {
+		stallTimer.Reset(stallTimeout)
+	}
+	var status fuse.Status
+	if w.length, status = l.protocol.HandleRequest([][]byte{request}, [][]byte{w.reply}); !status.Ok() {
+		w.length = int(unsafe.Sizeof(fuse.OutHeader{}))
+		*(*fuse.OutHeader)(unsafe.Pointer(&w.reply[0])) = fuse.OutHeader{Length: uint32(w.length), Status: -int32(status), Unique: header.Unique}
+	}
+	if mayWait {
+		l.tuner.endRequest()
+	}
+	// ENOENT means that the kernel no longer has the request.
+	if w.length > 0 && l.connection.Control(write) == nil && w.errno != 0 && w.errno != syscall.ENOENT {
+		l.logger.Warn("the kernel refused a reply", "opcode", header.Opcode, "error", w.errno)
+	}
+	if mayWait || !stallTimer.Stop() {
+		l.readerCount.Add(1)
+	}
+}
+
+// waitUntilNeeded parks a worker that has found no request. It returns false if the worker must exit.
+func (l *requestLoop) waitUntilNeeded() bool {
+	if l.readerCount.Add(-1) == 0 {
+		l.readerCount.Add(1) // The poller has just taken a request that waits.
+		return true
+	}
+	defer l.idleCount.Add(-1)
+	if l.idleCount.Add(1) > maxIdleWorkers {
+		return false
+	}
+	select {
+	case <-l.resume:
+		return true
+	case <-l.ended:
+		return false
+	}
+}
+
+// invalidateInode makes the kernel drop the attributes of a node, and with dropsPages its contents. It ignores a
+// failure, which means that the kernel has no such node.
+func (l *requestLoop) invalidateInode(nodeID uint64, dropsPages bool) {
+	var message struct {
+		fuse.OutHeader
+		fuse.NotifyInvalInodeOut
+	}
+	message.OutHeader = fuse.OutHeader{Length: uint32(unsafe.Sizeof(message)), Status: -fuse.NOTIFY_INVAL_INODE}
+	if message.Ino = nodeID; !dropsPages {
+		message.Off = -1
+	}
+	// The write may wait for a page that another request holds, so it must not take the lock of os.File.Write.
+	_ = l.connection.Control(func(descriptor uintptr) {
+		_, _ = unix.Write(int(descriptor), unsafe.Slice((*byte)(unsafe.Pointer(&message)), unsafe.Sizeof(message)))
+	})
+}

@@ -1,0 +1,24 @@
+package mount
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func FuzzParseSystemCall(f *testing.F) {
+	text := fmt.Sprintf("%d 0xffffff9c 0x7ffc10 0x241 0x1b6 0x0 0x0 0x7ffc00 0x7f1000\n", unix.SYS_OPENAT)
+	current, err := parseSystemCall(text, 0)
+	require.NoError(f, err)
+	require.Equal(f, systemCall{unix.SYS_OPENAT, [4]uint64{0xffffff9c, 0x7ffc10, 0x241, 0x1b6}, callOpen, 0x241}, current)
+	for _, seed := range []string{text, "running\n", "-1 0x7ffc00 0x7f1000\n", ""} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		if current, err := parseSystemCall(text, 0); err != nil {
+			require.Zero(t, current)
+		}
+	})
+}
