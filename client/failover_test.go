@@ -233,3 +233,18 @@ func TestPathThroughSeveralSilentLeadersWaitsInFullOnlyOnce(t *testing.T) {
 		require.Less(t, stall, 750*time.Millisecond)
 	})
 }
+
+func TestIdleConnectionWithALostPushDoesNotStallAfterHealing(t *testing.T) {
+	config := testcluster.Config{}
+	config.Manager.DisableBalancing = true
+	runWithCluster(t, config, client.FileSystemOptions{OpenPartitions: 1}, func(t *testing.T, f *fixture) {
+		u, other := f.open(client.Config{}), f.open(client.Config{})
+		f.check(other.Mkdir(f.ctx, "a", 0o755))
+		f.check(u.Stat(f.ctx, "a"))
+		f.Network.Isolate(u.host)
+		require.NoError(t, other.Rename(f.ctx, "a", "b"))
+		time.Sleep(25 * time.Second)
+		f.Network.HealAll()
+		require.Less(t, measure(func() { f.check(u.Stat(f.ctx, "b")) }), 250*time.Millisecond)
+	})
+}

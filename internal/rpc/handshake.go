@@ -90,7 +90,7 @@ func (t *Transport) runDialerHandshake(c *connection, kind StreamKind, timeout t
 	if err := c.setPeer(reply.peer); err != nil {
 		return err
 	}
-	return t.finishHandshake(c, kind)
+	return t.finishHandshake(c, kind, true)
 }
 
 // runListenerHandshake answers a dialer. admit decides about a stream kind and an authenticated peer.
@@ -132,7 +132,7 @@ func (t *Transport) runListenerHandshake(c *connection, admit func(StreamKind, *
 	if _, err := c.getBlockingConn().Write(encodeHello(hello{peer: t.Local()})); err != nil {
 		return err
 	}
-	return t.finishHandshake(c, request.streamKind)
+	return t.finishHandshake(c, request.streamKind, false)
 }
 
 func (t *Transport) refuseHandshake(c *connection, verdict status, cause error) error {
@@ -141,11 +141,13 @@ func (t *Transport) refuseHandshake(c *connection, verdict status, cause error) 
 	return cause
 }
 
-func (t *Transport) finishHandshake(c *connection, kind StreamKind) error {
+func (t *Transport) finishHandshake(c *connection, kind StreamKind, isDialer bool) error {
 	if c.session != nil {
 		c.session.records.isOutputBuffered = true
 	}
-	if kind == StreamRaft {
+	// A dialer of calls notices silence by itself. A listener whose push was lost in a partition would back off for
+	// as long again, and every later reply on that connection would wait for the retransmission.
+	if kind == StreamRaft || kind == streamNone && !isDialer {
 		if err := c.socket.setUserTimeout(t.failureTimeout); err != nil {
 			return err
 		}
