@@ -21,9 +21,10 @@ const (
 	// loadSmoothing is the weight of the latest second in the average load of a server.
 	loadSmoothing = 0.1
 	// A server that has just settled accepts transfers up to slowStartLoad, in requests per second. That limit
-	// doubles in every slowStartInterval.
+	// doubles in every slowStartInterval, and ends after slowStartDuration.
 	slowStartLoad     = 100
 	slowStartInterval = 3 * time.Second
+	slowStartDuration = 45 * time.Second
 )
 
 func (c *controller) isSettled(s *server) bool {
@@ -31,12 +32,16 @@ func (c *controller) isSettled(s *server) bool {
 }
 
 // getLoadLimit returns the load up to which a settled server accepts transfers. No client is connected to a server
-// that has returned, and with its whole share at once all would wait for each other's TLS handshakes. Under an
-// exponential limit, at most about a tenth of the clients connect per second, whatever the load. See
-// journal/returning-servers.md.
+// that has returned, and with its whole share at once all would wait for each other's TLS handshakes.
+// See journal/returning-servers.md.
 func (c *controller) getLoadLimit(storeID uint64) float64 {
-	elapsed := c.clock.Now() - c.servers[storeID].livenessTime - settleDuration
-	return slowStartLoad * math.Exp2(elapsed.Seconds()/slowStartInterval.Seconds())
+	s := c.servers[storeID]
+	elapsed := c.clock.Now() - s.livenessTime - settleDuration
+	if elapsed >= slowStartDuration {
+		return math.Inf(1)
+	}
+	// A server that is busy already, as after a failover of the managers, has its connections.
+	return max(slowStartLoad*math.Exp2(elapsed.Seconds()/slowStartInterval.Seconds()), 2*float64(s.load))
 }
 
 // isStable reports whether the partition has neither a fault nor a change in progress.
@@ -92,6 +97,8 @@ func (c *controller) balanceLeaders() {
 		s.averageLoad += loadSmoothing * (float64(s.load) - s.averageLoad)
 		if c.isSettled(s) {
 			loads[id] = s.averageLoad
+		} else {
+			s.averageLoad = float64(s.load) // What it served before a failure would delay its slow start.
 		}
 	}
 	if c.config.DisableBalancing {

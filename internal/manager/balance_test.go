@@ -48,7 +48,7 @@ func TestReturnedServerTakesLoadGradually(t *testing.T) {
 	}
 	returned.livenessTime = m.time.now - settleDuration
 	var loads []int64
-	for range 30 {
+	for range 60 {
 		m.balanceLeaders()
 		for _, p := range m.partitions {
 			if p.transferTarget != 0 {
@@ -60,6 +60,9 @@ func TestReturnedServerTakesLoadGradually(t *testing.T) {
 		m.time.now += time.Second
 	}
 	share := m.load / int64(len(m.servers))
-	require.Less(t, loads[5], share/10, "%v", loads)
-	require.Greater(t, loads[29], share*8/10, "%v", loads)
+	require.LessOrEqual(t, loads[0], int64(partitionLoad), "%v", loads)
+	for second := 1; second < 40; second++ {
+		require.LessOrEqual(t, loads[second]-loads[second-1], int64(partitionLoad), "%v", loads)
+	}
+	require.Greater(t, loads[59], share*8/10, "%v", loads)
 }

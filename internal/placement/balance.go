@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 )
 
@@ -90,14 +91,21 @@ func containsPartition(moves []Move, partitionID uint64) bool {
 type leaderPlan struct {
 	cluster *Cluster
 	// loads has the servers that take part.
-	loads        map[uint64]float64
-	getLoadLimit func(id uint64) float64
-	deltas       map[uint64]int
-	moves        []Move
+	loads         map[uint64]float64
+	getLoadLimit  func(id uint64) float64
+	deltas        map[uint64]int
+	hasGainedLoad map[uint64]bool
+	moves         []Move
 }
 
 func (p *leaderPlan) getLeaderCount(id uint64) int {
 	return p.cluster.servers[id].leaderCount + p.deltas[id]
+}
+
+// acceptsLoad allows a server that has a limit one busy partition per plan.
+func (p *leaderPlan) acceptsLoad(id uint64, load float64) bool {
+	limit := p.getLoadLimit(id)
+	return math.IsInf(limit, 1) || load <= limit && !p.hasGainedLoad[id]
 }
 
 // addTransfers plans, up to limit times, the transfer from source with the highest positive gain.
@@ -108,7 +116,7 @@ func (p *leaderPlan) addTransfers(source uint64, candidates []Candidate, limit i
 		for _, candidate := range candidates {
 			for _, target := range candidate.Servers {
 				load, takesPart := p.loads[target]
-				if !takesPart || target == source || candidate.Load > 0 && load+candidate.Load > p.getLoadLimit(target) {
+				if !takesPart || target == source || candidate.Load > 0 && !p.acceptsLoad(target, load+candidate.Load) {
 					continue
 				}
 				if gain := getGain(candidate, target); gain > bestGain && !containsPartition(p.moves, candidate.PartitionID) {
@@ -119,7 +127,7 @@ func (p *leaderPlan) addTransfers(source uint64, candidates []Candidate, limit i
 		if bestGain == 0 {
 			return
 		}
-		p.moves = append(p.moves, best)
+		p.moves, p.hasGainedLoad[best.To] = append(p.moves, best), p.hasGainedLoad[best.To] || bestLoad > 0
 		p.deltas[source], p.deltas[best.To] = p.deltas[source]-1, p.deltas[best.To]+1
 		p.loads[source], p.loads[best.To] = p.loads[source]-bestLoad, p.loads[best.To]+bestLoad
 	}
@@ -128,9 +136,9 @@ func (p *leaderPlan) addTransfers(source uint64, candidates []Candidate, limit i
 // PlanLeaderTransfers returns transfers that relieve servers with a high load, and that even out
 // the leader counts without creating such a server. loads holds the persistent load, in requests
 // per second, of each server that may take part; the plan modifies it. No transfer raises a load above
-// getLoadLimit. listLed returns the movable partitions that a server leads.
+// getLoadLimit, which may be infinite. listLed returns the movable partitions that a server leads.
 func (c *Cluster) PlanLeaderTransfers(loads map[uint64]float64, getLoadLimit func(id uint64) float64, listLed func(id uint64) iter.Seq[Candidate]) []Move {
-	plan := &leaderPlan{cluster: c, loads: loads, getLoadLimit: getLoadLimit, deltas: map[uint64]int{}}
+	plan := &leaderPlan{cluster: c, loads: loads, getLoadLimit: getLoadLimit, deltas: map[uint64]int{}, hasGainedLoad: map[uint64]bool{}}
 	takesPart := func(id uint64) bool { _, found := loads[id]; return found }
 	servers := c.listAvailable(takesPart, func(m *member) float64 { return -loads[m.ID] })
 	var meanLoad, meanCount float64

@@ -13,7 +13,7 @@ import (
 
 // transferRevocationTimeout bounds the wait for acknowledgements before a transfer of leadership. The
 // successor inherits the wait for the holders that have not answered.
-const transferRevocationTimeout = 100 * time.Millisecond
+const transferRevocationTimeout = 500 * time.Millisecond
 
 // GetReport implements agent.Partitions.
 func (s *server) GetReport(partitionID uint64) (report *pb.PartitionReport) {
