@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func (s *sharedLoop) getState() (ownReaderCount, polledCount int, isRunning bool) {
@@ -69,4 +71,34 @@ func TestRepliesArePacedOnlyWhileManyCallsWait(t *testing.T) {
 func TestSyncIntervalShrinksWithTheLoad(t *testing.T) {
 	assert.Equal(t, 1250*time.Microsecond, chooseSyncInterval(pacingWindow, 450, DefaultMaxPollInterval))
 	assert.Equal(t, 150*time.Microsecond, chooseSyncInterval(pacingWindow, 8000, 300*time.Microsecond))
+}
+
+// A reader that waits stands for one that is far back in the run queue.
+func TestEveryReadyReplyGetsAReaderWhileOthersWait(t *testing.T) {
+	loop, err := startEventLoop(BatchingConfig{unfinishedCallCount: new(atomic.Int64)})
+	require.NoError(t, err)
+	var receivers sync.WaitGroup
+	defer receivers.Wait()
+	defer loop.stop()
+	released := make(chan struct{})
+	defer close(released)
+	var startedCount atomic.Int64
+	socketCount := int64(4 * runtime.GOMAXPROCS(0))
+	for range socketCount {
+		pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+		require.NoError(t, err)
+		t.Cleanup(func() { _, _ = unix.Close(pair[0]), unix.Close(pair[1]) })
+		polled := &polledSocket{descriptor: pair[0], finished: make(chan error, 1)}
+		polled.consume = func([]byte) error {
+			polled.owner.detach()
+			startedCount.Add(1)
+			<-released
+			return nil
+		}
+		receivers.Go(func() { _ = loop.receive(polled) })
+		expectedCount := startedCount.Load() + 1
+		_, err = unix.Write(pair[1], []byte{1})
+		require.NoError(t, err)
+		waitUntil(t, func() bool { return startedCount.Load() == expectedCount })
+	}
 }
