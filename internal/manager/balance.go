@@ -22,7 +22,7 @@ const (
 	loadSmoothing = 0.1
 	// A server that has just settled accepts transfers up to slowStartLoad, in requests per second. That limit
 	// doubles in every slowStartInterval, and ends after slowStartDuration.
-	slowStartLoad     = 100
+	slowStartLoad     = 200
 	slowStartInterval = 3 * time.Second
 	slowStartDuration = 45 * time.Second
 )
@@ -37,11 +37,11 @@ func (c *controller) isSettled(s *server) bool {
 func (c *controller) getLoadLimit(storeID uint64) float64 {
 	s := c.servers[storeID]
 	elapsed := c.clock.Now() - s.livenessTime - settleDuration
-	if elapsed >= slowStartDuration {
+	// A server that reported at the start of this term has not been away, as far as this leader knows.
+	if elapsed >= slowStartDuration || s.livenessTime-c.startTime < serverTimeout {
 		return math.Inf(1)
 	}
-	// A server that is busy already, as after a failover of the managers, has its connections.
-	return max(slowStartLoad*math.Exp2(elapsed.Seconds()/slowStartInterval.Seconds()), 2*float64(s.load))
+	return slowStartLoad * math.Exp2(elapsed.Seconds()/slowStartInterval.Seconds())
 }
 
 // isStable reports whether the partition has neither a fault nor a change in progress.

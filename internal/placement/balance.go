@@ -102,10 +102,10 @@ func (p *leaderPlan) getLeaderCount(id uint64) int {
 	return p.cluster.servers[id].leaderCount + p.deltas[id]
 }
 
-// acceptsLoad allows a server that has a limit one busy partition per plan.
+// acceptsLoad allows a server that has a limit one busy partition per plan, of a quarter of that limit at most.
 func (p *leaderPlan) acceptsLoad(id uint64, load float64) bool {
 	limit := p.getLoadLimit(id)
-	return math.IsInf(limit, 1) || load <= limit && !p.hasGainedLoad[id]
+	return math.IsInf(limit, 1) || p.loads[id]+load <= limit && load <= limit/4 && !p.hasGainedLoad[id]
 }
 
 // addTransfers plans, up to limit times, the transfer from source with the highest positive gain.
@@ -115,8 +115,8 @@ func (p *leaderPlan) addTransfers(source uint64, candidates []Candidate, limit i
 		var bestGain, bestLoad float64
 		for _, candidate := range candidates {
 			for _, target := range candidate.Servers {
-				load, takesPart := p.loads[target]
-				if !takesPart || target == source || candidate.Load > 0 && !p.acceptsLoad(target, load+candidate.Load) {
+				_, takesPart := p.loads[target]
+				if !takesPart || target == source || candidate.Load > 0 && !p.acceptsLoad(target, candidate.Load) {
 					continue
 				}
 				if gain := getGain(candidate, target); gain > bestGain && !containsPartition(p.moves, candidate.PartitionID) {
