@@ -102,6 +102,8 @@ func (p *Pass) run(ctx context.Context) error {
 			return nil
 		case ctx.Err() != nil:
 			return ctx.Err()
+		case err == nil && p.haveOtherReplicasMoved():
+			return p.getError()
 		case err != nil:
 			p.handleError(finished.address, err)
 			err = nil
@@ -200,6 +202,14 @@ func (p *Pass) handleError(address string, err error) {
 	if !slices.Contains(p.visited, address) {
 		p.visited = append(p.visited, address)
 	}
+}
+
+// haveOtherReplicasMoved reports whether the probes have found no replica that could name a successor of the silent
+// server. Only a newer route can then find the partition.
+func (p *Pass) haveOtherReplicasMoved() bool {
+	return p.primary.call != nil && !p.hasFollower && !slices.ContainsFunc(p.entry.Replicas, func(replica *pb.GroupMember) bool {
+		return replica.Address != p.primary.address && !slices.Contains(p.visited, replica.Address)
+	})
 }
 
 // handleSilence probes another replica if none was probed recently, or ends the pass.

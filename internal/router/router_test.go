@@ -261,3 +261,14 @@ func TestBackoffGrowsAfterTheTimeOfAnElection(t *testing.T) {
 		require.InDelta(t, 350*time.Millisecond, GetBackoff(time.Minute), float64(150*time.Millisecond))
 	}
 }
+
+func TestPassEndsSoonIfTheLeaderIsSilentAndTheOtherReplicasHaveMoved(t *testing.T) {
+	runWithGroup(t, func(t *testing.T, g *group) {
+		g.network.Isolate("a")
+		g.update(func() { g.isMoved = true })
+		start := time.Now()
+		_, err := g.call(t.Context(), 10*time.Second)
+		require.ErrorIs(t, err, ErrNoLeader)
+		require.Less(t, time.Since(start), 2*SilenceTimeout)
+	})
+}
