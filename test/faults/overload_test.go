@@ -19,7 +19,7 @@ import (
 )
 
 var (
-	overloadDuration    = flag.Duration("overload-duration", 5*time.Second, "duration of each phase of the overload test")
+	overloadDuration    = flag.Duration("overload-duration", 5*time.Second, "least duration of each phase of the overload test")
 	overloadClientCount = flag.Int("overload-client-count", 256, "count of clients in the overload test")
 )
 
@@ -52,10 +52,10 @@ func TestThreeTimesTheCapacityCausesNoCollapse(t *testing.T) {
 	const maxRSSMebibytes = 256
 	cluster := harness.StartCluster(t, localcluster.Config{ServerCount: 3, ManagerCount: 1, CPUs: []int{getLastAllowedCPU(t)}, MaxProcs: 1,
 		ManagerFlags: []string{"--disable-balancing"}})
-	runFrames := func(name string, rate float64) *bench.Report {
+	runFrames := func(name string, rate float64, duration time.Duration) *bench.Report {
 		// A new group would count as an election, so the partitions are fixed.
 		settings := bench.Settings{RunID: name, ClientCount: *overloadClientCount, FileSystemCount: 2, Rate: rate, ExpectedRate: 500,
-			Duration: *overloadDuration, Seed: 1, PartitionThreshold: 100_000_000, OpenPartitions: 6}
+			Duration: duration, Seed: 1, PartitionThreshold: 100_000_000, OpenPartitions: 6}
 		report, err := bench.Run(t.Context(), bench.Config{Settings: settings, ProcessCount: 1,
 			Client: client.Config{Managers: cluster.Managers(), Timeout: 5 * time.Minute}})
 		require.NoError(t, err)
@@ -66,8 +66,10 @@ func TestThreeTimesTheCapacityCausesNoCollapse(t *testing.T) {
 		require.Zero(t, report.ElectionCount)
 		return report
 	}
-	capacity := runFrames("closed-loop", 0)
-	overload := runFrames("overload", 3*capacity.TasksPerServerCore)
+	capacity := runFrames("closed-loop", 0, *overloadDuration)
+	// The open loop has 16 frames per client in progress. The run must be long enough to finish them several times.
+	backlogDuration := time.Duration(1+float64(16**overloadClientCount)/capacity.TasksPerSecond) * time.Second
+	overload := runFrames("overload", 3*capacity.TasksPerServerCore, max(*overloadDuration, 3*backlogDuration))
 	require.Less(t, overload.TasksPerSecond, 0.75*overload.Settings.Rate, "the cluster was not overloaded")
 	require.Greater(t, overload.TasksPerServerCore, capacity.TasksPerServerCore/2)
 	require.Less(t, getPeakRSSMebibytes(t, cluster.Nodes()), maxRSSMebibytes)
