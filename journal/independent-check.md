@@ -24,7 +24,7 @@ P1 to P7, the README and `docs/` claim, and looked for the test that checks each
 Long batches did not go into the model, whose search is exponential in the calls that overlap. Each name belongs to one worker
 instead, so each result is known in advance.
 
-## The bug
+## The bugs
 
 **A release could be lost.** An unlink whose inode is in another partition is acknowledged at the coordinator's commit, before
 that partition resolves its intent. `ReleaseInode` checked no lock. If it came first it succeeded without effect, the resolve
@@ -37,6 +37,12 @@ the intent. Without that stat, 10 of 100 seeds failed. Both commands now wait fo
 
 One case remains. If the unlink ends with `ErrUnknownOutcome`, and its prepare reaches the inode's partition only after the
 release, the inode is retained until the client's session there expires.
+
+**A paused mount returned `ESTALE` for a name that always existed.** `TestStatOfRemotelyReplacedNameIsNeverStale` failed once
+under the race detector, at a load average above 100, and then passed 25 times. The mount recognized the kernel's only retry by
+a timeout of one second after the first `ESTALE`, so I stopped the process for 1.2 s at a time: a chmod then failed in 4 of 4
+runs. A retry now lasts until a request ends the system call. The timeout remains only between the retry's lookup and its next
+request, and only if the mount may not read the thread's system call.
 
 ## Planted bugs
 
@@ -93,7 +99,7 @@ seen earlier was in the same function, but this program did not reproduce that s
 ## Reading
 
 I read the leases, name filters, sessions, transactions, leader leases, membership changes, snapshots, the WAL, its cleaner and
-recovery, and the old-disk check against the design. Apart from the bug above I found no broken promise. Two things are safe but
+recovery, and the old-disk check against the design. Apart from the lost release I found no broken promise. Two things are safe but
 surprising:
 
 - `ListDeleted` does not wait for intents, so it can miss an inode whose unlink has just been acknowledged. The next listing has it.

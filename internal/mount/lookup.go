@@ -158,7 +158,7 @@ func (c call) isPathRetry() bool {
 		return false
 	}
 	current, err := c.readSystemCall()
-	return current == lookup.systemCall && (err == nil || !lookup.isOpened)
+	return current == lookup.systemCall && (err == nil || !lookup.isOpened && time.Since(c.thread.staleAt) < retryDuration)
 }
 
 // applyToInode calls apply with the inode of a request. If the kernel cannot resolve the path again after that

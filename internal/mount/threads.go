@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// retryDuration is how long after ESTALE the lookups of a thread count as the kernel's retry, and how
-	// long such a lookup keeps its inode alive.
+	// retryDuration is how long a lookup of the kernel's retry keeps its inode alive, and how long the next request
+	// counts as part of that retry if the system call is not known.
 	retryDuration = time.Second
 	// threadsPerSlot is the associativity of a threadTable.
 	threadsPerSlot = 4
@@ -48,9 +48,9 @@ type threadState struct {
 	claimedNumber uint64
 }
 
-func (s *threadState) isRetrying() bool {
-	return !s.staleAt.IsZero() && time.Since(s.staleAt) < retryDuration
-}
+// isRetrying reports whether no system call has ended since an ESTALE. It has no timeout, because the thread or
+// this process can be paused for any time before the kernel's retry.
+func (s *threadState) isRetrying() bool { return !s.staleAt.IsZero() }
 
 // getOtherNodeID returns the result of the latest lookup of another name than that of lookup.
 func (s *threadState) getOtherNodeID(lookup *lastLookup) uint64 {

@@ -110,9 +110,14 @@ func (m *Mount) ReadLog() string {
 	return string(log)
 }
 
+// SendSignal sends a signal to the process.
+func (m *Mount) SendSignal(signal syscall.Signal) {
+	require.NoError(m.t, m.command.Process.Signal(signal))
+}
+
 // Stop sends a signal to the process and returns its exit code.
 func (m *Mount) Stop(signal syscall.Signal) int {
-	require.NoError(m.t, m.command.Process.Signal(signal))
+	m.SendSignal(signal)
 	return m.Wait()
 }
 
