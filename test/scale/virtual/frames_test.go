@@ -45,47 +45,74 @@ func startCluster(t *testing.T, m *meter, count int) *testcluster.Cluster {
 	return cluster
 }
 
-// TestFrames logs the requests per frame by kind, those of the busiest servers, and each call's round trips.
+// frameLoad describes one run of the frames workload.
+type frameLoad struct {
+	serverCount, clientCount, framesPerClient int
+	duration, serviceTime                     time.Duration
+}
+
+// runFrames logs the requests by kind and the round trips of each call, and returns the requests per completed frame.
+func runFrames(t *testing.T, load frameLoad) (*bench.Report, float64) {
+	m := newMeter()
+	cluster := startCluster(t, m, load.serverCount)
+	rate := load.framesPerClient * load.clientCount
+	config := bench.Config{
+		Settings: bench.Settings{ClientCount: load.clientCount, FileSystemCount: *fileSystemCount, Rate: float64(rate), Duration: load.duration,
+			Seed: *seed, PartitionThreshold: uint64(thresholdPerFrame * rate / load.serverCount)},
+		Client: client.Config{Managers: cluster.ManagerAddresses, Network: m.wrapNetwork("client", cluster.Network.Host("client")),
+			Clock: clock.Virtual{}, Timeout: 10 * time.Minute},
+		ProcessCount: max(1, load.clientCount/clientsPerGenerator),
+	}
+	measured := make(chan map[requestKey]int, 1)
+	config.OnPhase = func(phase bench.Phase) {
+		if phase == bench.PhaseMeasurement {
+			m.takeCounts()
+			m.setServiceTime(load.serviceTime)
+			time.AfterFunc(load.duration, func() {
+				measured <- m.takeCounts()
+				m.setServiceTime(0)
+			})
+		}
+	}
+	report, err := bench.Run(t.Context(), config)
+	require.NoError(t, err)
+	require.NoError(t, report.GetFailure())
+	t.Logf("frames/s %.0f, busiest/mean %.2f, partitions %d, elections %d", report.TasksPerSecond, report.BusiestServerRatio, report.GroupCount, report.ElectionCount)
+	for _, call := range report.Operations {
+		t.Logf("round trips of %-16s p50 %.1f, p99 %.1f, p99.9 %.1f, max %.1f", call.Name, countRoundTrips(call.P50Milliseconds),
+			countRoundTrips(call.P99Milliseconds), countRoundTrips(call.P999Milliseconds), countRoundTrips(call.MaxMilliseconds))
+	}
+	fileSystems, err := cluster.Admin.ListFileSystems(t.Context())
+	require.NoError(t, err)
+	partitions, err := cluster.Admin.ListPartitions(t.Context(), fileSystems[0].Name)
+	require.NoError(t, err)
+	return report, logRequests(t, <-measured, report.TasksPerSecond*load.duration.Seconds(), partitions.Partitions[0].LeaderAddress)
+}
+
+func countRoundTrips(milliseconds float64) float64 { return milliseconds / 1000 / roundTrip.Seconds() }
+
 func TestFrames(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m := newMeter()
-		cluster := startCluster(t, m, *serverCount)
-		rate := *framesPerClient * *clientCount
-		config := bench.Config{
-			Settings: bench.Settings{ClientCount: *clientCount, FileSystemCount: *fileSystemCount, Rate: float64(rate), Duration: *duration,
-				Seed: *seed, PartitionThreshold: uint64(thresholdPerFrame * rate / *serverCount)},
-			Client: client.Config{Managers: cluster.ManagerAddresses, Network: m.wrapNetwork("client", cluster.Network.Host("client")),
-				Clock: clock.Virtual{}, Timeout: 10 * time.Minute},
-			ProcessCount: max(1, *clientCount/clientsPerGenerator),
+		report, requestsPerFrame := runFrames(t, frameLoad{*serverCount, *clientCount, *framesPerClient, *duration, *serviceTime})
+		if *serviceTime > 0 {
+			return
 		}
-		var counts map[requestKey]int
-		measured := make(chan struct{})
-		config.OnPhase = func(phase bench.Phase) {
-			if phase == bench.PhaseMeasurement {
-				m.takeCounts()
-				m.setServiceTime(*serviceTime)
-				time.AfterFunc(*duration, func() {
-					counts = m.takeCounts()
-					m.setServiceTime(0)
-					close(measured)
-				})
+		require.Less(t, requestsPerFrame, 14.0)
+		limits := map[string]float64{"stat": 1.1, "list": 1.1, "create": 2.5}
+		for _, call := range report.Operations {
+			if limit, hasLimit := limits[call.Name]; hasLimit {
+				require.Less(t, countRoundTrips(call.P50Milliseconds), limit, call.Name)
 			}
 		}
-		report, err := bench.Run(t.Context(), config)
-		require.NoError(t, err)
-		require.NoError(t, report.GetFailure())
-		t.Logf("frames/s %.0f, busiest/mean %.2f, partitions %d, elections %d", report.TasksPerSecond, report.BusiestServerRatio, report.GroupCount, report.ElectionCount)
-		<-measured
-		fileSystems, err := cluster.Admin.ListFileSystems(t.Context())
-		require.NoError(t, err)
-		partitions, err := cluster.Admin.ListPartitions(t.Context(), fileSystems[0].Name)
-		require.NoError(t, err)
-		logRequests(t, counts, report.TasksPerSecond*duration.Seconds(), partitions.Partitions[0].LeaderAddress)
-		for _, call := range report.Operations {
-			unit := float64(*roundTrip) / float64(time.Millisecond)
-			t.Logf("round trips of %-16s p50 %.1f, p99 %.1f, p99.9 %.1f, max %.1f", call.Name,
-				call.P50Milliseconds/unit, call.P99Milliseconds/unit, call.P999Milliseconds/unit, call.MaxMilliseconds/unit)
-		}
+	})
+}
+
+// The servers can answer 1,500 of the 2,500 requests per second that the frames need.
+func TestOverloadDoesNotAmplifyItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		load := frameLoad{serverCount: 3, clientCount: 200, framesPerClient: 1, duration: 20 * time.Second, serviceTime: 2 * time.Millisecond}
+		_, requestsPerFrame := runFrames(t, load)
+		require.Less(t, requestsPerFrame, 80.0, "about 40, because the requests of unfinished frames count too")
 	})
 }
 
@@ -94,7 +121,7 @@ func sortByCount(counts map[string]int) []string {
 }
 
 // logRequests lists the three busiest servers, and then the leader of the root partition.
-func logRequests(t *testing.T, counts map[requestKey]int, frameCount float64, rootAddress string) {
+func logRequests(t *testing.T, counts map[requestKey]int, frameCount float64, rootAddress string) (requestsPerFrame float64) {
 	byKind, byServer, total := map[string]int{}, map[string]int{}, 0
 	for key, count := range counts {
 		if !strings.HasPrefix(key.address, "server") {
@@ -118,4 +145,5 @@ func logRequests(t *testing.T, counts map[requestKey]int, frameCount float64, ro
 		t.Logf("%s over the mean %.2f%s", address, float64(byServer[address])/mean,
 			formatKinds(func(kind string) float64 { return float64(counts[requestKey{address, kind}]) / mean }))
 	}
+	return float64(total) / frameCount
 }
