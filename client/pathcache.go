@@ -85,12 +85,7 @@ func (o *operation) renewLeases(addresses []string) {
 		renewals[index] = c.startRenewal(address)
 	}
 	for index, address := range addresses {
-		now := c.clock.Now()
-		timeout := c.caller.GetSilenceTimeout(address, now)
-		if timeout == router.SilenceTimeout { // The server is not known to be slow.
-			timeout = o.getSilenceTimeout()
-		}
-		timer := time.NewTimer(renewals[index].sentAt + timeout - now)
+		timer := time.NewTimer(renewals[index].sentAt + o.getSilenceTimeout() - c.clock.Now())
 		select {
 		case <-renewals[index].done:
 		case <-o.ctx.Done():

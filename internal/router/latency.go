@@ -4,11 +4,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
 const (
 	// maxLatency bounds the latency that a server is assumed to have.
 	maxLatency = 4 * time.Second
+	// maxProbeLatency keeps the stall after the silent failure of a slow leader within 1.5 s.
+	maxProbeLatency = 700 * time.Millisecond
 	// latencyMemory is how long a slow response predicts the next.
 	latencyMemory = 10 * time.Second
 )
@@ -58,7 +62,13 @@ func (t *latencyTable) recordLatency(address string, latency, now time.Duration)
 	t.hasSamples.Store(len(t.samples) > 0)
 }
 
-// GetSilenceTimeout returns how long the server at address may take to respond before it is suspected.
-func (c *Caller) GetSilenceTimeout(address string, now time.Duration) time.Duration {
-	return max(SilenceTimeout, c.latencies.getLatency(address, now)*3/2)
+// limitLatency returns the part of a leader's latency by which probes are delayed. It exceeds maxProbeLatency only as
+// far as every replica is slow, since a successor would then answer no sooner.
+func (t *latencyTable) limitLatency(latency time.Duration, entry *pb.RouteEntry, now time.Duration) time.Duration {
+	for _, replica := range entry.Replicas {
+		if latency > maxProbeLatency {
+			latency = min(latency, max(t.getLatency(replica.Address, now), maxProbeLatency))
+		}
+	}
+	return latency
 }

@@ -216,12 +216,14 @@ func (p *Pass) haveOtherReplicasMoved() bool {
 func (p *Pass) handleSilence(ctx context.Context) error {
 	p.lastError, p.lastAddress, p.wasSilent = errSilent, p.primary.address, true
 	now := p.caller.clock.Now()
-	latency := p.caller.latencies.getLatency(p.primary.address, now)
-	if p.quietUntil = p.primary.sentAt + latency*3/2; now < min(p.quietUntil, p.deadline) {
+	table := &p.caller.latencies
+	latency := table.getLatency(p.primary.address, now)
+	probeLatency := table.limitLatency(latency, p.entry, now)
+	if p.quietUntil = p.primary.sentAt + probeLatency*3/2; now < min(p.quietUntil, p.deadline) {
 		return nil
 	}
-	p.quietUntil = now + latency/2
-	if now-p.probe.sentAt >= p.caller.GetSilenceTimeout(p.probe.address, now) {
+	p.quietUntil = now + probeLatency/2
+	if now-p.probe.sentAt >= max(SilenceTimeout, table.getLatency(p.probe.address, now)*3/2) {
 		p.cancel(&p.probe)
 	}
 	var target string

@@ -192,10 +192,11 @@ func TestServerThatWasSlowIsNotProbedWithinItsLatency(t *testing.T) {
 			require.NoError(t, err)
 			return outcome.ExtraAttemptCount
 		}
-		require.Positive(t, callSlowLeader(2*time.Second))
-		require.Zero(t, callSlowLeader(2*time.Second))
+		require.Positive(t, callSlowLeader(time.Second))
+		require.Zero(t, callSlowLeader(time.Second))
 		require.Zero(t, callSlowLeader(0))
 		require.Positive(t, callSlowLeader(600*time.Millisecond), "a fast response restores the default")
+		callSlowLeader(3 * time.Second)
 
 		g.network.Pause("a")
 		g.electAfter(1100*time.Millisecond, "b:1")

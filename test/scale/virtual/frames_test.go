@@ -112,7 +112,7 @@ func TestOverloadDoesNotAmplifyItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		load := frameLoad{serverCount: 3, clientCount: 200, framesPerClient: 1, duration: 20 * time.Second, serviceTime: 2 * time.Millisecond}
 		_, requestsPerFrame := runFrames(t, load)
-		require.Less(t, requestsPerFrame, 80.0, "about 40, because the requests of unfinished frames count too")
+		require.Less(t, requestsPerFrame, 80.0, "about 50, because the requests of unfinished frames count too")
 	})
 }
 
