@@ -53,16 +53,16 @@ of 60 to 130. Each row includes the changes above it.
 | Bounds in proportion to the limit, and a budget for growth | 128; 256; 400 | 124; 278; 394 |
 | Snapshots must fit, and a reserve of 64 MiB | 256; 400 | 175, 180, 193; 343, 322, 336 |
 
-The first guess was that the queues alone were too large: 32 MiB of large requests exist in about six copies on their way to three disks. Nor did
+The first guess was that the queues alone were too large: 32 MiB of large requests are copied several times on their way to three disks. Nor did
 anything bound the growth during the 300 ms in which a follower's state reaches its leaders. So a server now admits 1/256 of its limit between two
 checks. The check itself renews the budget, which therefore also stops a server whose checks are late. With 24 GiB that is 480 MiB/s for pipelines.
 
-The first runs passed, and the guess looked complete. At 256 MiB, 4 of the next 24 servers exceeded the limit. A trace of the trees and the heap at each
+The first runs passed, and the guess looked complete. At 256 MiB, 3 of the next 24 servers exceeded the limit. A trace of the trees and the heap at each
 check showed two more causes:
 
 - A replica arrived by snapshot, 20 MiB at once, on a server that had been below 80% when the move was planned. A learner now refuses a snapshot
   that does not fit, and the managers cancel a move to an exhausted server. A voter is exempt, because its group may need it for a majority.
-- The heap of a server that was starved of CPU rose from 30 to 74 MiB. A profile showed requests, WAL buffers, log entries and stored results, none over
+- The heap of a server that was starved of CPU rose from 30 to 74 MiB. A profile near the limit showed requests, WAL buffers, log entries and stored results, none over
   a sixth. Their bounds are per group, so the sum does not shrink with the limit. The reserve covers it.
 
 The last two changes were not measured separately. The reserve costs 64 MiB per server: a quarter of the capacity at 256 MiB, 0.3% at 24 GiB.
