@@ -63,15 +63,15 @@ func runPartlyDeferredBatch(t *testing.T, faultDelay time.Duration) {
 		u, names := f.open(client.Config{}), generateNames("frame", 150)
 		f.Network.SetDelay(500*time.Microsecond, time.Millisecond)
 		runWithFault := func(action func()) {
-			victim := f.GetNode(f.getPartition(client.RootInode).LeaderName)
+			faultyNode := f.GetNode(f.getPartition(client.RootInode).LeaderName)
 			var fault sync.WaitGroup
 			fault.Go(func() {
 				time.Sleep(faultDelay)
-				victim.LosePower()
+				faultyNode.LosePower()
 			})
 			action()
 			fault.Wait()
-			victim.Start()
+			faultyNode.Start()
 			time.Sleep(3 * time.Second)
 		}
 		var results []client.Result

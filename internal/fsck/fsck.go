@@ -113,7 +113,8 @@ func Check(ctx context.Context, cluster cut.Cluster, options Options) (*Report, 
 	}
 	clusterFindings := &findings{report: report}
 	for _, stray := range strays {
-		clusterFindings.addProblem(KindStrayReplica, "server %q has a replica of partition %d that the managers do not list", stray.ServerName, stray.PartitionId)
+		clusterFindings.addProblem(KindStrayReplica, "server %q has replica %d of partition %d, which the managers do not list",
+			stray.ServerName, stray.ReplicaId, stray.PartitionId)
 	}
 	return report, nil
 }

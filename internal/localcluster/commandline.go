@@ -72,7 +72,7 @@ func (c *Cluster) buildEnvironment() []string {
 	if c.config.MaxProcs != 0 {
 		environment = append(environment, fmt.Sprint("GOMAXPROCS=", c.config.MaxProcs))
 	}
-	return append(environment, c.config.Environment...)
+	return environment
 }
 
 // computeMaxProcs gives each node its share of the CPUs, and one more for the thread that waits for a sync.

@@ -42,8 +42,6 @@ type Config struct {
 	MaxProcs int
 	// ManagerFlags and ServerFlags are appended to the command line of each manager or server.
 	ManagerFlags, ServerFlags []string
-	// Environment holds additional KEY=VALUE entries. RANGEFS_* variables are not inherited.
-	Environment []string
 	// OnExit is called, on its own goroutine, when a process exits that this package did not signal.
 	OnExit func(node Node, err error)
 }

@@ -133,28 +133,28 @@ func TestDiskFaultOfALeaderCausesNoError(t *testing.T) {
 				s.cluster.Manager.StoreTuning = s.cluster.Server.StoreTuning
 				runWorld(t, s, func(t *testing.T, w *world) {
 					report := w.runUnderLoad(load{frames: bench.Settings{Duration: 18 * time.Second, Rate: 30, PartitionThreshold: 50}}, func() {
-						victim, peers := w.getManagerLeader(), w.listManagerNames()
+						faultyNode, peers := w.getManagerLeader(), w.listManagerNames()
 						if role == "server" {
-							victim, peers = w.listPartitions("history")[0].LeaderName, w.listServerNames()
+							faultyNode, peers = w.listPartitions("history")[0].LeaderName, w.listServerNames()
 						}
-						storeID := w.getStoreID(victim)
+						storeID := w.getStoreID(faultyNode)
 						// The load need not make the managers commit anything, and without a commit a backup is not old.
 						created := make(chan error, 1)
 						time.AfterFunc(diskFaultDuration/4, func() {
 							_, err := w.virtual.Admin.CreateFileSystem(t.Context(), "after-the-backup", nil)
 							created <- err
 						})
-						fault.inject(t, w.virtual.GetNode(victim))
-						w.virtual.GetNode(victim).Start()
+						fault.inject(t, w.virtual.GetNode(faultyNode))
+						w.virtual.GetNode(faultyNode).Start()
 						require.NoError(t, <-created)
 						if fault.replacesStore {
-							w.waitUntil("the store is replaced", func() bool { current := w.getStoreID(victim); return current != storeID && current != 0 })
+							w.waitUntil("the store is replaced", func() bool { current := w.getStoreID(faultyNode); return current != storeID && current != 0 })
 						}
 						w.waitUntilRepaired()
-						require.Equal(t, fault.replacesStore, storeID != w.getStoreID(victim))
-						// Groups that the victim shares with this peer now need the victim for their majority.
+						require.Equal(t, fault.replacesStore, storeID != w.getStoreID(faultyNode))
+						// Groups that the faultyNode shares with this peer now need the faultyNode for their majority.
 						peer := peers[0]
-						if peer == victim {
+						if peer == faultyNode {
 							peer = peers[1]
 						}
 						w.applyToNodes(w.control.Kill, peer)
@@ -183,26 +183,26 @@ func TestReplicaThatNeverLoadsIsReplaced(t *testing.T) {
 				}
 				time.Sleep(5 * time.Second)
 				before := w.listPartitions("show")[0]
-				victim := w.virtual.GetNode(before.LeaderName)
-				storeID := w.getStoreID(victim.Name)
-				victim.Kill()
-				unreadableNames, err := victim.Disk.List("/data/store/checkpoints")
+				faultyNode := w.virtual.GetNode(before.LeaderName)
+				storeID := w.getStoreID(faultyNode.Name)
+				faultyNode.Kill()
+				unreadableNames, err := faultyNode.Disk.List("/data/store/checkpoints")
 				require.NoError(t, err)
 				require.NotEmpty(t, unreadableNames)
-				victim.Disk.SetFault(func(operation memorydisk.Operation, name string) error {
+				faultyNode.Disk.SetFault(func(operation memorydisk.Operation, name string) error {
 					if operation == memorydisk.OperationOpen && slices.Contains(unreadableNames, path.Base(name)) {
 						return syscall.EACCES
 					}
 					return nil
 				})
-				victim.Start()
+				faultyNode.Start()
 				time.Sleep(30 * time.Second)
 				require.EqualValues(t, 1, w.getStatus().UnderReplicatedPartitionCount)
 				require.Equal(t, before.ConfigurationVersion, w.listPartitions("show")[0].ConfigurationVersion)
 				time.Sleep(40 * time.Second)
 				require.Zero(t, w.getStatus().UnderReplicatedPartitionCount)
 				require.Greater(t, w.listPartitions("show")[0].ConfigurationVersion, before.ConfigurationVersion)
-				require.Equal(t, storeID, w.getStoreID(victim.Name))
+				require.Equal(t, storeID, w.getStoreID(faultyNode.Name))
 				entries, err := fileSystem.ReadDir(t.Context(), "/")
 				require.NoError(t, err)
 				require.Len(t, entries, 100)
