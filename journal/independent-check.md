@@ -75,6 +75,12 @@ where `load` has a message of its own (seed 45033). It now accepts that message,
 | The runner sends SIGTERM only to a node that has started | Correct for a signal before `main`, but it also dropped every signal during recovery and the wait for the managers. `TestDaemonExitsCleanlyOnSIGTERMBeforeItIsReady` covers those. |
 | `TestFramesMatchTheDefinition` divides by the actual count (83b90b1) | Weaker. It accepted 107 to 281 creates for the busiest file system, where the old test accepted 134 to 234. The sum over the six periods must now be within 0.06 of the nominal share, against 0.1 per period in the old test. 40 of 40 runs pass. |
 | The managers commit after the backup in the old-disk test (7ddb41f) | As strict. A backup without a later write is not old, every assertion remains, and that commit must now succeed too. |
+| The overload test runs for three backlogs (64e2698) | As strict. Its thresholds are unchanged, and the overload can only last longer. |
+| The mount's model: `ESTALE` and `EAGAIN` as calls without effect | Removed by its owner before this review. |
+| The mount's model: `ETIMEDOUT` as an unknown outcome | Weaker than the manual, which says that it has no effect. The model now requires that. |
+| The mount's model: `link` gives `ENOENT` if its source is replaced | Correct. Its walk must have found an inode that was deleted during the call, and tmpfs does the same. |
+| The mount's model: `stat` reports no links | Too weak: any number and type that was not in the tree passed. They must now be those of the inode that the walk found. |
+| The mount's model: the kernel refuses a rename because of its target | Too weak: the source need never have existed. It must now exist at some instant of the call, with a type that fits the errno. |
 | Path walks as sets of cursors; the late lookup of an abandoned attribute change; the repeated final `fsck`; the drain of a new server | I agree with the review in [fault-testing.md](fault-testing.md), whose tightenings are in the code. |
 
 ## The crash under the race detector is Go's

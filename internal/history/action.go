@@ -10,6 +10,8 @@ type action struct {
 	*model
 	*call
 	tree tree
+	// cursors are those of the state before the action.
+	cursors []cursor
 	// index selects the name that a listing observes.
 	index int
 	// source and destination are the results of the walks.
@@ -32,7 +34,7 @@ func (a *action) execute() syscall.Errno {
 		return a.removeEntry(source)
 	case KindRename:
 		destination := dentry{a.destination, a.walks[1].lastName}
-		if a.hasSystemCalls && a.overlapsRemoteMutation && a.isRefusedByTarget(destination) {
+		if a.hasSystemCalls && slices.Contains(a.cursors, cursor{call: a.call, phase: phaseSourceFound}) && a.isRefusedByTarget(destination) {
 			return a.Output.Errno
 		}
 		return a.tree.renameEntry(source, destination, a.Input.Flag)
@@ -58,8 +60,8 @@ func (a *action) execute() syscall.Errno {
 		return 0
 	case target == nil && a.hasSystemCalls && a.Input.Kind == KindLink:
 		return syscall.ENOENT // link(2) does not repeat its walk if its source is replaced, on any file system.
-	case target == nil && a.hasSystemCalls && a.Output.Attributes.Mode != 0 && a.Output.Attributes.LinkCount == 0:
-		a.expect(a.tree.findNumber(a.Output.Inode) == absentID) // Nor does stat(2).
+	case target == nil && a.hasSystemCalls && a.reportsNoLinks():
+		a.expect(a.tree.findNumber(a.Output.Inode) == absentID && slices.ContainsFunc(a.cursors, a.isReportedSource)) // Nor does stat(2).
 		return 0
 	case target == nil:
 		// A call on a path repeats its walk, so only a call on an inode number may report this.
@@ -69,6 +71,11 @@ func (a *action) execute() syscall.Errno {
 		return a.changeNode(target)
 	}
 	return a.readNode(target)
+}
+
+// isReportedSource reports whether the walk of a stat ended at c, with the inode that the call reports.
+func (a *action) isReportedSource(c cursor) bool {
+	return c.call == a.call && c.node == a.source && c.fileType == a.Output.Attributes.Mode&syscall.S_IFMT && (c.number == 0 || c.number == a.Output.Inode)
 }
 
 // isRefusedByTarget reports whether the target of a rename explains its errno. The kernel refuses a rename by

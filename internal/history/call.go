@@ -90,7 +90,14 @@ func (c *call) isUnknown() bool { return c.Output.Outcome == OutcomeUnknown }
 // allowsErrno reports whether the recorded result is consistent with errno, which may be zero.
 func (c *call) allowsErrno(errno syscall.Errno) bool { return c.isUnknown() || c.Output.Errno == errno }
 
-func (c *call) hasWalk() bool { return len(c.walks[0].components)+len(c.walks[1].components) > 0 }
+// hasWalk reports whether the call observes the tree before its action.
+func (c *call) hasWalk() bool {
+	return len(c.walks[0].components)+len(c.walks[1].components) > 0 || c.overlapsRemoteMutation
+}
+
+func (c *call) reportsNoLinks() bool {
+	return c.Output.Attributes.Mode != 0 && c.Output.Attributes.LinkCount == 0
+}
 
 type stepKind uint8
 

@@ -148,6 +148,27 @@ func TestOnlySystemCallMayMissReplacedLinkSource(t *testing.T) {
 	}
 }
 
+func TestSystemCallMayReportOnlyTheDeletedInodeThatItFound(t *testing.T) {
+	for inode, isValid := range map[uint64]bool{11: true, 99: false} {
+		stat := newOperation(3, 6, history.KindStat, "f", newSuccess(inode))
+		stat.Output.Attributes.Mode = syscall.S_IFREG
+		recorded := newHistory(newOperation(1, 2, history.KindCreate, "f", newSuccess(11)), newOperation(4, 5, history.KindUnlink, "f", newSuccess(0)), stat)
+		recorded.HasSystemCalls = true
+		require.Equal(t, isValid, len(getViolatedProperties(recorded)) == 0, "inode %d", inode)
+	}
+}
+
+func TestKernelRefusesRenameOnlyIfItFoundTheSource(t *testing.T) {
+	for source, isValid := range map[string]bool{"f": true, "g": false} {
+		unlink, mkdir := newOperation(4, 5, history.KindUnlink, "f", newSuccess(0)), newOperation(6, 7, history.KindMkdir, "a", newSuccess(12))
+		rename := newRename(3, 8, source, "a")
+		rename.Target, rename.Output = 1, fail(syscall.EISDIR)
+		recorded := newHistory(newOperation(1, 2, history.KindCreate, "f", newSuccess(11)), unlink, mkdir, rename)
+		recorded.HasSystemCalls = true
+		require.Equal(t, isValid, len(getViolatedProperties(recorded)) == 0, "source %q", source)
+	}
+}
+
 func TestUnknownChmodDoesNotResolveItsParentLate(t *testing.T) {
 	created, changed := newOperation(5, 6, history.KindCreate, "a/f", newSuccess(12)), newSuccess(12)
 	created.Input.Number, changed.Attributes = 0o644, history.Attributes{Mode: syscall.S_IFREG, LinkCount: 1}

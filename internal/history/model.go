@@ -18,21 +18,27 @@ import (
 // cursor is a point that a call can have reached.
 type cursor struct {
 	call *call
-	// phase is an index into call.walks, phaseFailed or phaseActing.
+	// phase is an index into call.walks, or one of the constants below.
 	phase int
 	// position counts the resolved components, or in phaseActing the actions that have taken effect.
 	position int
 	node     nodeID
+	// number and fileType are those of node when a stat that reports no links found it, and otherwise zero.
+	number   uint64
+	fileType uint32
 }
 
 const (
 	// phaseFailed means that a walk can have failed with the recorded errno.
 	phaseFailed = 2
 	phaseActing = 3
+	// phaseSourceFound means that the source of a refused rename has existed, with a type that fits the errno.
+	phaseSourceFound = 4
 )
 
 func compareCursors(a, b cursor) int {
-	return cmp.Or(cmp.Compare(a.call.id, b.call.id), cmp.Compare(a.phase, b.phase), cmp.Compare(a.position, b.position), cmp.Compare(a.node, b.node))
+	return cmp.Or(cmp.Compare(a.call.id, b.call.id), cmp.Compare(a.phase, b.phase), cmp.Compare(a.position, b.position),
+		cmp.Compare(a.node, b.node), cmp.Compare(a.number, b.number))
 }
 
 func (c cursor) isWalking() bool {
@@ -59,7 +65,11 @@ func (c cursor) advance(t tree) (next cursor, errno syscall.Errno) {
 	case !child.isDirectory() && (!isLast || w.needsDirectory):
 		return next, syscall.ENOTDIR
 	}
-	return cursor{c.call, c.phase, c.position + 1, child.id}, 0
+	next = cursor{call: c.call, phase: c.phase, position: c.position + 1, node: child.id}
+	if isLast && c.call.reportsNoLinks() {
+		next.number, next.fileType = child.number, child.getType()
+	}
+	return next, 0
 }
 
 // state is immutable, apart from its cached hash.
@@ -75,6 +85,9 @@ type state struct {
 func (s *state) extendCursors() {
 	for index := 0; index < len(s.cursors); index++ {
 		current := s.cursors[index]
+		if current.phase == phaseActing && current.call.overlapsRemoteMutation && s.hasRenameSource(current.call) {
+			s.addCursor(cursor{call: current.call, phase: phaseSourceFound})
+		}
 		if !current.isWalking() {
 			continue
 		}
@@ -84,6 +97,14 @@ func (s *state) extendCursors() {
 			s.addCursor(cursor{call: current.call, phase: phaseFailed})
 		}
 	}
+}
+
+// hasRenameSource reports whether a lookup now finds a source for which a target can cause the errno of c.
+func (s *state) hasRenameSource(c *call) bool {
+	return slices.ContainsFunc(s.listResults(c, 0), func(parent nodeID) bool {
+		source, _ := s.tree.lookupChild(dentry{parent, c.walks[0].lastName}, false)
+		return source != nil && (c.Output.Errno == syscall.EEXIST || source.isDirectory() == (c.Output.Errno == syscall.ENOTDIR))
+	})
 }
 
 func (s *state) addCursor(added cursor) {
@@ -156,14 +177,14 @@ func (m *model) applyAction(current *state, next step) (results []*state) {
 	for _, source := range current.listResults(c, 0) {
 		for _, destination := range current.listResults(c, 1) {
 			m.scratch = append(m.scratch[:0], current.tree...)
-			a := action{model: m, call: c, tree: m.scratch, index: next.index, source: source, destination: destination}
+			a := action{model: m, call: c, tree: m.scratch, cursors: current.cursors, index: next.index, source: source, destination: destination}
 			if errno := a.execute(); a.hasMismatch || !c.allowsErrno(errno) {
 				continue
 			}
 			result := current.cloneWithout(isOwn)
 			if c.hasWalk() && current.cursors[actingIndex].position+1 < c.actionCount {
 				// The remaining actions of a listing use the same directory.
-				result.addCursor(cursor{c, 0, len(c.walks[0].components), source})
+				result.addCursor(cursor{call: c, position: len(c.walks[0].components), node: source})
 				result.addCursor(cursor{call: c, phase: phaseActing, position: current.cursors[actingIndex].position + 1})
 			}
 			if !slices.Equal(a.tree, current.tree) {

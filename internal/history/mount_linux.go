@@ -25,7 +25,9 @@ func (t MountTarget) Execute(_ context.Context, inputs []Input) (outputs []Outpu
 	for _, input := range inputs {
 		output := completeOutput(t.executeSystemCall(&input))
 		switch output.Errno {
-		case syscall.EIO, syscall.EINTR, syscall.ETIMEDOUT, syscall.ENOTCONN:
+		case syscall.ETIMEDOUT:
+			output.Outcome, output.Errno = OutcomeUnavailable, 0
+		case syscall.EIO, syscall.EINTR, syscall.ENOTCONN:
 			if output.Outcome, output.Errno = OutcomeUnavailable, 0; input.Kind.IsMutation() {
 				output.Outcome = OutcomeUnknown
 			}
