@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -152,4 +153,59 @@ func TestFalseAncestorDoesNotRefuseRename(t *testing.T) {
 		err := unix.Renameat2(unix.AT_FDCWD, m.Path(root+"/source/child"), unix.AT_FDCWD, m.Path(root+"/outer"), unix.RENAME_EXCHANGE)
 		require.NoError(t, errors.Join(ignoreErrnos(err, syscall.ENOENT), group.Wait()))
 	}
+}
+
+// Scenario 11.
+func TestCrossedMovesLeaveEveryDirectoryReachable(t *testing.T) {
+	roundCount := 1000
+	if testing.Short() {
+		roundCount = 50
+	}
+	f := startTinyFixture(t)
+	a, b := f.mount(), f.mount()
+	runScript(t, `cd "$1"; mkdir -p a/c b/d/e`, a.Directory)
+	for range roundCount {
+		var first, second error
+		var movers sync.WaitGroup
+		movers.Go(func() { first = unix.Rename(a.Path("a"), a.Path("b/d/e/a")) })
+		movers.Go(func() { second = unix.Rename(b.Path("b/d"), b.Path("a/c/d")) })
+		movers.Wait()
+		require.NoError(t, ignoreErrnos(errors.Join(first, second), syscall.ENOENT, syscall.EINVAL))
+		require.NotEqual(t, first == nil, second == nil, "results: %v, %v", first, second)
+		if first == nil {
+			getStatus(t, b.Path("b/d/e/a/c"))
+			require.NoError(t, unix.Rename(b.Path("b/d/e/a"), b.Path("a")))
+		} else {
+			getStatus(t, a.Path("a/c/d/e"))
+			require.NoError(t, unix.Rename(a.Path("a/c/d"), a.Path("b/d")))
+		}
+	}
+	f.RequireSuccess("fsck", fileSystemName)
+}
+
+// Scenario 21. A stopped process misses the revocations as one that is cut off does, and also resumes with its
+// cache intact and calls waiting.
+func TestMountThatMissedRevocationsServesNoOldState(t *testing.T) {
+	f := startFixture(t)
+	a, b := f.mount(), f.mount()
+	runScript(t, `cd "$1"; mkdir -p shot/old; touch shot/deleted shot/old/frame`, a.Directory)
+	getStatus(t, a.Path("shot/old/frame"))
+	getStatus(t, a.Path("shot/deleted"))
+	requireAbsent(t, a.Path("shot/created"))
+	requireAbsent(t, a.Path("shot/new"))
+	var readers errgroup.Group
+	func() {
+		a.SendSignal(syscall.SIGSTOP)
+		defer a.SendSignal(syscall.SIGCONT)
+		runScript(t, `cd "$1/shot"; touch created; rm deleted; mv old new`, b.Directory)
+		for path, expected := range map[string]error{"created": nil, "deleted": syscall.ENOENT, "old/frame": syscall.ENOENT, "new/frame": nil} {
+			readers.Go(func() error {
+				if err := unix.Access(a.Path("shot/"+path), unix.F_OK); !errors.Is(err, expected) {
+					return fmt.Errorf("%s: expected %v, got %w", path, expected, err)
+				}
+				return nil
+			})
+		}
+	}()
+	require.NoError(t, readers.Wait())
 }
