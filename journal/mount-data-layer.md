@@ -34,5 +34,20 @@ step was lost to a signal, a crash or a storage error, a later extension showed 
 | A marker in the data directory that the next opener resolves | An abandoned commit can apply after the marker is gone. |
 | Check the permission in the mount, shrink and sync the content file, then commit (chosen) | A failure leaves the old size, with zeros in the range that the caller asked to discard. A signal ends the wait but not the commit. |
 
-It adds a server read to each truncation, and an fsync if bytes are discarded; neither was measured. The Go API can still
-shrink a file that has a layout without its contents, because a data layer uses that same call.
+It adds a server read to each truncation, and an fsync if bytes are discarded; neither was measured.
+
+## Truncation by the Go API
+
+The API shrinks a file without its contents, so a later extension showed the former bytes.
+
+| Option | Verdict |
+|---|---|
+| Refuse to shrink a file that has a layout | Breaks a documented call. |
+| A new field in the inode | The flags byte is full, so it needs a new format. |
+| The next opener truncates the content file | Destroys the uncommitted writes of another mount, and a read-only mount cannot. |
+| The servers record the discarded range in an unlisted extended attribute; readers mask it and writers erase it (chosen) | No new format, and dumps carry it. |
+
+The request asks for the record, so that older log entries apply as they did. A writer erases before its first write after a
+commit, which costs one server read. If the truncation comes later, the commit fails with `EUCLEAN`, and the writer erases all
+but its own ranges. So uncommitted writes take effect after a truncation that overlaps them, unless a second mount writes to the
+file at that time and commits first; then they take effect before it. A reader asks only if the file has extended attributes.

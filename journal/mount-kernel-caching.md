@@ -16,7 +16,12 @@ mdtest `stat`. It was not built. A revocation would have to expire the entry in 
 that notification takes the parent's lock, which this mount's own `rename` holds while it waits for the revocation. The
 kernel would also skip the search permission of a cached entry.
 
-Symbolic links are cached, since a target never changes and no inode number is reused.
+Two ways to cache without that notification were considered later, and not built. A timeout of a few milliseconds with a
+delayed acknowledgement fails because the timeout starts when the kernel handles the reply: a mount that is paused just before
+it writes one grants a stale entry. `FUSE_NOTIFY_INC_EPOCH` takes no lock but, as I recall its code, which I did not read,
+discards every dentry and so detaches the mounts below.
+
+The mount caches the targets of symbolic links, since a target never changes and no inode number is reused.
 
 ## `default_permissions` is off
 
@@ -40,19 +45,48 @@ mount also makes the permission check of `fs.protected_hardlinks`, at one read p
 A caller with one right to a FIFO must share the real pipe, and can reopen it in the other direction with no request at all.
 Only `default_permissions` closes that. It halves the rates above and makes the requests of a `stat` grow with depth, and
 refusing such opens would be a wrong result too. So it stays an option, and `dev` implies it.
+[mount-kernel-races.md](mount-kernel-races.md) has the proof.
 
-## A `stat` of a file is two server requests
+## A `stat` of a file is one server request
 
-LOOKUP and GETATTR each ask the server. Answering GETATTR from the same thread's last lookup gave 17,200 stats/s against
+At first LOOKUP and GETATTR each asked the server. Answering GETATTR from the same thread's last lookup gave 17,200 stats/s against
 13,346, and `ls -l` of 2,000 entries in 563 ms against 845 (one quiet run). It is wrong: after `open(O_PATH)` and a `chmod`
-elsewhere, `fstat` sends the same GETATTR, and the two-mount test does exactly that. Proving from `/proc/TID/syscall` that
-both requests belong to one system call would take two more reads of `/proc` per `stat`; that was not measured.
+elsewhere, `fstat` sends the same GETATTR, and the two-mount test does exactly that.
+
+GETATTR now uses the lookup's attributes only if both belong to one system call:
+
+- At the lookup, `/proc/TID/syscall` shows a `stat` that needs attributes, and its path has the name as its last component
+  only. Such a call cannot end before its GETATTR.
+- At the GETATTR, the system call and its arguments are the same.
+
+Either test alone has an ordinary counterexample, which `TestStatNeverReusesEarlierLookup` runs. To pass both, a symbolic link
+would have to put the same name inside the path, and the thread's next call would have to reach that file with no lookup,
+from the same rewritten buffer. The tests cost three system calls on cached descriptors. They run only for a thread whose last
+call was a `stat`, and never wait: a thread that is still running gets a second server read. In one run, 17,400 such calls made
+17,350 fewer requests. The median GETATTR of `ls -l` fell from 108, 80 and 150 µs to 37, 32 and 70 (loaded machine).
+
+The lookups of `unlink` and of a create could be guessed in the same way. That was not built. A guess that differs from the
+kernel's dentry discards it, which detaches a mount on it, and a guessed size can reach a concurrent reader. The lookup is
+about 17% of an unlink.
 
 ## READDIRPLUS is off
 
 With zero timeouts the kernel looks up each name again. In the same run, `ls -f` of 2,000 entries took 18 ms with it and
 7 without, and `ls -l` 921 ms against 845. `ls -l` also asks each file for a security label and an ACL; the mount answers
 `EOPNOTSUPP` itself, as it does for the `security.capability` that the kernel reads before writes.
+
+It was measured again after the change above, also in the kernel's adaptive mode. 4,000 files, three alternating runs on a
+machine with a load average near 100, so only the counts and the large ratios hold:
+
+| | LOOKUP and GETATTR of `ls -l` | `ls -l`, ms | `ls -f`, ms |
+|---|---|---|---|
+| Off | 4,002 and 4,001 | 995, 1,086, 1,672 | 4, 7, 8 |
+| Always | 4,002 and 4,001 | 649, 691, 1,205 | 22, 45, 47 |
+| Adaptive | 4,002 and 4,001 | 1,146, 1,268, 1,625 | 23, 26, 27 |
+
+It saves no request, since only a timeout lets the kernel use its attributes, and P3 allows none: a `stat` must see a change
+that was acknowledged after the listing. For the same reason the mount cannot answer from the listing. The adaptive mode always
+uses it for the first page, and so slows every small listing. It stays off.
 
 ## An inode can vanish between LOOKUP and the next request
 
@@ -74,8 +108,8 @@ out of repetitions. Both are closed: slots hold four threads, and the last resul
 | One of two concurrent exchanges was acknowledged and lost. Two mounts could both claim a file by renaming it. | Another mount moved the inode between the kernel's lookups of source and target. The kernel saw one inode twice and returned success with no request. | Fixed: the second lookup returns an alias, so the server decides. One in about 195,000 calls; the direct test failed within a second. |
 | A rename of a directory that another mount had moved always failed with `ESTALE`. | Moving the kernel's dentry needs the rename mutex, which the caller holds. | Fixed with an alias. The first version lost its table entry at any FORGET; it now counts lookups. Rotating aliases hid common ancestors from the kernel, and the checker saw `ENOTDIR` for `EINVAL`; an alias is now stable under one parent. |
 | A lookup failed with `ELOOP`. | Another mount had moved a directory below its former descendant, and the kernel cannot move a dentry below itself. | Fixed with an alias. |
-| `link` gave `ENOENT` for a source that existed, once in about 1.3 million calls. It failed `TestHistoryThroughTwoMounts`. | From the history, not reproduced: another mount added a link during this mount's unlink of the other name, after which the kernel counted no links and refused by itself. | Open, and the checker still reports it. A larger count in lookup replies could reach a concurrent `stat`. |
-| About 1% of the workload's calls fail with `ESTALE` and have no effect. | Probably the same mutex, held by another thread's rename. | Open. An alias outside `rename` could become a working directory that `getcwd` then reports as deleted. |
+| `link` gave `ENOENT` for a source that existed, once in about 1.3 million calls. It failed `TestHistoryThroughTwoMounts`. | From the history, not reproduced: another mount added a link during this mount's unlink of the other name, after which the kernel counted no links and refused by itself. | Fixed later; this cause was incomplete. See [mount-kernel-races.md](mount-kernel-races.md). |
+| About 1% of the workload's calls fail with `ESTALE` and have no effect. | Probably the same mutex, held by another thread's rename. | Fixed later, with an alias that stays. |
 | `link` gives `ENOENT` when its source is replaced. | The kernel does not repeat the walk. tmpfs did the same in 35,926 of 67,692 racing calls. | The model allows it for system calls only. |
 | `stat` of a path reports no links. | The file was deleted after the walk, as it can be on a local disk. | The same. |
 | A rename fails with `EISDIR` where the model expected an error about the source. | The kernel decides it from two lookups, with no request. | The model allows an errno that the target explains, only for system calls and only during another mount's mutation. |

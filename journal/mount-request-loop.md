@@ -35,6 +35,30 @@ The host's other tenants slowed five of them by up to three times, so only the s
 
 Commit 5295cd2 holds the rejected variants as a patch, and the next commit to that file reverts it.
 
+## The own loop, after all
+
+With two readers, removals missed their target by 1%, and creates met theirs by 1%. In a profile, the runtime's monitor took
+7% of the mount's time, stack growth of new readers 4.5%, and futexes 5%. So the own loop came back, in another form: a worker
+serves what it reads and reads again before it sleeps, and wakes another only when all of them wait for a server.
+
+The machine had a load average of 60 to 200, so wall times varied threefold and are not given. These are the mount's CPU time and
+context switches, as the range of three alternating runs. "mdtest" is one create, one stat and one unlink by 16 processes.
+
+| Series | Variant | mdtest, µs | Switches | `ls -l`, µs | Switches | `rm -r`, µs | Switches |
+|---|---|---|---|---|---|---|---|
+| 1 | go-fuse, 2 readers | 713 to 803 | 15 to 17 | 184 to 333 | 9 | 447 to 485 | 10 |
+| 1 | Own loop | 711 to 758 | 12 to 13 | 291 to 311 | 13 | 440 to 593 | 13 to 14 |
+| 2 | go-fuse, 2 readers | 771 to 1,196 | 19 to 22 | 109 to 245 | 10 | 489 to 603 | 13 |
+| 2 | Own loop, one read per `stat` | 677 to 898 | 12 to 14 | 272 to 428 | 11 to 14 | 545 to 659 | 14 to 15 |
+| 2 | The same, GOMAXPROCS 2 | 554 to 679 | 6 to 8 | 235 to 458 | 9 to 13 | 395 to 534 | 12 to 13 |
+| 2 | The same, GOMAXPROCS 1 | 442 to 548 | 7 to 9 | 177 to 272 | 6 to 7 | 320 to 421 | 5 to 6 |
+| 3 | go-fuse, 2 readers | 787 to 1,320 | 17 to 24 | 162 to 339 | 10 to 11 | 561 to 705 | 13 to 17 |
+| 3 | **The same, GOMAXPROCS follows the load** | 622 to 859 | 8 to 10 | 200 to 284 | 8 to 9 | 363 to 433 | 5 to 6 |
+
+The loop alone gained little, and made a single caller worse. The runtime wakes an idle processor whenever a goroutine becomes
+runnable, and in this virtual machine wake-ups and switches were 42% of the samples. One processor avoids that but would cap the
+rate, so the mount uses one for a sequential caller and otherwise keeps them 70% busy. A set GOMAXPROCS turns this off.
+
 ## mdtest and tools
 
 With two readers, on 6 cores of a machine with a load average of about 145, so indicative only:
@@ -53,6 +77,18 @@ With two readers, on 6 cores of a machine with a load average of about 145, so i
 The worst gap is `rm -r`, which waits for one durable commit per entry. Only acknowledging before the commit would close
 it, and P1 forbids that. `rangefs rm -r` works in parallel instead. Likewise the kernel locks a directory during each
 create: 64 threads made 598 creates/s in one directory and 8,171 in 64 (loaded machine).
+
+## What bounds `ls -l` and `rm -r`
+
+Median times between the requests of one process, from the tracepoint `fuse_request_send`; 4,000 files, three runs, loaded machine:
+
+| | First request | Second request |
+|---|---|---|
+| `ls -l` | LOOKUP with a server read: 84, 110, 218 µs | GETATTR with none: 32, 37, 70 µs |
+| `rm -r` | LOOKUP with a server read: 214, 283, 329 µs | UNLINK with a commit: 1,225, 1,320, 1,532 µs |
+
+`ls -l` is at the floor for P3 without file leases: the kernel's two requests and one read. `rm -r` is 83% commit latency. `rm` waits
+for each unlink, so there is nothing to batch, and the in-memory file system has no commit to wait for.
 
 ## The requests of `rm -r`
 

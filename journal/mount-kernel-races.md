@@ -1,0 +1,92 @@
+# The mount: results that the kernel decides
+
+## Problem
+
+The kernel answers some system calls from its own dentries and inodes, after lookups that another client may have
+overtaken. With two racing mounts, 470 of 35,484 calls failed with `ESTALE`, which the checker excused, and `link` gave a
+false `ENOENT`. Each cause below was read in Linux 6.12 (`fs/namei.c`, `dcache.c`, `fuse/dir.c`, `fuse/inode.c`). Each fix has
+a test in `test/mount` that was seen to fail on the earlier code, except the two permission tests, which were not run there.
+
+## `ESTALE` from a directory that has moved
+
+A lookup that finds a known directory under another parent moves its dentry. `__d_unalias` only tries the rename mutex and
+the former parent's lock, and fails with `ESTALE`. Both are held for a whole commit, so the one retry met the same lock.
+
+| Option | Verdict |
+|---|---|
+| Wait in the lookup until no rename runs | The lookup holds a lock for which that rename may wait. |
+| Never move: one node id per directory and parent | Always succeeds, but a process inside a moved directory would never get its new path from `getcwd`. |
+| One attempt, then an alias that stays while the kernel has it (chosen) | Keeps the path in the usual case. |
+
+The mount never sees the kernel's `ESTALE`. It infers it: after an accepted reply, the thread's next request is on that node.
+The first version left 10 errors in 33,559 calls, all in `mkdir`, `mknod`, `symlink` and `link`. I had assumed that every call
+retries, but these return an error of `filename_create` at once. They now get a temporary alias, as `rename` does.
+Four bits of alias could run out, so the aliases of directories are now a sequence.
+
+## `ESTALE` from an inode that is deleted twice
+
+If the name is replaced between LOOKUP and the next request, and again during the retry, the program got the error. A pin on
+the servers would be exact, but needs a new replicated table. Instead the mount resolves the name again itself. It does so
+only if `/proc/TID/syscall` is the same as at the lookup, so a `chmod` through a descriptor never reaches a replacement.
+A retry also reads a link's target, and a directory's current attributes; it used to report the cached ones.
+
+Two cases remain, since only the kernel can follow a link or open a FIFO. Both need two replacements during one call:
+
+- A call on a file that becomes a symbolic link during the retry fails with `ENOENT`.
+- `open(O_CREAT)` of an absent name that twice becomes a symbolic link or a special file fails with `ESTALE`.
+
+## `ENOENT` from `link`
+
+`vfs_link` refuses an inode whose link count is zero, and `fuse_entry_unlinked` decrements the count of the latest reply. I had
+blamed a link by another mount. One mount is enough: a lookup of the second name between the commit of an unlink and its reply
+reports one link, which the kernel then makes zero. `TestLinkDuringUnlinkOfAnotherName` reproduced it in its first run.
+
+Adding one to every count would be simple, but `IN_DELETE_SELF` would never fire. So it applies only while another thread has
+looked up or removes another name of that file:
+
+- LOOKUP reports one more link. The earlier fear that `stat` could see it was wrong: `stat` copies its own reply.
+- GETATTR is preceded by an invalidation, after which the kernel reports the reply but does not store it.
+- `link` and the removal get different aliases, because the kernel drops a reply that overlaps another.
+
+A miss now needs a thread that stalls inside the kernel for a whole commit, or for more than a second.
+
+## `EINVAL` from a false ancestor
+
+Without the excuse the checker found one more, once in 60,463 calls. A rename put a directory under a parent that another mount
+had just moved. In the kernel it was then below that parent's former ancestors, and a second rename, which had waited for the
+mutex, was refused as a cycle. After a rename the mount now checks the new parent's ancestors in its path cache, and gives
+renames that began earlier an alias for the false ones.
+
+A rename relative to an open directory that another client has moved can still be refused so, until some lookup finds that
+directory's new name. The kernel sends no request that names the open directory.
+
+## Sticky directories
+
+The docs said that `fs.protected_symlinks` could see a former mode. It was worse: without `default_permissions`,
+`fuse_change_attributes_common` clears the sticky bit, so `protected_symlinks`, `protected_fifos` and `protected_regular` never
+applied. The mount now makes these checks, with the directory's current mode. The kernel's cache of link targets is off for
+that, and the mount caches them instead. Following another user's link costs one more server read where the setting is on.
+Linux permits a link that is not the last component. The mount finds that from the path argument, so it refuses such a link
+when it is reached only through another link's target.
+
+## The direction of a FIFO cannot be enforced
+
+1. A pipe belongs to a kernel inode, so a permitted reader and its writer must share one node id.
+2. The reader can open `/proc/self/fd/N` for writing. That path jumps to the dentry with no lookup, and `fifo_open` replaces the
+   file system's open. The only call into FUSE is `fuse_permission`.
+3. For an open, `fuse_permission` sends no request and ignores the mask unless the connection has `default_permissions`. Its
+   other inputs, a bad inode and `allow_other`, would refuse the permitted direction too.
+4. With `default_permissions`, each directory on a path gets a GETATTR that equals that of a `stat`. Times are not leased, so
+   each is a server request, and a `stat` grows with depth. That halved every mdtest rate.
+
+So the gap is narrowed to a user who holds a descriptor in the permitted direction. Any other call of a user with one right,
+`O_PATH` included, gets the isolated alias, and `open`, `creat` and `openat2` are checked as `openat` was. The price is that such
+a user's reopen of an `O_PATH` descriptor reaches no peer in either direction.
+
+## The checker's model
+
+`ESTALE` and `EAGAIN` from a system call are now violations. Three allowances remain. Two are what tmpfs does: `link` of a
+source that is deleted after its lookup, and `stat` that reports no links. The third is the errno of a rename that the kernel
+refuses between its two lookups, which none of these fixes touches.
+
+STRESSRESULT
