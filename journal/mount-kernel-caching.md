@@ -59,7 +59,7 @@ GETATTR now uses the lookup's attributes only if both belong to one system call:
   only. Such a call cannot end before its GETATTR.
 - At the GETATTR, the system call and its arguments are the same.
 
-Either test alone has an ordinary counterexample, which `TestStatNeverReusesEarlierLookup` runs. To pass both, a symbolic link
+`TestStatNeverReusesEarlierLookup` tries the calls that end after their lookup. To pass both tests, a symbolic link
 would have to put the same name inside the path, and the thread's next call would have to reach that file with no lookup,
 from the same rewritten buffer. The tests cost three system calls on cached descriptors. They run only for a thread whose last
 call was a `stat`, and never wait: a thread that is still running gets a second server read. In one run, 17,400 such calls made

@@ -54,11 +54,11 @@ A miss now needs a thread that stalls inside the kernel for a whole commit, or f
 
 Without the excuse the checker found one more, once in 60,463 calls. A rename put a directory under a parent that another mount
 had just moved. In the kernel it was then below that parent's former ancestors, and a second rename, which had waited for the
-mutex, was refused as a cycle. After a rename the mount now checks the new parent's ancestors in its path cache, and gives
-renames that began earlier an alias for the false ones.
+mutex, was refused as a cycle. The same happens with no race to a rename relative to an open directory that has moved.
 
-A rename relative to an open directory that another client has moved can still be refused so, until some lookup finds that
-directory's new name. The kernel sends no request that names the open directory.
+The first fix checked the new parent's ancestors after each rename, which missed the second case. Now the lookup of the target,
+the last request before the kernel's test, checks in the path cache whether one side really is above the other. If the false
+ancestor is the target, it gets an alias. If it is the source, the lookup fails with `ESTALE` and the retry gets the alias.
 
 ## Sticky directories
 

@@ -3,8 +3,6 @@ package mount
 import (
 	"context"
 	"errors"
-	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -132,8 +130,7 @@ func (c call) readStatOf(name string) (current systemCall, isStat bool) {
 	if current, _ = c.systemCalls.read(c.threadID); current.kind != callStat {
 		return current, false
 	}
-	components := strings.Split(readPath(c.threadID, current.arguments[1]), "/")
-	return current, slices.Index(components, name) == len(components)-1
+	return current, isOnlyLastComponent(readPath(c.threadID, current.arguments[1]), name)
 }
 
 // continuesStat reports whether a GETATTR belongs to the same system call as the thread's lookup, whose

@@ -124,9 +124,9 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 				NoReplace: in.Flags&unix.RENAME_NOREPLACE != 0, Exchange: in.Flags&unix.RENAME_EXCHANGE != 0, RetainInode: retainedNumber,
 			})
 			if err == nil {
-				f.recordRename(c, source, in.Newdir, newName)
+				f.nodes.recordRename(source, in.Newdir, newName)
 				if in.Flags&unix.RENAME_EXCHANGE != 0 {
-					f.recordRename(c, target, c.nodeID, oldName)
+					f.nodes.recordRename(target, c.nodeID, oldName)
 				} else {
 					f.nodes.recordRemoval(target)
 				}
@@ -138,18 +138,6 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 		}
 		return f.removeName(c, newParent, newName, rename)
 	})
-}
-
-// recordRename also finds the ancestors that the new parent has only in the kernel, because another client has
-// moved it since its lookup.
-func (f *fileSystem) recordRename(c call, nodeID, parent uint64, name string) {
-	ancestors := f.nodes.recordRename(nodeID, parent, name)
-	for index := range max(len(ancestors)-1, 0) {
-		if entry, _ := f.root.LookupAt(c.ctx, ancestors[index+1].number, ancestors[index].name); entry.Inode != ancestors[index].number {
-			f.nodes.recordFalseAncestors(ancestors[index+1:])
-			return
-		}
-	}
 }
 
 // removeName runs a mutation that removes a name, and passes it the inode of that name if it is open here.

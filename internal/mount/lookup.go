@@ -13,7 +13,10 @@ import (
 // Lookup implements fuse.RawFileSystem.
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	return f.serve(interrupt, header, func(c call) error {
-		lookup := lastLookup{parent: header.NodeId, name: name, isRetry: c.thread.isRetrying()}
+		lookup := lastLookup{parent: header.NodeId, parentID: c.nodeID, name: name, isRetry: c.thread.isRetrying()}
+		if err := f.checkSourceAncestry(c, &lookup); err != nil {
+			return err
+		}
 		if lookup.isRetry {
 			lookup.systemCall, _ = c.readSystemCall() // See isPathRetry for an unknown call.
 		}
@@ -30,6 +33,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 		}
 		attributes := lookup.attributes
 		if attributes.IsDirectory() {
+			f.checkTargetAncestry(c, &lookup)
 			lookup.node = f.chooseDirectoryNode(c, &lookup)
 		} else {
 			f.threads.claimName(c.threadID, &lookup, false, time.Now())

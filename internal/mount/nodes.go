@@ -39,7 +39,7 @@ type directoryNode struct {
 	isTemporary bool
 	// isReplaced is set once a reply has made the kernel discard the dentry of a temporary node.
 	isReplaced bool
-	// falseAncestorAt is when a rename last put a directory below this one in the kernel only.
+	// falseAncestorAt is when a directory was last found to be below this one in the kernel only.
 	falseAncestorAt time.Time
 	// isDead is set once the kernel has removed the directory, after which it refuses every lookup there.
 	isDead bool
@@ -71,8 +71,7 @@ type nodeRequest struct {
 	mayMove     bool
 }
 
-// allows reports whether the lookup may return node. A rename that resolved its parents before node became a
-// false ancestor of one of them would fail with EINVAL, without a request.
+// allows reports whether the lookup may return node. See markFalseAncestor.
 func (r *nodeRequest) allows(node *directoryNode) bool {
 	return !node.isDead && node.id != r.excludedID && (r.startedAt.IsZero() || node.falseAncestorAt.Before(r.startedAt))
 }
@@ -203,29 +202,12 @@ func (t *nodeTable) confirmReply(reply nodeReply, nextNodeID uint64) (mayHaveFai
 	return reply.isMove && !isAccepted && !reply.replacesDentry
 }
 
-// recordRename notes that the kernel moves a node itself. If that is a directory with a new parent, it returns
-// copies of the parent and its ancestors, from the bottom up.
-func (t *nodeTable) recordRename(nodeID, parent uint64, name string) (ancestors []directoryNode) {
+// recordRename notes that the kernel moves a node itself. It ignores a node that is not a directory.
+func (t *nodeTable) recordRename(nodeID, parent uint64, name string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	node := t.byNodeID[nodeID]
-	if node == nil {
-		return nil
-	}
-	for next := t.byNodeID[parent]; node.parent != parent && next != nil && len(ancestors) < len(t.byNodeID); next = t.byNodeID[next.parent] {
-		ancestors = append(ancestors, *next)
-	}
-	node.parent, node.name = parent, name
-	return ancestors
-}
-
-func (t *nodeTable) recordFalseAncestors(ancestors []directoryNode) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for index := range ancestors {
-		if node := t.byNodeID[ancestors[index].id]; node != nil {
-			node.falseAncestorAt = time.Now()
-		}
+	if node := t.byNodeID[nodeID]; node != nil {
+		node.parent, node.name = parent, name
 	}
 }
 

@@ -195,6 +195,21 @@ func (s *systemCall) hasInnerComponent(threadID uint32, name string) (found bool
 	return found
 }
 
+// isOnlyLastComponent reports whether path ends in name, without a slash, and has name nowhere else.
+func isOnlyLastComponent(path, name string) bool {
+	components := strings.Split(path, "/")
+	return slices.Index(components, name) == len(components)-1
+}
+
+// readTargetPath returns the second path of a rename, without trailing slashes.
+func (s *systemCall) readTargetPath(threadID uint32) string {
+	address := s.arguments[3]
+	if runtime.GOARCH == "amd64" && s.number == amd64Rename {
+		address = s.arguments[1]
+	}
+	return strings.TrimRight(readPath(threadID, address), "/")
+}
+
 // readPath returns the string at address, which is empty if the address is invalid.
 func readPath(threadID uint32, address uint64) string {
 	const usualLength = 256

@@ -17,11 +17,12 @@ const (
 
 // lastLookup is the latest lookup of a thread, until a request uses it. Its number is zero for an absent name.
 type lastLookup struct {
-	parent     uint64
-	name       string
-	number     uint64
-	node       nodeReply
-	attributes client.Attributes
+	// parent is an inode number, and parentID its node id.
+	parent, parentID uint64
+	name             string
+	number           uint64
+	node             nodeReply
+	attributes       client.Attributes
 	// commitCount is fileTable.commitCount before the attributes were read.
 	commitCount uint64
 	// isRetry is set if the lookup may be part of the kernel's only retry. systemCall is then its system call, or

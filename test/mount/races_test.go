@@ -146,12 +146,28 @@ func TestFalseAncestorDoesNotRefuseRename(t *testing.T) {
 		inner := openFile(t, m.Path(root+"/outer/inner"), os.O_RDONLY)
 		require.NoError(t, fileSystem.Rename(t.Context(), root+"/outer/inner", root+"/inner"))
 		var group errgroup.Group
-		group.Go(func() error {
-			// If the exchange comes first, only the open directory has a false ancestor, which no request reveals.
-			return ignoreErrnos(unix.Renameat(unix.AT_FDCWD, m.Path(root+"/source"), int(inner.Fd()), "source"), syscall.EINVAL)
-		})
+		group.Go(func() error { return unix.Renameat(unix.AT_FDCWD, m.Path(root+"/source"), int(inner.Fd()), "source") })
 		err := unix.Renameat2(unix.AT_FDCWD, m.Path(root+"/source/child"), unix.AT_FDCWD, m.Path(root+"/outer"), unix.RENAME_EXCHANGE)
 		require.NoError(t, errors.Join(ignoreErrnos(err, syscall.ENOENT), group.Wait()))
+	}
+}
+
+func TestRenameBetweenOpenDirectoryAndItsFormerAncestor(t *testing.T) {
+	f := startFixture(t)
+	m, fileSystem := f.mount(), f.openFileSystem()
+	for root, rename := range map[string]func(outer string, inner int) error{
+		"into":  func(outer string, inner int) error { return unix.Renameat(unix.AT_FDCWD, outer, inner, "new") },
+		"over":  func(outer string, inner int) error { return unix.Renameat(unix.AT_FDCWD, outer, inner, "child") },
+		"below": func(outer string, inner int) error { return unix.Renameat(unix.AT_FDCWD, outer, inner, "child/new") },
+		"from":  func(outer string, inner int) error { return unix.Renameat(inner, "child", unix.AT_FDCWD, outer) },
+		"apart": func(outer string, inner int) error {
+			return unix.Renameat(inner, "child", unix.AT_FDCWD, outer+"/child")
+		},
+	} {
+		require.NoError(t, os.MkdirAll(m.Path(root+"/outer/inner/child"), 0o755))
+		inner := openFile(t, m.Path(root+"/outer/inner"), os.O_RDONLY)
+		require.NoError(t, fileSystem.Rename(t.Context(), root+"/outer/inner", root+"/inner"))
+		require.NoError(t, rename(m.Path(root+"/outer"), int(inner.Fd())), root)
 	}
 }
 
