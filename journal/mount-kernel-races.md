@@ -28,7 +28,8 @@ Four bits of alias could run out, so the aliases of directories are now a sequen
 If the name is replaced between LOOKUP and the next request, and again during the retry, the program got the error. A pin on
 the servers would be exact, but needs a new replicated table. Instead the mount resolves the name again itself. It does so
 only if `/proc/TID/syscall` is the same as at the lookup, so a `chmod` through a descriptor never reaches a replacement.
-A retry also reads a link's target, and a directory's current attributes; it used to report the cached ones.
+A retry also reads a link's target, and a directory's current attributes; it used to report the cached ones. A retry first ended
+after one second, and an `open` on a starved machine outlasted that. It now ends with its system call.
 
 Two cases remain, since only the kernel can follow a link or open a FIFO. Both need two replacements during one call:
 
@@ -88,5 +89,3 @@ a user's reopen of an `O_PATH` descriptor reaches no peer in either direction.
 `ESTALE` and `EAGAIN` from a system call are now violations. Three allowances remain. Two are what tmpfs does: `link` of a
 source that is deleted after its lookup, and `stat` that reports no links. The third is the errno of a rename that the kernel
 refuses between its two lookups, which none of these fixes touches.
-
-STRESSRESULT

@@ -112,7 +112,8 @@ func (f *fileSystem) loadThread(c call, opcode uint32) {
 	isWalk := opcode == opcodeLookup || opcode == opcodeReadlink || opcode == opcodeGetAttr && f.kernelChecksPermissions
 	*c.thread = f.threads.beginRequest(c.threadID, opcode, !isWalk)
 	if lookup := &c.thread.lookup; lookup.attributes.IsDirectory() && f.nodes.confirmReply(lookup.node, c.nodeID) && opcode == opcodeLookup {
-		c.thread.staleAt = time.Now()
+		f.threads.recordStale(c.threadID)
+		c.thread.staleAt, c.thread.retryLookupCount = time.Now(), 0
 	}
 }
 

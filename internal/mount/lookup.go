@@ -158,7 +158,7 @@ func (f *fileSystem) resolveName(c call, lookup *lastLookup) error {
 // would reach the program. A call on a descriptor has no lookup of its own.
 func (c call) isPathRetry() bool {
 	lookup := &c.thread.lookup
-	if !lookup.isRetry || lookup.node.id != c.nodeID || !c.thread.isRetrying() {
+	if !lookup.isRetry || lookup.node.id != c.nodeID {
 		return false
 	}
 	current, err := c.readSystemCall()
@@ -175,16 +175,22 @@ func (f *fileSystem) applyToInode(c call, number uint64, apply func(number uint6
 	if lookup.isOpened {
 		return nil // O_TRUNC belongs to the file that was opened.
 	}
-	return repeatWhileDeleted(func() error {
+	// Each repetition follows another client's replacement, so it needs no bound.
+	for {
 		entry, err := c.caller.LookupAt(c.ctx, lookup.parent, lookup.name)
-		if err != nil {
+		switch {
+		case err != nil:
 			return err
-		}
-		if entry.Attributes.Type() == inode.TypeSymlink && lookup.attributes.Type() != inode.TypeSymlink {
+		case entry.Inode == number:
+			return syscall.ESTALE // The file system was deleted.
+		case entry.Attributes.Type() == inode.TypeSymlink && lookup.attributes.Type() != inode.TypeSymlink:
 			return syscall.ENOENT // Only the kernel can follow the link, and the file that it had found is gone.
 		}
-		return convertStale(apply(entry.Inode))
-	})
+		number = entry.Inode
+		if err := apply(number); !errors.Is(err, syscall.ESTALE) {
+			return err
+		}
+	}
 }
 
 // Forget implements fuse.RawFileSystem.

@@ -11,6 +11,8 @@ const (
 	// retryDuration is how long a lookup of the kernel's retry keeps its inode alive, and how long the next request
 	// counts as part of that retry if the system call is not known.
 	retryDuration = time.Second
+	// maxRetryLookups ends a retry for a thread whose calls all fail in a lookup, since the mount does not see their end.
+	maxRetryLookups = 256
 	// threadsPerSlot is the associativity of a threadTable.
 	threadsPerSlot = 4
 )
@@ -41,8 +43,9 @@ type threadState struct {
 	// previousNodeID is the result of the latest lookup of another name.
 	previousNodeID uint64
 	// startedAt is the time of the first request since one that ended a system call.
-	startedAt time.Time
-	staleAt   time.Time
+	startedAt        time.Time
+	staleAt          time.Time
+	retryLookupCount int
 	// expectsStat is set if the last system call was a stat.
 	expectsStat bool
 	// claimedNumber is the file of the thread's nameClaim, or zero.
@@ -51,7 +54,9 @@ type threadState struct {
 
 // isRetrying reports whether no system call has ended since an ESTALE. It has no timeout, because the thread or
 // this process can be paused for any time before the kernel's retry.
-func (s *threadState) isRetrying() bool { return !s.staleAt.IsZero() }
+func (s *threadState) isRetrying() bool {
+	return !s.staleAt.IsZero() && s.retryLookupCount < maxRetryLookups
+}
 
 // getOtherNodeID returns the result of the latest lookup of another name than that of lookup.
 func (s *threadState) getOtherNodeID(lookup *lastLookup) uint64 {
@@ -133,10 +138,11 @@ func (t *threadTable) recordLookup(threadID uint32, lookup *lastLookup) {
 		state.previousNodeID, state.lookup = state.getOtherNodeID(lookup), *lookup
 		if lookup.isRetry {
 			state.staleAt = time.Now() // The lookup may have waited for a failover.
+			state.retryLookupCount++
 		}
 	})
 }
 
 func (t *threadTable) recordStale(threadID uint32) {
-	t.update(threadID, func(state *threadState) { state.staleAt = time.Now() })
+	t.update(threadID, func(state *threadState) { state.staleAt, state.retryLookupCount = time.Now(), 0 })
 }

@@ -217,7 +217,7 @@ func TestMountThatMissedRevocationsServesNoOldState(t *testing.T) {
 		for path, expected := range map[string]error{"created": nil, "deleted": syscall.ENOENT, "old/frame": syscall.ENOENT, "new/frame": nil} {
 			readers.Go(func() error {
 				if err := unix.Access(a.Path("shot/"+path), unix.F_OK); !errors.Is(err, expected) {
-					return fmt.Errorf("%s: expected %v, got %w", path, expected, err)
+					return fmt.Errorf("%s: expected %s, got %w", path, fmt.Sprint(expected), err)
 				}
 				return nil
 			})
