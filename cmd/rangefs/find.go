@@ -5,6 +5,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -79,16 +80,19 @@ func (o *findOptions) matchesEntry(name string, attributes *client.Attributes) b
 }
 
 func (o *findOptions) appendEntry(console *console, buffer *recordBuffer, e entry) {
-	switch {
-	case console.isJSON:
+	if console.isJSON {
 		buffer.appendJSON(e.buildDocument())
-	case o.endsWithNUL:
-		buffer.WriteString(console.formatName(e.path))
-		buffer.WriteByte(0)
-	default:
-		buffer.WriteString(console.formatName(e.path))
-		buffer.WriteByte('\n')
+		return
 	}
+	buffer.WriteString(console.formatName(e.path))
+	buffer.WriteByte(o.getTerminator())
+}
+
+func (o *findOptions) getTerminator() byte {
+	if o.endsWithNUL {
+		return 0
+	}
+	return '\n'
 }
 
 func (o *findOptions) listTree(ctx context.Context, s *session, start remotePath) error {
@@ -105,16 +109,24 @@ func (o *findOptions) listTree(ctx context.Context, s *session, start remotePath
 	}
 	tree := s.newTree(start, info.Inode)
 	options := treewalk.Options{NamesOnly: !s.isJSON, MaxDepth: o.maxDepth}
+	buffers := sync.Pool{New: func() any { return new(recordBuffer) }}
 	return treewalk.Walk(ctx, tree, options, func(directory *treewalk.Directory, page []client.DirEntry) error {
-		var buffer recordBuffer
+		buffer := buffers.Get().(*recordBuffer)
+		defer buffers.Put(buffer)
 		relativeDirectory := directory.GetPath()
+		prefix := strings.TrimSuffix(treewalk.JoinPath(treewalk.JoinPath(tree.Path, relativeDirectory), "."), ".")
 		for index := range page {
-			if listed := &page[index]; o.matchesEntry(listed.Name(), &listed.Attributes) {
-				name := treewalk.JoinPath(relativeDirectory, listed.Name())
-				o.appendEntry(s.console, &buffer, entry{name: name, path: treewalk.JoinPath(tree.Path, name),
+			switch listed := &page[index]; {
+			case !o.matchesEntry(listed.Name(), &listed.Attributes):
+			case s.isJSON || s.isStdoutTerminal:
+				o.appendEntry(s.console, buffer, entry{name: treewalk.JoinPath(relativeDirectory, listed.Name()), path: prefix + listed.Name(),
 					inode: listed.Inode, attributes: &listed.Attributes})
+			default: // The path needs no quotes, and so no string of its own.
+				buffer.WriteString(prefix)
+				buffer.WriteString(listed.Name())
+				buffer.WriteByte(o.getTerminator())
 			}
 		}
-		return s.writeRecords(&buffer)
+		return s.writeRecords(buffer)
 	})
 }

@@ -42,6 +42,7 @@ remove PATH with 'rangefs rm -r' and run import again.`,
 			}
 			config.Source, config.FileSystem, config.Destination = arguments[0], destination.fileSystem, destination.path
 			config.OnError = s.reportError
+			s.reduceCollections()
 			return runImport(ctx, s.console, config)
 		}),
 	}

@@ -47,6 +47,8 @@ type session struct {
 	*globalOptions
 	connection  *client.Client
 	fileSystems map[string]openResult
+	// heapBallast is never accessed, so it is not resident. See reduceCollections.
+	heapBallast []byte
 }
 
 type openResult struct {
@@ -106,6 +108,7 @@ func (s *session) applyToPaths(ctx context.Context, operation string, arguments 
 }
 
 func (s *session) newTree(start remotePath, inode uint64) treewalk.Tree {
+	s.reduceCollections()
 	return treewalk.Tree{FileSystem: start.fileSystem, Inode: inode, Path: start.String(), OnError: s.reportError}
 }
 

@@ -16,6 +16,8 @@ const (
 	// uses them only if that is a small part of its memory limit.
 	hugePageHeapSize          = 384 << 20
 	minMemoryLimitForHugeHeap = 16 * hugePageHeapSize
+	// heapBallastSize is what a tree command allocates between two collections, at the least.
+	heapBallastSize = 32 << 20
 )
 
 // tuneRuntime sets up the Go runtime for a manager or a server.
@@ -29,5 +31,13 @@ func tuneRuntime() {
 func tuneServerHeap(memoryLimit uint64) {
 	if memoryLimit >= minMemoryLimitForHugeHeap {
 		usage.AdviseHugeHeapPages(smallHeapSize, hugePageHeapSize)
+	}
+}
+
+// reduceCollections prepares for a traversal. Its live heap is small, so the runtime would collect every few
+// megabytes, and scan and shrink hundreds of stacks each time. A higher GOGC would multiply a large heap too.
+func (s *session) reduceCollections() {
+	if s.heapBallast == nil {
+		s.heapBallast = make([]byte, heapBallastSize)
 	}
 }

@@ -80,14 +80,14 @@ func (a *allocator) allocatePage() *page {
 	return p
 }
 
-// ReservePages makes a few free pages resident once the trees have outgrown as many. The first access to a huge
+// ReservePages makes a few free pages resident, unless the trees have fewer in use. The first access to a huge
 // page takes up to 8 ms in a virtual machine, for which a mutation would otherwise block its partition.
 // It may block for that long itself, and is meant to be called several times a second.
 func ReservePages() {
 	a := &processAllocator
 	for range reservedPages * pageSize / chunkSize {
 		a.mutex.Lock()
-		if a.usedCount < reservedPages || len(a.freePages)+len(a.trimmedPages) >= reservedPages {
+		if len(a.freePages)+len(a.trimmedPages) >= min(a.usedCount, reservedPages) {
 			a.mutex.Unlock()
 			return
 		}

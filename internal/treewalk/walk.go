@@ -78,7 +78,7 @@ type Options struct {
 }
 
 // Walk calls visit with each page of each directory, concurrently. A directory appears in a page of
-// its parent before its own pages are visited. An error from visit ends the traversal.
+// its parent before its own pages are visited. visit must not retain a page. Its error ends the traversal.
 func Walk(ctx context.Context, tree Tree, options Options, visit func(*Directory, []client.DirEntry) error) error {
 	return (&walker{Tree: tree, Options: options, visitPage: visit}).walkTree(ctx)
 }
@@ -109,7 +109,8 @@ func (w *walker) walkDirectory(task *forkjoin.Task, directory *Directory) error 
 			break
 		}
 		if w.forksPages {
-			task.Fork(func(*forkjoin.Task) error { return w.visitPage(directory, entries) })
+			copied := slices.Clone(entries)
+			task.Fork(func(*forkjoin.Task) error { return w.visitPage(directory, copied) })
 		} else if err := w.visitPage(directory, entries); err != nil {
 			return err
 		}
@@ -165,7 +166,7 @@ func UnwrapPath(err error) error {
 }
 
 // ReadPages iterates over the pages of a directory in name order. It requests each page while the
-// caller processes the previous one.
+// caller processes the previous one. A page is overwritten after its iteration, but its names stay valid.
 func ReadPages(ctx context.Context, fileSystem *client.FileSystem, directory uint64, options client.ListOptions) iter.Seq2[[]client.DirEntry, error] {
 	return func(yield func([]client.DirEntry, error) bool) {
 		page, err := readPage(ctx, fileSystem, directory, options)
@@ -176,6 +177,7 @@ func ReadPages(ctx context.Context, fileSystem *client.FileSystem, directory uin
 			prefetch.Go(func() { page, err = readPage(ctx, fileSystem, directory, options) })
 			continues := yield(entries, nil)
 			prefetch.Wait()
+			options.Buffer = entries
 			if !continues {
 				return
 			}
