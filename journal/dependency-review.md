@@ -63,11 +63,10 @@ the promise. The original order is back, and the `stat` starts no sooner than 30
 
 ## Left
 
-- The dispatcher may read the WAL for a follower that is far behind. On a stalled disk it then reads no socket until the read returns.
-- A replica that can never load is retried for ever and alerts; the managers do not replace it.
 - A truncation commits the size and then shrinks the content file. If the mount dies in between, a later extension shows
   the file's own old bytes.
 - Before the memory limit is reached, stored results have no bound across clients; after it, the bound is per partition.
 - A request with fields of another method is decoded before it is refused, which costs time and short-lived memory.
 - Connections that hold less than 16 KiB are not counted, which is up to 1 GiB on 65,536 of them.
-- Nothing gates a new field of a mutation on the versions of the replicas. One that ignored the trailing slashes would diverge.
+
+Three further findings were fixed later: see [failed-replicas.md](failed-replicas.md) and [mixed-versions.md](mixed-versions.md).

@@ -55,7 +55,8 @@ tolerate only 3.3%, so with an election of up to 0.31 s the sum could be 5.56 s.
 after an attempt that the server had already held for 0.7 s, so the wait could end while no attempt was there.
 
 The margin is now 1/30, and the time of a held attempt counts as backoff. The worst of 30 runs was 5.41 s, and real
-processes took 5.42 to 5.49 s. The two changes were not measured apart. There is almost no slack left under 5.5 s.
+processes took 5.42 to 5.49 s. The two changes were not measured apart. There was almost no slack left under 5.5 s, until the
+margin moved to the client ([returning-servers.md](returning-servers.md)).
 
 ### Wrong tests
 

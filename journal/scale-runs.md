@@ -45,7 +45,8 @@ The changes were not separated, so neither is shown to be the cause.
   three of the four machines with the most packets held replicas of the root partition. Which requests those were is not known.
   At 150,000 the ratio was 2.14 against a target of 2; the cause may be the same.
 - **A returning zone stalls calls longer than its loss**: 6.6 s against 2.4 s. Candidates are TCP's retransmission backoff,
-  243,000 new TLS connections, and leaders that move back while the replicas catch up. Not isolated.
+  243,000 new TLS connections, and leaders that move back while the replicas catch up. Isolated later, in
+  [returning-servers.md](returning-servers.md).
 - **Creation is not paced by the health of the network.** The first 10,196 partitions on 2,000 servers needed new connections
   between most copyset peers. That network sets up a path on first use, and the median round trip rose to 500 ms or more. The
   managers changed leader, up to 417 servers counted as down, and 252 half-built groups were abandoned. It converged after
