@@ -20,6 +20,8 @@ times, with fewer than 100 probes in all. With a paused leader and an election t
 1,250 ms. With a killed leader and an election of 300 ms, a call takes under 330 ms. These are the bounds that the tests
 assert; real clusters were not measured here.
 
+A server that has been slow is probed later: [overload-amplification.md](overload-amplification.md).
+
 ## What went wrong
 
 - **One success failed its neighbours.** A call that got its answer reset the partition's shared state, including the time at

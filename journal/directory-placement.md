@@ -50,7 +50,8 @@ halves in the longer run, since every subdirectory after the second is spread, a
 
 K = 8 was the first guess. It gains little more, and lets all eight active directories of a shot share one leader before any
 load report shows it; at the studio's peak one directory can bring a whole server's share. That is reasoning: the runs above
-were too light to show it. Balance with 400 servers was not measured here.
+were too light to show it. Balance with 400 servers is in [root-hot-spot.md](root-hot-spot.md), which also made the
+loads that are compared those of the leaders.
 
 `--spread-directories` restores the first design. The fault tests use it, because their small trees would otherwise need few
 transactions; a quarter of the simulation's seeds use the default.

@@ -36,21 +36,64 @@ machines. With 39 servers and 300 clients, 14,625 frames/s:
 
 The changes were not separated, so neither is shown to be the cause.
 
+## Followed up on one machine
+
+- [overload-amplification.md](overload-amplification.md): starved servers saw 25 to 44 requests per frame instead of 13.
+- [root-hot-spot.md](root-hot-spot.md): the busiest server had 2.14 times the mean, and 4.6 under overload.
+- [creation-pacing.md](creation-pacing.md): 10,196 new partitions disrupted 2,000 servers for 70 s.
+
+## The network's share of the latency
+
+In virtual time with a constant round trip, computing and syncs take no time, so a latency is a count of sequential round trips.
+These are from 40 servers at the studio's load per server and per client, over 60 s, after the changes above:
+
+| Call | p50 | p99 | The round trips |
+|---|---|---|---|
+| stat, list | 1.0 | 1.0 | The request. The leader has a lease, also in a quiesced group. |
+| create | 2.2 | 3.4 | The request and the commit. A client's first frame in a directory adds a lookup, and a read of the index if it has not used the partition for 20 s. |
+| set size, rename, unlink | 2.1 to 2.2 | 2.6 to 2.7 | The request and the commit. |
+| mkdir | 4.4 | 6.3 | The request, the prepare and its commit, and the commit of the decision. |
+| rmdir | 6.5 | 7.0 | |
+| Directory rename | 8.2 | 13.4 | |
+
+A new connection adds two round trips, and three with TLS. Short runs on 400 servers mostly meet new peers, and had a p99 of 6 for
+create and a p50 of 6 for mkdir, with the same medians for the other calls of a frame.
+
+On separate machines the medians were 9.7 ms for stat, 25.6 for create and 55 for mkdir. With the stat as the unit, that is 2.6 and
+5.7, against 2.2 and 4.4 here; syncs are in the difference. The p99 of stat was 46 ms there and is one round trip here, so that
+tail is in the single exchange: the network or the machines' scheduling, not extra round trips.
+
+| Extra round trip | Outcome |
+|---|---|
+| Renewal of an expired timer | Removed for timers in use. The p99 did not change; few calls met it. |
+| The wait behind three uncommitted entries | A bound of 16 cut the p99 of a rename from 2.7 to 2.0, and doubled the writes between servers (2.7 to 5.5 per frame). Kept at 3. |
+| The read of the index | 0.04 per frame on 400 servers. Kept: without it a failover turns some results into unknown outcomes ([fault-runner.md](fault-runner.md#an-unknown-outcome-after-a-short-fault)). |
+| The hello of a new connection | Could carry the first request. Not built, since connections last. |
+
+## Idle servers
+
+With 400 servers, each sends 167 writes per second to its peers and one heartbeat to the managers, at 2,000 partitions and at
+60,000. None carries a Raft message. They are the heartbeats to about 17 peers, every 100 ms.
+
+Forty real servers used 17 ms of CPU per second each, on a loaded machine. By the profile, 34% is the Go scheduler going to sleep
+and waking, 24% the sends, 20% the receives, 11% the runtime's monitor thread and 8% the check of the memory limit. I found nothing
+cheap. A longer interval delays failover and shortens leases. Ticks aligned across servers would share wake-ups, but would make every
+lease as short as the worst phase does today, and put the whole cluster's heartbeats into one burst. Neither was tried.
+
+## A p99 of 19 s while a file system grew
+
+The run to 100 million files fell behind in its first 170 s. Its report shows starvation by other programs, not a stall. In the worst
+windows the servers got 2.5 to 2.7 cores, against 5.4 when they caught up, at about the same 39 to 55 µs per create. No second
+completed fewer than 35,000 creates, and the deficit, about 1.5 million, accounts for the 19 s. The mkdirs, which were not timed
+from the schedule, never took more than 0.2 s.
+
+`probe grow` now fills a file system with batches and times single calls beside them. On a machine with a load average above 100,
+10 million files took 170 s, and the longest call 0.29 s.
+
 ## Open
 
-- **Overload amplifies itself.** In starved runs servers saw 25 to 44 requests per completed frame instead of 13. The likely
-  causes are probes after 250 ms of silence and lookups after failed lease renewals. At 250,000 frames/s on 400 servers it stayed
-  at 13.
-- **The root partition under overload.** At 250,000 frames/s on one file system the busiest server had 4.6 times the mean, and
-  three of the four machines with the most packets held replicas of the root partition. Which requests those were is not known.
-  At 150,000 the ratio was 2.14 against a target of 2; the cause may be the same.
 - **A returning zone stalls calls longer than its loss**: 6.6 s against 2.4 s. Candidates are TCP's retransmission backoff,
   243,000 new TLS connections, and leaders that move back while the replicas catch up. Isolated later, in
   [returning-servers.md](returning-servers.md).
-- **Creation is not paced by the health of the network.** The first 10,196 partitions on 2,000 servers needed new connections
-  between most copyset peers. That network sets up a path on first use, and the median round trip rose to 500 ms or more. The
-  managers changed leader, up to 417 servers counted as down, and 252 half-built groups were abandoned. It converged after
-  70 s without help, but one `fs create` timed out with an unknown outcome. A bound on the creations in flight that shrinks after
-  timeouts is the obvious next step. Not built.
 - **Repair and `fsck` on 1,000 machines.** The loss of 50 machines took effect just as the load ended, and the machine time ran
   out before `fsck`.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/manager"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 	pb "github.com/mulberry-render-works/rangefs/proto"
@@ -87,7 +88,7 @@ func TestCreationOnANetworkWithSlowPathSetup(t *testing.T) {
 		paths := &pathQueue{setupTime: 2 * time.Second / time.Duration(max(count, 400)), readyTimes: map[[2]string]time.Time{}}
 		m := newMeter()
 		m.delayDial = paths.getDelay
-		cluster := startCluster(t, m, count)
+		cluster := startCluster(t, m, testcluster.Config{ServerCount: count})
 		startTime := time.Now()
 		slowest := createFileSystems(t, cluster, fileSystemCount, client.FileSystemOptions{OpenPartitions: *openPartitions})
 		waitForCreations(t, cluster)
@@ -112,7 +113,8 @@ func TestIdleMessages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const seconds = 3
 		m := newMeter()
-		cluster := startCluster(t, m, *serverCount)
+		// A transfer of leadership would wake its group.
+		cluster := startCluster(t, m, testcluster.Config{ServerCount: *serverCount, Manager: manager.Config{DisableBalancing: true}})
 		createFileSystems(t, cluster, 40, client.FileSystemOptions{OpenPartitions: *openPartitions})
 		waitForCreations(t, cluster)
 		time.Sleep(*duration)

@@ -26,7 +26,7 @@ type requestKey struct{ address, kind string }
 type meter struct {
 	mutex  sync.Mutex
 	counts map[requestKey]int
-	// serviceTime is what a server spends on each read of a client's replies, per request.
+	// serviceTime is what a server spends on each request of a client.
 	serviceTime time.Duration
 	busyUntil   map[string]time.Time
 	// delayDial, if set, returns the time for which a dial waits before its first packet.
