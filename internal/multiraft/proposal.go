@@ -6,6 +6,9 @@ const (
 	// maxUncommittedEntries bounds the entries in flight. Commands that arrive meanwhile share the
 	// next entry, so batches grow with the load.
 	maxUncommittedEntries = 3
+	// In a saturated process, only fullEntryCommandCount commands start an entry while another is in flight. Its
+	// latency is the wait for a processor, and an entry costs more than a command (journal/event-loop.md).
+	fullEntryCommandCount = 64
 	// maxUnappliedEntries bounds how far followers can commit ahead of the leader's own disk.
 	maxUnappliedEntries = 64
 	// An entry takes no further command once it has maxEntryBytes.
@@ -95,7 +98,7 @@ func (g *Group) proposeWaiting(b *burst) {
 		g.failProposals(&l.waiting, ErrNoQuorum)
 		return
 	}
-	for len(l.waiting) > 0 && g.lastIndex < g.commitIndex+maxUncommittedEntries && len(l.inflight) < maxUnappliedEntries {
+	for len(l.waiting) > 0 && g.mayStartEntry() {
 		b.entryData = appendEntryHeader(b.entryData[:0], g.host.clock.WallTime().UnixNano())
 		count, commandBytes := 0, 0
 		for ; count < len(l.waiting) && len(b.entryData) < maxEntryBytes; count++ {
@@ -119,6 +122,14 @@ func (g *Group) proposeWaiting(b *burst) {
 		g.host.counters.entriesProposed.Add(1)
 		g.host.counters.commandsProposed.Add(uint64(count))
 	}
+}
+
+func (g *Group) mayStartEntry() bool {
+	l := g.leadership
+	if g.lastIndex >= g.commitIndex+maxUncommittedEntries || len(l.inflight) >= maxUnappliedEntries {
+		return false
+	}
+	return g.lastIndex <= g.commitIndex || len(l.waiting) >= fullEntryCommandCount || !g.host.config.Transport.IsSaturated()
 }
 
 // takeProposals returns the proposals of a committed entry, if this leader proposed it.

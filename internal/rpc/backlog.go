@@ -9,8 +9,12 @@ import (
 )
 
 const (
-	// shareDuration is the work that one goroutine takes from the backlog. More is worth waking another thread for.
-	shareDuration = 400 * time.Microsecond
+	// minShareDuration is the work that one goroutine takes from the backlog. More is worth waking another thread for.
+	// Once there is that much for every processor, shares grow up to maxShareDuration, and so do the writes to peers.
+	minShareDuration = 400 * time.Microsecond
+	maxShareDuration = 1500 * time.Microsecond
+	// sharesPerProcessor lets each processor have one share running and one queued.
+	sharesPerProcessor = 2
 	// maxQueueDelay is the wait in the backlog beyond which the loop counts as overloaded.
 	maxQueueDelay = 50 * time.Millisecond
 	// maxSlotWait bounds how long streams go unread while every worker is busy.
@@ -24,14 +28,13 @@ type backlog struct {
 	sockets     []*polledSocket
 	streamCount int
 
-	// maxWorkerCount lets each processor have one share running and one queued.
 	maxWorkerCount int32
 	workerCount    atomic.Int32
 	slotReleased   chan struct{}
 }
 
 func (b *backlog) initialize(readsReplies bool) {
-	b.maxWorkerCount, b.slotReleased = int32(2*runtime.GOMAXPROCS(0)), make(chan struct{}, 1)
+	b.maxWorkerCount, b.slotReleased = int32(sharesPerProcessor*runtime.GOMAXPROCS(0)), make(chan struct{}, 1)
 	if readsReplies {
 		// Replies are not new work. With a bound, they would get a few shares per cycle of a long run queue, their
 		// connections would time out, and the new handshakes would keep that queue long.
@@ -86,6 +89,7 @@ func (l *eventLoop) takeShare() ([]*polledSocket, error) {
 	b := &l.backlog
 	l.pacer.finishCycle()
 	if len(b.sockets) > 0 && !b.hasFreeSlot() {
+		l.pacer.saturatedPollCount++
 		b.waitForSlot()
 	}
 	if err := l.poll(); err != nil {
@@ -96,6 +100,7 @@ func (l *eventLoop) takeShare() ([]*polledSocket, error) {
 	for _, stream := range b.sockets[:b.streamCount] {
 		remainingCost += stream.streamCost
 	}
+	shareDuration := min(max(remainingCost*sharesPerProcessor/time.Duration(b.maxWorkerCount), minShareDuration), maxShareDuration)
 	for shareCount := remainingCost/shareDuration + 1; len(b.sockets) > 0; shareCount = max(shareCount-1, 1) {
 		availableCount := len(b.sockets)
 		if !b.hasFreeSlot() {

@@ -33,6 +33,17 @@ func TestChooseInterval(t *testing.T) {
 	assert.Zero(t, chooseInterval(pacingWindow, 450, 80, -1), "a negative limit turns pacing off")
 }
 
+func TestSaturationIgnoresSingleWindows(t *testing.T) {
+	p := newPacer(BatchingConfig{})
+	var states []bool
+	for _, saturatedPollCount := range []int{90, 0, 90, 90, 5, 90, 5, 0} {
+		p.pollCount, p.saturatedPollCount = 100, saturatedPollCount
+		p.updateSaturation()
+		states = append(states, p.isSaturated.Load())
+	}
+	assert.Equal(t, []bool{false, false, false, true, true, true, true, false}, states)
+}
+
 func newLongTimeoutTCPFixture(t *testing.T, editServer func(*TransportConfig)) *fixture {
 	return newFixture(t, fixtureConfig{
 		usesTCP: true, editServer: editServer, editClient: func(config *TransportConfig) { config.FailureTimeout = time.Minute },

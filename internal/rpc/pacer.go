@@ -27,6 +27,8 @@ const (
 	// maxUrgentSockets of them are read without waiting for the interval.
 	urgentEventCount = 40
 	maxUrgentSockets = 32
+	// A window is saturated if this fraction of its polls finds every worker busy.
+	saturationDivisor = 6
 )
 
 // BatchingConfig controls how a Server trades latency for CPU time under load from many clients.
@@ -58,12 +60,16 @@ type pacer struct {
 	nextPoll, nextSync     time.Duration
 	urgent                 []*polledSocket
 
+	// Any goroutine may read isSaturated.
+	isSaturated        atomic.Bool
+	wasWindowSaturated bool
+
 	window                  uint32
 	windowStart             time.Duration
 	eventCount, socketCount int
 	busySockets             []*polledSocket
-	// callCountSum is the sum of the unfinished calls at each of pollCount polls.
-	pollCount, callCountSum int
+	// Of pollCount polls, saturatedPollCount found every worker busy. callCountSum adds the unfinished calls at each.
+	pollCount, saturatedPollCount, callCountSum int
 }
 
 func newPacer(config BatchingConfig) pacer {
@@ -86,8 +92,9 @@ func (p *pacer) countEvent(polled *polledSocket) {
 // recordPoll schedules the next poll, and reports whether a window has ended.
 func (p *pacer) recordPoll() (hasWindowEnded bool) {
 	now := p.getTime()
+	p.pollCount++
 	if counter := p.config.unfinishedCallCount; counter != nil {
-		p.pollCount, p.callCountSum = p.pollCount+1, p.callCountSum+int(counter.Load())
+		p.callCountSum += int(counter.Load())
 	}
 	if elapsed := now - p.windowStart; elapsed >= pacingWindow {
 		hasWindowEnded = true
@@ -95,17 +102,27 @@ func (p *pacer) recordPoll() (hasWindowEnded bool) {
 		if p.interval != 0 {
 			p.urgent, p.syncInterval = p.busySockets, chooseSyncInterval(elapsed, p.eventCount, p.interval)
 		}
-		p.pollCount, p.callCountSum = 0, 0
+		p.updateSaturation()
+		p.pollCount, p.saturatedPollCount, p.callCountSum = 0, 0, 0
 		p.window, p.windowStart, p.eventCount, p.socketCount, p.busySockets = p.window+1, now, 0, 0, nil
 	}
 	p.nextPoll = now + p.interval
 	return hasWindowEnded
 }
 
+// updateSaturation changes isSaturated when two windows in a row agree, so that one garbage collection does not.
+func (p *pacer) updateSaturation() {
+	isWindowSaturated := p.saturatedPollCount*saturationDivisor > p.pollCount
+	if isWindowSaturated == p.wasWindowSaturated {
+		p.isSaturated.Store(isWindowSaturated)
+	}
+	p.wasWindowSaturated = isWindowSaturated
+}
+
 // estimateConcurrency returns the number of callers that took turns in the window. For requests that is the
 // number of connections. A caller spends part of its time outside its call, so an unfinished call counts twice.
 func (p *pacer) estimateConcurrency() int {
-	if p.pollCount == 0 {
+	if p.config.unfinishedCallCount == nil {
 		return p.socketCount
 	}
 	return 2 * p.callCountSum / p.pollCount

@@ -84,6 +84,12 @@ func (t *Transport) UpdateLocal(update func(local *Peer)) {
 	}
 }
 
+// IsSaturated reports whether requests have recently had to wait for a processor. Larger batches then shorten the wait.
+func (t *Transport) IsSaturated() bool {
+	loop := t.loop.Load()
+	return loop != nil && loop.pacer.isSaturated.Load()
+}
+
 // SetClusterID sets the local cluster id; 0 means unknown. An existing connection to a peer that
 // stated another non-zero id fails at its next input.
 func (t *Transport) SetClusterID(clusterID uint64) {
