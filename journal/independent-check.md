@@ -44,6 +44,15 @@ a timeout of one second after the first `ESTALE`, so I stopped the process for 1
 runs. A retry now lasts until a request ends the system call. The timeout remains only between the retry's lookup and its next
 request, and only if the mount may not read the thread's system call.
 
+**A stat below a moved directory returned `ESTALE`.** The fault runner found it twice in its first 18 rounds with two mounts,
+once the model no longer excused that error. A lookup that replaces a temporary alias expects the kernel to drop that dentry
+and ask again, so the mount did not count it as a failed move. If the dentry was already gone, the kernel had attempted the move,
+and the mount then spent the only retry on a second attempt. A stress test failed in 6 of 6 runs. The next request now has to
+be in the same parent to count as the repeated lookup: 15 of 15 passed. With the directory in the root, where a retry also starts
+in that parent, 11 of 12 still failed, so there it always counts as a retry: 12 of 12 passed. The same ambiguity remains for the
+first component of a relative path, which I did not reproduce. Counting every such lookup as a retry would close it, but `getcwd`
+would more often keep a former path.
+
 ## Planted bugs
 
 | Planted bug | Failed seeds |

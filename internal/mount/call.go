@@ -111,7 +111,7 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, ope
 func (f *fileSystem) loadThread(c call, opcode uint32) {
 	isWalk := opcode == opcodeLookup || opcode == opcodeReadlink || opcode == opcodeGetAttr && f.kernelChecksPermissions
 	*c.thread = f.threads.beginRequest(c.threadID, opcode, !isWalk)
-	if lookup := &c.thread.lookup; lookup.attributes.IsDirectory() && f.nodes.confirmReply(lookup.node, c.nodeID) && opcode == opcodeLookup {
+	if lookup := &c.thread.lookup; lookup.attributes.IsDirectory() && f.nodes.confirmReply(lookup.node, lookup.parentID, c.nodeID) && opcode == opcodeLookup {
 		f.threads.recordStale(c.threadID)
 		c.thread.staleAt, c.thread.retryLookupCount = time.Now(), 0
 	}

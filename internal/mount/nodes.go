@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
 // The bits of a node id above the inode number select an alias: a separate kernel inode for the same inode.
@@ -187,7 +189,7 @@ func (t *nodeTable) addNode(request nodeRequest) *directoryNode {
 
 // confirmReply reports whether the kernel may have failed a reply with ESTALE. nextNodeID is the node of the
 // same thread's next request, which is the node of the reply only if the kernel has accepted it.
-func (t *nodeTable) confirmReply(reply nodeReply, nextNodeID uint64) (mayHaveFailed bool) {
+func (t *nodeTable) confirmReply(reply nodeReply, parentID, nextNodeID uint64) (mayHaveFailed bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	node, isAccepted := t.byNodeID[reply.id], nextNodeID == reply.id
@@ -199,7 +201,9 @@ func (t *nodeTable) confirmReply(reply nodeReply, nextNodeID uint64) (mayHaveFai
 	case node != nil && reply.isMove && isAccepted:
 		node.isUncertain = false
 	}
-	return reply.isMove && !isAccepted && !reply.replacesDentry
+	// The kernel may no longer have had the dentry that the reply was to replace. It has then attempted the move,
+	// and in the root its retry looks like the repeated lookup.
+	return reply.isMove && !isAccepted && (!reply.replacesDentry || nextNodeID != parentID || parentID == fuse.FUSE_ROOT_ID)
 }
 
 // recordRename notes that the kernel moves a node itself. It ignores a node that is not a directory.

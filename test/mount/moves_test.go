@@ -1,0 +1,51 @@
+package mount
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+// A mkdir or a rename gives a moved directory a temporary alias, which a stat replaces by a move. That move fails
+// while another rename holds the kernel's mutex, and the stat must then use its one retry for an alias.
+func TestStatBelowMovedDirectoryIsNeverStale(t *testing.T) {
+	f := startFixture(t)
+	m, other := f.mount(), f.openFileSystem()
+	runScript(t, `cd "$1"; mkdir -p d/e top/p1 top/p2 x y; touch x/f`, m.Directory)
+	var isDone atomic.Bool
+	var group errgroup.Group
+	var position atomic.Int64
+	getParent := func(offset int64) string { return [...]string{".", "top/p1", "top/p2"}[(position.Load()+offset)%3] }
+	repeatUntilDone := func(name string, call func() error) {
+		group.Go(func() (err error) {
+			for !isDone.Load() && err == nil {
+				if err = ignoreErrnos(call(), syscall.ENOENT, syscall.EEXIST); err != nil {
+					err = fmt.Errorf("%s: %w", name, err)
+				}
+			}
+			isDone.Store(true)
+			return err
+		})
+	}
+	repeatUntilDone("move", func() error {
+		defer time.Sleep(5 * time.Millisecond)
+		defer position.Add(1)
+		return other.Rename(t.Context(), getParent(0)+"/d", getParent(1)+"/d")
+	})
+	repeatUntilDone("rename", func() error {
+		return errors.Join(unix.Rename(m.Path("x/f"), m.Path("y/f")), unix.Rename(m.Path("y/f"), m.Path("x/f")))
+	})
+	for range 3 {
+		repeatUntilDone("mkdir", func() error { return unix.Mkdir(m.Path(getParent(0)+"/d/e"), 0o755) })
+		repeatUntilDone("stat", func() error { return unix.Stat(m.Path(getParent(0)+"/d/e"), &unix.Stat_t{}) })
+	}
+	defer time.AfterFunc(5*time.Second, func() { isDone.Store(true) }).Stop()
+	require.NoError(t, group.Wait())
+}
