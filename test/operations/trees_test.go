@@ -152,10 +152,13 @@ func (f *fixture) measureRestart(name string, count int) {
 
 // BenchmarkImport imports a real tree, and runs the tree commands on it.
 func BenchmarkImport(b *testing.B) {
-	f := startFixture(b, client.FileSystemOptions{})
+	startFixture(b, client.FileSystemOptions{}).measureImport(*importDirectory)
+}
+
+func (f *fixture) measureImport(source string) {
 	count := -1 // The start is not an entry.
-	require.NoError(b, filepath.WalkDir(*importDirectory, func(_ string, _ fs.DirEntry, err error) error { count++; return err }))
-	f.measureCommand(count, 0, "import", *importDirectory, fileSystemName+":/copy")
+	require.NoError(f.b, filepath.WalkDir(source, func(_ string, _ fs.DirEntry, err error) error { count++; return err }))
+	f.measureCommand(count, 0, "import", source, fileSystemName+":/copy")
 	f.measureTreeCommands(count, "/copy")
 	f.measureRemoval(count, "/copy")
 }
