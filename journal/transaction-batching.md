@@ -67,7 +67,7 @@ runs of 1,000 local files, so each run of remote ones began with a whole window 
 An rmdir that assumes an empty directory, and so needs no fetch, was rejected without being built: a failing rmdir would revoke
 leases and commit an intent.
 
-## What remains
+## What remained
 
 Link, rename across directories and rmdir cost 260 to 340 µs with 256 in flight, against about 130 for three local creates.
 One at a time they take two commits before the reply and one after it, which is the protocol's roofline.
@@ -76,3 +76,47 @@ One at a time they take two commits before the reply and one after it, which is 
 
 Each of these planted bugs failed a test in `client/overflow_test.go`: no conflict check within a batch, merged touches that
 lose link counts, results of later members not stored, one inode number for all members, and retries in turn.
+
+## Second round: fetches, resolves and goroutines
+
+Load averages were 25 to 160. Figures are the CPU time of all daemons per call, and indicative only.
+
+In a profile of `rangefs bench --workload mkdir`, system calls took 28%, allocation 11% and the growth of new goroutines' stacks
+4%. Applying took 13%. A transaction cost the same messages and goroutines whether it had one member or a hundred, and link, rmdir
+and rename had one.
+
+| Change | mkdir, 256 in flight | Link | Rename | Rmdir | Move of a directory | `bench`, mkdir |
+|---|---|---|---|---|---|---|
+| Shared fetches; resolves ride with prepares; no goroutine in the participant | 131 → 116 | 272 → 139 | 296 → 169 | 283 → 145 | 506 → 425 | 283 → 245 |
+| One transaction in flight per queue, instead of three | 97 → 86 | 153 → 135 | 152 → 136 | 136 → 134 | 397 → 391 | 245 → 208; 225 with two |
+
+Each cell is one pair of runs. In the first row they ran in turn, and a create, which neither change touches, went from 45 to 37.
+The three parts of that row were not timed separately: mkdir shows the last two, and a move of a directory mostly the last.
+
+Both rows together, in three runs of `bench` side by side: 470, 379 and 359 µs before, and 361, 282 and 277 after. Three earlier runs
+at a load average of 160, each with its own calibration, had shown the opposite: 453, 403 and 624 before, and 537, 526 and 897 after,
+while a later build with the same transactions took 378, 412 and 665. I did not find the cause.
+
+- **The fetch was the missing part** of the reverted attempt above. A plan that meets a remote read now waits in the participant's
+  queue with the keys that it will need. The queue's goroutine reads all keys with one request and plans again.
+- **The first two mutations of an idle queue each get a goroutine.** With strictly one, two mkdirs that overlap by chance would
+  take twice as long, which is what a p99 counts.
+- **One revocation per member.** The first version revoked the keys of a batch together. The holder of one key then had a pending
+  revocation that named all of them, and an unrelated rmdir waited 5.2 s for it. `TestLeasedDirectoryLeavesItsBatch` found that.
+  For the same reason a participant refuses a batch that needs a revocation, and its members go on by themselves.
+- **A link is planned again with the batch's time**, since its result includes the change time that the intent will set.
+  `TestFetchingBatchesApplyOnceWhileServersLosePower` fails without that.
+- **The log has no new command**, and an older participant refuses or ignores the new fields, after which the former requests are used.
+  No test runs two releases together.
+
+Decisions are still forgotten by a command of their own, at most twice a second per partition, which does not show in a profile.
+
+### The aim of 60 µs per mkdir is missed
+
+A remote mkdir is a create, which costs about that much, plus a second group's Raft round and a request between servers. Those are
+shared only within one queue, and the benchmark has 240 queues. Two ways to go further were rejected without being built:
+
+| Option | Why not |
+|---|---|
+| Keep a new directory with its parent while mkdirs are frequent | A job that creates all its shot directories at once would put all its frames on one server. |
+| Reserve numbers in the participant, commit only the dentry, and create the inode later | Every read of a reserved number would have to ask the coordinator, so one partition's loss would block another's directories. Cuts, `fsck` and dumps would need the same rule. |

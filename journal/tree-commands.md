@@ -77,3 +77,50 @@ every process and a restart.
 
 Four planted bugs each failed the end-to-end tests: hard links imported as separate files, no final attributes on imported
 directories, a listing cursor that skips names, and `du` counting every link.
+
+## One request per batch
+
+Load averages were 70 to 140, with both versions side by side; single runs, in µs of CPU time per entry as servers + client.
+
+A request per element cost the client about 10 µs: an exchange, a channel, a map entry, several locks and readings of
+`CLOCK_BOOTTIME`, none of them above 15%. So the requests had to go, not their parts.
+
+| | Before | After |
+|---|---|---|
+| `CreateBatch`, directories of 24 to 400 | 25.2 + 12.7 | 20.3 + 5.9 |
+| `rm -r` of those | 21.7 + 12.0 | 13.6 + 3.0 |
+| `import /usr` | 56 + 34 | 55 + 31 |
+| `rm -r` of that | 37 + 21 | 39 + 16 |
+
+The client's figure for `CreateBatch` includes generating the names. `/usr` has nine entries per directory, so its cost is that of the
+directories: a transaction, a request for the files, and for `import` the final times.
+
+The server turns each element into an ordinary command with its own sequence, so the log, the sessions and at-most-once did not
+change. An element that needs a transaction or a wait is deferred, and the client sends it by itself with the same sequence. A new
+one would be wrong, since a delayed attempt of the batch may still apply. One command for all elements would save part of the 6% that
+decoding takes, and needs a new log format; it was not built.
+
+Two planted bugs each failed a test in `client/mutationbatch_test.go`: one sequence for all deferred elements, and one for all commands.
+
+## The client of `find`
+
+CPU time of the client in seconds, two runs each:
+
+| Change | 500,000 files in one directory | 41,600 directories, with 40,000 files |
+|---|---|---|
+| None | 0.95, 1.05 | 2.29, 2.12 |
+| No string per entry, and reused output buffers | 0.66, 0.69 | 2.14, 2.06 |
+| Two arrays of entries per directory, in turn | 0.38, 0.40 | 2.00, 2.13 |
+| 32 MiB of ballast, which is never resident | 0.31, 0.34 | 1.59, 1.84 |
+
+Ballast adds a constant to the heap, where the `GOGC` that was rejected above multiplies it.
+
+`rangefs version` took 14.1 ms of CPU time, 12.0 ms linked statically as the package is, and an empty Go program 4.0 ms. Initializers
+account for 7 ms; the largest are Prometheus's with 1.3 ms and the protobuf descriptors with 0.9 ms. Only a separate program for
+the client commands would avoid them, so this is unchanged.
+
+## Other shapes
+
+`-bench GeneratedImport` has many tiny directories, and deep chains. Neither had an error. A chain cannot be
+batched: each level is a mkdir and a setattr, one commit after another, and took 3.5 ms of server CPU time as single calls do.
+The Go module cache (53,000 entries) took 105 + 67 µs per entry to import and 48 + 24 to remove.
