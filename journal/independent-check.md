@@ -51,7 +51,7 @@ and the mount then spent the only retry on a second attempt. A stress test faile
 be in the same parent to count as the repeated lookup: 15 of 15 passed. With the directory in the root, where a retry also starts
 in that parent, 11 of 12 still failed, so there it always counts as a retry: 12 of 12 passed. The same ambiguity remains for the
 first component of a relative path, which I did not reproduce. Counting every such lookup as a retry would close it, but `getcwd`
-would more often keep a former path.
+would more often keep a former path. A later change closed it: a lookup counts as repeated only if the thread has looked up its parent.
 
 ## Planted bugs
 

@@ -21,6 +21,8 @@ the former parent's lock, and fails with `ESTALE`. Both are held for a whole com
 The mount never sees the kernel's `ESTALE`. It infers it: after an accepted reply, the thread's next request is on that node.
 The first version left 10 errors in 33,559 calls, all in `mkdir`, `mknod`, `symlink` and `link`. I had assumed that every call
 retries, but these return an error of `filename_create` at once. They now get a temporary alias, as `rename` does.
+A guess about which replies only replace a dentry, and so deserve a second attempt, was wrong in 3 of 66,921 calls. That is now
+seen from the next request too: the kernel repeats such a lookup, but restarts the path after a failure.
 Four bits of alias could run out, so the aliases of directories are now a sequence.
 
 ## `ESTALE` from an inode that is deleted twice
@@ -60,6 +62,7 @@ mutex, was refused as a cycle. The same happens with no race to a rename relativ
 The first fix checked the new parent's ancestors after each rename, which missed the second case. Now the lookup of the target,
 the last request before the kernel's test, checks in the path cache whether one side really is above the other. If the false
 ancestor is the target, it gets an alias. If it is the source, the lookup fails with `ESTALE` and the retry gets the alias.
+At first that needed a target name that occurs once in its path, and the checker found `b/a/a`.
 
 ## Sticky directories
 
@@ -89,3 +92,7 @@ a user's reopen of an `O_PATH` descriptor reaches no peer in either direction.
 `ESTALE` and `EAGAIN` from a system call are now violations. Three allowances remain. Two are what tmpfs does: `link` of a
 source that is deleted after its lookup, and `stat` that reports no links. The third is the errno of a rename that the kernel
 refuses between its two lookups, which none of these fixes touches.
+
+The first of these was incomplete. `do_linkat` and `vfs_link` test the new name and the source's type before the link count, so
+a `link` whose source is deleted after its lookup can also fail with `EEXIST` or `EPERM`. That appeared three times in 176,607
+calls, and the model now accepts each only with its cause. This change has had no independent check.

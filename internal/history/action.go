@@ -59,7 +59,7 @@ func (a *action) execute() syscall.Errno {
 	case a.Input.Kind == KindRelease:
 		return 0
 	case target == nil && a.hasSystemCalls && a.Input.Kind == KindLink:
-		return syscall.ENOENT // link(2) does not repeat its walk if its source is replaced, on any file system.
+		return a.linkDeletedSource()
 	case target == nil && a.hasSystemCalls && a.reportsNoLinks():
 		a.expect(a.tree.findNumber(a.Output.Inode) == absentID && slices.ContainsFunc(a.cursors, a.isReportedSource)) // Nor does stat(2).
 		return 0
@@ -71,6 +71,20 @@ func (a *action) execute() syscall.Errno {
 		return a.changeNode(target)
 	}
 	return a.readNode(target)
+}
+
+// linkDeletedSource returns the errno of link(2), which does not repeat its walk if its source is deleted, on any
+// file system. It tests the new name and the type of the source before the link count.
+func (a *action) linkDeletedSource() syscall.Errno {
+	errno := a.tree.checkNameUnused(dentry{a.destination, a.walks[1].lastName})
+	wasDirectory := slices.ContainsFunc(a.cursors, func(c cursor) bool { return c.call == a.call && c.node == a.source && c.fileType == syscall.S_IFDIR })
+	switch {
+	case errno == syscall.EEXIST && a.Output.Errno == errno:
+		return errno
+	case errno == 0 && wasDirectory:
+		return syscall.EPERM
+	}
+	return syscall.ENOENT
 }
 
 // isReportedSource reports whether the walk of a stat ended at c, with the inode that the call reports.

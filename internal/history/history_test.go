@@ -189,3 +189,24 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestLinkOfDeletedSourceReportsOnlyTrueCauses(t *testing.T) {
+	for _, test := range []struct {
+		create, remove history.Kind
+		laterName      string
+		errno          syscall.Errno
+		isValid        bool
+	}{
+		{history.KindCreate, history.KindUnlink, "a", syscall.EEXIST, true},
+		{history.KindCreate, history.KindUnlink, "g", syscall.EEXIST, false},
+		{history.KindMkdir, history.KindRmdir, "g", syscall.EPERM, true},
+		{history.KindCreate, history.KindUnlink, "g", syscall.EPERM, false},
+	} {
+		link := newOperation(3, 8, history.KindLink, "f", fail(test.errno))
+		link.Input.Destination = locate("a")
+		recorded := newHistory(newOperation(1, 2, test.create, "f", newSuccess(11)), link,
+			newOperation(4, 5, test.remove, "f", newSuccess(0)), newOperation(6, 7, history.KindCreate, test.laterName, newSuccess(12)))
+		recorded.HasSystemCalls = true
+		require.Equal(t, test.isValid, len(getViolatedProperties(recorded)) == 0, "%+v", test)
+	}
+}

@@ -23,7 +23,8 @@ type cursor struct {
 	// position counts the resolved components, or in phaseActing the actions that have taken effect.
 	position int
 	node     nodeID
-	// number and fileType are those of node when a stat that reports no links found it, and otherwise zero.
+	// number and fileType are those of node when a stat that reports no links, or a link that reports EPERM,
+	// found it, and otherwise zero.
 	number   uint64
 	fileType uint32
 }
@@ -66,7 +67,7 @@ func (c cursor) advance(t tree) (next cursor, errno syscall.Errno) {
 		return next, syscall.ENOTDIR
 	}
 	next = cursor{call: c.call, phase: c.phase, position: c.position + 1, node: child.id}
-	if isLast && c.call.reportsNoLinks() {
+	if isLast && (c.call.reportsNoLinks() || c.call.Input.Kind == KindLink && c.call.Output.Errno == syscall.EPERM && c.phase == 0) {
 		next.number, next.fileType = child.number, child.getType()
 	}
 	return next, 0

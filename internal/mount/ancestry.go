@@ -2,6 +2,7 @@ package mount
 
 import (
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -51,10 +52,15 @@ func (f *fileSystem) checkSourceAncestry(c call, lookup *lastLookup) error {
 		return nil
 	}
 	// The kernel would not repeat the rename after a failure earlier in the path.
-	if current, _ := c.readSystemCall(); current.kind == callRename && isOnlyLastComponent(current.readTargetPath(c.threadID), lookup.name) {
+	if current, _ := c.readSystemCall(); current.kind == callRename && isTargetName(current.readTargetPath(c.threadID), lookup.name) {
 		return syscall.ESTALE
 	}
 	return nil
+}
+
+// isTargetName reports whether a lookup of name that does not follow the lookup of its parent is the last one of path.
+func isTargetName(path, name string) bool {
+	return strings.HasSuffix("/"+path, "/"+name) && !strings.HasPrefix(path, name+"/") && !strings.Contains(path, "./"+name+"/")
 }
 
 // checkTargetAncestry precedes the choice of a node for a directory that may be the target of a rename.

@@ -111,7 +111,11 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, ope
 func (f *fileSystem) loadThread(c call, opcode uint32) {
 	isWalk := opcode == opcodeLookup || opcode == opcodeReadlink || opcode == opcodeGetAttr && f.kernelChecksPermissions
 	*c.thread = f.threads.beginRequest(c.threadID, opcode, !isWalk)
-	if lookup := &c.thread.lookup; lookup.attributes.IsDirectory() && f.nodes.confirmReply(lookup.node, lookup.parentID, c.nodeID) && opcode == opcodeLookup {
+	lookup := &c.thread.lookup
+	// If a reply only made the kernel discard another dentry, it repeats that lookup. After a failure it would start
+	// at the first component, which differs if the thread has looked up the parent.
+	isRepeated := c.nodeID == lookup.parentID && c.nodeID == c.thread.previousNodeID
+	if lookup.attributes.IsDirectory() && f.nodes.confirmReply(lookup.node, c.nodeID) && opcode == opcodeLookup && !isRepeated {
 		f.threads.recordStale(c.threadID)
 		c.thread.staleAt, c.thread.retryLookupCount = time.Now(), 0
 	}

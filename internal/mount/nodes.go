@@ -4,8 +4,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
 // The bits of a node id above the inode number select an alias: a separate kernel inode for the same inode.
@@ -39,8 +37,6 @@ type directoryNode struct {
 	isUncertain bool
 	// isTemporary is set if no program can refer to the node.
 	isTemporary bool
-	// isReplaced is set once a reply has made the kernel discard the dentry of a temporary node.
-	isReplaced bool
 	// falseAncestorAt is when a directory was last found to be below this one in the kernel only.
 	falseAncestorAt time.Time
 	// isDead is set once the kernel has removed the directory, after which it refuses every lookup there.
@@ -82,8 +78,6 @@ func (r *nodeRequest) allows(node *directoryNode) bool {
 type nodeReply struct {
 	id, moveCount uint64
 	isMove        bool
-	// replacesDentry is set if the kernel only discards its dentry, and then repeats the lookup.
-	replacesDentry bool
 }
 
 // getNumber returns the inode number of a node id.
@@ -119,7 +113,7 @@ func (t *nodeTable) acquireUnmoved(request nodeRequest) (reply nodeReply, isAcqu
 func (t *nodeTable) acquire(request nodeRequest) (reply nodeReply) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	node, temporary := t.findUnmoved(request, false), t.findUnmoved(request, true)
+	node := t.findUnmoved(request, false)
 	if node == nil && request.mayMove {
 		if node = t.findMovable(request); node != nil {
 			if node.parent != request.parent {
@@ -127,16 +121,13 @@ func (t *nodeTable) acquire(request nodeRequest) (reply nodeReply) {
 				node.moveCount++
 			}
 			node.isUncertain, reply.isMove = true, true
-			if temporary != nil {
-				reply.replacesDentry, temporary.isReplaced = !temporary.isReplaced && temporary.name == request.name, true
-			}
 		}
 	}
 	if node == nil {
-		if node = temporary; node == nil {
+		if node = t.findUnmoved(request, true); node == nil {
 			node = t.addNode(request)
 		}
-		node.isTemporary, node.isReplaced = request.isTemporary && node.id != node.number, false
+		node.isTemporary = request.isTemporary && node.id != node.number
 	}
 	node.lookupCount++
 	reply.id, reply.moveCount, node.name = node.id, node.moveCount, request.name
@@ -189,7 +180,7 @@ func (t *nodeTable) addNode(request nodeRequest) *directoryNode {
 
 // confirmReply reports whether the kernel may have failed a reply with ESTALE. nextNodeID is the node of the
 // same thread's next request, which is the node of the reply only if the kernel has accepted it.
-func (t *nodeTable) confirmReply(reply nodeReply, parentID, nextNodeID uint64) (mayHaveFailed bool) {
+func (t *nodeTable) confirmReply(reply nodeReply, nextNodeID uint64) (mayHaveFailed bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	node, isAccepted := t.byNodeID[reply.id], nextNodeID == reply.id
@@ -201,9 +192,7 @@ func (t *nodeTable) confirmReply(reply nodeReply, parentID, nextNodeID uint64) (
 	case node != nil && reply.isMove && isAccepted:
 		node.isUncertain = false
 	}
-	// The kernel may no longer have had the dentry that the reply was to replace. It has then attempted the move,
-	// and in the root its retry looks like the repeated lookup.
-	return reply.isMove && !isAccepted && (!reply.replacesDentry || nextNodeID != parentID || parentID == fuse.FUSE_ROOT_ID)
+	return reply.isMove && !isAccepted
 }
 
 // recordRename notes that the kernel moves a node itself. It ignores a node that is not a directory.

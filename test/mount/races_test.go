@@ -159,12 +159,18 @@ func TestRenameBetweenOpenDirectoryAndItsFormerAncestor(t *testing.T) {
 		"into":  func(outer string, inner int) error { return unix.Renameat(unix.AT_FDCWD, outer, inner, "new") },
 		"over":  func(outer string, inner int) error { return unix.Renameat(unix.AT_FDCWD, outer, inner, "child") },
 		"below": func(outer string, inner int) error { return unix.Renameat(unix.AT_FDCWD, outer, inner, "child/new") },
-		"from":  func(outer string, inner int) error { return unix.Renameat(inner, "child", unix.AT_FDCWD, outer) },
+		"again": func(outer string, inner int) error {
+			return unix.Renameat(unix.AT_FDCWD, outer, inner, "child/same/same")
+		},
+		"from": func(outer string, inner int) error { return unix.Renameat(inner, "child", unix.AT_FDCWD, outer) },
 		"apart": func(outer string, inner int) error {
 			return unix.Renameat(inner, "child", unix.AT_FDCWD, outer+"/child")
 		},
 	} {
 		require.NoError(t, os.MkdirAll(m.Path(root+"/outer/inner/child"), 0o755))
+		if root == "again" {
+			require.NoError(t, os.Mkdir(m.Path(root+"/outer/inner/child/same"), 0o755))
+		}
 		inner := openFile(t, m.Path(root+"/outer/inner"), os.O_RDONLY)
 		require.NoError(t, fileSystem.Rename(t.Context(), root+"/outer/inner", root+"/inner"))
 		require.NoError(t, rename(m.Path(root+"/outer"), int(inner.Fd())), root)
