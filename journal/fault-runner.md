@@ -107,6 +107,25 @@ each kind, and checked 612,363 operations in 40 rounds. Its only violation was t
 had 216 MiB. After that correction, the same seed for 10 minutes had 275 faults, 755,127 operations and no violation. A run
 of an hour was not made.
 
+The first two schedules were repeated on nine machines after the changes of [returning-servers.md](returning-servers.md). They
+checked 323,868 and 456,624 operations, and 533,652 and 795,209 in batches, with no violation and no quarantine.
+
+## Overload
+
+`TestThreeTimesTheCapacityCausesNoCollapse` puts the cluster on one CPU, measures a closed loop, and then offers three times that.
+All runs were on a machine with a load average of 60 to 240, so throughput is per second of the servers' CPU time. None had an
+election or an error.
+
+| Clients | Closed loop, frames per CPU-second | Overloaded | Largest peak RSS |
+|---|---|---|---|
+| 256 | 1,330, 1,410, 1,334 | 2,447, 2,354, 3,128 | 60, 60, 61 MiB |
+| 1,000 | 908, 1,099, 962 | 910, 617, not finished within the 200 s that I allowed | 107, 99 MiB |
+
+The first version ran for a fixed 5 s, and once completed 5 frames per CPU-second against 500. The servers had kept their request
+rate, but 4,096 frames in progress needed longer than the run. The assertions are unchanged, and the run now lasts three times that
+backlog. With 1,000 clients the requests per frame rose from 16 to 28 in the worst run. How much of that is unfinished frames and how
+much is retries was not separated. The load generator has at most 16 frames per client in progress, which also bounds the memory.
+
 ## Not fixed
 
 - With `-race` and 16 CPUs, `test/faults` once ended with SIGSEGV inside the runtime, under `timer.maybeRunChan`. Go 1.26.8

@@ -188,3 +188,23 @@ func TestLackOfDescriptorsDoesNotFailTheStore(t *testing.T) {
 		requireEntries(t, idle, 2, lastIndex)
 	})
 }
+
+func TestUnappliedEntriesStayInMemory(t *testing.T) {
+	config := newTestConfig(memorydisk.New(1))
+	config.Tuning = Tuning{}
+	s := openStore(t, config)
+	r := createReplica(t, s, 1)
+	r.ReleaseEntries(appendEntries(t, r, 10), 0)
+	require.NoError(t, r.LoadUnappliedEntries(5))
+	var lastIndex uint64
+	for r.log.cacheBytes <= maxCacheBytes+1<<20 && lastIndex < 50_000 {
+		lastIndex = queueEntries(r, 100, nil)
+		require.NoError(t, s.log.Flush())
+	}
+	entries, err := r.GetEntriesFromMemory(6, lastIndex+1, 1<<30)
+	require.NoError(t, err)
+	require.Len(t, entries, int(lastIndex-5))
+	entries, err = r.GetEntriesFromMemory(5, lastIndex+1, 1<<30)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}
