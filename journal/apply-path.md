@@ -57,7 +57,7 @@ A build that logged the thread's CPU time of each apply and snapshot ran 24 s of
 |---|---|
 | The snapshot for a checkpoint, which copies the sessions | 57 of them; the longest took 1.4 ms, and the 20th longest 0.5 ms |
 | Churn: merges of pages, rmdir, returning memory | No apply above 0.7 ms in the last third |
-| The first access to a huge page | Seven applies of 5.5 to 15.5 ms, with one to five commands each |
+| The first access to a huge page | Six applies of 5.5 to 15.5 ms, with one to five commands each |
 
 The cause of the last is inferred from a separate program, in which touching a new huge page took 5.8 to 7.6 ms, or 0.1 to 0.3 ms
 for memory that the virtual machine had used recently. A server needs one per 29,000 files, and so did it with the partition
