@@ -49,9 +49,20 @@ once the model no longer excused that error. A lookup that replaces a temporary 
 and ask again, so the mount did not count it as a failed move. If the dentry was already gone, the kernel had attempted the move,
 and the mount then spent the only retry on a second attempt. A stress test failed in 6 of 6 runs. The next request now has to
 be in the same parent to count as the repeated lookup: 15 of 15 passed. With the directory in the root, where a retry also starts
-in that parent, 11 of 12 still failed, so there it always counts as a retry: 12 of 12 passed. The same ambiguity remains for the
-first component of a relative path, which I did not reproduce. Counting every such lookup as a retry would close it, but `getcwd`
-would more often keep a former path. A later change closed it: a lookup counts as repeated only if the thread has looked up its parent.
+in that parent, 11 of 12 still failed, so there it always counts as a retry: 12 of 12 passed. The first component of a relative
+path had the same ambiguity, which I did not reproduce. A later change closed it: a lookup counts as repeated only if the thread
+has looked up its parent.
+
+**Open: a `mkdir` returned `ESTALE`** in 1 of about 170 runs of that stress test after my fixes, before that change. My guess is that another
+thread's lookup moved the directory while the reply to the `mkdir` was still in flight, so that this reply needed a move back,
+which `filename_create` does not retry. I wrote a fix that moves no node with an unconfirmed reply. The error recurred in 0 of 120
+runs with it and 0 of 120 without it, so nothing shows that it works, and it is not in the code.
+
+**One errno differs from a local disk's.** Once in 20 rounds, a rename of a file onto one of its own ancestors gave `EISDIR` and
+not `ENOTEMPTY`. Both causes are true. Linux tests the ancestry first, but from its dentries, in which a directory that another
+client has moved can be an alias; it then refuses the rename for the target's type, with no request. The model now accepts
+`EISDIR` there, only for system calls and only if both causes hold at one instant. I wrote that allowance, so it has had no
+independent check.
 
 ## Planted bugs
 
@@ -90,6 +101,7 @@ where `load` has a message of its own (seed 45033). It now accepts that message,
 | The mount's model: `link` gives `ENOENT` if its source is replaced | Correct. Its walk must have found an inode that was deleted during the call, and tmpfs does the same. |
 | The mount's model: `stat` reports no links | Too weak: any number and type that was not in the tree passed. They must now be those of the inode that the walk found. |
 | The mount's model: the kernel refuses a rename because of its target | Too weak: the source need never have existed. It must now exist at some instant of the call, with a type that fits the errno. |
+| The mount's model: `link` of a deleted source gives `EEXIST` or `EPERM` (4b4171d) | Correct. The first needs the new name to exist, and the second a source that was a directory. |
 | Path walks as sets of cursors; the late lookup of an abandoned attribute change; the repeated final `fsck`; the drain of a new server | I agree with the review in [fault-testing.md](fault-testing.md), whose tightenings are in the code. |
 
 ## The crash under the race detector is Go's
@@ -120,3 +132,18 @@ surprising:
 - `ListDeleted` does not wait for intents, so it can miss an inode whose unlink has just been acknowledged. The next listing has it.
 - Damage that turns `format_version` in `identity` into a higher number stops the process instead of causing a quarantine,
   because the version is checked before the checksum.
+
+I also read each commit that changed the server, the client or Raft during the check, among them the batched requests, the shared
+fetches and resolves, and the fingers of the B+tree, and found no broken promise.
+
+## Runs
+
+| Run | Faults | Operations checked | Violations |
+|---|---|---|---|
+| 1,500 seeds, before the new checks | 16,949 | 5,163,178 | 0 |
+| 4,500 seeds with them, on three successive versions | 50,090 | 22,885,887 | 0, and the fault of my check above |
+| Runner, 22 min, TLS, 100 frames/s, two mounts, `ESTALE` still excused | 309 | 389,054, and 2,846,322 in batches; 58 dumps | 0 |
+| Runner, 16 min, TLS, 200 frames/s, Go API | 373 | 349,821, and 1,613,570 in batches; 42 dumps | 0 |
+| Runner, stopped after 11 min, two mounts | 144 | 216,192, and 1,238,003 in batches; 28 dumps | 3, all `ESTALE` from a stat |
+
+The runner had at most about 260 MiB and a daemon about 95 MiB, sampled once a minute.

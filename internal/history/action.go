@@ -37,7 +37,14 @@ func (a *action) execute() syscall.Errno {
 		if a.hasSystemCalls && slices.Contains(a.cursors, cursor{call: a.call, phase: phaseSourceFound}) && a.isRefusedByTarget(destination) {
 			return a.Output.Errno
 		}
-		return a.tree.renameEntry(source, destination, a.Input.Flag)
+		errno := a.tree.renameEntry(source, destination, a.Input.Flag)
+		if errno == syscall.ENOTEMPTY && a.hasSystemCalls && a.Output.Errno == syscall.EISDIR {
+			// The target is an ancestor of a file. The kernel's dentries may not show that, and it then tests the types.
+			if moved, _ := a.tree.lookupChild(source, false); !moved.isDirectory() {
+				return syscall.EISDIR
+			}
+		}
+		return errno
 	case KindLookup:
 		child, errno := a.tree.lookupChild(source, a.Input.IsUnprivileged)
 		if errno == 0 {

@@ -169,6 +169,19 @@ func TestKernelRefusesRenameOnlyIfItFoundTheSource(t *testing.T) {
 	}
 }
 
+func TestOnlySystemCallMayReportTheTypeOfAnAncestorTarget(t *testing.T) {
+	for _, test := range []struct {
+		source                  history.Kind
+		hasSystemCalls, isValid bool
+	}{{history.KindCreate, true, true}, {history.KindCreate, false, false}, {history.KindMkdir, true, false}} {
+		rename := newRename(5, 6, "a/f", "a")
+		rename.Output = fail(syscall.EISDIR)
+		recorded := newHistory(newOperation(1, 2, history.KindMkdir, "a", newSuccess(11)), newOperation(3, 4, test.source, "a/f", newSuccess(12)), rename)
+		recorded.HasSystemCalls = test.hasSystemCalls
+		require.Equal(t, test.isValid, len(getViolatedProperties(recorded)) == 0, "%+v", test)
+	}
+}
+
 func TestUnknownChmodDoesNotResolveItsParentLate(t *testing.T) {
 	created, changed := newOperation(5, 6, history.KindCreate, "a/f", newSuccess(12)), newSuccess(12)
 	created.Input.Number, changed.Attributes = 0o644, history.Attributes{Mode: syscall.S_IFREG, LinkCount: 1}

@@ -3,6 +3,7 @@ package mount
 import (
 	"errors"
 	"fmt"
+	"os"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -42,7 +43,10 @@ func TestStatBelowMovedDirectoryIsNeverStale(t *testing.T) {
 	repeatUntilDone("rename", func() error {
 		return errors.Join(unix.Rename(m.Path("x/f"), m.Path("y/f")), unix.Rename(m.Path("y/f"), m.Path("x/f")))
 	})
+	// The retry of a relative path starts in the same directory as the lookup that failed.
+	parent := openFile(t, m.Path("top/p1"), os.O_RDONLY)
 	for range 3 {
+		repeatUntilDone("relative stat", func() error { return unix.Fstatat(int(parent.Fd()), "d/e", &unix.Stat_t{}, 0) })
 		repeatUntilDone("mkdir", func() error { return unix.Mkdir(m.Path(getParent(0)+"/d/e"), 0o755) })
 		repeatUntilDone("stat", func() error { return unix.Stat(m.Path(getParent(0)+"/d/e"), &unix.Stat_t{}) })
 	}
