@@ -13,7 +13,7 @@ configuration. Its heartbeat then tells each follower to stop ticking, and it st
 acknowledgement matters: a follower that is still loading drops the message, and would never learn the commit index.
 
 A request, a message or a change of a peer's state runs the group again. A quiescent follower that receives a vote
-request or a client asks its leader for a heartbeat. A replica that no longer leads answers that it has abdicated. If
+request or a client asks its leader for a heartbeat. A replica that no longer leads answers that it has stepped down. If
 there is no answer for 40 ticks, the follower withdraws its support and campaigns. A group without a leader and without a
 live majority does not tick either.
 

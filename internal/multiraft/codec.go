@@ -24,9 +24,9 @@ const (
 	// kindQuery asks a leader for a heartbeat. Its term, if not 0, is the term in which the sender
 	// believes that the recipient leads.
 	kindQuery raftpb.MessageType = 100
-	// kindAbdicate tells the recipient that its support is no longer used in any term up to the
+	// kindStepDown tells the recipient that its support is no longer used in any term up to the
 	// message's term.
-	kindAbdicate raftpb.MessageType = 101
+	kindStepDown raftpb.MessageType = 101
 	// kindHeartbeat is the heartbeat between two stores.
 	kindHeartbeat = 102
 )
@@ -190,7 +190,7 @@ func (d *decoder) readMessage(kind raftpb.MessageType) (*message, error) {
 	}
 	switch kind {
 	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgPreVote,
-		raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow, kindQuery, kindAbdicate:
+		raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow, kindQuery, kindStepDown:
 	default:
 		return nil, fmt.Errorf("message kind %d is not allowed on a Raft stream", kind)
 	}

@@ -131,7 +131,7 @@ func newRandomMessage(random *rand.Rand, recipient *Group) (envelope, *raftpb.Me
 	}
 	kinds := []raftpb.MessageType{raftpb.MsgApp, raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgAppResp, raftpb.MsgHeartbeat,
 		raftpb.MsgHeartbeatResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp,
-		raftpb.MsgTimeoutNow, kindQuery, kindAbdicate, raftpb.MessageType(random.IntN(24))}
+		raftpb.MsgTimeoutNow, kindQuery, kindStepDown, raftpb.MessageType(random.IntN(24))}
 	m := &raftpb.Message{Type: &kinds[random.IntN(len(kinds))], To: new(recipient.ReplicaID()), From: new(1 + random.Uint64N(9)),
 		Term: chooseNear(term), Index: chooseNear(progress.LastIndex), LogTerm: chooseNear(term),
 		Commit: chooseNear(progress.LastIndex), RejectHint: chooseNear(progress.CommitIndex), Reject: new(random.IntN(4) == 0),

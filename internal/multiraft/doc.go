@@ -6,8 +6,8 @@
 // is flushed once per burst of work.
 //
 // Liveness (liveness.go, connection.go) is tracked per pair of stores. Raft's own election timer
-// never runs: a follower keeps its leader until that leader's store is down, the leader abdicates,
-// or the group is awake and silent for several seconds (election.go). Idle groups do not tick
+// never runs: a follower keeps its leader until that leader's store is down, the leader steps down,
+// or the group is active and silent for several seconds (election.go). Idle groups do not tick
 // (quiescence.go).
 //
 // Leases (lease.go). The heartbeats between stores grant support under an epoch. A follower's

@@ -18,10 +18,10 @@ const (
 	// A replica that has granted a vote gives the candidate voteGracePeriod before it campaigns.
 	voteGracePeriod = 400 * time.Millisecond
 
-	// leaderTimeoutTicks is how long an awake group tolerates silence between replicas whose stores
+	// leaderTimeoutTicks is how long an active group tolerates silence between replicas whose stores
 	// are live. Failures of a store are detected much sooner.
 	leaderTimeoutTicks = 40
-	// An awake follower queries a silent leader every queryIntervalTicks.
+	// An active follower queries a silent leader every queryIntervalTicks.
 	queryIntervalTicks = 5
 	// A leader steps down after maxNoQuorumTicks without a live majority.
 	maxNoQuorumTicks = 4
@@ -182,13 +182,13 @@ func (g *Group) stepQuery(b *burst, sender *member, m *message) {
 		g.broadcastHeartbeat()
 	case m.term != 0 && m.term <= g.term && (m.term < g.term || g.role != raft.StateCandidate):
 		// Either this replica will never lead in that term again, or the sender is not in its lease.
-		g.sendControl(b, sender, kindAbdicate, m.term)
+		g.sendControl(b, sender, kindStepDown, m.term)
 	case g.role == raft.StatePreCandidate && !sender.isGuest:
 		g.election.campaignAt = 0 // The sender did not exist when the last request was sent.
 	}
 }
 
-func (g *Group) stepAbdicate(m *message) {
+func (g *Group) handleStepDown(m *message) {
 	if g.support.leaderID == m.from && g.support.term <= m.term {
 		g.support = support{}
 	}

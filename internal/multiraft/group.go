@@ -142,7 +142,7 @@ func (g *Group) Wake() {
 
 // load restores the checkpoint, replays the committed log and gives up the ownership of the group.
 func (g *Group) load(b *burst) {
-	g.guard(b, func() {
+	g.runWithRecovery(b, func() {
 		if g.host.ctx.Err() != nil {
 			g.stop(b)
 			return
@@ -212,7 +212,7 @@ func (g *Group) runRound(b *burst, input *inbox) {
 	if g.isStopped.Load() {
 		return
 	}
-	g.guard(b, func() {
+	g.runWithRecovery(b, func() {
 		g.completeWrites(b, input.durableCount)
 		for _, m := range input.messages {
 			g.step(b, m)
@@ -282,8 +282,8 @@ func abortOnError(err error, activity string) {
 	}
 }
 
-// guard calls operation, and stops the replica if it calls abortOnError with an error.
-func (g *Group) guard(b *burst, operation func()) {
+// runWithRecovery calls operation, and stops the replica if it calls abortOnError with an error.
+func (g *Group) runWithRecovery(b *burst, operation func()) {
 	defer func() {
 		switch failure := recover().(type) {
 		case nil:

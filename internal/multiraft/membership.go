@@ -183,15 +183,15 @@ func (g *Group) GetProgress() Progress {
 		return progress
 	}
 	_ = g.execute(g.host.ctx, func(*burst) error {
-		progress = Progress{IsLeader: g.leadership != nil, CommitIndex: g.commitIndex, AppliedIndex: g.appliedIndex,
+		progress = Progress{IsLeader: g.leadership != nil, CommitIndex: g.commitIndex,
 			LastIndex: g.lastIndex, Descriptor: g.descriptor}
 		if !progress.IsLeader {
 			return nil
 		}
 		for _, description := range g.descriptor.Members {
-			p := MemberProgress{description, g.lastIndex, true, true, g.durableVersion}
+			p := MemberProgress{description, true, g.durableVersion}
 			if m := g.getMember(description.ReplicaId); m != nil {
-				p = MemberProgress{description, m.matchIndex, m.peer.isLive(), g.isCaughtUp(m), m.durableVersion}
+				p = MemberProgress{description, g.isCaughtUp(m), m.durableVersion}
 			}
 			progress.Members = append(progress.Members, p)
 		}
@@ -200,7 +200,7 @@ func (g *Group) GetProgress() Progress {
 	return progress
 }
 
-// ForceMembers recovers a group that has lost its majority for good: the local replica commits its
+// ForceMembers recovers a group that has lost its majority permanently: the local replica commits its
 // whole log and becomes the only member. Acknowledged commands that it never received are lost, so
 // choose the survivor with the highest Progress.LastIndex. All other replicas must be deleted and
 // must never serve again. It is idempotent, and refuses a group that has a leader. The commands are

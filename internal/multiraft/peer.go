@@ -154,7 +154,7 @@ func (p *peer) resetFrameLocked() {
 }
 
 // queueFrameLocked moves the frame to the stream. If the stream's queue is full, the frame is
-// dropped: a group with unacknowledged messages is awake, and its heartbeats repair the loss.
+// dropped: a group with unacknowledged messages is active, and its heartbeats repair the loss.
 func (p *peer) queueFrameLocked() {
 	binary.LittleEndian.PutUint64(p.frame, p.host.store.SyncedSequence())
 	_ = p.connection.stream.QueueFrame(&p.frame)

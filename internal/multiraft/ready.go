@@ -93,7 +93,7 @@ func (g *Group) setRole(b *burst, term, leaderID uint64, role raft.StateType) {
 		g.endLeadership(oldLeadership)
 		if term == oldTerm {
 			for _, m := range g.members {
-				g.sendControl(b, m, kindAbdicate, oldTerm)
+				g.sendControl(b, m, kindStepDown, oldTerm)
 			}
 		}
 	}

@@ -192,7 +192,7 @@ func (g *Group) execute(ctx context.Context, operation func(b *burst) error) err
 	b := g.host.startBurst(true)
 	err := ErrClosed
 	if !g.isStopped.Load() {
-		g.guard(b, func() {
+		g.runWithRecovery(b, func() {
 			err = operation(b)
 			g.finishRound(b)
 		})

@@ -112,17 +112,15 @@ type MemberChange struct {
 // Progress is the replication state of a group.
 type Progress struct {
 	// IsLeader is false, and Members empty, on a replica that does not lead.
-	IsLeader                             bool
-	LastIndex, CommitIndex, AppliedIndex uint64
-	Descriptor                           *pb.GroupDescriptor
-	Members                              []MemberProgress
+	IsLeader               bool
+	LastIndex, CommitIndex uint64
+	Descriptor             *pb.GroupDescriptor
+	Members                []MemberProgress
 }
 
 // MemberProgress is the leader's knowledge of one member.
 type MemberProgress struct {
-	Member     *pb.GroupMember
-	MatchIndex uint64
-	IsLive     bool
+	Member *pb.GroupMember
 	// IsCaughtUp is true if the member is live and receives entries as they are proposed.
 	IsCaughtUp bool
 	// ConfigurationVersion is a version that the member has applied and will recover after a

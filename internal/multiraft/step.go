@@ -53,8 +53,8 @@ func (g *Group) step(b *burst, m *message) {
 		g.stepTimeoutNow(b, m)
 	case kindQuery:
 		g.stepQuery(b, sender, m)
-	case kindAbdicate:
-		g.stepAbdicate(m)
+	case kindStepDown:
+		g.handleStepDown(m)
 	}
 }
 
@@ -171,7 +171,7 @@ func (g *Group) send(b *burst, m *raftpb.Message) {
 	}
 }
 
-// sendControl queues a kindQuery or kindAbdicate message.
+// sendControl queues a kindQuery or kindStepDown message.
 func (g *Group) sendControl(b *burst, recipient *member, kind raftpb.MessageType, term uint64) {
 	recipient.peer.queueMessage(envelope{groupID: g.id},
 		&raftpb.Message{Type: &kind, To: &recipient.id, From: &g.replicaID, Term: &term})

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// testRetentionLimit has room for the reply and the push of one connection.
+// testRetentionLimit fits the reply and the push of one connection.
 const testRetentionLimit = 2*MaxPayloadSize + 1<<20
 
 // requireRetentionIsBounded opens 8 connections that never read. Each sends input, which makes the server retain 4 MiB or more.

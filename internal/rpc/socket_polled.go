@@ -58,7 +58,7 @@ func (s *socket) setPolledDeadlineLocked(deadline time.Time) {
 	}
 }
 
-// writePolled waits for room in the runtime's poller, through a temporary duplicate of the descriptor.
+// writePolled waits for buffer space in the runtime's poller, through a temporary duplicate of the descriptor.
 func (s *socket) writePolled(data []byte, timeout time.Duration) error {
 	s.mutex.RLock()
 	descriptor, err := -1, ErrClosed
