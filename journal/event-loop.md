@@ -67,3 +67,53 @@ a group, a session or a page. That flat profile is what stops the 400 µs target
 Ready sockets wait in one queue, streams first, and at most two shares per processor run. After 50 ms of queueing, only the requests
 beyond 16 per connection are refused. Offered 15,000 frames/s, two cores completed 3,516, at 574 µs each against 537 µs in a closed
 loop, with no election and no error (one run, loaded machine; memory was not recorded).
+
+## Batching by load
+
+With the [wake-ups of clients](reply-wake-ups.md) out of the profile, a frame cost 340 to 420 µs saturated but 560 µs at 20,000
+frames/s, and 1,700 µs at 4,500 requests/s per server. The work is the same; only the batches differ. Each row was measured by
+itself on an otherwise idle machine. Its host's speed varied by 15% between runs, so compare within a row.
+
+| Change | Load | Before | After |
+|---|---|---|---|
+| One entry in flight per group instead of three | saturated creates | 68, 56, 53, 53 µs | 53, 51, 48, 47 |
+| The same | saturated frames | 452, 410, 411, 394 | 396, 405, 394, 366 |
+| Shares of 1,500 µs (and 64 groups inline) | saturated frames | the same | 389, 364, 373, 395 |
+| The same | saturated creates | 68, 56, 53, 53 | 69, 60, 57, 71 |
+| **Kept:** both, only while saturated, with 16 groups inline | saturated frames | 554, 425, 410 | 374, 357, 328 |
+| The same | saturated creates | 76, 59, 55 | 61, 55, 49 |
+| **Kept:** huge pages for the Go heap (one run) | saturated frames | 520 | 490 |
+| **Kept:** release the processor before a sync | 4,500 requests/s | 2,173, 1,906, 1,914 | 1,961, 1,778, 1,758 |
+| **Kept:** profile-guided optimization | saturated; 20,000; 4,500 | 419, 427; 583, 574; 1,655 | 396, 423; 574, 557; 1,582 |
+| **Kept:** poll after 24 requests and sync after 32, if that is sooner: median create in ms, in runs with little steal time | 20,000 frames/s | 4.4 to 5.0 | 3.4 to 3.8 |
+
+A saturated server's latency is the wait for a processor, so larger batches shorten it: the write p99 of saturated creates fell from
+48–70 to 41–46 ms. An unsaturated one must keep its pipeline, and one large directory must overlap entries, so 64 waiting commands
+start an entry in any case. Saturation takes two windows in a row, so that a garbage collection does not switch it on.
+
+Not kept:
+
+- **CUBIC instead of BBR** on the sockets: 56 against 56 µs per create, and 412 against 411 per frame. The choice stays with the system.
+- **A timer slack of 2 ms for the runtime's monitor thread**: 1,470 against 1,706 µs at 4,500 requests/s, twice the gain of releasing
+  the processor, and nothing at 20,000 frames/s. Setting it for that thread alone needs `CAP_SYS_NICE` or a second `exec`, and it
+  delays the recovery of a processor from any other blocking call. A slack of 1 ns for the other threads changed nothing.
+- **A larger heap** (128 MiB of ballast, or `GOGC=500`): 1 GB more RSS on three servers, and no gain above the noise.
+- **Polls every 150 µs**, and **6 or 9 processors** instead of 7: within the noise.
+- **Two clusters side by side** on a loaded machine, to give both builds the same noise: the ratio of two builds still ranged from
+  0.8 to 1.3. Only an idle machine could resolve 5%.
+
+## Where the slow calls are
+
+At 20,000 frames/s each slow call (a stat over 3.5 ms, a create over 9 ms) was matched against the garbage collections of every
+process and the syncs over 3 ms. I expected the clients' collections, which take 100 ms on one processor.
+
+| Run of 30 s | Steal time | Slow creates | During a slow sync | A server's collection | The client's collection | None of these |
+|---|---|---|---|---|---|---|
+| Write p99 15.6 ms | 16 s | 63,700 | 51% | 20% | 1% | 28% |
+| Write p99 9.7 ms | 6 s | 8,600 | 22% | 40% | 2% | 35% |
+| 14,000 frames/s, p99 7.2 ms | 4 s | 660 | 6% | 24% | 16% | 55% |
+
+The device's mean write took 0.11 to 0.15 ms in all three, so a slow sync is mostly a wait for a processor, in the guest or on the
+host. Across the runs at this rate, the p99 followed the host's steal time more closely than any setting: 9 to 11 ms with about 1 s
+of it per run, 12 to 20 ms with 15 s, and 18 to 52 ms with 50 s or more. A server collects every 2 s. It allocates 6 KB per mutation and
+replica, 60% of it for the messages that etcd Raft builds and 20% for those that we decode for it.

@@ -56,7 +56,7 @@ func BuildBinary(path string) error {
 	if err != nil {
 		return err
 	}
-	command := exec.Command("go", "build", fmt.Sprint("-race=", HasRaceDetector()), "-buildvcs=false", "-o", path, "./cmd/rangefs")
+	command := exec.Command("go", "build", fmt.Sprint("-race=", HasRaceDetector()), "-buildvcs=false", "-pgo=off", "-o", path, "./cmd/rangefs")
 	command.Dir = getModuleDirectory()
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("build rangefs: %w\n%s", err, output)
