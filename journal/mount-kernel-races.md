@@ -5,7 +5,7 @@
 The kernel answers some system calls from its own dentries and inodes, after lookups that another client may have
 overtaken. With two racing mounts, 470 of 35,484 calls failed with `ESTALE`, which the checker excused, and `link` gave a
 false `ENOENT`. Each cause below was read in Linux 6.12 (`fs/namei.c`, `dcache.c`, `fuse/dir.c`, `fuse/inode.c`). Each fix has
-a test in `test/mount` that was seen to fail on the earlier code, except the two permission tests, which were not run there.
+a test in `test/mount` that was seen to fail on the earlier code, except the two permission tests, which failed with their check removed.
 
 ## `ESTALE` from a directory that has moved
 
@@ -96,3 +96,10 @@ refuses between its two lookups, which none of these fixes touches.
 The first of these was incomplete. `do_linkat` and `vfs_link` test the new name and the source's type before the link count, so
 a `link` whose source is deleted after its lookup can also fail with `EEXIST` or `EPERM`. That appeared three times in 176,607
 calls, and the model now accepts each only with its cause. [independent-check.md](independent-check.md) has its review.
+calls, and the model now accepts each only with its cause. This change has had no independent check.
+
+## Results
+
+Six runs of the racing workload on the final code, on tiny partitions and with no fault, checked 308,932 calls with no `ESTALE`
+and no violation. pjdfstest passed all 8,798 cases over 53 partitions, and the real programs of
+[mount-kernel-caching.md](mount-kernel-caching.md) passed again, one of them while a server was killed.
