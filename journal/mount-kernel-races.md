@@ -96,7 +96,6 @@ refuses between its two lookups, which none of these fixes touches.
 The first of these was incomplete. `do_linkat` and `vfs_link` test the new name and the source's type before the link count, so
 a `link` whose source is deleted after its lookup can also fail with `EEXIST` or `EPERM`. That appeared three times in 176,607
 calls, and the model now accepts each only with its cause. [independent-check.md](independent-check.md) has its review.
-calls, and the model now accepts each only with its cause. This change has had no independent check.
 
 ## Results
 
