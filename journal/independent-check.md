@@ -141,9 +141,16 @@ fetches and resolves, and the fingers of the B+tree, and found no broken promise
 | Run | Faults | Operations checked | Violations |
 |---|---|---|---|
 | 1,500 seeds, before the new checks | 16,949 | 5,163,178 | 0 |
-| 4,500 seeds with them, on three successive versions | 50,090 | 22,885,887 | 0, and the fault of my check above |
+| 5,100 seeds with them, on four successive versions | 56,724 | 25,918,755 | 0, and the fault of my check above |
 | Runner, 22 min, TLS, 100 frames/s, two mounts, `ESTALE` still excused | 309 | 389,054, and 2,846,322 in batches; 58 dumps | 0 |
 | Runner, 16 min, TLS, 200 frames/s, Go API | 373 | 349,821, and 1,613,570 in batches; 42 dumps | 0 |
 | Runner, stopped after 11 min, two mounts | 144 | 216,192, and 1,238,003 in batches; 28 dumps | 3, all `ESTALE` from a stat |
+| Runner, 20 min, two mounts, after that fix | 271 | 594,850, and 2,455,187 in batches; 52 dumps | 1, the `EISDIR` |
+| Runner, 8 min, two mounts, after that allowance | 115 | 324,144, and 1,122,700 in batches; 20 dumps | 0 |
 
-The runner had at most about 260 MiB and a daemon about 95 MiB, sampled once a minute.
+The runner had at most 255 MiB and a daemon 95 MiB, sampled once a minute. No run lasted an hour.
+
+Each of the 38 fuzz targets ran for ten minutes with one worker and found nothing. The whole suite passed once on two cores.
+The race detector reported no data race. Under it `test/faults` did not finish in either of two runs, which had one thread and a
+load average above 100. In the second, `TestThreeTimesTheCapacityCausesNoCollapse` failed: its overload phase completed no
+frame, and the daemons logged handshakes that timed out. The starved client is the likely cause, but I did not confirm that.
