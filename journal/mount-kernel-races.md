@@ -25,6 +25,11 @@ A guess about which replies only replace a dentry, and so deserve a second attem
 seen from the next request too: the kernel repeats such a lookup, but restarts the path after a failure.
 Four bits of alias could run out, so the aliases of directories are now a sequence.
 
+One more case appeared on starved processors, in about one of 100 runs of `TestStatBelowMovedDirectoryIsNeverStale`. A reply named the
+node's present parent, so it needed no move. Before its thread ran, another thread's lookup moved the node, and the first then had
+to move it back, with no retry left. A node now stays where it is until each such reply is confirmed by its thread's next request,
+or is 10 s old; the other lookup gets an alias.
+
 ## `ESTALE` from an inode that is deleted twice
 
 If the name is replaced between LOOKUP and the next request, and again during the retry, the program got the error. A pin on

@@ -58,7 +58,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 func (f *fileSystem) chooseDirectoryNode(c call, lookup *lastLookup) nodeReply {
 	// If another client moves the source of a rename to the target between their lookups, the kernel must not see
 	// one node under both names: it would report success without a request.
-	request := nodeRequest{number: lookup.number, parent: c.nodeID, name: lookup.name}
+	request := nodeRequest{number: lookup.number, parent: c.nodeID, name: lookup.name, threadID: c.threadID}
 	request.excludedID, request.startedAt = c.thread.getOtherNodeID(lookup), c.thread.startedAt
 	if reply, isAcquired := f.nodes.acquireUnmoved(request); isAcquired {
 		return reply

@@ -23,6 +23,15 @@ const (
 	isolatedAlias = 8 << aliasShift
 )
 
+// maxReplyDelay is how long a thread that makes no further request may still be handling the reply to its lookup.
+const maxReplyDelay = 10 * time.Second
+
+// pendingReply is a lookup's reply that the kernel may not have handled yet.
+type pendingReply struct {
+	threadID uint32
+	sentAt   time.Time
+}
+
 // directoryNode is one kernel inode of a directory.
 type directoryNode struct {
 	id, number uint64
@@ -31,6 +40,8 @@ type directoryNode struct {
 	name   string
 	// lookupCount counts the replies that the kernel has not forgotten.
 	lookupCount uint64
+	// pendingReplies keep the node from moving. After a move, the kernel would have to move it back for them.
+	pendingReplies []pendingReply
 	// moveCount counts the lookups that have changed parent.
 	moveCount uint64
 	// isUncertain is set from a reply that makes the kernel move the dentry until the move is known to have succeeded.
@@ -41,6 +52,30 @@ type directoryNode struct {
 	falseAncestorAt time.Time
 	// isDead is set once the kernel has removed the directory, after which it refuses every lookup there.
 	isDead bool
+}
+
+// countReply records the reply to request, and returns it.
+func (n *directoryNode) countReply(request *nodeRequest) nodeReply {
+	if request.threadID != 0 {
+		now := time.Now()
+		n.dropExpiredReplies(now)
+		n.pendingReplies = append(n.pendingReplies, pendingReply{request.threadID, now})
+	}
+	n.lookupCount++
+	n.name = request.name
+	return nodeReply{id: n.id, moveCount: n.moveCount, threadID: request.threadID}
+}
+
+func (n *directoryNode) dropExpiredReplies(now time.Time) {
+	for len(n.pendingReplies) > 0 && now.Sub(n.pendingReplies[0].sentAt) > maxReplyDelay {
+		n.pendingReplies = n.pendingReplies[1:]
+	}
+}
+
+// mayMoveTo reports whether no pending reply names another parent.
+func (n *directoryNode) mayMoveTo(parent uint64) bool {
+	n.dropExpiredReplies(time.Now())
+	return n.parent == parent || len(n.pendingReplies) == 0
 }
 
 // nodeTable mirrors the kernel's tree of directories.
@@ -60,6 +95,8 @@ type nodeTable struct {
 type nodeRequest struct {
 	number, parent uint64
 	name           string
+	// threadID is zero if no later request will confirm the reply.
+	threadID uint32
 	// excludedID is a node id that the lookup must not return.
 	excludedID uint64
 	// startedAt is the start of a system call that may be a rename, and otherwise zero.
@@ -77,6 +114,7 @@ func (r *nodeRequest) allows(node *directoryNode) bool {
 // nodeReply is what a lookup has asked of the kernel.
 type nodeReply struct {
 	id, moveCount uint64
+	threadID      uint32
 	isMove        bool
 }
 
@@ -104,23 +142,21 @@ func (t *nodeTable) acquireUnmoved(request nodeRequest) (reply nodeReply, isAcqu
 	if node == nil {
 		return reply, false
 	}
-	node.lookupCount++
-	node.name = request.name
-	return nodeReply{id: node.id, moveCount: node.moveCount}, true
+	return node.countReply(&request), true
 }
 
 // acquire counts a reply.
 func (t *nodeTable) acquire(request nodeRequest) (reply nodeReply) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	node := t.findUnmoved(request, false)
+	node, isMove := t.findUnmoved(request, false), false
 	if node == nil && request.mayMove {
 		if node = t.findMovable(request); node != nil {
 			if node.parent != request.parent {
 				node.parent = request.parent
 				node.moveCount++
 			}
-			node.isUncertain, reply.isMove = true, true
+			node.isUncertain, isMove = true, true
 		}
 	}
 	if node == nil {
@@ -129,8 +165,8 @@ func (t *nodeTable) acquire(request nodeRequest) (reply nodeReply) {
 		}
 		node.isTemporary = request.isTemporary && node.id != node.number
 	}
-	node.lookupCount++
-	reply.id, reply.moveCount, node.name = node.id, node.moveCount, request.name
+	reply = node.countReply(&request)
+	reply.isMove = isMove
 	return reply
 }
 
@@ -145,7 +181,7 @@ func (t *nodeTable) findUnmoved(request nodeRequest, isTemporary bool) *director
 
 func (t *nodeTable) findMovable(request nodeRequest) *directoryNode {
 	for _, node := range t.byNumber[request.number] {
-		if !node.isTemporary && request.allows(node) && !t.mayBeAncestor(node, request.parent) {
+		if !node.isTemporary && request.allows(node) && node.mayMoveTo(request.parent) && !t.mayBeAncestor(node, request.parent) {
 			return node
 		}
 	}
@@ -184,6 +220,9 @@ func (t *nodeTable) confirmReply(reply nodeReply, nextNodeID uint64) (mayHaveFai
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	node, isAccepted := t.byNodeID[reply.id], nextNodeID == reply.id
+	if node != nil {
+		node.pendingReplies = slices.DeleteFunc(node.pendingReplies, func(pending pendingReply) bool { return pending.threadID == reply.threadID })
+	}
 	switch {
 	case node != nil && node.moveCount != reply.moveCount:
 		// The kernel has received replies with different parents, in an unknown order.

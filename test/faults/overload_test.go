@@ -69,8 +69,16 @@ func TestThreeTimesTheCapacityCausesNoCollapse(t *testing.T) {
 	capacity := runFrames("closed-loop", 0, *overloadDuration)
 	// The open loop has 16 frames per client in progress. The run must be long enough to finish them several times.
 	backlogDuration := time.Duration(1+float64(16**overloadClientCount)/capacity.TasksPerSecond) * time.Second
-	overload := runFrames("overload", 3*capacity.TasksPerServerCore, max(*overloadDuration, 3*backlogDuration))
-	require.Less(t, overload.TasksPerSecond, 0.75*overload.Settings.Rate, "the cluster was not overloaded")
-	require.Greater(t, overload.TasksPerServerCore, capacity.TasksPerServerCore/2)
+	// Larger batches can raise the capacity to nearly the offered rate. The next phase offers three times that.
+	const maxPhaseCount = 3
+	for phase := 1; ; phase++ {
+		overload := runFrames(fmt.Sprint("overload-", phase), 3*capacity.TasksPerServerCore, max(*overloadDuration, 3*backlogDuration))
+		require.Greater(t, overload.TasksPerServerCore, capacity.TasksPerServerCore/2)
+		if overload.TasksPerSecond < 0.75*overload.Settings.Rate {
+			break
+		}
+		require.Less(t, phase, maxPhaseCount, "the cluster was not overloaded")
+		capacity = overload
+	}
 	require.Less(t, getPeakRSSMebibytes(t, cluster.Nodes()), maxRSSMebibytes)
 }

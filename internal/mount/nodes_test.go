@@ -1,0 +1,32 @@
+package mount
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestDirectoryDoesNotMoveWhileAReplyIsPending(t *testing.T) {
+	const number, oldParent, newParent = 7, 2, 3
+	for name, scenario := range map[string]struct {
+		afterReply    func(table *nodeTable, reply nodeReply)
+		isMoveAllowed bool
+	}{
+		"pending":   {func(*nodeTable, nodeReply) {}, false},
+		"confirmed": {func(table *nodeTable, reply nodeReply) { table.confirmReply(reply, reply.id) }, true},
+		"expired":   {func(*nodeTable, nodeReply) { time.Sleep(2 * maxReplyDelay) }, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var table nodeTable
+			table.acquire(nodeRequest{number: newParent, parent: 1, name: "new"})
+			first, isAcquired := table.acquireUnmoved(nodeRequest{number: number, parent: oldParent, name: "d", threadID: 1})
+			require.True(t, isAcquired)
+			scenario.afterReply(&table, first)
+			second := table.acquire(nodeRequest{number: number, parent: newParent, name: "d", threadID: 2, mayMove: true})
+			require.Equal(t, scenario.isMoveAllowed, second.isMove, name)
+			require.Equal(t, scenario.isMoveAllowed, second.id == first.id, name)
+		})
+	}
+}
