@@ -53,16 +53,17 @@ in that parent, 11 of 12 still failed, so there it always counts as a retry: 12 
 path had the same ambiguity, which I did not reproduce. A later change closed it: a lookup counts as repeated only if the thread
 has looked up its parent.
 
-**Open: a `mkdir` returned `ESTALE`** in 1 of about 170 runs of that stress test after my fixes, before that change. My guess is that another
+**A `mkdir` returned `ESTALE`** in 1 of about 170 runs of that stress test after my fixes, before that change. My guess is that another
 thread's lookup moved the directory while the reply to the `mkdir` was still in flight, so that this reply needed a move back,
 which `filename_create` does not retry. I wrote a fix that moves no node with an unconfirmed reply. The error recurred in 0 of 120
-runs with it and 0 of 120 without it, so nothing shows that it works, and it is not in the code.
+runs with it and 0 of 120 without it, so nothing showed that it worked. Heavier stress later did:
+[mount-kernel-races.md](mount-kernel-races.md).
 
 **One errno differs from a local disk's.** Once in 20 rounds, a rename of a file onto one of its own ancestors gave `EISDIR` and
 not `ENOTEMPTY`. Both causes are true. Linux tests the ancestry first, but from its dentries, in which a directory that another
 client has moved can be an alias; it then refuses the rename for the target's type, with no request. The model now accepts
-`EISDIR` there, only for system calls and only if both causes hold at one instant. I wrote that allowance, so it has had no
-independent check.
+`EISDIR` there, only for system calls and only if both causes hold at one instant. A second reviewer confirmed the allowance: `renameEntry`
+returns `ENOTEMPTY` for a source that is not a directory only if the target is its ancestor.
 
 ## Planted bugs
 

@@ -25,10 +25,15 @@ A guess about which replies only replace a dentry, and so deserve a second attem
 seen from the next request too: the kernel repeats such a lookup, but restarts the path after a failure.
 Four bits of alias could run out, so the aliases of directories are now a sequence.
 
-One more case appeared on starved processors, in about one of 100 runs of `TestStatBelowMovedDirectoryIsNeverStale`. A reply named the
-node's present parent, so it needed no move. Before its thread ran, another thread's lookup moved the node, and the first then had
-to move it back, with no retry left. A node now stays where it is until each such reply is confirmed by its thread's next request,
-or is 10 s old; the other lookup gets an alias.
+Three more cases appeared only on starved processors: four copies of `TestStatBelowMovedDirectoryIsNeverStale` per core. Each cause was
+found by reasoning, and the counts are too small to prove the first and third by themselves.
+
+| Cause | Fix | Failed runs afterwards |
+|---|---|---|
+| | | 5 of 750 |
+| A reply names the node's present parent. Before its thread runs, another lookup moves the node, and the first must move it back. | A node stays until each reply is confirmed by its thread's next request, or is 10 s old. | 1 of 750 |
+| A thread's lookup of the parent belonged to an earlier call, so the retry of a relative path was taken for a repeated lookup. This has a deterministic test. | The path argument decides. | 1 of 1,200 |
+| A revalidation is overtaken by a move away and a remote move back. The kernel accepts the reply without moving anything, and the mount takes the move for done. | A node does not return for 10 s to a parent that it has left. | 0 of 2,400 |
 
 ## `ESTALE` from an inode that is deleted twice
 

@@ -112,13 +112,22 @@ func (f *fileSystem) loadThread(c call, opcode uint32) {
 	isWalk := opcode == opcodeLookup || opcode == opcodeReadlink || opcode == opcodeGetAttr && f.kernelChecksPermissions
 	*c.thread = f.threads.beginRequest(c.threadID, opcode, !isWalk)
 	lookup := &c.thread.lookup
-	// If a reply only made the kernel discard another dentry, it repeats that lookup. After a failure it would start
-	// at the first component, which differs if the thread has looked up the parent.
-	isRepeated := c.nodeID == lookup.parentID && c.nodeID == c.thread.previousNodeID
-	if lookup.attributes.IsDirectory() && f.nodes.confirmReply(lookup.node, c.nodeID) && opcode == opcodeLookup && !isRepeated {
+	if lookup.attributes.IsDirectory() && f.nodes.confirmReply(lookup.node, c.nodeID) && opcode == opcodeLookup && !c.isLookupRepeated() {
 		f.threads.recordStale(c.threadID)
 		c.thread.staleAt, c.thread.retryLookupCount = time.Now(), 0
 	}
+}
+
+// isLookupRepeated reports whether the last reply only made the kernel discard another dentry, after which it repeats
+// that lookup. After a failure it would start at the first component. The thread's lookup of the parent does not
+// tell these apart by itself, since it may belong to an earlier system call.
+func (c call) isLookupRepeated() bool {
+	lookup := &c.thread.lookup
+	if c.nodeID != lookup.parentID || c.nodeID != c.thread.previousNodeID {
+		return false
+	}
+	current, err := c.readSystemCall()
+	return err == nil && !current.hasFirstComponent(c.threadID, lookup.name)
 }
 
 func (w *interruptWatcher) watchRequest() {

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -42,6 +43,9 @@ type directoryNode struct {
 	lookupCount uint64
 	// pendingReplies keep the node from moving. After a move, the kernel would have to move it back for them.
 	pendingReplies []pendingReply
+	// leftAt holds when the node left each recent parent. A lookup there may be the revalidation of its former
+	// dentry, which the kernel would accept without moving it back.
+	leftAt map[uint64]time.Time
 	// moveCount counts the lookups that have changed parent.
 	moveCount uint64
 	// isUncertain is set from a reply that makes the kernel move the dentry until the move is known to have succeeded.
@@ -72,10 +76,20 @@ func (n *directoryNode) dropExpiredReplies(now time.Time) {
 	}
 }
 
-// mayMoveTo reports whether no pending reply names another parent.
+// mayMoveTo reports whether no pending reply names another parent, and the node has not just left this one.
 func (n *directoryNode) mayMoveTo(parent uint64) bool {
-	n.dropExpiredReplies(time.Now())
-	return n.parent == parent || len(n.pendingReplies) == 0
+	now := time.Now()
+	n.dropExpiredReplies(now)
+	maps.DeleteFunc(n.leftAt, func(_ uint64, leftAt time.Time) bool { return now.Sub(leftAt) > maxReplyDelay })
+	return n.parent == parent || len(n.pendingReplies) == 0 && n.leftAt[parent].IsZero()
+}
+
+func (n *directoryNode) moveTo(parent uint64) {
+	if n.leftAt == nil {
+		n.leftAt = map[uint64]time.Time{}
+	}
+	n.leftAt[n.parent], n.parent = time.Now(), parent
+	n.moveCount++
 }
 
 // nodeTable mirrors the kernel's tree of directories.
@@ -153,8 +167,7 @@ func (t *nodeTable) acquire(request nodeRequest) (reply nodeReply) {
 	if node == nil && request.mayMove {
 		if node = t.findMovable(request); node != nil {
 			if node.parent != request.parent {
-				node.parent = request.parent
-				node.moveCount++
+				node.moveTo(request.parent)
 			}
 			node.isUncertain, isMove = true, true
 		}

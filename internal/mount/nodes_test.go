@@ -30,3 +30,18 @@ func TestDirectoryDoesNotMoveWhileAReplyIsPending(t *testing.T) {
 		})
 	}
 }
+
+func TestDirectoryDoesNotReturnAtOnceToItsFormerParent(t *testing.T) {
+	const number, firstParent, secondParent = 7, 2, 3
+	for delay, isMoveAllowed := range map[time.Duration]bool{0: false, 2 * maxReplyDelay: true} {
+		synctest.Test(t, func(t *testing.T) {
+			var table nodeTable
+			table.acquire(nodeRequest{number: number, parent: firstParent, name: "d"})
+			moved := table.acquire(nodeRequest{number: number, parent: secondParent, name: "d", threadID: 1, mayMove: true})
+			require.True(t, moved.isMove)
+			table.confirmReply(moved, moved.id)
+			time.Sleep(delay)
+			require.Equal(t, isMoveAllowed, table.acquire(nodeRequest{number: number, parent: firstParent, name: "d", threadID: 1, mayMove: true}).isMove)
+		})
+	}
+}

@@ -195,6 +195,21 @@ func (s *systemCall) hasInnerComponent(threadID uint32, name string) (found bool
 	return found
 }
 
+// hasFirstComponent reports whether name is the first that the kernel looks up for a path among the arguments.
+func (s *systemCall) hasFirstComponent(threadID uint32, name string) bool {
+	return slices.ContainsFunc(s.arguments[:], func(address uint64) bool { return getFirstName(readPath(threadID, address)) == name })
+}
+
+// getFirstName returns the first component of path that needs a lookup.
+func getFirstName(path string) string {
+	for component := range strings.SplitSeq(path, "/") {
+		if component != "" && component != "." && component != ".." {
+			return component
+		}
+	}
+	return ""
+}
+
 // isOnlyLastComponent reports whether path ends in name, without a slash, and has name nowhere else.
 func isOnlyLastComponent(path, name string) bool {
 	components := strings.Split(path, "/")

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -52,4 +53,34 @@ func TestStatBelowMovedDirectoryIsNeverStale(t *testing.T) {
 	}
 	defer time.AfterFunc(5*time.Second, func() { isDone.Store(true) }).Stop()
 	require.NoError(t, group.Wait())
+}
+
+// The thread's lookup of the parent belongs to an earlier call, so it must not make the retry look like a repetition.
+func TestRelativeStatAfterFailedAbsoluteStatIsNeverStale(t *testing.T) {
+	f := startFixture(t)
+	m, other := f.mount(), f.openFileSystem()
+	runScript(t, `cd "$1"; mkdir -p p x y; touch x/f`, m.Directory)
+	var isDone atomic.Bool
+	var renames errgroup.Group
+	renames.Go(func() (err error) { // This keeps the kernel's rename mutex locked, so that moves fail.
+		for !isDone.Load() && err == nil {
+			err = errors.Join(unix.Rename(m.Path("x/f"), m.Path("y/f")), unix.Rename(m.Path("y/f"), m.Path("x/f")))
+		}
+		return err
+	})
+	defer func() {
+		isDone.Store(true)
+		require.NoError(t, renames.Wait())
+	}()
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	parent := openFile(t, m.Path("p"), os.O_RDONLY)
+	for index := range 20 {
+		name := fmt.Sprint("d", index)
+		require.NoError(t, unix.Mkdir(m.Path(name), 0o755))
+		openFile(t, m.Path(name), os.O_RDONLY) // The kernel keeps this dentry.
+		require.ErrorIs(t, unix.Stat(m.Path("p/"+name), &unix.Stat_t{}), syscall.ENOENT)
+		require.NoError(t, other.Rename(t.Context(), name, "p/"+name))
+		require.NoError(t, unix.Fstatat(int(parent.Fd()), name, &unix.Stat_t{}, 0))
+	}
 }
