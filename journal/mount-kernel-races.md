@@ -31,9 +31,12 @@ found by reasoning, and the counts are too small to prove the first and third by
 | Cause | Fix | Failed runs afterwards |
 |---|---|---|
 | | | 5 of 750 |
-| A reply names the node's present parent. Before its thread runs, another lookup moves the node, and the first must move it back. | A node stays until each reply is confirmed by its thread's next request, or is 10 s old. | 1 of 750 |
+| A reply names the node's present parent. Before its thread runs, another lookup moves the node, and the first must move it back. | A node stays until each reply is confirmed by its thread's next request, or is 2 s old. | 1 of 750 |
 | A thread's lookup of the parent belonged to an earlier call, so the retry of a relative path was taken for a repeated lookup. This has a deterministic test. | The path argument decides. | 1 of 1,200 |
-| A revalidation is overtaken by a move away and a remote move back. The kernel accepts the reply without moving anything, and the mount takes the move for done. | A node does not return for 10 s to a parent that it has left. | 0 of 2,400 |
+| A revalidation is overtaken by a move away and a remote move back. The kernel accepts the reply without moving anything, and the mount takes the move for done. | A node does not return for 2 s to a parent that it has left. | 0 of 2,400 |
+
+Those counts are for a delay of 10 s. The independent check then found what I had broken: the alias for a postponed move was permanent,
+so `getcwd` kept the former path. For a `stat` that alias is now temporary, and the delay is 2 s.
 
 ## `ESTALE` from an inode that is deleted twice
 
@@ -61,7 +64,9 @@ looked up or removes another name of that file:
 - GETATTR is preceded by an invalidation, after which the kernel reports the reply but does not store it.
 - `link` and the removal get different aliases, because the kernel drops a reply that overlaps another.
 
-A miss now needs a thread that stalls inside the kernel for a whole commit, or for more than a second.
+The claim of `link` on its source first ended at the walk of the new name, and a run on separate machines found the false `ENOENT` again.
+It now lasts through that walk, however long a failover makes it. A miss needs a thread that stalls inside the kernel for a whole
+commit, or for more than a second.
 
 ## `EINVAL` from a false ancestor
 
@@ -72,7 +77,8 @@ mutex, was refused as a cycle. The same happens with no race to a rename relativ
 The first fix checked the new parent's ancestors after each rename, which missed the second case. Now the lookup of the target,
 the last request before the kernel's test, checks in the path cache whether one side really is above the other. If the false
 ancestor is the target, it gets an alias. If it is the source, the lookup fails with `ESTALE` and the retry gets the alias.
-At first that needed a target name that occurs once in its path, and the checker found `b/a/a`.
+At first that needed a target name that occurs once in its path, and the checker found `b/a/a`. It then found `a/g` to `g`,
+where the lookup of the source passed for that of the target, in the retry too. A retry no longer fails a name that the source has.
 
 ## Sticky directories
 

@@ -596,7 +596,7 @@ type FileSystemRequest struct {
 	Settings *FileSystemSettings    `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	// In a set: sets open_partitions to zero.
 	ResetOpenPartitions bool `protobuf:"varint,3,opt,name=reset_open_partitions,json=resetOpenPartitions,proto3" json:"reset_open_partitions,omitempty"`
-	// Random. The same in every attempt of one create or delete.
+	// Random. The same in every attempt of one create, set or delete.
 	RequestId     uint64 `protobuf:"fixed64,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1631,7 +1631,9 @@ type ServerStateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// SERVER_STATE_ACTIVE, SERVER_STATE_DRAINING or SERVER_STATE_REMOVING.
-	State         ServerState `protobuf:"varint,2,opt,name=state,proto3,enum=rangefs.ServerState" json:"state,omitempty"`
+	State ServerState `protobuf:"varint,2,opt,name=state,proto3,enum=rangefs.ServerState" json:"state,omitempty"`
+	// Random. The same in every attempt.
+	RequestId     uint64 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1678,6 +1680,13 @@ func (x *ServerStateRequest) GetState() ServerState {
 		return x.State
 	}
 	return ServerState_SERVER_STATE_ACTIVE
+}
+
+func (x *ServerStateRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
 }
 
 type PartitionRecoveryRequest struct {
@@ -2058,10 +2067,12 @@ const file_manager_proto_rawDesc = "" +
 	"inodeCount\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x0e \x01(\x04R\tsizeBytes\x12.\n" +
-	"\x13requests_per_second\x18\x0f \x01(\x01R\x11requestsPerSecond\"T\n" +
+	"\x13requests_per_second\x18\x0f \x01(\x01R\x11requestsPerSecond\"s\n" +
 	"\x12ServerStateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x14.rangefs.ServerStateR\x05state\"\x91\x01\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x14.rangefs.ServerStateR\x05state\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\x06R\trequestId\"\x91\x01\n" +
 	"\x18PartitionRecoveryRequest\x12(\n" +
 	"\x10file_system_name\x18\x01 \x01(\tR\x0efileSystemName\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12(\n" +

@@ -979,9 +979,11 @@ func (x *ReplicaMove) GetOutgoingReplicaId() uint64 {
 }
 
 type ServerStateChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StoreId       uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	State         ServerState            `protobuf:"varint,2,opt,name=state,proto3,enum=rangefs.ServerState" json:"state,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StoreId uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	State   ServerState            `protobuf:"varint,2,opt,name=state,proto3,enum=rangefs.ServerState" json:"state,omitempty"`
+	// Zero unless an administrator asked for the change.
+	RequestId     uint64 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1028,6 +1030,13 @@ func (x *ServerStateChange) GetState() ServerState {
 		return x.State
 	}
 	return ServerState_SERVER_STATE_ACTIVE
+}
+
+func (x *ServerStateChange) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
 }
 
 type ManagerCommand struct {
@@ -1431,10 +1440,12 @@ const file_manager_state_proto_rawDesc = "" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12D\n" +
 	"\x1eexpected_configuration_version\x18\x02 \x01(\x04R\x1cexpectedConfigurationVersion\x12*\n" +
 	"\x11incoming_store_id\x18\x03 \x01(\x04R\x0fincomingStoreId\x12.\n" +
-	"\x13outgoing_replica_id\x18\x04 \x01(\x04R\x11outgoingReplicaId\"Z\n" +
+	"\x13outgoing_replica_id\x18\x04 \x01(\x04R\x11outgoingReplicaId\"y\n" +
 	"\x11ServerStateChange\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12*\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x14.rangefs.ServerStateR\x05state\"\xb1\b\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x14.rangefs.ServerStateR\x05state\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\x06R\trequestId\"\xb1\b\n" +
 	"\x0eManagerCommand\x12@\n" +
 	"\x0fregister_server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordH\x00R\x0eregisterServer\x12F\n" +
 	"\x10set_server_state\x18\x02 \x01(\v2\x1a.rangefs.ServerStateChangeH\x00R\x0esetServerState\x129\n" +

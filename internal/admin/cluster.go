@@ -39,7 +39,7 @@ func (c *Client) ResumeServer(ctx context.Context, name string) error {
 }
 
 func (c *Client) setServerState(ctx context.Context, name string, state pb.ServerState) error {
-	return c.Call(ctx, pb.ManagerMethod_MANAGER_METHOD_SET_SERVER_STATE, &pb.ServerStateRequest{Name: name, State: state}, nil)
+	return c.Call(ctx, pb.ManagerMethod_MANAGER_METHOD_SET_SERVER_STATE, &pb.ServerStateRequest{Name: name, State: state, RequestId: newRequestID()}, nil)
 }
 
 // WaitDrained returns once a draining server has no replica, or a removed one is no longer listed.

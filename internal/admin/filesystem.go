@@ -41,7 +41,7 @@ func (c *Client) GetFileSystem(ctx context.Context, name string) (*pb.FileSystem
 // count of open partitions follow the load again.
 func (c *Client) SetFileSystem(ctx context.Context, name string, settings *pb.FileSystemSettings, resetOpenPartitions bool) (*pb.FileSystemInfo, error) {
 	return fetchResult[pb.FileSystemInfo](ctx, c, pb.ManagerMethod_MANAGER_METHOD_SET_FILE_SYSTEM,
-		&pb.FileSystemRequest{Name: name, Settings: settings, ResetOpenPartitions: resetOpenPartitions})
+		&pb.FileSystemRequest{Name: name, Settings: settings, ResetOpenPartitions: resetOpenPartitions, RequestId: newRequestID()})
 }
 
 // DeleteFileSystem deletes a file system with all its contents. The servers delete the replicas

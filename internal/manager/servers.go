@@ -101,7 +101,7 @@ func (m *manager) setServerState(ctx context.Context, _ *rpc.Peer, request *pb.S
 	if request.State > pb.ServerState_SERVER_STATE_REMOVING {
 		return nil, fmt.Errorf("%w: a server cannot be set to state %v", state.ErrInvalid, request.State)
 	}
-	change := &pb.ServerStateChange{State: request.State}
+	change := &pb.ServerStateChange{State: request.State, RequestId: request.RequestId}
 	err := m.withController(func(c *controller) error {
 		if stored := c.state.ServersByName[request.Name]; stored != nil {
 			change.StoreId = stored.Record.StoreId

@@ -52,10 +52,21 @@ func (f *fileSystem) checkSourceAncestry(c call, lookup *lastLookup) error {
 		return nil
 	}
 	// The kernel would not repeat the rename after a failure earlier in the path.
-	if current, _ := c.readSystemCall(); current.kind == callRename && isTargetName(current.readTargetPath(c.threadID), lookup.name) {
-		return syscall.ESTALE
+	current, _ := c.readSystemCall()
+	if current.kind != callRename {
+		return nil
 	}
-	return nil
+	source, target := current.readRenamePaths(c.threadID)
+	if !mayFailAsTarget(source, target, lookup) {
+		return nil
+	}
+	return syscall.ESTALE
+}
+
+// mayFailAsTarget reports whether ESTALE makes the kernel repeat a rename. If source has the name too, the lookup may be
+// one of the source. That only costs the retry, unless this is the retry.
+func mayFailAsTarget(source, target string, lookup *lastLookup) bool {
+	return isTargetName(target, lookup.name) && (!lookup.isRetry || !slices.Contains(strings.Split(source, "/"), lookup.name))
 }
 
 // isTargetName reports whether a lookup of name that does not follow the lookup of its parent is the last one of path.

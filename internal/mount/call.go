@@ -94,6 +94,7 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, ope
 	f.loadThread(c, header.Opcode)
 	header.NodeId = f.nodes.getNumber(c.nodeID)
 	err := operation(c)
+	f.threads.endRequest(c.thread)
 	if w.timer.Stop() {
 		<-w.request
 		f.idleWatchers.Put(w)

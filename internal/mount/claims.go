@@ -11,15 +11,15 @@ import (
 // claimDuration is how long the kernel may take to act on a reply.
 const claimDuration = time.Second
 
-// nameClaim is a thread's use of one name of a file, from its lookup to the thread's next request. A removal of
-// that name extends it to the request after that.
+// nameClaim is a thread's use of one name of a file, from its lookup to the thread's next request that is not
+// part of a path walk, since link(2) walks its new name first. A removal of that name extends it to the request after that.
 type nameClaim struct {
 	threadID uint32
 	parent   uint64
 	name     string
 	// removesOneOfSeveral is set for the removal of a name of a file that had other names.
 	removesOneOfSeveral bool
-	// repliedAt is zero while the removal is in progress.
+	// repliedAt is zero while the removal or a later lookup is in progress.
 	repliedAt time.Time
 }
 
@@ -50,6 +50,16 @@ func (t *claimTable) remove(number uint64, threadID uint32) {
 		delete(t.byNumber, number)
 	} else {
 		t.byNumber[number] = remaining
+	}
+}
+
+func (t *claimTable) setRepliedAt(number uint64, threadID uint32, repliedAt time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index, claim := range t.byNumber[number] {
+		if claim.threadID == threadID {
+			t.byNumber[number][index].repliedAt = repliedAt
+		}
 	}
 }
 

@@ -69,7 +69,7 @@ func (f *fileSystem) chooseDirectoryNode(c call, lookup *lastLookup) nodeReply {
 	}
 	// rename(2) itself holds the mutex that a move needs, and the kernel never repeats the lookup of a new name.
 	request.isTemporary = current.kind == callRename || current.kind == callCreate || current.kind == callLink
-	request.mayMove = err == nil && !request.isTemporary && !lookup.isRetry
+	request.mayMove, request.isStat = err == nil && !request.isTemporary && !lookup.isRetry, current.kind == callStat
 	return f.nodes.acquire(request)
 }
 

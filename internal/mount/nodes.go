@@ -25,7 +25,7 @@ const (
 )
 
 // maxReplyDelay is how long a thread that makes no further request may still be handling the reply to its lookup.
-const maxReplyDelay = 10 * time.Second
+const maxReplyDelay = 2 * time.Second
 
 // pendingReply is a lookup's reply that the kernel may not have handled yet.
 type pendingReply struct {
@@ -118,6 +118,8 @@ type nodeRequest struct {
 	// isTemporary is set if the system call leaves the program no reference to the directory.
 	isTemporary bool
 	mayMove     bool
+	// isStat makes an alias temporary if it only postpones a move, so that a later lookup makes that move.
+	isStat bool
 }
 
 // allows reports whether the lookup may return node. See markFalseAncestor.
@@ -165,7 +167,9 @@ func (t *nodeTable) acquire(request nodeRequest) (reply nodeReply) {
 	defer t.mutex.Unlock()
 	node, isMove := t.findUnmoved(request, false), false
 	if node == nil && request.mayMove {
-		if node = t.findMovable(request); node != nil {
+		if node = t.findMovable(request); node != nil && !node.mayMoveTo(request.parent) {
+			node, request.isTemporary = nil, request.isStat
+		} else if node != nil {
 			if node.parent != request.parent {
 				node.moveTo(request.parent)
 			}
@@ -194,7 +198,7 @@ func (t *nodeTable) findUnmoved(request nodeRequest, isTemporary bool) *director
 
 func (t *nodeTable) findMovable(request nodeRequest) *directoryNode {
 	for _, node := range t.byNumber[request.number] {
-		if !node.isTemporary && request.allows(node) && node.mayMoveTo(request.parent) && !t.mayBeAncestor(node, request.parent) {
+		if !node.isTemporary && request.allows(node) && !t.mayBeAncestor(node, request.parent) {
 			return node
 		}
 	}

@@ -216,13 +216,13 @@ func isOnlyLastComponent(path, name string) bool {
 	return slices.Index(components, name) == len(components)-1
 }
 
-// readTargetPath returns the second path of a rename, without trailing slashes.
-func (s *systemCall) readTargetPath(threadID uint32) string {
-	address := s.arguments[3]
+// readRenamePaths returns the paths of a rename, the target without trailing slashes.
+func (s *systemCall) readRenamePaths(threadID uint32) (source, target string) {
+	sourceAddress, targetAddress := s.arguments[1], s.arguments[3]
 	if runtime.GOARCH == "amd64" && s.number == amd64Rename {
-		address = s.arguments[1]
+		sourceAddress, targetAddress = s.arguments[0], s.arguments[1]
 	}
-	return strings.TrimRight(readPath(threadID, address), "/")
+	return readPath(threadID, sourceAddress), strings.TrimRight(readPath(threadID, targetAddress), "/")
 }
 
 // readPath returns the string at address, which is empty if the address is invalid.

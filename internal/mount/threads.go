@@ -120,7 +120,11 @@ func (t *threadTable) claimName(threadID uint32, lookup *lastLookup, isRemoval b
 // state, which ends a retry.
 func (t *threadTable) beginRequest(threadID, opcode uint32, endsCall bool) (previous threadState) {
 	t.update(threadID, func(state *threadState) {
-		if isRemoval := opcode == opcodeUnlink || opcode == opcodeRename || opcode == opcodeRename2; !isRemoval {
+		switch {
+		case state.claimedNumber == 0, opcode == opcodeUnlink, opcode == opcodeRename, opcode == opcodeRename2:
+		case !endsCall && !state.startedAt.IsZero():
+			t.claims.setRepliedAt(state.claimedNumber, threadID, time.Time{})
+		default:
 			t.releaseClaim(state)
 		}
 		if !endsCall && state.startedAt.IsZero() {
@@ -131,6 +135,13 @@ func (t *threadTable) beginRequest(threadID, opcode uint32, endsCall bool) (prev
 		}
 	})
 	return previous
+}
+
+// endRequest takes the result of beginRequest.
+func (t *threadTable) endRequest(previous *threadState) {
+	if previous.claimedNumber != 0 {
+		t.claims.setRepliedAt(previous.claimedNumber, previous.threadID, time.Now())
+	}
 }
 
 func (t *threadTable) recordLookup(threadID uint32, lookup *lastLookup) {

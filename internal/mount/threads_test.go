@@ -1,7 +1,9 @@
 package mount
 
 import (
+	"os"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -24,4 +26,20 @@ func TestThreadsThatShareSlotKeepTheirState(t *testing.T) {
 	}
 	require.Zero(t, table.beginRequest(getThreadID(0), opcodeFlush, true).lookup, "the least recently used thread is evicted")
 	require.Empty(t, table.claims.byNumber)
+}
+
+func TestClaimLastsThroughASlowPathWalk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, threadID := new(threadTable), uint32(os.Getpid())
+		isContended := func() bool { return table.claims.isContended(7, threadID+1, &lastLookup{parent: 1, name: "other"}) }
+		table.beginRequest(threadID, opcodeLookup, false)
+		table.claimName(threadID, &lastLookup{parent: 1, name: "source", number: 7}, false, time.Now())
+		state := table.beginRequest(threadID, opcodeLookup, false)
+		time.Sleep(2 * claimDuration)
+		require.True(t, isContended(), "during the lookup of the new name")
+		table.endRequest(&state)
+		require.True(t, isContended(), "after its reply")
+		time.Sleep(2 * claimDuration)
+		require.False(t, isContended())
+	})
 }

@@ -84,3 +84,18 @@ func TestRelativeStatAfterFailedAbsoluteStatIsNeverStale(t *testing.T) {
 		require.NoError(t, unix.Fstatat(int(parent.Fd()), name, &unix.Stat_t{}, 0))
 	}
 }
+
+func TestOpenDirectoryGetsItsPathAfterAPostponedMove(t *testing.T) {
+	f := startFixture(t)
+	m, other := f.mount(), f.openFileSystem()
+	runScript(t, `cd "$1"; mkdir -p a/d b`, m.Directory)
+	held := openFile(t, m.Path("a/d"), os.O_RDONLY)
+	for _, move := range [][2]string{{"a/d", "b/d"}, {"b/d", "a/d"}} {
+		require.NoError(t, other.Rename(t.Context(), move[0], move[1]))
+		require.Eventually(t, func() bool {
+			statErr := unix.Stat(m.Path(move[1]), &unix.Stat_t{})
+			path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", held.Fd()))
+			return statErr == nil && err == nil && path == m.Path(move[1])
+		}, 20*time.Second, 100*time.Millisecond, "move to %s", move[1])
+	}
+}

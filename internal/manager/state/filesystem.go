@@ -29,6 +29,9 @@ func (s *State) IsRequestCompleted(requestID uint64) bool {
 }
 
 func (s *State) completeRequest(requestID uint64) {
+	if requestID == 0 {
+		return
+	}
 	s.completedRequestIDs = append(s.completedRequestIDs, requestID)
 	if len(s.completedRequestIDs) > completedRequestLimit {
 		s.completedRequestIDs = s.completedRequestIDs[1:]
@@ -75,6 +78,9 @@ func (s *State) createFileSystem(request *pb.FileSystemRequest) error {
 }
 
 func (s *State) setFileSystem(request *pb.FileSystemRequest) error {
+	if s.IsRequestCompleted(request.RequestId) {
+		return nil
+	}
 	fileSystem, err := s.FindFileSystem(request.Name)
 	if err != nil {
 		return err
@@ -90,6 +96,7 @@ func (s *State) setFileSystem(request *pb.FileSystemRequest) error {
 	}
 	fileSystem.Record = fileSystem.Record.CloneVT()
 	fileSystem.Record.Settings = settings
+	s.completeRequest(request.RequestId)
 	s.changes.FileSystems = append(s.changes.FileSystems, fileSystem.Record.Id)
 	if settings.ThresholdInodes != old.ThresholdInodes || settings.ThresholdBytes != old.ThresholdBytes || settings.GetInodeQuota() != old.GetInodeQuota() {
 		for _, entry := range fileSystem.Route.Entries() {

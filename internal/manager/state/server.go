@@ -109,6 +109,9 @@ func (s *State) updateAddresses(record *pb.PartitionRecord) {
 }
 
 func (s *State) setServerState(change *pb.ServerStateChange) error {
+	if s.IsRequestCompleted(change.RequestId) {
+		return nil
+	}
 	server := s.Servers[change.StoreId]
 	if server == nil || !server.IsCurrent() {
 		return fmt.Errorf("store %d %w", change.StoreId, ErrNotFound)
@@ -127,6 +130,7 @@ func (s *State) setServerState(change *pb.ServerStateChange) error {
 		return fmt.Errorf("%w: a server cannot be set to state %v", ErrInvalid, change.State)
 	}
 	s.putServerState(server, change.State)
+	s.completeRequest(change.RequestId)
 	return nil
 }
 

@@ -179,3 +179,18 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestLateAttemptDoesNotUndoALaterChange(t *testing.T) {
+	s := newTestState(t)
+	require.NoError(t, s.createFileSystem(newCreateRequest(1)))
+	for _, attempt := range []uint64{2, 3, 2} {
+		require.NoError(t, s.setFileSystem(&pb.FileSystemRequest{Name: "show", RequestId: attempt, Settings: &pb.FileSystemSettings{OpenPartitions: uint32(attempt)}}))
+	}
+	require.EqualValues(t, 3, s.FileSystemsByName["show"].Record.Settings.OpenPartitions)
+
+	drain := &pb.ServerStateChange{StoreId: 4, State: pb.ServerState_SERVER_STATE_DRAINING, RequestId: 4}
+	for _, change := range []*pb.ServerStateChange{drain, {StoreId: 4, State: pb.ServerState_SERVER_STATE_ACTIVE, RequestId: 5}, drain} {
+		require.NoError(t, s.setServerState(change))
+	}
+	require.Equal(t, pb.ServerState_SERVER_STATE_ACTIVE, s.Servers[4].Record.State)
+}
