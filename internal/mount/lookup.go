@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"path"
 	"syscall"
 	"time"
 
@@ -66,6 +67,11 @@ func (f *fileSystem) chooseDirectoryNode(c call, lookup *lastLookup) nodeReply {
 	current, err := c.readSystemCall()
 	if err == nil && current.kind != callRename {
 		request.excludedID, request.startedAt = 0, time.Time{}
+	} else if err == nil {
+		// The lookup before that of the source is of the target's parent. If both find one directory, the kernel must see that cycle.
+		if source, _ := current.readRenamePaths(c.threadID); source != "" && path.Base(source) != c.thread.getOtherName(lookup) {
+			request.excludedID = 0
+		}
 	}
 	// rename(2) itself holds the mutex that a move needs, and the kernel never repeats the lookup of a new name.
 	request.isTemporary = current.kind == callRename || current.kind == callCreate || current.kind == callLink

@@ -40,8 +40,9 @@ type lastLookup struct {
 type threadState struct {
 	threadID uint32
 	lookup   lastLookup
-	// previousNodeID is the result of the latest lookup of another name.
+	// previousNodeID is the result of the latest lookup of another name, previousName.
 	previousNodeID uint64
+	previousName   string
 	// startedAt is the time of the first request since one that ended a system call.
 	startedAt        time.Time
 	staleAt          time.Time
@@ -64,6 +65,14 @@ func (s *threadState) getOtherNodeID(lookup *lastLookup) uint64 {
 		return s.previousNodeID
 	}
 	return s.lookup.node.id
+}
+
+// getOtherName returns the name that belongs to getOtherNodeID.
+func (s *threadState) getOtherName(lookup *lastLookup) string {
+	if s.lookup.parent == lookup.parent && s.lookup.name == lookup.name {
+		return s.previousName
+	}
+	return s.lookup.name
 }
 
 // threadTable connects the requests of one system call. An evicted thread only loses that context.
@@ -146,7 +155,7 @@ func (t *threadTable) endRequest(previous *threadState) {
 
 func (t *threadTable) recordLookup(threadID uint32, lookup *lastLookup) {
 	t.update(threadID, func(state *threadState) {
-		state.previousNodeID, state.lookup = state.getOtherNodeID(lookup), *lookup
+		state.previousNodeID, state.previousName, state.lookup = state.getOtherNodeID(lookup), state.getOtherName(lookup), *lookup
 		if lookup.isRetry {
 			state.staleAt = time.Now() // The lookup may have waited for a failover.
 			state.retryLookupCount++

@@ -99,3 +99,15 @@ func TestOpenDirectoryGetsItsPathAfterAPostponedMove(t *testing.T) {
 		}, 20*time.Second, 100*time.Millisecond, "move to %s", move[1])
 	}
 }
+
+// The source exists only as the parent of the target, so a local disk reports EINVAL or ENOENT.
+func TestRenameOfDirectoryOntoItsOwnFileIsACycle(t *testing.T) {
+	m := startFixture(t).mount()
+	runScript(t, `cd "$1"; mkdir f g; touch f/c`, m.Directory)
+	defer startLoops(t, func() error {
+		return errors.Join(unix.Rename(m.Path("f"), m.Path("g/a")), unix.Rename(m.Path("g/a"), m.Path("f")))
+	})()
+	for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline); {
+		require.Contains(t, []error{syscall.EINVAL, syscall.ENOENT}, unix.Rename(m.Path("g/a"), m.Path("f/c")))
+	}
+}
