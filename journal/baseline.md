@@ -33,4 +33,33 @@ the loss came later. Candidates, none measured alone:
 - The loop hands out shares of 400 µs and yields between polls, where the first version served about 66 sockets per goroutine.
 - Request sampling, name filters and the bounds on retained memory were added to the read path.
 
-The next step is to run the baseline's `bench` against the newer servers, which separates the first from the others.
+It was the first: [reply-wake-ups.md](reply-wake-ups.md).
+
+## Against `4aa04af`
+
+The same method, with 8 s for creates. The machine's host was busier than for the first comparison: the baseline's own figures are up to 40% worse.
+
+| Workload | Baseline, per second | Server µs each | `4aa04af`, per second | Server µs each |
+|---|---|---|---|---|
+| frames | 15,295, 15,707, 14,015 | 500, 486, 533 | 22,095, 23,421, 21,618 | 349, 331, 356 |
+| frames, without shared polling | | | 18,419, 19,931, 17,317 | 421, 389, 444 |
+| create | 77,408, 74,727, 65,240 | 91, 95, 107 | 135,385, 114,343, 110,934 | 55, 65, 67 |
+| create-one-dir | 117,044, 116,137, 111,100 | 56, 56, 59 | 145,262, 147,301, 138,492 | 45, 45, 47 |
+| stat | 399,308, 437,555, 417,722 | 19.6, 17.9, 18.8 | 508,067, 512,552, 460,374 | 15.3, 15.2, 16.8 |
+| mkdir | 20,783, 24,562, 22,807 | 359, 308, 323 | 54,950, 62,190, 52,791 | 134, 120, 138 |
+| One create, idle, median ms | 1.76, 1.50, 1.63 | | 1.95, 1.60, 2.02 | |
+
+The idle create is 0.1 to 0.4 ms slower than at the baseline, and a saturated create costs more than the 49 to 61 µs seen on another machine
+a few commits earlier. I suspected the release of the processor before a sync, and alternated three builds for 2 to 4 s each:
+
+| Build | Saturated create, µs | Idle create, ms | One directory, per second |
+|---|---|---|---|
+| `4aa04af` | 67, 73, 60 | 1.98, 1.89, 1.86 | 159,000, 156,000, 172,000 |
+| Without the release | 67, 57, 54 | 1.82, 1.82, 1.63 | 156,000, 164,000, 169,000 |
+| `c7bc182`, before it and before the build with a profile | 67, 62, 54 | 1.73, 1.86, 1.28 | 166,000, 157,000, 172,000 |
+
+Most of the difference is the machine. The release probably costs 0.1 ms when idle, and perhaps 10% of a saturated create, against its gain of 7%
+at the load of a large cluster. Releasing only while the loop is paced and not saturated should keep both. It was not tried.
+
+What stops the 50 µs: in a profile of saturated creates the kernel's TCP path is 31%, applying on three replicas 19%, Raft rounds 16%, and
+no function of ours has 3% of its own.

@@ -3,10 +3,12 @@ package disk_test
 import (
 	"bytes"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/internal/disk"
 	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
@@ -82,4 +84,19 @@ func TestCounterIsKeyedByDirectoryAndStore(t *testing.T) {
 		require.NoError(t, counter.Remove())
 		require.Zero(t, swap(directory, 1, 0))
 	})
+}
+
+// No crash test can show a missing sync on a real disk, so this checks the flag that requests it.
+func TestLogIsOpenedForSynchronousWritesAndReportsTheirErrors(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "log")
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	file, err := disk.System{}.OpenLog(path)
+	require.NoError(t, err)
+	flags, err := unix.FcntlInt(file.(interface{ Fd() uintptr }).Fd(), unix.F_GETFL, 0)
+	require.NoError(t, err)
+	require.Equal(t, unix.O_DSYNC, flags&unix.O_DSYNC)
+
+	require.ErrorIs(t, file.WriteDurably(disk.NewAlignedBuffer(disk.BlockSize), -disk.BlockSize), unix.EINVAL)
+	require.NoError(t, file.Close())
+	require.Error(t, file.WriteDurably(disk.NewAlignedBuffer(disk.BlockSize), 0))
 }
