@@ -36,7 +36,7 @@ found by reasoning, and the counts are too small to prove the first and third by
 | A revalidation is overtaken by a move away and a remote move back. The kernel accepts the reply without moving anything, and the mount takes the move for done. | A node does not return for 2 s to a parent that it has left. | 0 of 2,400 |
 
 Those counts are for a delay of 10 s. The independent check then found what I had broken: the alias for a postponed move was permanent,
-so `getcwd` kept the former path. For a `stat` that alias is now temporary, and the delay is 2 s.
+so `getcwd` kept the former path. For a `stat` that alias is now temporary, and the delay is 2 s: 0 of 1,210 runs failed.
 
 ## `ESTALE` from an inode that is deleted twice
 
