@@ -149,9 +149,31 @@ fetches and resolves, and the fingers of the B+tree, and found no broken promise
 | Runner, 20 min, two mounts, after that fix | 271 | 594,850, and 2,455,187 in batches; 52 dumps | 1, the `EISDIR` |
 | Runner, 8 min, two mounts, after that allowance | 115 | 324,144, and 1,122,700 in batches; 20 dumps | 0 |
 
-The runner had at most 255 MiB and a daemon 95 MiB, sampled once a minute. No run lasted an hour.
+The runner had at most 255 MiB and a daemon 95 MiB, sampled once a minute.
 
 Each of the 38 fuzz targets ran for ten minutes with one worker and found nothing. The whole suite passed once on two cores.
 The race detector reported no data race. Under it `test/faults` did not finish in either of two runs, which had one thread and a
 load average above 100. In the second, `TestThreeTimesTheCapacityCausesNoCollapse` failed: its overload phase completed no
 frame, and the daemons logged handshakes that timed out. The starved client is the likely cause, but I did not confirm that.
+
+## The repetition, by a second reviewer
+
+With TLS and frame output. The nine machines had random power losses, partitions, pauses and clock jumps.
+
+| Run | Commit | Faults | Operations checked | Violations |
+|---|---|---|---|---|
+| Nine machines, one hour: Go API; two mounts | `4aa04af` | 238 | 4.84M; 2.91M | 0; 3 |
+| One machine, one hour: Go API; two mounts | `4aa04af` | 785; 782 | 2.98M; 2.09M | 0; 2 |
+| Seeds 100001 to 110000 | `4aa04af` | 111,514 | 50.3M | 1 |
+| Seeds 110001 to 115000 | `f1f3524` | 55,674 | 25.2M | 0 |
+| One machine, two runs of 37 min with mounts | `f1f3524` | 1,016 | 3.19M | 0 |
+| One machine, two runs of 8 min with mounts | `49f79a2` | 227 | 0.66M | 1 |
+
+None lost data. The failed seed showed that a delayed attempt of `fs set` could restore a quota after its removal had been acknowledged: 21 of
+400 runs of that seed, and none with a request id. A drain had the same flaw. `manager remove` still names its manager without a request id. The
+mount's violations were wrong errnos of `rename` and `link` calls that had no effect ([mount-kernel-races.md](mount-kernel-races.md)). The last
+of them is not fixed.
+
+The reviewer also found both corrections of the overload test as strict as the original. Its baseline is about half of the saturated
+throughput, so it would pass a fall to a quarter of the peak. Clock rates are tested 2% apart, against the stated 3%, and the stall limits are
+asserted only in virtual time.

@@ -80,6 +80,10 @@ ancestor is the target, it gets an alias. If it is the source, the lookup fails 
 At first that needed a target name that occurs once in its path, and the checker found `b/a/a`. It then found `a/g` to `g`,
 where the lookup of the source passed for that of the target, in the retry too. A retry no longer fails a name that the source has.
 
+**Open:** one `ESTALE` in 660,000 calls remained, from a true cycle whose target's parent moved twice. Never failing a retry, and failing each
+rename only once, both broke `TestRenameBetweenOpenDirectoryAndItsFormerAncestor` for an existing target. The likely reason is that such a
+target is looked up twice in one attempt, to revalidate and then anew, and both lookups must fail. A fix has to count attempts, not lookups.
+
 The opposite error appeared too. A rename walked the target's parent, waited for the mutex, and then found that same directory as its
 source. The mount took the earlier lookup for the source and gave this one an alias, so the kernel saw no cycle and reported `ENOTDIR`
 instead of `EINVAL`. The alias now needs an earlier lookup of the source's last name. If the target's parent has that name too, the case remains.

@@ -111,3 +111,18 @@ func TestRenameOfDirectoryOntoItsOwnFileIsACycle(t *testing.T) {
 		require.Contains(t, []error{syscall.EINVAL, syscall.ENOENT}, unix.Rename(m.Path("g/a"), m.Path("f/c")))
 	}
 }
+
+// The lookup of the source has the target's name, and the kernel's ancestry of its parent is often out of date.
+func TestRenameToAnAncestorIsNotStaleWhileTheParentMoves(t *testing.T) {
+	f := startFixture(t)
+	m, other := f.mount(), f.openFileSystem()
+	runScript(t, `cd "$1"; mkdir -p top/parent outside`, m.Directory)
+	var movers []func() error
+	for _, move := range [][2]string{{"top/parent", "outside/parent"}, {"outside/parent", "top/parent"}} {
+		movers = append(movers, func() error { return ignoreErrnos(other.Rename(t.Context(), move[0], move[1]), syscall.ENOENT) })
+	}
+	defer startLoops(t, movers...)()
+	for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline); {
+		require.ErrorIs(t, unix.Rename(m.Path("top/parent/absent"), m.Path("top/absent")), syscall.ENOENT)
+	}
+}
