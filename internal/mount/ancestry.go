@@ -46,7 +46,7 @@ func (f *fileSystem) markFalseAncestor(c call, number, nodeID uint64) bool {
 // checkSourceAncestry fails with ESTALE if the lookup is the target of a rename whose source is a false ancestor of
 // it. The kernel then repeats the rename, and gets an alias for the source.
 func (f *fileSystem) checkSourceAncestry(c call, lookup *lastLookup) error {
-	sourceID := c.thread.getOtherNodeID(lookup)
+	sourceID, _ := c.thread.getOtherLookup(lookup)
 	if sourceID == 0 || sourceID == c.nodeID || !slices.ContainsFunc(f.nodes.listAncestors(c.nodeID), func(node directoryNode) bool { return node.id == sourceID }) ||
 		!f.markFalseAncestor(c, f.nodes.getNumber(sourceID), c.nodeID) {
 		return nil

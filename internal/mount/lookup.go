@@ -60,7 +60,8 @@ func (f *fileSystem) chooseDirectoryNode(c call, lookup *lastLookup) nodeReply {
 	// If another client moves the source of a rename to the target between their lookups, the kernel must not see
 	// one node under both names: it would report success without a request.
 	request := nodeRequest{number: lookup.number, parent: c.nodeID, name: lookup.name, threadID: c.threadID}
-	request.excludedID, request.startedAt = c.thread.getOtherNodeID(lookup), c.thread.startedAt
+	otherNodeID, otherName := c.thread.getOtherLookup(lookup)
+	request.excludedID, request.startedAt = otherNodeID, c.thread.startedAt
 	if reply, isAcquired := f.nodes.acquireUnmoved(request); isAcquired {
 		return reply
 	}
@@ -69,7 +70,7 @@ func (f *fileSystem) chooseDirectoryNode(c call, lookup *lastLookup) nodeReply {
 		request.excludedID, request.startedAt = 0, time.Time{}
 	} else if err == nil {
 		// The lookup before that of the source is of the target's parent. If both find one directory, the kernel must see that cycle.
-		if source, _ := current.readRenamePaths(c.threadID); source != "" && path.Base(source) != c.thread.getOtherName(lookup) {
+		if source, _ := current.readRenamePaths(c.threadID); source != "" && path.Base(source) != otherName {
 			request.excludedID = 0
 		}
 	}
@@ -82,7 +83,8 @@ func (f *fileSystem) chooseDirectoryNode(c call, lookup *lastLookup) nodeReply {
 // chooseFileNode returns the node id for the lookup of any other inode. It is an alias only in system calls that
 // leave the program no reference to the contents.
 func (f *fileSystem) chooseFileNode(c call, lookup *lastLookup, isContended bool) (nodeID uint64, err error) {
-	nodeID, otherNodeID := lookup.number, c.thread.getOtherNodeID(lookup)
+	nodeID = lookup.number
+	otherNodeID, _ := c.thread.getOtherLookup(lookup)
 	if isContended || nodeID == otherNodeID {
 		switch current, err := c.readSystemCall(); {
 		case isContended && current.kind == callLink:

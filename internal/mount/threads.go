@@ -59,20 +59,12 @@ func (s *threadState) isRetrying() bool {
 	return !s.staleAt.IsZero() && s.retryLookupCount < maxRetryLookups
 }
 
-// getOtherNodeID returns the result of the latest lookup of another name than that of lookup.
-func (s *threadState) getOtherNodeID(lookup *lastLookup) uint64 {
+// getOtherLookup returns the result and the name of the latest lookup of another name than that of lookup.
+func (s *threadState) getOtherLookup(lookup *lastLookup) (nodeID uint64, name string) {
 	if s.lookup.parent == lookup.parent && s.lookup.name == lookup.name {
-		return s.previousNodeID
+		return s.previousNodeID, s.previousName
 	}
-	return s.lookup.node.id
-}
-
-// getOtherName returns the name that belongs to getOtherNodeID.
-func (s *threadState) getOtherName(lookup *lastLookup) string {
-	if s.lookup.parent == lookup.parent && s.lookup.name == lookup.name {
-		return s.previousName
-	}
-	return s.lookup.name
+	return s.lookup.node.id, s.lookup.name
 }
 
 // threadTable connects the requests of one system call. An evicted thread only loses that context.
@@ -155,7 +147,8 @@ func (t *threadTable) endRequest(previous *threadState) {
 
 func (t *threadTable) recordLookup(threadID uint32, lookup *lastLookup) {
 	t.update(threadID, func(state *threadState) {
-		state.previousNodeID, state.previousName, state.lookup = state.getOtherNodeID(lookup), state.getOtherName(lookup), *lookup
+		state.previousNodeID, state.previousName = state.getOtherLookup(lookup)
+		state.lookup = *lookup
 		if lookup.isRetry {
 			state.staleAt = time.Now() // The lookup may have waited for a failover.
 			state.retryLookupCount++
