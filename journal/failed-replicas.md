@@ -18,4 +18,19 @@ Entries that have not applied cannot be deferred that way. They now stay in memo
 A wrong checksum quarantines the whole store, which was already repaired. A checkpoint that cannot be opened or understood stopped
 only its replica, which the managers counted as live. Servers now report the count of failures. A failed replica is not live, and
 at the seventh failure, after 63 s, it is replaced; with no other server, on its own. The server does not delete it by itself: the
-cause may affect every replica, and only a group that still has a leader may drop one. A manager's replica is not replaced automatically.
+cause may affect every replica, and only a group that still has a leader may drop one.
+
+## A manager's replica
+
+A manager whose replica was out of service kept sending heartbeats, so `status` showed it as live, no alert for a down manager fired, and
+`manager remove` counted it toward the remaining majority. Its heartbeat now carries the count of failures, and it is not live.
+
+| Option at the seventh failure | Verdict |
+|---|---|
+| Leave it to the operator | Rejected. A damaged disk of a manager is repaired without one, and an unreadable checkpoint is no different to the cluster. |
+| Replace the replica inside the store, as a server does | Not built. A manager's record binds one replica id to its store, and the store holds nothing else. |
+| Quarantine the store, and join as a new one | Chosen. It is the path of an old or damaged disk. |
+
+The leader decides, after a read barrier, which shows that a majority holds every committed entry without that replica. If the cause
+affects every manager there is no leader, and nothing is quarantined. A learner is not replaced: a manager of an older release would otherwise
+quarantine one store per minute. I also found that managers never deleted their quarantined stores. They now do so once every manager is a live voter.

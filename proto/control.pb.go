@@ -975,8 +975,10 @@ func (x *ManagerProbe) GetBootstrap() *ManagerBootstrap {
 type ManagerHeartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// replica_id is that of the local replica, or zero if there is none.
-	Manager       *ManagerRecord `protobuf:"bytes,1,opt,name=manager,proto3" json:"manager,omitempty"`
-	WalSequence   uint64         `protobuf:"varint,2,opt,name=wal_sequence,json=walSequence,proto3" json:"wal_sequence,omitempty"`
+	Manager     *ManagerRecord `protobuf:"bytes,1,opt,name=manager,proto3" json:"manager,omitempty"`
+	WalSequence uint64         `protobuf:"varint,2,opt,name=wal_sequence,json=walSequence,proto3" json:"wal_sequence,omitempty"`
+	// Zero unless the local replica is out of service, and then how often it has failed.
+	FailureCount  uint32 `protobuf:"varint,3,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1025,12 +1027,23 @@ func (x *ManagerHeartbeat) GetWalSequence() uint64 {
 	return 0
 }
 
+func (x *ManagerHeartbeat) GetFailureCount() uint32 {
+	if x != nil {
+		return x.FailureCount
+	}
+	return 0
+}
+
 type ManagerHeartbeatResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For a manager without a replica: the group to join, with that manager as a learner.
 	Group *GroupDescriptor `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
 	// The store_id and current address of every manager.
-	Managers      []*GroupMember `protobuf:"bytes,2,rep,name=managers,proto3" json:"managers,omitempty"`
+	Managers []*GroupMember `protobuf:"bytes,2,rep,name=managers,proto3" json:"managers,omitempty"`
+	// The sender must quarantine its store, whose replica keeps failing, and join again as a new one.
+	MustReplaceStore bool `protobuf:"varint,3,opt,name=must_replace_store,json=mustReplaceStore,proto3" json:"must_replace_store,omitempty"`
+	// Every manager is a live voter, so the sender can delete its quarantined stores.
+	IsGroupWhole  bool `protobuf:"varint,4,opt,name=is_group_whole,json=isGroupWhole,proto3" json:"is_group_whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1077,6 +1090,20 @@ func (x *ManagerHeartbeatResult) GetManagers() []*GroupMember {
 		return x.Managers
 	}
 	return nil
+}
+
+func (x *ManagerHeartbeatResult) GetMustReplaceStore() bool {
+	if x != nil {
+		return x.MustReplaceStore
+	}
+	return false
+}
+
+func (x *ManagerHeartbeatResult) GetIsGroupWhole() bool {
+	if x != nil {
+		return x.IsGroupWhole
+	}
+	return false
 }
 
 // ReplicaRecoveryRequest inspects a replica, or with an assignment makes it the only voter of its group.
@@ -1416,13 +1443,16 @@ const file_control_proto_rawDesc = "" +
 	"\fManagerProbe\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x127\n" +
-	"\tbootstrap\x18\x03 \x01(\v2\x19.rangefs.ManagerBootstrapR\tbootstrap\"g\n" +
+	"\tbootstrap\x18\x03 \x01(\v2\x19.rangefs.ManagerBootstrapR\tbootstrap\"\x8c\x01\n" +
 	"\x10ManagerHeartbeat\x120\n" +
 	"\amanager\x18\x01 \x01(\v2\x16.rangefs.ManagerRecordR\amanager\x12!\n" +
-	"\fwal_sequence\x18\x02 \x01(\x04R\vwalSequence\"z\n" +
+	"\fwal_sequence\x18\x02 \x01(\x04R\vwalSequence\x12#\n" +
+	"\rfailure_count\x18\x03 \x01(\rR\ffailureCount\"\xce\x01\n" +
 	"\x16ManagerHeartbeatResult\x12.\n" +
 	"\x05group\x18\x01 \x01(\v2\x18.rangefs.GroupDescriptorR\x05group\x120\n" +
-	"\bmanagers\x18\x02 \x03(\v2\x14.rangefs.GroupMemberR\bmanagers\"\x98\x01\n" +
+	"\bmanagers\x18\x02 \x03(\v2\x14.rangefs.GroupMemberR\bmanagers\x12,\n" +
+	"\x12must_replace_store\x18\x03 \x01(\bR\x10mustReplaceStore\x12$\n" +
+	"\x0eis_group_whole\x18\x04 \x01(\bR\fisGroupWhole\"\x98\x01\n" +
 	"\x16ReplicaRecoveryRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x1d\n" +
 	"\n" +

@@ -316,6 +316,7 @@ func (m *ManagerHeartbeat) CloneVT() *ManagerHeartbeat {
 	r := new(ManagerHeartbeat)
 	r.Manager = m.Manager.CloneVT()
 	r.WalSequence = m.WalSequence
+	r.FailureCount = m.FailureCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -333,6 +334,8 @@ func (m *ManagerHeartbeatResult) CloneVT() *ManagerHeartbeatResult {
 	}
 	r := new(ManagerHeartbeatResult)
 	r.Group = m.Group.CloneVT()
+	r.MustReplaceStore = m.MustReplaceStore
+	r.IsGroupWhole = m.IsGroupWhole
 	if rhs := m.Managers; rhs != nil {
 		tmpContainer := make([]*GroupMember, len(rhs))
 		for k, v := range rhs {
@@ -904,6 +907,9 @@ func (this *ManagerHeartbeat) EqualVT(that *ManagerHeartbeat) bool {
 	if this.WalSequence != that.WalSequence {
 		return false
 	}
+	if this.FailureCount != that.FailureCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -939,6 +945,12 @@ func (this *ManagerHeartbeatResult) EqualVT(that *ManagerHeartbeatResult) bool {
 				return false
 			}
 		}
+	}
+	if this.MustReplaceStore != that.MustReplaceStore {
+		return false
+	}
+	if this.IsGroupWhole != that.IsGroupWhole {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1932,6 +1944,11 @@ func (m *ManagerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FailureCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailureCount))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.WalSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WalSequence))
 		i--
@@ -1979,6 +1996,26 @@ func (m *ManagerHeartbeatResult) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsGroupWhole {
+		i--
+		if m.IsGroupWhole {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.MustReplaceStore {
+		i--
+		if m.MustReplaceStore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Managers) > 0 {
 		for iNdEx := len(m.Managers) - 1; iNdEx >= 0; iNdEx-- {
@@ -2565,6 +2602,9 @@ func (m *ManagerHeartbeat) SizeVT() (n int) {
 	if m.WalSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WalSequence))
 	}
+	if m.FailureCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailureCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2584,6 +2624,12 @@ func (m *ManagerHeartbeatResult) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MustReplaceStore {
+		n += 2
+	}
+	if m.IsGroupWhole {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4981,6 +5027,25 @@ func (m *ManagerHeartbeat) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailureCount", wireType)
+			}
+			m.FailureCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailureCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5110,6 +5175,46 @@ func (m *ManagerHeartbeatResult) unmarshalVTDepth(dAtA []byte, dEpTh int) error 
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MustReplaceStore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MustReplaceStore = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsGroupWhole", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsGroupWhole = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

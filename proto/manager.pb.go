@@ -48,7 +48,7 @@ const (
 	ManagerMethod_MANAGER_METHOD_GET_STATUS ManagerMethod = 44
 	// ServerStateRequest and Empty.
 	ManagerMethod_MANAGER_METHOD_SET_SERVER_STATE ManagerMethod = 45
-	// ManagerInfo (name) and Empty.
+	// ManagerRemovalRequest and Empty.
 	ManagerMethod_MANAGER_METHOD_REMOVE_MANAGER ManagerMethod = 46
 	// PartitionRecoveryRequest and PartitionRecovery.
 	ManagerMethod_MANAGER_METHOD_RECOVER_PARTITION ManagerMethod = 47
@@ -1689,19 +1689,74 @@ func (x *ServerStateRequest) GetRequestId() uint64 {
 	return 0
 }
 
+type ManagerRemovalRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Random. The same in every attempt.
+	RequestId     uint64 `protobuf:"fixed64,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ManagerRemovalRequest) Reset() {
+	*x = ManagerRemovalRequest{}
+	mi := &file_manager_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ManagerRemovalRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ManagerRemovalRequest) ProtoMessage() {}
+
+func (x *ManagerRemovalRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_manager_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ManagerRemovalRequest.ProtoReflect.Descriptor instead.
+func (*ManagerRemovalRequest) Descriptor() ([]byte, []int) {
+	return file_manager_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ManagerRemovalRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ManagerRemovalRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
 type PartitionRecoveryRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	FileSystemName string                 `protobuf:"bytes,1,opt,name=file_system_name,json=fileSystemName,proto3" json:"file_system_name,omitempty"`
 	PartitionId    uint64                 `protobuf:"varint,2,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
 	// Without it the manager only describes the recovery.
 	AcceptDataLoss bool `protobuf:"varint,3,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Random. The same in every attempt. Zero without accept_data_loss.
+	RequestId     uint64 `protobuf:"fixed64,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionRecoveryRequest) Reset() {
 	*x = PartitionRecoveryRequest{}
-	mi := &file_manager_proto_msgTypes[16]
+	mi := &file_manager_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1768,7 @@ func (x *PartitionRecoveryRequest) String() string {
 func (*PartitionRecoveryRequest) ProtoMessage() {}
 
 func (x *PartitionRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[16]
+	mi := &file_manager_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1781,7 @@ func (x *PartitionRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*PartitionRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{16}
+	return file_manager_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PartitionRecoveryRequest) GetFileSystemName() string {
@@ -1750,6 +1805,13 @@ func (x *PartitionRecoveryRequest) GetAcceptDataLoss() bool {
 	return false
 }
 
+func (x *PartitionRecoveryRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
 // PartitionRecovery describes the recovery of a partition from one surviving replica.
 type PartitionRecovery struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1767,7 +1829,7 @@ type PartitionRecovery struct {
 
 func (x *PartitionRecovery) Reset() {
 	*x = PartitionRecovery{}
-	mi := &file_manager_proto_msgTypes[17]
+	mi := &file_manager_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1841,7 @@ func (x *PartitionRecovery) String() string {
 func (*PartitionRecovery) ProtoMessage() {}
 
 func (x *PartitionRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[17]
+	mi := &file_manager_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1854,7 @@ func (x *PartitionRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRecovery.ProtoReflect.Descriptor instead.
 func (*PartitionRecovery) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{17}
+	return file_manager_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PartitionRecovery) GetSurvivorName() string {
@@ -1842,7 +1904,7 @@ type StrayReplica struct {
 
 func (x *StrayReplica) Reset() {
 	*x = StrayReplica{}
-	mi := &file_manager_proto_msgTypes[18]
+	mi := &file_manager_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1854,7 +1916,7 @@ func (x *StrayReplica) String() string {
 func (*StrayReplica) ProtoMessage() {}
 
 func (x *StrayReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[18]
+	mi := &file_manager_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +1929,7 @@ func (x *StrayReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StrayReplica.ProtoReflect.Descriptor instead.
 func (*StrayReplica) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{18}
+	return file_manager_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StrayReplica) GetServerName() string {
@@ -1902,7 +1964,7 @@ type StrayReplicaList struct {
 
 func (x *StrayReplicaList) Reset() {
 	*x = StrayReplicaList{}
-	mi := &file_manager_proto_msgTypes[19]
+	mi := &file_manager_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +1976,7 @@ func (x *StrayReplicaList) String() string {
 func (*StrayReplicaList) ProtoMessage() {}
 
 func (x *StrayReplicaList) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[19]
+	mi := &file_manager_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +1989,7 @@ func (x *StrayReplicaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StrayReplicaList.ProtoReflect.Descriptor instead.
 func (*StrayReplicaList) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{19}
+	return file_manager_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StrayReplicaList) GetReplicas() []*StrayReplica {
@@ -2072,11 +2134,17 @@ const file_manager_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.rangefs.ServerStateR\x05state\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\x06R\trequestId\"\x91\x01\n" +
+	"request_id\x18\x03 \x01(\x06R\trequestId\"P\n" +
+	"\x15ManagerRemovalRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\a \x01(\x06R\trequestIdJ\x04\b\x02\x10\a\"\xb0\x01\n" +
 	"\x18PartitionRecoveryRequest\x12(\n" +
 	"\x10file_system_name\x18\x01 \x01(\tR\x0efileSystemName\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12(\n" +
-	"\x10accept_data_loss\x18\x03 \x01(\bR\x0eacceptDataLoss\"\xd2\x01\n" +
+	"\x10accept_data_loss\x18\x03 \x01(\bR\x0eacceptDataLoss\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x04 \x01(\x06R\trequestId\"\xd2\x01\n" +
 	"\x11PartitionRecovery\x12#\n" +
 	"\rsurvivor_name\x18\x01 \x01(\tR\fsurvivorName\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12'\n" +
@@ -2152,7 +2220,7 @@ func file_manager_proto_rawDescGZIP() []byte {
 }
 
 var file_manager_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_manager_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_manager_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_manager_proto_goTypes = []any{
 	(ManagerMethod)(0),               // 0: rangefs.ManagerMethod
 	(ManagerCode)(0),                 // 1: rangefs.ManagerCode
@@ -2175,13 +2243,14 @@ var file_manager_proto_goTypes = []any{
 	(*ServerList)(nil),               // 18: rangefs.ServerList
 	(*ClusterStatus)(nil),            // 19: rangefs.ClusterStatus
 	(*ServerStateRequest)(nil),       // 20: rangefs.ServerStateRequest
-	(*PartitionRecoveryRequest)(nil), // 21: rangefs.PartitionRecoveryRequest
-	(*PartitionRecovery)(nil),        // 22: rangefs.PartitionRecovery
-	(*StrayReplica)(nil),             // 23: rangefs.StrayReplica
-	(*StrayReplicaList)(nil),         // 24: rangefs.StrayReplicaList
-	(*GroupMember)(nil),              // 25: rangefs.GroupMember
-	(PartitionState)(0),              // 26: rangefs.PartitionState
-	(*PartitionReport)(nil),          // 27: rangefs.PartitionReport
+	(*ManagerRemovalRequest)(nil),    // 21: rangefs.ManagerRemovalRequest
+	(*PartitionRecoveryRequest)(nil), // 22: rangefs.PartitionRecoveryRequest
+	(*PartitionRecovery)(nil),        // 23: rangefs.PartitionRecovery
+	(*StrayReplica)(nil),             // 24: rangefs.StrayReplica
+	(*StrayReplicaList)(nil),         // 25: rangefs.StrayReplicaList
+	(*GroupMember)(nil),              // 26: rangefs.GroupMember
+	(PartitionState)(0),              // 27: rangefs.PartitionState
+	(*PartitionReport)(nil),          // 28: rangefs.PartitionReport
 }
 var file_manager_proto_depIdxs = []int32{
 	1,  // 0: rangefs.ManagerReply.code:type_name -> rangefs.ManagerCode
@@ -2190,9 +2259,9 @@ var file_manager_proto_depIdxs = []int32{
 	8,  // 3: rangefs.LoadRequest.file_system:type_name -> rangefs.FileSystemRequest
 	7,  // 4: rangefs.FileSystemInfo.settings:type_name -> rangefs.FileSystemSettings
 	10, // 5: rangefs.FileSystemList.file_systems:type_name -> rangefs.FileSystemInfo
-	25, // 6: rangefs.ReplicaInfo.member:type_name -> rangefs.GroupMember
-	26, // 7: rangefs.PartitionInfo.state:type_name -> rangefs.PartitionState
-	27, // 8: rangefs.PartitionInfo.report:type_name -> rangefs.PartitionReport
+	26, // 6: rangefs.ReplicaInfo.member:type_name -> rangefs.GroupMember
+	27, // 7: rangefs.PartitionInfo.state:type_name -> rangefs.PartitionState
+	28, // 8: rangefs.PartitionInfo.report:type_name -> rangefs.PartitionReport
 	13, // 9: rangefs.PartitionInfo.replicas:type_name -> rangefs.ReplicaInfo
 	14, // 10: rangefs.PartitionList.partitions:type_name -> rangefs.PartitionInfo
 	3,  // 11: rangefs.ServerInfo.state:type_name -> rangefs.ServerState
@@ -2201,7 +2270,7 @@ var file_manager_proto_depIdxs = []int32{
 	17, // 14: rangefs.ServerList.managers:type_name -> rangefs.ManagerInfo
 	17, // 15: rangefs.ClusterStatus.managers:type_name -> rangefs.ManagerInfo
 	3,  // 16: rangefs.ServerStateRequest.state:type_name -> rangefs.ServerState
-	23, // 17: rangefs.StrayReplicaList.replicas:type_name -> rangefs.StrayReplica
+	24, // 17: rangefs.StrayReplicaList.replicas:type_name -> rangefs.StrayReplica
 	18, // [18:18] is the sub-list for method output_type
 	18, // [18:18] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
@@ -2223,7 +2292,7 @@ func file_manager_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_manager_proto_rawDesc), len(file_manager_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -590,10 +590,12 @@ type ManagerCheckpoint struct {
 	FileSystems   []*FileSystemRecord    `protobuf:"bytes,5,rep,name=file_systems,json=fileSystems,proto3" json:"file_systems,omitempty"`
 	Partitions    []*PartitionRecord     `protobuf:"bytes,6,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	Deletions     []*ReplicaDeletion     `protobuf:"bytes,7,rep,name=deletions,proto3" json:"deletions,omitempty"`
-	// The latest creates and deletes of file systems, oldest first.
+	// The latest requests of administrators that a command has completed, oldest first.
 	CompletedRequestIds []uint64 `protobuf:"fixed64,8,rep,packed,name=completed_request_ids,json=completedRequestIds,proto3" json:"completed_request_ids,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The latest replies to their other requests, oldest first.
+	Replies       []*StoredReply `protobuf:"bytes,9,rep,name=replies,proto3" json:"replies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ManagerCheckpoint) Reset() {
@@ -682,6 +684,66 @@ func (x *ManagerCheckpoint) GetCompletedRequestIds() []uint64 {
 	return nil
 }
 
+func (x *ManagerCheckpoint) GetReplies() []*StoredReply {
+	if x != nil {
+		return x.Replies
+	}
+	return nil
+}
+
+// StoredReply is the final reply to a request that no command has completed, such as a refusal.
+type StoredReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Reply         *ManagerReply          `protobuf:"bytes,2,opt,name=reply,proto3" json:"reply,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredReply) Reset() {
+	*x = StoredReply{}
+	mi := &file_manager_state_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredReply) ProtoMessage() {}
+
+func (x *StoredReply) ProtoReflect() protoreflect.Message {
+	mi := &file_manager_state_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredReply.ProtoReflect.Descriptor instead.
+func (*StoredReply) Descriptor() ([]byte, []int) {
+	return file_manager_state_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *StoredReply) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *StoredReply) GetReply() *ManagerReply {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
 type PartitionCreation struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	FileSystemId uint64                 `protobuf:"varint,1,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`
@@ -694,7 +756,7 @@ type PartitionCreation struct {
 
 func (x *PartitionCreation) Reset() {
 	*x = PartitionCreation{}
-	mi := &file_manager_state_proto_msgTypes[7]
+	mi := &file_manager_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +768,7 @@ func (x *PartitionCreation) String() string {
 func (*PartitionCreation) ProtoMessage() {}
 
 func (x *PartitionCreation) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[7]
+	mi := &file_manager_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +781,7 @@ func (x *PartitionCreation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionCreation.ProtoReflect.Descriptor instead.
 func (*PartitionCreation) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{7}
+	return file_manager_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PartitionCreation) GetFileSystemId() uint64 {
@@ -756,7 +818,7 @@ type PartitionActivation struct {
 
 func (x *PartitionActivation) Reset() {
 	*x = PartitionActivation{}
-	mi := &file_manager_state_proto_msgTypes[8]
+	mi := &file_manager_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +830,7 @@ func (x *PartitionActivation) String() string {
 func (*PartitionActivation) ProtoMessage() {}
 
 func (x *PartitionActivation) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[8]
+	mi := &file_manager_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +843,7 @@ func (x *PartitionActivation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionActivation.ProtoReflect.Descriptor instead.
 func (*PartitionActivation) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{8}
+	return file_manager_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PartitionActivation) GetFileSystemId() uint64 {
@@ -815,7 +877,7 @@ type LimitRaise struct {
 
 func (x *LimitRaise) Reset() {
 	*x = LimitRaise{}
-	mi := &file_manager_state_proto_msgTypes[9]
+	mi := &file_manager_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +889,7 @@ func (x *LimitRaise) String() string {
 func (*LimitRaise) ProtoMessage() {}
 
 func (x *LimitRaise) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[9]
+	mi := &file_manager_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +902,7 @@ func (x *LimitRaise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitRaise.ProtoReflect.Descriptor instead.
 func (*LimitRaise) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{9}
+	return file_manager_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LimitRaise) GetPartitionId() uint64 {
@@ -867,7 +929,7 @@ type ConfigurationUpdate struct {
 
 func (x *ConfigurationUpdate) Reset() {
 	*x = ConfigurationUpdate{}
-	mi := &file_manager_state_proto_msgTypes[10]
+	mi := &file_manager_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +941,7 @@ func (x *ConfigurationUpdate) String() string {
 func (*ConfigurationUpdate) ProtoMessage() {}
 
 func (x *ConfigurationUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[10]
+	mi := &file_manager_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +954,7 @@ func (x *ConfigurationUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationUpdate.ProtoReflect.Descriptor instead.
 func (*ConfigurationUpdate) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{10}
+	return file_manager_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ConfigurationUpdate) GetGroup() *GroupDescriptor {
@@ -922,7 +984,7 @@ type ReplicaMove struct {
 
 func (x *ReplicaMove) Reset() {
 	*x = ReplicaMove{}
-	mi := &file_manager_state_proto_msgTypes[11]
+	mi := &file_manager_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +996,7 @@ func (x *ReplicaMove) String() string {
 func (*ReplicaMove) ProtoMessage() {}
 
 func (x *ReplicaMove) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[11]
+	mi := &file_manager_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1009,7 @@ func (x *ReplicaMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMove.ProtoReflect.Descriptor instead.
 func (*ReplicaMove) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{11}
+	return file_manager_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaMove) GetPartitionId() uint64 {
@@ -990,7 +1052,7 @@ type ServerStateChange struct {
 
 func (x *ServerStateChange) Reset() {
 	*x = ServerStateChange{}
-	mi := &file_manager_state_proto_msgTypes[12]
+	mi := &file_manager_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1064,7 @@ func (x *ServerStateChange) String() string {
 func (*ServerStateChange) ProtoMessage() {}
 
 func (x *ServerStateChange) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[12]
+	mi := &file_manager_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1077,7 @@ func (x *ServerStateChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerStateChange.ProtoReflect.Descriptor instead.
 func (*ServerStateChange) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{12}
+	return file_manager_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ServerStateChange) GetStoreId() uint64 {
@@ -1059,14 +1121,17 @@ type ManagerCommand struct {
 	//	*ManagerCommand_SkipGrantedRange
 	//	*ManagerCommand_LoadRebuiltState
 	//	*ManagerCommand_ControlLoad
-	Operation     isManagerCommand_Operation `protobuf_oneof:"operation"`
+	//	*ManagerCommand_StoreReply
+	Operation isManagerCommand_Operation `protobuf_oneof:"operation"`
+	// The administrator's request, if any, behind a put_manager or a skip_granted_range.
+	RequestId     uint64 `protobuf:"fixed64,16,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ManagerCommand) Reset() {
 	*x = ManagerCommand{}
-	mi := &file_manager_state_proto_msgTypes[13]
+	mi := &file_manager_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1143,7 @@ func (x *ManagerCommand) String() string {
 func (*ManagerCommand) ProtoMessage() {}
 
 func (x *ManagerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[13]
+	mi := &file_manager_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1156,7 @@ func (x *ManagerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerCommand.ProtoReflect.Descriptor instead.
 func (*ManagerCommand) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{13}
+	return file_manager_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ManagerCommand) GetOperation() isManagerCommand_Operation {
@@ -1245,6 +1310,22 @@ func (x *ManagerCommand) GetControlLoad() *LoadRequest {
 	return nil
 }
 
+func (x *ManagerCommand) GetStoreReply() *StoredReply {
+	if x != nil {
+		if x, ok := x.Operation.(*ManagerCommand_StoreReply); ok {
+			return x.StoreReply
+		}
+	}
+	return nil
+}
+
+func (x *ManagerCommand) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
 type isManagerCommand_Operation interface {
 	isManagerCommand_Operation()
 }
@@ -1318,6 +1399,10 @@ type ManagerCommand_ControlLoad struct {
 	ControlLoad *LoadRequest `protobuf:"bytes,20,opt,name=control_load,json=controlLoad,proto3,oneof"`
 }
 
+type ManagerCommand_StoreReply struct {
+	StoreReply *StoredReply `protobuf:"bytes,21,opt,name=store_reply,json=storeReply,proto3,oneof"`
+}
+
 func (*ManagerCommand_RegisterServer) isManagerCommand_Operation() {}
 
 func (*ManagerCommand_SetServerState) isManagerCommand_Operation() {}
@@ -1349,6 +1434,8 @@ func (*ManagerCommand_SkipGrantedRange) isManagerCommand_Operation() {}
 func (*ManagerCommand_LoadRebuiltState) isManagerCommand_Operation() {}
 
 func (*ManagerCommand_ControlLoad) isManagerCommand_Operation() {}
+
+func (*ManagerCommand_StoreReply) isManagerCommand_Operation() {}
 
 var File_manager_state_proto protoreflect.FileDescriptor
 
@@ -1408,7 +1495,7 @@ const file_manager_state_proto_rawDesc = "" +
 	"\x0faddress_version\x18\x03 \x01(\x04R\x0eaddressVersion\x12,\n" +
 	"\x12manager_replica_id\x18\x04 \x01(\x04R\x10managerReplicaId\x12\x1f\n" +
 	"\vterm_offset\x18\x05 \x01(\x04R\n" +
-	"termOffset\"\xb9\x03\n" +
+	"termOffset\"\xe9\x03\n" +
 	"\x11ManagerCheckpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x124\n" +
 	"\bcounters\x18\x02 \x01(\v2\x18.rangefs.ManagerCountersR\bcounters\x12/\n" +
@@ -1419,7 +1506,12 @@ const file_manager_state_proto_rawDesc = "" +
 	"partitions\x18\x06 \x03(\v2\x18.rangefs.PartitionRecordR\n" +
 	"partitions\x126\n" +
 	"\tdeletions\x18\a \x03(\v2\x18.rangefs.ReplicaDeletionR\tdeletions\x122\n" +
-	"\x15completed_request_ids\x18\b \x03(\x06R\x13completedRequestIds\"o\n" +
+	"\x15completed_request_ids\x18\b \x03(\x06R\x13completedRequestIds\x12.\n" +
+	"\areplies\x18\t \x03(\v2\x14.rangefs.StoredReplyR\areplies\"Y\n" +
+	"\vStoredReply\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\x12+\n" +
+	"\x05reply\x18\x02 \x01(\v2\x15.rangefs.ManagerReplyR\x05reply\"o\n" +
 	"\x11PartitionCreation\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12\x1b\n" +
 	"\tstore_ids\x18\x02 \x03(\x04R\bstoreIds\x12\x17\n" +
@@ -1445,7 +1537,7 @@ const file_manager_state_proto_rawDesc = "" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.rangefs.ServerStateR\x05state\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\x06R\trequestId\"\xb1\b\n" +
+	"request_id\x18\x03 \x01(\x06R\trequestId\"\x89\t\n" +
 	"\x0eManagerCommand\x12@\n" +
 	"\x0fregister_server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordH\x00R\x0eregisterServer\x12F\n" +
 	"\x10set_server_state\x18\x02 \x01(\v2\x1a.rangefs.ServerStateChangeH\x00R\x0esetServerState\x129\n" +
@@ -1465,7 +1557,11 @@ const file_manager_state_proto_rawDesc = "" +
 	"\x10confirm_deletion\x18\r \x01(\v2\x18.rangefs.ReplicaDeletionH\x00R\x0fconfirmDeletion\x12.\n" +
 	"\x12skip_granted_range\x18\x0e \x01(\x04H\x00R\x10skipGrantedRange\x12.\n" +
 	"\x12load_rebuilt_state\x18\x0f \x01(\fH\x00R\x10loadRebuiltState\x129\n" +
-	"\fcontrol_load\x18\x14 \x01(\v2\x14.rangefs.LoadRequestH\x00R\vcontrolLoadB\v\n" +
+	"\fcontrol_load\x18\x14 \x01(\v2\x14.rangefs.LoadRequestH\x00R\vcontrolLoad\x127\n" +
+	"\vstore_reply\x18\x15 \x01(\v2\x14.rangefs.StoredReplyH\x00R\n" +
+	"storeReply\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x10 \x01(\x06R\trequestIdB\v\n" +
 	"\toperationB0Z.github.com/mulberry-render-works/rangefs/protob\x06proto3"
 
 var (
@@ -1480,7 +1576,7 @@ func file_manager_state_proto_rawDescGZIP() []byte {
 	return file_manager_state_proto_rawDescData
 }
 
-var file_manager_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_manager_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_manager_state_proto_goTypes = []any{
 	(*ServerRecord)(nil),        // 0: rangefs.ServerRecord
 	(*ManagerRecord)(nil),       // 1: rangefs.ManagerRecord
@@ -1489,53 +1585,58 @@ var file_manager_state_proto_goTypes = []any{
 	(*ReplicaDeletion)(nil),     // 4: rangefs.ReplicaDeletion
 	(*ManagerCounters)(nil),     // 5: rangefs.ManagerCounters
 	(*ManagerCheckpoint)(nil),   // 6: rangefs.ManagerCheckpoint
-	(*PartitionCreation)(nil),   // 7: rangefs.PartitionCreation
-	(*PartitionActivation)(nil), // 8: rangefs.PartitionActivation
-	(*LimitRaise)(nil),          // 9: rangefs.LimitRaise
-	(*ConfigurationUpdate)(nil), // 10: rangefs.ConfigurationUpdate
-	(*ReplicaMove)(nil),         // 11: rangefs.ReplicaMove
-	(*ServerStateChange)(nil),   // 12: rangefs.ServerStateChange
-	(*ManagerCommand)(nil),      // 13: rangefs.ManagerCommand
-	(ServerState)(0),            // 14: rangefs.ServerState
-	(*FileSystemSettings)(nil),  // 15: rangefs.FileSystemSettings
-	(*GroupDescriptor)(nil),     // 16: rangefs.GroupDescriptor
-	(*GroupMember)(nil),         // 17: rangefs.GroupMember
-	(*FileSystemRequest)(nil),   // 18: rangefs.FileSystemRequest
-	(*LoadRequest)(nil),         // 19: rangefs.LoadRequest
+	(*StoredReply)(nil),         // 7: rangefs.StoredReply
+	(*PartitionCreation)(nil),   // 8: rangefs.PartitionCreation
+	(*PartitionActivation)(nil), // 9: rangefs.PartitionActivation
+	(*LimitRaise)(nil),          // 10: rangefs.LimitRaise
+	(*ConfigurationUpdate)(nil), // 11: rangefs.ConfigurationUpdate
+	(*ReplicaMove)(nil),         // 12: rangefs.ReplicaMove
+	(*ServerStateChange)(nil),   // 13: rangefs.ServerStateChange
+	(*ManagerCommand)(nil),      // 14: rangefs.ManagerCommand
+	(ServerState)(0),            // 15: rangefs.ServerState
+	(*FileSystemSettings)(nil),  // 16: rangefs.FileSystemSettings
+	(*GroupDescriptor)(nil),     // 17: rangefs.GroupDescriptor
+	(*GroupMember)(nil),         // 18: rangefs.GroupMember
+	(*ManagerReply)(nil),        // 19: rangefs.ManagerReply
+	(*FileSystemRequest)(nil),   // 20: rangefs.FileSystemRequest
+	(*LoadRequest)(nil),         // 21: rangefs.LoadRequest
 }
 var file_manager_state_proto_depIdxs = []int32{
-	14, // 0: rangefs.ServerRecord.state:type_name -> rangefs.ServerState
-	15, // 1: rangefs.FileSystemRecord.settings:type_name -> rangefs.FileSystemSettings
-	16, // 2: rangefs.PartitionRecord.group:type_name -> rangefs.GroupDescriptor
-	17, // 3: rangefs.PartitionRecord.incoming:type_name -> rangefs.GroupMember
-	17, // 4: rangefs.PartitionRecord.retired:type_name -> rangefs.GroupMember
-	16, // 5: rangefs.PartitionRecord.initial_group:type_name -> rangefs.GroupDescriptor
+	15, // 0: rangefs.ServerRecord.state:type_name -> rangefs.ServerState
+	16, // 1: rangefs.FileSystemRecord.settings:type_name -> rangefs.FileSystemSettings
+	17, // 2: rangefs.PartitionRecord.group:type_name -> rangefs.GroupDescriptor
+	18, // 3: rangefs.PartitionRecord.incoming:type_name -> rangefs.GroupMember
+	18, // 4: rangefs.PartitionRecord.retired:type_name -> rangefs.GroupMember
+	17, // 5: rangefs.PartitionRecord.initial_group:type_name -> rangefs.GroupDescriptor
 	5,  // 6: rangefs.ManagerCheckpoint.counters:type_name -> rangefs.ManagerCounters
 	0,  // 7: rangefs.ManagerCheckpoint.servers:type_name -> rangefs.ServerRecord
 	1,  // 8: rangefs.ManagerCheckpoint.managers:type_name -> rangefs.ManagerRecord
 	2,  // 9: rangefs.ManagerCheckpoint.file_systems:type_name -> rangefs.FileSystemRecord
 	3,  // 10: rangefs.ManagerCheckpoint.partitions:type_name -> rangefs.PartitionRecord
 	4,  // 11: rangefs.ManagerCheckpoint.deletions:type_name -> rangefs.ReplicaDeletion
-	16, // 12: rangefs.ConfigurationUpdate.group:type_name -> rangefs.GroupDescriptor
-	14, // 13: rangefs.ServerStateChange.state:type_name -> rangefs.ServerState
-	0,  // 14: rangefs.ManagerCommand.register_server:type_name -> rangefs.ServerRecord
-	12, // 15: rangefs.ManagerCommand.set_server_state:type_name -> rangefs.ServerStateChange
-	1,  // 16: rangefs.ManagerCommand.put_manager:type_name -> rangefs.ManagerRecord
-	18, // 17: rangefs.ManagerCommand.create_file_system:type_name -> rangefs.FileSystemRequest
-	18, // 18: rangefs.ManagerCommand.set_file_system:type_name -> rangefs.FileSystemRequest
-	18, // 19: rangefs.ManagerCommand.delete_file_system:type_name -> rangefs.FileSystemRequest
-	7,  // 20: rangefs.ManagerCommand.create_partition:type_name -> rangefs.PartitionCreation
-	8,  // 21: rangefs.ManagerCommand.activate_partitions:type_name -> rangefs.PartitionActivation
-	9,  // 22: rangefs.ManagerCommand.raise_limit:type_name -> rangefs.LimitRaise
-	10, // 23: rangefs.ManagerCommand.update_configuration:type_name -> rangefs.ConfigurationUpdate
-	11, // 24: rangefs.ManagerCommand.move_replica:type_name -> rangefs.ReplicaMove
-	4,  // 25: rangefs.ManagerCommand.confirm_deletion:type_name -> rangefs.ReplicaDeletion
-	19, // 26: rangefs.ManagerCommand.control_load:type_name -> rangefs.LoadRequest
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	7,  // 12: rangefs.ManagerCheckpoint.replies:type_name -> rangefs.StoredReply
+	19, // 13: rangefs.StoredReply.reply:type_name -> rangefs.ManagerReply
+	17, // 14: rangefs.ConfigurationUpdate.group:type_name -> rangefs.GroupDescriptor
+	15, // 15: rangefs.ServerStateChange.state:type_name -> rangefs.ServerState
+	0,  // 16: rangefs.ManagerCommand.register_server:type_name -> rangefs.ServerRecord
+	13, // 17: rangefs.ManagerCommand.set_server_state:type_name -> rangefs.ServerStateChange
+	1,  // 18: rangefs.ManagerCommand.put_manager:type_name -> rangefs.ManagerRecord
+	20, // 19: rangefs.ManagerCommand.create_file_system:type_name -> rangefs.FileSystemRequest
+	20, // 20: rangefs.ManagerCommand.set_file_system:type_name -> rangefs.FileSystemRequest
+	20, // 21: rangefs.ManagerCommand.delete_file_system:type_name -> rangefs.FileSystemRequest
+	8,  // 22: rangefs.ManagerCommand.create_partition:type_name -> rangefs.PartitionCreation
+	9,  // 23: rangefs.ManagerCommand.activate_partitions:type_name -> rangefs.PartitionActivation
+	10, // 24: rangefs.ManagerCommand.raise_limit:type_name -> rangefs.LimitRaise
+	11, // 25: rangefs.ManagerCommand.update_configuration:type_name -> rangefs.ConfigurationUpdate
+	12, // 26: rangefs.ManagerCommand.move_replica:type_name -> rangefs.ReplicaMove
+	4,  // 27: rangefs.ManagerCommand.confirm_deletion:type_name -> rangefs.ReplicaDeletion
+	21, // 28: rangefs.ManagerCommand.control_load:type_name -> rangefs.LoadRequest
+	7,  // 29: rangefs.ManagerCommand.store_reply:type_name -> rangefs.StoredReply
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_manager_state_proto_init() }
@@ -1545,7 +1646,7 @@ func file_manager_state_proto_init() {
 	}
 	file_group_proto_init()
 	file_manager_proto_init()
-	file_manager_state_proto_msgTypes[13].OneofWrappers = []any{
+	file_manager_state_proto_msgTypes[14].OneofWrappers = []any{
 		(*ManagerCommand_RegisterServer)(nil),
 		(*ManagerCommand_SetServerState)(nil),
 		(*ManagerCommand_PutManager)(nil),
@@ -1562,6 +1663,7 @@ func file_manager_state_proto_init() {
 		(*ManagerCommand_SkipGrantedRange)(nil),
 		(*ManagerCommand_LoadRebuiltState)(nil),
 		(*ManagerCommand_ControlLoad)(nil),
+		(*ManagerCommand_StoreReply)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1569,7 +1671,7 @@ func file_manager_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_manager_state_proto_rawDesc), len(file_manager_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

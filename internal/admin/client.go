@@ -57,6 +57,9 @@ func (e *Error) Unwrap() error {
 	}
 }
 
+// NewRequestID returns a random id, never 0, by which the managers recognize the attempts of one change.
+func NewRequestID() uint64 { return rand.Uint64() | 1 }
+
 // Client is safe for concurrent use. Its methods retry for as long as their context allows.
 type Client struct {
 	pool       *rpc.Pool

@@ -39,7 +39,7 @@ func (c *Client) ResumeServer(ctx context.Context, name string) error {
 }
 
 func (c *Client) setServerState(ctx context.Context, name string, state pb.ServerState) error {
-	return c.Call(ctx, pb.ManagerMethod_MANAGER_METHOD_SET_SERVER_STATE, &pb.ServerStateRequest{Name: name, State: state, RequestId: newRequestID()}, nil)
+	return c.Call(ctx, pb.ManagerMethod_MANAGER_METHOD_SET_SERVER_STATE, &pb.ServerStateRequest{Name: name, State: state, RequestId: NewRequestID()}, nil)
 }
 
 // WaitDrained returns once a draining server has no replica, or a removed one is no longer listed.
@@ -73,7 +73,7 @@ func (c *Client) WaitDrained(ctx context.Context, name string, onProgress func(r
 // RemoveManager removes a manager from the managers' group. A manager is added, or replaced, by
 // starting it with the addresses of the others.
 func (c *Client) RemoveManager(ctx context.Context, name string) error {
-	return c.Call(ctx, pb.ManagerMethod_MANAGER_METHOD_REMOVE_MANAGER, &pb.ManagerInfo{Name: name}, nil)
+	return c.Call(ctx, pb.ManagerMethod_MANAGER_METHOD_REMOVE_MANAGER, &pb.ManagerRemovalRequest{Name: name, RequestId: NewRequestID()}, nil)
 }
 
 // ListStrayReplicas returns the replicas on live servers that belong to no partition and are not

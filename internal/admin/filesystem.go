@@ -3,7 +3,6 @@ package admin
 import (
 	"cmp"
 	"context"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/mulberry-render-works/rangefs/internal/route"
@@ -23,13 +22,11 @@ func fetchResult[Result any, Pointer interface {
 	return result, nil
 }
 
-func newRequestID() uint64 { return rand.Uint64() | 1 }
-
 // CreateFileSystem creates a file system and returns once its root serves. settings may be nil;
 // a zero field selects its default.
 func (c *Client) CreateFileSystem(ctx context.Context, name string, settings *pb.FileSystemSettings) (*pb.FileSystemInfo, error) {
 	return fetchResult[pb.FileSystemInfo](ctx, c, pb.ManagerMethod_MANAGER_METHOD_CREATE_FILE_SYSTEM,
-		&pb.FileSystemRequest{Name: name, Settings: settings, RequestId: newRequestID()})
+		&pb.FileSystemRequest{Name: name, Settings: settings, RequestId: NewRequestID()})
 }
 
 // GetFileSystem describes the file system called name.
@@ -41,13 +38,13 @@ func (c *Client) GetFileSystem(ctx context.Context, name string) (*pb.FileSystem
 // count of open partitions follow the load again.
 func (c *Client) SetFileSystem(ctx context.Context, name string, settings *pb.FileSystemSettings, resetOpenPartitions bool) (*pb.FileSystemInfo, error) {
 	return fetchResult[pb.FileSystemInfo](ctx, c, pb.ManagerMethod_MANAGER_METHOD_SET_FILE_SYSTEM,
-		&pb.FileSystemRequest{Name: name, Settings: settings, ResetOpenPartitions: resetOpenPartitions, RequestId: newRequestID()})
+		&pb.FileSystemRequest{Name: name, Settings: settings, ResetOpenPartitions: resetOpenPartitions, RequestId: NewRequestID()})
 }
 
 // DeleteFileSystem deletes a file system with all its contents. The servers delete the replicas
 // in the background.
 func (c *Client) DeleteFileSystem(ctx context.Context, name string) error {
-	return c.Call(ctx, pb.ManagerMethod_MANAGER_METHOD_DELETE_FILE_SYSTEM, &pb.FileSystemRequest{Name: name, RequestId: newRequestID()}, nil)
+	return c.Call(ctx, pb.ManagerMethod_MANAGER_METHOD_DELETE_FILE_SYSTEM, &pb.FileSystemRequest{Name: name, RequestId: NewRequestID()}, nil)
 }
 
 // ControlLoad begins, renews, finishes or aborts the load of a dump.
@@ -101,6 +98,9 @@ func (c *Client) ListPartitions(ctx context.Context, fileSystemName string) (*pb
 // RecoverPartition restarts a partition that has lost its majority permanently from its most advanced
 // live replica. Unless acceptDataLoss is set, it only describes what it would do.
 func (c *Client) RecoverPartition(ctx context.Context, fileSystemName string, partitionID uint64, acceptDataLoss bool) (*pb.PartitionRecovery, error) {
-	return fetchResult[pb.PartitionRecovery](ctx, c, pb.ManagerMethod_MANAGER_METHOD_RECOVER_PARTITION,
-		&pb.PartitionRecoveryRequest{FileSystemName: fileSystemName, PartitionId: partitionID, AcceptDataLoss: acceptDataLoss})
+	request := &pb.PartitionRecoveryRequest{FileSystemName: fileSystemName, PartitionId: partitionID}
+	if acceptDataLoss {
+		request.AcceptDataLoss, request.RequestId = true, NewRequestID()
+	}
+	return fetchResult[pb.PartitionRecovery](ctx, c, pb.ManagerMethod_MANAGER_METHOD_RECOVER_PARTITION, request)
 }

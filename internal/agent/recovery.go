@@ -23,6 +23,11 @@ func (a *Agent) recoverReplica(ctx context.Context, _ *rpc.Peer, request *pb.Rep
 	if request.Assignment == nil {
 		return recovery, nil
 	}
+	// The managers raise the version for each recovery, so a group that has it was recovered or has a majority.
+	if version := a.Partitions.GetAssignment(request.PartitionId).GetVersion(); version >= request.Assignment.Version {
+		return nil, fmt.Errorf("partition %d has applied assignment %d, so the recovery with assignment %d is obsolete",
+			request.PartitionId, version, request.Assignment.Version)
+	}
 	command, err := (&pb.PartitionCommand{Assignment: request.Assignment}).MarshalVT()
 	if err != nil {
 		return nil, err

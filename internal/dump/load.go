@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -49,7 +48,7 @@ func Load(ctx context.Context, cluster cut.Cluster, name string, input io.Reader
 	}
 	l := &loader{
 		cluster: cluster, options: options, caller: router.NewCaller(cluster.Pool, cluster.Clock),
-		identity: &pb.FileSystemRequest{Name: name, RequestId: rand.Uint64() | 1, Settings: decoder.header.Settings},
+		identity: &pb.FileSystemRequest{Name: name, RequestId: admin.NewRequestID(), Settings: decoder.header.Settings},
 	}
 	if err = l.run(ctx, decoder); err != nil {
 		abortContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)

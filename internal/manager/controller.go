@@ -148,9 +148,6 @@ type partition struct {
 	transferTarget   uint64
 	transferDeadline time.Duration
 	isQueued         bool
-	// recovery is the last one that this leader executed, at recoveryTime.
-	recovery     *pb.PartitionRecovery
-	recoveryTime time.Duration
 
 	// What placement currently counts for this partition.
 	countedSet    []uint64

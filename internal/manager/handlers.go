@@ -25,15 +25,15 @@ func (m *manager) registerHandlers(ctx context.Context) {
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_LIST_FILE_SYSTEMS, everyone, m.listFileSystems)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_GET_ROUTE, everyone, m.getRoute)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_LIST_PARTITIONS, everyone, m.listPartitions)
-	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_CREATE_FILE_SYSTEM, administrators, m.createFileSystem)
-	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_SET_FILE_SYSTEM, administrators, m.setFileSystem)
-	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_DELETE_FILE_SYSTEM, administrators, m.deleteFileSystem)
-	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_CONTROL_LOAD, administrators, m.controlLoad)
+	handleMutation(m, pb.ManagerMethod_MANAGER_METHOD_CREATE_FILE_SYSTEM, (*pb.FileSystemRequest).GetRequestId, m.createFileSystem)
+	handleMutation(m, pb.ManagerMethod_MANAGER_METHOD_SET_FILE_SYSTEM, (*pb.FileSystemRequest).GetRequestId, m.setFileSystem)
+	handleMutation(m, pb.ManagerMethod_MANAGER_METHOD_DELETE_FILE_SYSTEM, (*pb.FileSystemRequest).GetRequestId, m.deleteFileSystem)
+	handleMutation(m, pb.ManagerMethod_MANAGER_METHOD_CONTROL_LOAD, state.GetLoadRequestID, m.controlLoad)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_LIST_SERVERS, observers, m.listServers)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_GET_STATUS, observers, m.getStatus)
-	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_SET_SERVER_STATE, administrators, m.setServerState)
-	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_REMOVE_MANAGER, administrators, m.removeManager)
-	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_RECOVER_PARTITION, administrators, m.recoverPartition)
+	handleMutation(m, pb.ManagerMethod_MANAGER_METHOD_SET_SERVER_STATE, (*pb.ServerStateRequest).GetRequestId, m.setServerState)
+	handleMutation(m, pb.ManagerMethod_MANAGER_METHOD_REMOVE_MANAGER, (*pb.ManagerRemovalRequest).GetRequestId, m.removeManager)
+	handleMutation(m, pb.ManagerMethod_MANAGER_METHOD_RECOVER_PARTITION, (*pb.PartitionRecoveryRequest).GetRequestId, m.recoverPartition)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_LIST_STRAY_REPLICAS, administrators, m.listStrayReplicas)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_MANAGER_HEARTBEAT, managers, m.handleManagerHeartbeat)
 
@@ -73,7 +73,10 @@ func (m *manager) serveOnLeader(ctx context.Context, handler func(context.Contex
 	if err := group.WaitReadBarrier(ctx); err != nil {
 		return m.newErrorReply(err)
 	}
-	result, err := handler(ctx)
+	return m.newReply(handler(ctx))
+}
+
+func (m *manager) newReply(result rpc.Message, err error) *pb.ManagerReply {
 	if err != nil {
 		return m.newErrorReply(err)
 	}
@@ -98,9 +101,12 @@ func (m *manager) newErrorReply(err error) *pb.ManagerReply {
 		reply.Code = pb.ManagerCode_MANAGER_CODE_INVALID
 	case errors.Is(err, errNotLeader), errors.Is(err, multiraft.ErrNotLeader), errors.Is(err, multiraft.ErrLeadershipLost),
 		errors.Is(err, multiraft.ErrNoQuorum), errors.Is(err, multiraft.ErrClosed):
-		reply.Code, reply.LeaderAddress = pb.ManagerCode_MANAGER_CODE_NOT_LEADER, m.getLeaderAddress()
+		reply.Code = pb.ManagerCode_MANAGER_CODE_NOT_LEADER
 	default:
 		reply.Code, reply.Message = pb.ManagerCode_MANAGER_CODE_RETRY, fmt.Sprintf("the managers' leader could not finish the request: %v", err)
+	}
+	if reply.Code == pb.ManagerCode_MANAGER_CODE_NOT_LEADER {
+		reply.LeaderAddress = m.getLeaderAddress()
 	}
 	return reply
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/admin"
@@ -12,6 +13,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
 	"github.com/mulberry-render-works/rangefs/internal/multiraft"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	"github.com/mulberry-render-works/rangefs/internal/store"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -26,16 +28,19 @@ const (
 type managerReport struct {
 	time       time.Duration
 	hasReplica bool
+	// hasFailed means that the replica is out of service.
+	hasFailed bool
 }
 
 // sendHeartbeats registers this manager with the leader, which may be itself, and joins the group
-// if this store has no replica. It fails if this manager has been removed.
+// if this store has no replica. It fails if this manager has been removed or must replace its store.
 func (m *manager) sendHeartbeats(ctx context.Context) error {
+	deleteQuarantined := sync.OnceFunc(m.deleteQuarantined)
 	for {
 		heartbeat := &pb.ManagerHeartbeat{WalSequence: m.node.Store.SyncedSequence(),
 			Manager: &pb.ManagerRecord{StoreId: m.node.Store.StoreID(), Name: cmp.Or(m.node.Name, m.getAddress()), Address: m.getAddress()}}
 		if group := m.host.GetGroup(GroupID); group != nil {
-			heartbeat.Manager.ReplicaId = group.ReplicaID()
+			heartbeat.Manager.ReplicaId, heartbeat.FailureCount = group.ReplicaID(), group.GetFailureCount()
 			m.learnManagers(group.Status().Descriptor.GetMembers())
 		}
 		var result pb.ManagerHeartbeatResult
@@ -51,6 +56,12 @@ func (m *manager) sendHeartbeats(ctx context.Context) error {
 				m.host.SetAddress(member.StoreId, member.Address)
 			}
 		}
+		if result.MustReplaceStore {
+			return fmt.Errorf("%w: the replica of the managers' group has failed %d times", store.ErrDamaged, heartbeat.FailureCount)
+		}
+		if result.IsGroupWhole {
+			deleteQuarantined()
+		}
 		if result.Group != nil {
 			m.node.Logger.Info("joining the managers' group as a learner")
 			if err := m.host.JoinGroup(result.Group); err != nil {
@@ -58,6 +69,20 @@ func (m *manager) sendHeartbeats(ctx context.Context) error {
 			}
 		} else if err := clock.Sleep(ctx, managerHeartbeatInterval); err != nil {
 			return err
+		}
+	}
+}
+
+func (m *manager) deleteQuarantined() {
+	reports, err := m.node.Store.ListQuarantined()
+	if err != nil {
+		m.node.Logger.Warn("cannot list the quarantined stores", "error", err)
+	}
+	for _, report := range reports {
+		// A store of another or an unknown cluster may hold the only copy of its state.
+		if report.ClusterID == m.node.Store.ClusterID() {
+			err := m.node.Store.DeleteQuarantined(report.StoreID)
+			m.node.Logger.Info("deleted the files of a quarantined store, whose group is fully replicated again", "store_id", report.StoreID, "error", err)
 		}
 	}
 }
@@ -91,7 +116,8 @@ func (m *manager) listManagers() []*pb.ManagerRecord {
 }
 
 func (c *controller) isManagerLive(storeID uint64) bool {
-	return c.clock.Now()-max(c.managerReports[storeID].time, c.startTime) < serverTimeout
+	report := c.managerReports[storeID]
+	return !report.hasFailed && c.clock.Now()-max(report.time, c.startTime) < serverTimeout
 }
 
 func newPutManagerCommand(record *pb.ManagerRecord) *pb.ManagerCommand {
@@ -156,8 +182,14 @@ func (m *manager) handleManagerHeartbeat(ctx context.Context, peer *rpc.Peer, he
 	result := new(pb.ManagerHeartbeatResult)
 	return result, m.withController(func(c *controller) error {
 		record := m.state.Managers[sender.StoreId]
-		c.managerReports[sender.StoreId] = managerReport{time: c.clock.Now(), hasReplica: sender.ReplicaId == record.GetReplicaId()}
+		c.managerReports[sender.StoreId] = managerReport{
+			time: c.clock.Now(), hasReplica: sender.ReplicaId == record.GetReplicaId(), hasFailed: heartbeat.FailureCount > 0}
+		// The read barrier of this request has shown that the group has a majority without the failed replica.
+		// A learner has its state from the leader, so another new store would fail in the same way.
+		result.MustReplaceStore = heartbeat.FailureCount >= maxFailureCount && m.isVoter(sender.StoreId)
+		result.IsGroupWhole = true
 		for _, other := range m.listManagers() {
+			result.IsGroupWhole = result.IsGroupWhole && m.isVoter(other.StoreId) && c.isManagerLive(other.StoreId)
 			result.Managers = append(result.Managers, &pb.GroupMember{StoreId: other.StoreId, Address: other.Address})
 		}
 		if sender.ReplicaId == 0 && record != nil {
@@ -165,6 +197,11 @@ func (m *manager) handleManagerHeartbeat(ctx context.Context, peer *rpc.Peer, he
 		}
 		return nil
 	})
+}
+
+func (m *manager) isVoter(storeID uint64) bool {
+	member := state.FindStore(m.status.Descriptor, storeID)
+	return member != nil && !member.IsLearner
 }
 
 func newManagerLearner(record *pb.ManagerRecord) *pb.GroupMember {
@@ -181,14 +218,18 @@ func addLearner(group *pb.GroupDescriptor, learner *pb.GroupMember) *pb.GroupDes
 	return group
 }
 
-func (m *manager) removeManager(ctx context.Context, _ *rpc.Peer, request *pb.ManagerInfo) (*pb.Empty, error) {
+func (m *manager) removeManager(ctx context.Context, _ *rpc.Peer, request *pb.ManagerRemovalRequest) (*pb.Empty, error) {
 	var commands []*pb.ManagerCommand
 	err := m.withController(func(c *controller) error {
+		if c.state.IsRequestCompleted(request.RequestId) {
+			return nil
+		}
 		voterCount, liveCount := 0, 0
 		for _, record := range m.listManagers() {
 			if record.Name == request.Name && len(commands) == 0 {
 				commands = append(commands, newRemoveManagerCommand(record))
-			} else if member := state.FindStore(m.status.Descriptor, record.StoreId); member != nil && !member.IsLearner {
+				commands[0].RequestId = request.RequestId
+			} else if m.isVoter(record.StoreId) {
 				voterCount++
 				if c.isManagerLive(record.StoreId) {
 					liveCount++

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/admin"
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
@@ -12,30 +11,22 @@ import (
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
-// recoveryRetryWindow is how long a repeated request gets the result of a recovery.
-const recoveryRetryWindow = 10 * time.Second
-
 // recoverPartition makes the most advanced live replica the only voter. The rest follows from that
 // replica's reports, as for any change of members: the others are deleted, and repair adds new ones.
 func (m *manager) recoverPartition(ctx context.Context, peer *rpc.Peer, request *pb.PartitionRecoveryRequest) (*pb.PartitionRecovery, error) {
 	var info *pb.PartitionInfo
-	var recovery *pb.PartitionRecovery
 	err := m.withRecoveredPartition(peer, request, func(c *controller, p *partition) error {
-		if p.recovery != nil && c.clock.Now()-p.recoveryTime < recoveryRetryWindow {
-			recovery = p.recovery
-			return nil
-		}
 		info = c.describePartition(p)
 		return c.checkMajorityLost(p)
 	})
-	if err != nil || recovery != nil {
-		return recovery, err
+	if err != nil {
+		return nil, err
 	}
 	survivor, lastIndex, err := m.chooseSurvivor(ctx, info)
 	if err != nil {
 		return nil, err
 	}
-	recovery = &pb.PartitionRecovery{SurvivorName: survivor.ServerName, AppliedIndex: lastIndex,
+	recovery := &pb.PartitionRecovery{SurvivorName: survivor.ServerName, AppliedIndex: lastIndex,
 		AllocationFloor: info.AllocationLimit, IsExecuted: request.AcceptDataLoss}
 	for _, replica := range info.Replicas {
 		if replica != survivor {
@@ -46,7 +37,8 @@ func (m *manager) recoverPartition(ctx context.Context, peer *rpc.Peer, request 
 		return recovery, nil
 	}
 
-	if err := m.commitCommands(ctx, &pb.ManagerCommand{Operation: &pb.ManagerCommand_SkipGrantedRange{SkipGrantedRange: info.Id}}); err != nil {
+	skip := &pb.ManagerCommand{Operation: &pb.ManagerCommand_SkipGrantedRange{SkipGrantedRange: info.Id}, RequestId: request.RequestId}
+	if err := m.commitCommands(ctx, skip); err != nil {
 		return nil, err
 	}
 	var assignment *pb.PartitionAssignment
@@ -61,10 +53,7 @@ func (m *manager) recoverPartition(ctx context.Context, peer *rpc.Peer, request 
 	}
 	recovery.AllocationFloor = assignment.AllocationFloor
 	m.node.Logger.Warn("recovered a partition from one replica", "file_system", request.FileSystemName, "partition_id", info.Id, "survivor", survivor.ServerName)
-	return recovery, m.withRecoveredPartition(peer, request, func(c *controller, p *partition) error {
-		p.recovery, p.recoveryTime = recovery, c.clock.Now()
-		return nil
-	})
+	return recovery, nil
 }
 
 func (m *manager) withRecoveredPartition(peer *rpc.Peer, request *pb.PartitionRecoveryRequest, use func(*controller, *partition) error) error {

@@ -23,9 +23,8 @@ func (c *controller) checkReportsComplete() error {
 
 func (m *manager) describeManagers(c *controller) (managers []*pb.ManagerInfo) {
 	for _, record := range m.listManagers() {
-		member := state.FindStore(m.status.Descriptor, record.StoreId)
 		managers = append(managers, &pb.ManagerInfo{Name: record.Name, StoreId: record.StoreId, Address: record.Address,
-			IsLeader: record.StoreId == m.node.Store.StoreID(), IsLive: c.isManagerLive(record.StoreId), IsVoter: member != nil && !member.IsLearner})
+			IsLeader: record.StoreId == m.node.Store.StoreID(), IsLive: c.isManagerLive(record.StoreId), IsVoter: m.isVoter(record.StoreId)})
 	}
 	return managers
 }

@@ -168,6 +168,20 @@ func TestDiskFaultOfALeaderCausesNoError(t *testing.T) {
 	}
 }
 
+func restartWithUnreadableCheckpoints(t *testing.T, node *testcluster.Node) {
+	node.Kill()
+	unreadableNames, err := node.Disk.List("/data/store/checkpoints")
+	require.NoError(t, err)
+	require.NotEmpty(t, unreadableNames)
+	node.Disk.SetFault(func(operation memorydisk.Operation, name string) error {
+		if operation == memorydisk.OperationOpen && slices.Contains(unreadableNames, path.Base(name)) {
+			return syscall.EACCES
+		}
+		return nil
+	})
+	node.Start()
+}
+
 // With three servers the new replica goes to the same server, after the old one has left the group.
 func TestReplicaThatNeverLoadsIsReplaced(t *testing.T) {
 	skipWithProcesses(t)
@@ -185,17 +199,7 @@ func TestReplicaThatNeverLoadsIsReplaced(t *testing.T) {
 				before := w.listPartitions("show")[0]
 				faultyNode := w.virtual.GetNode(before.LeaderName)
 				storeID := w.getStoreID(faultyNode.Name)
-				faultyNode.Kill()
-				unreadableNames, err := faultyNode.Disk.List("/data/store/checkpoints")
-				require.NoError(t, err)
-				require.NotEmpty(t, unreadableNames)
-				faultyNode.Disk.SetFault(func(operation memorydisk.Operation, name string) error {
-					if operation == memorydisk.OperationOpen && slices.Contains(unreadableNames, path.Base(name)) {
-						return syscall.EACCES
-					}
-					return nil
-				})
-				faultyNode.Start()
+				restartWithUnreadableCheckpoints(t, faultyNode)
 				time.Sleep(30 * time.Second)
 				require.EqualValues(t, 1, w.getStatus().UnderReplicatedPartitionCount)
 				require.Equal(t, before.ConfigurationVersion, w.listPartitions("show")[0].ConfigurationVersion)
@@ -209,4 +213,56 @@ func TestReplicaThatNeverLoadsIsReplaced(t *testing.T) {
 			})
 		})
 	}
+}
+
+// runWithManagerCheckpoints runs test once every manager has a checkpoint that includes the file system "show".
+func runWithManagerCheckpoints(t *testing.T, test func(t *testing.T, w *world)) {
+	skipWithProcesses(t)
+	var s setup
+	s.cluster.Manager.StoreTuning.CheckpointLogBytes = 256
+	runWorld(t, s, func(t *testing.T, w *world) {
+		w.createFileSystem("show", client.FileSystemOptions{})
+		time.Sleep(5 * time.Second)
+		test(t, w)
+		require.NotEmpty(t, w.listPartitions("show"))
+	})
+}
+
+func TestManagerWhoseReplicaNeverLoadsIsReplaced(t *testing.T) {
+	runWithManagerCheckpoints(t, func(t *testing.T, w *world) {
+		faultyNode := w.virtual.GetNode(w.getManagerLeader())
+		storeID := w.getStoreID(faultyNode.Name)
+		restartWithUnreadableCheckpoints(t, faultyNode)
+		time.Sleep(20 * time.Second)
+		require.Equal(t, storeID, w.getStoreID(faultyNode.Name))
+		require.ErrorContains(t, w.access.Admin.RemoveManager(t.Context(), w.getManagerLeader()), "no majority")
+		time.Sleep(60 * time.Second)
+		require.NotEqual(t, storeID, w.getStoreID(faultyNode.Name))
+		quarantined, err := faultyNode.Disk.List("/data/quarantine")
+		require.NoError(t, err)
+		require.Empty(t, quarantined)
+		// The remaining majority includes the new store.
+		peers := slices.DeleteFunc(w.listManagerNames(), func(name string) bool { return name == faultyNode.Name })
+		w.applyToNodes(w.control.Kill, peers[0])
+		w.createFileSystem("next", client.FileSystemOptions{})
+		w.applyToNodes(w.control.Restart, peers[0])
+	})
+}
+
+func TestManagersWithoutAMajorityKeepTheirFailedReplicas(t *testing.T) {
+	runWithManagerCheckpoints(t, func(t *testing.T, w *world) {
+		faultyNodes := w.virtual.Managers()[:2]
+		storeIDs := []uint64{w.getStoreID(faultyNodes[0].Name), w.getStoreID(faultyNodes[1].Name)}
+		for _, node := range faultyNodes {
+			restartWithUnreadableCheckpoints(t, node)
+		}
+		time.Sleep(90 * time.Second)
+		for _, node := range faultyNodes {
+			node.Kill()
+			node.Disk.SetFault(nil)
+			node.Start()
+		}
+		w.waitUntilRepaired()
+		require.Equal(t, storeIDs, []uint64{w.getStoreID(faultyNodes[0].Name), w.getStoreID(faultyNodes[1].Name)})
+	})
 }

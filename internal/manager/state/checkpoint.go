@@ -22,6 +22,7 @@ func (s *State) GetCheckpoint() *pb.ManagerCheckpoint {
 		Managers:            slices.Collect(maps.Values(s.Managers)),
 		Partitions:          slices.AppendSeq(make([]*pb.PartitionRecord, 0, len(s.Partitions)), maps.Values(s.Partitions)),
 		CompletedRequestIds: slices.Clone(s.completedRequestIDs),
+		Replies:             slices.Clone(s.replies),
 	}
 	for storeID, server := range s.Servers {
 		checkpoint.Servers = append(checkpoint.Servers, server.Record)
@@ -66,6 +67,7 @@ func (s *State) loadRecords(checkpoint *pb.ManagerCheckpoint) error {
 		return errors.New("the counters are absent")
 	}
 	s.Counters, s.completedRequestIDs = checkpoint.Counters.CloneVT(), slices.Clone(checkpoint.CompletedRequestIds)
+	s.replies = slices.Clone(checkpoint.Replies)
 	for _, record := range checkpoint.Managers {
 		s.Managers[record.StoreId] = record
 	}

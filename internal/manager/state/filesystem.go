@@ -8,9 +8,6 @@ import (
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
-// completedRequestLimit is the count of creates and deletes whose retries are recognized.
-const completedRequestLimit = 4096
-
 // FindFileSystem returns the file system called name.
 func (s *State) FindFileSystem(name string) (*FileSystem, error) {
 	fileSystem := s.FileSystemsByName[name]
@@ -21,21 +18,6 @@ func (s *State) FindFileSystem(name string) (*FileSystem, error) {
 		return nil, fmt.Errorf("file system %q %w yet: it is being loaded", name, ErrNotFound)
 	}
 	return fileSystem, nil
-}
-
-// IsRequestCompleted reports whether the create or delete with this id has been applied.
-func (s *State) IsRequestCompleted(requestID uint64) bool {
-	return requestID != 0 && slices.Contains(s.completedRequestIDs, requestID)
-}
-
-func (s *State) completeRequest(requestID uint64) {
-	if requestID == 0 {
-		return
-	}
-	s.completedRequestIDs = append(s.completedRequestIDs, requestID)
-	if len(s.completedRequestIDs) > completedRequestLimit {
-		s.completedRequestIDs = s.completedRequestIDs[1:]
-	}
 }
 
 func (s *State) addFileSystem(record *pb.FileSystemRecord) {

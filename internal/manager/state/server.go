@@ -158,7 +158,10 @@ func (s *State) checkDrain(drained *Server) error {
 	return nil
 }
 
-func (s *State) putManager(request *pb.ManagerRecord) error {
+func (s *State) putManager(request *pb.ManagerRecord, requestID uint64) error {
+	if s.IsRequestCompleted(requestID) {
+		return nil
+	}
 	record := request.CloneVT()
 	old := s.Managers[record.StoreId]
 	switch {
@@ -171,5 +174,6 @@ func (s *State) putManager(request *pb.ManagerRecord) error {
 		record.ReplicaId = s.Counters.ManagerReplicaId
 	}
 	s.Managers[record.StoreId] = record
+	s.completeRequest(requestID)
 	return nil
 }

@@ -62,6 +62,7 @@ type State struct {
 	Counters          *pb.ManagerCounters
 
 	completedRequestIDs []uint64
+	replies             []*pb.StoredReply
 	changes             Changes
 }
 
@@ -91,13 +92,16 @@ func (s *State) Apply(command *pb.ManagerCommand) (Changes, error) {
 }
 
 func (s *State) executeCommand(command *pb.ManagerCommand) error {
+	if s.FindReply(getRequestID(command)) != nil {
+		return ErrObsolete
+	}
 	switch operation := command.Operation.(type) {
 	case *pb.ManagerCommand_RegisterServer:
 		return s.registerServer(operation.RegisterServer)
 	case *pb.ManagerCommand_SetServerState:
 		return s.setServerState(operation.SetServerState)
 	case *pb.ManagerCommand_PutManager:
-		return s.putManager(operation.PutManager)
+		return s.putManager(operation.PutManager, command.RequestId)
 	case *pb.ManagerCommand_CreateFileSystem:
 		return s.createFileSystem(operation.CreateFileSystem)
 	case *pb.ManagerCommand_SetFileSystem:
@@ -124,6 +128,8 @@ func (s *State) executeCommand(command *pb.ManagerCommand) error {
 		return s.loadRebuiltState(operation.LoadRebuiltState)
 	case *pb.ManagerCommand_ControlLoad:
 		return s.controlLoad(operation.ControlLoad)
+	case *pb.ManagerCommand_StoreReply:
+		return s.storeReply(operation.StoreReply)
 	default:
 		return fmt.Errorf("%w: unknown command", ErrInvalid)
 	}

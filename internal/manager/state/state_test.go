@@ -194,3 +194,19 @@ func TestLateAttemptDoesNotUndoALaterChange(t *testing.T) {
 	}
 	require.Equal(t, pb.ServerState_SERVER_STATE_ACTIVE, s.Servers[4].Record.State)
 }
+
+func TestFirstOfCommandAndStoredReplyDecidesARequest(t *testing.T) {
+	s := newTestState(t)
+	refusal := &pb.ManagerReply{Code: pb.ManagerCode_MANAGER_CODE_NOT_FOUND}
+	require.NoError(t, s.createFileSystem(newCreateRequest(1)))
+	require.ErrorIs(t, s.storeReply(&pb.StoredReply{RequestId: 1, Reply: refusal}), ErrObsolete)
+	require.NoError(t, s.storeReply(&pb.StoredReply{RequestId: 2, Reply: refusal}))
+	require.ErrorIs(t, s.storeReply(&pb.StoredReply{RequestId: 2, Reply: &pb.ManagerReply{}}), ErrObsolete)
+
+	s, err := Restore(s.GetCheckpoint())
+	require.NoError(t, err)
+	require.Equal(t, refusal, s.FindReply(2))
+	_, err = s.Apply(&pb.ManagerCommand{Operation: &pb.ManagerCommand_DeleteFileSystem{DeleteFileSystem: &pb.FileSystemRequest{Name: "show", RequestId: 2}}})
+	require.ErrorIs(t, err, ErrObsolete)
+	require.Len(t, s.FileSystems, 1)
+}
