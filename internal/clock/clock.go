@@ -4,6 +4,9 @@ package clock
 
 import "time"
 
+// MaxRateRatio is the largest ratio between the rates of two machines' Now that leases must tolerate.
+const MaxRateRatio = 1.03
+
 // Clock is a source of time.
 type Clock interface {
 	// Now returns monotonic time since an arbitrary origin. It advances while the machine is

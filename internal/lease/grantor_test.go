@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mulberry-render-works/rangefs/internal/clock"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -67,6 +68,19 @@ func TestGrantsStayBlockedUntilRelease(t *testing.T) {
 	// The permission bits of the parent cover every grant below it.
 	require.Positive(t, f.revoke("", time.Second).GetRemainingWait(time.Second))
 	require.False(t, f.isGranted("c", time.Second))
+}
+
+// The grant has no network delay and its revocation is lost, so only the margin separates the two expiries.
+func TestGrantExpiresInTheClientBeforeAServerWithAFastClockStopsWaiting(t *testing.T) {
+	const clientStart = time.Hour
+	f, cache := newGrantorFixture(), NewCache(10)
+	reply := newCacheReply("a", 0, 0, clientStart, 1, "x", 2)
+	reply.Status = f.requestGrant("x", Confirmation{}, 0).Lease
+	cache.ApplyReply(reply, clientStart)
+	require.True(t, isCached(cache, 1, "x", clientStart+grantorTestDuration-1))
+	for name, serverWait := range map[string]time.Duration{"revocation": f.revoke("x", 0).GetRemainingWait(0), "failover": f.GetFullWait()} {
+		require.False(t, isCached(cache, 1, "x", clientStart+time.Duration(float64(serverWait)/clock.MaxRateRatio)), name)
+	}
 }
 
 func TestRenewalDoesNotMoveTheDeadlineOfARevocation(t *testing.T) {

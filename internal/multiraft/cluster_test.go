@@ -117,13 +117,16 @@ func (p *testProposal) Fail(err error)  { p.finish(0, err) }
 type pausableClock struct {
 	clock.Virtual
 	pausedAt atomic.Int64
+	// rateError is the share by which the clock is fast. It is set before the node starts.
+	rateError float64
 }
 
 func (c *pausableClock) Now() time.Duration {
 	if at := c.pausedAt.Load(); at != 0 {
 		return time.Duration(at)
 	}
-	return c.Virtual.Now()
+	now := c.Virtual.Now()
+	return now + time.Duration(float64(now)*c.rateError)
 }
 
 type testNode struct {

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/mulberry-render-works/rangefs/internal/clock"
 )
 
 // requireLeaseExcludesElection fails if g has a lease while another replica leads. It returns the new leader.
@@ -74,6 +76,25 @@ func startLeaseOnOneFollower(c *testCluster) *Group {
 	require.NotZero(c.t, c.nodes[2].getStatistics().Campaigns)
 	require.True(c.t, c.nodes[0].group().HasLease())
 	return c.nodes[0].group()
+}
+
+// Without network delay, only the margin of supportDuration separates the two expiries.
+func TestLeaseEndsBeforeTheSupportOfAFollowerWithAFastClock(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		g, follower := startLeaseOnOneFollower(c), c.nodes[1].group()
+		c.network.Isolate("node0")
+		for isReleased := false; !isReleased; time.Sleep(100 * time.Microsecond) {
+			require.NoError(t, follower.execute(t.Context(), func(*burst) error {
+				isReleased = follower.releaseSupport()
+				return nil
+			}))
+			require.False(t, isReleased && g.HasLease(), "the leader has a lease after its follower is free to vote")
+		}
+		c.requireLeaseExcludesElection(g, c.nodes[1:]...)
+	}, func(c *testCluster) {
+		c.network.SetDelay(0, 0)
+		c.nodes[1].clock.rateError = clock.MaxRateRatio - 1
+	})
 }
 
 func TestRestartedFollowerDoesNotVoteForOneLease(t *testing.T) {

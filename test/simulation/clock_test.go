@@ -1,13 +1,18 @@
 package simulation
 
 import (
+	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/clock"
 )
 
-// maxClockRateError is within the 3% between two clocks that leases tolerate.
-const maxClockRateError = 0.01
+// drawClockRate gives a quarter of the clocks the lowest rate that leases tolerate, and a quarter the highest.
+func drawClockRate(random *rand.Rand) float64 {
+	return math.Pow(clock.MaxRateRatio, min(max(2*random.Float64()-1, -0.5), 0.5))
+}
 
 // machineClock is the clock of one boot of one machine, with its own origin and rate.
 //
@@ -25,7 +30,7 @@ type machineClock struct {
 
 func newMachineClock(random *rand.Rand) *machineClock {
 	uptime := drawDuration(random, time.Second, 1000*time.Hour)
-	return &machineClock{bootTime: time.Now().Add(-uptime), rate: 1 + maxClockRateError*(2*random.Float64()-1)}
+	return &machineClock{bootTime: time.Now().Add(-uptime), rate: drawClockRate(random)}
 }
 
 func (c *machineClock) readTime() (now time.Time, wallOffset time.Duration) {
