@@ -33,18 +33,7 @@ func (a *action) execute() syscall.Errno {
 	case KindUnlink, KindRmdir:
 		return a.removeEntry(source)
 	case KindRename:
-		destination := dentry{a.destination, a.walks[1].lastName}
-		if a.hasSystemCalls && slices.Contains(a.cursors, cursor{call: a.call, phase: phaseSourceFound}) && a.isRefusedByTarget(destination) {
-			return a.Output.Errno
-		}
-		errno := a.tree.renameEntry(source, destination, a.Input.Flag)
-		if errno == syscall.ENOTEMPTY && a.hasSystemCalls && a.Output.Errno == syscall.EISDIR {
-			// The target is an ancestor of a file. The kernel's dentries may not show that, and it then tests the types.
-			if moved, _ := a.tree.lookupChild(source, false); !moved.isDirectory() {
-				return syscall.EISDIR
-			}
-		}
-		return errno
+		return a.tree.renameEntry(source, dentry{a.destination, a.walks[1].lastName}, a.Input.Flag)
 	case KindLookup:
 		child, errno := a.tree.lookupChild(source, a.Input.IsUnprivileged)
 		if errno == 0 {
@@ -97,21 +86,6 @@ func (a *action) linkDeletedSource() syscall.Errno {
 // isReportedSource reports whether the walk of a stat ended at c, with the inode that the call reports.
 func (a *action) isReportedSource(c cursor) bool {
 	return c.call == a.call && c.node == a.source && c.fileType == a.Output.Attributes.Mode&syscall.S_IFMT && (c.number == 0 || c.number == a.Output.Inode)
-}
-
-// isRefusedByTarget reports whether the target of a rename explains its errno. The kernel refuses a rename by
-// itself after two lookups, between which another mount may have moved the source or an ancestor.
-func (a *action) isRefusedByTarget(destination dentry) bool {
-	target, _ := a.tree.lookupChild(destination, false)
-	switch {
-	case target == nil || a.Input.Flag == FlagExisting:
-		return false
-	case a.Input.Flag == FlagExclusive:
-		return a.Output.Errno == syscall.EEXIST
-	case target.isDirectory():
-		return a.Output.Errno == syscall.EISDIR
-	}
-	return a.Output.Errno == syscall.ENOTDIR
 }
 
 func (a *action) mayHaveExpired(retained *node) bool {

@@ -32,8 +32,6 @@ type call struct {
 	actionCount int
 	// reads are those of a snapshot.
 	reads []*call
-	// overlapsRemoteMutation is set for a refused rename during which another target may have changed the tree.
-	overlapsRemoteMutation bool
 }
 
 func parseWalk(location Location, stopsAtParent bool) (walk, error) {
@@ -92,7 +90,7 @@ func (c *call) allowsErrno(errno syscall.Errno) bool { return c.isUnknown() || c
 
 // hasWalk reports whether the call observes the tree before its action.
 func (c *call) hasWalk() bool {
-	return len(c.walks[0].components)+len(c.walks[1].components) > 0 || c.overlapsRemoteMutation
+	return len(c.walks[0].components)+len(c.walks[1].components) > 0
 }
 
 func (c *call) reportsNoLinks() bool {
@@ -160,10 +158,6 @@ func convertOperations(operations []*Operation) (steps []porcupine.Operation, er
 		if err != nil {
 			return nil, err
 		}
-		c.overlapsRemoteMutation = c.Input.Kind == KindRename && c.Output.Errno != 0 && slices.ContainsFunc(operations, func(other *Operation) bool {
-			return other.Target != c.Target && other.Input.Kind.IsMutation() && other.CallOrder < c.ReturnOrder &&
-				(other.Output.Outcome == OutcomeUnknown || other.Output.IsSuccess() && other.ReturnOrder > c.CallOrder)
-		})
 		steps = append(steps, c.getSteps()...)
 	}
 	return steps, nil

@@ -158,27 +158,24 @@ func TestSystemCallMayReportOnlyTheDeletedInodeThatItFound(t *testing.T) {
 	}
 }
 
-func TestKernelRefusesRenameOnlyIfItFoundTheSource(t *testing.T) {
-	for source, isValid := range map[string]bool{"f": true, "g": false} {
+func TestSystemCallMayNotRefuseRenameFromTwoInstants(t *testing.T) {
+	for errno, isValid := range map[syscall.Errno]bool{syscall.ENOENT: true, syscall.EISDIR: false} {
 		unlink, mkdir := newOperation(4, 5, history.KindUnlink, "f", newSuccess(0)), newOperation(6, 7, history.KindMkdir, "a", newSuccess(12))
-		rename := newRename(3, 8, source, "a")
-		rename.Target, rename.Output = 1, fail(syscall.EISDIR)
+		rename := newRename(3, 8, "f", "a")
+		rename.Target, rename.Output = 1, fail(errno)
 		recorded := newHistory(newOperation(1, 2, history.KindCreate, "f", newSuccess(11)), unlink, mkdir, rename)
 		recorded.HasSystemCalls = true
-		require.Equal(t, isValid, len(getViolatedProperties(recorded)) == 0, "source %q", source)
+		require.Equal(t, isValid, len(getViolatedProperties(recorded)) == 0, errno)
 	}
 }
 
-func TestOnlySystemCallMayReportTheTypeOfAnAncestorTarget(t *testing.T) {
-	for _, test := range []struct {
-		source                  history.Kind
-		hasSystemCalls, isValid bool
-	}{{history.KindCreate, true, true}, {history.KindCreate, false, false}, {history.KindMkdir, true, false}} {
+func TestSystemCallMayNotReportTheTypeOfAnAncestorTarget(t *testing.T) {
+	for errno, isValid := range map[syscall.Errno]bool{syscall.ENOTEMPTY: true, syscall.EISDIR: false} {
 		rename := newRename(5, 6, "a/f", "a")
-		rename.Output = fail(syscall.EISDIR)
-		recorded := newHistory(newOperation(1, 2, history.KindMkdir, "a", newSuccess(11)), newOperation(3, 4, test.source, "a/f", newSuccess(12)), rename)
-		recorded.HasSystemCalls = test.hasSystemCalls
-		require.Equal(t, test.isValid, len(getViolatedProperties(recorded)) == 0, "%+v", test)
+		rename.Output = fail(errno)
+		recorded := newHistory(newOperation(1, 2, history.KindMkdir, "a", newSuccess(11)), newOperation(3, 4, history.KindCreate, "a/f", newSuccess(12)), rename)
+		recorded.HasSystemCalls = true
+		require.Equal(t, isValid, len(getViolatedProperties(recorded)) == 0, errno)
 	}
 }
 

@@ -33,8 +33,6 @@ const (
 	// phaseFailed means that a walk can have failed with the recorded errno.
 	phaseFailed = 2
 	phaseActing = 3
-	// phaseSourceFound means that the source of a refused rename has existed, with a type that fits the errno.
-	phaseSourceFound = 4
 )
 
 func compareCursors(a, b cursor) int {
@@ -86,9 +84,6 @@ type state struct {
 func (s *state) extendCursors() {
 	for index := 0; index < len(s.cursors); index++ {
 		current := s.cursors[index]
-		if current.phase == phaseActing && current.call.overlapsRemoteMutation && s.hasRenameSource(current.call) {
-			s.addCursor(cursor{call: current.call, phase: phaseSourceFound})
-		}
 		if !current.isWalking() {
 			continue
 		}
@@ -98,14 +93,6 @@ func (s *state) extendCursors() {
 			s.addCursor(cursor{call: current.call, phase: phaseFailed})
 		}
 	}
-}
-
-// hasRenameSource reports whether a lookup now finds a source for which a target can cause the errno of c.
-func (s *state) hasRenameSource(c *call) bool {
-	return slices.ContainsFunc(s.listResults(c, 0), func(parent nodeID) bool {
-		source, _ := s.tree.lookupChild(dentry{parent, c.walks[0].lastName}, false)
-		return source != nil && (c.Output.Errno == syscall.EEXIST || source.isDirectory() == (c.Output.Errno == syscall.ENOTDIR))
-	})
 }
 
 func (s *state) addCursor(added cursor) {

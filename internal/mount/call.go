@@ -124,7 +124,7 @@ func (f *fileSystem) loadThread(c call, opcode uint32) {
 // tell these apart by itself, since it may belong to an earlier system call.
 func (c call) isLookupRepeated() bool {
 	lookup := &c.thread.lookup
-	if c.nodeID != lookup.parentID || c.nodeID != c.thread.previousNodeID {
+	if c.nodeID != lookup.parentID || c.nodeID != c.thread.getOtherStep(lookup).nodeID {
 		return false
 	}
 	current, err := c.readSystemCall()

@@ -118,7 +118,7 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	}
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
 		newParent := f.nodes.getNumber(in.Newdir)
-		source, target := c.thread.previousNodeID, c.thread.lookup.node.id
+		source, target := c.thread.findNode(c.nodeID, oldName), c.thread.lookup.node.id
 		rename := func(retainedNumber uint64) error {
 			err := c.caller.RenameAt(c.ctx, in.NodeId, oldName, newParent, newName, client.RenameOptions{
 				NoReplace: in.Flags&unix.RENAME_NOREPLACE != 0, Exchange: in.Flags&unix.RENAME_EXCHANGE != 0, RetainInode: retainedNumber,

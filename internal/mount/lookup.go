@@ -1,13 +1,14 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
-	"path"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/inode"
 )
 
@@ -15,9 +16,6 @@ import (
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	return f.serve(interrupt, header, func(c call) error {
 		lookup := lastLookup{parent: header.NodeId, parentID: c.nodeID, name: name, isRetry: c.thread.isRetrying()}
-		if err := f.checkSourceAncestry(c, &lookup); err != nil {
-			return err
-		}
 		if lookup.isRetry {
 			lookup.systemCall, _ = c.readSystemCall() // See isPathRetry for an unknown call.
 		}
@@ -25,54 +23,66 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 		if errors.Is(err, syscall.ESTALE) && lookup.attributes.LinkCount > 0 {
 			err = nil // Other clients keep replacing the inode, but the last result was current during the call.
 		}
-		if errors.Is(err, syscall.ENOENT) {
-			// The absent target of a rename needs no second lookup in removeName.
-			f.threads.recordLookup(c.threadID, &lastLookup{parent: header.NodeId, name: name, isRetry: lookup.isRetry})
-		}
-		if err != nil {
-			return err
-		}
-		attributes := lookup.attributes
-		if attributes.IsDirectory() {
-			f.checkTargetAncestry(c, &lookup)
-			lookup.node = f.chooseDirectoryNode(c, &lookup)
-		} else {
-			f.threads.claimName(c.threadID, &lookup, false, time.Now())
-			isContended := f.threads.claims.isContended(lookup.number, c.threadID, &lookup)
-			if lookup.node.id, err = f.chooseFileNode(c, &lookup, isContended); err != nil {
+		var attributes client.Attributes
+		switch {
+		case err == nil:
+			f.keepTypeOfSource(c, &lookup)
+			if attributes, err = f.chooseNode(c, &lookup); err != nil {
 				return err
 			}
-			if c.thread.expectsStat && !lookup.isRetry && attributes.Type() == inode.TypeFile && !f.kernelChecksPermissions {
-				lookup.systemCall, lookup.isStat = c.readStatOf(name)
-			}
-			if isContended {
-				attributes.LinkCount++ // No program receives the attributes of a lookup.
-			}
+		case errors.Is(err, syscall.ENOENT):
+			// The absent target of a rename needs no second lookup in removeName.
+			lookup.number, lookup.attributes = 0, client.Attributes{}
+		default:
+			return err
+		}
+		if err = cmp.Or(f.checkRenameTarget(c, &lookup), err); err == nil {
+			f.fillEntry(out, lookup.node.id, &attributes)
 		}
 		f.threads.recordLookup(c.threadID, &lookup)
-		f.fillEntry(out, lookup.node.id, &attributes)
-		return nil
+		return err
 	})
+}
+
+// chooseNode sets the node of lookup, and returns the attributes for the reply.
+func (f *fileSystem) chooseNode(c call, lookup *lastLookup) (attributes client.Attributes, err error) {
+	if attributes = lookup.attributes; attributes.IsDirectory() {
+		lookup.node = f.chooseDirectoryNode(c, lookup)
+		return attributes, nil
+	}
+	f.threads.claimName(c.threadID, lookup, false, time.Now())
+	isContended := f.threads.claims.isContended(lookup.number, c.threadID, lookup)
+	if lookup.node.id, err = f.chooseFileNode(c, lookup, isContended); err != nil {
+		return attributes, err
+	}
+	if c.thread.expectsStat && !lookup.isRetry && attributes.Type() == inode.TypeFile && !f.kernelChecksPermissions {
+		lookup.systemCall, lookup.isStat = c.readStatOf(lookup.name)
+	}
+	if isContended {
+		attributes.LinkCount++ // No program receives the attributes of a lookup.
+	}
+	return attributes, nil
 }
 
 // chooseDirectoryNode returns the node for the lookup of a directory.
 func (f *fileSystem) chooseDirectoryNode(c call, lookup *lastLookup) nodeReply {
+	request := nodeRequest{number: lookup.number, parent: c.nodeID, name: lookup.name, threadID: c.threadID}
+	if lookup.systemCall.kind == callRename {
+		// This is the retry of a rename, in which the source must be no ancestor. See checkRenameTarget.
+		if source, _ := lookup.systemCall.readRenamePaths(c.threadID); source.name == lookup.name {
+			request.isTemporary = true
+			return f.nodes.acquireNew(request)
+		}
+	}
 	// If another client moves the source of a rename to the target between their lookups, the kernel must not see
 	// one node under both names: it would report success without a request.
-	request := nodeRequest{number: lookup.number, parent: c.nodeID, name: lookup.name, threadID: c.threadID}
-	otherNodeID, otherName := c.thread.getOtherLookup(lookup)
-	request.excludedID, request.startedAt = otherNodeID, c.thread.startedAt
+	request.excludedID = c.thread.getOtherStep(lookup).nodeID
 	if reply, isAcquired := f.nodes.acquireUnmoved(request); isAcquired {
 		return reply
 	}
 	current, err := c.readSystemCall()
 	if err == nil && current.kind != callRename {
-		request.excludedID, request.startedAt = 0, time.Time{}
-	} else if err == nil {
-		// The lookup before that of the source is of the target's parent. If both find one directory, the kernel must see that cycle.
-		if source, _ := current.readRenamePaths(c.threadID); source != "" && path.Base(source) != otherName {
-			request.excludedID = 0
-		}
+		request.excludedID = 0
 	}
 	// rename(2) itself holds the mutex that a move needs, and the kernel never repeats the lookup of a new name.
 	request.isTemporary = current.kind == callRename || current.kind == callCreate || current.kind == callLink
@@ -84,7 +94,7 @@ func (f *fileSystem) chooseDirectoryNode(c call, lookup *lastLookup) nodeReply {
 // leave the program no reference to the contents.
 func (f *fileSystem) chooseFileNode(c call, lookup *lastLookup, isContended bool) (nodeID uint64, err error) {
 	nodeID = lookup.number
-	otherNodeID, _ := c.thread.getOtherLookup(lookup)
+	otherNodeID := c.thread.getOtherStep(lookup).nodeID
 	if isContended || nodeID == otherNodeID {
 		switch current, err := c.readSystemCall(); {
 		case isContended && current.kind == callLink:

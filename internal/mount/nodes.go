@@ -52,8 +52,6 @@ type directoryNode struct {
 	isUncertain bool
 	// isTemporary is set if no program can refer to the node.
 	isTemporary bool
-	// falseAncestorAt is when a directory was last found to be below this one in the kernel only.
-	falseAncestorAt time.Time
 	// isDead is set once the kernel has removed the directory, after which it refuses every lookup there.
 	isDead bool
 }
@@ -113,8 +111,6 @@ type nodeRequest struct {
 	threadID uint32
 	// excludedID is a node id that the lookup must not return.
 	excludedID uint64
-	// startedAt is the start of a system call that may be a rename, and otherwise zero.
-	startedAt time.Time
 	// isTemporary is set if the system call leaves the program no reference to the directory.
 	isTemporary bool
 	mayMove     bool
@@ -122,9 +118,9 @@ type nodeRequest struct {
 	isStat bool
 }
 
-// allows reports whether the lookup may return node. See markFalseAncestor.
+// allows reports whether the lookup may return node.
 func (r *nodeRequest) allows(node *directoryNode) bool {
-	return !node.isDead && node.id != r.excludedID && (r.startedAt.IsZero() || node.falseAncestorAt.Before(r.startedAt))
+	return !node.isDead && node.id != r.excludedID
 }
 
 // nodeReply is what a lookup has asked of the kernel.
@@ -132,6 +128,8 @@ type nodeReply struct {
 	id, moveCount uint64
 	threadID      uint32
 	isMove        bool
+	// isNew is set by acquireNew.
+	isNew bool
 }
 
 // getNumber returns the inode number of a node id.
@@ -187,6 +185,17 @@ func (t *nodeTable) acquire(request nodeRequest) (reply nodeReply) {
 	return reply
 }
 
+// acquireNew counts a reply with a node that the kernel does not have.
+func (t *nodeTable) acquireNew(request nodeRequest) nodeReply {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	node := t.addNode(request)
+	node.isTemporary = request.isTemporary && node.id != node.number
+	reply := node.countReply(&request)
+	reply.isNew = true
+	return reply
+}
+
 func (t *nodeTable) findUnmoved(request nodeRequest, isTemporary bool) *directoryNode {
 	for _, node := range t.byNumber[request.number] {
 		if node.parent == request.parent && node.isTemporary == isTemporary && !node.isUncertain && request.allows(node) {
@@ -216,6 +225,29 @@ func (t *nodeTable) mayBeAncestor(ancestor *directoryNode, nodeID uint64) bool {
 		nodeID = node.parent
 	}
 	return true
+}
+
+// findPath reports whether the kernel has nodeID at or below the result of ancestor, and returns the lookups that lead
+// there. If a move with an unknown outcome decides that, isAncestor is set and isCertain is not.
+func (t *nodeTable) findPath(ancestor walkStep, nodeID uint64) (path []walkStep, isAncestor, isCertain bool) {
+	if !ancestor.isDirectory() {
+		return nil, false, true
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	height := 0
+	for node := t.byNodeID[nodeID]; node == nil || node.id != ancestor.nodeID; node = t.byNodeID[node.parent] {
+		if node == nil || node.id == ancestor.parentID {
+			return nil, false, true
+		}
+		if height++; node.isUncertain || height > len(t.byNodeID) {
+			return nil, true, false
+		}
+	}
+	for node := t.byNodeID[nodeID]; len(path) < height; node = t.byNodeID[node.parent] {
+		path = append(path, walkStep{parent: t.byNodeID[node.parent].number, name: node.name, number: node.number})
+	}
+	return path, true, true
 }
 
 func (t *nodeTable) addNode(request nodeRequest) *directoryNode {

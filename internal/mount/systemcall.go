@@ -39,6 +39,9 @@ const (
 // systemCallSlotCount bounds the descriptors of a systemCallReader.
 const systemCallSlotCount = 256
 
+// pathArgumentCount is the count of the leading arguments of a system call that can be paths.
+const pathArgumentCount = 4
+
 // The system calls of amd64 that newer architectures do not have.
 const (
 	amd64Open, amd64Rename, amd64Mkdir, amd64Creat, amd64Link = 2, 82, 83, 85, 86
@@ -48,7 +51,7 @@ const (
 // systemCall is the system call in which a thread waits.
 type systemCall struct {
 	number    int
-	arguments [4]uint64
+	arguments [5]uint64
 	kind      callKind
 	// openFlags is zero unless kind is callOpen.
 	openFlags uint32
@@ -185,7 +188,7 @@ func (s *systemCall) classify(threadID uint32) (kind callKind, openFlags uint32)
 
 // hasInnerComponent reports whether name is a component of a path among the arguments, and the last one of none.
 func (s *systemCall) hasInnerComponent(threadID uint32, name string) (found bool) {
-	for _, address := range s.arguments {
+	for _, address := range s.arguments[:pathArgumentCount] {
 		components := strings.Split(strings.TrimRight(readPath(threadID, address), "/"), "/")
 		if components[len(components)-1] == name {
 			return false
@@ -197,7 +200,7 @@ func (s *systemCall) hasInnerComponent(threadID uint32, name string) (found bool
 
 // hasFirstComponent reports whether name is the first that the kernel looks up for a path among the arguments.
 func (s *systemCall) hasFirstComponent(threadID uint32, name string) bool {
-	return slices.ContainsFunc(s.arguments[:], func(address uint64) bool { return getFirstName(readPath(threadID, address)) == name })
+	return slices.ContainsFunc(s.arguments[:pathArgumentCount], func(address uint64) bool { return getFirstName(readPath(threadID, address)) == name })
 }
 
 // getFirstName returns the first component of path that needs a lookup.
@@ -216,13 +219,19 @@ func isOnlyLastComponent(path, name string) bool {
 	return slices.Index(components, name) == len(components)-1
 }
 
-// readRenamePaths returns the paths of a rename, the target without trailing slashes.
-func (s *systemCall) readRenamePaths(threadID uint32) (source, target string) {
-	sourceAddress, targetAddress := s.arguments[1], s.arguments[3]
+// readRenamePaths needs a system call of the kind callRename.
+func (s *systemCall) readRenamePaths(threadID uint32) (source, target walkPath) {
 	if runtime.GOARCH == "amd64" && s.number == amd64Rename {
-		sourceAddress, targetAddress = s.arguments[0], s.arguments[1]
+		return parseWalkPath(threadID, unix.AT_FDCWD, readPath(threadID, s.arguments[0])), parseWalkPath(threadID, unix.AT_FDCWD, readPath(threadID, s.arguments[1]))
 	}
-	return readPath(threadID, sourceAddress), strings.TrimRight(readPath(threadID, targetAddress), "/")
+	return parseWalkPath(threadID, int32(s.arguments[0]), readPath(threadID, s.arguments[1])), parseWalkPath(threadID, int32(s.arguments[2]), readPath(threadID, s.arguments[3]))
+}
+
+func (s *systemCall) getRenameFlags() uint64 {
+	if s.number == unix.SYS_RENAMEAT2 {
+		return s.arguments[4]
+	}
+	return 0
 }
 
 // readPath returns the string at address, which is empty if the address is invalid.

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -37,14 +38,17 @@ type lastLookup struct {
 	isOpened bool
 }
 
+func (l *lastLookup) getStep() walkStep {
+	return walkStep{l.parent, l.parentID, l.name, l.number, l.node.id, l.attributes.Type(), l.node.isNew}
+}
+
 type threadState struct {
 	threadID uint32
 	lookup   lastLookup
-	// previousNodeID is the result of the latest lookup of another name, previousName.
-	previousNodeID uint64
-	previousName   string
-	// startedAt is the time of the first request since one that ended a system call.
-	startedAt        time.Time
+	// steps holds the latest lookups since a request that ended a system call.
+	steps []walkStep
+	// isWalking is set by the first request since then.
+	isWalking        bool
 	staleAt          time.Time
 	retryLookupCount int
 	// expectsStat is set if the last system call was a stat.
@@ -59,12 +63,25 @@ func (s *threadState) isRetrying() bool {
 	return !s.staleAt.IsZero() && s.retryLookupCount < maxRetryLookups
 }
 
-// getOtherLookup returns the result and the name of the latest lookup of another name than that of lookup.
-func (s *threadState) getOtherLookup(lookup *lastLookup) (nodeID uint64, name string) {
-	if s.lookup.parent == lookup.parent && s.lookup.name == lookup.name {
-		return s.previousNodeID, s.previousName
+// getOtherStep returns the latest lookup of another name than that of lookup. The kernel looks a name up twice if the
+// first reply differs from its dentry.
+func (s *threadState) getOtherStep(lookup *lastLookup) walkStep {
+	for _, step := range slices.Backward(s.steps) {
+		if step.parent != lookup.parent || step.name != lookup.name {
+			return step
+		}
 	}
-	return s.lookup.node.id, s.lookup.name
+	return walkStep{}
+}
+
+// findNode returns the result of the latest lookup of a name, or zero.
+func (s *threadState) findNode(parentID uint64, name string) uint64 {
+	for _, step := range slices.Backward(s.steps) {
+		if step.parentID == parentID && step.name == name {
+			return step.nodeID
+		}
+	}
+	return 0
 }
 
 // threadTable connects the requests of one system call. An evicted thread only loses that context.
@@ -123,16 +140,17 @@ func (t *threadTable) beginRequest(threadID, opcode uint32, endsCall bool) (prev
 	t.update(threadID, func(state *threadState) {
 		switch {
 		case state.claimedNumber == 0, opcode == opcodeUnlink, opcode == opcodeRename, opcode == opcodeRename2:
-		case !endsCall && !state.startedAt.IsZero():
+		case !endsCall && state.isWalking:
 			t.claims.setRepliedAt(state.claimedNumber, threadID, time.Time{})
 		default:
 			t.releaseClaim(state)
 		}
-		if !endsCall && state.startedAt.IsZero() {
-			state.startedAt = time.Now()
+		state.isWalking = true
+		if previous = *state; threadID == 0 {
+			previous.steps = slices.Clone(previous.steps) // All threads of other PID namespaces share this state.
 		}
-		if previous = *state; endsCall {
-			*state = threadState{threadID: threadID, claimedNumber: state.claimedNumber, expectsStat: opcode == opcodeGetAttr}
+		if endsCall {
+			*state = threadState{threadID: threadID, steps: state.steps[:0], claimedNumber: state.claimedNumber, expectsStat: opcode == opcodeGetAttr}
 		}
 	})
 	return previous
@@ -147,8 +165,10 @@ func (t *threadTable) endRequest(previous *threadState) {
 
 func (t *threadTable) recordLookup(threadID uint32, lookup *lastLookup) {
 	t.update(threadID, func(state *threadState) {
-		state.previousNodeID, state.previousName = state.getOtherLookup(lookup)
-		state.lookup = *lookup
+		if len(state.steps) == maxWalkSteps {
+			state.steps = slices.Delete(state.steps, 0, maxWalkSteps/2)
+		}
+		state.lookup, state.steps = *lookup, append(state.steps, lookup.getStep())
 		if lookup.isRetry {
 			state.staleAt = time.Now() // The lookup may have waited for a failover.
 			state.retryLookupCount++

@@ -22,7 +22,7 @@ func TestThreadsThatShareSlotKeepTheirState(t *testing.T) {
 		state := table.beginRequest(getThreadID(index), opcodeFlush, true)
 		require.EqualValues(t, 100+index, state.lookup.number)
 		require.True(t, state.isRetrying())
-		require.Equal(t, threadState{threadID: getThreadID(index)}, table.beginRequest(getThreadID(index), opcodeFlush, true))
+		require.Equal(t, threadState{threadID: getThreadID(index), steps: []walkStep{}, isWalking: true}, table.beginRequest(getThreadID(index), opcodeFlush, true))
 	}
 	require.Zero(t, table.beginRequest(getThreadID(0), opcodeFlush, true).lookup, "the least recently used thread is evicted")
 	require.Empty(t, table.claims.byNumber)

@@ -1,0 +1,191 @@
+package mount
+
+import (
+	"errors"
+	"reflect"
+	"slices"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/internal/inode"
+)
+
+// The kernel refuses a rename with no request, from the results of two lookups and from the ancestry of its dentries.
+// Another client can make any of these out of date. The lookup of the target is the last request before that test, so
+// there the mount verifies a refusal, or else makes the kernel send the rename. See journal/mount-kernel-races.md.
+
+// maxVerificationAttempts bounds the reads of a source that keeps changing.
+const maxVerificationAttempts = 3
+
+// renameOperand is what decides the errno of a rename about its source or its target.
+type renameOperand struct {
+	exists, isDirectory bool
+	// isAncestor is set if the parent of the other operand is this directory or is below it.
+	isAncestor bool
+}
+
+// getRefusal returns the errno with which do_renameat2 refuses these operands, or zero.
+func getRefusal(flags uint64, source, target renameOperand) syscall.Errno {
+	isExchange := flags&unix.RENAME_EXCHANGE != 0
+	switch {
+	case !source.exists, isExchange && !target.exists:
+		return syscall.ENOENT
+	case flags&unix.RENAME_NOREPLACE != 0 && target.exists:
+		return syscall.EEXIST
+	case source.isAncestor, isExchange && target.isAncestor:
+		return syscall.EINVAL
+	case target.isAncestor:
+		return syscall.ENOTEMPTY
+	case isExchange, !target.exists, source.isDirectory == target.isDirectory:
+		return 0
+	case source.isDirectory:
+		return syscall.ENOTDIR
+	}
+	return syscall.EISDIR
+}
+
+// checkRenameTarget follows every lookup that has a result. If lookup is the target of a rename that the kernel may
+// refuse wrongly, it replaces the node of lookup or returns the error with which to reply.
+func (f *fileSystem) checkRenameTarget(c call, lookup *lastLookup) error {
+	source, target := c.thread.getOtherStep(lookup), lookup.getStep()
+	if source.nodeID == 0 || f.isKernelViewCurrent(source, target) {
+		return nil
+	}
+	current, err := c.readSystemCall()
+	if err != nil && !f.isAncestryCached(target, source.parentID) {
+		f.replaceNode(c, lookup, false) // An alias is correct in any system call.
+	}
+	if current.kind != callRename || !c.isRenameOf(&current, source, target) {
+		return nil
+	}
+	flags := current.getRenameFlags()
+	sourceView, isSourceCertain := f.getKernelOperand(source, target)
+	targetView, isTargetCertain := f.getKernelOperand(target, source)
+	refusal := getRefusal(flags, sourceView, targetView)
+	isCertain := refusal == syscall.EEXIST || isSourceCertain && isTargetCertain
+	switch {
+	case refusal == 0, refusal == syscall.ENOENT, isCertain && f.verifyRefusal(c, flags, source, target, refusal):
+		return nil
+	case sourceView.isAncestor:
+		// No reply can prevent EINVAL now. The kernel repeats the rename, and gets a new node for the source.
+		f.withdrawNode(lookup)
+		return syscall.ESTALE
+	case flags&unix.RENAME_EXCHANGE != 0:
+		f.replaceNode(c, lookup, true)
+		return nil
+	}
+	f.withdrawNode(lookup)
+	return syscall.ENOENT // The kernel sends a rename onto an absent name, and the server decides.
+}
+
+// isKernelViewCurrent reports whether the kernel would decide a rename of source to target correctly. It uses only the
+// path cache, and spares the usual pairs of consecutive lookups the read of the system call.
+func (f *fileSystem) isKernelViewCurrent(source, target walkStep) bool {
+	switch {
+	case !source.isDirectory():
+		return target.nodeID == 0
+	case source.nodeID == target.parentID:
+		return f.root.GetCachedDirectory(source.parent, source.name) == source.number
+	case target.nodeID != 0 && (!target.isDirectory() || target.number == source.number):
+		return false
+	}
+	return f.root.GetCachedDirectory(source.parent, source.name) == source.number &&
+		f.isAncestryCached(source, target.parentID) && f.isAncestryCached(target, source.parentID)
+}
+
+// isAncestryCached reports false if the kernel may have nodeID below ancestor, and the path cache does not confirm that.
+func (f *fileSystem) isAncestryCached(ancestor walkStep, nodeID uint64) bool {
+	path, isAncestor, isCertain := f.nodes.findPath(ancestor, nodeID)
+	return !isAncestor || isCertain && !slices.ContainsFunc(path, func(step walkStep) bool {
+		return f.root.GetCachedDirectory(step.parent, step.name) != step.number
+	})
+}
+
+// getKernelOperand returns the kernel's view of step. Unless isCertain is set, isAncestor is only a possibility.
+func (f *fileSystem) getKernelOperand(step, other walkStep) (operand renameOperand, isCertain bool) {
+	operand = renameOperand{exists: step.nodeID != 0, isDirectory: step.isDirectory()}
+	if step.isNewNode {
+		return operand, true // The kernel had searched for an ancestor before this node existed.
+	}
+	_, operand.isAncestor, isCertain = f.nodes.findPath(step, other.parentID)
+	return operand, isCertain
+}
+
+// verifyRefusal reports whether the rename had the errno refusal at one instant. It reads the target between two equal
+// reads of the source and of the ancestors. Every move of the source changes its change time.
+func (f *fileSystem) verifyRefusal(c call, flags uint64, source, target walkStep, refusal syscall.Errno) bool {
+	readState := func() (state renameState, err error) {
+		info, err := f.root.LstatAt(c.ctx, source.parent, source.name)
+		state.source, state.changeTime, state.isDirectory = info.Inode, info.Attributes.ChangeTime, info.IsDir()
+		for index, parent := range [...]uint64{source.parent, target.parent} {
+			if err == nil && refusal != syscall.EEXIST && source.parent != target.parent {
+				state.ancestors[index], err = f.readAncestors(c, parent)
+			}
+		}
+		return state, err
+	}
+	before, err := readState()
+	for attempt := 0; attempt < maxVerificationAttempts && err == nil; attempt++ {
+		entry, lookupErr := f.root.LookupAt(c.ctx, target.parent, target.name)
+		if lookupErr != nil && !errors.Is(lookupErr, syscall.ENOENT) {
+			return false
+		}
+		var after renameState
+		if after, err = readState(); err == nil && reflect.DeepEqual(before, after) {
+			return refusal == getRefusal(flags, renameOperand{true, after.isDirectory, slices.Contains(after.ancestors[1], after.source)},
+				renameOperand{lookupErr == nil, entry.IsDir(), slices.Contains(after.ancestors[0], entry.Inode)})
+		}
+		before = after
+	}
+	return false
+}
+
+// renameState is one read of what decides a rename, apart from its target.
+type renameState struct {
+	source      uint64
+	changeTime  int64
+	isDirectory bool
+	// ancestors holds the result of readAncestors for the parents of the source and of the target.
+	ancestors [2][]uint64
+}
+
+// readAncestors returns directory and its ancestors below the root. Concurrent moves can make them a cycle.
+func (f *fileSystem) readAncestors(c call, directory uint64) (ancestors []uint64, err error) {
+	for directory != inode.Root && !slices.Contains(ancestors, directory) {
+		info, err := f.root.LstatAt(c.ctx, directory, "")
+		if err != nil {
+			return nil, err
+		}
+		ancestors, directory = append(ancestors, directory), info.Attributes.Parent
+	}
+	return ancestors, nil
+}
+
+// withdrawNode undoes the choice of a node that the kernel will not receive.
+func (f *fileSystem) withdrawNode(lookup *lastLookup) {
+	if lookup.attributes.IsDirectory() {
+		f.nodes.confirmReply(lookup.node, 0)
+		f.Forget(lookup.node.id, 1)
+	}
+	lookup.node = nodeReply{}
+}
+
+// replaceNode gives a directory a node that is the ancestor of no other.
+func (f *fileSystem) replaceNode(c call, lookup *lastLookup, isTemporary bool) {
+	former := *lookup
+	lookup.node = f.nodes.acquireNew(nodeRequest{number: lookup.number, parent: c.nodeID, name: lookup.name, threadID: c.threadID, isTemporary: isTemporary})
+	f.withdrawNode(&former)
+}
+
+// keepTypeOfSource handles the rename of a name to itself, which succeeds for any type. If another client has changed
+// the type between the two lookups, the second gets the result of the first.
+func (f *fileSystem) keepTypeOfSource(c call, lookup *lastLookup) {
+	first := &c.thread.lookup
+	if first.parent != lookup.parent || first.name != lookup.name || first.node.id == 0 || first.attributes.IsDirectory() == lookup.attributes.IsDirectory() {
+		return
+	}
+	if current, _ := c.readSystemCall(); current.kind == callRename && c.isRenameOf(&current, first.getStep(), lookup.getStep()) {
+		lookup.number, lookup.attributes, lookup.commitCount = first.number, first.attributes, first.commitCount
+	}
+}
