@@ -3,6 +3,7 @@ package manager
 import (
 	"iter"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
@@ -18,6 +19,8 @@ const (
 	transferTimeout = 5 * time.Second
 	// transferCooldown keeps a partition with its new leader, whose report of the load needs time.
 	transferCooldown = 30 * time.Second
+	// The open partitions of a file system keep distinct leaders if there are this many servers for each.
+	minServersPerDistinctLeader = 4
 	// loadSmoothing is the weight of the latest second in the average load of a server.
 	loadSmoothing = 0.1
 	// A server that has just settled accepts transfers up to slowStartLoad, in requests per second. That limit
@@ -105,12 +108,15 @@ func (c *controller) balanceLeaders() {
 		return
 	}
 	moves := c.placement.PlanLeaderTransfers(loads, c.getLoadLimit, func(id uint64) iter.Seq[placement.Candidate] {
-		return c.listCandidates(id, func(p *partition) bool {
+		return c.keepOpenLeadersDistinct(c.listCandidates(id, func(p *partition) bool {
 			return p.leader == c.servers[id] && (p.transferDeadline == 0 || now > p.transferDeadline+transferCooldown)
-		})
+		}))
 	})
 	for _, move := range moves {
 		p := c.partitions[move.PartitionID]
+		if c.wouldShareOpenLeader(p, move.To) { // after an earlier transfer of this plan
+			continue
+		}
 		p.transferTarget, p.transferDeadline = state.FindStore(p.record.Group, move.To).ReplicaId, now+transferTimeout
 		// The averages take the load along, or else the source would keep shedding until they catch up.
 		source, target := c.servers[move.From], c.servers[move.To]
@@ -118,6 +124,34 @@ func (c *controller) balanceLeaders() {
 		source.averageLoad, target.averageLoad = source.averageLoad-shifted, target.averageLoad+shifted
 		c.countLeader(p)
 		c.changedPartitions[move.PartitionID] = p
+	}
+}
+
+// wouldShareOpenLeader reports whether p is one of few open partitions of its file system, and the store leads one
+// of them. With two, it would get twice the others' share of a burst. See journal/root-hot-spot.md.
+func (c *controller) wouldShareOpenLeader(p *partition, storeID uint64) bool {
+	open := p.fileSystem.open
+	if open[p.record.Id] == nil || len(open)*minServersPerDistinctLeader > c.liveServerCount {
+		return false
+	}
+	for _, other := range open {
+		if other.countedLeader == storeID {
+			return true
+		}
+	}
+	return false
+}
+
+// keepOpenLeadersDistinct removes from each candidate the servers for which wouldShareOpenLeader is true.
+func (c *controller) keepOpenLeadersDistinct(candidates iter.Seq[placement.Candidate]) iter.Seq[placement.Candidate] {
+	return func(yield func(placement.Candidate) bool) {
+		for candidate := range candidates {
+			p := c.partitions[candidate.PartitionID]
+			candidate.Servers = slices.DeleteFunc(slices.Clone(candidate.Servers), func(id uint64) bool { return c.wouldShareOpenLeader(p, id) })
+			if !yield(candidate) {
+				return
+			}
+		}
 	}
 }
 

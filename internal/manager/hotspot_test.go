@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mulberry-render-works/rangefs/internal/placement"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -18,8 +19,10 @@ const (
 	framesPerTick       = 15_000
 	// Of the 12.5 requests of a frame, 1.3 go to prefilled directories.
 	directoryRequestsPerFrame, inputRequestsPerFrame = 11.2, 1.3
-	modelThreshold                                   = 50_000
-	ticksPerSecond                                   = int(time.Second / tickInterval)
+	// The parents of the directories are in this many partitions, whose leaders place the directories.
+	parentPartitionCount = 50
+	modelThreshold       = 50_000
+	ticksPerSecond       = int(time.Second / tickInterval)
 )
 
 type modelDirectory struct {
@@ -35,15 +38,25 @@ type peakModel struct {
 	// inputIDs holds the partitions that each file system had before the load.
 	inputIDs    map[*fileSystem][]uint64
 	inodeCounts map[uint64]float64
+	addedLoads  map[placementKey]placement.AddedLoad
 }
+
+type placementKey struct{ parentID, partitionID uint64 }
 
 // replaceDirectory makes the choice of a server: the less loaded of two open partitions.
 func (m *peakModel) replaceDirectory(d *modelDirectory, f *fileSystem) {
-	list := f.openList
+	list, parentID := f.openList, m.inputIDs[f][m.random.IntN(parentPartitionCount)]
+	estimateLoad := func(index int) float64 {
+		return float64(list.Loads[index]) + m.addedLoads[placementKey{parentID, list.PartitionIds[index]}].EstimateTotal(m.time.now, len(list.Loads))
+	}
 	chosen, other := m.random.IntN(len(list.Loads)), m.random.IntN(len(list.Loads))
-	if list.Loads[other] < list.Loads[chosen] {
+	if estimateLoad(other) < estimateLoad(chosen) {
 		chosen = other
 	}
+	key := placementKey{parentID, list.PartitionIds[chosen]}
+	added := m.addedLoads[key]
+	added.AddDirectory(m.time.now)
+	m.addedLoads[key] = added
 	if *d = (modelDirectory{list.PartitionIds[chosen], 24 + 376*m.random.Float64()}); m.random.IntN(1000) == 0 {
 		d.remainingCount = 5000
 	}
@@ -104,7 +117,7 @@ func getBusiestRatio(seconds [][]float64) float64 {
 func TestPeakLoadIsSpreadAndFollowed(t *testing.T) {
 	const serverCount, warmUpSeconds, balanceSeconds = 400, 18, 60
 	m := &peakModel{model: newModel(t, serverCount, 4800), random: rand.New(rand.NewPCG(1, 1)),
-		inputIDs: map[*fileSystem][]uint64{}, inodeCounts: map[uint64]float64{}}
+		inputIDs: map[*fileSystem][]uint64{}, inodeCounts: map[uint64]float64{}, addedLoads: map[placementKey]placement.AddedLoad{}}
 	m.config.DisableBalancing = false
 	all := slices.Collect(maps.Values(m.fileSystems))
 	for _, f := range all {
@@ -131,4 +144,48 @@ func TestPeakLoadIsSpreadAndFollowed(t *testing.T) {
 			len(loaded), ratio, getBusiestRatio(seconds[:balanceSeconds]), firstRatios)
 		require.Less(t, ratio, 2.0)
 	}
+}
+
+func TestPlacementLoadRisesAtOnceAndFallsSlowly(t *testing.T) {
+	m := newModel(t, 4, 320)
+	p := m.partitions[slices.Min(slices.Collect(maps.Keys(m.partitions)))]
+	m.setLoad(p, 10_000)
+	require.EqualValues(t, 10_000, p.getPlacementLoad())
+	for range 5 {
+		m.balanceLeaders()
+	}
+	m.setLoad(p, 0)
+	m.balanceLeaders()
+	require.Greater(t, p.getPlacementLoad(), float32(3000))
+}
+
+func TestBalancerKeepsFewOpenPartitionsOnDistinctLeaders(t *testing.T) {
+	m := newModel(t, 64, 320)
+	m.time.now += time.Hour
+	m.config.DisableBalancing = false
+	// Each round overloads other leaders, whose open partitions are then the ones worth a transfer.
+	random, transferCount := rand.New(rand.NewPCG(1, 1)), 0
+	for range 20 {
+		leaderCounts := map[*fileSystem]int{}
+		for _, f := range m.fileSystems {
+			leaderCounts[f] = len(countLeaders(f.open))
+			for _, p := range f.open {
+				m.setLoad(p, 10_000*int64(random.IntN(5)/4))
+			}
+		}
+		for _, s := range m.servers {
+			s.averageLoad = float64(s.load)
+		}
+		m.balanceLeaders()
+		for _, p := range m.partitions {
+			if p.transferTarget != 0 {
+				m.storeReport(p, m.servers[p.countedLeader], p.report, p.load)
+				p.transferTarget, p.transferDeadline, transferCount = 0, 0, transferCount+1
+			}
+		}
+		for f, leaderCount := range leaderCounts {
+			require.GreaterOrEqual(t, len(countLeaders(f.open)), leaderCount)
+		}
+	}
+	require.Greater(t, transferCount, 50)
 }

@@ -193,12 +193,13 @@ func (c *controller) publishOpenList(f *fileSystem) {
 }
 
 // getPlacementLoad is the load by which servers compare open partitions. It is mostly that of the leader, which may
-// also lead other open partitions, busy sealed ones, or the root. See journal/directory-placement.md.
+// also lead other open partitions, busy sealed ones, or the root. It follows a rise at once, and a fall slowly, so that
+// a server gets fewer directories after a burst. See journal/root-hot-spot.md.
 func (p *partition) getPlacementLoad() float32 {
 	if p.leader == nil {
 		return float32(p.load)
 	}
-	return float32(p.leader.load)
+	return float32(max(float64(p.leader.load), p.leader.averageLoad))
 }
 
 // publishLoads makes a new version of the list if a load has changed and the file system has requests. The servers

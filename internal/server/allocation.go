@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -13,6 +12,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/agent"
 	"github.com/mulberry-render-works/rangefs/internal/inode"
 	"github.com/mulberry-render-works/rangefs/internal/partition"
+	"github.com/mulberry-render-works/rangefs/internal/placement"
 	"github.com/mulberry-render-works/rangefs/internal/transaction"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -22,10 +22,6 @@ const (
 	refusalDuration = 2 * time.Second
 	// exhaustionDuration is the same for a partition without numbers, whose limit the manager may raise.
 	exhaustionDuration = 200 * time.Millisecond
-	// directoryLoad is the load, in requests per second, that a new directory is expected to bring. It decays
-	// with directoryLoadHalfLife, while the manager's figures catch up.
-	directoryLoad         = 100
-	directoryLoadHalfLife = time.Second
 	// maxFallbackCandidates bounds the newest partitions that are asked to exceed their size limit.
 	maxFallbackCandidates = 32
 	// A directory leaves its parent's partition when the parent has maxKeptSiblings subdirectories, or the load
@@ -33,7 +29,7 @@ const (
 	// journal/directory-placement.md.
 	maxKeptSiblings  = 2
 	maxKeptLoadRatio = 1.25
-	keptLoadMargin   = 8 * directoryLoad
+	keptLoadMargin   = 8 * placement.DirectoryLoad
 )
 
 var errNoInodeNumbers = fmt.Errorf("%w: no reachable partition has an unused inode number", transaction.ErrRetry)
@@ -85,15 +81,7 @@ func (r *replica) isTargetRemote(mutation *pb.Mutation) (isRemote bool) {
 type candidate struct {
 	// closedUntil excludes it from the open partitions, and unusableUntil from the fallbacks too.
 	closedUntil, unusableUntil time.Duration
-	addedLoad                  float64
-	addedAt                    time.Duration
-}
-
-func (c candidate) getAddedLoad(now time.Duration) float64 {
-	if c.addedLoad == 0 {
-		return 0
-	}
-	return c.addedLoad * math.Exp2(-float64(now-c.addedAt)/float64(directoryLoadHalfLife))
+	addedLoad                  placement.AddedLoad
 }
 
 type candidateTable struct {
@@ -109,7 +97,9 @@ func (t *candidateTable) update(partitionID uint64, now time.Duration, change fu
 	}
 	if now >= t.nextPrune {
 		t.nextPrune = now + time.Minute
-		maps.DeleteFunc(t.byID, func(_ uint64, record candidate) bool { return record.closedUntil < now && record.getAddedLoad(now) < 1 })
+		maps.DeleteFunc(t.byID, func(_ uint64, record candidate) bool {
+			return record.closedUntil < now && record.addedLoad.GetOwn(now) < 1
+		})
 	}
 	record := t.byID[partitionID]
 	change(&record)
@@ -117,15 +107,15 @@ func (t *candidateTable) update(partitionID uint64, now time.Duration, change fu
 }
 
 // ReportRefusal implements transaction.Peers.
-func (f *fileSystem) ReportRefusal(placement transaction.Placement, isUnreachable bool) {
+func (f *fileSystem) ReportRefusal(refused transaction.Placement, isUnreachable bool) {
 	now := f.server.clock.Now()
 	f.candidates.mutex.Lock()
 	defer f.candidates.mutex.Unlock()
-	f.candidates.update(placement.PartitionID, now, func(record *candidate) {
+	f.candidates.update(refused.PartitionID, now, func(record *candidate) {
 		record.closedUntil = now + refusalDuration
 		if isUnreachable {
 			record.unusableUntil = now + refusalDuration
-		} else if placement.ExceedSizeLimit {
+		} else if refused.ExceedSizeLimit {
 			record.unusableUntil = now + exhaustionDuration
 		}
 	})
@@ -166,7 +156,6 @@ func (f *fileSystem) chooseOpenPartition(request transaction.PlacementRequest, n
 	findUsable := func(position uint64) agent.OpenPartition {
 		for offset := range uint64(len(open)) {
 			if entry := open[(position+offset)%uint64(len(open))]; isUsable(entry) {
-				entry.Load += f.candidates.byID[entry.ID].getAddedLoad(now)
 				return entry
 			}
 		}
@@ -180,19 +169,25 @@ func (f *fileSystem) chooseOpenPartition(request transaction.PlacementRequest, n
 	if chosen.ID == 0 {
 		return 0
 	}
-	if other.Load < chosen.Load {
+	estimateLoad := func(entry agent.OpenPartition) float64 {
+		return entry.Load + f.candidates.byID[entry.ID].addedLoad.EstimateTotal(now, len(open))
+	}
+	if estimateLoad(other) < estimateLoad(chosen) {
 		chosen, other = other, chosen
 	}
 	if !f.server.config.SpreadDirectories && request.SiblingCount < maxKeptSiblings {
 		if index := slices.IndexFunc(open, func(entry agent.OpenPartition) bool { return entry.ID == request.PartitionID }); index >= 0 {
-			if own := findUsable(uint64(index)); own.ID == request.PartitionID && own.Load <= maxKeptLoadRatio*other.Load+keptLoadMargin {
+			// Only this server keeps directories in this partition, so its own additions are not multiplied.
+			getLoad := func(entry agent.OpenPartition) float64 {
+				return entry.Load + f.candidates.byID[entry.ID].addedLoad.GetOwn(now)
+			}
+			maxLoad := maxKeptLoadRatio*max(getLoad(chosen), getLoad(other)) + keptLoadMargin
+			if own := findUsable(uint64(index)); own.ID == request.PartitionID && getLoad(own) <= maxLoad {
 				chosen = own
 			}
 		}
 	}
-	f.candidates.update(chosen.ID, now, func(record *candidate) {
-		record.addedLoad, record.addedAt = record.getAddedLoad(now)+directoryLoad, now
-	})
+	f.candidates.update(chosen.ID, now, func(record *candidate) { record.addedLoad.AddDirectory(now) })
 	return chosen.ID
 }
 

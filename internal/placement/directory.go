@@ -1,0 +1,40 @@
+package placement
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// DirectoryLoad is the load, in requests per second, that a new directory is expected to bring. It decays
+	// with directoryLoadHalfLife, while the manager's figures catch up.
+	DirectoryLoad         = 100
+	directoryLoadHalfLife = time.Second
+	// maxPlacingServers bounds the servers that are assumed to place directories at the same time.
+	maxPlacingServers = 32
+)
+
+// AddedLoad is the load of the directories that one server has recently placed on one partition.
+type AddedLoad struct {
+	load       float64
+	updateTime time.Duration
+}
+
+// GetOwn returns the load of this server's directories at now.
+func (a AddedLoad) GetOwn(now time.Duration) float64 {
+	if a.load == 0 {
+		return 0
+	}
+	return a.load * math.Exp2(-float64(now-a.updateTime)/float64(directoryLoadHalfLife))
+}
+
+// EstimateTotal returns the load that all servers have added, in a file system with openCount open partitions. The
+// leaders of the others compare the same published loads, so they make the same choices. See journal/root-hot-spot.md.
+func (a AddedLoad) EstimateTotal(now time.Duration, openCount int) float64 {
+	return a.GetOwn(now) * float64(min(openCount, maxPlacingServers))
+}
+
+// AddDirectory records a directory that is placed at now.
+func (a *AddedLoad) AddDirectory(now time.Duration) {
+	a.load, a.updateTime = a.GetOwn(now)+DirectoryLoad, now
+}
