@@ -14,6 +14,9 @@ import (
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
+// A leader that loses its majority may serve reads for leaderLeaseDuration, and no longer.
+const leaderLeaseDuration = 300 * time.Millisecond
+
 type fileSystemInfo struct {
 	Name               string `json:"name"`
 	PartitionThreshold uint64 `json:"partition_threshold"`
@@ -111,8 +114,7 @@ func TestStatusAndExitCodeDuringOutages(t *testing.T) {
 	require.False(t, harness.RunJSON[[]member](c.CLI, "server", "list")[0].IsUp)
 
 	require.NoError(t, c.Kill("server-2"))
-	// A surviving leader may serve reads until its lease of 300 ms expires, and no longer.
-	leaseExpiry := time.After(300 * time.Millisecond)
+	leaseExpiry := time.After(leaderLeaseDuration)
 	require.Contains(t, waitForHealth(c.CLI, "unavailable").Problems[0].Summary, "(fs)")
 	<-leaseExpiry
 	c.RequireFailure(75, "unavailable", "stat", "--timeout", "1s", "fs:/file")
@@ -185,9 +187,11 @@ func TestPartitionRecover(t *testing.T) {
 	c.RequireSuccess("touch", "fs:/file", "fs:/later")
 	inode := statEntry(c.CLI, "fs:/later").Inode
 	require.NoError(t, c.Wipe("server-3"))
+	leaseExpiry := time.After(leaderLeaseDuration)
 	harness.WaitUntil(t, "a recovery is offered", func() bool {
 		return strings.Contains(c.Run("partition", "recover", "fs", id).Stdout, "Nothing was changed")
 	})
+	<-leaseExpiry
 	c.RequireFailure(75, "unavailable", "stat", "--timeout", "500ms", "fs:/file")
 	require.Contains(t, c.RequireSuccess("partition", "recover", "fs", id, "--accept-data-loss"), "Survivor:   server-1")
 	c.RequireSuccess("stat", "fs:/file")

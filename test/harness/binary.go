@@ -31,8 +31,9 @@ func Main(m *testing.M) {
 }
 
 func runTests(m *testing.M) (exitCode int, err error) {
-	// By default a program with the race detector sleeps for a second when it exits.
-	if err := os.Setenv("GORACE", "atexit_sleep_ms=0 "+os.Getenv("GORACE")); err != nil {
+	// By default a program with the race detector sleeps for a second when it exits, and reports a race only in
+	// the exit code, which a daemon that is killed never returns.
+	if err := os.Setenv("GORACE", "atexit_sleep_ms=0 halt_on_error=1 "+os.Getenv("GORACE")); err != nil {
 		return 1, err
 	}
 	if binaryPath = os.Getenv("RANGEFS_TEST_BINARY"); binaryPath != "" {
