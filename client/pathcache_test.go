@@ -107,6 +107,23 @@ func TestTimerInUseIsRenewedBeforeItExpires(t *testing.T) {
 	})
 }
 
+func TestProbeOfTheCacheDoesNotPreventAnEarlyRenewal(t *testing.T) {
+	runWithDefaults(t, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		f.createDeepDirectory(u)
+		name, _, _ := strings.Cut(strings.TrimPrefix(deepDirectory, "/"), "/")
+		f.check(u.Stat(f.ctx, deepDirectory))
+		expected, err := u.LookupAt(f.ctx, client.RootInode, name)
+		require.NoError(t, err)
+		for range 200 {
+			time.Sleep(leaseDuration / 50)
+			require.Equal(t, expected.Inode, u.GetCachedDirectory(client.RootInode, name))
+		}
+		time.Sleep(2 * leaseDuration)
+		require.False(t, u.IsDirectoryCached(client.RootInode, name), "the timer has expired")
+	})
+}
+
 func TestReadsRenewTheTimerWithoutExtraRequests(t *testing.T) {
 	runWithDefaults(t, func(t *testing.T, f *fixture) {
 		u := f.open(client.Config{})

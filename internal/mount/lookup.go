@@ -26,7 +26,6 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 		var attributes client.Attributes
 		switch {
 		case err == nil:
-			f.keepTypeOfSource(c, &lookup)
 			if attributes, err = f.chooseNode(c, &lookup); err != nil {
 				return err
 			}
@@ -38,6 +37,8 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 		}
 		if err = cmp.Or(f.checkRenameTarget(c, &lookup), err); err == nil {
 			f.fillEntry(out, lookup.node.id, &attributes)
+		} else {
+			f.withdrawNode(&lookup)
 		}
 		f.threads.recordLookup(c.threadID, &lookup)
 		return err
@@ -46,6 +47,9 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 
 // chooseNode sets the node of lookup, and returns the attributes for the reply.
 func (f *fileSystem) chooseNode(c call, lookup *lastLookup) (attributes client.Attributes, err error) {
+	if f.keepTypeOfSource(c, lookup) {
+		return lookup.attributes, nil
+	}
 	if attributes = lookup.attributes; attributes.IsDirectory() {
 		lookup.node = f.chooseDirectoryNode(c, lookup)
 		return attributes, nil
@@ -67,12 +71,9 @@ func (f *fileSystem) chooseNode(c call, lookup *lastLookup) (attributes client.A
 // chooseDirectoryNode returns the node for the lookup of a directory.
 func (f *fileSystem) chooseDirectoryNode(c call, lookup *lastLookup) nodeReply {
 	request := nodeRequest{number: lookup.number, parent: c.nodeID, name: lookup.name, threadID: c.threadID}
-	if lookup.systemCall.kind == callRename {
-		// This is the retry of a rename, in which the source must be no ancestor. See checkRenameTarget.
-		if source, _ := lookup.systemCall.readRenamePaths(c.threadID); source.name == lookup.name {
-			request.isTemporary = true
-			return f.nodes.acquireNew(request)
-		}
+	if retry := lookup.systemCall.readRename(c.threadID); retry != nil && retry.source.name == lookup.name {
+		request.isTemporary = true // A new node is no ancestor of the target. See checkRenameTarget.
+		return f.nodes.acquireNew(request)
 	}
 	// If another client moves the source of a rename to the target between their lookups, the kernel must not see
 	// one node under both names: it would report success without a request.

@@ -56,27 +56,47 @@ func (f *fileSystem) checkRenameTarget(c call, lookup *lastLookup) error {
 	if err != nil && !f.isAncestryCached(target, source.parentID) {
 		f.replaceNode(c, lookup, false) // An alias is correct in any system call.
 	}
-	if current.kind != callRename || !c.isRenameOf(&current, source, target) {
+	rename := current.readRename(c.threadID)
+	if rename == nil {
 		return nil
 	}
-	flags := current.getRenameFlags()
+	isMatch, mayBeFirst := rename.matchLookups(c.thread.steps, source, target)
+	if !isMatch {
+		return nil
+	}
 	sourceView, isSourceCertain := f.getKernelOperand(source, target)
 	targetView, isTargetCertain := f.getKernelOperand(target, source)
-	refusal := getRefusal(flags, sourceView, targetView)
+	refusal := getRefusal(rename.flags, sourceView, targetView)
 	isCertain := refusal == syscall.EEXIST || isSourceCertain && isTargetCertain
 	switch {
-	case refusal == 0, refusal == syscall.ENOENT, isCertain && f.verifyRefusal(c, flags, source, target, refusal):
+	case refusal == 0, refusal == syscall.ENOENT, isCertain && f.verifyRefusal(c, rename.flags, source, target, refusal):
 		return nil
+	case mayBeFirst:
+		return c.resolveRenameOntoAncestor(rename, target.parent)
 	case sourceView.isAncestor:
-		// No reply can prevent EINVAL now. The kernel repeats the rename, and gets a new node for the source.
-		f.withdrawNode(lookup)
-		return syscall.ESTALE
-	case flags&unix.RENAME_EXCHANGE != 0:
+		return syscall.ESTALE // No reply can prevent EINVAL now. The kernel repeats the rename, and gets a new node for the source.
+	case rename.flags&unix.RENAME_EXCHANGE != 0:
 		f.replaceNode(c, lookup, true)
 		return nil
 	}
-	f.withdrawNode(lookup)
 	return syscall.ENOENT // The kernel sends a rename onto an absent name, and the server decides.
+}
+
+// resolveRenameOntoAncestor returns the errno of a rename whose source's path begins with its target, in directory. That
+// errno is a right reply to any lookup of the call. It returns nil for a path that only the kernel can follow.
+func (c call) resolveRenameOntoAncestor(rename *renameCall, directory uint64) error {
+	names := rename.listNamesFromTarget()
+	if names == nil || slices.Contains(names, "..") {
+		return nil
+	}
+	for index, name := range names {
+		entry, err := c.caller.LookupAt(c.ctx, directory, name)
+		if err != nil || index < len(names)-1 && entry.Attributes.Type() == inode.TypeSymlink {
+			return err
+		}
+		directory = entry.Inode
+	}
+	return getRefusal(rename.flags, renameOperand{exists: true}, renameOperand{exists: true, isDirectory: true, isAncestor: true})
 }
 
 // isKernelViewCurrent reports whether the kernel would decide a rename of source to target correctly. It uses only the
@@ -179,13 +199,32 @@ func (f *fileSystem) replaceNode(c call, lookup *lastLookup, isTemporary bool) {
 }
 
 // keepTypeOfSource handles the rename of a name to itself, which succeeds for any type. If another client has changed
-// the type between the two lookups, the second gets the result of the first.
-func (f *fileSystem) keepTypeOfSource(c call, lookup *lastLookup) {
-	first := &c.thread.lookup
-	if first.parent != lookup.parent || first.name != lookup.name || first.node.id == 0 || first.attributes.IsDirectory() == lookup.attributes.IsDirectory() {
-		return
+// the type since the last lookup that found the name, it gives lookup an alias of that former inode and reports true.
+func (f *fileSystem) keepTypeOfSource(c call, lookup *lastLookup) bool {
+	var former walkStep
+	for _, step := range slices.Backward(c.thread.steps) {
+		if former.nodeID != 0 || step.parent != lookup.parent || step.name != lookup.name {
+			break
+		}
+		former = step
 	}
-	if current, _ := c.readSystemCall(); current.kind == callRename && c.isRenameOf(&current, first.getStep(), lookup.getStep()) {
-		lookup.number, lookup.attributes, lookup.commitCount = first.number, first.attributes, first.commitCount
+	if former.nodeID == 0 || former.isDirectory() == lookup.attributes.IsDirectory() {
+		return false
 	}
+	current, _ := c.readSystemCall()
+	rename := current.readRename(c.threadID)
+	if rename == nil {
+		return false
+	}
+	if isMatch, mayBeFirst := rename.matchLookups(c.thread.steps, former, lookup.getStep()); !isMatch || mayBeFirst {
+		return false
+	}
+	lookup.number, lookup.node.id = former.number, former.number|targetAlias
+	if lookup.attributes.Mode = former.mode; former.isDirectory() {
+		if known, found := f.lastSeen.get(former.number); found {
+			lookup.attributes = known
+		}
+		lookup.node = f.nodes.acquireNew(nodeRequest{number: former.number, parent: c.nodeID, name: lookup.name, threadID: c.threadID, isTemporary: true})
+	}
+	return true
 }

@@ -125,14 +125,19 @@ func parseSystemCall(text string, threadID uint32) (current systemCall, err erro
 	return current, nil
 }
 
-// readSystemCall waits briefly for a thread that is still running.
+// readSystemCall waits for a thread that is still running. It cannot run far, since it needs the reply to c.
 func (c call) readSystemCall() (systemCall, error) {
-	const maxAttempts = 1000
-	for range maxAttempts {
+	const shortWaitCount, maxAttempts = 4, 30_000
+	for attempt := 0; attempt < maxAttempts && c.ctx.Err() == nil; attempt++ {
 		if current, err := c.systemCalls.read(c.threadID); !errors.Is(err, errThreadRunning) {
 			return current, err
 		}
-		time.Sleep(time.Millisecond)
+		if attempt < shortWaitCount {
+			// This yields the processor to that thread. An idle Go scheduler rounds a sleep up to a millisecond.
+			_ = unix.Nanosleep(&unix.Timespec{Nsec: 1000}, nil)
+		} else {
+			time.Sleep(time.Millisecond)
+		}
 	}
 	return systemCall{}, errThreadRunning
 }
@@ -219,19 +224,22 @@ func isOnlyLastComponent(path, name string) bool {
 	return slices.Index(components, name) == len(components)-1
 }
 
-// readRenamePaths needs a system call of the kind callRename.
-func (s *systemCall) readRenamePaths(threadID uint32) (source, target walkPath) {
+// readRename returns nil unless the system call is a rename.
+func (s *systemCall) readRename(threadID uint32) *renameCall {
+	if s.kind != callRename {
+		return nil
+	}
+	arguments := s.arguments
 	if runtime.GOARCH == "amd64" && s.number == amd64Rename {
-		return parseWalkPath(threadID, unix.AT_FDCWD, readPath(threadID, s.arguments[0])), parseWalkPath(threadID, unix.AT_FDCWD, readPath(threadID, s.arguments[1]))
+		workingDirectory := int64(unix.AT_FDCWD)
+		arguments = [...]uint64{uint64(workingDirectory), arguments[0], uint64(workingDirectory), arguments[1], 0}
+	} else if s.number != unix.SYS_RENAMEAT2 {
+		arguments[4] = 0
 	}
-	return parseWalkPath(threadID, int32(s.arguments[0]), readPath(threadID, s.arguments[1])), parseWalkPath(threadID, int32(s.arguments[2]), readPath(threadID, s.arguments[3]))
-}
-
-func (s *systemCall) getRenameFlags() uint64 {
-	if s.number == unix.SYS_RENAMEAT2 {
-		return s.arguments[4]
+	return &renameCall{
+		source: parseWalkPath(threadID, int32(arguments[0]), readPath(threadID, arguments[1])),
+		target: parseWalkPath(threadID, int32(arguments[2]), readPath(threadID, arguments[3])), flags: arguments[4],
 	}
-	return 0
 }
 
 // readPath returns the string at address, which is empty if the address is invalid.

@@ -39,7 +39,7 @@ type lastLookup struct {
 }
 
 func (l *lastLookup) getStep() walkStep {
-	return walkStep{l.parent, l.parentID, l.name, l.number, l.node.id, l.attributes.Type(), l.node.isNew}
+	return walkStep{l.parent, l.parentID, l.name, l.number, l.node.id, l.attributes.Mode, l.node.isNew}
 }
 
 type threadState struct {
@@ -145,7 +145,9 @@ func (t *threadTable) beginRequest(threadID, opcode uint32, endsCall bool) (prev
 		default:
 			t.releaseClaim(state)
 		}
-		state.isWalking = true
+		if state.isWalking = true; opcode == opcodeReadlink && len(state.steps) > 0 {
+			state.steps[len(state.steps)-1].nodeID = 0 // The link is not the source of a rename.
+		}
 		if previous = *state; threadID == 0 {
 			previous.steps = slices.Clone(previous.steps) // All threads of other PID namespaces share this state.
 		}

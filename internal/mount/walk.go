@@ -13,18 +13,20 @@ import (
 // maxWalkSteps bounds the lookups that are kept for a thread.
 const maxWalkSteps = 64
 
-// walkStep is one lookup of a thread. Its nodeID is zero if the kernel has received no node.
+// walkStep is one lookup of a thread. Its nodeID is zero if the kernel has received no node, or has followed the link.
 type walkStep struct {
 	// parent is an inode number, and parentID its node id.
 	parent, parentID uint64
 	name             string
 	number, nodeID   uint64
-	fileType         inode.Type
+	mode             uint32
 	// isNewNode is set if no earlier reply had nodeID.
 	isNewNode bool
 }
 
-func (s *walkStep) isDirectory() bool { return s.nodeID != 0 && s.fileType == inode.TypeDirectory }
+func (s *walkStep) isDirectory() bool {
+	return s.nodeID != 0 && inode.TypeOf(s.mode) == inode.TypeDirectory
+}
 
 // walkPath is a path argument of a system call.
 type walkPath struct {
@@ -60,40 +62,58 @@ func (p *walkPath) readStart() uint64 {
 	return status.Ino
 }
 
-// endsAt reports whether steps can have resolved the directories of the path to the parent of last. It follows them
-// backwards, up to a component whose result they do not show: "..", a symbolic link, or one outside the mount.
-func (p *walkPath) endsAt(steps []walkStep, last walkStep) bool {
-	for _, name := range slices.Backward(p.directories) {
-		isResult := func(step walkStep) bool { return step.nodeID == last.parentID }
-		index := slices.IndexFunc(steps, func(step walkStep) bool { return isResult(step) && step.name == name })
-		if index < 0 {
-			return name == ".." || !slices.ContainsFunc(steps, isResult) ||
-				slices.ContainsFunc(steps, func(step walkStep) bool { return step.fileType == inode.TypeSymlink && step.name == name })
+// matchDirectories reports whether steps can have resolved the directories of the path to the parent of last. It follows
+// them backwards, up to a component whose result they do not show: "..", a symbolic link, or one outside the mount.
+// The first lookup of the path has one of firstNames.
+func (p *walkPath) matchDirectories(steps []walkStep, last walkStep) (firstNames []string, isMatch bool) {
+	// A directory that has moved is the result of steps with different parents.
+	reached := []walkStep{last}
+	for index, name := range slices.Backward(p.directories) {
+		results := slices.DeleteFunc(slices.Clone(steps), func(step walkStep) bool {
+			return !slices.ContainsFunc(reached, func(next walkStep) bool { return next.parentID == step.nodeID })
+		})
+		isOutside := len(results) == 0
+		if reached = slices.DeleteFunc(results, func(step walkStep) bool { return step.name != name }); len(reached) == 0 {
+			return p.directories[:min(index+2, len(p.directories))], isOutside || name == ".." ||
+				slices.ContainsFunc(steps, func(step walkStep) bool { return inode.TypeOf(step.mode) == inode.TypeSymlink && step.name == name })
 		}
-		last = steps[index]
 	}
-	return last.parent == p.readStart()
+	start := p.readStart()
+	return p.directories[:min(1, len(p.directories))], slices.ContainsFunc(reached, func(step walkStep) bool { return step.parent == start })
 }
 
-// mayStartWith reports whether step can be the first lookup of the path's directories.
-func (p *walkPath) mayStartWith(step walkStep) bool {
-	return slices.Contains(p.directories, step.name) && step.parent == p.readStart()
+// renameCall holds the arguments of a rename.
+type renameCall struct {
+	source, target walkPath
+	flags          uint64
 }
 
-// isRenameOf reports whether source and target are the last two lookups of the rename current.
-func (c call) isRenameOf(current *systemCall, source, target walkStep) bool {
-	sourcePath, targetPath := current.readRenamePaths(c.threadID)
-	return matchesRename(&sourcePath, &targetPath, c.thread.steps, source, target)
+// matchLookups reports whether source and target can be the last two lookups of the rename. The mount does not see the
+// end of a system call that fails in the kernel, so steps and source can belong to an earlier one. mayBeFirst is set if
+// target can then be the first lookup of the source's path.
+func (r *renameCall) matchLookups(steps []walkStep, source, target walkStep) (isMatch, mayBeFirst bool) {
+	if source.name != r.source.name || target.name != r.target.name {
+		return false, false
+	}
+	if target.name != source.name && !slices.Contains(r.source.directories, target.name) && !slices.Contains(r.target.directories, target.name) {
+		return true, false
+	}
+	matchPath := func(path *walkPath, last walkStep) (isMatch, mayBeFirst bool) {
+		firstNames, isMatch := path.matchDirectories(steps, last)
+		return isMatch, slices.Contains(firstNames, target.name) && target.parent == path.readStart()
+	}
+	if isMatch, mayBeFirst := matchPath(&r.target, target); !isMatch || mayBeFirst {
+		return false, false
+	}
+	return matchPath(&r.source, source)
 }
 
-// matchesRename compares lookups with the paths of a rename. The mount does not see the end of a system call that fails
-// in the kernel, so steps and source can belong to an earlier one. If target can be the first lookup, it does not match.
-func matchesRename(sourcePath, targetPath *walkPath, steps []walkStep, source, target walkStep) bool {
-	if source.name != sourcePath.name || target.name != targetPath.name {
-		return false
+// listNamesFromTarget returns the components of the source from the target on, if its path continues that of the target.
+func (r *renameCall) listNamesFromTarget() []string {
+	depth := len(r.target.directories)
+	if r.source.isAbsolute != r.target.isAbsolute || len(r.source.directories) <= depth ||
+		!slices.Equal(r.source.directories[:depth+1], append(slices.Clone(r.target.directories), r.target.name)) {
+		return nil
 	}
-	if target.name != source.name && !slices.Contains(sourcePath.directories, target.name) && !slices.Contains(targetPath.directories, target.name) {
-		return true
-	}
-	return sourcePath.endsAt(steps, source) && targetPath.endsAt(steps, target) && !sourcePath.mayStartWith(target) && !targetPath.mayStartWith(target)
+	return append(slices.Clone(r.source.directories[depth:]), r.source.name)
 }

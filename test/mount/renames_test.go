@@ -32,6 +32,8 @@ func TestRenameHasTheResultOfOneInstant(t *testing.T) {
 		"parent of target becomes source": {"mkdir -p p/a q; touch p/a/c", "p/a>q/a q/a>p/a", "q/a", "p/a/c", 0, einval},
 		"parent of source becomes target": {"mkdir -p p/a q; touch p/a/c", "p/a>q/a q/a>p/a", "p/a/c", "q/a", unix.RENAME_EXCHANGE, einval},
 		"name changes its type":           {"mkdir d; touch f", "d=f", "f", "f", 0, 0},
+		"name returns with another type":  {"mkdir d; touch f", "f>g d>f f>d g>f", "f", "f", 0, 0},
+		"ancestor is replaced":            {"mkdir a b; touch a/f", "a/f>f a=b a=b f>a/f", "a/f", "a", 0, syscall.ENOTEMPTY},
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory, stop := startMoves(t, scenario.script, scenario.moves)
