@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 )
 
 // The files of a certificate directory, all in PEM format.
@@ -62,6 +63,7 @@ type Credentials struct {
 	Authorities *x509.CertPool
 	KeyPair     tls.Certificate
 	Identity    *Identity
+	verified    chainCache
 }
 
 // Parse checks that the key matches the certificate, and that the certificate is valid now, comes from
@@ -81,7 +83,7 @@ func (b Bundle) Parse() (*Credentials, error) {
 			return nil, fmt.Errorf("%s: %w", NodeCertificateFile, err)
 		}
 	}
-	if credentials.Identity, err = credentials.verifyChain(chain); err != nil {
+	if credentials.Identity, err = credentials.VerifyChain(chain); err != nil {
 		return nil, fmt.Errorf("verify %s against %s: %w", NodeCertificateFile, AuthorityCertificateFile, err)
 	}
 	return credentials, nil
@@ -89,7 +91,7 @@ func (b Bundle) Parse() (*Credentials, error) {
 
 // VerifyDaemon checks that chain, leaf first, belongs to a server or a manager of a trusted authority.
 func (c *Credentials) VerifyDaemon(chain []*x509.Certificate) error {
-	identity, err := c.verifyChain(chain)
+	identity, err := c.VerifyChain(chain)
 	if err != nil {
 		return err
 	}
@@ -99,19 +101,26 @@ func (c *Credentials) VerifyDaemon(chain []*x509.Certificate) error {
 	return nil
 }
 
-// verifyChain requires the client key usage, since every role dials. The role decides who may listen.
-func (c *Credentials) verifyChain(chain []*x509.Certificate) (*Identity, error) {
+// VerifyChain returns the identity in chain, leaf first, if it is valid now and comes from a trusted authority. It
+// requires the client key usage, since every role dials. The role decides who may listen.
+func (c *Credentials) VerifyChain(chain []*x509.Certificate) (*Identity, error) {
 	if len(chain) == 0 {
 		return nil, errors.New("no certificate was presented")
+	}
+	digest := computeDigest(chain)
+	if c.verified.isValid(digest, time.Now()) {
+		return ParseIdentity(chain[0])
 	}
 	options := x509.VerifyOptions{Roots: c.Authorities, Intermediates: x509.NewCertPool(),
 		KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
-	if _, err := chain[0].Verify(options); err != nil {
+	verifiedChains, err := chain[0].Verify(options)
+	if err != nil {
 		return nil, err
 	}
+	c.verified.addChain(digest, verifiedChains[0])
 	return ParseIdentity(chain[0])
 }
 

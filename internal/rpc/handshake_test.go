@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -141,6 +142,30 @@ func TestCertificatesOfAnotherAuthorityAreRejected(t *testing.T) {
 		foreign.Authorities += issueBundle(t, f.authority, RoleAdmin).Authorities
 		config, err = NewTLSConfig(foreign)
 		require.NoError(t, err)
+		requireRefusal(t, f.callWithTLS(config), ErrCertificate, "rejected by the peer")
+	})
+}
+
+// The dialers do not check their own certificates here, so the refusals are the listener's.
+func TestListenerRejectsAKnownCertificateWithoutItsKeyOrAfterItsExpiry(t *testing.T) {
+	runInMemory(t, fixtureConfig{usesTLS: true}, func(t *testing.T, f *fixture) {
+		bundle, err := f.authority.Issue(certificate.Identity{Role: RoleAdmin}, time.Minute)
+		require.NoError(t, err)
+		config, err := NewTLSConfig(bundle)
+		require.NoError(t, err)
+		state := config.current.Load()
+		presented := state.credentials.KeyPair
+		state.client.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &presented, nil }
+		require.NoError(t, f.callWithTLS(config))
+
+		presented.PrivateKey = issueTLSConfig(t, f.authority, RoleAdmin).current.Load().credentials.KeyPair.PrivateKey
+		requireRefusal(t, f.callWithTLS(config), ErrCertificate, "rejected by the peer")
+		presented = tls.Certificate{}
+		requireRefusal(t, f.callWithTLS(config), ErrCertificate, "rejected by the peer")
+
+		presented = state.credentials.KeyPair
+		require.NoError(t, f.callWithTLS(config))
+		time.Sleep(2 * time.Minute)
 		requireRefusal(t, f.callWithTLS(config), ErrCertificate, "rejected by the peer")
 	})
 }

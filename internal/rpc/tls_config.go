@@ -78,19 +78,26 @@ func newTLSState(bundle certificate.Bundle) (*tlsState, error) {
 	server := &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{credentials.KeyPair},
-		ClientAuth:                  tls.RequireAndVerifyClientCert,
 		ClientCAs:                   credentials.Authorities,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
+		// VerifyConnection verifies the chain, because it caches the result and crypto/tls does not.
+		ClientAuth: tls.RequireAnyClientCert,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			_, err := certificate.ParseIdentity(state.PeerCertificates[0])
-			return err
+			if _, err := credentials.VerifyChain(state.PeerCertificates); err != nil {
+				return fmt.Errorf("%w: %w", ErrCertificate, err)
+			}
+			return nil
 		},
 	}
 	client := &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		DynamicRecordSizingDisabled: true,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			// The listener's alert would not name the cause.
+			if expiry := credentials.KeyPair.Leaf.NotAfter; time.Now().After(expiry) {
+				return nil, fmt.Errorf("%w: the certificate of this process expired at %s", ErrCertificate, expiry.Format(time.RFC3339))
+			}
 			return &credentials.KeyPair, nil
 		},
 		// A certificate names a role and no host, so VerifyConnection replaces the default verification.
