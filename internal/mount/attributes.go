@@ -51,6 +51,15 @@ func (t *nodeMap[Value]) remove(number uint64) {
 	}
 }
 
+// removeValue keeps any other value.
+func (t *nodeMap[Value]) removeValue(number uint64, value Value) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.byNumber[number] == value {
+		delete(t.byNumber, number)
+	}
+}
+
 // fillEntry leaves both timeouts at zero.
 func (f *fileSystem) fillEntry(out *fuse.EntryOut, nodeID uint64, attributes *client.Attributes) {
 	out.NodeId = nodeID
@@ -116,6 +125,11 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		if !c.continuesStat() || f.files.hasNewerSize(in.NodeId, c.thread.lookup.commitCount) {
 			var err error
 			if attributes, err = f.getAttributes(c, in.NodeId); err != nil {
+				return err
+			}
+		}
+		if in.Flags()&fuse.FUSE_GETATTR_FH == 0 {
+			if err := f.loop.resizes.waitForKernel(c); err != nil {
 				return err
 			}
 		}

@@ -20,6 +20,7 @@ const (
 	opcodeLookup      = 1
 	opcodeForget      = 2
 	opcodeGetAttr     = 3
+	opcodeSetAttr     = 4
 	opcodeReadlink    = 5
 	opcodeUnlink      = 10
 	opcodeRename      = 12

@@ -47,7 +47,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 
 // chooseNode sets the node of lookup, and returns the attributes for the reply.
 func (f *fileSystem) chooseNode(c call, lookup *lastLookup) (attributes client.Attributes, err error) {
-	if f.keepTypeOfSource(c, lookup) {
+	if f.keepInodeOfSource(c, lookup) {
 		return lookup.attributes, nil
 	}
 	if attributes = lookup.attributes; attributes.IsDirectory() {

@@ -33,6 +33,7 @@ type requestLoop struct {
 	mayWait func(header *fuse.InHeader, payload []byte) bool
 	logger  *slog.Logger
 	tuner   processorTuner
+	resizes resizeTable
 
 	// readerCount counts the workers that will read without waiting for anything else. It stays positive.
 	readerCount atomic.Int32
@@ -113,6 +114,9 @@ func (l *requestLoop) runWorker() {
 
 func (l *requestLoop) serveRequest(w *worker, stallTimer *time.Timer, write func(descriptor uintptr)) {
 	request, header := w.request[:w.length], (*fuse.InHeader)(unsafe.Pointer(&w.request[0]))
+	if started := l.resizes.begin(request); started != nil {
+		defer l.resizes.end(started)
+	}
 	mayWait := l.mayWait(header, request[unsafe.Sizeof(*header):])
 	if mayWait {
 		l.tuner.beginRequest(header.Opcode)

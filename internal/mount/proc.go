@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"strconv"
@@ -48,4 +49,16 @@ func hasTerminationSignal(threadID uint32) bool {
 	status, err := readThreadStatus(threadID)
 	pending := (status.getMask("SigPnd") | status.getMask("ShdPnd")) &^ status.getMask("SigBlk")
 	return err != nil || pending&terminationSignals != 0
+}
+
+// readThreadActivity returns whether a thread runs or waits for a processor, and the clock ticks that it has used.
+func readThreadActivity(threadID uint32) (isRunnable bool, ticks string) {
+	const userTimeIndex = 11
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%d/stat", threadID, threadID))
+	// The fields follow the name of the program, which can contain any character.
+	fields := strings.Fields(string(text[bytes.LastIndexByte(text, ')')+1:]))
+	if len(fields) < userTimeIndex+2 {
+		return false, ""
+	}
+	return fields[0] == "R", fields[userTimeIndex] + " " + fields[userTimeIndex+1]
 }

@@ -198,9 +198,10 @@ func (f *fileSystem) replaceNode(c call, lookup *lastLookup, isTemporary bool) {
 	f.withdrawNode(&former)
 }
 
-// keepTypeOfSource handles the rename of a name to itself, which succeeds for any type. If another client has changed
-// the type since the last lookup that found the name, it gives lookup an alias of that former inode and reports true.
-func (f *fileSystem) keepTypeOfSource(c call, lookup *lastLookup) bool {
+// keepInodeOfSource handles the rename of a name to itself. If the two lookups return different nodes, the kernel may
+// refuse it for their types, or else it takes the second for deleted. So if the name's last node was another, lookup
+// gets an alias of that node's inode, and the result is true.
+func (f *fileSystem) keepInodeOfSource(c call, lookup *lastLookup) bool {
 	var former walkStep
 	for _, step := range slices.Backward(c.thread.steps) {
 		if former.nodeID != 0 || step.parent != lookup.parent || step.name != lookup.name {
@@ -208,7 +209,7 @@ func (f *fileSystem) keepTypeOfSource(c call, lookup *lastLookup) bool {
 		}
 		former = step
 	}
-	if former.nodeID == 0 || former.isDirectory() == lookup.attributes.IsDirectory() {
+	if former.nodeID == 0 || former.nodeID == lookup.number || former.isDirectory() && former.number == lookup.number {
 		return false
 	}
 	current, _ := c.readSystemCall()

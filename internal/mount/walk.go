@@ -72,7 +72,10 @@ func (p *walkPath) matchDirectories(steps []walkStep, last walkStep) (firstNames
 		results := slices.DeleteFunc(slices.Clone(steps), func(step walkStep) bool {
 			return !slices.ContainsFunc(reached, func(next walkStep) bool { return next.parentID == step.nodeID })
 		})
-		isOutside := len(results) == 0
+		// A walk enters the mount in a directory that no step has found, and then has no lookup of name there.
+		entry := reached[0]
+		isOutside := len(results) == 0 && (p.isAbsolute || entry.parent == inode.Root) &&
+			!slices.ContainsFunc(steps, func(step walkStep) bool { return step.parentID == entry.parentID && step.name == name })
 		if reached = slices.DeleteFunc(results, func(step walkStep) bool { return step.name != name }); len(reached) == 0 {
 			return p.directories[:min(index+2, len(p.directories))], isOutside || name == ".." ||
 				slices.ContainsFunc(steps, func(step walkStep) bool { return inode.TypeOf(step.mode) == inode.TypeSymlink && step.name == name })

@@ -50,6 +50,14 @@ func TestOnlyTheLastLookupOfARenameMatches(t *testing.T) {
 	}
 }
 
+func TestLookupOfTheParentIsNotThatOfTheSource(t *testing.T) {
+	steps := listSteps(":a", ":a", "a:a")
+	for _, path := range []string{"/m/a/a", "a/a"} {
+		isMatch, _ := newRenameCall(path, path).matchLookups(steps[:2], steps[1], steps[2])
+		require.False(t, isMatch, path)
+	}
+}
+
 func TestRenameMatchesAfterADirectoryOfItsPathHasMoved(t *testing.T) {
 	steps := listSteps(":old", "old:d", ":new", "new:d", ":new", "new/d:x", "new:x")
 	steps[1].nodeID = steps[3].nodeID

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -12,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
 // startLoops repeats each action on its own goroutine. The result stops them and requires that none has failed.
@@ -230,4 +234,40 @@ func TestMountThatMissedRevocationsServesNoOldState(t *testing.T) {
 		}
 	}()
 	require.NoError(t, readers.Wait())
+}
+
+// During a truncation, Linux 7.3 reports its own size of the file, which is older than the other client's change.
+func TestStatDuringTruncationSeesRemoteSize(t *testing.T) {
+	const remoteSize, localSize = 100, 200
+	f := startFixture(t)
+	m, other := f.mount(), f.mount()
+	file := openFile(t, m.Path("file"), os.O_RDWR|os.O_CREATE)
+	require.NoError(t, unix.Truncate(other.Path("file"), remoteSize))
+	for _, server := range f.listServers() {
+		require.NoError(t, f.Pause(server))
+	}
+	// Both calls wait for the servers. The stat needs one read, and the truncation a commit too.
+	var calls errgroup.Group
+	var status unix.Stat_t
+	for _, call := range []func() error{func() error { return file.Truncate(localSize) }, func() error { return unix.Fstat(int(file.Fd()), &status) }} {
+		threadIDs := make(chan int)
+		calls.Go(func() error {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			threadIDs <- unix.Gettid()
+			return call()
+		})
+		path, waitingCount := fmt.Sprintf("/proc/%d/syscall", <-threadIDs), 0
+		harness.WaitUntil(t, "the call has waited for a while", func() bool {
+			if text, _ := os.ReadFile(path); strings.Contains(string(text), fmt.Sprintf(" %#x ", file.Fd())) {
+				waitingCount++
+			}
+			return waitingCount > 3
+		})
+	}
+	for _, server := range f.listServers() {
+		require.NoError(t, f.Resume(server))
+	}
+	require.NoError(t, calls.Wait())
+	require.Contains(t, []int64{remoteSize, localSize}, status.Size)
 }

@@ -122,3 +122,17 @@ func repeatUnprivileged(t *testing.T, action func()) {
 		}
 	})
 }
+
+// The two lookups of the rename can find different files. The kernel must not count the second as deleted.
+func TestLinkDuringRenameOfItsSourceToItself(t *testing.T) {
+	f := startFixture(t)
+	m, other := f.mount(), f.openFileSystem()
+	runScript(t, `cd "$1"; mkdir a b c; touch a/file b/file`, m.Directory)
+	defer startLoops(t, func() error { return unix.Rename(m.Path("a/file"), m.Path("a/file")) }, func() error {
+		return other.RenameAt(t.Context(), client.RootInode, "a/file", client.RootInode, "b/file", client.RenameOptions{Exchange: true})
+	})()
+	for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline); {
+		require.NoError(t, unix.Link(m.Path("a/file"), m.Path("c/link")))
+		require.NoError(t, other.Unlink(t.Context(), "c/link"))
+	}
+}
