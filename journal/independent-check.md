@@ -172,7 +172,7 @@ With TLS and frame output. The nine machines had random power losses, partitions
 None lost data. The failed seed showed that a delayed attempt of `fs set` could restore a quota after its removal had been acknowledged: 21 of
 400 runs of that seed, and none with a request id. A drain had the same flaw. `manager remove` still names its manager without a request id. The
 mount's violations were wrong errnos of `rename` and `link` calls that had no effect ([mount-kernel-races.md](mount-kernel-races.md)). The last
-of them is not fixed.
+of them was fixed later, and the model then lost both allowances for renames.
 
 The reviewer also found both corrections of the overload test as strict as the original. Its baseline is about half of the saturated
 throughput, so it would pass a fall to a quarter of the peak. Clock rates are tested 2% apart, against the stated 3%, and the stall limits are

@@ -68,25 +68,84 @@ The claim of `link` on its source first ended at the walk of the new name, and a
 It now lasts through that walk, however long a failover makes it. A miss needs a thread that stalls inside the kernel for a whole
 commit, or for more than a second.
 
-## `EINVAL` from a false ancestor
+## Renames that the kernel refuses
 
-Without the excuse the checker found one more, once in 60,463 calls. A rename put a directory under a parent that another mount
-had just moved. In the kernel it was then below that parent's former ancestors, and a second rename, which had waited for the
-mutex, was refused as a cycle. The same happens with no race to a rename relative to an open directory that has moved.
+`do_renameat2` walks both parents, takes the locks, finds which child of one parent is above the other, looks up the source and
+then the target, and refuses with `EEXIST`, `EINVAL`, `ENOTEMPTY`, `ENOTDIR` or `EISDIR` before it sends anything. Its inputs
+are from different instants, and its ancestry is that of its dentries.
 
-The first fix checked the new parent's ancestors after each rename, which missed the second case. Now the lookup of the target,
-the last request before the kernel's test, checks in the path cache whether one side really is above the other. If the false
-ancestor is the target, it gets an alias. If it is the source, the lookup fails with `ESTALE` and the retry gets the alias.
-At first that needed a target name that occurs once in its path, and the checker found `b/a/a`. It then found `a/g` to `g`,
-where the lookup of the source passed for that of the target, in the retry too. A retry no longer fails a name that the source has.
+### One patch per race failed
 
-**Open:** one `ESTALE` in 660,000 calls remained, from a true cycle whose target's parent moved twice. Never failing a retry, and failing each
-rename only once, both broke `TestRenameBetweenOpenDirectoryAndItsFormerAncestor` for an existing target. The likely reason is that such a
-target is looked up twice in one attempt, to revalidate and then anew, and both lookups must fail. A fix has to count attempts, not lookups.
+| Finding | Patch | What remained |
+|---|---|---|
+| `EINVAL` from an ancestor that was one only in the kernel, once in 60,463 calls | Check the new parent's ancestors after each rename | A rename relative to an open directory that has moved |
+| The same | Check at the target's lookup; an alias for the target, or `ESTALE` and then an alias for the source | It took other lookups for the target: `b/a/a`, then `a/g` to `g` |
+| `ESTALE` from those lookups | A retry does not fail a name that the source has | One `ESTALE` in 660,000 calls, when the target's parent moved twice |
+| The same | Never fail a retry; or fail each rename once | Both broke the rename onto an existing target, which is looked up twice |
+| `ENOTDIR` for `EINVAL`, when an alias hid a true cycle | The alias needs an earlier lookup of the source's name | Its own test failed in CI, probably through another alias |
+| `EISDIR`, `ENOTDIR` or `EEXIST` from a target that never coexisted with the source | An allowance in the checker's model | A wrong errno |
 
-The opposite error appeared too. A rename walked the target's parent, waited for the mutex, and then found that same directory as its
-source. The mount took the earlier lookup for the source and gave this one an alias, so the kernel saw no cycle and reported `ENOTDIR`
-instead of `EINVAL`. The alias now needs an earlier lookup of the source's last name. If the target's parent has that name too, the case remains.
+Each patch tried to keep the kernel's view right, which no reply can guarantee.
+
+### Options
+
+| Option | Verdict |
+|---|---|
+| Always report the target as absent, so that the server decides | A failed lookup discards the dentry and detaches the mounts below it. `mv file directory` begins with a refused rename onto the directory. |
+| Make the rename during the lookup | Exact, but a lookup that is mistaken for the target would change the tree, and the kernel's later checks would be skipped. |
+| A rename on the server that only reports its errno | A new kind of transaction. Not built. |
+| Decide at the source's lookup | It looks like any component of a path, so each would need a read of `/proc`. |
+| Verify the refusal, and hide the target only if that fails (chosen) | Three reads or more for a refused rename. |
+
+### The design
+
+1. Each thread keeps its lookups since the last request that ended a call. After every lookup, the path cache shows whether the
+   kernel would be right if the last two were a source and a target. It usually does, and nothing else happens.
+2. Otherwise the mount reads the system call once, and follows both paths backwards through those lookups.
+3. It computes the kernel's errno from its copy of the dentries. It then reads the target between two equal reads of the source,
+   of its change time and of the ancestors. If that instant has the same errno, the kernel may refuse.
+4. Otherwise the target is reported as absent, or gets a new node in an exchange. The kernel sends the rename, and the server decides.
+5. If the kernel may have the source above the target, no reply helps, so the lookup fails with `ESTALE`. In a retry the source
+   always gets a new node. The kernel has searched for the ancestor before that lookup, so it cannot find this node, and no second
+   `ESTALE` is needed. I had expected to count attempts, but a repeated lookup is simply evaluated again.
+
+An alias can now hide a cycle without harm, so the special cases in the choice of nodes are gone. The code is about 350 lines longer
+all the same. Each scenario of `TestRenameHasTheResultOfOneInstant` failed within 3 s before its fix. They
+were easy to reproduce once the caller had no write permission, so that `EACCES` stood for success and the cycle of moves could go on.
+
+### What the stricter checker then found
+
+I also ran it with renames as half of the workload, and with paths relative to the subtree. Those two variants are not committed.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| `EISDIR` or `ENOTEMPTY` for `b/f` to `b`: 6 in 885,000 calls with relative paths | The mount does not see a call end in the kernel. The lookup of `b` can be the target, or the first of a repetition, so I had left it alone. | Reply with the errno that the whole path has now, which is right for either. |
+| `EISDIR` for a name to itself | File, absent, directory: I had compared only the last two lookups. | Use the last lookup that found the name. |
+| `ENOENT` from `link` during such a rename | With two different nodes the kernel sends the rename, and then counts the second as deleted. | The second is always an alias. |
+| `ENOENT` for `a/a` to itself | The parent's lookup passed for the source, with the unmatched `a` taken for a component outside the mount. | That needs a path that can begin outside, and no lookup of the name there. |
+
+Three gaps remain, none seen in a run. The mount may lack the permission to read the system call. A symbolic link or `..` can hide
+which of several equal names is the target. And step 1 misses a source that leaves, returns and is cached again by another
+thread during one lookup.
+
+## A former size during a truncation
+
+Once in about five million calls, a `stat` returned size 0 after another mount had acknowledged a truncation. I suspected the servers, since
+faults were being injected, but a third call was truncating the file on the same mount. A directed loop failed within 35 iterations. The
+log showed the right size in the reply to GETATTR and the former one in the program. Linux 6.12 copies the reply. Linux 7.3 evidently
+substitutes its own size during a truncation; I did not have its source, and assume that `FUSE_I_SIZE_UNSTABLE` decides, which an
+extending write sets too. The owner was always current, and a concurrent `chmod`, `stat` or write inside the file had no such effect.
+
+GETATTR now waits until the truncating thread has run after its reply. Two loops that race as fast as they can, on different machines:
+
+| Wrong sizes | `stat`, `truncate` | `fstat`, `truncate` | `stat`, `ftruncate` | `fstat`, `ftruncate` |
+|---|---|---|---|---|
+| Before, of about 670 each | 34 | 34 | 22 | 19 |
+| After, of about 18,500 each | 24 | 160 | 1 | 113 |
+
+The rest are probably truncations that begin between the reply and the kernel's use of it. For `fstat` nothing can refresh the kernel's size before
+that. For `stat` I wrote a wait for threads whose lookup had returned another size, and dropped it unmeasured: it missed `O_TRUNC`, and a thread that
+computes after a lookup would have delayed each `stat`.
 
 ## Sticky directories
 
@@ -113,9 +172,8 @@ a user's reopen of an `O_PATH` descriptor reaches no peer in either direction.
 
 ## The checker's model
 
-`ESTALE` and `EAGAIN` from a system call are now violations. Three allowances remain. Two are what tmpfs does: `link` of a
-source that is deleted after its lookup, and `stat` that reports no links. The third is the errno of a rename that the kernel
-refuses between its two lookups, which none of these fixes touches.
+`ESTALE` and `EAGAIN` from a system call are now violations, and so is any errno of a rename that no instant explains. Two
+allowances remain, both for what tmpfs does: `link` of a source that is deleted after its lookup, and `stat` that reports no links.
 
 The first of these was incomplete. `do_linkat` and `vfs_link` test the new name and the source's type before the link count, so
 a `link` whose source is deleted after its lookup can also fail with `EEXIST` or `EPERM`. That appeared three times in 176,607
