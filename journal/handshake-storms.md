@@ -42,3 +42,35 @@ its first step is closed before any cryptography, well inside the dialer's timeo
 The same 39 servers and 3,000 clients then ran with no error, no "peer is down" and a longest call of 2.5 s, in the first window.
 That run also had two processors per server, CUBIC and 8,000 frames/s, so it does not isolate this change; no run did. On 400
 servers, 11 servers logged shedding in the first run, and none lost a peer.
+
+## What the first calls still wait for
+
+With 3,000 clients that start together on 30 servers, the first calls took up to 5.4 s ([returning-servers.md](returning-servers.md)).
+`BenchmarkHandshake` gives the cost of one connection. By its profile, on a loaded machine:
+
+| µs of CPU | Listener | Dialer |
+|---|---|---|
+| Key exchange, X25519 with ML-KEM | 220 | 300 |
+| Verification of the peer's chain | 120 | 110 |
+| Verification of the peer's signature | 115 | 80 |
+| All, with the signature, parsing and system calls | 685 | 725 |
+
+So each of those servers had 2 s of handshakes to compute beside its requests, and each of the 32 load processes 2.2 s, for 94
+clients. A real client has a machine of its own. CPU time is the cause that I could show; the 5.4 s run itself was not repeated.
+
+| Option | Both sides, µs: best and median of 12 alternating runs | Verdict |
+|---|---|---|
+| Before | 1,282, 1,857 | |
+| Cache verified chains | 1,113, 1,631 | Chosen. It helps when clients share a certificate, as in docs/deployment.md, or reconnect. |
+| P-256 with ML-KEM | 1,336, 1,805 | No gain. |
+| P-256 alone | 1,036, 1,372 | Not taken: it gives up the post-quantum key exchange that Go has by default. |
+| Session resumption | 996, 1,479 | Not taken: a client meets each server for the first time, so all servers would need one ticket key. |
+| Ed25519 keys | not measured | Browsers refuse them, and the dashboard uses the same certificate. |
+
+The cache has a cost. crypto/tls sends the generic alert when the verification is ours, so a dialer now reports the expiry of its
+own certificate, and other causes appear only in the listener's log.
+
+I also suspected the admission control. On one machine, three servers on three cores with 3,000 clients and 3,000 frames/s had a longest
+call of 1.0 to 5.3 s in eight runs, which followed the machine's other load. Only the slowest shed any handshake (83). Without the
+yield after each admission it was 0.8 to 3.7 s, so that stays. The cache with P-256 alone gave 0.6 to 1.6 s. The cache by itself was
+within the noise: 0.4 to 1.6 s against 0.5 to 1.5 s, in five alternating runs each. The accept queue, of 4,096, never overflowed.

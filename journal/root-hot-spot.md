@@ -45,8 +45,61 @@ directories outlive the run. The peak itself was not repeated, so the target is 
 
 ## A load that moves at once
 
-In the model, an idle file system that gets the whole load has at least 380 of its 400 open partitions after 3 s. Balance takes
-longer, because the 3,000 directories of the first moment stay on the 50 partitions that were open. The busiest server has
-15 to 18 times the mean in the first second, 8 to 11 in the fifth, and 2.1 in the ninth. Over the first 60 s that is 2.1 to 2.3.
-The model overstates the first second, since real servers count the directories that they have just placed. Moving directories
-would be the only remedy, and inode numbers do not move.
+In the model, an idle file system that gets the whole load has at least 380 of its 400 open partitions after 3 s. But the 3,000
+directories of the first moment stay on the 50 partitions that were open. The busiest server had 14 to 18 times the mean in the
+first second, and 2.1 to 2.3 over the first 60 s. I first concluded that only moving directories could help. That was wrong: 50
+of 400 explain a factor of 8, not 16. A temporary patch split the busiest server's 60 s by origin (three runs):
+
+| Requests to | In units of the mean |
+|---|---|
+| Directories of the first second. It got 113 to 124 of the first 3,000, against a mean of 60. | 1.10 to 1.12 |
+| Directories of the next two seconds | 0.15 to 0.16 |
+| Later directories | 0.55 to 0.65 |
+| Prefilled directories | 0.34 to 0.35 |
+
+There were three causes.
+
+1. **All servers chose by the same stale loads.** The less loaded of two random partitions gives the least loaded one twice its
+   share until the next report. A server counted its own recent directories, but not those of 49 others.
+2. **The published load covered one second.** A server that had just carried the burst then got a full share of new directories.
+3. **The balancer could give one server two of the 50 open partitions.**
+
+The model did not count a server's own recent directories. It now uses the servers' code for that, with 50 servers placing,
+which by itself changed nothing (second row). Each cell has three runs.
+
+| Attempt | First 60 s | First second | 40 file systems, steady |
+|---|---|---|---|
+| Before | 2.17, 2.24, 2.21 | 14.6 to 15.7 | 1.34 to 1.35 |
+| The model counts a server's own directories | 2.17, 2.21, 2.18 | 15.0 to 16.0 | 1.29 to 1.37 |
+| Choose between the two at random, weighted by the inverse load | 2.11, 1.96, 2.00 | 11.2 to 14.9 | 1.36 to 1.38 |
+| By its square | 2.07, 2.08, 2.09 | 13.4 to 14.0 | 1.34 to 1.36 |
+| By its fourth power | 2.15, 2.13, 2.14 | 14.5 to 15.5 | 1.34 to 1.38 |
+| Count each own directory 5 times | 2.14, 2.15, 2.15 | 13.8 to 15.6 | 1.30 to 1.37 |
+| 20 times | 2.06, 2.06, 2.01 | 11.7 to 13.3 | 1.29 to 1.33 |
+| 50 times | 1.93, 1.90, 1.94 | 10.6 to 11.5 | 1.31 to 1.37 |
+| Publish the leader's average load over about 10 s | 1.95, 2.04, 2.01 | 14.7 to 14.8 | 1.19 to 1.23 |
+| The mean of that and the last second | 1.92, 2.09, 2.22 | 14.4 to 18.4 | 1.23 to 1.28 |
+| The higher of the two | 2.03, 1.99, 2.03 | 15.0 to 15.5 | 1.19 to 1.26 |
+| 20 times, and the average | 1.75, 1.60, 1.69 | 9.7 to 10.6 | 1.19 to 1.21 |
+| 20 times, and the higher | 1.73, 1.75, 1.72 | 10.9 to 12.2 | 1.21 to 1.24 |
+| Once per open partition, at most 32 times, and the higher; 45 runs | 42 at 1.61 to 1.78; 1.89, 2.01, 2.48 | up to 19.9 | 1.16 to 1.31 |
+| **That, and distinct leaders; 72 runs** | **1.63 to 1.85** | 10.0 to 12.9 | 1.17 to 1.27 |
+
+The higher of the two loads was chosen over the average because it shows a rise at once. The run with 2.22 had a server with two
+open partitions, which suggested the third cause; the outliers of the 45 were not examined, and none appeared after the fix. The
+balancer keeps leaders distinct only where there are four servers per open partition, so a small cluster loses no transfer.
+
+The multiplier is too high if one server places all directories. Its choice then tends to round robin: with 20 times and the mean
+of both loads, the steady ratio on one file system was 1.31 to 1.41 in place of 1.15 to 1.24.
+
+Real servers showed no cost. The benchmark makes its first directories before its load, so it does not show the gain either.
+
+| Busiest server over the mean | Before | After |
+|---|---|---|
+| 12 processes, 192 clients, 2,000 frames/s for 20 s, 40 file systems | 1.25, 1.28, 1.21 | 1.16, 1.24, 1.18 |
+| The same on one file system | 1.48, 1.44, 1.44 | 1.50, 1.44, 1.41 |
+| Virtual time: 40 servers, 300 clients, 15,000 frames/s for 60 s | 1.11 | 1.13 |
+
+For the first seconds, the 50 leaders still get about ten times the mean, and the model lets them serve it. Real ones would queue.
+Only more open partitions in an idle file system lower that ([creation-pacing.md](creation-pacing.md) has their cost), and
+`--open-partitions` provides them before a known burst.

@@ -90,6 +90,20 @@ from the schedule, never took more than 0.2 s.
 `probe grow` now fills a file system with batches and times single calls beside them. On a machine with a load average above 100,
 10 million files took 170 s, and the longest call 0.29 s.
 
+## Ten times the partitions
+
+The first measurement lacked the failover and the first create at 2,000 partitions, so it did not show how they grow. A later build, with
+400 processes on 12 loaded cores, went from 2,000 partitions to 20,000 (`test/scale/reports/idle-400-servers.jsonl`). Idle CPU stayed at 13 to
+14 ms/s per server, and a route grew tenfold. A failover of the managers took 0.58 and 1.48 s, and a new process's first create 16 to 29 and 20
+to 45 ms. The load average was 34 and 130, so the times are indicative.
+
+## Repair of large replicas
+
+Every earlier repair had moved small replicas. One file system with 16.1 million inodes in 24 partitions, on eight servers of one
+loaded machine with their data in memory, lost three servers in turn. Their 9, 10 and 12 replicas, about 6.0, 6.7 and 8.1 million inodes
+at the mean size, were rebuilt 0.7, 0.9 and 1.0 s after `--repair-delay` ended. That is about 8 million inodes per second, with no
+real network or disk. `fsck` was clean.
+
 ## Open
 
 - **A returning zone stalls calls longer than its loss**: 6.6 s against 2.4 s. Candidates are TCP's retransmission backoff,
