@@ -133,8 +133,8 @@ thread during one lookup.
 Once in about five million calls, a `stat` returned size 0 after another mount had acknowledged a truncation. I suspected the servers, since
 faults were being injected, but a third call was truncating the file on the same mount. A directed loop failed within 35 iterations. The
 log showed the right size in the reply to GETATTR and the former one in the program. Linux 6.12 copies the reply. Linux 7.3 evidently
-substitutes its own size during a truncation; I did not have its source, and assume that `FUSE_I_SIZE_UNSTABLE` decides, which an
-extending write sets too. The owner was always current, and a concurrent `chmod`, `stat` or write inside the file had no such effect.
+substitutes its own size during a truncation; I did not have its source. I guessed that `FUSE_I_SIZE_UNSTABLE` decides, but an extending
+write sets that too, and caused no wrong size in 1,924 calls. Nor did a concurrent `chmod` or `stat`, and the owner was always current.
 
 GETATTR now waits until the truncating thread has run after its reply. Two loops that race as fast as they can, on different machines:
 
