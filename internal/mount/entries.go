@@ -47,9 +47,15 @@ func (f *fileSystem) Readlink(interrupt <-chan struct{}, header *fuse.InHeader) 
 		if err := f.checkSymlink(c); err != nil {
 			return err
 		}
-		text, err := f.readTarget(c, header.NodeId)
-		target = []byte(text)
-		return err
+		if lookup := &c.thread.lookup; lookup.number == header.NodeId && lookup.linkTarget != "" {
+			target = []byte(lookup.linkTarget)
+			return nil
+		}
+		return f.applyToInode(c, header.NodeId, func(number uint64) error {
+			text, err := f.readTarget(c, number)
+			target = []byte(text)
+			return err
+		})
 	})
 	return target, status
 }

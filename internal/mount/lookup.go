@@ -150,7 +150,7 @@ func (f *fileSystem) resolveName(c call, lookup *lastLookup) error {
 	}
 	switch {
 	case lookup.isRetry && entry.Attributes.Type() == inode.TypeSymlink:
-		_, err := f.readTarget(c, entry.Inode)
+		lookup.linkTarget, err = f.readTarget(c, entry.Inode)
 		return convertStale(err)
 	case lookup.isRetry && !entry.IsDir():
 		// The kernel retries only once, so no unlink or rename of this mount may delete the inode again.

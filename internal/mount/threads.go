@@ -34,6 +34,8 @@ type lastLookup struct {
 	systemCall systemCall
 	// isStat is set if systemCall is a stat of this name, which can use attributes.
 	isStat bool
+	// linkTarget is set if the retry has found a symbolic link. A late FORGET can remove it from fileSystem.linkTargets.
+	linkTarget string
 	// isOpened is set if the retry has opened the file.
 	isOpened bool
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -251,9 +252,11 @@ func TestStatDuringTruncationSeesRemoteSize(t *testing.T) {
 	var status unix.Stat_t
 	for _, call := range []func() error{func() error { return file.Truncate(localSize) }, func() error { return unix.Fstat(int(file.Fd()), &status) }} {
 		threadIDs := make(chan int)
+		var hasReturned atomic.Bool // A server can answer before it has stopped.
 		calls.Go(func() error {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
+			defer hasReturned.Store(true)
 			threadIDs <- unix.Gettid()
 			return call()
 		})
@@ -262,7 +265,7 @@ func TestStatDuringTruncationSeesRemoteSize(t *testing.T) {
 			if text, _ := os.ReadFile(path); strings.Contains(string(text), fmt.Sprintf(" %#x ", file.Fd())) {
 				waitingCount++
 			}
-			return waitingCount > 3
+			return waitingCount > 3 || hasReturned.Load()
 		})
 	}
 	for _, server := range f.listServers() {
@@ -270,4 +273,24 @@ func TestStatDuringTruncationSeesRemoteSize(t *testing.T) {
 	}
 	require.NoError(t, calls.Wait())
 	require.Contains(t, []int64{remoteSize, localSize}, status.Size)
+}
+
+// The kernel's retry looks the link up twice and forgets the first reply, which must not discard its target.
+func TestReadlinkOfRemotelyReplacedLinkIsNeverStale(t *testing.T) {
+	f := startFixture(t)
+	m, other := f.mount(), f.openFileSystem()
+	require.NoError(t, os.Symlink("target", m.Path("link")))
+	var loops []func() error
+	for index := range 4 {
+		temporary := fmt.Sprint("temporary", index)
+		loops = append(loops, func() error {
+			_, err := other.Symlink(t.Context(), "target", temporary)
+			return errors.Join(err, other.Rename(t.Context(), temporary, "link"))
+		})
+	}
+	for range 8 {
+		loops = append(loops, func() error { _, err := os.Readlink(m.Path("link")); return err })
+	}
+	defer startLoops(t, loops...)()
+	time.Sleep(3 * time.Second)
 }
