@@ -79,6 +79,8 @@ type Group struct {
 	durableVersion uint64
 	// isSlow is true if the last apply exceeded maxInlineDuration.
 	isSlow bool
+	// isCommitDue is true if a tick has passed since a follower last accepted a commit index.
+	isCommitDue bool
 	// isActive is true while the group receives ticks.
 	isActive bool
 
@@ -237,6 +239,7 @@ func (g *Group) handleEvents(b *burst, events event) {
 		if g.leadership != nil {
 			g.tickLeader(b)
 		} else {
+			g.isCommitDue = true
 			g.tickFollower(b)
 		}
 	}

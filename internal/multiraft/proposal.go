@@ -6,8 +6,8 @@ const (
 	// maxUncommittedEntries bounds the entries in flight. Commands that arrive meanwhile share the
 	// next entry, so batches grow with the load.
 	maxUncommittedEntries = 3
-	// In a saturated process, only fullEntryCommandCount commands start an entry while another is in flight. Its
-	// latency is the wait for a processor, and an entry costs more than a command (journal/event-loop.md).
+	// In a busy process, only fullEntryCommandCount commands start an entry while another is in flight. Its slowest
+	// requests wait for a processor, and an entry costs more than a command (journal/peak-latency.md).
 	fullEntryCommandCount = 64
 	// maxUnappliedEntries bounds how far followers can commit ahead of the leader's own disk.
 	maxUnappliedEntries = 64
@@ -129,7 +129,7 @@ func (g *Group) mayStartEntry() bool {
 	if g.lastIndex >= g.commitIndex+maxUncommittedEntries || len(l.inflight) >= maxUnappliedEntries {
 		return false
 	}
-	return g.lastIndex <= g.commitIndex || len(l.waiting) >= fullEntryCommandCount || !g.host.config.Transport.IsSaturated()
+	return g.lastIndex <= g.commitIndex || len(l.waiting) >= fullEntryCommandCount || !g.host.config.Transport.IsBusy()
 }
 
 // takeProposals returns the proposals of a committed entry, if this leader proposed it.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 func TestAcknowledgedCommandsSurvivePowerLossOfAllNodes(t *testing.T) {
@@ -38,6 +39,33 @@ func TestWaitingCommandsShareEntries(t *testing.T) {
 		}
 		require.LessOrEqual(t, c.nodes[0].getStatistics().EntriesProposed, uint64(maxUncommittedEntries+1))
 	})
+}
+
+func TestFollowerAppliesInBatchesAndWithinATick(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.createGroups(1, c.nodes...)
+		c.waitForQuiescence(c.nodes...)
+		measureMaxLag := func(interval time.Duration) (maxLag uint64) {
+			for range 5 * followerApplyCount {
+				count := c.mustIncrement(c.nodes[0], 1)
+				time.Sleep(interval)
+				maxLag = max(maxLag, count-getState(c.nodes[1].group()).Count)
+			}
+			return maxLag
+		}
+		require.EqualValues(t, followerApplyCount, measureMaxLag(time.Millisecond))
+		c.waitForQuiescence(c.nodes...)
+		require.EqualValues(t, 2, measureMaxLag(tickInterval*2/3), "appends that come more often than ticks suppress heartbeats")
+	})
+}
+
+func TestAppendOfAMemberChangeKeepsItsCommitIndex(t *testing.T) {
+	for entryType, expected := range map[raftpb.EntryType]uint64{raftpb.EntryNormal: 10, raftpb.EntryConfChange: 12, raftpb.EntryConfChangeV2: 12} {
+		m := &message{commit: 12}
+		m.raft.Entries = []*raftpb.Entry{{}, {Type: entryType.Enum()}}
+		(&Group{commitIndex: 10}).deferCommit(m)
+		require.Equal(t, expected, m.commit, entryType)
+	}
 }
 
 func TestLeaderReplicatesInParallelWithItsSync(t *testing.T) {

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -12,6 +13,9 @@ const (
 	maxInboxMessages = 4096
 	maxInboxBytes    = 16 << 20
 )
+
+// followerApplyCount is the number of committed entries that a follower applies together.
+const followerApplyCount = 8
 
 // deliver posts a received message of size bytes to its group, which b runs when it finishes.
 func (h *Host) deliver(b *burst, m *message, size int) {
@@ -78,6 +82,7 @@ func (g *Group) stepFromLeader(b *burst, m *message) {
 		if len(m.raft.Entries) > 0 && g.host.store.IsBacklogged() {
 			return
 		}
+		g.deferCommit(m)
 		g.hasSteppedAppend = true
 		g.owesAppendResponse = g.owesAppendResponse || m.flags&flagCommitOnly == 0
 	}
@@ -85,6 +90,19 @@ func (g *Group) stepFromLeader(b *burst, m *message) {
 	if g.leadership != nil && m.term > g.term {
 		// The library would forward a ReadIndex or a transfer to the new leader, so the role must change first.
 		g.handleReady(b)
+	}
+}
+
+// deferCommit hides the commit index of an append until followerApplyCount entries can apply or a tick has passed.
+// A follower answers no request from its state. But one that stores a change of members must know that the previous
+// change is committed, or it could campaign with a configuration that is two changes old. See journal/peak-latency.md.
+func (g *Group) deferCommit(m *message) {
+	isMemberChange := func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal }
+	if entries := m.raft.Entries; len(entries) > 0 && !g.isCommitDue && m.commit < g.commitIndex+followerApplyCount &&
+		!slices.ContainsFunc(entries, isMemberChange) {
+		m.commit = min(m.commit, g.commitIndex)
+	} else {
+		g.isCommitDue = false
 	}
 }
 

@@ -38,10 +38,25 @@ func TestSaturationIgnoresSingleWindows(t *testing.T) {
 	var states []bool
 	for _, saturatedPollCount := range []int{90, 0, 90, 90, 5, 90, 5, 0} {
 		p.pollCount, p.saturatedPollCount = 100, saturatedPollCount
-		p.updateSaturation()
-		states = append(states, p.isSaturated.Load())
+		p.updateBusyState(pacingWindow)
+		states = append(states, p.isBusy.Load())
 	}
 	assert.Equal(t, []bool{false, false, false, true, true, true, true, false}, states)
+}
+
+func TestUtilizationMakesOnlyAPacedLoopBusy(t *testing.T) {
+	isBusy := func(interval time.Duration, utilizationPercent int) bool {
+		p := newPacer(BatchingConfig{})
+		for range 2 {
+			p.interval, p.pollCount = interval, 100
+			p.serviceTime.Add(int64(pacingWindow) * int64(p.processorCount*utilizationPercent) / 100)
+			p.updateBusyState(pacingWindow)
+		}
+		return p.isBusy.Load()
+	}
+	assert.True(t, isBusy(DefaultMaxPollInterval, 40))
+	assert.False(t, isBusy(DefaultMaxPollInterval, 25))
+	assert.False(t, isBusy(0, 90), "few clients are bound by latency")
 }
 
 func newLongTimeoutTCPFixture(t *testing.T, editServer func(*TransportConfig)) *fixture {

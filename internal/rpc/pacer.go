@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"cmp"
+	"runtime"
 	"sync/atomic"
 	"time"
 )
@@ -27,8 +28,10 @@ const (
 	// maxUrgentSockets of them are read without waiting for the interval.
 	urgentEventCount = 40
 	maxUrgentSockets = 32
-	// A window is saturated if this fraction of its polls finds every worker busy.
-	saturationDivisor = 6
+	// A window is busy if one in saturationDivisor of its polls finds no free worker, or if it is paced and serving
+	// sockets took one part in utilizationDivisor of the processors' time.
+	saturationDivisor  = 6
+	utilizationDivisor = 3
 )
 
 // BatchingConfig controls how a Server trades latency for CPU time under load from many clients.
@@ -60,9 +63,11 @@ type pacer struct {
 	nextPoll, nextSync     time.Duration
 	urgent                 []*polledSocket
 
-	// Any goroutine may read isSaturated.
-	isSaturated        atomic.Bool
-	wasWindowSaturated bool
+	// Any goroutine may read isBusy, and add to serviceTime, the nanoseconds spent on sockets in this window.
+	isBusy         atomic.Bool
+	serviceTime    atomic.Int64
+	wasWindowBusy  bool
+	processorCount int
 
 	window                  uint32
 	windowStart             time.Duration
@@ -74,7 +79,7 @@ type pacer struct {
 
 func newPacer(config BatchingConfig) pacer {
 	config.MaxPollInterval = cmp.Or(config.MaxPollInterval, DefaultMaxPollInterval)
-	return pacer{config: config, origin: time.Now(), window: 1}
+	return pacer{config: config, origin: time.Now(), window: 1, processorCount: runtime.GOMAXPROCS(0)}
 }
 
 func (p *pacer) getTime() time.Duration { return time.Since(p.origin) }
@@ -102,7 +107,7 @@ func (p *pacer) recordPoll() (hasWindowEnded bool) {
 		if p.interval != 0 {
 			p.urgent, p.syncInterval = p.busySockets, chooseSyncInterval(elapsed, p.eventCount, p.interval)
 		}
-		p.updateSaturation()
+		p.updateBusyState(elapsed)
 		p.pollCount, p.saturatedPollCount, p.callCountSum = 0, 0, 0
 		p.window, p.windowStart, p.eventCount, p.socketCount, p.busySockets = p.window+1, now, 0, 0, nil
 	}
@@ -110,13 +115,14 @@ func (p *pacer) recordPoll() (hasWindowEnded bool) {
 	return hasWindowEnded
 }
 
-// updateSaturation changes isSaturated when two windows in a row agree, so that one garbage collection does not.
-func (p *pacer) updateSaturation() {
-	isWindowSaturated := p.saturatedPollCount*saturationDivisor > p.pollCount
-	if isWindowSaturated == p.wasWindowSaturated {
-		p.isSaturated.Store(isWindowSaturated)
+// updateBusyState changes isBusy when two windows in a row agree, so that one garbage collection does not.
+func (p *pacer) updateBusyState(window time.Duration) {
+	timePerProcessor := time.Duration(p.serviceTime.Swap(0) / int64(p.processorCount))
+	isWindowBusy := p.saturatedPollCount*saturationDivisor > p.pollCount || p.interval != 0 && timePerProcessor*utilizationDivisor > window
+	if isWindowBusy == p.wasWindowBusy {
+		p.isBusy.Store(isWindowBusy)
 	}
-	p.wasWindowSaturated = isWindowSaturated
+	p.wasWindowBusy = isWindowBusy
 }
 
 // estimateConcurrency returns the number of callers that took turns in the window. For requests that is the

@@ -84,10 +84,10 @@ func (t *Transport) UpdateLocal(update func(local *Peer)) {
 	}
 }
 
-// IsSaturated reports whether requests have recently had to wait for a processor. Larger batches then shorten the wait.
-func (t *Transport) IsSaturated() bool {
+// IsBusy reports whether the recent load makes requests wait for a processor. Larger batches then shorten the wait.
+func (t *Transport) IsBusy() bool {
 	loop := t.loop.Load()
-	return loop != nil && loop.pacer.isSaturated.Load()
+	return loop != nil && loop.pacer.isBusy.Load()
 }
 
 // SetClusterID sets the local cluster id; 0 means unknown. An existing connection to a peer that

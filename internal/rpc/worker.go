@@ -51,6 +51,8 @@ type worker struct {
 	isInBatch    bool
 	// lastTime is when the previous socket was finished.
 	lastTime, requestCost time.Duration
+	// serviceTime is the sum of the costs of this batch.
+	serviceTime time.Duration
 }
 
 func (w *worker) run() {
@@ -88,7 +90,7 @@ func (w *worker) releaseSlot() {
 
 // averageCost moves a moving average toward a sample.
 func averageCost(average, sample time.Duration) time.Duration {
-	return average + (min(sample, maxSampledCost)-average)/8
+	return average + (sample-average)/8
 }
 
 func (w *worker) serveQueue(buffer *readBuffer) {
@@ -97,13 +99,14 @@ func (w *worker) serveQueue(buffer *readBuffer) {
 	}
 	w.isInBatch = true
 	w.loop.deferred.beginBatch()
-	w.requestCost, w.lastTime = time.Duration(w.loop.requestCost.Load()), w.loop.pacer.getTime()
+	w.requestCost, w.lastTime, w.serviceTime = time.Duration(w.loop.requestCost.Load()), w.loop.pacer.getTime(), 0
 	for len(w.queue) > 0 {
 		polled := w.queue[0]
 		w.queue = w.queue[1:]
 		w.serve(polled, buffer)
 	}
 	w.loop.requestCost.Store(int64(w.requestCost))
+	w.loop.pacer.serviceTime.Add(int64(w.serviceTime))
 	w.endBatch()
 }
 
@@ -146,7 +149,8 @@ func (w *worker) recordCost(polled *polledSocket) {
 	if polled.isStream {
 		average = &polled.streamCost
 	}
-	*average, w.lastTime = averageCost(*average, now-w.lastTime), now
+	cost := min(now-w.lastTime, maxSampledCost)
+	*average, w.serviceTime, w.lastTime = averageCost(*average, cost), w.serviceTime+cost, now
 }
 
 // detach passes the worker's other duties to a new goroutine, so that the current socket may take long.
