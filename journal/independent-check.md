@@ -170,10 +170,38 @@ With TLS and frame output. The nine machines had random power losses, partitions
 | One machine, two runs of 8 min with mounts | `49f79a2` | 227 | 0.66M | 1 |
 
 None lost data. The failed seed showed that a delayed attempt of `fs set` could restore a quota after its removal had been acknowledged: 21 of
-400 runs of that seed, and none with a request id. A drain had the same flaw. `manager remove` still names its manager without a request id. The
+400 runs of that seed, and none with a request id. A drain had the same flaw. So had `manager remove` ([late-admin-attempts.md](late-admin-attempts.md)). The
 mount's violations were wrong errnos of `rename` and `link` calls that had no effect ([mount-kernel-races.md](mount-kernel-races.md)). The last
 of them was fixed later, and the model then lost both allowances for renames.
 
 The reviewer also found both corrections of the overload test as strict as the original. Its baseline is about half of the saturated
-throughput, so it would pass a fall to a quarter of the peak. Clock rates are tested 2% apart, against the stated 3%, and the stall limits are
-asserted only in virtual time.
+throughput, so it would pass a fall to a quarter of the peak. The stall limits are asserted only in virtual time.
+
+## Clocks at the stated bound
+
+Clock rates were tested at most 2% apart, against the stated 3%. Now a quarter of the simulation's clocks have the lowest rate, and a quarter
+1.03 times that. Seeds 1 to 640 passed, with 7,163 faults and 3.1M operations; the product needed no change, since both margins are 3.3%.
+A random history seldom falls within a few milliseconds of an expiry, so each kind of lease also has a test without network delay. Each failed
+10 of 10 runs with a planted margin below 3%: 2.7% for leader leases, 2.9% for the path cache.
+
+## Every package under the race detector
+
+`test/faults` finishes with one process per test and `GOMAXPROCS=1`, in about half an hour of CPU; the longest test, the growth storm, took 245 s.
+The other packages ran whole: with `-cpu 1` if they use a synctest bubble, and otherwise `-cpu 3`. The overload test had eight threads.
+
+| Commit | What ran | Result |
+|---|---|---|
+| `241d13c`, `9be0024` | The 32 tests of `test/faults` on the first, and every other package on the second | No race. `TestPartitionRecover` failed in 1 of 2 runs. |
+| `114730a` | The 34 tests of `test/faults`, and every other package except `test/mount` and `test/simulation`; Go reused the results of unchanged packages | One race, in a test: `test/scale/virtual` logged its model's counters without their mutex. Fixed. |
+
+- The overload test completes its phases, but fails its last assertion in both runs: a server's peak RSS was 273 and 299 MiB, against 256.
+  That includes the detector's shadow memory. I left the limit unchanged, so this test does not pass with `-race`.
+- A daemon reported a race only in its exit code, which a killed one never returns. For the second run, and since, it exits at the first race.
+- Not run with the detector: `test/faults` with `-processes`, and synctest bubbles on several threads, which Go's crash prevents.
+
+`TestPartitionRecover` was wrong. It expected a stat to be refused as soon as a recovery was offered, which can be within the 300 ms of the
+survivor's lease. It now waits for that lease, as `TestStatusAndExitCodeDuringOutages` does; its assertions are unchanged. No second reviewer has
+checked this change.
+
+To find flaky tests, every package except `test/mount` then ran 13 times with `GOMAXPROCS=2` on a loaded machine, the packages with real processes
+or sockets 11 times more, five with virtual clusters 12 times more, and 23 short ones 100 times. None failed.

@@ -43,6 +43,12 @@ func (q *pathQueue) getDelay(host, address string) time.Duration {
 	return time.Until(q.readyTimes[pair])
 }
 
+func (q *pathQueue) describePaths() string {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return fmt.Sprintf("%d paths, the slowest after %v", len(q.readyTimes), q.longestDelay)
+}
+
 func getStatus(t *testing.T, cluster *testcluster.Cluster) *pb.ClusterStatus {
 	status, err := cluster.Admin.GetStatus(t.Context())
 	require.NoError(t, err)
@@ -101,8 +107,8 @@ func TestCreationOnANetworkWithSlowPathSetup(t *testing.T) {
 				partitionCount, highestID = partitionCount+1, max(highestID, partition.Id)
 			}
 		}
-		t.Logf("%d partitions after %v, %d abandoned; slowest file system %v; %d paths, the slowest after %v",
-			partitionCount, elapsed, highestID-partitionCount, slowest, len(paths.readyTimes), paths.longestDelay)
+		t.Logf("%d partitions after %v, %d abandoned; slowest file system %v; %s",
+			partitionCount, elapsed, highestID-partitionCount, slowest, paths.describePaths())
 		require.Equal(t, partitionCount, highestID, "groups were abandoned")
 		require.Less(t, slowest, 10*time.Second)
 	})
