@@ -46,6 +46,9 @@ only if `/proc/TID/syscall` is the same as at the lookup, so a `chmod` through a
 A retry also reads a link's target, and a directory's current attributes; it used to report the cached ones. A retry first ended
 after one second, and an `open` on a starved machine outlasted that. It now ends with its system call.
 
+`readlink` still gave `ESTALE`, once in about 200 runs of its test on starved processors. The retry looks the link up twice, and the FORGET for the
+first reply removed the cached target. With eight readers, 30 of 30 runs failed. The lookup now keeps the target itself: 0 of 30.
+
 Two cases remain, since only the kernel can follow a link or open a FIFO. Both need two replacements during one call:
 
 - A call on a file that becomes a symbolic link during the retry fails with `ENOENT`.
@@ -122,7 +125,18 @@ I also ran it with renames as half of the workload, and with paths relative to t
 | `EISDIR` or `ENOTEMPTY` for `b/f` to `b`: 6 in 885,000 calls with relative paths | The mount does not see a call end in the kernel. The lookup of `b` can be the target, or the first of a repetition, so I had left it alone. | Reply with the errno that the whole path has now, which is right for either. |
 | `EISDIR` for a name to itself | File, absent, directory: I had compared only the last two lookups. | Use the last lookup that found the name. |
 | `ENOENT` from `link` during such a rename | With two different nodes the kernel sends the rename, and then counts the second as deleted. | The second is always an alias. |
+| `ENOENT` below a directory during such a rename, once in 7.5 million calls | The same, with two nodes of one directory. My first fix failed 1 of about 30 runs, probably because a forgotten id returned and passed for the first node. | The second is an alias with a new id that no other lookup gets. |
 | `ENOENT` for `a/a` to itself | The parent's lookup passed for the source, with the unmatched `a` taken for a component outside the mount. | That needs a path that can begin outside, and no lookup of the name there. |
+
+Processor time of the mount in µs per call, as medians of 30 or 120 alternating blocks on a loaded machine, so indicative only:
+
+| | Create | Unlink | Rename in a directory | To another directory | Onto a file |
+|---|---|---|---|---|---|
+| Before, then the first version | 392, 394 | 390, 391 | 582, 593 | 578, 711 | 602, 723 |
+| Before, then the final version | 369, 376 | 352, 359 | 552, 568 | 559, 553 | 588, 677 |
+
+A read of `/proc` cost far more than the few microseconds that I had assumed. The path cache now spares a rename to another directory
+that read. A rename onto a file still needs it, since only the system call shows `RENAME_NOREPLACE`.
 
 Three gaps remain, none seen in a run. The mount may lack the permission to read the system call. A symbolic link or `..` can hide
 which of several equal names is the target. And step 1 misses a source that leaves, returns and is cached again by another
@@ -181,6 +195,16 @@ calls, and the model now accepts each only with its cause. [independent-check.md
 
 ## Results
 
-Six runs of the racing workload on the final code, on tiny partitions and with no fault, checked 308,932 calls with no `ESTALE`
-and no violation. pjdfstest passed all 8,798 cases over 53 partitions, and the real programs of
-[mount-kernel-caching.md](mount-kernel-caching.md) passed again, one of them while a server was killed.
+Runs through two mounts with no allowance for renames, about a quarter of the calls under faults:
+
+| Version | Calls checked | Violations |
+|---|---|---|
+| The first with verified refusals | 6.2 million | 8 |
+| With the fixes for an ancestor and for a name to itself | 4.7 million | 2 |
+| With those for `link`, `a/a` and the size | 5.9 million | 0 |
+| With that for `readlink` | 7.5 million | 1, below the directory |
+| With the first fix for that | 0.6 million | 0 |
+
+pjdfstest passed all 8,798 cases over 51 partitions, and the real programs of
+[mount-kernel-caching.md](mount-kernel-caching.md) passed again, one of them while a server was killed. In one of two runs `rsync` left the times of two
+special files unset. It does that on tmpfs too, if they were created in the same second.

@@ -29,6 +29,9 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 			if attributes, err = f.chooseNode(c, &lookup); err != nil {
 				return err
 			}
+			if f.keepInodeOfSource(c, &lookup) {
+				attributes = lookup.attributes
+			}
 		case errors.Is(err, syscall.ENOENT):
 			// The absent target of a rename needs no second lookup in removeName.
 			lookup.number, lookup.attributes = 0, client.Attributes{}
@@ -47,9 +50,6 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 
 // chooseNode sets the node of lookup, and returns the attributes for the reply.
 func (f *fileSystem) chooseNode(c call, lookup *lastLookup) (attributes client.Attributes, err error) {
-	if f.keepInodeOfSource(c, lookup) {
-		return lookup.attributes, nil
-	}
 	if attributes = lookup.attributes; attributes.IsDirectory() {
 		lookup.node = f.chooseDirectoryNode(c, lookup)
 		return attributes, nil

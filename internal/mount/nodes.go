@@ -52,7 +52,7 @@ type directoryNode struct {
 	isUncertain bool
 	// isTemporary is set if no program can refer to the node.
 	isTemporary bool
-	// isDead is set once the kernel has removed the directory, after which it refuses every lookup there.
+	// isDead is set if the kernel has removed the directory or is about to, after which it refuses every lookup there.
 	isDead bool
 }
 
@@ -185,12 +185,13 @@ func (t *nodeTable) acquire(request nodeRequest) (reply nodeReply) {
 	return reply
 }
 
-// acquireNew counts a reply with a node that the kernel does not have.
+// acquireNew counts a reply with a node that the kernel does not have. No other lookup gets it if it is temporary.
 func (t *nodeTable) acquireNew(request nodeRequest) nodeReply {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	request.excludedID = request.number // That id can return after a FORGET, and would then pass for this node.
 	node := t.addNode(request)
-	node.isTemporary = request.isTemporary && node.id != node.number
+	node.isDead = request.isTemporary
 	reply := node.countReply(&request)
 	reply.isNew = true
 	return reply
@@ -248,6 +249,21 @@ func (t *nodeTable) findPath(ancestor walkStep, nodeID uint64) (path []walkStep,
 		path = append(path, walkStep{parent: t.byNodeID[node.parent].number, name: node.name, number: node.number})
 	}
 	return path, true, true
+}
+
+// getStep returns the lookup that leads to a directory other than the root.
+func (t *nodeTable) getStep(nodeID uint64) (step walkStep, found bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	node := t.byNodeID[nodeID]
+	if node == nil {
+		return step, false
+	}
+	step = walkStep{parent: node.parent, parentID: node.parent, name: node.name, number: node.number}
+	if parent := t.byNodeID[node.parent]; parent != nil {
+		step.parent = parent.number
+	}
+	return step, true
 }
 
 func (t *nodeTable) addNode(request nodeRequest) *directoryNode {

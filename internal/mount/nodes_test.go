@@ -45,3 +45,14 @@ func TestDirectoryDoesNotReturnAtOnceToItsFormerParent(t *testing.T) {
 		})
 	}
 }
+
+func TestNoLaterLookupGetsTheIDOfANewTemporaryNode(t *testing.T) {
+	var table nodeTable
+	request := nodeRequest{number: 7, parent: 1, name: "d", isTemporary: true}
+	private := table.acquireNew(request)
+	shared := table.acquire(request)
+	require.NotEqual(t, private.id, shared.id)
+	table.forgetLookups(private.id, 1)
+	table.forgetLookups(shared.id, 1)
+	require.NotEqual(t, private.id, table.acquire(request).id)
+}

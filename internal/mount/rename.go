@@ -56,20 +56,17 @@ func (f *fileSystem) checkRenameTarget(c call, lookup *lastLookup) error {
 	if err != nil && !f.isAncestryCached(target, source.parentID) {
 		f.replaceNode(c, lookup, false) // An alias is correct in any system call.
 	}
-	rename := current.readRename(c.threadID)
-	if rename == nil {
-		return nil
-	}
-	isMatch, mayBeFirst := rename.matchLookups(c.thread.steps, source, target)
-	if !isMatch {
-		return nil
-	}
 	sourceView, isSourceCertain := f.getKernelOperand(source, target)
 	targetView, isTargetCertain := f.getKernelOperand(target, source)
-	refusal := getRefusal(rename.flags, sourceView, targetView)
+	refusal := getRefusal(current.getRenameFlags(), sourceView, targetView)
+	if current.kind != callRename || refusal == 0 || refusal == syscall.ENOENT {
+		return nil
+	}
+	rename := current.readRename(c.threadID)
+	isMatch, mayBeFirst := rename.matchLookups(c.thread.steps, source, target)
 	isCertain := refusal == syscall.EEXIST || isSourceCertain && isTargetCertain
 	switch {
-	case refusal == 0, refusal == syscall.ENOENT, isCertain && f.verifyRefusal(c, rename.flags, source, target, refusal):
+	case !isMatch, isCertain && f.verifyRefusal(c, rename.flags, source, target, refusal):
 		return nil
 	case mayBeFirst:
 		return c.resolveRenameOntoAncestor(rename, target.parent)
@@ -107,11 +104,28 @@ func (f *fileSystem) isKernelViewCurrent(source, target walkStep) bool {
 		return target.nodeID == 0
 	case source.nodeID == target.parentID:
 		return f.root.GetCachedDirectory(source.parent, source.name) == source.number
-	case target.nodeID != 0 && (!target.isDirectory() || target.number == source.number):
+	case target.number == source.number:
 		return false
+	case target.nodeID != 0 && !target.isDirectory():
+		// The kernel would report the type of the target, which is right unless the source is its ancestor.
+		if !f.isOutside(target.parentID, source.number) {
+			return false
+		}
 	}
 	return f.root.GetCachedDirectory(source.parent, source.name) == source.number &&
 		f.isAncestryCached(source, target.parentID) && f.isAncestryCached(target, source.parentID)
+}
+
+// isOutside reports whether the path cache shows that the directory number is neither nodeID nor one of its ancestors.
+func (f *fileSystem) isOutside(nodeID, number uint64) bool {
+	for range maxWalkSteps {
+		step, found := f.nodes.getStep(nodeID)
+		if !found || step.number == number || f.root.GetCachedDirectory(step.parent, step.name) != step.number {
+			return nodeID == inode.Root
+		}
+		nodeID = step.parentID
+	}
+	return false
 }
 
 // isAncestryCached reports false if the kernel may have nodeID below ancestor, and the path cache does not confirm that.
@@ -209,7 +223,7 @@ func (f *fileSystem) keepInodeOfSource(c call, lookup *lastLookup) bool {
 		}
 		former = step
 	}
-	if former.nodeID == 0 || former.nodeID == lookup.number || former.isDirectory() && former.number == lookup.number {
+	if former.nodeID == 0 || former.nodeID == lookup.node.id {
 		return false
 	}
 	current, _ := c.readSystemCall()
@@ -220,6 +234,7 @@ func (f *fileSystem) keepInodeOfSource(c call, lookup *lastLookup) bool {
 	if isMatch, mayBeFirst := rename.matchLookups(c.thread.steps, former, lookup.getStep()); !isMatch || mayBeFirst {
 		return false
 	}
+	f.withdrawNode(lookup)
 	lookup.number, lookup.node.id = former.number, former.number|targetAlias
 	if lookup.attributes.Mode = former.mode; former.isDirectory() {
 		if known, found := f.lastSeen.get(former.number); found {

@@ -233,13 +233,18 @@ func (s *systemCall) readRename(threadID uint32) *renameCall {
 	if runtime.GOARCH == "amd64" && s.number == amd64Rename {
 		workingDirectory := int64(unix.AT_FDCWD)
 		arguments = [...]uint64{uint64(workingDirectory), arguments[0], uint64(workingDirectory), arguments[1], 0}
-	} else if s.number != unix.SYS_RENAMEAT2 {
-		arguments[4] = 0
 	}
 	return &renameCall{
 		source: parseWalkPath(threadID, int32(arguments[0]), readPath(threadID, arguments[1])),
-		target: parseWalkPath(threadID, int32(arguments[2]), readPath(threadID, arguments[3])), flags: arguments[4],
+		target: parseWalkPath(threadID, int32(arguments[2]), readPath(threadID, arguments[3])), flags: s.getRenameFlags(),
 	}
+}
+
+func (s *systemCall) getRenameFlags() uint64 {
+	if s.number == unix.SYS_RENAMEAT2 {
+		return s.arguments[4]
+	}
+	return 0
 }
 
 // readPath returns the string at address, which is empty if the address is invalid.

@@ -136,3 +136,17 @@ func TestLinkDuringRenameOfItsSourceToItself(t *testing.T) {
 		require.NoError(t, other.Unlink(t.Context(), "c/link"))
 	}
 }
+
+// If the two lookups of the rename return different nodes, the kernel takes the second directory for removed.
+func TestLookupDuringRenameOfItsDirectoryToItself(t *testing.T) {
+	directory, stop := startMoves(t, "mkdir -p a/d/e b/d/e", "a/d=b/d")
+	defer stop()
+	path := directory + "/a/d"
+	loops := []func() error{func() error { return unix.Rename(path, path) }}
+	for range 3 {
+		loops = append(loops, func() error { return unix.Stat(path+"/e", &unix.Stat_t{}) },
+			func() error { return ignoreErrnos(unix.Mkdir(path+"/e", 0o755), syscall.EEXIST) })
+	}
+	defer startLoops(t, loops...)()
+	time.Sleep(3 * time.Second)
+}
