@@ -125,7 +125,7 @@ I also ran it with renames as half of the workload, and with paths relative to t
 | `EISDIR` or `ENOTEMPTY` for `b/f` to `b`: 6 in 885,000 calls with relative paths | The mount does not see a call end in the kernel. The lookup of `b` can be the target, or the first of a repetition, so I had left it alone. | Reply with the errno that the whole path has now, which is right for either. |
 | `EISDIR` for a name to itself | File, absent, directory: I had compared only the last two lookups. | Use the last lookup that found the name. |
 | `ENOENT` from `link` during such a rename | With two different nodes the kernel sends the rename, and then counts the second as deleted. | The second is always an alias. |
-| `ENOENT` below a directory during such a rename, once in 7.5 million calls | The same, with two nodes of one directory. My first fix failed 1 of about 30 runs, probably because a forgotten id returned and passed for the first node. | The second is an alias with a new id that no other lookup gets. |
+| `ENOENT` below a directory during such a rename, once in 7.5 million calls | The same, with two nodes of one directory. My first fix failed 1 of about 30 runs, probably because a forgotten id returned and passed for the first node. | The second is an alias with a new id that no other lookup gets: 0 of 165. |
 | `ENOENT` for `a/a` to itself | The parent's lookup passed for the source, with the unmatched `a` taken for a component outside the mount. | That needs a path that can begin outside, and no lookup of the name there. |
 
 Processor time of the mount in µs per call, as medians of 30 or 120 alternating blocks on a loaded machine, so indicative only:
@@ -204,7 +204,8 @@ Runs through two mounts with no allowance for renames, about a quarter of the ca
 | With those for `link`, `a/a` and the size | 5.9 million | 0 |
 | With that for `readlink` | 7.5 million | 1, below the directory |
 | With the first fix for that | 0.6 million | 0 |
+| Final | 0.2 million | 0 |
 
-pjdfstest passed all 8,798 cases over 51 partitions, and the real programs of
+pjdfstest passed all 8,798 cases over 52 partitions, and the real programs of
 [mount-kernel-caching.md](mount-kernel-caching.md) passed again, one of them while a server was killed. In one of two runs `rsync` left the times of two
 special files unset. It does that on tmpfs too, if they were created in the same second.
