@@ -44,7 +44,8 @@ The total is the network's own limit, so pacing costs almost nothing. The lower 
 
 It has a limit. With 96 servers and 48 paths per second, the 40 roots alone need up to 400 paths, and the smallest window is
 too large: 60 groups were abandoned, and a create took 13 s. I left the minimum, since a cluster that is only short of CPU must
-still finish a storm within 30 s. The run on 1,000 machines was not repeated.
+still finish a storm within 30 s. The run on 1,000 machines was not repeated;
+[scale-runs.md](scale-runs.md#the-whole-sequence-on-100-small-machines) has one on 100.
 
 ## The growth storm waited for a dead server
 

@@ -104,10 +104,39 @@ loaded machine with their data in memory, lost three servers in turn. Their 9, 1
 at the mean size, were rebuilt 0.7, 0.9 and 1.0 s after `--repair-delay` ended. That is about 8 million inodes per second, with no
 real network or disk. `fsck` was clean.
 
+## The whole sequence on 100 small machines
+
+The run on 1,000 machines lacked a loss under load and `fsck`, and there was no machine time to repeat it. `test/scale/machine.sh` ran
+the whole sequence once on commit 30b7914, with 400 servers on 100 one-core machines, in 11.7 core-hours. I had allowed for two
+minutes of start-up and for retries that were not needed, so about 150 machines would have fitted.
+
+| Step | 1,000 machines, earlier build | 100 machines |
+|---|---|---|
+| 40 new file systems | 10,196 partitions in 70 s; the managers changed leader, and up to 417 servers counted as down | 2,000 in about 7 s; no change of leader, no server down |
+| Growth storm | 416 partitions; 12.4 s | 1,166; 6.1 s |
+| Loss of 5% | After the load | Under load, with no error; 689 partitions repaired in 6 s |
+| `fsck` | Not run | Clean |
+
+The first row does not prove the pacing at 1,000 machines: this network delays the first packet to a peer only above 256 machines.
+
+Three results were bad, and no run isolated their causes.
+
+- **The load began with a backlog of 15.6 s**, which cleared at second 30, so the storm ran inside it. The calls that are timed from their
+  schedule (creates) took 15.6 s, and the others up to 7.6 s. The 256 clients could open 102,400 connections, about 75 s of CPU on their
+  16 cores, and four servers shared each core. Servers logged shed handshakes 21 times. A rehearsal with 20 servers on one machine had no
+  call above 0.3 s, and had made me expect the warm-up of 12 s to be enough.
+- **Latency stayed high afterwards**: a write p99 of 250 to 620 ms, and a median stat of 15 ms against a round trip of 2.5 ms. The servers used
+  22 of their 100 cores. The slowest of 20 TCP handshakes, which no rangefs code answers, was typically 24 ms, against 3 to 11 ms before the load.
+- **The loss cannot be told from that tail.** Its window had a longest call of 2.2 s, over the limit of 1.5 s, but the later windows
+  had 1.0 to 3.1 s with no fault. The write p99 of its first second was 1.0 s.
+
+`fsck` took 29 s for 1.8 million inodes in 40 file systems, though it had checked 35 million of one file system in 12 s on larger machines. Small partitions, 345 inodes each here,
+are the likely reason. The busiest server had 2.45 times the mean, with fewer than two active directories per server.
+
 ## Open
 
 - **A returning zone stalls calls longer than its loss**: 6.6 s against 2.4 s. Candidates are TCP's retransmission backoff,
   243,000 new TLS connections, and leaders that move back while the replicas catch up. Isolated later, in
   [returning-servers.md](returning-servers.md).
-- **Repair and `fsck` on 1,000 machines.** The loss of 50 machines took effect just as the load ended, and the machine time ran
-  out before `fsck`.
+- **A loss under load, and `fsck`, on 1,000 machines.** Both have run on 100 only.
+- **The backlog at the start of a job, and the tail latency on one-core machines**, above.
