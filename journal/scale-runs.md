@@ -123,10 +123,10 @@ Three results were bad, and no run isolated their causes.
 
 - **The load began with a backlog of 15.6 s**, which cleared at second 30, so the storm ran inside it. The calls that are timed from their
   schedule (creates) took 15.6 s, and the others up to 7.6 s. The 256 clients could open 102,400 connections, about 75 s of CPU on their
-  16 cores, and four servers shared each core. Servers logged shed handshakes 21 times. A rehearsal with 20 servers on one machine had no
+  16 cores, and four servers shared each core. Shed handshakes were logged 21 times, but 17 of those during the prefill. A rehearsal with 20 servers on one machine had no
   call above 0.3 s, and had made me expect the warm-up of 12 s to be enough.
-- **Latency stayed high afterwards**: a write p99 of 250 to 620 ms, and a median stat of 15 ms against a round trip of 2.5 ms. The servers used
-  22 of their 100 cores. The slowest of 20 TCP handshakes, which no rangefs code answers, was typically 24 ms, against 3 to 11 ms before the load.
+- **Latency stayed high afterwards**: a write p99 of 250 to 620 ms, and a median stat of 15 ms against a round trip of 2.5 ms. The daemons used
+  22 of their 106 cores. The slowest of 20 TCP handshakes, which no rangefs code answers, was typically 24 ms, against 3 to 11 ms before the load.
 - **The loss cannot be told from that tail.** Its window had a longest call of 2.2 s, over the limit of 1.5 s, but the later windows
   had 1.0 to 3.1 s with no fault. The write p99 of its first second was 1.0 s.
 
