@@ -68,6 +68,13 @@ func TestAppendOfAMemberChangeKeepsItsCommitIndex(t *testing.T) {
 	}
 }
 
+func TestLargeAppendKeepsItsCommitIndex(t *testing.T) {
+	m := &message{commit: 12}
+	m.raft.Entries = []*raftpb.Entry{{Data: make([]byte, maxInlineBytes)}}
+	(&Group{commitIndex: 10}).deferCommit(m)
+	require.EqualValues(t, 12, m.commit)
+}
+
 func TestLeaderReplicatesInParallelWithItsSync(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		c.createGroups(1, c.nodes...)

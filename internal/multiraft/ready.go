@@ -196,9 +196,7 @@ func (g *Group) releaseResponses(responses []*raftpb.Message) {
 func (g *Group) applyCommitted(b *burst) bool {
 	size := 0
 	for _, m := range g.committed {
-		for _, entry := range m.Entries {
-			size += len(entry.Data)
-		}
+		size += sumDataBytes(m.Entries)
 	}
 	if size > maxInlineBytes || g.isSlow {
 		if b.isInline {
@@ -217,6 +215,13 @@ func (g *Group) applyCommitted(b *burst) bool {
 	g.isSlow = time.Since(start) > maxInlineDuration
 	g.releaseEntries()
 	return true
+}
+
+func sumDataBytes(entries []*raftpb.Entry) (size int) {
+	for _, entry := range entries {
+		size += len(entry.Data)
+	}
+	return size
 }
 
 func (g *Group) applyEntry(b *burst, entry *raftpb.Entry) {

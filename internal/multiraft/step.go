@@ -94,16 +94,21 @@ func (g *Group) stepFromLeader(b *burst, m *message) {
 }
 
 // deferCommit hides the commit index of an append until followerApplyCount entries can apply or a tick has passed.
-// A follower answers no request from its state. But one that stores a change of members must know that the previous
-// change is committed, or it could campaign with a configuration that is two changes old. See journal/peak-latency.md.
+// A follower answers no request from its state. See journal/peak-latency.md.
 func (g *Group) deferCommit(m *message) {
-	isMemberChange := func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal }
-	if entries := m.raft.Entries; len(entries) > 0 && !g.isCommitDue && m.commit < g.commitIndex+followerApplyCount &&
-		!slices.ContainsFunc(entries, isMemberChange) {
+	if !g.isCommitDue && m.commit < g.commitIndex+followerApplyCount && mayDeferCommit(m.raft.Entries) {
 		m.commit = min(m.commit, g.commitIndex)
 	} else {
 		g.isCommitDue = false
 	}
+}
+
+// mayDeferCommit excludes large appends, since a long apply delays acknowledgements. It also excludes a change of
+// members. A replica that stores one must know that the previous change is committed, or it could campaign with a
+// configuration that is two changes old.
+func mayDeferCommit(entries []*raftpb.Entry) bool {
+	return len(entries) > 0 && sumDataBytes(entries) <= maxInlineBytes/followerApplyCount &&
+		!slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal })
 }
 
 func (g *Group) stepResponse(sender *member, m *message) {
