@@ -118,8 +118,5 @@ host. Across the runs at this rate, the p99 followed the host's steal time more 
 of it per run, 12 to 20 ms with 15 s, and 18 to 52 ms with 50 s or more. A server collects every 2 s. It allocates 6 KB per mutation and
 replica, 60% of it for the messages that etcd Raft builds and 20% for those that we decode for it.
 
-That holds only for runs of 20 to 30 s. In runs of 10 minutes at 20,000 frames/s with almost no steal time, two thirds or more of the windows
-missed a limit, several in a row, with a p99 of up to 98 ms for writes and 70 ms for reads. At 14,000 frames/s one window in 120 did. So some
-part of ours saturates at times. Candidates, none measured: a server that leads most partitions of the busiest file system, since the balancer
-acts only above 1.5 times the mean and the mean is 75% of a server's share of the cores; listings, which grow with the directories; and
-checkpoints. The next step is to print `busiest_server_ratio` beside each window's p99, and to repeat the matching above on a long run.
+That holds only for runs of 20 to 30 s. In runs of 10 minutes, two thirds or more of the windows missed a limit with almost no steal time.
+[peak-latency.md](peak-latency.md) has the cause.
