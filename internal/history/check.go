@@ -52,6 +52,9 @@ type Report struct {
 // DefaultCheckTimeout is generous: a subtree of a correct history takes milliseconds.
 const DefaultCheckTimeout = time.Minute
 
+// Each further search after a timeout gets one part in omissionTimeoutDivisor of that timeout.
+const omissionTimeoutDivisor = 10
+
 type checker struct {
 	history       *History
 	issuedNumbers map[uint64]bool
@@ -167,11 +170,28 @@ func (c *checker) checkLinearizability(subtree *Subtree, timeout time.Duration) 
 	m := model{rootNumber: subtree.Inode, minRetention: c.history.MinRetention, issuedNumbers: c.issuedNumbers, hasSystemCalls: c.history.HasSystemCalls}
 	switch porcupine.CheckOperationsTimeout(m.getSpecification(), steps, timeout) {
 	case porcupine.Unknown:
+		if isLinearizableWithoutOneUnknownCall(m.getSpecification(), steps, timeout/omissionTimeoutDivisor) {
+			return
+		}
 		c.addViolation(PropertyDecided, subtree, "the check of %d operations exceeded its timeout of %v", len(subtree.Operations), timeout)
 	case porcupine.Illegal:
 		_, details := porcupine.CheckOperationsVerbose(m.getSpecification(), steps, timeout)
 		c.addViolation(PropertyLinearizable, subtree, "%s", describeCounterexample(subtree, steps, details))
 	}
+}
+
+// isLinearizableWithoutOneUnknownCall searches for an order in which one of the calls with an unknown outcome never
+// applies. porcupine first applies such a call, and if only a much later step contradicts that, it exhausts the orders
+// of all steps in between. timeout bounds each search.
+func isLinearizableWithoutOneUnknownCall(specification porcupine.Model, steps []porcupine.Operation, timeout time.Duration) bool {
+	return slices.ContainsFunc(steps, func(candidate porcupine.Operation) bool {
+		omitted := candidate.Input.(step)
+		if omitted.kind != stepAction || !omitted.call.isUnknown() {
+			return false
+		}
+		others := slices.DeleteFunc(slices.Clone(steps), func(other porcupine.Operation) bool { return other.Input.(step).call == omitted.call })
+		return porcupine.CheckOperationsTimeout(specification, others, timeout) == porcupine.Ok
+	})
 }
 
 // describeCounterexample names the first operation to return that the longest linearization lacks, and lists
