@@ -4,7 +4,8 @@ Both recoveries can lose acknowledged data, so only an operator starts them. Nei
 
 ## A partition
 
-The live replica with the most committed entries becomes the only voter. Entries that it never received may have issued any
+The live replica that Raft would prefer in an election, by last term and then last index, becomes the only voter. The first version
+compared commit indexes. Once followers [deferred theirs](peak-latency.md), that chose the shorter log in 7 of 100 directed cases. Entries that it never received may have issued any
 number below the allocation limit, so the manager first commits an allocation floor at that limit. A capped partition then
 issues no more numbers; a tail gets a new grant.
 

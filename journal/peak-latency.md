@@ -67,6 +67,7 @@ library's two messages per apply, and the entries share the partition's cache li
 
 - I first wrote that a lower commit index is always safe. It is not. The library applies a change of members when it applies the entry, and relies on
   a replica that stores the second change knowing that the first is committed. So an append with a change of members keeps its commit index.
+- The recovery of a partition chose its survivor by commit index, and could now discard acknowledged mutations. The independent check found that by reading.
 - The first version also deferred large entries, and creates in one directory fell from 151,000–164,000 to 127,000 per second, in three alternating
   runs. A follower acknowledges nothing while it applies. Appends over 1 KiB now apply at once.
 

@@ -1168,9 +1168,10 @@ func (x *ReplicaRecoveryRequest) GetAssignment() *PartitionAssignment {
 }
 
 type ReplicaRecovery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CommitIndex   uint64                 `protobuf:"varint,1,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	LastIndex     uint64                 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The index and the term of the last log entry.
+	LastIndex     uint64 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm      uint64 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1205,16 +1206,16 @@ func (*ReplicaRecovery) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *ReplicaRecovery) GetCommitIndex() uint64 {
+func (x *ReplicaRecovery) GetLastIndex() uint64 {
 	if x != nil {
-		return x.CommitIndex
+		return x.LastIndex
 	}
 	return 0
 }
 
-func (x *ReplicaRecovery) GetLastIndex() uint64 {
+func (x *ReplicaRecovery) GetLastTerm() uint64 {
 	if x != nil {
-		return x.LastIndex
+		return x.LastTerm
 	}
 	return 0
 }
@@ -1460,10 +1461,10 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"assignment\x18\x03 \x01(\v2\x1c.rangefs.PartitionAssignmentR\n" +
 	"assignment\"S\n" +
-	"\x0fReplicaRecovery\x12!\n" +
-	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1d\n" +
+	"\x0fReplicaRecovery\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x02 \x01(\x04R\tlastIndex\"\x80\x01\n" +
+	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1b\n" +
+	"\tlast_term\x18\x03 \x01(\x04R\blastTermJ\x04\b\x01\x10\x02\"\x80\x01\n" +
 	"\x10InventoryReplica\x12.\n" +
 	"\x05group\x18\x01 \x01(\v2\x18.rangefs.GroupDescriptorR\x05group\x12<\n" +
 	"\n" +

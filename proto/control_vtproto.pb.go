@@ -378,8 +378,8 @@ func (m *ReplicaRecovery) CloneVT() *ReplicaRecovery {
 		return (*ReplicaRecovery)(nil)
 	}
 	r := new(ReplicaRecovery)
-	r.CommitIndex = m.CommitIndex
 	r.LastIndex = m.LastIndex
+	r.LastTerm = m.LastTerm
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -993,10 +993,10 @@ func (this *ReplicaRecovery) EqualVT(that *ReplicaRecovery) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.CommitIndex != that.CommitIndex {
+	if this.LastIndex != that.LastIndex {
 		return false
 	}
-	if this.LastIndex != that.LastIndex {
+	if this.LastTerm != that.LastTerm {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2125,15 +2125,15 @@ func (m *ReplicaRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastTerm))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.LastIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastIndex))
 		i--
 		dAtA[i] = 0x10
-	}
-	if m.CommitIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitIndex))
-		i--
-		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -2661,11 +2661,11 @@ func (m *ReplicaRecovery) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.CommitIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitIndex))
-	}
 	if m.LastIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastIndex))
+	}
+	if m.LastTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5407,25 +5407,6 @@ func (m *ReplicaRecovery) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			return fmt.Errorf("proto: ReplicaRecovery: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CommitIndex", wireType)
-			}
-			m.CommitIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.CommitIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 2:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastIndex", wireType)
@@ -5441,6 +5422,25 @@ func (m *ReplicaRecovery) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTerm", wireType)
+			}
+			m.LastTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -19,7 +19,7 @@ func (a *Agent) recoverReplica(ctx context.Context, _ *rpc.Peer, request *pb.Rep
 		return nil, fmt.Errorf("replica %d of partition %d is absent or still loading", request.ReplicaId, request.PartitionId)
 	}
 	progress := group.GetProgress()
-	recovery := &pb.ReplicaRecovery{CommitIndex: progress.CommitIndex, LastIndex: progress.LastIndex}
+	recovery := &pb.ReplicaRecovery{LastIndex: progress.LastIndex, LastTerm: progress.LastTerm}
 	if request.Assignment == nil {
 		return recovery, nil
 	}

@@ -79,7 +79,8 @@ func (c *controller) checkMajorityLost(p *partition) error {
 	return nil
 }
 
-// chooseSurvivor returns the live replica with the most committed entries, then with the longest log.
+// chooseSurvivor returns the live replica whose log Raft would prefer in an election. The commit index is no
+// criterion, since each follower learns it at another time.
 func (m *manager) chooseSurvivor(ctx context.Context, info *pb.PartitionInfo) (survivor *pb.ReplicaInfo, lastIndex uint64, err error) {
 	best := new(pb.ReplicaRecovery)
 	for _, replica := range info.Replicas {
@@ -90,7 +91,7 @@ func (m *manager) chooseSurvivor(ctx context.Context, info *pb.PartitionInfo) (s
 		if err != nil {
 			return nil, 0, err
 		}
-		if cmp.Or(cmp.Compare(found.CommitIndex, best.CommitIndex), cmp.Compare(found.LastIndex, best.LastIndex)) > 0 {
+		if cmp.Or(cmp.Compare(found.LastTerm, best.LastTerm), cmp.Compare(found.LastIndex, best.LastIndex)) > 0 {
 			survivor, best = replica, found
 		}
 	}

@@ -273,6 +273,42 @@ func TestRecoveryNeverRepeatsALostInodeNumber(t *testing.T) {
 	})
 }
 
+// Followers learn the commit index at different times, so the shorter log can have the higher one.
+func TestRecoveryChoosesTheSurvivorWithEveryAcknowledgedMutation(t *testing.T) {
+	runCluster(t, testcluster.Config{ServerCount: 5}, func(t *testing.T, c cluster) {
+		fileSystem := c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
+		for round := range 24 {
+			c.waitUntilSettled(20 * time.Second)
+			root := c.listPartitions("show")[0]
+			require.Len(t, root.Replicas, 5)
+			followers := slices.DeleteFunc(slices.Clone(c.Servers()), func(server *testcluster.Node) bool { return server.Name == root.LeaderName })
+			shorter, longer := followers[round%4], followers[(round+1)%4]
+			createFiles := func(prefix string, count int) {
+				for index := range count {
+					_, err := fileSystem.Create(t.Context(), fmt.Sprint(prefix, round, "-", index), 0o644)
+					require.NoError(t, err)
+				}
+			}
+			createFiles("both", 100+round)
+			c.Network.Isolate(shorter.Name)
+			createFiles("longer", 2)
+			lost := slices.DeleteFunc(slices.Clone(c.Servers()), func(server *testcluster.Node) bool { return server == shorter || server == longer })
+			for _, server := range lost {
+				server.Kill()
+			}
+			c.Network.Rejoin(shorter.Name)
+			time.Sleep(5*time.Second + 37*time.Millisecond) // The servers' ticks get different phases.
+
+			plan, err := c.Admin.RecoverPartition(t.Context(), "show", root.Id, false)
+			require.NoError(t, err)
+			require.Equal(t, longer.Name, plan.SurvivorName, "round %d", round)
+			for _, server := range lost {
+				server.Start()
+			}
+		}
+	})
+}
+
 func TestManagersAreRebuiltFromServers(t *testing.T) {
 	for _, restartsServers := range []bool{false, true} {
 		t.Run(fmt.Sprint("restartsServers=", restartsServers), func(t *testing.T) {

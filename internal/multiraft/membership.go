@@ -185,6 +185,7 @@ func (g *Group) GetProgress() Progress {
 	_ = g.execute(g.host.ctx, func(*burst) error {
 		progress = Progress{IsLeader: g.leadership != nil, CommitIndex: g.commitIndex,
 			LastIndex: g.lastIndex, Descriptor: g.descriptor}
+		progress.LastTerm, _ = (*logStorage)(g).Term(g.lastIndex) // The last term is never compacted.
 		if !progress.IsLeader {
 			return nil
 		}
@@ -202,8 +203,8 @@ func (g *Group) GetProgress() Progress {
 
 // ForceMembers recovers a group that has lost its majority permanently: the local replica commits its
 // whole log and becomes the only member. Acknowledged commands that it never received are lost, so
-// choose the survivor with the highest Progress.LastIndex. All other replicas must be deleted and
-// must never serve again. It is idempotent, and refuses a group that has a leader. The commands are
+// choose the survivor with the highest Progress.LastTerm and then LastIndex. All other replicas must be
+// deleted and must never serve again. It is idempotent, and refuses a group that has a leader. The commands are
 // committed in the same write, so they apply before the group serves.
 func (h *Host) ForceMembers(ctx context.Context, groupID uint64, commands ...[]byte) error {
 	g := h.GetGroup(groupID)

@@ -112,10 +112,10 @@ type MemberChange struct {
 // Progress is the replication state of a group.
 type Progress struct {
 	// IsLeader is false, and Members empty, on a replica that does not lead.
-	IsLeader               bool
-	LastIndex, CommitIndex uint64
-	Descriptor             *pb.GroupDescriptor
-	Members                []MemberProgress
+	IsLeader                         bool
+	LastIndex, LastTerm, CommitIndex uint64
+	Descriptor                       *pb.GroupDescriptor
+	Members                          []MemberProgress
 }
 
 // MemberProgress is the leader's knowledge of one member.
