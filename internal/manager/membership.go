@@ -19,6 +19,8 @@ const (
 	membershipInterval = 200 * time.Millisecond
 	membershipTimeout  = 3 * time.Second
 	maxManagerCount    = 9
+	// managerRecoveryDuration is how long a replica must stay in service before its failure counts as over.
+	managerRecoveryDuration = 30 * time.Second
 )
 
 // managerReport is the last heartbeat of a manager.
@@ -27,6 +29,8 @@ type managerReport struct {
 	hasReplica bool
 	// hasFailed means that the replica is out of service.
 	hasFailed bool
+	// unstableUntil is managerRecoveryDuration after the last report with hasFailed.
+	unstableUntil time.Duration
 }
 
 // listManagers returns the members of the group and the managers that are about to join it. A member
@@ -116,11 +120,14 @@ func (m *manager) handleManagerHeartbeat(ctx context.Context, peer *rpc.Peer, he
 	result := new(pb.ManagerHeartbeatResult)
 	return result, m.withController(func(c *controller) error {
 		record := m.state.Managers[sender.StoreId]
-		c.managerReports[sender.StoreId] = managerReport{
-			time: c.clock.Now(), hasReplica: sender.ReplicaId == record.GetReplicaId(), hasFailed: heartbeat.FailureCount > 0}
-		// The read barrier of this request has shown that the group has a majority without the failed replica.
+		report := managerReport{time: c.clock.Now(), hasReplica: sender.ReplicaId == record.GetReplicaId(),
+			hasFailed: heartbeat.FailureCount > 0, unstableUntil: c.managerReports[sender.StoreId].unstableUntil}
+		if report.hasFailed {
+			report.unstableUntil = report.time + managerRecoveryDuration
+		}
+		c.managerReports[sender.StoreId] = report
 		// A learner has its state from the leader, so another new store would fail in the same way.
-		result.MustReplaceStore = heartbeat.FailureCount >= maxFailureCount && m.isVoter(sender.StoreId)
+		result.MustReplaceStore = heartbeat.FailureCount >= maxFailureCount && m.isVoter(sender.StoreId) && m.hasStableMajority(c)
 		result.IsGroupWhole = true
 		for _, other := range m.listManagers() {
 			result.IsGroupWhole = result.IsGroupWhole && m.isVoter(other.StoreId) && c.isManagerLive(other.StoreId)
@@ -131,6 +138,24 @@ func (m *manager) handleManagerHeartbeat(ctx context.Context, peer *rpc.Peer, he
 		}
 		return nil
 	})
+}
+
+// hasStableMajority reports whether a majority of the voters is live and has not failed recently. A replica that
+// fails repeatedly is in service for a moment after each reload, so a read barrier does not show that.
+func (m *manager) hasStableMajority(c *controller) bool {
+	if c.clock.Now()-c.startTime < managerRecoveryDuration { // Failures before this term were not reported.
+		return false
+	}
+	voterCount, stableCount := 0, 0
+	for _, record := range m.listManagers() {
+		if !m.isVoter(record.StoreId) {
+			continue
+		}
+		if voterCount++; c.isManagerLive(record.StoreId) && c.clock.Now() >= c.managerReports[record.StoreId].unstableUntil {
+			stableCount++
+		}
+	}
+	return stableCount > voterCount/2
 }
 
 func (m *manager) isVoter(storeID uint64) bool {

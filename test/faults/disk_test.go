@@ -266,3 +266,18 @@ func TestManagersWithoutAMajorityKeepTheirFailedReplicas(t *testing.T) {
 		require.Equal(t, storeIDs, []uint64{w.getStoreID(faultyNodes[0].Name), w.getStoreID(faultyNodes[1].Name)})
 	})
 }
+
+func TestManagerIsNotReplacedWhileItsMajorityDependsOnARecentlyFailedReplica(t *testing.T) {
+	runWithManagerCheckpoints(t, func(t *testing.T, w *world) {
+		faultyNode, recoveringNode := w.virtual.Managers()[0], w.virtual.Managers()[1]
+		storeID := w.getStoreID(faultyNode.Name)
+		restartWithUnreadableCheckpoints(t, faultyNode)
+		restartWithUnreadableCheckpoints(t, recoveringNode)
+		time.Sleep(50 * time.Second)
+		recoveringNode.Disk.SetFault(nil) // Its next reload is at 63 s, when the other has failed seven times.
+		time.Sleep(30 * time.Second)
+		require.Equal(t, storeID, w.getStoreID(faultyNode.Name))
+		time.Sleep(40 * time.Second)
+		require.NotEqual(t, storeID, w.getStoreID(faultyNode.Name))
+	})
+}
