@@ -52,8 +52,8 @@ type Report struct {
 // DefaultCheckTimeout is generous: a subtree of a correct history takes milliseconds.
 const DefaultCheckTimeout = time.Minute
 
-// Each further search after a timeout gets one part in omissionTimeoutDivisor of that timeout.
-const omissionTimeoutDivisor = 10
+// maxFurtherSearches bounds the searches that follow a timeout. Together they may take as long again.
+const maxFurtherSearches = 12
 
 type checker struct {
 	history       *History
@@ -170,7 +170,7 @@ func (c *checker) checkLinearizability(subtree *Subtree, timeout time.Duration) 
 	m := model{rootNumber: subtree.Inode, minRetention: c.history.MinRetention, issuedNumbers: c.issuedNumbers, hasSystemCalls: c.history.HasSystemCalls}
 	switch porcupine.CheckOperationsTimeout(m.getSpecification(), steps, timeout) {
 	case porcupine.Unknown:
-		if isLinearizableWithoutOneUnknownCall(m.getSpecification(), steps, timeout/omissionTimeoutDivisor) {
+		if isLinearizableWithOneLateMutation(m.getSpecification(), steps, timeout/maxFurtherSearches) {
 			return
 		}
 		c.addViolation(PropertyDecided, subtree, "the check of %d operations exceeded its timeout of %v", len(subtree.Operations), timeout)
@@ -180,17 +180,23 @@ func (c *checker) checkLinearizability(subtree *Subtree, timeout time.Duration) 
 	}
 }
 
-// isLinearizableWithoutOneUnknownCall searches for an order in which one of the calls with an unknown outcome never
-// applies. porcupine first applies such a call, and if only a much later step contradicts that, it exhausts the orders
-// of all steps in between. timeout bounds each search.
-func isLinearizableWithoutOneUnknownCall(specification porcupine.Model, steps []porcupine.Operation, timeout time.Duration) bool {
-	return slices.ContainsFunc(steps, func(candidate porcupine.Operation) bool {
-		omitted := candidate.Input.(step)
-		if omitted.kind != stepAction || !omitted.call.isUnknown() {
-			return false
+// isLinearizableWithOneLateMutation searches for an order in which one of the longest mutations applies as late as it
+// may, which for an unknown outcome is never. porcupine first applies each call as early as it may, and if only a much
+// later step contradicts that, it exhausts the orders of all steps in between. Each search only narrows the interval of
+// one step, so an order that it finds is an order of the history. timeout bounds each search.
+func isLinearizableWithOneLateMutation(specification porcupine.Model, steps []porcupine.Operation, timeout time.Duration) bool {
+	var candidates []int
+	for index, candidate := range steps {
+		if input := candidate.Input.(step); input.kind == stepAction && input.call.Input.Kind.IsMutation() {
+			candidates = append(candidates, index)
 		}
-		others := slices.DeleteFunc(slices.Clone(steps), func(other porcupine.Operation) bool { return other.Input.(step).call == omitted.call })
-		return porcupine.CheckOperationsTimeout(specification, others, timeout) == porcupine.Ok
+	}
+	getLength := func(index int) int64 { return steps[index].Return - steps[index].Call }
+	slices.SortStableFunc(candidates, func(a, b int) int { return cmp.Compare(getLength(b), getLength(a)) })
+	return slices.ContainsFunc(candidates[:min(len(candidates), maxFurtherSearches)], func(index int) bool {
+		narrowed := slices.Clone(steps)
+		narrowed[index].Call = narrowed[index].Return
+		return porcupine.CheckOperationsTimeout(specification, narrowed, timeout) == porcupine.Ok
 	})
 }
 

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestOmittingAnUnknownCallExplainsOnlyACorrectHistory(t *testing.T) {
+func TestLateMutationExplainsOnlyACorrectHistory(t *testing.T) {
 	const rootNumber, concurrentCount = 10, 60
 	absent := Output{Outcome: OutcomeDone, Errno: syscall.ENOENT}
 	newOperation := func(callOrder, returnOrder int64, kind Kind, name string, output Output) *Operation {
@@ -17,7 +17,7 @@ func TestOmittingAnUnknownCallExplainsOnlyACorrectHistory(t *testing.T) {
 		steps, err := convertOperations(operations)
 		require.NoError(t, err)
 		m := model{rootNumber: rootNumber, issuedNumbers: map[uint64]bool{}}
-		return isLinearizableWithoutOneUnknownCall(m.getSpecification(), steps, DefaultCheckTimeout)
+		return isLinearizableWithOneLateMutation(m.getSpecification(), steps, DefaultCheckTimeout)
 	}
 	unknown, lastLookup := newOperation(1, 2, KindCreate, "f", Output{Outcome: OutcomeUnknown}), newOperation(200, 201, KindLookup, "f", absent)
 	operations := []*Operation{unknown, lastLookup}
@@ -25,6 +25,8 @@ func TestOmittingAnUnknownCallExplainsOnlyACorrectHistory(t *testing.T) {
 		operations = append(operations, newOperation(10+index, 100+index, KindLookup, "g", absent))
 	}
 	require.True(t, isExplained(operations...))
+	operations[0] = newOperation(1, 300, KindCreate, "f", Output{Outcome: OutcomeDone, Inode: 11})
+	require.True(t, isExplained(operations...), "the create returns after the last lookup")
 
 	acknowledged := newOperation(3, 4, KindCreate, "f", Output{Outcome: OutcomeDone, Inode: 11})
 	require.False(t, isExplained(unknown, acknowledged, lastLookup), "an acknowledged create is lost")
