@@ -103,9 +103,12 @@ func (s *State) replaceMembers(record *pb.PartitionRecord, group *pb.GroupDescri
 	if len(group.Members) == 0 || slices.ContainsFunc(group.Members, isUnknown) {
 		return ErrInvalid
 	}
+	isMoveObsolete := false
 	for _, member := range record.Group.Members {
 		if FindReplica(group, member.ReplicaId) == nil {
 			record.Retired = append(record.Retired, member)
+			// The removal of a cancelled move can commit after another was planned, which counted on that voter.
+			isMoveObsolete = isMoveObsolete || !member.IsLearner && member.ReplicaId != record.OutgoingReplicaId
 		}
 	}
 	record.Group.Members, record.Group.ConfigurationVersion = group.CloneVT().Members, group.ConfigurationVersion
@@ -125,7 +128,7 @@ func (s *State) replaceMembers(record *pb.PartitionRecord, group *pb.GroupDescri
 			record.Incoming = nil
 		}
 	}
-	if FindReplica(group, record.OutgoingReplicaId) == nil {
+	if isMoveObsolete || FindReplica(group, record.OutgoingReplicaId) == nil {
 		record.OutgoingReplicaId = 0
 	}
 	return nil

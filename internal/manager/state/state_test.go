@@ -69,6 +69,19 @@ func TestReplicaIsDeletedOnlyAfterItsRemovalIsDurable(t *testing.T) {
 	require.Equal(t, "host:4", s.FileSystems[1].Route.Lookup(1).Replicas[2].Address)
 }
 
+func TestLateRemovalOfACancelledMoveEndsTheNextRemoval(t *testing.T) {
+	s := newTestState(t)
+	require.NoError(t, s.moveReplica(&pb.ReplicaMove{PartitionId: 1, ExpectedConfigurationVersion: 1, IncomingStoreId: 4, OutgoingReplicaId: 1}))
+	fourVoters := append(slices.Clone(s.Partitions[1].Group.Members), &pb.GroupMember{ReplicaId: 4, StoreId: 4})
+	require.NoError(t, s.updateConfiguration(&pb.ConfigurationUpdate{Group: &pb.GroupDescriptor{GroupId: 1, ConfigurationVersion: 3, Members: fourVoters}}))
+	require.EqualValues(t, 1, s.Partitions[1].OutgoingReplicaId)
+
+	// The removal of replica 1 is on its way when the server of replica 2 fails, so that one is to leave instead.
+	require.NoError(t, s.moveReplica(&pb.ReplicaMove{PartitionId: 1, ExpectedConfigurationVersion: 3, OutgoingReplicaId: 2}))
+	require.NoError(t, s.updateConfiguration(&pb.ConfigurationUpdate{Group: &pb.GroupDescriptor{GroupId: 1, ConfigurationVersion: 4, Members: fourVoters[1:]}}))
+	require.Zero(t, s.Partitions[1].OutgoingReplicaId, "a second removal would leave two voters")
+}
+
 // drawCommand draws from few ids, so that many commands are valid and many are obsolete.
 func drawCommand(t *rapid.T, s *State) *pb.ManagerCommand {
 	drawID := func(maximum uint64) uint64 { return rapid.Uint64Range(0, maximum).Draw(t, "id") }
