@@ -74,6 +74,12 @@ library's two messages per apply, and the entries share the partition's cache li
 **B.** A saturated server already kept one entry in flight. It now does so from a third of its processors' time, if its loop is paced. The median
 create rises by 0.4 to 0.7 ms, so a lightly loaded server, or one with few clients, keeps three.
 
+## Results
+
+Ten minutes at 20,000 frames/s, three runs on a quiet machine: 47, 50 and 54 windows of 60 were within the limits, against 10 to 21 before. All but two of
+the others were in the churn, which adds half as many mutations again, and all but two had a write p99 under 12.5 ms. Saturated frames cost 314, 270 and 278 µs,
+against 334, 276 and 288 in alternating runs of the parent. Saturated creates did not change: 43 to 49 µs against 45 to 47.
+
 ## What did not help one directory
 
 The leader's apply takes 44% of one core there, and nothing is saturated, so I tried to smooth the pipeline with smaller entries, returning to the

@@ -44,6 +44,9 @@ are wholly up but less diverse, and a background sweep restores the diversity la
 - A removed replica is deleted only after the leader reports that a majority has durably applied the removal. The deletion
   is a committed record that stays until the server confirms its tombstone. A planted early deletion fails
   `TestReplicaIsDeletedOnlyAfterItsRemovalIsDurable`.
+- A step that was sent cannot be recalled. With four voters, the manager once cancelled a removal because another voter had failed, and planned
+  to remove that one. Both removals applied, and a wiped disk then stopped the group of two. One seed in 30,000 showed it. In 2,500 runs of that seed a
+  group fell to two voters 31 times, and never since a move ends when a voter other than its own has left.
 - At most four replicas catch up on one server at once, two of them for drains and balancing. Partitions that one more
   failure would stop go first. The rate of repair with large partitions was not measured.
 - A replaced store may register again. An operator who starts servers on the wrong, empty directory would otherwise have

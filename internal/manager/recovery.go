@@ -3,6 +3,7 @@ package manager
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/mulberry-render-works/rangefs/internal/admin"
@@ -17,7 +18,12 @@ func (m *manager) recoverPartition(ctx context.Context, peer *rpc.Peer, request 
 	var info *pb.PartitionInfo
 	err := m.withRecoveredPartition(peer, request, func(c *controller, p *partition) error {
 		info = c.describePartition(p)
-		return c.checkMajorityLost(p)
+		err := c.checkMajorityLost(p)
+		if errors.Is(err, state.ErrInvalid) && c.state.IsRequestCompleted(request.RequestId) {
+			return fmt.Errorf("%w: an interrupted attempt of this request may have recovered partition %d, which has a majority now: run fsck",
+				state.ErrInvalid, info.Id)
+		}
+		return err
 	})
 	if err != nil {
 		return nil, err
