@@ -78,6 +78,10 @@ The worst gap is `rm -r`, which waits for one durable commit per entry. Only ack
 it, and P1 forbids that. `rangefs rm -r` works in parallel instead. Likewise the kernel locks a directory during each
 create: 64 threads made 598 creates/s in one directory and 8,171 in 64 (loaded machine).
 
+On the otherwise idle machine, 18 later runs were slower than the first six, and so was the ceiling. I suspected the verification of renames, and
+alternated ten short runs of each build on two live clusters. The medians were 3,310 against 3,630 creates/s, 10,180 against 10,190 stats and 3,600 against
+3,620 removals, old against new, so the host had changed. In a profile of creates the six cores were 33% idle; the servers took 33%, the mount 19% and mdtest 14%.
+
 ## What bounds `ls -l` and `rm -r`
 
 Median times between the requests of one process, from the tracepoint `fuse_request_send`; 4,000 files, three runs, loaded machine:
