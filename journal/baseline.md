@@ -63,3 +63,19 @@ at the load of a large cluster. Releasing only while the loop is paced and not s
 
 What stops the 50 µs: in a profile of saturated creates the kernel's TCP path is 31%, applying on three replicas 19%, Raft rounds 16%, and
 no function of ours has 3% of its own.
+
+## Against `d06da62`
+
+Three alternating runs on each of two machines. The busy one had up to 58 s of steal time in a run, unevenly between the two builds.
+
+| Server µs each | Quiet: baseline | `d06da62` | Busy: baseline | `d06da62` |
+|---|---|---|---|---|
+| frames | 466, 378, 403 | 337, 262, 289 | 594, 421, 486 | 410, 341, 394 |
+| create | 78, 70, 72 | 47, 41, 46 | 115, 82, 99 | 77, 53, 74 |
+| stat | 15.8, 14.9, 15.9 | 14.0, 13.7, 13.6 | 22.8, 16.0, 18.9 | 17.0, 14.1, 19.0 |
+| mkdir | | | 439, 302, 462 | 145, 126, 145 |
+| One directory, thousands per second | 129, 141, 139 | 166, 179, 178 | 95, 123, 117 | 124, 143, 110 |
+| One create, idle, median ms | 0.94, 0.96, 0.94 | 0.91, 0.94, 0.86 | 2.18, 1.57, 2.05 | 1.82, 1.60, 1.89 |
+
+So the idle create is not slower than at the baseline, and the earlier misses of the create, of one directory and of the idle create were largely the host's.
+Keeping the processor during a sync made no difference at 20,000 frames/s in two of three runs ([peak-latency.md](peak-latency.md)).
