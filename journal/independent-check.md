@@ -200,8 +200,34 @@ The other packages ran whole: with `-cpu 1` if they use a synctest bubble, and o
 - Not run with the detector: `test/faults` with `-processes`, and synctest bubbles on several threads, which Go's crash prevents.
 
 `TestPartitionRecover` was wrong. It expected a stat to be refused as soon as a recovery was offered, which can be within the 300 ms of the
-survivor's lease. It now waits for that lease, as `TestStatusAndExitCodeDuringOutages` does; its assertions are unchanged. No second reviewer has
-checked this change.
+survivor's lease. It now waits for that lease, as `TestStatusAndExitCodeDuringOutages` does; its assertions are unchanged. The next reviewer
+confirmed this change.
 
 To find flaky tests, every package except `test/mount` then ran 13 times with `GOMAXPROCS=2` on a loaded machine, the packages with real processes
 or sockets 11 times more, five with virtual clusters 12 times more, and 23 short ones 100 times. None failed.
+
+## The second repetition, by a third reviewer
+
+| Run | Commit | Faults | Operations checked | Failures |
+|---|---|---|---|---|
+| Nine machines, one hour: Go API; two mounts | `7ffd21f` | 248 | 4.52M; 2.53M | 0 |
+| One machine, one hour: Go API; two mounts | `7ffd21f` | 832; 826 | 6.12M; 2.94M | 0 |
+| One machine, 20 min: Go API; two mounts | `2c5e70f` | 266; 277 | 2.16M; 1.07M | 0 |
+| Seeds 200001 to 220000, and 230001 to 240000 | `1997558`, `7ffd21f`, `d06da62` | 332,648 | 152M | 3 |
+| Seeds 240001 to 250000 | `2c5e70f` | 110,247 | 50.4M | 0 |
+
+No run gave a wrong answer. No hour, and no run on several machines, covers the three fixes in the managers that follow `7ffd21f`.
+
+| Found by | Problem | Fix |
+|---|---|---|
+| Reading | A recovery could choose a survivor that lacked acknowledged mutations. | [explicit-recovery.md](explicit-recovery.md). Its test fails in only 2 of 5 runs of the former code. |
+| Seed 239195 | Two removals left a group with two voters. | [placement-and-repair.md](placement-and-repair.md) |
+| Reading | A manager could quarantine its store while the majority depended on another failing replica. | The others must have been in service for 30 s. The first version trusted their reports, but without a majority no leader had received any. |
+| Reading | The retry of an interrupted recovery said that none was needed. | It says that the recovery may have taken effect. |
+| Seeds 204030 and 206328 | The checker timed out on linearizable histories. | See below. |
+
+porcupine applies each call as early as it may. In both histories only the final state contradicted that, and two concurrent listings in between have 2^20
+subsets of steps. After a timeout, the checker now tries each of the longest mutations at its latest instant, which only narrows an interval. My first version
+tried only calls with an unknown outcome, and the second history had none. It can still time out if two mutations both need a late order.
+
+The reviewer found every changed fault test and checker as strict as before, or stricter.
