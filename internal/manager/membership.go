@@ -146,16 +146,23 @@ func (m *manager) hasStableMajority(c *controller) bool {
 	if c.clock.Now()-c.startTime < managerRecoveryDuration { // Failures before this term were not reported.
 		return false
 	}
-	voterCount, stableCount := 0, 0
+	stableCount, voterCount := m.countVoters(0, func(storeID uint64) bool {
+		return c.isManagerLive(storeID) && c.clock.Now() >= c.managerReports[storeID].unstableUntil
+	})
+	return stableCount > voterCount/2
+}
+
+// countVoters counts the voters other than excludedStoreID, and those of them that accept allows.
+func (m *manager) countVoters(excludedStoreID uint64, accept func(storeID uint64) bool) (acceptedCount, voterCount int) {
 	for _, record := range m.listManagers() {
-		if !m.isVoter(record.StoreId) {
+		if record.StoreId == excludedStoreID || !m.isVoter(record.StoreId) {
 			continue
 		}
-		if voterCount++; c.isManagerLive(record.StoreId) && c.clock.Now() >= c.managerReports[record.StoreId].unstableUntil {
-			stableCount++
+		if voterCount++; accept(record.StoreId) {
+			acceptedCount++
 		}
 	}
-	return stableCount > voterCount/2
+	return acceptedCount, voterCount
 }
 
 func (m *manager) isVoter(storeID uint64) bool {
@@ -183,22 +190,14 @@ func (m *manager) removeManager(ctx context.Context, _ *rpc.Peer, request *pb.Ma
 		if c.state.IsRequestCompleted(request.RequestId) {
 			return nil
 		}
-		voterCount, liveCount := 0, 0
-		for _, record := range m.listManagers() {
-			if record.Name == request.Name && len(commands) == 0 {
-				commands = append(commands, newRemoveManagerCommand(record))
-				commands[0].RequestId = request.RequestId
-			} else if m.isVoter(record.StoreId) {
-				voterCount++
-				if c.isManagerLive(record.StoreId) {
-					liveCount++
-				}
-			}
-		}
-		if len(commands) == 0 {
+		managers := m.listManagers()
+		index := slices.IndexFunc(managers, func(record *pb.ManagerRecord) bool { return record.Name == request.Name })
+		if index < 0 {
 			return m.checkManagerWasRemoved(request.Name)
 		}
-		if liveCount <= voterCount/2 {
+		commands = append(commands, newRemoveManagerCommand(managers[index]))
+		commands[0].RequestId = request.RequestId
+		if liveCount, voterCount := m.countVoters(managers[index].StoreId, c.isManagerLive); liveCount <= voterCount/2 {
 			return admin.NewError(pb.ManagerCode_MANAGER_CODE_INVALID,
 				"without manager %q, %d of the %d remaining voters are live, which is no majority", request.Name, liveCount, voterCount)
 		}
