@@ -284,8 +284,10 @@ type ServerHeartbeat struct {
 	// Earlier stores of this data directory whose files are kept.
 	QuarantinedStoreIds []uint64    `protobuf:"varint,11,rep,packed,name=quarantined_store_ids,json=quarantinedStoreIds,proto3" json:"quarantined_store_ids,omitempty"`
 	MemoryState         MemoryState `protobuf:"varint,20,opt,name=memory_state,json=memoryState,proto3,enum=rangefs.MemoryState" json:"memory_state,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The highest cluster version that the sender supports. Zero means 1.
+	SupportedVersion uint32 `protobuf:"varint,60,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ServerHeartbeat) Reset() {
@@ -400,6 +402,13 @@ func (x *ServerHeartbeat) GetMemoryState() MemoryState {
 		return x.MemoryState
 	}
 	return MemoryState_MEMORY_STATE_NORMAL
+}
+
+func (x *ServerHeartbeat) GetSupportedVersion() uint32 {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
 }
 
 // Instruction is idempotent. The manager repeats it in every reply until a report shows its effect.
@@ -698,8 +707,10 @@ type ServerHeartbeatResult struct {
 	UpdateIntervalNanoseconds int64 `protobuf:"varint,9,opt,name=update_interval_nanoseconds,json=updateIntervalNanoseconds,proto3" json:"update_interval_nanoseconds,omitempty"`
 	// The quarantined stores whose groups are all fully replicated again.
 	ReleasedStoreIds []uint64 `protobuf:"varint,10,rep,packed,name=released_store_ids,json=releasedStoreIds,proto3" json:"released_store_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// ManagerCounters.cluster_version.
+	ClusterVersion uint32 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ServerHeartbeatResult) Reset() {
@@ -800,6 +811,13 @@ func (x *ServerHeartbeatResult) GetReleasedStoreIds() []uint64 {
 		return x.ReleasedStoreIds
 	}
 	return nil
+}
+
+func (x *ServerHeartbeatResult) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // HeartbeatRequest is pushed to a server that should send a heartbeat before it is due.
@@ -978,9 +996,11 @@ type ManagerHeartbeat struct {
 	Manager     *ManagerRecord `protobuf:"bytes,1,opt,name=manager,proto3" json:"manager,omitempty"`
 	WalSequence uint64         `protobuf:"varint,2,opt,name=wal_sequence,json=walSequence,proto3" json:"wal_sequence,omitempty"`
 	// Zero unless the local replica is out of service, and then how often it has failed.
-	FailureCount  uint32 `protobuf:"varint,3,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FailureCount uint32 `protobuf:"varint,3,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	// As in ServerHeartbeat.
+	SupportedVersion uint32 `protobuf:"varint,60,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ManagerHeartbeat) Reset() {
@@ -1030,6 +1050,13 @@ func (x *ManagerHeartbeat) GetWalSequence() uint64 {
 func (x *ManagerHeartbeat) GetFailureCount() uint32 {
 	if x != nil {
 		return x.FailureCount
+	}
+	return 0
+}
+
+func (x *ManagerHeartbeat) GetSupportedVersion() uint32 {
+	if x != nil {
+		return x.SupportedVersion
 	}
 	return 0
 }
@@ -1379,7 +1406,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11RouteSubscription\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12!\n" +
-	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\xa1\x04\n" +
+	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\xce\x04\n" +
 	"\x0fServerHeartbeat\x12-\n" +
 	"\x06server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordR\x06server\x12!\n" +
 	"\fwal_sequence\x18\x02 \x01(\x04R\vwalSequence\x12\x15\n" +
@@ -1393,7 +1420,8 @@ const file_control_proto_rawDesc = "" +
 	"\x0faddress_version\x18\n" +
 	" \x01(\x04R\x0eaddressVersion\x122\n" +
 	"\x15quarantined_store_ids\x18\v \x03(\x04R\x13quarantinedStoreIds\x127\n" +
-	"\fmemory_state\x18\x14 \x01(\x0e2\x14.rangefs.MemoryStateR\vmemoryState\"\xaf\x02\n" +
+	"\fmemory_state\x18\x14 \x01(\x0e2\x14.rangefs.MemoryStateR\vmemoryState\x12+\n" +
+	"\x11supported_version\x18< \x01(\rR\x10supportedVersion\"\xaf\x02\n" +
 	"\vInstruction\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.rangefs.InstructionKindR\x04kind\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12.\n" +
@@ -1418,7 +1446,7 @@ const file_control_proto_rawDesc = "" +
 	"\x10is_route_omitted\x18\x03 \x01(\bR\x0eisRouteOmitted\x12.\n" +
 	"\x04open\x18\x04 \x01(\v2\x1a.rangefs.OpenPartitionListR\x04open\x12)\n" +
 	"\x05quota\x18\n" +
-	" \x01(\v2\x13.rangefs.QuotaStateR\x05quota\"\xe0\x03\n" +
+	" \x01(\v2\x13.rangefs.QuotaStateR\x05quota\"\x89\x04\n" +
 	"\x15ServerHeartbeatResult\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x12\n" +
@@ -1432,7 +1460,8 @@ const file_control_proto_rawDesc = "" +
 	"\x11manager_addresses\x18\b \x03(\tR\x10managerAddresses\x12>\n" +
 	"\x1bupdate_interval_nanoseconds\x18\t \x01(\x03R\x19updateIntervalNanoseconds\x12,\n" +
 	"\x12released_store_ids\x18\n" +
-	" \x03(\x04R\x10releasedStoreIds\"/\n" +
+	" \x03(\x04R\x10releasedStoreIds\x12'\n" +
+	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\"/\n" +
 	"\x10HeartbeatRequest\x12\x1b\n" +
 	"\tis_urgent\x18\x01 \x01(\bR\bisUrgent\"\x80\x01\n" +
 	"\x10ManagerBootstrap\x12\x1d\n" +
@@ -1444,11 +1473,12 @@ const file_control_proto_rawDesc = "" +
 	"\fManagerProbe\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x127\n" +
-	"\tbootstrap\x18\x03 \x01(\v2\x19.rangefs.ManagerBootstrapR\tbootstrap\"\x8c\x01\n" +
+	"\tbootstrap\x18\x03 \x01(\v2\x19.rangefs.ManagerBootstrapR\tbootstrap\"\xb9\x01\n" +
 	"\x10ManagerHeartbeat\x120\n" +
 	"\amanager\x18\x01 \x01(\v2\x16.rangefs.ManagerRecordR\amanager\x12!\n" +
 	"\fwal_sequence\x18\x02 \x01(\x04R\vwalSequence\x12#\n" +
-	"\rfailure_count\x18\x03 \x01(\rR\ffailureCount\"\xce\x01\n" +
+	"\rfailure_count\x18\x03 \x01(\rR\ffailureCount\x12+\n" +
+	"\x11supported_version\x18< \x01(\rR\x10supportedVersion\"\xce\x01\n" +
 	"\x16ManagerHeartbeatResult\x12.\n" +
 	"\x05group\x18\x01 \x01(\v2\x18.rangefs.GroupDescriptorR\x05group\x120\n" +
 	"\bmanagers\x18\x02 \x03(\v2\x14.rangefs.GroupMemberR\bmanagers\x12,\n" +

@@ -77,6 +77,7 @@ func (m *ServerHeartbeat) CloneVT() *ServerHeartbeat {
 	r.HasMore = m.HasMore
 	r.AddressVersion = m.AddressVersion
 	r.MemoryState = m.MemoryState
+	r.SupportedVersion = m.SupportedVersion
 	if rhs := m.Reports; rhs != nil {
 		tmpContainer := make([]*ReplicaReport, len(rhs))
 		for k, v := range rhs {
@@ -212,6 +213,7 @@ func (m *ServerHeartbeatResult) CloneVT() *ServerHeartbeatResult {
 	r.NeedsReset = m.NeedsReset
 	r.AddressVersion = m.AddressVersion
 	r.UpdateIntervalNanoseconds = m.UpdateIntervalNanoseconds
+	r.ClusterVersion = m.ClusterVersion
 	if rhs := m.Instructions; rhs != nil {
 		tmpContainer := make([]*Instruction, len(rhs))
 		for k, v := range rhs {
@@ -317,6 +319,7 @@ func (m *ManagerHeartbeat) CloneVT() *ManagerHeartbeat {
 	r.Manager = m.Manager.CloneVT()
 	r.WalSequence = m.WalSequence
 	r.FailureCount = m.FailureCount
+	r.SupportedVersion = m.SupportedVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -592,6 +595,9 @@ func (this *ServerHeartbeat) EqualVT(that *ServerHeartbeat) bool {
 	if this.MemoryState != that.MemoryState {
 		return false
 	}
+	if this.SupportedVersion != that.SupportedVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -816,6 +822,9 @@ func (this *ServerHeartbeatResult) EqualVT(that *ServerHeartbeatResult) bool {
 			return false
 		}
 	}
+	if this.ClusterVersion != that.ClusterVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -908,6 +917,9 @@ func (this *ManagerHeartbeat) EqualVT(that *ManagerHeartbeat) bool {
 		return false
 	}
 	if this.FailureCount != that.FailureCount {
+		return false
+	}
+	if this.SupportedVersion != that.SupportedVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1245,6 +1257,13 @@ func (m *ServerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SupportedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedVersion))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.MemoryState != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemoryState))
@@ -1660,6 +1679,13 @@ func (m *ServerHeartbeatResult) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.ReleasedStoreIds) > 0 {
 		var pksize2 int
 		for _, num := range m.ReleasedStoreIds {
@@ -1943,6 +1969,13 @@ func (m *ManagerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SupportedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedVersion))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.FailureCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailureCount))
@@ -2377,6 +2410,9 @@ func (m *ServerHeartbeat) SizeVT() (n int) {
 	if m.MemoryState != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MemoryState))
 	}
+	if m.SupportedVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SupportedVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2531,6 +2567,9 @@ func (m *ServerHeartbeatResult) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.ClusterVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2604,6 +2643,9 @@ func (m *ManagerHeartbeat) SizeVT() (n int) {
 	}
 	if m.FailureCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailureCount))
+	}
+	if m.SupportedVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SupportedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3448,6 +3490,25 @@ func (m *ServerHeartbeat) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MemoryState |= MemoryState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedVersion", wireType)
+			}
+			m.SupportedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupportedVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4554,6 +4615,25 @@ func (m *ServerHeartbeatResult) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedStoreIds", wireType)
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
+			}
+			m.ClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5042,6 +5122,25 @@ func (m *ManagerHeartbeat) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FailureCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedVersion", wireType)
+			}
+			m.SupportedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupportedVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

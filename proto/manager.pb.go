@@ -1488,8 +1488,10 @@ type ClusterStatus struct {
 	InodeCount           uint64  `protobuf:"varint,13,opt,name=inode_count,json=inodeCount,proto3" json:"inode_count,omitempty"`
 	SizeBytes            uint64  `protobuf:"varint,14,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	RequestsPerSecond    float64 `protobuf:"fixed64,15,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// ManagerCounters.cluster_version.
+	ClusterVersion uint32 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -1623,6 +1625,13 @@ func (x *ClusterStatus) GetSizeBytes() uint64 {
 func (x *ClusterStatus) GetRequestsPerSecond() float64 {
 	if x != nil {
 		return x.RequestsPerSecond
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -2109,7 +2118,7 @@ const file_manager_proto_rawDesc = "" +
 	"\n" +
 	"ServerList\x12-\n" +
 	"\aservers\x18\x01 \x03(\v2\x13.rangefs.ServerInfoR\aservers\x120\n" +
-	"\bmanagers\x18\x02 \x03(\v2\x14.rangefs.ManagerInfoR\bmanagers\"\xd7\x05\n" +
+	"\bmanagers\x18\x02 \x03(\v2\x14.rangefs.ManagerInfoR\bmanagers\"\x80\x06\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x120\n" +
@@ -2129,7 +2138,8 @@ const file_manager_proto_rawDesc = "" +
 	"inodeCount\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x0e \x01(\x04R\tsizeBytes\x12.\n" +
-	"\x13requests_per_second\x18\x0f \x01(\x01R\x11requestsPerSecond\"s\n" +
+	"\x13requests_per_second\x18\x0f \x01(\x01R\x11requestsPerSecond\x12'\n" +
+	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\"s\n" +
 	"\x12ServerStateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.rangefs.ServerStateR\x05state\x12\x1d\n" +

@@ -511,9 +511,11 @@ type ManagerCounters struct {
 	AddressVersion   uint64                 `protobuf:"varint,3,opt,name=address_version,json=addressVersion,proto3" json:"address_version,omitempty"`
 	ManagerReplicaId uint64                 `protobuf:"varint,4,opt,name=manager_replica_id,json=managerReplicaId,proto3" json:"manager_replica_id,omitempty"`
 	// Added to the Raft term after the state was rebuilt, so that servers prefer these managers to the lost ones.
-	TermOffset    uint64 `protobuf:"varint,5,opt,name=term_offset,json=termOffset,proto3" json:"term_offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TermOffset uint64 `protobuf:"varint,5,opt,name=term_offset,json=termOffset,proto3" json:"term_offset,omitempty"`
+	// Every daemon supports the commands and fields of this version. Zero means 1.
+	ClusterVersion uint32 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ManagerCounters) Reset() {
@@ -577,6 +579,13 @@ func (x *ManagerCounters) GetManagerReplicaId() uint64 {
 func (x *ManagerCounters) GetTermOffset() uint64 {
 	if x != nil {
 		return x.TermOffset
+	}
+	return 0
+}
+
+func (x *ManagerCounters) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -1122,6 +1131,7 @@ type ManagerCommand struct {
 	//	*ManagerCommand_LoadRebuiltState
 	//	*ManagerCommand_ControlLoad
 	//	*ManagerCommand_StoreReply
+	//	*ManagerCommand_RaiseClusterVersion
 	Operation isManagerCommand_Operation `protobuf_oneof:"operation"`
 	// The administrator's request, if any, behind a put_manager or a skip_granted_range.
 	RequestId     uint64 `protobuf:"fixed64,16,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1319,6 +1329,15 @@ func (x *ManagerCommand) GetStoreReply() *StoredReply {
 	return nil
 }
 
+func (x *ManagerCommand) GetRaiseClusterVersion() uint32 {
+	if x != nil {
+		if x, ok := x.Operation.(*ManagerCommand_RaiseClusterVersion); ok {
+			return x.RaiseClusterVersion
+		}
+	}
+	return 0
+}
+
 func (x *ManagerCommand) GetRequestId() uint64 {
 	if x != nil {
 		return x.RequestId
@@ -1403,6 +1422,10 @@ type ManagerCommand_StoreReply struct {
 	StoreReply *StoredReply `protobuf:"bytes,21,opt,name=store_reply,json=storeReply,proto3,oneof"`
 }
 
+type ManagerCommand_RaiseClusterVersion struct {
+	RaiseClusterVersion uint32 `protobuf:"varint,60,opt,name=raise_cluster_version,json=raiseClusterVersion,proto3,oneof"`
+}
+
 func (*ManagerCommand_RegisterServer) isManagerCommand_Operation() {}
 
 func (*ManagerCommand_SetServerState) isManagerCommand_Operation() {}
@@ -1436,6 +1459,8 @@ func (*ManagerCommand_LoadRebuiltState) isManagerCommand_Operation() {}
 func (*ManagerCommand_ControlLoad) isManagerCommand_Operation() {}
 
 func (*ManagerCommand_StoreReply) isManagerCommand_Operation() {}
+
+func (*ManagerCommand_RaiseClusterVersion) isManagerCommand_Operation() {}
 
 var File_manager_state_proto protoreflect.FileDescriptor
 
@@ -1488,14 +1513,15 @@ const file_manager_state_proto_rawDesc = "" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x03 \x01(\x04R\treplicaId\"\xd2\x01\n" +
+	"replica_id\x18\x03 \x01(\x04R\treplicaId\"\xfb\x01\n" +
 	"\x0fManagerCounters\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12'\n" +
 	"\x0faddress_version\x18\x03 \x01(\x04R\x0eaddressVersion\x12,\n" +
 	"\x12manager_replica_id\x18\x04 \x01(\x04R\x10managerReplicaId\x12\x1f\n" +
 	"\vterm_offset\x18\x05 \x01(\x04R\n" +
-	"termOffset\"\xe9\x03\n" +
+	"termOffset\x12'\n" +
+	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\"\xe9\x03\n" +
 	"\x11ManagerCheckpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x124\n" +
 	"\bcounters\x18\x02 \x01(\v2\x18.rangefs.ManagerCountersR\bcounters\x12/\n" +
@@ -1537,7 +1563,7 @@ const file_manager_state_proto_rawDesc = "" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.rangefs.ServerStateR\x05state\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\x06R\trequestId\"\x89\t\n" +
+	"request_id\x18\x03 \x01(\x06R\trequestId\"\xbf\t\n" +
 	"\x0eManagerCommand\x12@\n" +
 	"\x0fregister_server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordH\x00R\x0eregisterServer\x12F\n" +
 	"\x10set_server_state\x18\x02 \x01(\v2\x1a.rangefs.ServerStateChangeH\x00R\x0esetServerState\x129\n" +
@@ -1559,7 +1585,8 @@ const file_manager_state_proto_rawDesc = "" +
 	"\x12load_rebuilt_state\x18\x0f \x01(\fH\x00R\x10loadRebuiltState\x129\n" +
 	"\fcontrol_load\x18\x14 \x01(\v2\x14.rangefs.LoadRequestH\x00R\vcontrolLoad\x127\n" +
 	"\vstore_reply\x18\x15 \x01(\v2\x14.rangefs.StoredReplyH\x00R\n" +
-	"storeReply\x12\x1d\n" +
+	"storeReply\x124\n" +
+	"\x15raise_cluster_version\x18< \x01(\rH\x00R\x13raiseClusterVersion\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x10 \x01(\x06R\trequestIdB\v\n" +
 	"\toperationB0Z.github.com/mulberry-render-works/rangefs/protob\x06proto3"
@@ -1664,6 +1691,7 @@ func file_manager_state_proto_init() {
 		(*ManagerCommand_LoadRebuiltState)(nil),
 		(*ManagerCommand_ControlLoad)(nil),
 		(*ManagerCommand_StoreReply)(nil),
+		(*ManagerCommand_RaiseClusterVersion)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -156,6 +156,7 @@ func (m *ManagerCounters) CloneVT() *ManagerCounters {
 	r.AddressVersion = m.AddressVersion
 	r.ManagerReplicaId = m.ManagerReplicaId
 	r.TermOffset = m.TermOffset
+	r.ClusterVersion = m.ClusterVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -554,6 +555,15 @@ func (m *ManagerCommand_StoreReply) CloneVT() isManagerCommand_Operation {
 	return r
 }
 
+func (m *ManagerCommand_RaiseClusterVersion) CloneVT() isManagerCommand_Operation {
+	if m == nil {
+		return (*ManagerCommand_RaiseClusterVersion)(nil)
+	}
+	r := new(ManagerCommand_RaiseClusterVersion)
+	r.RaiseClusterVersion = m.RaiseClusterVersion
+	return r
+}
+
 func (this *ServerRecord) EqualVT(that *ServerRecord) bool {
 	if this == that {
 		return true
@@ -781,6 +791,9 @@ func (this *ManagerCounters) EqualVT(that *ManagerCounters) bool {
 		return false
 	}
 	if this.TermOffset != that.TermOffset {
+		return false
+	}
+	if this.ClusterVersion != that.ClusterVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1545,6 +1558,23 @@ func (this *ManagerCommand_StoreReply) EqualVT(thatIface isManagerCommand_Operat
 	return true
 }
 
+func (this *ManagerCommand_RaiseClusterVersion) EqualVT(thatIface isManagerCommand_Operation) bool {
+	that, ok := thatIface.(*ManagerCommand_RaiseClusterVersion)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.RaiseClusterVersion != that.RaiseClusterVersion {
+		return false
+	}
+	return true
+}
+
 func (m *ServerRecord) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1986,6 +2016,13 @@ func (m *ManagerCounters) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.TermOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TermOffset))
@@ -2955,6 +2992,20 @@ func (m *ManagerCommand_StoreReply) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	}
 	return len(dAtA) - i, nil
 }
+func (m *ManagerCommand_RaiseClusterVersion) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ManagerCommand_RaiseClusterVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RaiseClusterVersion))
+	i--
+	dAtA[i] = 0x3
+	i--
+	dAtA[i] = 0xe0
+	return len(dAtA) - i, nil
+}
 func (m *ServerRecord) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3151,6 +3202,9 @@ func (m *ManagerCounters) SizeVT() (n int) {
 	}
 	if m.TermOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TermOffset))
+	}
+	if m.ClusterVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3591,6 +3645,15 @@ func (m *ManagerCommand_StoreReply) SizeVT() (n int) {
 	} else {
 		n += 3
 	}
+	return n
+}
+func (m *ManagerCommand_RaiseClusterVersion) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.RaiseClusterVersion))
 	return n
 }
 func (m *ServerRecord) UnmarshalVT(dAtA []byte) error {
@@ -4924,6 +4987,25 @@ func (m *ManagerCounters) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TermOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
+			}
+			m.ClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6977,6 +7059,26 @@ func (m *ManagerCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Operation = &ManagerCommand_StoreReply{StoreReply: v}
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaiseClusterVersion", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Operation = &ManagerCommand_RaiseClusterVersion{RaiseClusterVersion: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

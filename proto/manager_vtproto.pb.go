@@ -375,6 +375,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.InodeCount = m.InodeCount
 	r.SizeBytes = m.SizeBytes
 	r.RequestsPerSecond = m.RequestsPerSecond
+	r.ClusterVersion = m.ClusterVersion
 	if rhs := m.Managers; rhs != nil {
 		tmpContainer := make([]*ManagerInfo, len(rhs))
 		for k, v := range rhs {
@@ -1091,6 +1092,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 		return false
 	}
 	if this.RequestsPerSecond != that.RequestsPerSecond {
+		return false
+	}
+	if this.ClusterVersion != that.ClusterVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2259,6 +2263,13 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.RequestsPerSecond != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.RequestsPerSecond))))
@@ -3114,6 +3125,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	}
 	if m.RequestsPerSecond != 0 {
 		n += 9
+	}
+	if m.ClusterVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6120,6 +6134,25 @@ func (m *ClusterStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.RequestsPerSecond = float64(math.Float64frombits(v))
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
+			}
+			m.ClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

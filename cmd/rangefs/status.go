@@ -12,6 +12,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/admin"
 	"github.com/mulberry-render-works/rangefs/internal/health"
+	"github.com/mulberry-render-works/rangefs/internal/schema"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -19,6 +20,7 @@ type statusDocument struct {
 	Health                        health.Level      `json:"health"`
 	Problems                      []health.Problem  `json:"problems"`
 	ClusterID                     string            `json:"cluster_id"`
+	ClusterVersion                schema.Version    `json:"cluster_version"`
 	Managers                      []managerDocument `json:"managers"`
 	ServerCount                   uint64            `json:"server_count"`
 	LiveServerCount               uint64            `json:"live_server_count"`
@@ -82,7 +84,7 @@ func readStatus(ctx context.Context, managers *admin.Client) (*statusDocument, e
 		CreatingPartitionCount: status.CreatingPartitionCount, UnavailablePartitionCount: status.UnavailablePartitionCount,
 		UnderReplicatedPartitionCount: status.UnderReplicatedPartitionCount, MovingPartitionCount: status.MovingPartitionCount,
 		DeletingReplicaCount: status.DeletingReplicaCount, InodeCount: status.InodeCount, MetadataBytes: status.SizeBytes,
-		RequestsPerSecond: status.RequestsPerSecond,
+		RequestsPerSecond: status.RequestsPerSecond, ClusterVersion: schema.DecodeVersion(status.ClusterVersion),
 	}, nil
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/admin"
 	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	"github.com/mulberry-render-works/rangefs/internal/schema"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -147,7 +148,7 @@ func (l *heartbeatLoop) sendHeartbeat(ctx context.Context, heartbeat *pb.ServerH
 	heartbeat.WalSequence, heartbeat.RunId, heartbeat.Sequence = l.Node.Store.SyncedSequence(), l.runID, l.sequence
 	heartbeat.IsReset, l.isReset = l.isReset, false
 	heartbeat.AddressVersion, heartbeat.QuarantinedStoreIds = l.addressVersion.Load(), l.quarantinedIDs
-	heartbeat.MemoryState = l.GetMemoryState()
+	heartbeat.MemoryState, heartbeat.SupportedVersion = l.GetMemoryState(), uint32(schema.CurrentVersion)
 	heartbeat.Subscriptions = l.reporter.listSubscriptions()
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
@@ -201,6 +202,7 @@ func (l *heartbeatLoop) applyResult(ctx context.Context, result *pb.ServerHeartb
 	l.isRegistered = true
 	l.term.Store(result.Term)
 	l.addressVersion.Store(result.AddressVersion)
+	l.Node.LearnClusterVersion(result.ClusterVersion)
 	l.updateInterval = time.Duration(result.UpdateIntervalNanoseconds)
 	for _, member := range result.MovedStores {
 		l.Host.SetAddress(member.StoreId, member.Address)

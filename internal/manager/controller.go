@@ -9,6 +9,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
 	"github.com/mulberry-render-works/rangefs/internal/placement"
+	"github.com/mulberry-render-works/rangefs/internal/schema"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -33,6 +34,7 @@ type controller struct {
 	managerReports  map[uint64]managerReport
 	placement       *placement.Cluster
 	liveServerCount int
+	versions        versionTracker
 	// load is the requests per second of all partitions.
 	load int64
 
@@ -170,7 +172,8 @@ func newController(config *Config, committed *state.State, clock clock.Clock, lo
 		servers: map[uint64]*server{}, fileSystems: map[uint64]*fileSystem{}, partitions: map[uint64]*partition{},
 		managerReports: map[uint64]managerReport{}, placement: placement.NewCluster(), openVersion: term << 24,
 		changedPartitions: partitionSet{}, changedFileSystems: map[uint64]*fileSystem{}, waitingPartitions: partitionSet{},
-		window: creationWindow{decreaseTime: now, blocked: map[uint64]*fileSystem{}}}
+		versions: versionTracker{supported: map[uint64]schema.Version{}},
+		window:   creationWindow{decreaseTime: now, blocked: map[uint64]*fileSystem{}}}
 	for id := range committed.Servers {
 		c.mirrorServer(id)
 	}

@@ -59,6 +59,9 @@ func (m *manager) handleServerHeartbeat(ctx context.Context, conn *rpc.ServerCon
 	for {
 		var result *pb.ServerHeartbeatResult
 		err := m.withController(func(c *controller) error {
+			if err := c.checkVersion(heartbeat.Server.StoreId, heartbeat.Server.Name, heartbeat.SupportedVersion); err != nil {
+				return err
+			}
 			isRegistered, err := c.checkRegistration(heartbeat)
 			if isRegistered {
 				result = c.processHeartbeat(conn, heartbeat)
@@ -114,7 +117,7 @@ func (c *controller) checkRegistration(heartbeat *pb.ServerHeartbeat) (bool, err
 
 func (c *controller) processHeartbeat(conn connection, heartbeat *pb.ServerHeartbeat) *pb.ServerHeartbeatResult {
 	s := c.servers[heartbeat.Server.StoreId]
-	result := &pb.ServerHeartbeatResult{Term: c.term}
+	result := &pb.ServerHeartbeatResult{Term: c.term, ClusterVersion: c.state.Counters.ClusterVersion}
 	isSameRun := heartbeat.RunId == s.runID
 	isNext := isSameRun && heartbeat.Sequence == s.sequence+1
 	if isLaterReset := heartbeat.IsReset && (!isSameRun || heartbeat.Sequence > s.sequence); !isNext && !isLaterReset {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/admin"
 	"github.com/mulberry-render-works/rangefs/internal/clock"
+	"github.com/mulberry-render-works/rangefs/internal/schema"
 	"github.com/mulberry-render-works/rangefs/internal/store"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -20,7 +21,7 @@ const managerHeartbeatInterval = time.Second
 func (m *manager) sendHeartbeats(ctx context.Context) error {
 	deleteQuarantined := sync.OnceFunc(m.deleteQuarantined)
 	for {
-		heartbeat := &pb.ManagerHeartbeat{WalSequence: m.node.Store.SyncedSequence(),
+		heartbeat := &pb.ManagerHeartbeat{WalSequence: m.node.Store.SyncedSequence(), SupportedVersion: uint32(schema.CurrentVersion),
 			Manager: &pb.ManagerRecord{StoreId: m.node.Store.StoreID(), Name: cmp.Or(m.node.Name, m.getAddress()), Address: m.getAddress()}}
 		if group := m.host.GetGroup(GroupID); group != nil {
 			heartbeat.Manager.ReplicaId, heartbeat.FailureCount = group.ReplicaID(), group.GetFailureCount()

@@ -108,6 +108,9 @@ func (m *manager) handleManagerHeartbeat(ctx context.Context, peer *rpc.Peer, he
 	}
 	var commands []*pb.ManagerCommand
 	err := m.withController(func(c *controller) (err error) {
+		if err := c.checkVersion(sender.StoreId, sender.Name, heartbeat.SupportedVersion); err != nil {
+			return err
+		}
 		commands, err = m.planManagerRegistration(c, sender)
 		return err
 	})

@@ -70,6 +70,7 @@ func (m *manager) planPass(isTick bool) (commands []*pb.ManagerCommand, pushes [
 		m.controller = newController(&m.config, m.state, m.node.Clock, m.node.Logger, m.state.Counters.TermOffset+m.status.Term)
 	}
 	c := m.controller
+	c.planVersionRaise(m.status.Descriptor)
 	c.reconcile(isTick)
 	commands, pushes, probes = c.commands, c.pushes, c.probes
 	c.commands, c.pushes, c.probes = nil, nil, nil

@@ -56,7 +56,7 @@ func (m *manager) getStatus(context.Context, *rpc.Peer, *pb.Empty) (*pb.ClusterS
 		if err := c.checkReportsComplete(); err != nil {
 			return err
 		}
-		status.Managers = m.describeManagers(c)
+		status.Managers, status.ClusterVersion = m.describeManagers(c), c.state.Counters.ClusterVersion
 		status.ServerCount, status.FileSystemCount = uint64(len(c.state.ServersByName)), uint64(len(c.fileSystems))
 		for _, stored := range c.state.ServersByName {
 			if c.servers[stored.Record.StoreId].isLive {

@@ -79,6 +79,8 @@ type Node struct {
 
 	role     rpc.Role
 	handOver atomic.Pointer[func(context.Context)]
+	// clusterVersion is the highest version that the managers have stated to this process.
+	clusterVersion atomic.Uint32
 }
 
 // Run opens the store, listens, answers witness queries and runs the old-disk check. Then it calls serve,

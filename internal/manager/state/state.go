@@ -130,6 +130,9 @@ func (s *State) executeCommand(command *pb.ManagerCommand) error {
 		return s.controlLoad(operation.ControlLoad)
 	case *pb.ManagerCommand_StoreReply:
 		return s.storeReply(operation.StoreReply)
+	case *pb.ManagerCommand_RaiseClusterVersion:
+		s.Counters.ClusterVersion = max(s.Counters.ClusterVersion, operation.RaiseClusterVersion)
+		return nil
 	default:
 		return fmt.Errorf("%w: unknown command", ErrInvalid)
 	}

@@ -1,0 +1,73 @@
+package manager
+
+import (
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/admin"
+	"github.com/mulberry-render-works/rangefs/internal/schema"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// versionRaiseDelay is the least time between an accepted heartbeat of an older daemon and a raise. It exceeds
+// requestTimeout, so a registration that the heartbeat caused is in the state when the raise is planned.
+const versionRaiseDelay = 2 * requestTimeout
+
+// versionTracker is the leader's soft state about versions. The log holds none of it, because a manager of the first
+// release stops at any new field. See journal/bug-ungated-commands.md.
+type versionTracker struct {
+	// supported maps a store id to the version in its last accepted heartbeat.
+	supported map[uint64]schema.Version
+	// planned is the version of the raise that this leader has proposed, or 0.
+	planned schema.Version
+	// earliestRaiseTime is versionRaiseDelay after the last accepted heartbeat of a daemon older than the leader.
+	earliestRaiseTime time.Duration
+}
+
+// checkVersion refuses a daemon that is too old for the cluster, and records the version of any other. It runs
+// before the registration, in which the daemon could replace another one of its name.
+func (c *controller) checkVersion(storeID uint64, name string, supportedVersion uint32) error {
+	supported := schema.DecodeVersion(supportedVersion)
+	if required := c.state.GetClusterVersion(); supported < required {
+		return admin.NewError(pb.ManagerCode_MANAGER_CODE_INVALID,
+			"the cluster has version %d, and %q runs a release that supports only version %d; upgrade rangefs on it", required, name, supported)
+	}
+	if supported < c.versions.planned {
+		return admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY, "the cluster version is rising to %d", c.versions.planned)
+	}
+	c.versions.supported[storeID] = supported
+	if supported < schema.CurrentVersion {
+		c.versions.earliestRaiseTime = c.clock.Now() + versionRaiseDelay
+	}
+	return nil
+}
+
+// planVersionRaise adds the command that raises the cluster version, if a raise is due. managers is the managers' group.
+func (c *controller) planVersionRaise(managers *pb.GroupDescriptor) {
+	if c.state.GetClusterVersion() < schema.CurrentVersion && c.areAllUpgraded(managers) {
+		c.versions.planned = schema.CurrentVersion
+		c.addCommand(&pb.ManagerCommand{Operation: &pb.ManagerCommand_RaiseClusterVersion{RaiseClusterVersion: uint32(schema.CurrentVersion)}})
+	}
+}
+
+// areAllUpgraded reports whether every daemon of the cluster is live and supports schema.CurrentVersion. The last
+// report of a daemon that is down does not count, because it may restart with an earlier release.
+func (c *controller) areAllUpgraded(managers *pb.GroupDescriptor) bool {
+	isUpgraded := func(storeID uint64) bool { return c.versions.supported[storeID] >= schema.CurrentVersion }
+	for _, stored := range c.state.ServersByName {
+		if storeID := stored.Record.StoreId; !c.servers[storeID].isLive || !isUpgraded(storeID) {
+			return false
+		}
+	}
+	for _, member := range managers.GetMembers() {
+		if !c.isManagerLive(member.StoreId) || !isUpgraded(member.StoreId) {
+			return false
+		}
+	}
+	for storeID, record := range c.state.Managers {
+		if !record.IsRemoved && !isUpgraded(storeID) {
+			return false
+		}
+	}
+	// A state without servers may be about to be replaced by a rebuilt one.
+	return len(c.state.ServersByName) > 0 && c.clock.Now() >= c.versions.earliestRaiseTime
+}

@@ -1,0 +1,48 @@
+package manager
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/internal/clock"
+	"github.com/mulberry-render-works/rangefs/internal/manager/state"
+	"github.com/mulberry-render-works/rangefs/internal/schema"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+type steppedClock struct {
+	clock.Clock
+	now time.Duration
+}
+
+func (c *steppedClock) Now() time.Duration { return c.now }
+
+func TestClusterVersionRisesOnlyAfterEveryDaemonIsUpgraded(t *testing.T) {
+	const serverID, managerID = 1, 2
+	committed, stepped := state.New(), &steppedClock{}
+	_, err := committed.Apply(&pb.ManagerCommand{Operation: &pb.ManagerCommand_RegisterServer{
+		RegisterServer: &pb.ServerRecord{StoreId: serverID, Name: "server", Address: "server:7401"}}})
+	require.NoError(t, err)
+	c := newController(&Config{RepairDelay: time.Hour}, committed, stepped, slog.New(slog.DiscardHandler), 1)
+	reportVersions := func(serverVersion, managerVersion uint32, isServerLive bool) schema.Version {
+		stepped.now += versionRaiseDelay
+		c.servers[serverID].isLive, c.managerReports[managerID] = isServerLive, managerReport{time: stepped.now}
+		require.NoError(t, c.checkVersion(serverID, "server", serverVersion))
+		require.NoError(t, c.checkVersion(managerID, "manager", managerVersion))
+		c.planVersionRaise(&pb.GroupDescriptor{Members: []*pb.GroupMember{{StoreId: managerID}}})
+		for _, command := range c.commands {
+			_, err := committed.Apply(command)
+			require.NoError(t, err)
+		}
+		return committed.GetClusterVersion()
+	}
+	require.Equal(t, schema.Version1, reportVersions(0, 2, true))
+	require.Equal(t, schema.Version1, reportVersions(2, 0, true))
+	require.Equal(t, schema.Version1, reportVersions(2, 2, false))
+	require.Zero(t, committed.Counters.ClusterVersion, "the first release stops at a checkpoint with this field")
+	require.Equal(t, schema.Version2, reportVersions(2, 2, true))
+	require.ErrorContains(t, c.checkVersion(serverID, "server", 0), `the cluster has version 2, and "server" runs a release that supports only version 1`)
+}

@@ -1,0 +1,17 @@
+package schema
+
+// Version numbers the sets of log commands and messages that releases understand. The cluster version is the
+// highest that every daemon of a cluster supports. It never decreases.
+type Version uint32
+
+const (
+	// Version1 is the first release, whose daemons report no version.
+	Version1 Version = 1
+	// Version2 is the second release. docs/formats.md lists what it adds.
+	Version2 Version = 2
+	// CurrentVersion is the highest version that this build supports.
+	CurrentVersion = Version2
+)
+
+// DecodeVersion returns the Version in a protobuf field, which the first release leaves at 0.
+func DecodeVersion(field uint32) Version { return max(Version(field), Version1) }
