@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-
-	"github.com/anishathalye/porcupine"
 )
 
 // walk is the resolution of a Location.
@@ -106,17 +104,18 @@ const (
 	stepEnd
 )
 
-// step is one operation for porcupine.
+// step is an atomic part of a call. It takes effect between callOrder and returnOrder.
 type step struct {
 	call *call
 	kind stepKind
 	// index numbers the actions of a call.
-	index int
+	index                  int
+	callOrder, returnOrder int64
 }
 
-func (c *call) getSteps() (steps []porcupine.Operation) {
+func (c *call) getSteps() (steps []step) {
 	addStep := func(kind stepKind, index int, callOrder, returnOrder int64) {
-		steps = append(steps, porcupine.Operation{Input: step{c, kind, index}, Call: callOrder, Return: returnOrder})
+		steps = append(steps, step{c, kind, index, callOrder, returnOrder})
 	}
 	if c.hasWalk() {
 		addStep(stepBegin, 0, c.CallOrder, c.CallOrder)
@@ -135,7 +134,7 @@ func (c *call) getSteps() (steps []porcupine.Operation) {
 }
 
 // getEntrySteps returns a stat by number for each entry that a listing returned with attributes.
-func (c *call) getEntrySteps() (steps []porcupine.Operation) {
+func (c *call) getEntrySteps() (steps []step) {
 	for _, entry := range c.Output.Entries {
 		if entry.Attributes != (Attributes{}) {
 			operation := *c.Operation
@@ -149,7 +148,7 @@ func (c *call) getEntrySteps() (steps []porcupine.Operation) {
 }
 
 // convertOperations returns the steps of all operations that have or may have taken effect.
-func convertOperations(operations []*Operation) (steps []porcupine.Operation, err error) {
+func convertOperations(operations []*Operation) (steps []step, err error) {
 	for index, operation := range operations {
 		if operation.Output.Outcome != OutcomeDone && operation.Output.Outcome != OutcomeUnknown {
 			continue

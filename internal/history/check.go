@@ -7,9 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
-	"github.com/anishathalye/porcupine"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -21,7 +19,7 @@ const (
 	// PropertyLinearizable also covers: a mutation applies at most once, one that was unavailable does not
 	// apply, and each acknowledged one is reflected in the final state.
 	PropertyLinearizable Property = "linearizable"
-	// PropertyDecided is violated if the linearizability check of a subtree exceeds its timeout.
+	// PropertyDecided is violated if the linearizability check of a subtree exceeds maxSearchSteps.
 	PropertyDecided      Property = "decided"
 	PropertyFinalState   Property = "final_state"
 	PropertyUniqueInodes Property = "unique_inodes"
@@ -49,12 +47,6 @@ type Report struct {
 	Violations   []Violation `json:"violations"`
 }
 
-// DefaultCheckTimeout is generous: a subtree of a correct history takes milliseconds.
-const DefaultCheckTimeout = time.Minute
-
-// maxFurtherSearches bounds the searches that follow a timeout. Together they may take as long again.
-const maxFurtherSearches = 12
-
 type checker struct {
 	history       *History
 	issuedNumbers map[uint64]bool
@@ -62,9 +54,8 @@ type checker struct {
 	report        Report
 }
 
-// Check checks every property of a history. timeout bounds the search for each subtree; it does not expire
-// inside a synctest bubble, so call Check outside.
-func Check(history *History, timeout time.Duration) Report {
+// Check checks every property of a history.
+func Check(history *History) Report {
 	c := checker{history: history, issuedNumbers: map[uint64]bool{}}
 	c.report = Report{SubtreeCount: len(history.Subtrees), Violations: []Violation{}}
 	c.checkInodeNumbers()
@@ -76,7 +67,7 @@ func Check(history *History, timeout time.Duration) Report {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, subtree := range history.Subtrees {
 		group.Go(func() error {
-			c.checkLinearizability(subtree, timeout)
+			c.checkLinearizability(subtree, maxSearchSteps)
 			return nil
 		})
 	}
@@ -161,61 +152,26 @@ func (c *checker) checkResults(subtree *Subtree) {
 	}
 }
 
-func (c *checker) checkLinearizability(subtree *Subtree, timeout time.Duration) {
+func (c *checker) checkLinearizability(subtree *Subtree, stepLimit int) {
 	steps, err := convertOperations(subtree.Operations)
 	if err != nil {
 		c.addViolation(PropertyValidResult, subtree, "%v", err)
 		return
 	}
 	m := model{rootNumber: subtree.Inode, minRetention: c.history.MinRetention, issuedNumbers: c.issuedNumbers, hasSystemCalls: c.history.HasSystemCalls}
-	switch porcupine.CheckOperationsTimeout(m.getSpecification(), steps, timeout) {
-	case porcupine.Unknown:
-		if isLinearizableWithOneLateMutation(m.getSpecification(), steps, timeout/maxFurtherSearches) {
-			return
-		}
-		c.addViolation(PropertyDecided, subtree, "the check of %d operations exceeded its timeout of %v", len(subtree.Operations), timeout)
-	case porcupine.Illegal:
-		_, details := porcupine.CheckOperationsVerbose(m.getSpecification(), steps, timeout)
-		c.addViolation(PropertyLinearizable, subtree, "%s", describeCounterexample(subtree, steps, details))
+	switch s := newSearch(&m, steps, stepLimit); {
+	case s.findOrder():
+	case s.isExhausted():
+		c.addViolation(PropertyDecided, subtree, "the search for an order of %d operations exceeded its limit of %d steps at %v",
+			len(subtree.Operations), stepLimit, s.blockingStep.call.Operation)
+	default:
+		c.addViolation(PropertyLinearizable, subtree, "%s", describeCounterexample(subtree, s.blockingStep.call.Operation))
 	}
 }
 
-// isLinearizableWithOneLateMutation searches for an order in which one of the longest mutations applies as late as it
-// may, which for an unknown outcome is never. porcupine first applies each call as early as it may, and if only a much
-// later step contradicts that, it exhausts the orders of all steps in between. Each search only narrows the interval of
-// one step, so an order that it finds is an order of the history. timeout bounds each search.
-func isLinearizableWithOneLateMutation(specification porcupine.Model, steps []porcupine.Operation, timeout time.Duration) bool {
-	var candidates []int
-	for index, candidate := range steps {
-		if input := candidate.Input.(step); input.kind == stepAction && input.call.Input.Kind.IsMutation() {
-			candidates = append(candidates, index)
-		}
-	}
-	getLength := func(index int) int64 { return steps[index].Return - steps[index].Call }
-	slices.SortStableFunc(candidates, func(a, b int) int { return cmp.Compare(getLength(b), getLength(a)) })
-	return slices.ContainsFunc(candidates[:min(len(candidates), maxFurtherSearches)], func(index int) bool {
-		narrowed := slices.Clone(steps)
-		narrowed[index].Call = narrowed[index].Return
-		return porcupine.CheckOperationsTimeout(specification, narrowed, timeout) == porcupine.Ok
-	})
-}
-
-// describeCounterexample names the first operation to return that the longest linearization lacks, and lists
-// the mutations that began before it returned.
-func describeCounterexample(subtree *Subtree, steps []porcupine.Operation, details porcupine.LinearizationInfo) string {
-	isLinearized := make([]bool, len(steps))
-	if partials := details.PartialLinearizations()[0]; len(partials) > 0 {
-		for _, index := range slices.MaxFunc(partials, func(a, b []int) int { return cmp.Compare(len(a), len(b)) }) {
-			isLinearized[index] = true
-		}
-	}
-	var first *porcupine.Operation
-	for index := range steps {
-		if !isLinearized[index] && (first == nil || steps[index].Return < first.Return) {
-			first = &steps[index]
-		}
-	}
-	rejected := first.Input.(step).call.Operation
+// describeCounterexample names the first operation to return that no order includes, and lists the mutations that
+// began before it returned.
+func describeCounterexample(subtree *Subtree, rejected *Operation) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "no order explains %v\nroot inode %d; mutations that began before it returned:", rejected, subtree.Inode)
 	for _, operation := range subtree.Operations {

@@ -48,7 +48,7 @@ func newHistory(operations ...*history.Operation) *history.History {
 }
 
 func getViolatedProperties(recorded *history.History) (properties []history.Property) {
-	for _, violation := range history.Check(recorded, history.DefaultCheckTimeout).Violations {
+	for _, violation := range history.Check(recorded).Violations {
 		properties = append(properties, violation.Property)
 	}
 	return properties
@@ -195,7 +195,7 @@ func FuzzRead(f *testing.F) {
 	f.Add(buffer.Bytes())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if recorded, err := history.Read(bytes.NewReader(encoded)); err == nil {
-			require.Equal(t, len(recorded.Subtrees), history.Check(recorded, history.DefaultCheckTimeout).SubtreeCount)
+			require.Equal(t, len(recorded.Subtrees), history.Check(recorded).SubtreeCount)
 		}
 	})
 }

@@ -2,16 +2,13 @@ package history
 
 import (
 	"cmp"
-	"hash/maphash"
 	"slices"
 	"syscall"
 	"time"
-
-	"github.com/anishathalye/porcupine"
 )
 
 // A call on a path is not atomic: it looks up one component at a time, each at some instant of the call, and
-// then acts on the result. Making each lookup a step would multiply the orders that porcupine has to try. So
+// then acts on the result. Making each lookup a step would multiply the orders that the search has to try. So
 // the state holds every cursor that the walks of the unfinished calls could have reached, and each change of
 // the tree extends that set.
 
@@ -71,11 +68,9 @@ func (c cursor) advance(t tree) (next cursor, errno syscall.Errno) {
 	return next, 0
 }
 
-// state is immutable, apart from its cached hash.
+// state is immutable.
 type state struct {
 	tree tree
-	// treeHash is zero until it is computed.
-	treeHash uint64
 	// cursors is sorted.
 	cursors []cursor
 }
@@ -102,7 +97,7 @@ func (s *state) addCursor(added cursor) {
 }
 
 func (s *state) cloneWithout(isRemoved func(cursor) bool) *state {
-	return &state{tree: s.tree, treeHash: s.treeHash, cursors: slices.DeleteFunc(slices.Clone(s.cursors), isRemoved)}
+	return &state{tree: s.tree, cursors: slices.DeleteFunc(slices.Clone(s.cursors), isRemoved)}
 }
 
 func (s *state) findBase(w *walk) nodeID {
@@ -176,7 +171,7 @@ func (m *model) applyAction(current *state, next step) (results []*state) {
 				result.addCursor(cursor{call: c, phase: phaseActing, position: current.cursors[actingIndex].position + 1})
 			}
 			if !slices.Equal(a.tree, current.tree) {
-				result.tree, result.treeHash = slices.Clone(a.tree), 0
+				result.tree = slices.Clone(a.tree)
 				result.extendCursors()
 			}
 			results = append(results, result)
@@ -186,35 +181,4 @@ func (m *model) applyAction(current *state, next step) (results []*state) {
 		results = append(results, current.cloneWithout(isOwn))
 	}
 	return results
-}
-
-func (m *model) getSpecification() porcupine.Model {
-	seed := maphash.MakeSeed()
-	specification := porcupine.NondeterministicModel{
-		Init: func() []any { return []any{&state{tree: newTree(m.rootNumber)}} },
-		Step: func(current, input, _ any) (results []any) {
-			for _, result := range m.applyStep(current.(*state), input.(step)) {
-				results = append(results, result)
-			}
-			return results
-		},
-		Equal: func(first, second any) bool {
-			a, b := first.(*state), second.(*state)
-			return slices.Equal(a.cursors, b.cursors) && slices.Equal(a.tree, b.tree)
-		},
-		Hash: func(value any) uint64 {
-			current := value.(*state)
-			if current.treeHash == 0 {
-				for _, n := range current.tree {
-					current.treeHash += maphash.Comparable(seed, n)
-				}
-			}
-			hash := current.treeHash
-			for _, c := range current.cursors {
-				hash += maphash.Comparable(seed, c)
-			}
-			return hash
-		},
-	}
-	return specification.ToModel()
 }

@@ -31,7 +31,7 @@ func TestModelAgreesWithLinux(t *testing.T) {
 	require.NoError(t, err)
 	workload.Run(ctx)
 	require.NoError(t, workload.ReadFinalState(t.Context()))
-	report := history.Check(workload.GetHistory(), history.DefaultCheckTimeout)
+	report := history.Check(workload.GetHistory())
 	require.Empty(t, report.Violations)
 	require.Greater(t, report.MutationCount, 5000)
 }

@@ -235,7 +235,7 @@ func (s *activeSubtree) addOperation(operation *Operation) {
 	}
 	estimate := s.estimate
 	for _, next := range c.getSteps() {
-		results := new(model).applyStep(estimate, next.Input.(step))
+		results := new(model).applyStep(estimate, next)
 		if len(results) == 0 {
 			return
 		}

@@ -128,7 +128,7 @@ func (r *runner) checkRound(finished *round, mayDelete bool) error {
 	if r.mountCount == 0 {
 		r.addViolation(r.checkWhenAvailable(name, func(ctx context.Context) error { return history.CheckDeletedInodes(ctx, finished.fileSystem, recorded) }))
 	}
-	result := history.Check(recorded, history.DefaultCheckTimeout)
+	result := history.Check(recorded)
 	for _, violation := range result.Violations {
 		r.addViolation(fmt.Errorf("%s: %v", name, violation))
 	}

@@ -73,7 +73,7 @@ func runWorld(t *testing.T, s setup, test func(t *testing.T, w *world)) {
 		synctest.Test(t, func(t *testing.T) { run(t, w.startVirtualCluster) })
 	}
 	if w.recorded != nil {
-		require.Empty(t, history.Check(w.recorded, history.DefaultCheckTimeout).Violations)
+		require.Empty(t, history.Check(w.recorded).Violations)
 	}
 }
 

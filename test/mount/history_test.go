@@ -38,7 +38,7 @@ func TestHistoryThroughTwoMounts(t *testing.T) {
 	load.Wait()
 
 	require.NoError(t, workload.ReadFinalState(t.Context()))
-	report := history.Check(workload.GetHistory(), history.DefaultCheckTimeout)
+	report := history.Check(workload.GetHistory())
 	t.Logf("%+v", report.Statistics)
 	for _, violation := range report.Violations {
 		t.Error(violation)

@@ -68,7 +68,7 @@ func runSeed(t *testing.T, seed uint64) {
 }
 
 func checkRecords(t *testing.T, seed uint64, w *world, recorded *history.History, log []byte, virtualTime time.Duration) {
-	report := history.Check(recorded, history.DefaultCheckTimeout)
+	report := history.Check(recorded)
 	for _, violation := range report.Violations {
 		if violation.Property != history.PropertyFinalState || !t.Failed() {
 			t.Error(violation)
