@@ -21,11 +21,12 @@ type Mount struct {
 	exited    chan struct{}
 }
 
-// SkipWithoutFUSE skips the test unless this process can open /dev/fuse.
+// SkipWithoutFUSE skips the test unless this process can open /dev/fuse. If the variable CI is set, the test fails instead.
 func SkipWithoutFUSE(t testing.TB) {
 	t.Helper()
 	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
 	if err != nil {
+		require.Empty(t, os.Getenv("CI"), "CI must run the mount tests, which need FUSE: %v", err)
 		t.Skipf("mount tests need FUSE: %v", err)
 	}
 	device.Close()
