@@ -55,7 +55,7 @@ func (g *Group) observeLeader(isQuiescent bool) {
 	e.silentTicks, e.suspectsLeader, e.isQuiescent, e.deferredVote = 0, false, isQuiescent, nil
 }
 
-func (g *Group) observeRole(oldLeaderID uint64, oldRole raft.StateType) {
+func (g *Group) observeRole(oldLeaderID uint64) {
 	e := &g.election
 	e.suspectsLeader = false
 	switch {
@@ -64,9 +64,6 @@ func (g *Group) observeRole(oldLeaderID uint64, oldRole raft.StateType) {
 	case oldLeaderID != raft.None:
 		e.formerLeaderID, e.isQuiescent = oldLeaderID, false
 		g.scheduleCampaign()
-	}
-	if g.role == raft.StateCandidate && oldRole != raft.StateCandidate {
-		e.campaignAt = g.host.clock.Now() + 2*e.getBackoff() // The votes need a sync.
 	}
 	if g.handover.term != g.term || g.leaderID != raft.None && g.leaderID != g.replicaID {
 		g.handover = handover{}

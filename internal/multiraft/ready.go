@@ -63,9 +63,15 @@ func (g *Group) handleReady(b *burst) {
 	for _, state := range ready.ReadStates {
 		g.confirmReads(state)
 	}
+	var voteRequests []*raftpb.Message
 	for _, m := range ready.Messages {
 		switch m.GetType() {
+		case raftpb.MsgVote:
+			// The library would send it before the candidate's term is durable, and would count a majority of other
+			// votes as a win. After a power loss, that replica could lead the same term again with other entries.
+			voteRequests = append(voteRequests, m)
 		case raftpb.MsgStorageAppend:
+			m.Responses = append(m.Responses, voteRequests...) // It follows them in the Ready that raises the term.
 			g.writeLog(m, ready.MustSync)
 		case raftpb.MsgStorageApply:
 			g.committed = append(g.committed, m)
@@ -79,7 +85,7 @@ func (g *Group) handleReady(b *burst) {
 // setRole records a change of term, leader or role. The lease ends first, before any message of
 // the new role can leave.
 func (g *Group) setRole(b *burst, term, leaderID uint64, role raft.StateType) {
-	oldTerm, oldLeaderID, oldRole, oldLeadership := g.term, g.leaderID, g.role, g.leadership
+	oldTerm, oldLeaderID, oldLeadership := g.term, g.leaderID, g.leadership
 	g.term, g.leaderID, g.role = term, leaderID, role
 	g.lease.Store(nil)
 	g.leadership = nil
@@ -87,7 +93,7 @@ func (g *Group) setRole(b *burst, term, leaderID uint64, role raft.StateType) {
 		g.startLeadership()
 	}
 	g.acceptsRequests.Store(g.leadership != nil)
-	g.observeRole(oldLeaderID, oldRole)
+	g.observeRole(oldLeaderID)
 	g.publishStatus()
 	if oldLeadership != nil {
 		g.endLeadership(oldLeadership)
@@ -178,7 +184,7 @@ func (g *Group) completeWrites(b *burst, count int) {
 	}
 	g.pendingWrites = slices.Delete(g.pendingWrites, 0, count)
 	if count > 0 && g.role == raft.StateCandidate {
-		g.advance(b) // Its own vote may have made it the leader.
+		g.advance(b) // It sends the vote requests, or its own vote has made it the leader.
 	}
 }
 

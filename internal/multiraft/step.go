@@ -177,6 +177,8 @@ func (g *Group) send(b *burst, m *raftpb.Message) {
 				e.flags, isUrgent = flagQuiesce, false
 			}
 		}
+	case raftpb.MsgVote:
+		g.election.campaignAt = g.host.clock.Now() + 2*g.election.getBackoff() // The votes need a sync.
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 		g.observeOwnVote(!m.GetReject())
 	case raftpb.MsgTimeoutNow:
