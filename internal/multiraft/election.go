@@ -126,6 +126,7 @@ func (g *Group) reviewElection(b *burst) {
 
 func (g *Group) stepVoteRequest(b *burst, sender *member, m *message) {
 	g.advance(b)
+	g.learnCommitIndex(b, m)
 	switch {
 	case m.kind == raftpb.MsgVote && m.term > g.term && string(m.raft.Context) == transferContext:
 		// The leader of the previous term gave up its lease before it started this election.

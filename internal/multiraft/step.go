@@ -53,6 +53,7 @@ func (g *Group) step(b *burst, m *message) {
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 		g.stepRaft(&m.raft)
 		g.advance(b) // A new leader must know its role before it examines a response.
+		g.learnCommitIndex(b, m)
 	case raftpb.MsgTimeoutNow:
 		g.stepTimeoutNow(b, m)
 	case kindQuery:
@@ -108,7 +109,7 @@ func (g *Group) deferCommit(m *message) {
 // configuration that is two changes old.
 func mayDeferCommit(entries []*raftpb.Entry) bool {
 	return len(entries) > 0 && sumDataBytes(entries) <= maxInlineBytes/followerApplyCount &&
-		!slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal })
+		!slices.ContainsFunc(entries, isMemberChange)
 }
 
 func (g *Group) stepResponse(sender *member, m *message) {
@@ -177,9 +178,13 @@ func (g *Group) send(b *burst, m *raftpb.Message) {
 				e.flags, isUrgent = flagQuiesce, false
 			}
 		}
+	case raftpb.MsgPreVote:
+		g.attachAppliedEntry(m)
 	case raftpb.MsgVote:
+		g.attachAppliedEntry(m)
 		g.election.campaignAt = g.host.clock.Now() + 2*g.election.getBackoff() // The votes need a sync.
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		g.attachAppliedEntry(m)
 		g.observeOwnVote(!m.GetReject())
 	case raftpb.MsgTimeoutNow:
 		if g.transfer == nil {
