@@ -85,8 +85,10 @@ func (c *controller) countPartition(status *pb.ClusterStatus, p *partition) {
 		status.CreatingPartitionCount++
 		return
 	}
-	if !p.isServing() {
+	if !p.hasLeader() {
 		status.UnavailablePartitionCount++
+	} else if !p.isServing() { // Its leader has yet to apply the range, so it has no inode.
+		status.CreatingPartitionCount++
 	}
 	if !c.isWhole(p) {
 		status.UnderReplicatedPartitionCount++
