@@ -111,9 +111,11 @@ type ReplicaReport struct {
 	Partition              *PartitionReport `protobuf:"bytes,6,opt,name=partition,proto3" json:"partition,omitempty"`
 	RequestsPerSecond      float32          `protobuf:"fixed32,7,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
 	// Zero unless the replica is out of service. It is then how often the replica has failed in this run of the server.
-	FailureCount  uint32 `protobuf:"varint,8,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FailureCount uint32 `protobuf:"varint,8,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	// The voters that have not caught up, and so cannot acknowledge a new entry.
+	LaggingReplicaIds []uint64 `protobuf:"varint,60,rep,packed,name=lagging_replica_ids,json=laggingReplicaIds,proto3" json:"lagging_replica_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -202,6 +204,13 @@ func (x *ReplicaReport) GetFailureCount() uint32 {
 	return 0
 }
 
+func (x *ReplicaReport) GetLaggingReplicaIds() []uint64 {
+	if x != nil {
+		return x.LaggingReplicaIds
+	}
+	return nil
+}
+
 // RouteSubscription states what a server knows about a file system of which it has a replica.
 type RouteSubscription struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -286,8 +295,10 @@ type ServerHeartbeat struct {
 	MemoryState         MemoryState `protobuf:"varint,20,opt,name=memory_state,json=memoryState,proto3,enum=rangefs.MemoryState" json:"memory_state,omitempty"`
 	// The highest cluster version that the sender supports. Zero means 1.
 	SupportedVersion uint32 `protobuf:"varint,60,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The server has yet to load some of the replicas that it had at its start.
+	IsLoading     bool `protobuf:"varint,70,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerHeartbeat) Reset() {
@@ -409,6 +420,13 @@ func (x *ServerHeartbeat) GetSupportedVersion() uint32 {
 		return x.SupportedVersion
 	}
 	return 0
+}
+
+func (x *ServerHeartbeat) GetIsLoading() bool {
+	if x != nil {
+		return x.IsLoading
+	}
+	return false
 }
 
 // Instruction is idempotent. The manager repeats it in every reply until a report shows its effect.
@@ -1392,7 +1410,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\arangefs\x1a\vgroup.proto\x1a\rmanager.proto\x1a\x13manager_state.proto\x1a\vroute.proto\"\xdc\x02\n" +
+	"\rcontrol.proto\x12\arangefs\x1a\vgroup.proto\x1a\rmanager.proto\x1a\x13manager_state.proto\x1a\vroute.proto\"\x8c\x03\n" +
 	"\rReplicaReport\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x1d\n" +
 	"\n" +
@@ -1402,11 +1420,12 @@ const file_control_proto_rawDesc = "" +
 	"\x18is_configuration_durable\x18\x05 \x01(\bR\x16isConfigurationDurable\x126\n" +
 	"\tpartition\x18\x06 \x01(\v2\x18.rangefs.PartitionReportR\tpartition\x12.\n" +
 	"\x13requests_per_second\x18\a \x01(\x02R\x11requestsPerSecond\x12#\n" +
-	"\rfailure_count\x18\b \x01(\rR\ffailureCount\"\x81\x01\n" +
+	"\rfailure_count\x18\b \x01(\rR\ffailureCount\x12.\n" +
+	"\x13lagging_replica_ids\x18< \x03(\x04R\x11laggingReplicaIds\"\x81\x01\n" +
 	"\x11RouteSubscription\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12!\n" +
-	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\xce\x04\n" +
+	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\xed\x04\n" +
 	"\x0fServerHeartbeat\x12-\n" +
 	"\x06server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordR\x06server\x12!\n" +
 	"\fwal_sequence\x18\x02 \x01(\x04R\vwalSequence\x12\x15\n" +
@@ -1421,7 +1440,9 @@ const file_control_proto_rawDesc = "" +
 	" \x01(\x04R\x0eaddressVersion\x122\n" +
 	"\x15quarantined_store_ids\x18\v \x03(\x04R\x13quarantinedStoreIds\x127\n" +
 	"\fmemory_state\x18\x14 \x01(\x0e2\x14.rangefs.MemoryStateR\vmemoryState\x12+\n" +
-	"\x11supported_version\x18< \x01(\rR\x10supportedVersion\"\xaf\x02\n" +
+	"\x11supported_version\x18< \x01(\rR\x10supportedVersion\x12\x1d\n" +
+	"\n" +
+	"is_loading\x18F \x01(\bR\tisLoading\"\xaf\x02\n" +
 	"\vInstruction\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.rangefs.InstructionKindR\x04kind\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12.\n" +

@@ -34,6 +34,11 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.Partition = m.Partition.CloneVT()
 	r.RequestsPerSecond = m.RequestsPerSecond
 	r.FailureCount = m.FailureCount
+	if rhs := m.LaggingReplicaIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LaggingReplicaIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -78,6 +83,7 @@ func (m *ServerHeartbeat) CloneVT() *ServerHeartbeat {
 	r.AddressVersion = m.AddressVersion
 	r.MemoryState = m.MemoryState
 	r.SupportedVersion = m.SupportedVersion
+	r.IsLoading = m.IsLoading
 	if rhs := m.Reports; rhs != nil {
 		tmpContainer := make([]*ReplicaReport, len(rhs))
 		for k, v := range rhs {
@@ -470,6 +476,15 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 	if this.FailureCount != that.FailureCount {
 		return false
 	}
+	if len(this.LaggingReplicaIds) != len(that.LaggingReplicaIds) {
+		return false
+	}
+	for i, vx := range this.LaggingReplicaIds {
+		vy := that.LaggingReplicaIds[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -596,6 +611,9 @@ func (this *ServerHeartbeat) EqualVT(that *ServerHeartbeat) bool {
 		return false
 	}
 	if this.SupportedVersion != that.SupportedVersion {
+		return false
+	}
+	if this.IsLoading != that.IsLoading {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1121,6 +1139,28 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LaggingReplicaIds) > 0 {
+		var pksize2 int
+		for _, num := range m.LaggingReplicaIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.LaggingReplicaIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.FailureCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailureCount))
 		i--
@@ -1257,6 +1297,18 @@ func (m *ServerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsLoading {
+		i--
+		if m.IsLoading {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.SupportedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedVersion))
@@ -2331,6 +2383,13 @@ func (m *ReplicaReport) SizeVT() (n int) {
 	if m.FailureCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailureCount))
 	}
+	if len(m.LaggingReplicaIds) > 0 {
+		l = 0
+		for _, e := range m.LaggingReplicaIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2412,6 +2471,9 @@ func (m *ServerHeartbeat) SizeVT() (n int) {
 	}
 	if m.SupportedVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SupportedVersion))
+	}
+	if m.IsLoading {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2979,6 +3041,82 @@ func (m *ReplicaReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 60:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.LaggingReplicaIds = append(m.LaggingReplicaIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.LaggingReplicaIds) == 0 {
+					m.LaggingReplicaIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.LaggingReplicaIds = append(m.LaggingReplicaIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaggingReplicaIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3513,6 +3651,26 @@ func (m *ServerHeartbeat) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLoading", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLoading = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/multiraft"
@@ -88,13 +89,13 @@ func (r *reporter) trackReplica(group *multiraft.Group) *replicaState {
 }
 
 // hasLiveMajority is needed because an idle leader does not notice by itself that it has lost its majority.
-func (r *reporter) hasLiveMajority(descriptor *pb.GroupDescriptor) bool {
+func (r *reporter) hasLiveMajority(descriptor *pb.GroupDescriptor, laggingIDs []uint64) bool {
 	margin := 0
 	for _, member := range descriptor.Members {
 		if member.IsLearner {
 			continue
 		}
-		if r.agent.Host.IsPeerDown(member.StoreId) {
+		if r.agent.Host.IsPeerDown(member.StoreId) || slices.Contains(laggingIDs, member.ReplicaId) {
 			margin--
 		} else {
 			margin++
@@ -106,9 +107,9 @@ func (r *reporter) hasLiveMajority(descriptor *pb.GroupDescriptor) bool {
 // reportChange returns nil if the manager's knowledge of the replica is good enough.
 func (r *reporter) reportChange(replica *replicaState, now time.Duration, isPeriodic bool) *pb.ReplicaReport {
 	group, sent := replica.group, replica.sent
-	status := group.Status()
+	status, laggingIDs := group.Status(), group.ListLaggingVoters()
 	var partition *pb.PartitionReport
-	if status.IsServing && r.hasLiveMajority(status.Descriptor) {
+	if status.IsServing && r.hasLiveMajority(status.Descriptor, laggingIDs) {
 		partition = r.agent.Partitions.GetReport(group.ID())
 	}
 	if partition == nil {
@@ -128,17 +129,17 @@ func (r *reporter) reportChange(replica *replicaState, now time.Duration, isPeri
 	isDurable := version == 1 || (isSameGroup && sent.IsConfigurationDurable) || isConfigurationDurable(group, version)
 	isCountDue := r.isHeartbeatDue && replica.fileSystem.GetQuota() != nil && sent.GetPartition().GetInodeCount() != partition.InodeCount
 	if isSameGroup && !isCountDue && sent.IsConfigurationDurable == isDurable && sent.Partition.State == partition.State &&
-		sent.Partition.AssignmentVersion == partition.AssignmentVersion &&
+		sent.Partition.AssignmentVersion == partition.AssignmentVersion && slices.Equal(sent.LaggingReplicaIds, laggingIDs) &&
 		(!isPeriodic || (sent.RequestsPerSecond == replica.requestRate && sent.Partition.EqualVT(partition))) {
 		return nil
 	}
 	replica.sent = &pb.ReplicaReport{PartitionId: group.ID(), ReplicaId: group.ReplicaID(), Term: status.Term, Group: status.Descriptor,
-		IsConfigurationDurable: isDurable, Partition: partition, RequestsPerSecond: replica.requestRate}
+		IsConfigurationDurable: isDurable, Partition: partition, RequestsPerSecond: replica.requestRate, LaggingReplicaIds: laggingIDs}
 	if !isSameGroup {
 		return replica.sent
 	}
 	return &pb.ReplicaReport{PartitionId: group.ID(), ReplicaId: group.ReplicaID(), Term: status.Term,
-		IsConfigurationDurable: isDurable, Partition: partition, RequestsPerSecond: replica.requestRate}
+		IsConfigurationDurable: isDurable, Partition: partition, RequestsPerSecond: replica.requestRate, LaggingReplicaIds: laggingIDs}
 }
 
 func isConfigurationDurable(group *multiraft.Group, version uint64) bool {

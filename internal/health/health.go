@@ -88,7 +88,7 @@ func Diagnose(status *pb.ClusterStatus, servers []*pb.ServerInfo, unavailableFil
 			"Managers down: %d of %d%s.", len(downManagers), len(status.Managers), formatNames(downManagers))
 	}
 	if count := status.UnderReplicatedPartitionCount; count != 0 {
-		action := "None: the managers rebuild the replicas of a server that stays down."
+		action := "None: the managers rebuild the replicas of a server that stays down. Stop no other server while one is catching up."
 		if status.LiveServerCount < replicaCount+status.DrainingServerCount {
 			action = "Restart or add servers: repair needs three that are up and not draining."
 		}

@@ -52,7 +52,7 @@ func (c *controller) isStable(p *partition) bool {
 	if !p.canMove() || p.isQueued || p.transferTarget != 0 {
 		return false
 	}
-	liveCount, voterCount := c.countLiveVoters(p, 0)
+	liveCount, voterCount := p.countVoters(0, c.canReplicaCommit)
 	return liveCount == voterCount
 }
 

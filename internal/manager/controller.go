@@ -77,6 +77,7 @@ type server struct {
 	hasRefused bool
 	// isReported is true if hosted is complete.
 	isReported bool
+	isLoading  bool
 	// hosted maps a partition id to the id of the replica that the server has.
 	hosted map[uint64]uint64
 	// failureCounts has the partitions whose replica on the server is out of service.
@@ -132,12 +133,13 @@ type partition struct {
 	fileSystem *fileSystem
 
 	// The last report of a serving leader. leader is nil once that server has withdrawn it.
-	leader    *server
-	term      uint64
-	group     *pb.GroupDescriptor
-	isDurable bool
-	report    *pb.PartitionReport
-	load      int64
+	leader            *server
+	term              uint64
+	group             *pb.GroupDescriptor
+	isDurable         bool
+	report            *pb.PartitionReport
+	load              int64
+	laggingReplicaIDs []uint64
 
 	class partitionClass
 	// graceDeadline ends the time in which the partition counts as open without serving.
@@ -377,19 +379,30 @@ func (c *controller) isReplicaLive(p *partition, member *pb.GroupMember) bool {
 
 // countLiveVoters ignores the replica whose id is exceptID.
 func (c *controller) countLiveVoters(p *partition, exceptID uint64) (liveCount, voterCount int) {
+	return p.countVoters(exceptID, c.isReplicaLive)
+}
+
+// canReplicaCommit reports whether a voter is live, loaded and caught up, so that it counts toward the majority of a
+// new entry. The health report, the removal of replicas and the choice of leaders rest on it.
+func (c *controller) canReplicaCommit(p *partition, member *pb.GroupMember) bool {
+	return c.isReplicaLive(p, member) && !c.servers[member.StoreId].isLoading && !slices.Contains(p.laggingReplicaIDs, member.ReplicaId)
+}
+
+// countVoters counts the voters whose replica id is not exceptID, and those of them that accept allows.
+func (p *partition) countVoters(exceptID uint64, accept func(*partition, *pb.GroupMember) bool) (acceptedCount, voterCount int) {
 	for _, member := range p.record.Group.Members {
 		if !member.IsLearner && member.ReplicaId != exceptID {
 			voterCount++
-			if c.isReplicaLive(p, member) {
-				liveCount++
+			if accept(p, member) {
+				acceptedCount++
 			}
 		}
 	}
-	return liveCount, voterCount
+	return acceptedCount, voterCount
 }
 
-// isWhole reports whether the partition has as many live voters as it should.
+// isWhole reports whether the partition has as many voters that can commit as it should.
 func (c *controller) isWhole(p *partition) bool {
-	liveCount, _ := c.countLiveVoters(p, 0)
+	liveCount, _ := p.countVoters(0, c.canReplicaCommit)
 	return liveCount >= c.placement.GetReplicationFactor(p.record.IsRoot)
 }

@@ -128,6 +128,7 @@ func (c *controller) processHeartbeat(conn connection, heartbeat *pb.ServerHeart
 	s.requested = urgencyInstruction // this reply has everything, so no push is needed
 	c.updateLiveness(s)
 	c.updateMemoryState(s, heartbeat.MemoryState)
+	s.isLoading = heartbeat.IsLoading
 	c.applyReports(s, heartbeat)
 	for _, deletion := range heartbeat.CompletedDeletions {
 		if scheduled := s.Deletions[deletion.PartitionId]; scheduled != 0 && scheduled <= deletion.ReplicaId {
@@ -197,7 +198,7 @@ func (c *controller) applyReport(s *server, report *pb.ReplicaReport) {
 		if p.term != report.Term {
 			p.transferTarget, p.fileSystem.encodedRoute = 0, nil
 		}
-		p.term, p.isDurable = report.Term, report.IsConfigurationDurable
+		p.term, p.isDurable, p.laggingReplicaIDs = report.Term, report.IsConfigurationDurable, report.LaggingReplicaIds
 		c.storeReport(p, s, report.Partition, int64(min(max(report.RequestsPerSecond, 0), 1e9)))
 		c.countLeader(p)
 		c.classifyPartition(p)

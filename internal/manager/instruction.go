@@ -160,7 +160,7 @@ func (c *controller) getMembershipStep(p *partition) (pb.InstructionKind, *pb.Gr
 		}
 	}
 	if outgoing := state.FindReplica(record.Group, record.OutgoingReplicaId); outgoing != nil {
-		if liveCount, voterCount := c.countLiveVoters(p, outgoing.ReplicaId); liveCount <= voterCount/2 {
+		if liveCount, voterCount := p.countVoters(outgoing.ReplicaId, c.canReplicaCommit); liveCount <= voterCount/2 {
 			return 0, nil
 		}
 		if outgoing.StoreId != p.leader.getID() {
@@ -175,7 +175,7 @@ func (c *controller) getMembershipStep(p *partition) (pb.InstructionKind, *pb.Gr
 func (c *controller) chooseNextLeader(p *partition) (best *pb.GroupMember) {
 	bestCost := 0
 	for _, member := range state.ListVoters(p.record.Group) {
-		if member.StoreId == p.leader.getID() || !c.isReplicaLive(p, member) {
+		if member.StoreId == p.leader.getID() || !c.canReplicaCommit(p, member) {
 			continue
 		}
 		cost := c.placement.GetLeaderCount(member.StoreId)

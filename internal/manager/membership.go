@@ -29,6 +29,8 @@ type managerReport struct {
 	hasReplica bool
 	// hasFailed means that the replica is out of service.
 	hasFailed bool
+	// isLagging means that the replica is a voter that cannot acknowledge a new entry, as with a stalled disk.
+	isLagging bool
 	// unstableUntil is managerRecoveryDuration after the last report with hasFailed.
 	unstableUntil time.Duration
 }
@@ -55,7 +57,7 @@ func (m *manager) listManagers() []*pb.ManagerRecord {
 
 func (c *controller) isManagerLive(storeID uint64) bool {
 	report := c.managerReports[storeID]
-	return !report.hasFailed && c.clock.Now()-max(report.time, c.startTime) < serverTimeout
+	return !report.hasFailed && !report.isLagging && c.clock.Now()-max(report.time, c.startTime) < serverTimeout
 }
 
 func newPutManagerCommand(record *pb.ManagerRecord) *pb.ManagerCommand {
@@ -120,11 +122,13 @@ func (m *manager) handleManagerHeartbeat(ctx context.Context, peer *rpc.Peer, he
 	if err != nil {
 		return nil, err
 	}
+	group := m.host.GetGroup(GroupID)
+	isLagging := group != nil && slices.Contains(group.ListLaggingVoters(), sender.ReplicaId)
 	result := new(pb.ManagerHeartbeatResult)
 	return result, m.withController(func(c *controller) error {
 		record := m.state.Managers[sender.StoreId]
 		report := managerReport{time: c.clock.Now(), hasReplica: sender.ReplicaId == record.GetReplicaId(),
-			hasFailed: heartbeat.FailureCount > 0, unstableUntil: c.managerReports[sender.StoreId].unstableUntil}
+			hasFailed: heartbeat.FailureCount > 0, isLagging: isLagging, unstableUntil: c.managerReports[sender.StoreId].unstableUntil}
 		if report.hasFailed {
 			report.unstableUntil = report.time + managerRecoveryDuration
 		}

@@ -223,7 +223,7 @@ func (c *controller) planRepair(p *partition) *pb.ReplicaMove {
 
 // planRemoval removes a live replica only while all remaining ones are live.
 func (c *controller) planRemoval(p *partition, member *pb.GroupMember) *pb.ReplicaMove {
-	if liveCount, voterCount := c.countLiveVoters(p, member.ReplicaId); liveCount < voterCount && c.isReplicaLive(p, member) {
+	if liveCount, voterCount := p.countVoters(member.ReplicaId, c.canReplicaCommit); liveCount < voterCount && c.isReplicaLive(p, member) {
 		return nil
 	}
 	return &pb.ReplicaMove{OutgoingReplicaId: member.ReplicaId}

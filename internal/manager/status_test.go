@@ -1,12 +1,14 @@
 package manager_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/manager"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 )
 
@@ -19,5 +21,41 @@ func TestGrowthIsNotReportedAsUnavailable(t *testing.T) {
 			time.Sleep(2 * time.Millisecond)
 		}
 		stopLoad()
+	})
+}
+
+func TestManagerWithStalledDiskIsNotLive(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		time.Sleep(2 * time.Second)
+		leader := c.getManagerLeader()
+		followers := slices.DeleteFunc(slices.Clone(c.Managers()), func(node *testcluster.Node) bool { return node == leader })
+		followers[0].Disk.SetStalled(true)
+		defer followers[0].Disk.SetStalled(false)
+		c.createFileSystem("show", client.FileSystemOptions{})
+		time.Sleep(8 * time.Second)
+		for _, info := range c.getStatus().Managers {
+			require.Equal(t, info.Name != followers[0].Name, info.IsLive, info.Name)
+		}
+		require.ErrorContains(t, c.Admin.RemoveManager(t.Context(), followers[1].Name), "no majority")
+	})
+}
+
+func TestVoterThatHasNotCaughtUpDoesNotCount(t *testing.T) {
+	runCluster(t, testcluster.Config{Manager: manager.Config{DisableBalancing: true}}, func(t *testing.T, c cluster) {
+		fileSystem, lagging := c.createFileSystem("show", client.FileSystemOptions{}), c.Servers()[0]
+		require.NoError(t, lagging.Stop())
+		makeDirectories(t, fileSystem, "a", 20)
+		lagging.Start()
+		c.waitUntilSettled(10 * time.Second)
+		// The server keeps sending heartbeats, and acknowledges each entry seconds after its commit.
+		lagging.Disk.SetSyncLatency(1900 * time.Millisecond)
+		stopLoad := startLoad(t, fileSystem)
+		c.waitUntil(time.Minute, "a partition is under-replicated while every server is up", func() bool {
+			status := c.getStatus()
+			return status.LiveServerCount == 3 && status.UnderReplicatedPartitionCount > 0
+		})
+		lagging.Disk.SetSyncLatency(0)
+		stopLoad()
+		c.waitUntilSettled(10 * time.Second)
 	})
 }

@@ -215,6 +215,7 @@ func (g *Group) tickFollower(b *burst) {
 }
 
 func (g *Group) tickLeader(b *burst) {
+	g.tickLag()
 	l := g.leadership
 	g.tickReads()
 	l.readAhead.dropOldWindows()

@@ -32,6 +32,7 @@ type Group struct {
 	lease           atomic.Pointer[lease]
 	acceptsRequests atomic.Bool
 	isLoaded        atomic.Bool
+	laggingVoters   atomic.Pointer[[]uint64]
 	isStopped       atomic.Bool
 	hasFailed       atomic.Bool
 	// failureCount counts the failures of this replica since the process started.
@@ -98,6 +99,7 @@ type leadership struct {
 	inflight  []inflightEntry
 	reads     readState
 	readAhead readAhead
+	lag       lagTracker
 	change    *pendingChange
 	// isLeaseRevoked is set before MsgTimeoutNow is sent.
 	isLeaseRevoked bool

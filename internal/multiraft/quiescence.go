@@ -52,6 +52,8 @@ func (g *Group) updateActivity() {
 		l.waiting, l.inflight, l.reads.waiting, l.reads.inflight = nil, nil, nil, nil
 		l.readAhead.windows = nil
 		g.releaseEntries()
+		l.lag.requiredIndex = g.commitIndex
+		g.publishLaggingVoters()
 	}
 }
 

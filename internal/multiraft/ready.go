@@ -89,6 +89,7 @@ func (g *Group) setRole(b *burst, term, leaderID uint64, role raft.StateType) {
 	g.term, g.leaderID, g.role = term, leaderID, role
 	g.lease.Store(nil)
 	g.leadership = nil
+	g.laggingVoters.Store(nil)
 	if role == raft.StateLeader {
 		g.startLeadership()
 	}
