@@ -171,12 +171,15 @@ func (c *Cluster) ChooseRemoval(set []uint64) uint64 {
 type Move struct{ PartitionID, From, To uint64 }
 
 // HasUnusedDomain reports whether a replica set shares a host or a zone although the cluster has
-// more of them.
+// more of them, or has its majority in one of three or more zones.
 func (c *Cluster) HasUnusedDomain(set []uint64) bool {
 	members, domains := c.findMembers(set), c.countDomains()
 	hostCount, zoneCount := 0, 0
 	for index, m := range members {
 		sharedHosts, sharedZones := countSharedDomains(m, members[:index])
+		if domains.zones >= minRedundantZones && sharedZones > 0 && sharedZones >= len(set)/2 {
+			return true
+		}
 		hostCount, zoneCount = hostCount+countTrue(sharedHosts == 0), zoneCount+countTrue(sharedZones == 0)
 	}
 	return hostCount < min(len(set), domains.hosts) || zoneCount < min(len(set), domains.zones)

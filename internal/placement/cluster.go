@@ -16,6 +16,8 @@ const (
 	copysetsPerServer = 8
 	// balanceTolerance is the deviation from the mean count that is left alone.
 	balanceTolerance = 0.1
+	// minRedundantZones is the count of zones from which no zone needs to hold a majority of a group.
+	minRedundantZones = 3
 )
 
 // Server describes a server to a Cluster.
@@ -53,7 +55,11 @@ type Cluster struct {
 }
 
 // domainCounts counts the active servers and their distinct failure domains.
-type domainCounts struct{ servers, hosts, zones int }
+type domainCounts struct {
+	servers, hosts, zones int
+	// rootHosts counts the hosts over which a root partition can spread.
+	rootHosts int
+}
 
 // NewCluster returns a cluster without servers.
 func NewCluster() *Cluster {
@@ -82,18 +88,30 @@ func (c *Cluster) countDomains() *domainCounts {
 		for _, m := range active {
 			hosts[m.Host], zones[m.Zone] = struct{}{}, struct{}{}
 		}
-		c.domains = &domainCounts{servers: len(active), hosts: len(hosts), zones: len(zones)}
+		c.domains = &domainCounts{servers: len(active), hosts: len(hosts), zones: len(zones), rootHosts: countRootHosts(active, len(zones))}
 	}
 	return c.domains
+}
+
+// countRootHosts counts at most two hosts in each of three or more zones, since a third replica of five is a majority.
+func countRootHosts(members []*member, zoneCount int) int {
+	hosts, zoneHostCounts := map[string]bool{}, map[string]int{}
+	for _, m := range members {
+		if !hosts[m.Host] && (zoneCount < minRedundantZones || zoneHostCounts[m.Zone] < 2) {
+			hosts[m.Host] = true
+			zoneHostCounts[m.Zone]++
+		}
+	}
+	return len(hosts)
 }
 
 // GetActiveCount returns the count of active servers, live or not.
 func (c *Cluster) GetActiveCount() int { return c.countDomains().servers }
 
 // GetReplicationFactor returns the count of voters that a partition should have: three, fewer in
-// a smaller cluster, and five for a root partition if there are five hosts.
+// a smaller cluster, and five for a root partition if five hosts can take them.
 func (c *Cluster) GetReplicationFactor(isRoot bool) int {
-	if isRoot && c.countDomains().hosts >= 5 {
+	if isRoot && c.countDomains().rootHosts >= 5 {
 		return 5
 	}
 	return min(3, c.GetActiveCount())
