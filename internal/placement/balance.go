@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"iter"
+	"maps"
 	"math"
 	"slices"
 )
@@ -38,8 +39,23 @@ func (c *Cluster) listAvailable(accept func(id uint64) bool, count func(*member)
 // and listCandidates returns the movable partitions of one.
 func (c *Cluster) PlanReplicaMoves(isIdle func(id uint64) bool, listCandidates func(id uint64) iter.Seq[Candidate]) []Move {
 	servers := c.listAvailable(isIdle, func(m *member) float64 { return float64(m.replicaCount) })
-	mean := c.getMeanReplicaCount()
-	var moves []Move
+	moves := c.planMovesAmong(servers, c.getMeanReplicaCount(), listCandidates, nil)
+	if len(moves) > 0 || c.countDomains().zones == 1 {
+		return moves
+	}
+	// A replica may be confined to its zone, whose servers need not be the fullest or the emptiest of the cluster.
+	zones := map[string][]*member{}
+	for _, m := range servers {
+		zones[m.Zone] = append(zones[m.Zone], m)
+	}
+	for _, zone := range slices.Sorted(maps.Keys(zones)) {
+		moves = c.planMovesAmong(zones[zone], getMeanReplicaCount(zones[zone]), listCandidates, moves)
+	}
+	return moves
+}
+
+// planMovesAmong appends to moves. servers is in increasing order of the replica count.
+func (c *Cluster) planMovesAmong(servers []*member, mean float64, listCandidates func(id uint64) iter.Seq[Candidate], moves []Move) []Move {
 	deltas := map[*member]int{}
 	for _, target := range servers[:min(len(servers), maxBalanceTargets)] {
 		sources := slices.Clone(servers[max(0, len(servers)-maxBalanceSources):])

@@ -177,9 +177,11 @@ func listIDs(members []*member) []uint64 {
 }
 
 // getMeanReplicaCount returns the mean over the available servers.
-func (c *Cluster) getMeanReplicaCount() float64 {
+func (c *Cluster) getMeanReplicaCount() float64 { return getMeanReplicaCount(c.ordered) }
+
+func getMeanReplicaCount(members []*member) float64 {
 	replicaCount, serverCount := 0, 0
-	for _, m := range c.ordered {
+	for _, m := range members {
 		if m.isAvailable() {
 			replicaCount, serverCount = replicaCount+m.replicaCount, serverCount+1
 		}
