@@ -141,7 +141,10 @@ func (c *controller) queueRepair(p *partition) {
 	unfit, fit := c.findUnfitVoters(p)
 	liveCount, voterCount := c.countLiveVoters(p, 0)
 	if minimum, maximum := c.getVoterBounds(p); len(unfit) == 0 && len(fit) >= minimum && len(fit) <= maximum {
-		if liveCount < voterCount || c.config.DisableBalancing || !c.placement.HasUnusedDomain(fit) {
+		if liveCount < voterCount || c.config.DisableBalancing {
+			return
+		}
+		if _, isBetter := c.placement.ImproveDiversity(fit); !isBetter {
 			return
 		}
 	}

@@ -1,0 +1,27 @@
+package manager_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/manager"
+	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+)
+
+func TestBalancingContinuesWhileAZoneIsDead(t *testing.T) {
+	zones := map[string]string{"server-0": "a", "server-1": "a", "server-2": "b", "server-3": "b", "server-4": "c", "server-5": "a"}
+	config := testcluster.Config{ServerCount: 5, Manager: manager.Config{RepairDelay: 5 * time.Second},
+		PrepareNode: func(node *testcluster.Node) { node.Zone = zones[node.Name] }}
+	runCluster(t, config, func(t *testing.T, c cluster) {
+		c.Servers()[4].Kill()
+		time.Sleep(6 * time.Second)
+		c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 200})
+		c.waitUntil(time.Minute, "every partition exists", func() bool { return c.getStatus().PartitionCount >= 200 })
+		c.AddServer()
+		c.waitUntil(30*time.Second, "the added server has replicas", func() bool {
+			servers := c.listServers().Servers
+			return len(servers) == 6 && servers[5].ReplicaCount >= 50
+		})
+	})
+}
