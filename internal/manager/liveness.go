@@ -52,6 +52,7 @@ func (c *controller) updateLiveness(s *server) {
 			c.logger.Warn("rebuilding the replicas of a silent server", "server", s.Record.Name, "replica_count", len(s.Partitions))
 			c.examineServer(s)
 		}
+		c.updatePlacement(s)
 	}
 	if isLive == s.isLive {
 		return

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/manager"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
@@ -23,5 +25,18 @@ func TestBalancingContinuesWhileAZoneIsDead(t *testing.T) {
 			servers := c.listServers().Servers
 			return len(servers) == 6 && servers[5].ReplicaCount >= 50
 		})
+	})
+}
+
+func TestDrainEndsBesideADeadServer(t *testing.T) {
+	runCluster(t, testcluster.Config{ServerCount: 6, Manager: manager.Config{RepairDelay: 5 * time.Second}}, func(t *testing.T, c cluster) {
+		fileSystem := c.createFileSystem("show", client.FileSystemOptions{})
+		inodes := makeDirectories(t, fileSystem, "a", 10)
+		c.Servers()[5].Kill()
+		time.Sleep(10 * time.Second)
+		c.waitUntilSettled(time.Minute)
+		require.NoError(t, c.Admin.DrainServer(t.Context(), "server-0"))
+		c.waitUntil(time.Minute, "the drain has ended", func() bool { return c.listServers().Servers[0].ReplicaCount == 0 })
+		requireInodes(t, fileSystem, inodes)
 	})
 }

@@ -27,6 +27,8 @@ type Server struct {
 	// IsActive is false for a server that must not take replicas.
 	IsActive bool
 	IsLive   bool
+	// IsDead is true for a server whose replicas are rebuilt elsewhere.
+	IsDead bool
 	// IsFull is true for a server that has no memory for another replica. Unlike one that is not active,
 	// it counts toward the replication factor.
 	IsFull bool
@@ -97,7 +99,7 @@ func (c *Cluster) countDomains() *domainCounts {
 func countRootHosts(members []*member, zoneCount int) int {
 	hosts, zoneHostCounts := map[string]bool{}, map[string]int{}
 	for _, m := range members {
-		if !hosts[m.Host] && (zoneCount < minRedundantZones || zoneHostCounts[m.Zone] < 2) {
+		if !m.IsDead && !hosts[m.Host] && (zoneCount < minRedundantZones || zoneHostCounts[m.Zone] < 2) {
 			hosts[m.Host] = true
 			zoneHostCounts[m.Zone]++
 		}
