@@ -2,6 +2,7 @@ package manager
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
@@ -171,22 +172,24 @@ func (c *controller) getMembershipStep(p *partition) (pb.InstructionKind, *pb.Gr
 	return pb.InstructionKind_INSTRUCTION_KIND_TRANSFER_LEADERSHIP, state.FindReplica(record.Group, p.transferTarget)
 }
 
-// chooseNextLeader prefers an active server, then the one with the fewest leaders.
-func (c *controller) chooseNextLeader(p *partition) (best *pb.GroupMember) {
-	bestCost := 0
-	for _, member := range state.ListVoters(p.record.Group) {
-		if member.StoreId == p.leader.getID() || !c.canReplicaCommit(p, member) {
-			continue
-		}
+// chooseNextLeader prefers an active server, then the one with the fewest leaders. A refused transfer has no reply, so
+// each transferTimeout of the move selects the next candidate.
+func (c *controller) chooseNextLeader(p *partition) *pb.GroupMember {
+	candidates := slices.DeleteFunc(slices.Clone(p.record.Group.Members), func(member *pb.GroupMember) bool {
+		return member.IsLearner || member.StoreId == p.leader.getID() || !c.canReplicaCommit(p, member)
+	})
+	if len(candidates) == 0 {
+		return nil
+	}
+	getCost := func(member *pb.GroupMember) int {
 		cost := c.placement.GetLeaderCount(member.StoreId)
 		if !c.servers[member.StoreId].isActive() {
 			cost += len(c.partitions)
 		}
-		if best == nil || cost < bestCost {
-			best, bestCost = member, cost
-		}
+		return cost
 	}
-	return best
+	slices.SortStableFunc(candidates, func(a, b *pb.GroupMember) int { return cmp.Compare(getCost(a), getCost(b)) })
+	return candidates[int((c.clock.Now()-p.stepTime)/transferTimeout)%len(candidates)]
 }
 
 // DefaultOverflowFactor is the default of Config.OverflowFactor.

@@ -40,3 +40,19 @@ func TestDrainEndsBesideADeadServer(t *testing.T) {
 		requireInodes(t, fileSystem, inodes)
 	})
 }
+
+func TestDrainEndsBesideASlowDisk(t *testing.T) {
+	runCluster(t, testcluster.Config{ServerCount: 4, Manager: manager.Config{DisableBalancing: true}}, func(t *testing.T, c cluster) {
+		fileSystem, slow := c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 12}), c.Servers()[3]
+		c.waitUntilSettled(time.Minute)
+		require.NoError(t, slow.Stop()) // It returns with the fewest leaders.
+		slow.Start()
+		c.waitUntilSettled(time.Minute)
+		slow.Disk.SetSyncLatency(450 * time.Millisecond)
+		stopLoad := startLoad(t, fileSystem)
+		time.Sleep(3 * time.Second)
+		require.NoError(t, c.Admin.DrainServer(t.Context(), "server-0"))
+		c.waitUntil(2*time.Minute, "the drain has ended", func() bool { return c.listServers().Servers[0].ReplicaCount == 0 })
+		stopLoad()
+	})
+}
