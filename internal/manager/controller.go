@@ -75,6 +75,7 @@ type server struct {
 	livenessTime time.Duration
 	// hasRefused is true if a probe found no process at the server's address.
 	hasRefused bool
+	restarts   restartTracker
 	// isReported is true if hosted is complete.
 	isReported bool
 	isLoading  bool
@@ -218,7 +219,7 @@ func (c *controller) mirrorServer(id uint64) {
 
 // updatePlacement treats a server without a host name as a host of its own.
 func (c *controller) updatePlacement(s *server) {
-	description := placement.Server{ID: s.getID(), Zone: s.Record.Zone, Host: cmp.Or(s.Record.Host, "/"+s.Record.Name), IsActive: s.isActive(), IsLive: s.isLive,
+	description := placement.Server{ID: s.getID(), Zone: s.Record.Zone, Host: cmp.Or(s.Record.Host, "/"+s.Record.Name), IsActive: s.isActive(), IsLive: s.isLive && !s.isDead,
 		IsDead: s.isDead, IsFull: s.isMemoryHigh()}
 	if c.placement.PutServer(description) {
 		c.examineServer(s)

@@ -17,6 +17,31 @@ const serverTimeout = 3500 * time.Millisecond
 // that has reported. It exceeds the backoff of a server that looks for the leader.
 const reportGap = 300 * time.Millisecond
 
+// A server is in a crash loop once crashLoopRunCount consecutive runs have each ended within settleDuration of loading.
+const crashLoopRunCount = 3
+
+// restartTracker detects a crash loop, in which each run sends a heartbeat and so restarts the repair delay.
+type restartTracker struct {
+	// runCount counts the runs since one was last stable, and startTime is the first heartbeat of the first of them.
+	runCount  int
+	startTime time.Duration
+	// loadTime is the first heartbeat of the current run, or the last one in which it was loading.
+	loadTime time.Duration
+}
+
+func (r *restartTracker) observeHeartbeat(now time.Duration, isNewRun, isLoading bool) {
+	if isNewRun {
+		if r.runCount++; r.runCount == 1 {
+			r.startTime = now
+		}
+	}
+	if isNewRun || isLoading {
+		r.loadTime = now
+	} else if now-r.loadTime >= settleDuration {
+		r.runCount = 0
+	}
+}
+
 type urgency uint8
 
 const (
@@ -47,9 +72,10 @@ func (c *controller) requestHeartbeat(s *server, level urgency) {
 func (c *controller) updateLiveness(s *server) {
 	now := c.clock.Now()
 	isLive := s.conn != nil && s.IsCurrent() && now-s.heartbeatTime < serverTimeout && !s.conn.IsClosed()
-	if isDead := !isLive && c.isInformed && now-s.heartbeatTime >= c.config.RepairDelay; isDead != s.isDead {
+	isCrashing := s.restarts.runCount > crashLoopRunCount && now-s.restarts.startTime >= c.config.RepairDelay
+	if isDead := isCrashing || !isLive && c.isInformed && now-s.heartbeatTime >= c.config.RepairDelay; isDead != s.isDead {
 		if s.isDead = isDead; isDead && len(s.Partitions) > 0 {
-			c.logger.Warn("rebuilding the replicas of a silent server", "server", s.Record.Name, "replica_count", len(s.Partitions))
+			c.logger.Warn("rebuilding the replicas of a silent server", "server", s.Record.Name, "is_crashing", isCrashing, "replica_count", len(s.Partitions))
 			c.examineServer(s)
 		}
 		c.updatePlacement(s)

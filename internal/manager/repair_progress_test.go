@@ -56,3 +56,21 @@ func TestDrainEndsBesideASlowDisk(t *testing.T) {
 		stopLoad()
 	})
 }
+
+func TestServerInACrashLoopIsRepaired(t *testing.T) {
+	runCluster(t, testcluster.Config{ServerCount: 4, Manager: manager.Config{RepairDelay: 10 * time.Second}}, func(t *testing.T, c cluster) {
+		c.createFileSystem("show", client.FileSystemOptions{})
+		for range 20 {
+			c.Servers()[0].Kill()
+			time.Sleep(2 * time.Second)
+			c.Servers()[0].Start()
+			time.Sleep(500 * time.Millisecond)
+		}
+		for _, partition := range c.listPartitions("show") {
+			for _, replica := range partition.Replicas {
+				require.NotEqual(t, "server-0", replica.ServerName)
+			}
+		}
+		c.waitUntil(time.Minute, "the server, which now stays up, leads again", func() bool { return c.listServers().Servers[0].LeaderCount > 0 })
+	})
+}
