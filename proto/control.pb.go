@@ -296,7 +296,9 @@ type ServerHeartbeat struct {
 	// The highest cluster version that the sender supports. Zero means 1.
 	SupportedVersion uint32 `protobuf:"varint,60,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
 	// The server has yet to load some of the replicas that it had at its start.
-	IsLoading     bool `protobuf:"varint,70,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
+	IsLoading bool `protobuf:"varint,70,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
+	// The disk has recently had no space for a snapshot.
+	IsDiskFull    bool `protobuf:"varint,71,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,6 +427,13 @@ func (x *ServerHeartbeat) GetSupportedVersion() uint32 {
 func (x *ServerHeartbeat) GetIsLoading() bool {
 	if x != nil {
 		return x.IsLoading
+	}
+	return false
+}
+
+func (x *ServerHeartbeat) GetIsDiskFull() bool {
+	if x != nil {
+		return x.IsDiskFull
 	}
 	return false
 }
@@ -1425,7 +1434,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11RouteSubscription\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12!\n" +
-	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\xed\x04\n" +
+	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\x8f\x05\n" +
 	"\x0fServerHeartbeat\x12-\n" +
 	"\x06server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordR\x06server\x12!\n" +
 	"\fwal_sequence\x18\x02 \x01(\x04R\vwalSequence\x12\x15\n" +
@@ -1442,7 +1451,9 @@ const file_control_proto_rawDesc = "" +
 	"\fmemory_state\x18\x14 \x01(\x0e2\x14.rangefs.MemoryStateR\vmemoryState\x12+\n" +
 	"\x11supported_version\x18< \x01(\rR\x10supportedVersion\x12\x1d\n" +
 	"\n" +
-	"is_loading\x18F \x01(\bR\tisLoading\"\xaf\x02\n" +
+	"is_loading\x18F \x01(\bR\tisLoading\x12 \n" +
+	"\fis_disk_full\x18G \x01(\bR\n" +
+	"isDiskFull\"\xaf\x02\n" +
 	"\vInstruction\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.rangefs.InstructionKindR\x04kind\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12.\n" +

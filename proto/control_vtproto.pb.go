@@ -84,6 +84,7 @@ func (m *ServerHeartbeat) CloneVT() *ServerHeartbeat {
 	r.MemoryState = m.MemoryState
 	r.SupportedVersion = m.SupportedVersion
 	r.IsLoading = m.IsLoading
+	r.IsDiskFull = m.IsDiskFull
 	if rhs := m.Reports; rhs != nil {
 		tmpContainer := make([]*ReplicaReport, len(rhs))
 		for k, v := range rhs {
@@ -614,6 +615,9 @@ func (this *ServerHeartbeat) EqualVT(that *ServerHeartbeat) bool {
 		return false
 	}
 	if this.IsLoading != that.IsLoading {
+		return false
+	}
+	if this.IsDiskFull != that.IsDiskFull {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1297,6 +1301,18 @@ func (m *ServerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDiskFull {
+		i--
+		if m.IsDiskFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.IsLoading {
 		i--
@@ -2473,6 +2489,9 @@ func (m *ServerHeartbeat) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SupportedVersion))
 	}
 	if m.IsLoading {
+		n += 3
+	}
+	if m.IsDiskFull {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3671,6 +3690,26 @@ func (m *ServerHeartbeat) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsLoading = bool(v != 0)
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskFull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

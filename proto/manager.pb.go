@@ -1211,8 +1211,10 @@ type ServerInfo struct {
 	// The time since its last heartbeat, or since the manager became the leader.
 	SilenceNanoseconds int64       `protobuf:"varint,11,opt,name=silence_nanoseconds,json=silenceNanoseconds,proto3" json:"silence_nanoseconds,omitempty"`
 	MemoryState        MemoryState `protobuf:"varint,20,opt,name=memory_state,json=memoryState,proto3,enum=rangefs.MemoryState" json:"memory_state,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// ServerHeartbeat.is_disk_full.
+	IsDiskFull    bool `protobuf:"varint,70,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerInfo) Reset() {
@@ -1327,6 +1329,13 @@ func (x *ServerInfo) GetMemoryState() MemoryState {
 		return x.MemoryState
 	}
 	return MemoryState_MEMORY_STATE_NORMAL
+}
+
+func (x *ServerInfo) GetIsDiskFull() bool {
+	if x != nil {
+		return x.IsDiskFull
+	}
+	return false
 }
 
 type ManagerInfo struct {
@@ -2092,7 +2101,7 @@ const file_manager_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x03 \x03(\v2\x16.rangefs.PartitionInfoR\n" +
 	"partitions\x12\x17\n" +
-	"\anext_id\x18\x04 \x01(\x04R\x06nextId\"\xa4\x03\n" +
+	"\anext_id\x18\x04 \x01(\x04R\x06nextId\"\xc6\x03\n" +
 	"\n" +
 	"ServerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
@@ -2107,7 +2116,9 @@ const file_manager_proto_rawDesc = "" +
 	"\x13requests_per_second\x18\n" +
 	" \x01(\x01R\x11requestsPerSecond\x12/\n" +
 	"\x13silence_nanoseconds\x18\v \x01(\x03R\x12silenceNanoseconds\x127\n" +
-	"\fmemory_state\x18\x14 \x01(\x0e2\x14.rangefs.MemoryStateR\vmemoryState\"\xa7\x01\n" +
+	"\fmemory_state\x18\x14 \x01(\x0e2\x14.rangefs.MemoryStateR\vmemoryState\x12 \n" +
+	"\fis_disk_full\x18F \x01(\bR\n" +
+	"isDiskFull\"\xa7\x01\n" +
 	"\vManagerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x18\n" +

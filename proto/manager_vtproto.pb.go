@@ -293,6 +293,7 @@ func (m *ServerInfo) CloneVT() *ServerInfo {
 	r.RequestsPerSecond = m.RequestsPerSecond
 	r.SilenceNanoseconds = m.SilenceNanoseconds
 	r.MemoryState = m.MemoryState
+	r.IsDiskFull = m.IsDiskFull
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -933,6 +934,9 @@ func (this *ServerInfo) EqualVT(that *ServerInfo) bool {
 		return false
 	}
 	if this.MemoryState != that.MemoryState {
+		return false
+	}
+	if this.IsDiskFull != that.IsDiskFull {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2015,6 +2019,18 @@ func (m *ServerInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDiskFull {
+		i--
+		if m.IsDiskFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.MemoryState != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemoryState))
 		i--
@@ -3015,6 +3031,9 @@ func (m *ServerInfo) SizeVT() (n int) {
 	}
 	if m.MemoryState != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MemoryState))
+	}
+	if m.IsDiskFull {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5454,6 +5473,26 @@ func (m *ServerInfo) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskFull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -149,7 +149,7 @@ func (l *heartbeatLoop) sendHeartbeat(ctx context.Context, heartbeat *pb.ServerH
 	heartbeat.IsReset, l.isReset = l.isReset, false
 	heartbeat.AddressVersion, heartbeat.QuarantinedStoreIds = l.addressVersion.Load(), l.quarantinedIDs
 	heartbeat.MemoryState, heartbeat.SupportedVersion = l.GetMemoryState(), uint32(schema.CurrentVersion)
-	heartbeat.IsLoading = l.Host.IsLoading()
+	heartbeat.IsLoading, heartbeat.IsDiskFull = l.Host.IsLoading(), l.Host.IsDiskFull()
 	heartbeat.Subscriptions = l.reporter.listSubscriptions()
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()

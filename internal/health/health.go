@@ -67,8 +67,11 @@ func Diagnose(status *pb.ClusterStatus, servers []*pb.ServerInfo, unavailableFil
 	if names := listInState(pb.MemoryState_MEMORY_STATE_HIGH); len(names) != 0 {
 		addProblem(LevelDegraded, memoryAction, "Servers near their memory limit: %d%s. They take no new replicas or directories.", len(names), formatNames(names))
 	}
-	var downServers, downManagers []string
+	var downServers, downManagers, fullServers []string
 	for _, server := range servers {
+		if server.IsDiskFull {
+			fullServers = append(fullServers, server.Name)
+		}
 		// A drained server may be stopped.
 		if !server.IsLive && (server.State == pb.ServerState_SERVER_STATE_ACTIVE || server.ReplicaCount != 0) {
 			downServers = append(downServers, server.Name)
@@ -77,6 +80,10 @@ func Diagnose(status *pb.ClusterStatus, servers []*pb.ServerInfo, unavailableFil
 	if len(downServers) != 0 {
 		addProblem(LevelDegraded, "Restart each one, or run 'rangefs server remove NAME' if it will not return.",
 			"Servers down: %d of %d%s.", len(downServers), len(servers), formatNames(downServers))
+	}
+	if len(fullServers) != 0 {
+		addProblem(LevelDegraded, "Free space in the data directory of each one.",
+			"Servers with a full disk: %d%s. They take no new replicas.", len(fullServers), formatNames(fullServers))
 	}
 	for _, manager := range status.Managers {
 		if !manager.IsLive {

@@ -94,6 +94,7 @@ type server struct {
 	// incomingCount is the count of moves to this server.
 	incomingCount int
 	memoryState   pb.MemoryState
+	isDiskFull    bool
 }
 
 func (s *server) getID() uint64  { return s.Record.StoreId }
@@ -220,7 +221,7 @@ func (c *controller) mirrorServer(id uint64) {
 // updatePlacement treats a server without a host name as a host of its own.
 func (c *controller) updatePlacement(s *server) {
 	description := placement.Server{ID: s.getID(), Zone: s.Record.Zone, Host: cmp.Or(s.Record.Host, "/"+s.Record.Name), IsActive: s.isActive(), IsLive: s.isLive && !s.isDead,
-		IsDead: s.isDead, IsFull: s.isMemoryHigh()}
+		IsDead: s.isDead, IsFull: s.isMemoryHigh() || s.isDiskFull}
 	if c.placement.PutServer(description) {
 		c.examineServer(s)
 	}

@@ -129,7 +129,8 @@ func (c *controller) processHeartbeat(conn connection, heartbeat *pb.ServerHeart
 	s.requested = urgencyInstruction // this reply has everything, so no push is needed
 	c.updateLiveness(s)
 	c.updateMemoryState(s, heartbeat.MemoryState)
-	s.isLoading = heartbeat.IsLoading
+	s.isLoading, s.isDiskFull = heartbeat.IsLoading, heartbeat.IsDiskFull
+	c.updatePlacement(s)
 	c.applyReports(s, heartbeat)
 	for _, deletion := range heartbeat.CompletedDeletions {
 		if scheduled := s.Deletions[deletion.PartitionId]; scheduled != 0 && scheduled <= deletion.ReplicaId {

@@ -55,7 +55,8 @@ func (c *controller) checkMove(p *partition) {
 	now, record, isStuck := c.clock.Now(), p.record, false
 	if record.Incoming != nil {
 		target := c.servers[record.Incoming.StoreId]
-		isStuck = !target.isActive() || target.isDead || c.isBroken(p, record.Incoming) || target.memoryState == pb.MemoryState_MEMORY_STATE_EXHAUSTED ||
+		isStuck = !target.isActive() || target.isDead || target.isDiskFull ||
+			c.isBroken(p, record.Incoming) || target.memoryState == pb.MemoryState_MEMORY_STATE_EXHAUSTED ||
 			(!target.isLive && now-target.livenessTime > moveTargetTimeout) ||
 			now-p.stepTime > moveTimeout || (!p.hasLeader() && now-p.graceDeadline > moveTargetTimeout)
 	} else if record.OutgoingReplicaId != 0 {

@@ -1,12 +1,17 @@
 package manager_test
 
 import (
+	"fmt"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
+	"github.com/mulberry-render-works/rangefs/internal/health"
 	"github.com/mulberry-render-works/rangefs/internal/manager"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 )
@@ -72,5 +77,23 @@ func TestServerInACrashLoopIsRepaired(t *testing.T) {
 			}
 		}
 		c.waitUntil(time.Minute, "the server, which now stays up, leads again", func() bool { return c.listServers().Servers[0].LeaderCount > 0 })
+	})
+}
+
+func TestRepairAvoidsAServerThatCannotStoreSnapshots(t *testing.T) {
+	runCluster(t, testcluster.Config{ServerCount: 4, Manager: manager.Config{RepairDelay: 5 * time.Second, DisableBalancing: true}}, func(t *testing.T, c cluster) {
+		makeDirectories(t, c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 12}), "a", 30)
+		c.Servers()[0].Kill()
+		full := c.AddServer() // It has no replica, so it is the best target.
+		c.waitUntil(4*time.Second, "the server has registered", func() bool { return len(c.listServers().Servers) == 5 })
+		full.Disk.SetFault(func(_ memorydisk.Operation, path string) error {
+			if strings.Contains(path, "checkpoint") {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		c.waitUntil(45*time.Second, "the dead server has no replica", func() bool { return c.listServers().Servers[0].ReplicaCount == 0 })
+		_, problems := health.Diagnose(c.getStatus(), c.listServers().Servers, nil)
+		require.Contains(t, fmt.Sprint(problems), "Servers with a full disk: 1 (server-4)")
 	})
 }

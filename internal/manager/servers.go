@@ -38,7 +38,7 @@ func (m *manager) listServers(context.Context, *rpc.Peer, *pb.Empty) (*pb.Server
 			info := &pb.ServerInfo{Name: record.Name, StoreId: record.StoreId, Address: record.Address, Zone: record.Zone, Host: record.Host,
 				State: record.State, IsLive: s.isLive, ReplicaCount: uint64(len(s.Partitions)), SilenceNanoseconds: int64(c.clock.Now() - s.heartbeatTime)}
 			if s.isLive {
-				info.MemoryState = s.memoryState
+				info.MemoryState, info.IsDiskFull = s.memoryState, s.isDiskFull
 				info.ReplicaCount += uint64(len(s.Deletions))
 				info.LeaderCount, info.RequestsPerSecond = uint64(len(s.led)), float64(s.load)
 			}

@@ -56,11 +56,12 @@ type Host struct {
 	logger     *slog.Logger
 	raftLogger raft.Logger
 
-	ctx        context.Context
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
-	closeOnce  sync.Once
-	loaded     chan struct{}
+	ctx           context.Context
+	cancel        context.CancelFunc
+	goroutines    sync.WaitGroup
+	closeOnce     sync.Once
+	loaded        chan struct{}
+	diskFullUntil atomic.Int64
 	// replicaLock serializes the creation and deletion of replicas, which wait for the disk.
 	replicaLock chan struct{}
 

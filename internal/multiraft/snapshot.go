@@ -191,6 +191,7 @@ func (h *Host) receiveSnapshot(senderStoreID uint64, chunks *chunkStream) error 
 	}
 	file, err := g.replica.WriteCheckpoint(store.Checkpoint{Index: header.Index, Term: header.IndexTerm, Descriptor: header.Group}, chunks.copyPayload)
 	if err != nil {
+		h.observeSnapshotWriteError(err)
 		return err
 	}
 	defer file.Discard()
