@@ -109,13 +109,18 @@ func (m *manager) handleManagerHeartbeat(ctx context.Context, peer *rpc.Peer, he
 		return nil, err
 	}
 	var commands []*pb.ManagerCommand
+	var isRemoved bool
 	err := m.withController(func(c *controller) (err error) {
+		isRemoved = m.state.Managers[sender.StoreId].GetIsRemoved()
 		if err := c.checkVersion(sender.StoreId, sender.Name, heartbeat.SupportedVersion); err != nil {
 			return err
 		}
 		commands, err = m.planManagerRegistration(c, sender)
 		return err
 	})
+	if isRemoved { // The refusal in err makes the sender exit.
+		return nil, cmp.Or(m.checkRemovalIsDurable(sender.StoreId), err)
+	}
 	if err == nil && len(commands) > 0 {
 		err = m.commitCommands(ctx, commands...)
 	}
@@ -216,7 +221,23 @@ func (m *manager) removeManager(ctx context.Context, _ *rpc.Peer, request *pb.Ma
 	if err := m.commitCommands(ctx, commands...); err != nil {
 		return nil, err
 	}
-	return &pb.Empty{}, m.withController(func(*controller) error { return m.checkManagerWasRemoved(request.Name) })
+	if err := m.withController(func(*controller) error { return m.checkManagerWasRemoved(request.Name) }); err != nil {
+		return nil, err
+	}
+	return &pb.Empty{}, m.checkRemovalIsDurable(0)
+}
+
+// checkRemovalIsDurable asks for a retry until a majority of the voters has stored the current members, among which
+// storeID must not be. Until then they may need a removed manager's vote. The caller must not hold m.mutex.
+func (m *manager) checkRemovalIsDurable(storeID uint64) error {
+	group := m.host.GetGroup(GroupID)
+	if group == nil {
+		return errNotLeader
+	}
+	if progress := group.GetProgress(); state.FindStore(progress.Descriptor, storeID) != nil || !progress.IsConfigurationDurable() {
+		return admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY, "a majority of the managers has not stored the removal yet")
+	}
+	return nil
 }
 
 // checkManagerWasRemoved lets the retry of a removal succeed, but only once the manager no longer
