@@ -34,7 +34,7 @@ every server that those name. It commits the result as one command, and serves o
 - A gap between known ranges is closed only if every server has answered; its owner then never committed the range, and
   issued nothing. Otherwise the rebuild fails and names the gap.
 - Servers ignore instructions of a lower term than they have seen, so the new managers add an offset to their terms.
-- Lost: a fixed count of open partitions, and drains. The range size is inferred from the smallest grant.
+- Settings and drains come from the [catalog](bug-incomplete-rebuild.md). Without one, the range size is inferred from the smallest grant.
 
 `TestManagersAreRebuiltFromServers` covers servers that still have routes and servers that have all restarted, each with
 one server down. The time of a rebuild at scale was not measured.

@@ -293,6 +293,10 @@ type ServerHeartbeat struct {
 	// Earlier stores of this data directory whose files are kept.
 	QuarantinedStoreIds []uint64    `protobuf:"varint,11,rep,packed,name=quarantined_store_ids,json=quarantinedStoreIds,proto3" json:"quarantined_store_ids,omitempty"`
 	MemoryState         MemoryState `protobuf:"varint,20,opt,name=memory_state,json=memoryState,proto3,enum=rangefs.MemoryState" json:"memory_state,omitempty"`
+	// The highest ServerHeartbeatResult.term that the store has seen.
+	Term uint64 `protobuf:"varint,40,opt,name=term,proto3" json:"term,omitempty"`
+	// The version of the sender's ClusterCatalog.
+	CatalogVersion uint64 `protobuf:"varint,41,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	// The highest cluster version that the sender supports. Zero means 1.
 	SupportedVersion uint32 `protobuf:"varint,60,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
 	// The server has yet to load some of the replicas that it had at its start.
@@ -415,6 +419,20 @@ func (x *ServerHeartbeat) GetMemoryState() MemoryState {
 		return x.MemoryState
 	}
 	return MemoryState_MEMORY_STATE_NORMAL
+}
+
+func (x *ServerHeartbeat) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ServerHeartbeat) GetCatalogVersion() uint64 {
+	if x != nil {
+		return x.CatalogVersion
+	}
+	return 0
 }
 
 func (x *ServerHeartbeat) GetSupportedVersion() uint32 {
@@ -734,6 +752,8 @@ type ServerHeartbeatResult struct {
 	UpdateIntervalNanoseconds int64 `protobuf:"varint,9,opt,name=update_interval_nanoseconds,json=updateIntervalNanoseconds,proto3" json:"update_interval_nanoseconds,omitempty"`
 	// The quarantined stores whose groups are all fully replicated again.
 	ReleasedStoreIds []uint64 `protobuf:"varint,10,rep,packed,name=released_store_ids,json=releasedStoreIds,proto3" json:"released_store_ids,omitempty"`
+	// Absent unless it is newer than that of the heartbeat.
+	Catalog *ClusterCatalog `protobuf:"bytes,40,opt,name=catalog,proto3" json:"catalog,omitempty"`
 	// ManagerCounters.cluster_version.
 	ClusterVersion uint32 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -836,6 +856,13 @@ func (x *ServerHeartbeatResult) GetUpdateIntervalNanoseconds() int64 {
 func (x *ServerHeartbeatResult) GetReleasedStoreIds() []uint64 {
 	if x != nil {
 		return x.ReleasedStoreIds
+	}
+	return nil
+}
+
+func (x *ServerHeartbeatResult) GetCatalog() *ClusterCatalog {
+	if x != nil {
+		return x.Catalog
 	}
 	return nil
 }
@@ -1338,9 +1365,12 @@ type ServerInventory struct {
 	AddressVersion uint64              `protobuf:"varint,4,opt,name=address_version,json=addressVersion,proto3" json:"address_version,omitempty"`
 	Replicas       []*InventoryReplica `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Zero on the last page.
-	NextId        uint64 `protobuf:"varint,6,opt,name=next_id,json=nextId,proto3" json:"next_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextId uint64 `protobuf:"varint,6,opt,name=next_id,json=nextId,proto3" json:"next_id,omitempty"`
+	// Only on the first page.
+	Catalog          *ClusterCatalog `protobuf:"bytes,7,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	ManagerAddresses []string        `protobuf:"bytes,8,rep,name=manager_addresses,json=managerAddresses,proto3" json:"manager_addresses,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ServerInventory) Reset() {
@@ -1415,6 +1445,173 @@ func (x *ServerInventory) GetNextId() uint64 {
 	return 0
 }
 
+func (x *ServerInventory) GetCatalog() *ClusterCatalog {
+	if x != nil {
+		return x.Catalog
+	}
+	return nil
+}
+
+func (x *ServerInventory) GetManagerAddresses() []string {
+	if x != nil {
+		return x.ManagerAddresses
+	}
+	return nil
+}
+
+// ClusterCatalog lists all servers and file systems. Every server stores it, so that a rebuild knows what to expect.
+type ClusterCatalog struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// A gzip-compressed ManagerCheckpoint with servers, file_systems and counters.file_system_id. The route_version
+	// of a file system is 1 if clients can open it, and otherwise 0.
+	Checkpoint    []byte `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterCatalog) Reset() {
+	*x = ClusterCatalog{}
+	mi := &file_control_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterCatalog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterCatalog) ProtoMessage() {}
+
+func (x *ClusterCatalog) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterCatalog.ProtoReflect.Descriptor instead.
+func (*ClusterCatalog) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ClusterCatalog) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ClusterCatalog) GetCheckpoint() []byte {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+// StoredControlState is what a server keeps of its heartbeat results across a restart.
+type StoredControlState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	MovedStores   []*GroupMember         `protobuf:"bytes,2,rep,name=moved_stores,json=movedStores,proto3" json:"moved_stores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredControlState) Reset() {
+	*x = StoredControlState{}
+	mi := &file_control_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredControlState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredControlState) ProtoMessage() {}
+
+func (x *StoredControlState) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredControlState.ProtoReflect.Descriptor instead.
+func (*StoredControlState) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *StoredControlState) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *StoredControlState) GetMovedStores() []*GroupMember {
+	if x != nil {
+		return x.MovedStores
+	}
+	return nil
+}
+
+// StoredRoutes holds the whole route of each file system of which a server has a replica.
+type StoredRoutes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Routes        []*RouteDelta          `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredRoutes) Reset() {
+	*x = StoredRoutes{}
+	mi := &file_control_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredRoutes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredRoutes) ProtoMessage() {}
+
+func (x *StoredRoutes) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredRoutes.ProtoReflect.Descriptor instead.
+func (*StoredRoutes) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *StoredRoutes) GetRoutes() []*RouteDelta {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
+}
+
 var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
@@ -1434,7 +1631,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11RouteSubscription\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12!\n" +
-	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\x8f\x05\n" +
+	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\xcc\x05\n" +
 	"\x0fServerHeartbeat\x12-\n" +
 	"\x06server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordR\x06server\x12!\n" +
 	"\fwal_sequence\x18\x02 \x01(\x04R\vwalSequence\x12\x15\n" +
@@ -1448,7 +1645,9 @@ const file_control_proto_rawDesc = "" +
 	"\x0faddress_version\x18\n" +
 	" \x01(\x04R\x0eaddressVersion\x122\n" +
 	"\x15quarantined_store_ids\x18\v \x03(\x04R\x13quarantinedStoreIds\x127\n" +
-	"\fmemory_state\x18\x14 \x01(\x0e2\x14.rangefs.MemoryStateR\vmemoryState\x12+\n" +
+	"\fmemory_state\x18\x14 \x01(\x0e2\x14.rangefs.MemoryStateR\vmemoryState\x12\x12\n" +
+	"\x04term\x18( \x01(\x04R\x04term\x12'\n" +
+	"\x0fcatalog_version\x18) \x01(\x04R\x0ecatalogVersion\x12+\n" +
 	"\x11supported_version\x18< \x01(\rR\x10supportedVersion\x12\x1d\n" +
 	"\n" +
 	"is_loading\x18F \x01(\bR\tisLoading\x12 \n" +
@@ -1478,7 +1677,7 @@ const file_control_proto_rawDesc = "" +
 	"\x10is_route_omitted\x18\x03 \x01(\bR\x0eisRouteOmitted\x12.\n" +
 	"\x04open\x18\x04 \x01(\v2\x1a.rangefs.OpenPartitionListR\x04open\x12)\n" +
 	"\x05quota\x18\n" +
-	" \x01(\v2\x13.rangefs.QuotaStateR\x05quota\"\x89\x04\n" +
+	" \x01(\v2\x13.rangefs.QuotaStateR\x05quota\"\xbc\x04\n" +
 	"\x15ServerHeartbeatResult\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x12\n" +
@@ -1492,7 +1691,8 @@ const file_control_proto_rawDesc = "" +
 	"\x11manager_addresses\x18\b \x03(\tR\x10managerAddresses\x12>\n" +
 	"\x1bupdate_interval_nanoseconds\x18\t \x01(\x03R\x19updateIntervalNanoseconds\x12,\n" +
 	"\x12released_store_ids\x18\n" +
-	" \x03(\x04R\x10releasedStoreIds\x12'\n" +
+	" \x03(\x04R\x10releasedStoreIds\x121\n" +
+	"\acatalog\x18( \x01(\v2\x17.rangefs.ClusterCatalogR\acatalog\x12'\n" +
 	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\"/\n" +
 	"\x10HeartbeatRequest\x12\x1b\n" +
 	"\tis_urgent\x18\x01 \x01(\bR\bisUrgent\"\x80\x01\n" +
@@ -1531,7 +1731,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\v2\x18.rangefs.GroupDescriptorR\x05group\x12<\n" +
 	"\n" +
 	"assignment\x18\x02 \x01(\v2\x1c.rangefs.PartitionAssignmentR\n" +
-	"assignment\"\xec\x01\n" +
+	"assignment\"\xcc\x02\n" +
 	"\x0fServerInventory\x12-\n" +
 	"\x06server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordR\x06server\x12\x1d\n" +
 	"\n" +
@@ -1539,7 +1739,19 @@ const file_control_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12'\n" +
 	"\x0faddress_version\x18\x04 \x01(\x04R\x0eaddressVersion\x125\n" +
 	"\breplicas\x18\x05 \x03(\v2\x19.rangefs.InventoryReplicaR\breplicas\x12\x17\n" +
-	"\anext_id\x18\x06 \x01(\x04R\x06nextId*\xd1\x02\n" +
+	"\anext_id\x18\x06 \x01(\x04R\x06nextId\x121\n" +
+	"\acatalog\x18\a \x01(\v2\x17.rangefs.ClusterCatalogR\acatalog\x12+\n" +
+	"\x11manager_addresses\x18\b \x03(\tR\x10managerAddresses\"J\n" +
+	"\x0eClusterCatalog\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x02 \x01(\fR\n" +
+	"checkpoint\"a\n" +
+	"\x12StoredControlState\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x127\n" +
+	"\fmoved_stores\x18\x02 \x03(\v2\x14.rangefs.GroupMemberR\vmovedStores\";\n" +
+	"\fStoredRoutes\x12+\n" +
+	"\x06routes\x18\x01 \x03(\v2\x13.rangefs.RouteDeltaR\x06routes*\xd1\x02\n" +
 	"\x0fInstructionKind\x12 \n" +
 	"\x1cINSTRUCTION_KIND_UNSPECIFIED\x10\x00\x12#\n" +
 	"\x1fINSTRUCTION_KIND_CREATE_REPLICA\x10\x01\x12\x1f\n" +
@@ -1564,7 +1776,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_control_proto_goTypes = []any{
 	(InstructionKind)(0),           // 0: rangefs.InstructionKind
 	(*ReplicaReport)(nil),          // 1: rangefs.ReplicaReport
@@ -1584,49 +1796,56 @@ var file_control_proto_goTypes = []any{
 	(*ReplicaRecovery)(nil),        // 15: rangefs.ReplicaRecovery
 	(*InventoryReplica)(nil),       // 16: rangefs.InventoryReplica
 	(*ServerInventory)(nil),        // 17: rangefs.ServerInventory
-	(*GroupDescriptor)(nil),        // 18: rangefs.GroupDescriptor
-	(*PartitionReport)(nil),        // 19: rangefs.PartitionReport
-	(*ServerRecord)(nil),           // 20: rangefs.ServerRecord
-	(*ReplicaDeletion)(nil),        // 21: rangefs.ReplicaDeletion
-	(MemoryState)(0),               // 22: rangefs.MemoryState
-	(*GroupMember)(nil),            // 23: rangefs.GroupMember
-	(*PartitionAssignment)(nil),    // 24: rangefs.PartitionAssignment
-	(*RouteDelta)(nil),             // 25: rangefs.RouteDelta
-	(*ManagerRecord)(nil),          // 26: rangefs.ManagerRecord
+	(*ClusterCatalog)(nil),         // 18: rangefs.ClusterCatalog
+	(*StoredControlState)(nil),     // 19: rangefs.StoredControlState
+	(*StoredRoutes)(nil),           // 20: rangefs.StoredRoutes
+	(*GroupDescriptor)(nil),        // 21: rangefs.GroupDescriptor
+	(*PartitionReport)(nil),        // 22: rangefs.PartitionReport
+	(*ServerRecord)(nil),           // 23: rangefs.ServerRecord
+	(*ReplicaDeletion)(nil),        // 24: rangefs.ReplicaDeletion
+	(MemoryState)(0),               // 25: rangefs.MemoryState
+	(*GroupMember)(nil),            // 26: rangefs.GroupMember
+	(*PartitionAssignment)(nil),    // 27: rangefs.PartitionAssignment
+	(*RouteDelta)(nil),             // 28: rangefs.RouteDelta
+	(*ManagerRecord)(nil),          // 29: rangefs.ManagerRecord
 }
 var file_control_proto_depIdxs = []int32{
-	18, // 0: rangefs.ReplicaReport.group:type_name -> rangefs.GroupDescriptor
-	19, // 1: rangefs.ReplicaReport.partition:type_name -> rangefs.PartitionReport
-	20, // 2: rangefs.ServerHeartbeat.server:type_name -> rangefs.ServerRecord
+	21, // 0: rangefs.ReplicaReport.group:type_name -> rangefs.GroupDescriptor
+	22, // 1: rangefs.ReplicaReport.partition:type_name -> rangefs.PartitionReport
+	23, // 2: rangefs.ServerHeartbeat.server:type_name -> rangefs.ServerRecord
 	1,  // 3: rangefs.ServerHeartbeat.reports:type_name -> rangefs.ReplicaReport
 	2,  // 4: rangefs.ServerHeartbeat.subscriptions:type_name -> rangefs.RouteSubscription
-	21, // 5: rangefs.ServerHeartbeat.completed_deletions:type_name -> rangefs.ReplicaDeletion
-	22, // 6: rangefs.ServerHeartbeat.memory_state:type_name -> rangefs.MemoryState
+	24, // 5: rangefs.ServerHeartbeat.completed_deletions:type_name -> rangefs.ReplicaDeletion
+	25, // 6: rangefs.ServerHeartbeat.memory_state:type_name -> rangefs.MemoryState
 	0,  // 7: rangefs.Instruction.kind:type_name -> rangefs.InstructionKind
-	18, // 8: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
-	23, // 9: rangefs.Instruction.member:type_name -> rangefs.GroupMember
-	24, // 10: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
-	25, // 11: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
+	21, // 8: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
+	26, // 9: rangefs.Instruction.member:type_name -> rangefs.GroupMember
+	27, // 10: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
+	28, // 11: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
 	5,  // 12: rangefs.FileSystemUpdate.open:type_name -> rangefs.OpenPartitionList
 	6,  // 13: rangefs.FileSystemUpdate.quota:type_name -> rangefs.QuotaState
 	4,  // 14: rangefs.ServerHeartbeatResult.instructions:type_name -> rangefs.Instruction
 	7,  // 15: rangefs.ServerHeartbeatResult.file_systems:type_name -> rangefs.FileSystemUpdate
-	23, // 16: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
-	18, // 17: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
-	10, // 18: rangefs.ManagerProbe.bootstrap:type_name -> rangefs.ManagerBootstrap
-	26, // 19: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
-	18, // 20: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
-	23, // 21: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
-	24, // 22: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
-	18, // 23: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
-	24, // 24: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
-	20, // 25: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
-	16, // 26: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	26, // 16: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
+	18, // 17: rangefs.ServerHeartbeatResult.catalog:type_name -> rangefs.ClusterCatalog
+	21, // 18: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
+	10, // 19: rangefs.ManagerProbe.bootstrap:type_name -> rangefs.ManagerBootstrap
+	29, // 20: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
+	21, // 21: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
+	26, // 22: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
+	27, // 23: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
+	21, // 24: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
+	27, // 25: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
+	23, // 26: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
+	16, // 27: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
+	18, // 28: rangefs.ServerInventory.catalog:type_name -> rangefs.ClusterCatalog
+	26, // 29: rangefs.StoredControlState.moved_stores:type_name -> rangefs.GroupMember
+	28, // 30: rangefs.StoredRoutes.routes:type_name -> rangefs.RouteDelta
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -1644,7 +1863,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -48,12 +48,21 @@ type Agent struct {
 	// term and addressVersion are the highest that the managers have stated.
 	term, addressVersion atomic.Uint64
 	memoryState          atomic.Int32
+	catalog              atomic.Pointer[pb.ClusterCatalog]
+	// saveRequests has a value if unsavedKeys may have an element.
+	saveRequests chan struct{}
+	// loadError is the result of loadState, which Run returns.
+	loadError error
 	// client is set by Run, and used only by its goroutines.
 	client *admin.Client
 
 	mutex       sync.Mutex
 	fileSystems map[uint64]*FileSystem
 	running     map[instructionKey]struct{}
+	// movedStores holds the current address of each store that has changed it, by store id.
+	movedStores map[uint64]*pb.GroupMember
+	// unsavedKeys holds the metadata keys whose values have changed.
+	unsavedKeys map[string]struct{}
 	// completedDeletions have not been reported yet.
 	completedDeletions []*pb.ReplicaDeletion
 }
@@ -61,7 +70,9 @@ type Agent struct {
 // New returns an agent that serves METHOD_GET_ROUTE and does nothing else until Run.
 func New(config Config) *Agent {
 	a := &Agent{Config: config, wakeup: make(chan struct{}, 1), refreshes: make(chan *FileSystem, maxQueuedRefreshes),
-		fileSystems: map[uint64]*FileSystem{}, running: map[instructionKey]struct{}{}}
+		fileSystems: map[uint64]*FileSystem{}, running: map[instructionKey]struct{}{},
+		saveRequests: make(chan struct{}, 1), movedStores: map[uint64]*pb.GroupMember{}, unsavedKeys: map[string]struct{}{}}
+	a.loadError = a.loadState()
 	rpc.HandleCall(a.Node.Server, rpc.Method(pb.Method_METHOD_GET_ROUTE), rpc.AllRoles(), a.getRoute)
 	managers := []rpc.Role{rpc.RoleManager}
 	rpc.HandleCall(a.Node.Server, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_RECOVER_REPLICA), managers, a.recoverReplica)
@@ -72,6 +83,9 @@ func New(config Config) *Agent {
 // Run sends heartbeats until ctx ends; the host must have been started. It returns an error only if
 // the server must not continue: it belongs to another cluster, its name is in use, or it was removed.
 func (a *Agent) Run(ctx context.Context) error {
+	if a.loadError != nil {
+		return a.loadError
+	}
 	// A pool of its own keeps heartbeats from queuing behind transactions. A lost connection may
 	// mean a failover, after which the new leader needs a report.
 	pool := a.Node.Transport.NewPool(rpc.PoolConfig{OnPush: a.handlePush, OnDisconnect: func(string) { a.Notify() }})
@@ -81,6 +95,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	a.tasks.Go(func() { a.runRefreshes(ctx) })
+	a.tasks.Go(func() { a.runSaves(ctx) })
 	if err := a.runHeartbeats(ctx); ctx.Err() == nil {
 		return err
 	}

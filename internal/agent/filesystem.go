@@ -214,6 +214,9 @@ func (f *FileSystem) applyDelta(delta *pb.RouteDelta) {
 			f.agent.Node.Logger.Warn("rejected a route", "error", err)
 		}
 		if f.route.CompareAndSwap(old, table) {
+			if table != old {
+				f.agent.scheduleSave(routesKey)
+			}
 			return
 		}
 	}
@@ -242,6 +245,7 @@ func (f *FileSystem) release() {
 	f.open.Store(nil)
 	f.quota.Store(nil)
 	f.openVersion = 0
+	f.agent.scheduleSave(routesKey)
 }
 
 func (a *Agent) getRoute(_ context.Context, peer *rpc.Peer, request *pb.RouteRequest) (*pb.RouteDelta, error) {

@@ -63,9 +63,7 @@ func (a *Agent) runHeartbeats(ctx context.Context) error {
 		return errors.New("a server needs the address of at least one manager")
 	}
 	l := &heartbeatLoop{Agent: a, reporter: newReporter(a), runID: rand.Uint64() | 1, isReset: true}
-	if stored, found := a.Node.Store.GetMetadata(managersKey); found {
-		l.managers = strings.Fields(string(stored))
-	}
+	l.managers = a.listStoredManagers()
 	quarantined, err := a.Node.Store.ListQuarantined()
 	if err != nil {
 		a.Node.Logger.Warn("cannot list the quarantined stores", "error", err)
@@ -150,6 +148,7 @@ func (l *heartbeatLoop) sendHeartbeat(ctx context.Context, heartbeat *pb.ServerH
 	heartbeat.AddressVersion, heartbeat.QuarantinedStoreIds = l.addressVersion.Load(), l.quarantinedIDs
 	heartbeat.MemoryState, heartbeat.SupportedVersion = l.GetMemoryState(), uint32(schema.CurrentVersion)
 	heartbeat.IsLoading, heartbeat.IsDiskFull = l.Host.IsLoading(), l.Host.IsDiskFull()
+	heartbeat.Term, heartbeat.CatalogVersion = l.term.Load(), l.catalog.Load().GetVersion()
 	heartbeat.Subscriptions = l.reporter.listSubscriptions()
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
@@ -201,12 +200,13 @@ func (l *heartbeatLoop) applyResult(ctx context.Context, result *pb.ServerHeartb
 		l.Node.Logger.Info("registered with the managers", "cluster_id", result.ClusterId)
 	}
 	l.isRegistered = true
-	l.term.Store(result.Term)
+	l.updateControlState(result.Term, result.MovedStores)
 	l.addressVersion.Store(result.AddressVersion)
 	l.Node.LearnClusterVersion(result.ClusterVersion)
 	l.updateInterval = time.Duration(result.UpdateIntervalNanoseconds)
-	for _, member := range result.MovedStores {
-		l.Host.SetAddress(member.StoreId, member.Address)
+	if result.Catalog != nil {
+		l.catalog.Store(result.Catalog)
+		l.scheduleSave(catalogKey)
 	}
 	// A partition gets its range only after the route that contains it.
 	for _, update := range result.FileSystems {

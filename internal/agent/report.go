@@ -169,7 +169,7 @@ func (r *reporter) listSubscriptions() (subscriptions []*pb.RouteSubscription) {
 // refreshEmptyRoutes gets the routes from other servers after a restart while the managers are down.
 func (r *reporter) refreshEmptyRoutes() {
 	for fileSystem := range r.replicaCounts {
-		if fileSystem.GetRoute() == nil {
+		if fileSystem.GetRoute() == nil || fileSystem.open.Load() == nil {
 			fileSystem.startRefresh()
 		}
 	}

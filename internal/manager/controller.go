@@ -35,6 +35,7 @@ type controller struct {
 	placement       *placement.Cluster
 	liveServerCount int
 	versions        versionTracker
+	catalog         catalogPublisher
 	// load is the requests per second of all partitions.
 	load int64
 
@@ -64,6 +65,8 @@ type partitionSet map[uint64]*partition
 
 type server struct {
 	*state.Server
+	// catalogEntry is the record that the catalog has.
+	catalogEntry *pb.ServerRecord
 	// conn carried the last heartbeat. It is nil until the first one.
 	conn connection
 	// requested is the most urgent HeartbeatRequest since the last heartbeat.
@@ -102,6 +105,8 @@ func (s *server) isActive() bool { return s.Record.State == pb.ServerState_SERVE
 
 type fileSystem struct {
 	*state.FileSystem
+	// catalogEntry is the record that the catalog has.
+	catalogEntry *pb.FileSystemRecord
 	// classes holds the partitions of each class except classClosed.
 	classes [classCount]partitionSet
 	// open is the subset of the unsealed partitions that takes new inodes.
@@ -211,6 +216,9 @@ func (c *controller) mirrorServer(id uint64) {
 			led: partitionSet{}, instructed: map[uint64]instructionKey{}, confirmed: map[uint64]confirmation{}}
 		c.servers[id] = s
 	}
+	if s.catalogEntry != s.Record {
+		s.catalogEntry, c.catalog.isChanged = s.Record, true
+	}
 	if len(s.Deletions) > 0 {
 		c.requestHeartbeat(s, urgencyInstruction)
 	}
@@ -239,6 +247,7 @@ func (c *controller) examineServer(s *server) {
 func (c *controller) mirrorFileSystem(id uint64) {
 	stored, f := c.state.FileSystems[id], c.fileSystems[id]
 	if stored == nil {
+		c.catalog.isChanged = true
 		delete(c.fileSystems, id)
 		delete(c.changedFileSystems, id)
 		delete(c.window.blocked, id)
@@ -251,6 +260,7 @@ func (c *controller) mirrorFileSystem(id uint64) {
 		}
 		c.fileSystems[id] = f
 	}
+	c.updateCatalogEntry(f)
 	c.changedFileSystems[id] = f
 }
 

@@ -27,6 +27,7 @@ func (m *manager) startHeartbeat(ctx context.Context, conn *rpc.ServerConn, requ
 		conn.ReplyError(requestID, err)
 		return
 	}
+	m.recordHeartbeatSender(heartbeat.Server)
 	select {
 	case m.heartbeats <- struct{}{}:
 	default:
@@ -66,6 +67,9 @@ func (m *manager) handleServerHeartbeat(ctx context.Context, conn *rpc.ServerCon
 			if isRegistered {
 				result = c.processHeartbeat(conn, heartbeat)
 				result.ClusterId = clusterID
+				if !result.NeedsReset && heartbeat.SupportedVersion != 0 { // The first release stores no catalog.
+					result.Catalog = c.collectCatalog(heartbeat.CatalogVersion)
+				}
 				for _, record := range m.listManagers() {
 					result.ManagerAddresses = append(result.ManagerAddresses, record.Address)
 				}

@@ -49,10 +49,13 @@ type Config struct {
 	// restarted server then stays underused. See journal/placement-and-repair.md.
 	DisableBalancing bool
 	// RebuildFrom holds addresses of servers. If it is set, a manager with an empty data directory
-	// takes over their cluster and rebuilds its state from them. It is off because the lost managers
-	// must never run again, and some settings are lost. Turn it on, for one manager, only after the
+	// takes over their cluster and rebuilds its state from them. It is off because the earlier managers
+	// can never run again. Turn it on, for one manager, only after the
 	// permanent loss of a majority of the managers. See journal/explicit-recovery.md.
 	RebuildFrom []string
+	// LostServers holds the names or addresses of servers whose disks are permanently lost. A rebuild does not
+	// require their answers, and omits what only they know.
+	LostServers []string
 	// ObserveRoute, for tests, receives the route of a file system after each command that may have
 	// changed it. It must not block.
 	ObserveRoute func(fileSystemID uint64, table *route.Table)
@@ -75,6 +78,8 @@ type manager struct {
 	bootstrap *pb.ManagerBootstrap
 	state     *state.State
 	status    multiraft.Status
+	// heartbeatSenders holds the servers that have contacted this manager, by store id. It is nil except during a rebuild.
+	heartbeatSenders map[uint64]*pb.ServerRecord
 	// controller is nil unless this manager is the serving leader.
 	controller *controller
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -20,6 +21,8 @@ import (
 const (
 	inventoryTimeout         = 30 * time.Second
 	maxConcurrentInventories = 64
+	// heartbeatCollectionDuration is how long a rebuild without a catalog waits for heartbeats of unknown servers.
+	heartbeatCollectionDuration = 8 * time.Second
 )
 
 // startRebuild returns a bootstrap record with this manager alone and the cluster id of the servers.
@@ -75,39 +78,56 @@ func (m *manager) finishRebuild(ctx context.Context) error {
 }
 
 // collectEvidence asks the configured servers, which must all answer, and then every server that
-// their replicas and routes name.
+// the evidence names or that has sent a heartbeat.
 func (m *manager) collectEvidence(ctx context.Context) (state.Evidence, error) {
-	evidence := state.Evidence{Routes: map[uint64]*route.Table{}}
-	asked, answered := map[string]bool{}, map[uint64]bool{}
-	var members []*pb.GroupMember
+	m.setHeartbeatSenders(map[uint64]*pb.ServerRecord{})
+	defer m.setHeartbeatSenders(nil)
+	evidence := state.Evidence{Routes: map[uint64]*route.Table{}, LostServers: m.config.LostServers}
+	asked := map[string]bool{}
 	for addresses := m.config.RebuildFrom; len(addresses) > 0; {
-		firstIndex := len(evidence.Inventories)
 		if err := m.askServers(ctx, addresses, &evidence); err != nil && len(asked) == 0 {
 			return evidence, err
+		}
+		if err := evidence.SelectCatalog(); err != nil {
+			return evidence, err
+		}
+		if evidence.Catalog == nil && len(asked) == 0 {
+			if err := clock.Sleep(ctx, heartbeatCollectionDuration); err != nil {
+				return evidence, err
+			}
 		}
 		for _, address := range addresses {
 			asked[address] = true
 		}
-		for _, page := range evidence.Inventories[firstIndex:] {
-			answered[page.Server.GetStoreId()] = true
-			for _, replica := range page.Replicas {
-				members = append(members, replica.Group.GetMembers()...)
-			}
-		}
-		for _, table := range evidence.Routes {
-			for _, entry := range table.Entries() {
-				members = append(members, entry.Replicas...)
-			}
-		}
-		members, addresses = slices.DeleteFunc(members, func(member *pb.GroupMember) bool { return answered[member.StoreId] }), nil
-		for _, member := range members {
-			if !asked[member.Address] {
-				addresses, asked[member.Address] = append(addresses, member.Address), true
+		m.mutex.Lock()
+		candidates := slices.AppendSeq(evidence.ListSilentServers(), maps.Values(m.heartbeatSenders))
+		m.mutex.Unlock()
+		addresses = nil
+		for _, record := range candidates {
+			if !asked[record.Address] {
+				addresses, asked[record.Address] = append(addresses, record.Address), true
 			}
 		}
 	}
-	evidence.IsComplete = len(members) == 0
+	evidence.IsComplete = len(evidence.ListSilentServers()) == 0
 	return evidence, ctx.Err()
+}
+
+func (m *manager) setHeartbeatSenders(senders map[uint64]*pb.ServerRecord) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.heartbeatSenders = senders
+}
+
+func (m *manager) recordHeartbeatSender(sender *pb.ServerRecord) {
+	if len(m.config.RebuildFrom) == 0 || state.ValidateServer(sender) != nil {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.heartbeatSenders != nil {
+		m.heartbeatSenders[sender.StoreId] = sender
+	}
 }
 
 // askServers adds the inventories and the routes of the servers that answer, and returns the first failure.

@@ -251,6 +251,14 @@ func (s *Store) GetMetadata(key string) ([]byte, bool) {
 
 // PutMetadata stores a small value and waits until it is durable.
 func (s *Store) PutMetadata(key string, value []byte) error {
+	if err := s.QueueMetadata(key, value); err != nil {
+		return err
+	}
+	return s.log.Flush()
+}
+
+// QueueMetadata stores a small value with the next write of the WAL, and does not wait for it.
+func (s *Store) QueueMetadata(key string, value []byte) error {
 	if size := len(key) + len(value); size > maxMetadataBytes {
 		return fmt.Errorf("metadata %q has %d bytes; the limit is %d", key, size, maxMetadataBytes)
 	}
@@ -258,7 +266,7 @@ func (s *Store) PutMetadata(key string, value []byte) error {
 	s.metadata[key] = slices.Clone(value)
 	s.log.Append(encodeStoreRecord(&pb.StoreRecord{Metadata: []*pb.StoredMetadata{{Key: []byte(key), Value: value}}}), nil)
 	s.mutex.Unlock()
-	return s.log.Flush()
+	return nil
 }
 
 // GetSyncLatency returns the durations of the durable writes of the WAL.

@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"compress/gzip"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
 
+	"github.com/mulberry-render-works/rangefs/internal/compression"
 	"github.com/mulberry-render-works/rangefs/internal/route"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -29,7 +29,11 @@ type Evidence struct {
 	Inventories []*pb.ServerInventory
 	// Routes holds the newest route that any server has, per file system id.
 	Routes map[uint64]*route.Table
-	// IsComplete is true if every server that a replica or a route names has answered.
+	// Catalog is the newest ClusterCatalog, or nil if no server has one.
+	Catalog *pb.ManagerCheckpoint
+	// LostServers holds the names or addresses of the servers that the operator has declared lost.
+	LostServers []string
+	// IsComplete is true if every server that the catalog, a replica or a route names has answered.
 	IsComplete bool
 }
 
@@ -39,6 +43,7 @@ type rebuilder struct {
 	checkpoint  *pb.ManagerCheckpoint
 	servers     map[uint64]*pb.ServerRecord
 	names       map[uint64]string
+	settings    map[uint64]*pb.FileSystemSettings
 	partitions  map[uint64]*pb.PartitionRecord
 	assignments map[uint64]*pb.PartitionAssignment
 }
@@ -47,17 +52,20 @@ type rebuilder struct {
 // without a known range and file systems without a known root; their replicas become strays.
 func Rebuild(evidence Evidence) (*pb.ManagerCommand, error) {
 	r := &rebuilder{Evidence: evidence, checkpoint: &pb.ManagerCheckpoint{FormatVersion: formatVersion, Counters: &pb.ManagerCounters{}},
-		servers: map[uint64]*pb.ServerRecord{}, names: map[uint64]string{},
+		servers: map[uint64]*pb.ServerRecord{}, names: map[uint64]string{}, settings: map[uint64]*pb.FileSystemSettings{},
 		partitions: map[uint64]*pb.PartitionRecord{}, assignments: map[uint64]*pb.PartitionAssignment{}}
 	for _, inventory := range evidence.Inventories {
 		if err := r.addInventory(inventory); err != nil {
 			return nil, err
 		}
 	}
+	r.addCatalog()
 	counters, byFileSystem := r.checkpoint.Counters, map[uint64][]*pb.PartitionRecord{}
 	for _, record := range r.addRoutes() {
 		counters.FileSystemId, counters.PartitionId = max(counters.FileSystemId, record.FileSystemId), max(counters.PartitionId, record.Id)
-		if record.Start != 0 {
+		if r.isDeleted(record.FileSystemId) {
+			r.addDeletions(record)
+		} else if record.Start != 0 {
 			byFileSystem[record.FileSystemId] = append(byFileSystem[record.FileSystemId], record)
 		}
 	}
@@ -75,7 +83,11 @@ func Rebuild(evidence Evidence) (*pb.ManagerCommand, error) {
 		*counter += rebuildMargin
 	}
 	r.checkpoint.Servers = slices.Collect(maps.Values(r.servers))
-	if _, err := Restore(r.checkpoint); err != nil {
+	rebuilt, err := Restore(r.checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.checkCompleteness(rebuilt); err != nil {
 		return nil, err
 	}
 	return encodeRebuiltState(r.checkpoint)
@@ -85,7 +97,7 @@ func (r *rebuilder) addInventory(inventory *pb.ServerInventory) error {
 	if err := ValidateServer(inventory.Server); err != nil {
 		return err
 	}
-	r.servers[inventory.Server.StoreId] = inventory.Server
+	r.servers[inventory.Server.StoreId] = inventory.Server.CloneVT()
 	counters := r.checkpoint.Counters
 	counters.TermOffset, counters.AddressVersion = max(counters.TermOffset, inventory.Term), max(counters.AddressVersion, inventory.AddressVersion)
 	for _, replica := range inventory.Replicas {
@@ -129,7 +141,8 @@ func (r *rebuilder) addRoutes() []*pb.PartitionRecord {
 }
 
 func (r *rebuilder) addFileSystem(id uint64, records []*pb.PartitionRecord) error {
-	fileSystem := &pb.FileSystemRecord{Id: id, Name: r.names[id], Settings: r.deriveSettings(records), RouteVersion: r.Routes[id].Version() + rebuildMargin}
+	fileSystem := &pb.FileSystemRecord{Id: id, Name: r.names[id], Settings: cmp.Or(r.settings[id], r.deriveSettings(records)),
+		RouteVersion: r.Routes[id].Version() + rebuildMargin}
 	expectedStart := uint64(1)
 	for _, record := range records {
 		// If every server has answered, numbers without an owner belong to a group that never
@@ -156,8 +169,7 @@ func (r *rebuilder) addFileSystem(id uint64, records []*pb.PartitionRecord) erro
 		for _, member := range record.Group.Members {
 			record.NextReplicaId = max(record.NextReplicaId, member.ReplicaId+rebuildMargin)
 			if r.servers[member.StoreId] == nil {
-				// It gets its name when it registers.
-				r.servers[member.StoreId] = &pb.ServerRecord{StoreId: member.StoreId, Name: fmt.Sprintf("unknown-%016x", member.StoreId), Address: member.Address}
+				r.servers[member.StoreId] = newUnknownServer(member)
 			}
 			member.Address = r.servers[member.StoreId].Address
 		}
@@ -182,15 +194,8 @@ func (r *rebuilder) deriveSettings(records []*pb.PartitionRecord) *pb.FileSystem
 }
 
 func encodeRebuiltState(checkpoint *pb.ManagerCheckpoint) (*pb.ManagerCommand, error) {
-	encoded, err := checkpoint.MarshalVT()
-	if err != nil {
-		return nil, err
-	}
-	var compressed bytes.Buffer
-	writer := gzip.NewWriter(&compressed)
-	_, err = writer.Write(encoded)
-	err = errors.Join(err, writer.Close())
-	return &pb.ManagerCommand{Operation: &pb.ManagerCommand_LoadRebuiltState{LoadRebuiltState: compressed.Bytes()}}, err
+	compressed, err := compression.Marshal(checkpoint)
+	return &pb.ManagerCommand{Operation: &pb.ManagerCommand_LoadRebuiltState{LoadRebuiltState: compressed}}, err
 }
 
 func (s *State) loadRebuiltState(compressed []byte) error {

@@ -1,0 +1,182 @@
+package manager_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/admin"
+	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
+	"github.com/mulberry-render-works/rangefs/internal/manager"
+	"github.com/mulberry-render-works/rangefs/internal/node"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+)
+
+// loseManagers erases every manager, after the servers have had one heartbeat interval.
+func (c cluster) loseManagers() {
+	time.Sleep(2 * time.Second)
+	for _, lost := range c.Managers() {
+		lost.Kill()
+		lost.Disk = memorydisk.New(7)
+	}
+}
+
+func restartNodes(nodes []*testcluster.Node) {
+	for _, restarted := range nodes {
+		restarted.Kill()
+	}
+	for _, restarted := range nodes {
+		restarted.Start()
+	}
+	time.Sleep(5 * time.Second)
+}
+
+// rebuildManager rebuilds the first manager from source, and restarts it with its usual settings. It returns a refusal.
+func (c cluster) rebuildManager(source *testcluster.Node, lostServers ...string) error {
+	first := c.Managers()[0]
+	ctx, cancel := context.WithTimeout(c.t.Context(), 3*time.Minute)
+	defer cancel()
+	exited := make(chan error, 1)
+	go func() {
+		defer cancel()
+		exited <- manager.Run(ctx,
+			node.Environment{Network: c.Network.Host(first.Name), FileSystem: first.Disk, Clock: first.Clock, Logger: slog.New(slog.DiscardHandler)},
+			manager.Config{RebuildFrom: []string{source.Address}, LostServers: lostServers, Config: node.Config{Name: first.Name,
+				ListenAddress: first.Address, DataDirectory: "/data", Managers: []string{first.Address}, Insecure: true}})
+	}()
+	_, statusError := admin.New(c.NewPool("admin", rpc.RoleAdmin), []string{first.Address}).GetStatus(ctx)
+	time.Sleep(2 * time.Second)
+	cancel()
+	if err := <-exited; err != nil {
+		return err
+	}
+	require.NoError(c.t, statusError)
+	first.Start()
+	time.Sleep(5 * time.Second)
+	return nil
+}
+
+// listHolders returns the servers that have a replica of a file system.
+func (c cluster) listHolders(name string) (holders []*testcluster.Node) {
+	for _, partition := range c.listPartitions(name) {
+		for _, replica := range partition.Replicas {
+			if holder := c.GetNode(replica.ServerName); !slices.Contains(holders, holder) {
+				holders = append(holders, holder)
+			}
+		}
+	}
+	return holders
+}
+
+func TestRebuildFindsServersThatShareNoGroup(t *testing.T) {
+	for _, hasCatalog := range []bool{true, false} {
+		t.Run(fmt.Sprint("hasCatalog=", hasCatalog), func(t *testing.T) {
+			runCluster(t, testcluster.Config{ServerCount: 5, Manager: manager.Config{DisableBalancing: true}}, func(t *testing.T, c cluster) {
+				c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 2})
+				c.waitUntilSettled(20 * time.Second)
+				before, err := c.Admin.ListFileSystems(t.Context())
+				require.NoError(t, err)
+				source := c.AddServer()
+				time.Sleep(2 * time.Second)
+				require.False(t, slices.Contains(c.listHolders("show"), source))
+				if c.loseManagers(); !hasCatalog {
+					wipeNode(source)
+					time.Sleep(time.Second)
+				}
+				require.NoError(t, c.rebuildManager(source))
+				after, err := c.Admin.ListFileSystems(t.Context())
+				require.NoError(t, err)
+				require.Len(t, after, 1)
+				require.True(t, before[0].Settings.EqualVT(after[0].Settings))
+			})
+		})
+	}
+}
+
+func TestRebuildRefusesWhileSilentServersMayHoldAPartition(t *testing.T) {
+	runCluster(t, testcluster.Config{ServerCount: 5}, func(t *testing.T, c cluster) {
+		c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 12})
+		c.waitUntilSettled(20 * time.Second)
+		before := c.listPartitions("show")
+		c.loseManagers()
+		for _, server := range c.Servers()[2:] {
+			server.Kill()
+		}
+		restartNodes(c.Servers()[:2])
+		require.ErrorContains(t, c.rebuildManager(c.Servers()[0]), `"server-2" at server-2:7000, "server-3" at server-3:7000, "server-4"`)
+		require.NoError(t, c.rebuildManager(c.Servers()[0], "server-2", "server-3", "server-4:7000"))
+		after := c.listPartitions("show")
+		for index, partition := range before {
+			require.Equal(t, partition.Id, after[index].Id)
+		}
+	})
+}
+
+func TestRebuildFromARestartedSurvivorKeepsIdlePartitions(t *testing.T) {
+	runCluster(t, testcluster.Config{Manager: manager.Config{DisableBalancing: true}}, func(t *testing.T, c cluster) {
+		c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 9})
+		c.waitUntilSettled(20 * time.Second)
+		before := c.listPartitions("show")
+		c.loseManagers()
+		c.Servers()[1].Kill()
+		c.Servers()[2].Kill()
+		restartNodes(c.Servers()[:1])
+		require.NoError(t, c.rebuildManager(c.Servers()[0]))
+		after := c.listPartitions("show")
+		for index, partition := range before {
+			require.Equal(t, partition.Id, after[index].Id)
+		}
+	})
+}
+
+func TestEveryRebuildRaisesTheRouteVersion(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		c.createFileSystem("show", client.FileSystemOptions{})
+		var lastVersion uint64
+		for range 2 {
+			c.loseManagers()
+			restartNodes(c.Servers())
+			require.NoError(t, c.rebuildManager(c.Servers()[0]))
+			list, err := c.Admin.ListPartitions(t.Context(), "show")
+			require.NoError(t, err)
+			require.Greater(t, list.RouteVersion, lastVersion)
+			lastVersion = list.RouteVersion
+		}
+	})
+}
+
+func TestRebuildFinishesTheDeletionOfAFileSystem(t *testing.T) {
+	runCluster(t, testcluster.Config{ServerCount: 5}, func(t *testing.T, c cluster) {
+		c.createFileSystem("show", client.FileSystemOptions{})
+		c.createFileSystem("finished", client.FileSystemOptions{OpenPartitions: 12})
+		c.waitUntilSettled(20 * time.Second)
+		c.Servers()[4].Kill()
+		dialed, _ := c.Dial(client.Config{})
+		require.NoError(t, dialed.DeleteFileSystem(t.Context(), "finished"))
+		c.loseManagers()
+		restartNodes(c.Servers()[4:])
+		require.NoError(t, c.rebuildManager(c.Servers()[4]))
+		require.EqualValues(t, 1, c.getStatus().FileSystemCount)
+		c.waitUntilSettled(20 * time.Second)
+	})
+}
+
+func TestRoutesSurviveARestartWithoutManagers(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		fileSystem := c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 6})
+		makeDirectories(t, fileSystem, "source", 20)
+		makeDirectories(t, fileSystem, "target", 20)
+		c.loseManagers()
+		restartNodes(c.Servers())
+		for index := range 20 {
+			require.NoError(t, fileSystem.Rename(t.Context(), fmt.Sprint("/source-", index), fmt.Sprintf("/target-%d/moved", index)))
+		}
+	})
+}

@@ -1,0 +1,139 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/mulberry-render-works/rangefs/internal/compression"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// GetGeneration returns the count of rebuilds that preceded a managers' term or a file system id.
+func GetGeneration(value uint64) uint64 { return value / rebuildMargin }
+
+// SelectCatalog sets Catalog to the newest one in Inventories.
+func (e *Evidence) SelectCatalog() error {
+	var newest *pb.ServerInventory
+	for _, inventory := range e.Inventories {
+		if inventory.Catalog.GetVersion() > newest.GetCatalog().GetVersion() {
+			newest = inventory
+		}
+	}
+	if newest == nil {
+		return nil
+	}
+	e.Catalog = new(pb.ManagerCheckpoint)
+	if err := compression.Unmarshal(newest.Catalog.Checkpoint, e.Catalog); err != nil {
+		return fmt.Errorf("decode the catalog of server %q: %w", newest.Server.GetName(), err)
+	}
+	return nil
+}
+
+// ListSilentServers returns the current stores that the catalog, a replica or a route names, and that have not answered.
+func (e *Evidence) ListSilentServers() []*pb.ServerRecord {
+	silent := map[uint64]*pb.ServerRecord{}
+	addMembers := func(members []*pb.GroupMember) {
+		for _, member := range members {
+			silent[member.StoreId] = newUnknownServer(member)
+		}
+	}
+	for _, inventory := range e.Inventories {
+		for _, replica := range inventory.Replicas {
+			addMembers(replica.Group.GetMembers())
+		}
+	}
+	for _, table := range e.Routes {
+		for _, entry := range table.Entries() {
+			addMembers(entry.Replicas)
+		}
+	}
+	for _, record := range e.Catalog.GetServers() {
+		if silent[record.StoreId] = record; !(&Server{Record: record}).IsCurrent() {
+			delete(silent, record.StoreId)
+		}
+	}
+	for _, inventory := range e.Inventories {
+		delete(silent, inventory.Server.GetStoreId())
+	}
+	return slices.SortedFunc(maps.Values(silent), func(a, b *pb.ServerRecord) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+// newUnknownServer returns a record for a store that gets its name when it registers.
+func newUnknownServer(member *pb.GroupMember) *pb.ServerRecord {
+	return &pb.ServerRecord{StoreId: member.StoreId, Name: fmt.Sprintf("unknown-%016x", member.StoreId), Address: member.Address}
+}
+
+// checkCompleteness fails if a silent server that is not in LostServers may have data that the rebuilt state lacks.
+func (r *rebuilder) checkCompleteness(rebuilt *State) error {
+	silent := r.ListSilentServers()
+	var required []string
+	for _, record := range silent {
+		if !slices.Contains(r.LostServers, record.Name) && !slices.Contains(r.LostServers, record.Address) {
+			required = append(required, fmt.Sprintf("%q at %s", record.Name, record.Address))
+		}
+	}
+	if len(required) == 0 {
+		return nil
+	}
+	remedy := fmt.Sprintf("start the servers %s with their data directories, or name those that are permanently lost in --lost-servers", strings.Join(required, ", "))
+	for _, expected := range r.Catalog.GetFileSystems() {
+		if expected.RouteVersion != 0 && rebuilt.FileSystems[expected.Id] == nil {
+			return fmt.Errorf("%w: no server that answered has file system %q; %s", ErrInvalid, expected.Name, remedy)
+		}
+	}
+	if len(silent) >= ReplicaCount {
+		return fmt.Errorf("%w: %d servers did not answer, and may have every replica of a partition; %s", ErrInvalid, len(silent), remedy)
+	}
+	return nil
+}
+
+// addCatalog adds the settings of the file systems, the states of the servers, and the servers that did not answer.
+func (r *rebuilder) addCatalog() {
+	counters := r.checkpoint.Counters
+	counters.FileSystemId = r.Catalog.GetCounters().GetFileSystemId()
+	for _, record := range r.Catalog.GetFileSystems() {
+		r.settings[record.Id] = record.Settings
+	}
+	for _, record := range r.Catalog.GetServers() {
+		counters.AddressVersion = max(counters.AddressVersion, record.AddressVersion)
+	}
+	for _, record := range r.Catalog.GetServers() {
+		if answered := r.servers[record.StoreId]; answered != nil {
+			if answered.State, answered.AddressVersion = record.State, record.AddressVersion; answered.Address != record.Address {
+				answered.AddressVersion = counters.AddressVersion + rebuildMargin
+			}
+		}
+	}
+	usedNames := map[string]bool{}
+	for _, record := range r.servers {
+		usedNames[record.Name] = usedNames[record.Name] || (&Server{Record: record}).IsCurrent()
+	}
+	for _, record := range r.Catalog.GetServers() {
+		if r.servers[record.StoreId] != nil {
+			continue
+		}
+		r.servers[record.StoreId] = record.CloneVT()
+		if usedNames[record.Name] && (&Server{Record: record}).IsCurrent() {
+			r.servers[record.StoreId].State = pb.ServerState_SERVER_STATE_REPLACED
+		}
+	}
+}
+
+// isDeleted reports whether the managers that wrote the catalog have issued fileSystemID and deleted that file system.
+// The absence of an id of an earlier generation proves nothing, since a rebuild may have omitted it.
+func (r *rebuilder) isDeleted(fileSystemID uint64) bool {
+	lastID := r.Catalog.GetCounters().GetFileSystemId()
+	return r.Catalog != nil && r.settings[fileSystemID] == nil && fileSystemID <= lastID && GetGeneration(fileSystemID) == GetGeneration(lastID)
+}
+
+// addDeletions schedules the deletion of the known replicas of a partition.
+func (r *rebuilder) addDeletions(record *pb.PartitionRecord) {
+	for _, member := range record.Group.Members {
+		if server := r.servers[member.StoreId]; server != nil && server.State != pb.ServerState_SERVER_STATE_REMOVED {
+			r.checkpoint.Deletions = append(r.checkpoint.Deletions, &pb.ReplicaDeletion{StoreId: member.StoreId, PartitionId: record.Id, ReplicaId: member.ReplicaId})
+		}
+	}
+}

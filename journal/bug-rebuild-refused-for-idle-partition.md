@@ -1,0 +1,27 @@
+# One idle partition made the rebuild from a last survivor impossible
+
+## Found by
+
+An independent tester of the operator's tools, a model.
+
+## Symptom
+
+After the loss of two machines of three and a restart of the third, the rebuild failed with "no server that answered knows the
+owner of inode numbers".
+
+## Cause
+
+The assignment was the partition's last entry. Its commit index was never written, so the survivor could not apply it alone, and
+the restart had erased the route.
+
+## Fix
+
+Servers [store their routes](bug-routes-lost-at-restart.md), which give every range.
+
+## Cost
+
+None beyond that of storing routes.
+
+## Test
+
+`TestRebuildFromARestartedSurvivorKeepsIdlePartitions`.
