@@ -145,6 +145,10 @@ func (m *manager) getRoute(_ context.Context, peer *rpc.Peer, request *pb.RouteR
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	stored := m.state.FileSystems[request.FileSystemId]
+	// Clients take ErrNotFound as a deletion, so it requires a state that is known to be complete.
+	if stored == nil && (m.controller == nil || state.GetGeneration(request.FileSystemId) > state.GetGeneration(m.state.Counters.FileSystemId)) {
+		return nil, admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY, "this manager does not have the state of file system %d yet", request.FileSystemId)
+	}
 	if stored == nil {
 		return nil, fmt.Errorf("file system %d %w", request.FileSystemId, state.ErrNotFound)
 	}

@@ -180,3 +180,19 @@ func TestRoutesSurviveARestartWithoutManagers(t *testing.T) {
 		}
 	})
 }
+
+func TestRebuildingManagerReportsNoDeletion(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		info, err := c.Admin.CreateFileSystem(t.Context(), "show", nil)
+		require.NoError(t, err)
+		c.loseManagers()
+		c.Network.Isolate(c.Servers()[2].Name)
+		result := make(chan error, 1)
+		go func() {
+			_, err := c.Admin.GetRoute(t.Context(), info.Id, 0)
+			result <- err
+		}()
+		require.NoError(t, c.rebuildManager(c.Servers()[0]))
+		require.NoError(t, <-result)
+	})
+}
