@@ -108,11 +108,11 @@ func (m *manager) findBootstrap(ctx context.Context) (*pb.ManagerBootstrap, erro
 	}
 }
 
-// probeManagers returns one probe per configured manager, which is empty if that one failed.
-func (m *manager) probeManagers(ctx context.Context) ([]*pb.ManagerProbe, error) {
+// probeManagers returns one probe per configured manager and per element of otherAddresses, which is empty if that one failed.
+func (m *manager) probeManagers(ctx context.Context, otherAddresses ...string) ([]*pb.ManagerProbe, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	addresses := m.listConfiguredManagers()
+	addresses := slices.Concat(m.listConfiguredManagers(), otherAddresses)
 	probes, failures := make([]*pb.ManagerProbe, len(addresses)), make([]error, len(addresses))
 	var calls sync.WaitGroup
 	for index, address := range addresses {

@@ -60,6 +60,9 @@ func (m *manager) handleServerHeartbeat(ctx context.Context, conn *rpc.ServerCon
 	for {
 		var result *pb.ServerHeartbeatResult
 		err := m.withController(func(c *controller) error {
+			if err := m.checkGeneration(heartbeat.Term); err != nil {
+				return err
+			}
 			if err := c.checkVersion(heartbeat.Server.StoreId, heartbeat.Server.Name, heartbeat.SupportedVersion); err != nil {
 				return err
 			}

@@ -68,6 +68,8 @@ type manager struct {
 	client *admin.Client
 	// wakeup has a value if the reconciler has work.
 	wakeup chan struct{}
+	// superseded has a value if a server has followed managers from a later rebuild.
+	superseded chan struct{}
 	// heartbeats is a semaphore for the goroutines that handle the servers' heartbeats.
 	heartbeats   chan struct{}
 	requestCount atomic.Uint64
@@ -103,7 +105,10 @@ func serveNode(ctx context.Context, n *node.Node, config Config) error {
 	if err := state.ValidateLabels(n.Name); err != nil {
 		return fmt.Errorf("manager name: %w", err)
 	}
-	m := &manager{config: config, node: n, state: state.New(),
+	if _, isSuperseded := n.Store.GetMetadata(supersededKey); isSuperseded {
+		return errSuperseded
+	}
+	m := &manager{config: config, node: n, state: state.New(), superseded: make(chan struct{}, 1),
 		wakeup: make(chan struct{}, 1), heartbeats: make(chan struct{}, maxConcurrentHeartbeats)}
 	m.client = admin.New(n.Pool, m.listConfiguredManagers())
 	m.host = n.NewHost(func(*multiraft.Group, *pb.GroupDescriptor) multiraft.StateMachine { return m.newStateMachine() })
@@ -131,6 +136,8 @@ func serveNode(ctx context.Context, n *node.Node, config Config) error {
 	})
 	tasks.Go(func() error { return m.runReconciler(ctx) })
 	tasks.Go(func() error { return m.runMembership(ctx) })
+	tasks.Go(func() error { return m.runGenerationChecks(ctx) })
+	tasks.Go(func() error { return m.waitUntilSuperseded(ctx) })
 	tasks.Go(func() error { return m.sendHeartbeats(ctx) })
 	tasks.Go(func() error { return m.serveMonitor(ctx) })
 	return tasks.Wait()

@@ -27,16 +27,16 @@ const (
 
 // startRebuild returns a bootstrap record with this manager alone and the cluster id of the servers.
 func (m *manager) startRebuild(ctx context.Context) (*pb.ManagerBootstrap, error) {
-	probes, _ := m.probeManagers(ctx) // the lost managers do not answer
-	if index := slices.IndexFunc(probes, func(probe *pb.ManagerProbe) bool { return probe.Bootstrap != nil }); index >= 0 {
-		return nil, fmt.Errorf("cannot rebuild while the manager at %s runs; stop every old manager permanently", probes[index].Address)
-	}
 	pages, err := m.fetchInventory(ctx, m.config.RebuildFrom[0])
 	if err != nil {
 		return nil, err
 	}
 	if pages[0].ClusterId == 0 {
 		return nil, fmt.Errorf("the server at %s has never belonged to a cluster", m.config.RebuildFrom[0])
+	}
+	probes, _ := m.probeManagers(ctx, pages[0].ManagerAddresses...) // the lost managers do not answer
+	if index := slices.IndexFunc(probes, func(probe *pb.ManagerProbe) bool { return probe.Bootstrap != nil }); index >= 0 {
+		return nil, fmt.Errorf("cannot rebuild while the manager at %s runs; stop every old manager permanently", probes[index].Address)
 	}
 	bootstrap := deriveBootstrap([]*pb.ManagerProbe{{StoreId: m.node.Store.StoreID(), Address: m.getAddress()}})
 	bootstrap.ClusterId, bootstrap.IsRebuild = pages[0].ClusterId, true

@@ -196,3 +196,30 @@ func TestRebuildingManagerReportsNoDeletion(t *testing.T) {
 		require.NoError(t, <-result)
 	})
 }
+
+func TestOldManagersStopAfterARebuild(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		c.createFileSystem("show", client.FileSystemOptions{})
+		time.Sleep(2 * time.Second)
+		first, old := c.Managers()[0], c.Managers()[1:]
+		first.Kill()
+		first.Disk = memorydisk.New(7)
+		require.ErrorContains(t, c.rebuildManager(c.Servers()[0]), "cannot rebuild while the manager")
+		for _, stopped := range old {
+			stopped.Kill()
+		}
+		require.NoError(t, c.rebuildManager(c.Servers()[0]))
+		first.Kill()
+		restartNodes(c.Servers())
+		for range 2 { // The second start has no server to ask.
+			restartNodes(old)
+			for _, stopped := range old {
+				require.False(t, stopped.IsRunning())
+				require.ErrorContains(t, stopped.Wait(), "the managers were rebuilt")
+			}
+			for _, server := range c.Servers() {
+				server.Kill()
+			}
+		}
+	})
+}
