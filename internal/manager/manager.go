@@ -136,6 +136,7 @@ func serveNode(ctx context.Context, n *node.Node, config Config) error {
 	})
 	tasks.Go(func() error { return m.runReconciler(ctx) })
 	tasks.Go(func() error { return m.runMembership(ctx) })
+	tasks.Go(func() error { return m.runAddressDiscovery(ctx) })
 	tasks.Go(func() error { return m.runGenerationChecks(ctx) })
 	tasks.Go(func() error { return m.waitUntilSuperseded(ctx) })
 	tasks.Go(func() error { return m.sendHeartbeats(ctx) })
