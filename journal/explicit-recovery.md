@@ -15,7 +15,7 @@ which the group serves with its old cursor. So the floor is an entry in the same
 The first test passed with that protection removed: the manager's instruction happened to arrive before the client. With
 400 ms of delay from the manager to the survivor, `TestRecoveryNeverRepeatsALostInodeNumber` fails without it.
 
-What remains: if the discarded replicas return together while the managers are unreachable, they are a majority of the old
+What remains: if the discarded replicas return together while the managers and [the survivor](bug-discarded-replicas-serve.md) are unreachable, they are a majority of the old
 configuration and serve until their first heartbeat deletes them. Recover only when they are gone for good. A lost entry may
 also be one side of an operation across partitions; `fsck` reports what that leaves.
 

@@ -1612,6 +1612,51 @@ func (x *StoredRoutes) GetRoutes() []*RouteDelta {
 	return nil
 }
 
+// RecoveredGroupList holds the current members of a server's groups that have been recovered from one replica.
+type RecoveredGroupList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Groups        []*GroupDescriptor     `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveredGroupList) Reset() {
+	*x = RecoveredGroupList{}
+	mi := &file_control_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveredGroupList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveredGroupList) ProtoMessage() {}
+
+func (x *RecoveredGroupList) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveredGroupList.ProtoReflect.Descriptor instead.
+func (*RecoveredGroupList) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RecoveredGroupList) GetGroups() []*GroupDescriptor {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
@@ -1751,7 +1796,9 @@ const file_control_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x127\n" +
 	"\fmoved_stores\x18\x02 \x03(\v2\x14.rangefs.GroupMemberR\vmovedStores\";\n" +
 	"\fStoredRoutes\x12+\n" +
-	"\x06routes\x18\x01 \x03(\v2\x13.rangefs.RouteDeltaR\x06routes*\xd1\x02\n" +
+	"\x06routes\x18\x01 \x03(\v2\x13.rangefs.RouteDeltaR\x06routes\"F\n" +
+	"\x12RecoveredGroupList\x120\n" +
+	"\x06groups\x18\x01 \x03(\v2\x18.rangefs.GroupDescriptorR\x06groups*\xd1\x02\n" +
 	"\x0fInstructionKind\x12 \n" +
 	"\x1cINSTRUCTION_KIND_UNSPECIFIED\x10\x00\x12#\n" +
 	"\x1fINSTRUCTION_KIND_CREATE_REPLICA\x10\x01\x12\x1f\n" +
@@ -1776,7 +1823,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_control_proto_goTypes = []any{
 	(InstructionKind)(0),           // 0: rangefs.InstructionKind
 	(*ReplicaReport)(nil),          // 1: rangefs.ReplicaReport
@@ -1799,53 +1846,55 @@ var file_control_proto_goTypes = []any{
 	(*ClusterCatalog)(nil),         // 18: rangefs.ClusterCatalog
 	(*StoredControlState)(nil),     // 19: rangefs.StoredControlState
 	(*StoredRoutes)(nil),           // 20: rangefs.StoredRoutes
-	(*GroupDescriptor)(nil),        // 21: rangefs.GroupDescriptor
-	(*PartitionReport)(nil),        // 22: rangefs.PartitionReport
-	(*ServerRecord)(nil),           // 23: rangefs.ServerRecord
-	(*ReplicaDeletion)(nil),        // 24: rangefs.ReplicaDeletion
-	(MemoryState)(0),               // 25: rangefs.MemoryState
-	(*GroupMember)(nil),            // 26: rangefs.GroupMember
-	(*PartitionAssignment)(nil),    // 27: rangefs.PartitionAssignment
-	(*RouteDelta)(nil),             // 28: rangefs.RouteDelta
-	(*ManagerRecord)(nil),          // 29: rangefs.ManagerRecord
+	(*RecoveredGroupList)(nil),     // 21: rangefs.RecoveredGroupList
+	(*GroupDescriptor)(nil),        // 22: rangefs.GroupDescriptor
+	(*PartitionReport)(nil),        // 23: rangefs.PartitionReport
+	(*ServerRecord)(nil),           // 24: rangefs.ServerRecord
+	(*ReplicaDeletion)(nil),        // 25: rangefs.ReplicaDeletion
+	(MemoryState)(0),               // 26: rangefs.MemoryState
+	(*GroupMember)(nil),            // 27: rangefs.GroupMember
+	(*PartitionAssignment)(nil),    // 28: rangefs.PartitionAssignment
+	(*RouteDelta)(nil),             // 29: rangefs.RouteDelta
+	(*ManagerRecord)(nil),          // 30: rangefs.ManagerRecord
 }
 var file_control_proto_depIdxs = []int32{
-	21, // 0: rangefs.ReplicaReport.group:type_name -> rangefs.GroupDescriptor
-	22, // 1: rangefs.ReplicaReport.partition:type_name -> rangefs.PartitionReport
-	23, // 2: rangefs.ServerHeartbeat.server:type_name -> rangefs.ServerRecord
+	22, // 0: rangefs.ReplicaReport.group:type_name -> rangefs.GroupDescriptor
+	23, // 1: rangefs.ReplicaReport.partition:type_name -> rangefs.PartitionReport
+	24, // 2: rangefs.ServerHeartbeat.server:type_name -> rangefs.ServerRecord
 	1,  // 3: rangefs.ServerHeartbeat.reports:type_name -> rangefs.ReplicaReport
 	2,  // 4: rangefs.ServerHeartbeat.subscriptions:type_name -> rangefs.RouteSubscription
-	24, // 5: rangefs.ServerHeartbeat.completed_deletions:type_name -> rangefs.ReplicaDeletion
-	25, // 6: rangefs.ServerHeartbeat.memory_state:type_name -> rangefs.MemoryState
+	25, // 5: rangefs.ServerHeartbeat.completed_deletions:type_name -> rangefs.ReplicaDeletion
+	26, // 6: rangefs.ServerHeartbeat.memory_state:type_name -> rangefs.MemoryState
 	0,  // 7: rangefs.Instruction.kind:type_name -> rangefs.InstructionKind
-	21, // 8: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
-	26, // 9: rangefs.Instruction.member:type_name -> rangefs.GroupMember
-	27, // 10: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
-	28, // 11: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
+	22, // 8: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
+	27, // 9: rangefs.Instruction.member:type_name -> rangefs.GroupMember
+	28, // 10: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
+	29, // 11: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
 	5,  // 12: rangefs.FileSystemUpdate.open:type_name -> rangefs.OpenPartitionList
 	6,  // 13: rangefs.FileSystemUpdate.quota:type_name -> rangefs.QuotaState
 	4,  // 14: rangefs.ServerHeartbeatResult.instructions:type_name -> rangefs.Instruction
 	7,  // 15: rangefs.ServerHeartbeatResult.file_systems:type_name -> rangefs.FileSystemUpdate
-	26, // 16: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
+	27, // 16: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
 	18, // 17: rangefs.ServerHeartbeatResult.catalog:type_name -> rangefs.ClusterCatalog
-	21, // 18: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
+	22, // 18: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
 	10, // 19: rangefs.ManagerProbe.bootstrap:type_name -> rangefs.ManagerBootstrap
-	29, // 20: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
-	21, // 21: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
-	26, // 22: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
-	27, // 23: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
-	21, // 24: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
-	27, // 25: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
-	23, // 26: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
+	30, // 20: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
+	22, // 21: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
+	27, // 22: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
+	28, // 23: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
+	22, // 24: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
+	28, // 25: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
+	24, // 26: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
 	16, // 27: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
 	18, // 28: rangefs.ServerInventory.catalog:type_name -> rangefs.ClusterCatalog
-	26, // 29: rangefs.StoredControlState.moved_stores:type_name -> rangefs.GroupMember
-	28, // 30: rangefs.StoredRoutes.routes:type_name -> rangefs.RouteDelta
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	27, // 29: rangefs.StoredControlState.moved_stores:type_name -> rangefs.GroupMember
+	29, // 30: rangefs.StoredRoutes.routes:type_name -> rangefs.RouteDelta
+	22, // 31: rangefs.RecoveredGroupList.groups:type_name -> rangefs.GroupDescriptor
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -1863,7 +1912,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -49,6 +49,8 @@ type Agent struct {
 	term, addressVersion atomic.Uint64
 	memoryState          atomic.Int32
 	catalog              atomic.Pointer[pb.ClusterCatalog]
+	// managerContactTime is the time.Duration of the last accepted heartbeat, or 0.
+	managerContactTime atomic.Int64
 	// saveRequests has a value if unsavedKeys may have an element.
 	saveRequests chan struct{}
 	// loadError is the result of loadState, which Run returns.
@@ -77,6 +79,7 @@ func New(config Config) *Agent {
 	managers := []rpc.Role{rpc.RoleManager}
 	rpc.HandleCall(a.Node.Server, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_RECOVER_REPLICA), managers, a.recoverReplica)
 	rpc.HandleCall(a.Node.Server, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_GET_INVENTORY), managers, a.getInventory)
+	rpc.HandleCall(a.Node.Server, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_LIST_RECOVERED_GROUPS), []rpc.Role{rpc.RoleServer}, a.listRecoveredGroups)
 	return a
 }
 
@@ -96,6 +99,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	defer cancel()
 	a.tasks.Go(func() { a.runRefreshes(ctx) })
 	a.tasks.Go(func() { a.runSaves(ctx) })
+	a.tasks.Go(func() { a.runRecoveryChecks(ctx) })
 	if err := a.runHeartbeats(ctx); ctx.Err() == nil {
 		return err
 	}

@@ -200,6 +200,7 @@ func (l *heartbeatLoop) applyResult(ctx context.Context, result *pb.ServerHeartb
 		l.Node.Logger.Info("registered with the managers", "cluster_id", result.ClusterId)
 	}
 	l.isRegistered = true
+	l.managerContactTime.Store(int64(l.sendTime))
 	l.updateControlState(result.Term, result.MovedStores)
 	l.addressVersion.Store(result.AddressVersion)
 	l.Node.LearnClusterVersion(result.ClusterVersion)
