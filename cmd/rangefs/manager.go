@@ -79,7 +79,7 @@ others. This command prints how to start it, and waits up to --timeout until it 
 					return fmt.Errorf("manager %q has not joined: %w", name, err)
 				}
 				index := slices.IndexFunc(list.Managers, func(m *pb.ManagerInfo) bool { return m.Name == name })
-				if index >= 0 && list.Managers[index].IsVoter {
+				if index >= 0 && managers.IsManagerVoting(ctx, list.Managers[index]) {
 					return options.printResult(buildManagerDocuments(list.Managers)[index], "Manager %s has joined and votes.", name)
 				}
 				if index < 0 && isFirstPoll {

@@ -38,7 +38,7 @@ func (m *manager) registerHandlers(ctx context.Context) {
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_MANAGER_HEARTBEAT, managers, m.handleManagerHeartbeat)
 
 	server := m.node.Server
-	rpc.HandleCall(server, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_PROBE), managers, m.answerProbe)
+	rpc.HandleCall(server, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_PROBE), observers, m.answerProbe)
 	rpc.HandleCall(server, rpc.Method(pb.Method_METHOD_GET_ROUTE), everyone, m.getRoute)
 	server.Handle(rpc.Method(pb.ManagerMethod_MANAGER_METHOD_SERVER_HEARTBEAT), []rpc.Role{rpc.RoleServer},
 		func(conn *rpc.ServerConn, requestID uint64, payload []byte) {
