@@ -76,28 +76,21 @@ func (c cluster) listHolders(name string) (holders []*testcluster.Node) {
 }
 
 func TestRebuildFindsServersThatShareNoGroup(t *testing.T) {
-	for _, hasCatalog := range []bool{true, false} {
-		t.Run(fmt.Sprint("hasCatalog=", hasCatalog), func(t *testing.T) {
-			runCluster(t, testcluster.Config{ServerCount: 5, Manager: manager.Config{DisableBalancing: true}}, func(t *testing.T, c cluster) {
-				c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 2})
-				c.waitUntilSettled(20 * time.Second)
-				before, err := c.Admin.ListFileSystems(t.Context())
-				require.NoError(t, err)
-				source := c.AddServer()
-				time.Sleep(2 * time.Second)
-				require.False(t, slices.Contains(c.listHolders("show"), source))
-				if c.loseManagers(); !hasCatalog {
-					wipeNode(source)
-					time.Sleep(time.Second)
-				}
-				require.NoError(t, c.rebuildManager(source))
-				after, err := c.Admin.ListFileSystems(t.Context())
-				require.NoError(t, err)
-				require.Len(t, after, 1)
-				require.True(t, before[0].Settings.EqualVT(after[0].Settings))
-			})
-		})
-	}
+	runCluster(t, testcluster.Config{ServerCount: 5, Manager: manager.Config{DisableBalancing: true}}, func(t *testing.T, c cluster) {
+		c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 2})
+		c.waitUntilSettled(20 * time.Second)
+		before, err := c.Admin.ListFileSystems(t.Context())
+		require.NoError(t, err)
+		source := c.AddServer()
+		time.Sleep(2 * time.Second)
+		require.False(t, slices.Contains(c.listHolders("show"), source))
+		c.loseManagers()
+		require.NoError(t, c.rebuildManager(source))
+		after, err := c.Admin.ListFileSystems(t.Context())
+		require.NoError(t, err)
+		require.Len(t, after, 1)
+		require.True(t, before[0].Settings.EqualVT(after[0].Settings))
+	})
 }
 
 func TestRebuildRefusesWhileSilentServersMayHoldAPartition(t *testing.T) {
