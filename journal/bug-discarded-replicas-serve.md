@@ -29,3 +29,4 @@ One small request per peer at each start, and up to five per second to each unre
 ## Test
 
 `TestDiscardedReplicasDoNotServeWithoutManagers`.
+`TestKnownBugIsolatedDiscardedReplicasServe` shows the remainder.

@@ -28,3 +28,4 @@ None.
 ## Test
 
 `TestRebuildFinishesTheDeletionOfAFileSystem`.
+`TestKnownBugSecondRebuildRestoresDeletedFileSystem` shows the case of an earlier rebuild. The unfinished load has no test.

@@ -13,28 +13,35 @@ import (
 
 func TestDiscardedReplicasDoNotServeWithoutManagers(t *testing.T) {
 	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
-		stale := c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
-		makeDirectories(t, stale, "before", 1)
-		time.Sleep(2 * time.Second)
-		root := c.listPartitions("show")[0]
-		survivorIndex := slices.IndexFunc(c.Servers(), func(n *testcluster.Node) bool { return n.Name != root.LeaderName })
-		survivor, discarded := c.Servers()[survivorIndex], slices.Delete(c.Servers(), survivorIndex, survivorIndex+1)
-		for _, server := range discarded {
-			server.Kill()
-		}
-		c.Network.Isolate("client-0")
-		time.Sleep(5 * time.Second)
-		_, err := c.Admin.RecoverPartition(t.Context(), "show", root.Id, true)
-		require.NoError(t, err)
-		c.loseManagers()
+		stale, survivor, discarded := c.recoverRootAndLoseManagers()
 		restartNodes(discarded)
 
 		survivor.Kill() // Only the discarded replicas could acknowledge the create.
 		c.Network.Rejoin("client-0")
-		_, err = stale.Create(t.Context(), "/lost", 0o644)
+		_, err := stale.Create(t.Context(), "/lost", 0o644)
 		require.Error(t, err)
 		survivor.Start()
 		_, err = stale.Create(t.Context(), "/kept", 0o644)
 		require.NoError(t, err)
 	})
+}
+
+// recoverRootAndLoseManagers returns an isolated client with the old route, the survivor, and the stopped, discarded servers.
+func (c cluster) recoverRootAndLoseManagers() (*client.FileSystem, *testcluster.Node, []*testcluster.Node) {
+	t := c.t
+	stale := c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
+	makeDirectories(t, stale, "before", 1)
+	time.Sleep(2 * time.Second)
+	root := c.listPartitions("show")[0]
+	survivorIndex := slices.IndexFunc(c.Servers(), func(n *testcluster.Node) bool { return n.Name != root.LeaderName })
+	survivor, discarded := c.Servers()[survivorIndex], slices.Delete(c.Servers(), survivorIndex, survivorIndex+1)
+	for _, server := range discarded {
+		server.Kill()
+	}
+	c.Network.Isolate("client-0")
+	time.Sleep(5 * time.Second)
+	_, err := c.Admin.RecoverPartition(t.Context(), "show", root.Id, true)
+	require.NoError(t, err)
+	c.loseManagers()
+	return stale, survivor, discarded
 }

@@ -1,0 +1,85 @@
+package manager_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
+	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+)
+
+func TestKnownBugTemporaryStoresKeepPartitionsUnavailable(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		c.createFileSystem("show", client.FileSystemOptions{})
+		var disks []*memorydisk.Disk
+		for index, server := range c.Servers() {
+			server.Kill()
+			disks, server.Disk = append(disks, server.Disk), memorydisk.New(uint64(90+index))
+		}
+		restartNodes(c.Servers())
+		time.Sleep(10 * time.Second)
+		for index, server := range c.Servers() {
+			server.Kill()
+			server.Disk = disks[index]
+		}
+		restartNodes(c.Servers())
+		time.Sleep(2 * time.Minute)
+		var violation error
+		if count := c.getStatus().UnavailablePartitionCount; count > 0 {
+			violation = fmt.Errorf("%d partitions are unavailable although every server has its original directory", count)
+		}
+		knownbug.ExpectFailure(t, "temporary-stores", violation)
+	})
+}
+
+func TestKnownBugPartitionWithoutReplicasCannotBeRecovered(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		c.createFileSystem("show", client.FileSystemOptions{})
+		id := c.listPartitions("show")[0].Id
+		for index, server := range c.Servers() {
+			server.Kill()
+			server.Disk = memorydisk.New(uint64(90 + index))
+		}
+		restartNodes(c.Servers())
+		_, violation := c.Admin.RecoverPartition(t.Context(), "show", id, true)
+		knownbug.ExpectFailure(t, "partition-without-replicas", violation)
+	})
+}
+
+func TestKnownBugIsolatedDiscardedReplicasServe(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		stale, survivor, discarded := c.recoverRootAndLoseManagers()
+		survivor.Kill()
+		restartNodes(discarded)
+		c.Network.Rejoin("client-0")
+		var violation error
+		if _, err := stale.Create(t.Context(), "/lost", 0o644); err == nil {
+			violation = errors.New("the discarded replicas acknowledged a create")
+		}
+		knownbug.ExpectFailure(t, "discarded-replicas-serve", violation)
+	})
+}
+
+func TestKnownBugSecondRebuildRestoresDeletedFileSystem(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		c.createFileSystem("finished", client.FileSystemOptions{})
+		c.loseManagers()
+		require.NoError(t, c.rebuildManager(c.Servers()[0]))
+		c.Servers()[2].Kill()
+		dialed, _ := c.Dial(client.Config{})
+		require.NoError(t, dialed.DeleteFileSystem(t.Context(), "finished"))
+		c.loseManagers()
+		restartNodes(c.Servers()[2:])
+		violation := c.rebuildManager(c.Servers()[0])
+		if violation == nil && c.getStatus().FileSystemCount > 0 {
+			violation = errors.New("the deleted file system is listed again")
+		}
+		knownbug.ExpectFailure(t, "rebuild-restores-deleted-file-system", violation)
+	})
+}
