@@ -109,7 +109,7 @@ func (s *session) applyToPaths(ctx context.Context, operation string, arguments 
 
 func (s *session) newTree(start remotePath, inode uint64) treewalk.Tree {
 	s.reduceCollections()
-	return treewalk.Tree{FileSystem: start.fileSystem, Inode: inode, Path: start.String(), OnError: s.reportError}
+	return treewalk.Tree{FileSystem: start.fileSystem, Inode: inode, StartPath: start.path, Path: start.String(), OnError: s.reportError}
 }
 
 // transferError is the failure of an operation with a source and a destination.

@@ -3,6 +3,7 @@ package treewalk
 import (
 	"context"
 	"sync/atomic"
+	"syscall"
 
 	"golang.org/x/sync/semaphore"
 
@@ -15,7 +16,8 @@ const maxPendingUnlinks = 4 * pageSize
 
 // RemoveContents removes everything below the start of tree, and adds each removed entry to
 // removedCount. It reports whether no removal failed. The ancestors of an entry that cannot be removed
-// stay, without an error of their own.
+// stay, without an error of their own. A directory that
+// is moved away meanwhile keeps its remaining entries; if that is the start, the error is ENOENT.
 func RemoveContents(ctx context.Context, tree Tree, removedCount *atomic.Uint64) (isComplete bool, err error) {
 	w := &walker{Tree: tree, Options: Options{NamesOnly: true}, forksPages: true}
 	recordResult := func(directory *Directory, name string, err error) error {
@@ -40,6 +42,9 @@ func RemoveContents(ctx context.Context, tree Tree, removedCount *atomic.Uint64)
 			return err
 		}
 		defer pending.Release(int64(len(names)))
+		if err := tree.checkLocation(ctx, directory); err != nil {
+			return recordResult(directory, "", err)
+		}
 		for index, err := range tree.FileSystem.UnlinkBatch(ctx, directory.Inode, names) {
 			if err := recordResult(directory, names[index], err); err != nil {
 				return err
@@ -48,14 +53,40 @@ func RemoveContents(ctx context.Context, tree Tree, removedCount *atomic.Uint64)
 		return nil
 	}
 	w.leaveDirectory = func(directory *Directory) error {
-		isEmpty := !directory.isIncomplete.Load()
-		if directory.Parent == nil {
-			isComplete = isEmpty
-		} else if isEmpty {
-			return recordResult(directory.Parent, directory.Name, tree.FileSystem.RmdirAt(ctx, directory.Parent.Inode, directory.Name))
+		if directory.isIncomplete.Load() {
+			return nil
 		}
-		return nil
+		err := tree.checkLocation(ctx, directory)
+		if directory.Parent == nil {
+			isComplete = err == nil
+			return err
+		}
+		if err == nil {
+			err = tree.FileSystem.RmdirAt(ctx, directory.Parent.Inode, directory.Name)
+		}
+		return recordResult(directory.Parent, directory.Name, err)
 	}
 	err = w.walkTree(ctx)
 	return isComplete, err
+}
+
+// checkLocation returns ENOENT unless directory and each of its ancestors still have the names under which the
+// traversal found them. Requests address a directory by its inode number, which a rename does not change.
+func (t Tree) checkLocation(ctx context.Context, directory *Directory) error {
+	for ; directory != nil; directory = directory.Parent {
+		parent, name := uint64(client.RootInode), t.StartPath
+		if directory.Parent != nil {
+			parent, name = directory.Parent.Inode, directory.Name
+		} else if name == "" {
+			break
+		}
+		entry, err := t.FileSystem.LookupAt(ctx, parent, name)
+		if err != nil {
+			return err
+		}
+		if entry.Inode != directory.Inode {
+			return syscall.ENOENT
+		}
+	}
+	return nil
 }

@@ -30,6 +30,8 @@ const (
 type Tree struct {
 	FileSystem *client.FileSystem
 	Inode      uint64
+	// StartPath is the path in FileSystem that resolved to Inode. It is empty if the caller means Inode at any path.
+	StartPath string
 	// Path is the prefix of the paths in errors.
 	Path string
 	// OnError receives each failure that concerns one entry or one directory, and the traversal

@@ -1,0 +1,34 @@
+package e2e
+
+import (
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/localcluster"
+	"github.com/mulberry-render-works/rangefs/internal/treewalk"
+	"github.com/mulberry-render-works/rangefs/test/harness"
+)
+
+func TestRemovalSkipsMovedDirectory(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Config{})
+	c.RequireSuccess("fs", "create", "show")
+	c.RequireSuccess("mkdir", "-p", "show:/old/shot/empty")
+	c.RequireSuccess("touch", "show:/old/frame", "show:/old/shot/frame")
+	fileSystem, err := c.Dial(client.Config{}).OpenFileSystem(t.Context(), "show")
+	require.NoError(t, err)
+	tree := treewalk.Tree{FileSystem: fileSystem, Inode: statEntry(c.CLI, "show:/old").Inode, StartPath: "/old", OnError: func(err error) { t.Error(err) }}
+
+	// The move falls between the lookup of the directory and the removal of its entries.
+	c.RequireSuccess("mv", "show:/old", "show:/kept")
+	c.RequireSuccess("mkdir", "show:/old")
+	expected := listTree(c, "show:/")
+	isComplete, err := treewalk.RemoveContents(t.Context(), tree, new(atomic.Uint64))
+	require.Equal(t, expected, listTree(c, "show:/"))
+	require.ErrorIs(t, err, syscall.ENOENT)
+	require.False(t, isComplete)
+}
