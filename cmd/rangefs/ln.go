@@ -16,10 +16,11 @@ import (
 type lnOptions struct {
 	destinationRules
 	isSymbolic, isForced bool
+	created              createdPaths
 }
 
 func newLnCommand(options *globalOptions) *cobra.Command {
-	var ln lnOptions
+	ln := lnOptions{created: createdPaths{}}
 	command := &cobra.Command{
 		Use:   "ln [-s] TARGET... FS:/LINK",
 		Short: "Create hard or symbolic links",
@@ -53,7 +54,7 @@ func (o *lnOptions) createLinks(ctx context.Context, s *session, targets []strin
 	fileSystem := destination.fileSystem
 	if !o.isSymbolic {
 		return s.applyToPaths(ctx, "ln", targets, func(target remotePath) error {
-			return o.createLink(ctx, s, target.String(), destination.resolveSource(target.path), func(linkPath string) (client.FileInfo, error) {
+			return o.createLink(ctx, s, target.String(), target.path, destination.resolveSource(target.path), func(linkPath string) (client.FileInfo, error) {
 				if target.fileSystem != fileSystem {
 					return client.FileInfo{}, syscall.EXDEV
 				}
@@ -65,7 +66,8 @@ func (o *lnOptions) createLinks(ctx context.Context, s *session, targets []strin
 		if rest, found := strings.CutPrefix(target, destination.fileSystemName+":/"); found {
 			target = "/" + rest
 		}
-		s.reportError(o.createLink(ctx, s, target, destination.resolveSource(target), func(linkPath string) (client.FileInfo, error) {
+		link := destination.resolveSource(target)
+		s.reportError(o.createLink(ctx, s, target, resolveLinkTarget(link.path, target), link, func(linkPath string) (client.FileInfo, error) {
 			return fileSystem.Symlink(ctx, target, linkPath)
 		}))
 		if ctx.Err() != nil {
@@ -75,11 +77,17 @@ func (o *lnOptions) createLinks(ctx context.Context, s *session, targets []strin
 	return nil
 }
 
-func (o *lnOptions) createLink(ctx context.Context, s *session, target string, link remotePath, create createFunc) error {
+// createLink creates link to the absolute path targetPath, which errors call target.
+func (o *lnOptions) createLink(ctx context.Context, s *session, target, targetPath string, link remotePath, create createFunc) error {
 	info, err := create(link.path)
 	if o.isForced && errors.Is(err, syscall.EEXIST) {
-		info, err = replaceLink(ctx, link, create)
+		if o.created[link.path] {
+			err = errJustCreated
+		} else if err = checkReplacement(ctx, targetPath, link, false); err == nil {
+			info, err = replaceLink(ctx, link, create)
+		}
 	}
+	o.created.recordResult(link, err)
 	if err != nil {
 		return wrapTransferError("ln", target, link, err)
 	}

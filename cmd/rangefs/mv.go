@@ -35,12 +35,10 @@ Each move is one atomic rename, so all paths must be in one file system.`,
 			if err != nil {
 				return err
 			}
+			created := createdPaths{}
 			return s.finishRecords(s.applyToPaths(ctx, "mv", arguments[:len(arguments)-1], func(source remotePath) error {
 				target := destination.resolveSource(source.path)
-				var err error = syscall.EXDEV
-				if source.fileSystem == target.fileSystem {
-					err = source.fileSystem.RenameAt(ctx, client.RootInode, source.path, client.RootInode, target.path, rename)
-				}
+				err := movePath(ctx, source, target, rename, created)
 				if rename.NoReplace && errors.Is(err, syscall.EEXIST) {
 					return nil
 				} else if err != nil {
@@ -57,4 +55,21 @@ Each move is one atomic rename, so all paths must be in one file system.`,
 	flags.BoolP("force", "f", false, "no effect: mv never prompts")
 	command.MarkFlagsMutuallyExclusive("no-clobber", "exchange")
 	return command
+}
+
+func movePath(ctx context.Context, source, target remotePath, options client.RenameOptions, created createdPaths) error {
+	if source.fileSystem != target.fileSystem {
+		return syscall.EXDEV
+	}
+	if !options.NoReplace && !options.Exchange {
+		if created[target.path] {
+			return errJustCreated
+		}
+		if err := checkReplacement(ctx, source.path, target, true); err != nil {
+			return err
+		}
+	}
+	err := source.fileSystem.RenameAt(ctx, client.RootInode, source.path, client.RootInode, target.path, options)
+	created.recordResult(target, err)
+	return err
 }

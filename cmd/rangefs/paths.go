@@ -188,3 +188,12 @@ func applyUmask(permissions fs.FileMode) fs.FileMode {
 	syscall.Umask(mask)
 	return permissions &^ fs.FileMode(mask)
 }
+
+// resolveLinkTarget returns the absolute path that a symbolic link at linkPath refers to.
+func resolveLinkTarget(linkPath, target string) string {
+	if path.IsAbs(target) {
+		return target
+	}
+	parent, _ := path.Split(linkPath)
+	return parent + target
+}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"path"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -58,11 +57,8 @@ func touchFile(ctx context.Context, fileSystem *client.FileSystem, filePath stri
 		}
 		// The name is a dangling symbolic link, whose target is created, or it was just removed.
 		switch target, err := fileSystem.Readlink(ctx, filePath); {
-		case err == nil && path.IsAbs(target):
-			filePath = target
 		case err == nil:
-			parent, _ := path.Split(filePath)
-			filePath = parent + target
+			filePath = resolveLinkTarget(filePath, target)
 		case !isErrno(err):
 			return info, err
 		}
