@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"path"
 	"strings"
 	"syscall"
@@ -98,16 +99,30 @@ func (o *lnOptions) createLink(ctx context.Context, s *session, target, targetPa
 func replaceLink(ctx context.Context, link remotePath, create createFunc) (client.FileInfo, error) {
 	parent, _ := path.Split(link.path)
 	temporaryPath := parent + ".rangefs-ln-" + rand.Text()
-	if info, err := create(temporaryPath); err != nil {
+	info, err := create(temporaryPath)
+	if err != nil {
 		return info, err
 	}
-	err := link.fileSystem.Rename(ctx, temporaryPath, link.path)
+	renameError := link.fileSystem.Rename(ctx, temporaryPath, link.path)
 	// The temporary name remains after a failure, and if both names are links to one inode.
-	if unlinkError := link.fileSystem.Unlink(ctx, temporaryPath); err == nil && !errors.Is(unlinkError, syscall.ENOENT) {
-		err = unlinkError
-	}
-	if err != nil {
+	unlinkError := link.fileSystem.Unlink(ctx, temporaryPath)
+	if err := combineReplacementErrors(temporaryPath, renameError, unlinkError); err != nil {
 		return client.FileInfo{}, err
 	}
-	return statPath(ctx, link, false)
+	if current, err := statPath(ctx, link, false); err == nil { // The link was replaced even if this read fails.
+		info = current
+	}
+	return info, nil
+}
+
+// combineReplacementErrors returns the result of replaceLink. It is never ErrUnavailable after a lasting effect.
+func combineReplacementErrors(temporaryPath string, renameError, unlinkError error) error {
+	if unlinkError == nil || errors.Is(unlinkError, syscall.ENOENT) {
+		return renameError
+	}
+	cause := errors.Join(renameError, unlinkError)
+	if getExitCode(cause) != exitUnavailable {
+		return cause
+	}
+	return fmt.Errorf("%w: the temporary link %q may remain: %s", client.ErrUnknownOutcome, temporaryPath, cause.Error())
 }
