@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"bufio"
+	"io"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -31,4 +33,27 @@ func TestRemovalSkipsMovedDirectory(t *testing.T) {
 	require.Equal(t, expected, listTree(c, "show:/"))
 	require.ErrorIs(t, err, syscall.ENOENT)
 	require.False(t, isComplete)
+}
+
+func TestFsDeleteRefusesReplacement(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Config{})
+	c.RequireSuccess("fs", "create", "show")
+	controller, terminal := openTerminal(t)
+	command := c.NewCommand("fs", "delete", "show")
+	command.Stdin, command.Stdout, command.Stderr = terminal, terminal, terminal
+	require.NoError(t, command.Start())
+	require.NoError(t, terminal.Close())
+	output := bufio.NewScanner(controller)
+	output.Split(bufio.ScanWords)
+	for output.Text() != "permanently." {
+		require.True(t, output.Scan(), "the command ended without a prompt")
+	}
+
+	c.RequireSuccess("fs", "delete", "show", "--yes")
+	c.RequireSuccess("fs", "create", "show")
+	_, err := io.WriteString(controller, "show\n")
+	require.NoError(t, err)
+	require.EqualError(t, command.Wait(), "exit status 1")
+	c.RequireSuccess("stat", "show:/")
 }
