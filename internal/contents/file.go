@@ -1,6 +1,7 @@
 package contents
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"os"
@@ -9,6 +10,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/client"
 )
 
 // File is an open content file. It is safe for concurrent use, except for Close.
@@ -59,6 +62,25 @@ func (f *File) ReadAt(buffer []byte, offset uint64) (storedCount int, err error)
 		err = nil
 	}
 	return storedCount, err
+}
+
+// GetSize returns the size on the storage, and not one that this host has cached.
+func (f *File) GetSize() (uint64, error) {
+	var status unix.Statx_t
+	err := unix.Statx(f.descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_FORCE_SYNC, unix.STATX_SIZE, &status)
+	return status.Size, err
+}
+
+// IsZero reports whether every byte of tested is zero.
+func (f *File) IsZero(tested client.ByteRange) (bool, error) {
+	const chunkSize = 64 << 10
+	for offset := tested.Start; offset < tested.End; offset += chunkSize {
+		chunk := make([]byte, min(chunkSize, tested.End-offset))
+		if _, err := f.ReadAt(chunk, offset); err != nil || bytes.Count(chunk, []byte{0}) < len(chunk) {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // WriteAt writes all of data, or fails.

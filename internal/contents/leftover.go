@@ -44,7 +44,7 @@ func (f *File) isLeftover(ctx context.Context, fileSystem *client.FileSystem, nu
 	return err == nil && !info.Attributes.HasLayout, err
 }
 
-// acquireLock waits for the lock that orders the erasures of all mounts. Closing the result releases it.
+// acquireLock waits for the lock that orders the removal of leftovers among all mounts. Closing the result releases it.
 func (s *Store) acquireLock(ctx context.Context) (*File, error) {
 	lock, err := openFile(filepath.Join(s.directory, "leftover.lock"), os.O_RDWR|os.O_CREATE)
 	if err != nil {

@@ -3,6 +3,7 @@
 //
 //	DATA_DIRECTORY/STORE_ID/reclaim.lock
 //	DATA_DIRECTORY/STORE_ID/leftover.lock
+//	DATA_DIRECTORY/STORE_ID/size.lock
 //	DATA_DIRECTORY/STORE_ID/XX/INODE       both in hexadecimal; XX is the low byte of INODE
 //
 // The size in the inode is authoritative. A content file may be shorter, and the rest reads as zeros.
@@ -117,9 +118,13 @@ func (s *Store) create(number uint64) (*File, error) {
 	return openFile(path, os.O_RDWR|os.O_CREATE)
 }
 
-// Shrink durably discards the contents of an inode from size on. It recreates a content file that was lost.
+// Shrink durably discards the contents of an inode from size on. If size is 0, it recreates a content file that was lost.
 func (s *Store) Shrink(number, size uint64) error {
-	file, err := s.create(number)
+	open := s.Open
+	if size == 0 {
+		open = s.create
+	}
+	file, err := open(number)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,14 +54,19 @@ func (f *fileSystem) openContents(ctx context.Context, file *openFile) (*content
 	if content := file.contents.Load(); content != nil {
 		return content, nil
 	}
-	content, err := f.store.Open(file.number)
+	content, err := f.openContentFile(ctx, file.number)
+	file.contents.Store(content)
+	return content, err
+}
+
+func (f *fileSystem) openContentFile(ctx context.Context, number uint64) (*contents.File, error) {
+	content, err := f.store.Open(number)
 	if errors.Is(err, syscall.ENOENT) {
 		// The inode is stale if its contents were reclaimed.
-		if _, err = f.root.LstatAt(ctx, file.number, ""); err == nil {
-			err = fmt.Errorf("inode %d: %w", file.number, errContentsMissing)
+		if _, err = f.root.LstatAt(ctx, number, ""); err == nil {
+			err = fmt.Errorf("inode %d: %w", number, errContentsMissing)
 		}
 	}
-	file.contents.Store(content)
 	return content, err
 }
 
@@ -86,70 +92,66 @@ func (f *fileSystem) ensureContents(ctx context.Context, file *openFile) (*conte
 	return content, nil
 }
 
-// modifyContents applies a change, which returns the size that the file must have at least.
-func (f *fileSystem) modifyContents(c call, number uint64, change func(*openFile, *contents.File) (end uint64, err error)) error {
+// modifyContents calls change with the size lock in mode lockType, once the file has no discarded range. change must
+// raise writtenEnd.
+func (f *fileSystem) modifyContents(c call, number uint64, lockType int16, change func(*openFile, *contents.File) error) error {
 	if f.store == nil {
 		return f.refuseContents()
 	}
 	return f.lockFile(c.ctx, number, func(file *openFile) error {
-		mayHaveDiscarded := file.hasLayout && !file.isDirty.Load()
 		content, err := f.ensureContents(c.ctx, file)
-		if err == nil && mayHaveDiscarded {
-			err = f.eraseDiscarded(c.ctx, file)
-		}
 		if err != nil {
 			return err
 		}
-		// The commit clears the set-user-ID and set-group-ID bits unless the writer is root.
-		if !file.isDirty.Swap(true) || c.caller.identity.Uid != 0 {
-			file.writer = c.caller
-		}
 		if file.hasPrivileges && c.caller.identity.Uid != 0 {
-			// No other mount may execute the new contents with those bits.
+			// No other mount may execute the new contents with the set-user-ID or set-group-ID bit.
+			f.markDirty(file, c.caller)
 			if _, _, err := f.commitFile(c.ctx, file); err != nil {
 				return err
 			}
 			file.hasPrivileges = false
-			file.isDirty.Store(true)
 		}
-		end, err := change(file, content)
-		if err == nil {
-			file.writtenEnd = max(file.writtenEnd, end)
-		}
-		return err
+		return f.lockSize(c.ctx, file, lockType, func() error {
+			if discarded, err := f.root.GetDiscarded(c.ctx, number); err != nil || !discarded.IsEmpty() {
+				return cmp.Or(err, errDiscardPending)
+			}
+			f.markDirty(file, c.caller)
+			return change(file, content)
+		})
 	})
 }
 
 // Write implements fuse.RawFileSystem.
 func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	return uint32(len(data)), f.serve(interrupt, &in.InHeader, func(c call) error {
-		return f.modifyContents(c, in.NodeId, func(file *openFile, content *contents.File) (end uint64, err error) {
-			offset := in.Offset
-			if in.Fh&appendHandleBit != 0 && in.Flags&syscall.O_APPEND != 0 {
-				if offset, err = f.findEnd(c.ctx, file); err != nil {
-					return 0, err
+		offset, lockType, isAppend := in.Offset, int16(syscall.F_RDLCK), c.isAppend(in)
+		if isAppend {
+			lockType = syscall.F_WRLCK
+		}
+		err := f.modifyContents(c, in.NodeId, lockType, func(file *openFile, content *contents.File) (err error) {
+			file.endSplitAppend()
+			if isAppend {
+				if offset, err = f.findEnd(c.ctx, file, content); err != nil {
+					return err
 				}
 			}
-			end = offset + uint64(len(data))
-			if err := f.recordWrite(c.ctx, file, client.ByteRange{Start: offset, End: end}); err != nil {
-				return 0, err
+			if err := content.WriteAt(data, offset); err != nil {
+				return err
 			}
-			return end, content.WriteAt(data, offset)
+			if file.writtenEnd = max(file.writtenEnd, offset+uint64(len(data))); !isAppend {
+				return nil
+			}
+			if mayHaveNextPart(in) {
+				f.beginSplitAppend(file)
+			}
+			return f.publishAppend(c.ctx, file, data)
 		})
-	})
-}
-
-// findEnd returns the offset of an append to a locked file. It asks the server once after each commit, so
-// mounts that take turns under a lock do not overwrite each other.
-func (f *fileSystem) findEnd(ctx context.Context, file *openFile) (uint64, error) {
-	if !file.isEndKnown {
-		info, err := f.root.LstatAt(ctx, file.number, "")
-		if err != nil {
-			return 0, err
+		if offset != in.Offset && in.Fh&appendHandleBit == 0 {
+			// The kernel has cached data at in.Offset, in a page that it may keep locked until the reply.
+			go f.loop.invalidateInode(c.nodeID, true)
 		}
-		file.writtenEnd, file.isEndKnown = max(file.writtenEnd, info.Attributes.Size), true
-	}
-	return file.writtenEnd, nil
+		return err
+	})
 }
 
 // Fallocate implements fuse.RawFileSystem. The kernel passes only modes that move no data.
@@ -159,8 +161,12 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 		if in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0 {
 			end = 0
 		}
-		return f.modifyContents(c, in.NodeId, func(_ *openFile, content *contents.File) (uint64, error) {
-			return end, content.Allocate(in.Mode, in.Offset, in.Length)
+		return f.modifyContents(c, in.NodeId, syscall.F_RDLCK, func(file *openFile, content *contents.File) error {
+			err := content.Allocate(in.Mode, in.Offset, in.Length)
+			if err == nil {
+				file.writtenEnd = max(file.writtenEnd, end)
+			}
+			return err
 		})
 	})
 }
@@ -186,7 +192,7 @@ func (f *fileSystem) readContents(ctx context.Context, in *fuse.ReadIn, buffer [
 		if err != nil {
 			return nil, err
 		}
-		buffer = buffer[:min(uint64(len(buffer)), attributes.Size-min(attributes.Size, in.Offset))]
+		buffer = limitBuffer(buffer, in.Offset, attributes.Size)
 		switch {
 		case !attributes.HasLayout:
 			clear(buffer)
@@ -204,18 +210,46 @@ func (f *fileSystem) readContents(ctx context.Context, in *fuse.ReadIn, buffer [
 			return nil, err
 		}
 	}
-	discarded, err := f.getDiscarded(ctx, file)
-	if err != nil {
-		return nil, err
+	return f.readToEnd(ctx, file, content, buffer, in.Offset)
+}
+
+// readToEnd fills buffer from offset, up to the size of the file. Bytes that are discarded or not stored are either a hole or
+// past an end that the kernel does not know. They are a hole only if the inode is the same before and after the read.
+func (f *fileSystem) readToEnd(ctx context.Context, file *openFile, content *contents.File, buffer []byte, offset uint64) ([]byte, error) {
+	var previous client.Attributes
+	for {
+		discarded, err := f.getDiscarded(ctx, file)
+		if err != nil {
+			return nil, err
+		}
+		storedCount, err := content.ReadAt(buffer, offset)
+		if err != nil {
+			return nil, err
+		}
+		if !discarded.IsEmpty() {
+			storedCount = len(limitBuffer(buffer[:storedCount], offset, discarded.Start))
+			clear(buffer[storedCount:])
+		}
+		if storedCount == len(buffer) {
+			return buffer, nil
+		}
+		attributes, err := f.fetchAttributes(ctx, file.number)
+		if err != nil {
+			return nil, err
+		}
+		if data := limitBuffer(buffer, offset, attributes.Size); len(data) <= storedCount {
+			return buffer[:storedCount], nil
+		} else if attributes == previous {
+			return data, nil
+		}
+		previous = attributes
+		_ = content.Revalidate() // The storage may have an old size of a file that another host extends.
 	}
-	defer clearRange(buffer, in.Offset, discarded)
-	storedCount, err := content.ReadAt(buffer, in.Offset)
-	// The rest is a hole or past the end, unless the storage still has an old size of a file that another
-	// host extends.
-	if err == nil && storedCount < len(buffer) && content.Revalidate() == nil {
-		_, err = content.ReadAt(buffer[storedCount:], in.Offset+uint64(storedCount))
-	}
-	return buffer, err
+}
+
+// limitBuffer returns the part of buffer, which starts at offset, that precedes end.
+func limitBuffer(buffer []byte, offset, end uint64) []byte {
+	return buffer[:min(uint64(len(buffer)), end-min(end, offset))]
 }
 
 // Fsync implements fuse.RawFileSystem.

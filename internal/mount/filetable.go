@@ -17,8 +17,11 @@ import (
 // commitSlotCount is the size of fileTable.lastCommits.
 const commitSlotCount = 1024
 
+// commitDelay bounds the time for which a write stays uncommitted.
+const commitDelay = 3 * time.Second
+
 // openFile is the state that all descriptors of one inode share. Writes go straight to the data layer. The
-// size and the modification time follow in a commit, at close, at fsync, or when this mount reads them.
+// size and the modification time follow in a commit, at close, at fsync, when this mount reads them, or after commitDelay.
 type openFile struct {
 	number uint64
 	// referenceCount counts the handles and the requests in progress. fileTable.mutex guards it.
@@ -43,11 +46,14 @@ type openFile struct {
 	// writtenEnd is the end of the writes since the last commit, and writer the last user among them.
 	writtenEnd uint64
 	writer     *caller
-	// written holds the ranges of those writes.
-	written []client.ByteRange
-	// isEndKnown is set if writtenEnd includes the size on the server.
-	isEndKnown bool
-	locks      map[lockOwner]*heldLocks
+	// commitTimer commits those writes after commitDelay.
+	commitTimer *time.Timer
+	// sizeLock is held in mode sizeLockType for sizeLockCount users: the calls of lockSize, and splitAppendTimer.
+	sizeLock         *contents.File
+	sizeLockType     int16
+	sizeLockCount    int
+	splitAppendTimer *time.Timer
+	locks            map[lockOwner]*heldLocks
 }
 
 // fileTable holds the inodes that are open or whose names are being removed.
@@ -143,6 +149,7 @@ func (f *fileSystem) dropHandle(number, handle uint64) {
 		if file.handleCount--; file.handleCount > 0 {
 			return err
 		}
+		file.endSplitAppend()
 		if content := file.contents.Swap(nil); content != nil {
 			err = errors.Join(err, content.Close())
 		}
@@ -189,23 +196,55 @@ func (f *fileSystem) commitFile(ctx context.Context, file *openFile) (attributes
 	if err := content.Flush(); err != nil {
 		return attributes, false, err
 	}
-	change := client.AttributeChange{
-		Fields: client.FieldSize | client.FieldGrowOnly | client.FieldOpenForWrite | client.FieldRequireNoDiscarded, Size: file.writtenEnd,
-	}
-	info, err := file.writer.LsetAttrAt(ctx, file.number, "", change)
-	for errors.Is(err, syscall.EUCLEAN) {
-		if err := f.store.EraseDiscarded(ctx, f.root, file.number, file.written); err != nil {
-			return attributes, false, err
+	err = f.lockSize(ctx, file, syscall.F_RDLCK, func() error {
+		// A truncation since the writes has shrunk the content file.
+		storedSize, err := content.GetSize()
+		if err != nil {
+			return err
 		}
-		info, err = file.writer.LsetAttrAt(ctx, file.number, "", change)
-	}
+		info, err := file.writer.LsetAttrAt(ctx, file.number, "", client.AttributeChange{
+			Fields: client.FieldSize | client.FieldGrowOnly | client.FieldOpenForWrite | client.FieldRequireNoDiscarded,
+			Size:   min(file.writtenEnd, storedSize),
+		})
+		if attributes = info.Attributes; errors.Is(err, syscall.EUCLEAN) {
+			return errDiscardPending
+		}
+		return err
+	})
 	if err != nil {
 		return attributes, false, err
 	}
 	f.files.recordCommit(file.number)
 	file.isDirty.Store(false)
-	file.writtenEnd, file.isEndKnown, file.written = 0, false, file.written[:0]
-	return info.Attributes, true, nil
+	file.commitTimer.Stop()
+	file.writtenEnd = 0
+	return attributes, true, nil
+}
+
+// markDirty precedes a write to a locked file.
+func (f *fileSystem) markDirty(file *openFile, writer *caller) {
+	wasDirty := file.isDirty.Swap(true)
+	// The commit clears the set-user-ID and set-group-ID bits unless the writer is root.
+	if !wasDirty || writer.identity.Uid != 0 {
+		file.writer = writer
+	}
+	if !wasDirty {
+		f.scheduleCommit(file)
+	}
+}
+
+func (f *fileSystem) scheduleCommit(file *openFile) {
+	file.commitTimer = time.AfterFunc(commitDelay, func() {
+		ctx := context.Background()
+		// The writer receives a lasting error from its own commit, in fsync(2) or close(2).
+		_ = f.lockFile(ctx, file.number, func(file *openFile) error {
+			_, _, err := f.commitFile(ctx, file)
+			if ignoreStale(err) != nil && !errors.Is(err, client.ErrClosed) {
+				file.commitTimer.Reset(commitDelay)
+			}
+			return err
+		})
+	})
 }
 
 // closeFiles commits and releases the files that are open when the mount ends.

@@ -73,6 +73,8 @@ type fileSystem struct {
 	store  *contents.Store
 	loop   requestLoop
 	logger *slog.Logger
+	// timeout bounds the wait for a size lock, unless it is zero.
+	timeout time.Duration
 	// kernelChecksPermissions is set by the option default_permissions.
 	kernelChecksPermissions bool
 
@@ -107,7 +109,7 @@ func (m *Mount) start(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	f := &fileSystem{
-		RawFileSystem: fuse.NewDefaultRawFileSystem(), logger: config.Logger,
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), logger: config.Logger, timeout: config.Client.Timeout,
 		kernelChecksPermissions: slices.Contains(config.KernelOptions, "default_permissions"),
 	}
 	m.fileSystem, f.protections.directory = f, cmp.Or(config.SettingsDirectory, "/proc/sys/fs")

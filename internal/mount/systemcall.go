@@ -51,7 +51,7 @@ const (
 // systemCall is the system call in which a thread waits.
 type systemCall struct {
 	number    int
-	arguments [5]uint64
+	arguments [6]uint64
 	kind      callKind
 	// openFlags is zero unless kind is callOpen.
 	openFlags uint32
@@ -232,7 +232,7 @@ func (s *systemCall) readRename(threadID uint32) *renameCall {
 	arguments := s.arguments
 	if runtime.GOARCH == "amd64" && s.number == amd64Rename {
 		workingDirectory := int64(unix.AT_FDCWD)
-		arguments = [...]uint64{uint64(workingDirectory), arguments[0], uint64(workingDirectory), arguments[1], 0}
+		arguments = [...]uint64{uint64(workingDirectory), arguments[0], uint64(workingDirectory), arguments[1], 0, 0}
 	}
 	return &renameCall{
 		source: parseWalkPath(threadID, int32(arguments[0]), readPath(threadID, arguments[1])),

@@ -3,46 +3,39 @@ package mount
 import (
 	"context"
 	"errors"
-	"fmt"
 	"syscall"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/inode"
 )
 
-// truncateFile applies a change that includes the size. It discards the contents before it commits the size, so
-// that no failure leaves former bytes past the end, where an extension would expose them.
+// truncateFile applies a change that includes the size.
 func (f *fileSystem) truncateFile(c call, number uint64, change client.AttributeChange) (client.Attributes, error) {
 	attributes, err := f.fetchAttributes(c.ctx, number)
 	switch {
 	case err != nil:
 		return attributes, err
-	case !attributes.HasLayout:
-		return f.commitSize(c.ctx, c.caller, number, change)
-	case f.store == nil:
+	case f.store == nil && attributes.HasLayout:
 		return attributes, f.refuseContents()
-	case change.Size >= attributes.Size:
-		return f.commitSize(c.ctx, c.caller, number, change)
-	case change.Fields&client.FieldOpenForWrite == 0:
-		if err := c.caller.checkPermission(&attributes, inode.PermissionWrite); err != nil {
+	case f.store == nil:
+		info, err := c.caller.LsetAttrAt(c.ctx, number, "", change)
+		return info.Attributes, err
+	case attributes.HasLayout && change.Size > 0:
+		// Only a truncation to size 0 can replace a content file that is missing.
+		content, err := f.openContentFile(c.ctx, number)
+		if err != nil {
 			return attributes, err
 		}
-		// A concurrent chmod must not refuse the size once the contents are discarded.
-		change.Fields |= client.FieldOpenForWrite
+		content.Close()
 	}
-	// An interrupt ends the wait but not the commit. The lock orders this mount's later writes after it.
+	// An interrupt ends the wait but not the commit. The size lock orders later writes after it.
 	var committed client.Attributes
 	result := make(chan error, 1)
 	go func() {
-		result <- f.lockFile(c.ctx, number, func(*openFile) (err error) {
-			if err := f.store.Shrink(number, change.Size); err != nil {
+		result <- f.lockFile(c.ctx, number, func(file *openFile) error {
+			return f.lockSize(c.ctx, file, syscall.F_WRLCK, func() (err error) {
+				committed, err = f.commitSize(context.WithoutCancel(c.ctx), c.caller, number, change)
 				return err
-			}
-			committed, err = f.commitSize(context.WithoutCancel(c.ctx), c.caller, number, change)
-			if errors.Is(err, client.ErrUnavailable) {
-				return fmt.Errorf("inode %d: contents past offset %d were discarded, but the size was not committed: %s: %w", number, change.Size, err.Error(), syscall.EIO)
-			}
-			return err
+			})
 		})
 	}()
 	select {
@@ -53,14 +46,19 @@ func (f *fileSystem) truncateFile(c call, number uint64, change client.Attribute
 	}
 }
 
-// commitSize also discards what other mounts have written past the new size in the meantime.
+// commitSize truncates a file whose size lock is exclusive. The commit records the discarded range, so after any later
+// failure readers mask that range and the next writer erases it.
 func (f *fileSystem) commitSize(ctx context.Context, caller *caller, number uint64, change client.AttributeChange) (client.Attributes, error) {
-	if f.store != nil {
-		change.Fields |= client.FieldContentsTruncated
-	}
 	info, err := caller.LsetAttrAt(ctx, number, "", change)
-	if err == nil && info.Attributes.HasLayout && f.store != nil {
-		err = f.store.Shrink(number, change.Size)
+	if err != nil || !info.Attributes.HasLayout {
+		return info.Attributes, err
 	}
-	return info.Attributes, err
+	// The range omits the uncommitted writes of other mounts.
+	if err := f.store.Shrink(number, change.Size); err != nil || !info.Attributes.HasXattrs {
+		return info.Attributes, err
+	}
+	if err := f.store.EraseDiscarded(ctx, f.root, number); err != nil && !errors.Is(err, syscall.ESTALE) {
+		f.logger.Warn("cannot erase a discarded range; the next write erases it", "inode", number, "error", err)
+	}
+	return info.Attributes, nil
 }

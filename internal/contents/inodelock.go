@@ -1,0 +1,51 @@
+package contents
+
+import (
+	"context"
+	"errors"
+	"math"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// The mounts' own locks are bytes of separate files, because programs may lock any range of a content file.
+
+func getInodeLock(number uint64, lockType int16) syscall.Flock_t {
+	return syscall.Flock_t{Type: lockType, Start: int64(number % math.MaxInt64), Len: 1}
+}
+
+// LockSize waits for the size lock of an inode, which orders the changes of its size and of its content file among all
+// mounts. lockType is F_RDLCK or F_WRLCK. Closing the result releases the lock. See journal/size-protocol.md.
+func (s *Store) LockSize(ctx context.Context, number uint64, lockType int16) (*File, error) {
+	file, err := openFile(filepath.Join(s.directory, "size.lock"), os.O_RDWR|os.O_CREATE)
+	if err != nil {
+		return nil, err
+	}
+	lock := getInodeLock(number, lockType)
+	if err = file.SetRangeLock(lock); errors.Is(err, syscall.EAGAIN) {
+		// Polling would starve behind a mount that appends continuously.
+		result := make(chan error, 1)
+		go func() { result <- file.waitForRangeLock(lock) }()
+		select {
+		case err = <-result:
+		case <-ctx.Done():
+			go func() { <-result; file.Close() }()
+			return nil, context.Cause(ctx)
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func (f *File) waitForRangeLock(lock syscall.Flock_t) error {
+	for {
+		if err := syscall.FcntlFlock(uintptr(f.descriptor), unix.F_OFD_SETLKW, &lock); !errors.Is(err, syscall.EINTR) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,192 @@
+package mount
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/test/harness"
+)
+
+// writeDurably opens path with flags, and writes, syncs and closes it.
+func writeDurably(path string, flags int, text string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|flags, 0o666)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString(text)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+func TestSizeTruncationKeepsConcurrentAppend(t *testing.T) {
+	f := startFixture(t)
+	a, b := f.mount(), f.mount()
+	for index := range 60 {
+		name := fmt.Sprint(index)
+		writeFile(t, a.Path(name), "former")
+		var group errgroup.Group
+		group.Go(func() error { return os.Truncate(a.Path(name), 0) })
+		group.Go(func() error { return writeDurably(b.Path(name), os.O_APPEND, "record") })
+		require.NoError(t, group.Wait())
+		data, err := os.ReadFile(a.Path(name))
+		require.NoError(t, err)
+		require.Contains(t, []string{"", "record"}, string(data))
+	}
+}
+
+func TestSizeCloseKeepsTruncationOfOtherMount(t *testing.T) {
+	f := startFixture(t)
+	a, b := f.mount(), f.mount()
+	writer, appender := openFile(t, a.Path("frame"), os.O_CREATE|os.O_WRONLY), openFile(t, a.Path("log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND)
+	writeAt(t, writer, "former contents", 0)
+	writeFile(t, b.Path("frame"), "new")
+	require.NoError(t, writer.Close())
+	requireText(t, "new", b.Path("frame"))
+
+	_, firstError := appender.WriteString("former line\n")
+	require.NoError(t, os.Truncate(b.Path("log"), 0))
+	_, secondError := appender.WriteString("new\n")
+	require.NoError(t, errors.Join(firstError, secondError, appender.Close()))
+	requireText(t, "new\n", b.Path("log"))
+}
+
+func TestSizeLimitsReadUnderLock(t *testing.T) {
+	f := startFixture(t)
+	a, b := f.mount(), f.mount()
+	writeFile(t, a.Path("file"), strings.Repeat("x", 100_000))
+	reader := openFile(t, a.Path("file"), os.O_RDONLY)
+	writeFile(t, b.Path("file"), "short")
+	require.NoError(t, unix.Flock(int(reader.Fd()), unix.LOCK_SH))
+	data, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	require.Equal(t, "short", string(data[:min(len(data), 20)]))
+}
+
+func TestSizeKeepsConcurrentAppends(t *testing.T) {
+	const recordCount = 20
+	f := startFixture(t)
+	mounts := []*harness.Mount{f.mount(), f.mount()}
+	for _, method := range []string{"open", "fcntl", "pwritev2"} {
+		for _, recordSize := range []int{1000, 300_000} {
+			name := fmt.Sprint(method, recordSize)
+			writeFile(t, mounts[0].Path(name), "")
+			var group errgroup.Group
+			for index, m := range mounts {
+				file := openFile(t, m.Path(name), os.O_WRONLY|map[string]int{"open": os.O_APPEND}[method])
+				if method == "fcntl" {
+					_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, os.O_APPEND)
+					require.NoError(t, err)
+				}
+				record := bytes.Repeat([]byte{'a' + byte(index)}, recordSize)
+				group.Go(func() (err error) {
+					for count := 0; count < recordCount && err == nil; count++ {
+						_, err = unix.Pwritev2(int(file.Fd()), [][]byte{record}, -1, map[string]int{"pwritev2": unix.RWF_APPEND}[method])
+					}
+					return errors.Join(err, file.Close())
+				})
+			}
+			require.NoError(t, group.Wait())
+			data, err := os.ReadFile(mounts[0].Path(name))
+			require.NoError(t, err)
+			counts := map[byte]int{}
+			for ; len(data) >= recordSize; data = data[recordSize:] {
+				require.Equal(t, recordSize, bytes.Count(data[:recordSize], data[:1]), "a record of %s is split", name)
+				counts[data[0]]++
+			}
+			require.Equal(t, map[byte]int{'a': recordCount, 'b': recordCount}, counts, name)
+		}
+	}
+}
+
+func TestSizeOfOpenFileIsCommitted(t *testing.T) {
+	f := startFixture(t)
+	a, b := f.mount(), f.mount()
+	writeAt(t, openFile(t, a.Path("log"), os.O_CREATE|os.O_WRONLY), "line\n", 0)
+	harness.WaitUntil(t, "the size is committed", func() bool { return getStatus(t, b.Path("log")).Size > 0 })
+	a.Stop(syscall.SIGKILL)
+	requireText(t, "line\n", b.Path("log"))
+}
+
+func TestSizeChangeDoesNotHideLostContentFile(t *testing.T) {
+	f := startFixture(t)
+	a, b := f.mount(), f.mount()
+	writeFile(t, a.Path("file"), "former")
+	require.NoError(t, os.Remove(f.listContentFiles()[0]))
+	for _, size := range []int64{3, 9} {
+		require.ErrorIs(t, os.Truncate(b.Path("file"), size), syscall.EIO)
+	}
+	_, err := os.ReadFile(b.Path("file"))
+	require.ErrorIs(t, err, syscall.EIO)
+}
+
+// TestSizeMatchesModelAfterPausesAndKills truncates files to their header and appends to them through a mount that is paused
+// and killed, while another mount appends numbered records. A file must hold its header and whole records. The numbered ones must
+// be a suffix of those acknowledged, which includes each that began after the last truncation had ended.
+func TestSizeMatchesModelAfterPausesAndKills(t *testing.T) {
+	const fileCount, header, filler = 6, "header\n", "filler\n"
+	f := startFixture(t)
+	survivor := f.mount()
+	for round := range 3 {
+		victim := f.mount()
+		var group errgroup.Group
+		var isKilled atomic.Bool
+		var truncationCount atomic.Int64
+		var startedCounts, discardableCounts [fileCount]atomic.Int64
+		for index := range fileCount {
+			name := fmt.Sprint(round, "-", index)
+			writeFile(t, survivor.Path(name), header)
+			group.Go(func() (err error) {
+				for err == nil {
+					if err = writeDurably(victim.Path(name), os.O_APPEND, filler); err == nil && index > 0 {
+						err = os.Truncate(victim.Path(name), int64(len(header)))
+						discardableCounts[index].Store(startedCounts[index].Load())
+						if truncationCount.Add(1); err != nil {
+							discardableCounts[index].Store(1 << 30) // An unknown outcome may apply at any time.
+						}
+					}
+				}
+				if isKilled.Load() {
+					return nil
+				}
+				return err
+			})
+			group.Go(func() (err error) {
+				for err == nil && !isKilled.Load() {
+					err = writeDurably(survivor.Path(name), os.O_APPEND, fmt.Sprintln(startedCounts[index].Add(1)))
+				}
+				return err
+			})
+		}
+		for range 3 {
+			target := truncationCount.Load() + fileCount
+			harness.WaitUntil(t, "more files are truncated", func() bool { return truncationCount.Load() >= target })
+			victim.SendSignal(syscall.SIGSTOP)
+			writeFile(t, survivor.Path("unrelated"), "text")
+			victim.SendSignal(syscall.SIGCONT)
+		}
+		isKilled.Store(true)
+		victim.Stop(syscall.SIGKILL)
+		require.NoError(t, group.Wait())
+		for index := range fileCount {
+			data, err := os.ReadFile(survivor.Path(fmt.Sprint(round, "-", index)))
+			require.NoError(t, err)
+			actual, expected := strings.ReplaceAll(string(data), filler, ""), header
+			discardedCount := startedCounts[index].Load() - int64(strings.Count(actual, "\n")-1)
+			for number := discardedCount + 1; number <= startedCounts[index].Load(); number++ {
+				expected += fmt.Sprintln(number)
+			}
+			require.Equal(t, expected, actual)
+			require.LessOrEqual(t, discardedCount, discardableCounts[index].Load())
+		}
+	}
+}
