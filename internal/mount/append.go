@@ -58,7 +58,7 @@ func (f *fileSystem) findEnd(ctx context.Context, file *openFile, content *conte
 // publishAppend makes the end of the appended data visible to findEnd on other mounts.
 func (f *fileSystem) publishAppend(ctx context.Context, file *openFile, data []byte) error {
 	if bytes.Count(data, []byte{0}) < len(data) {
-		return file.contents.Load().Flush()
+		return f.recordWritebackError(file, file.contents.Load().Flush())
 	}
 	_, _, err := f.commitFile(ctx, file)
 	return err

@@ -144,6 +144,10 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 			if mayHaveNextPart(in) {
 				f.beginSplitAppend(file)
 			}
+			// The kernel sends no FSYNC after a direct write. O_SYNC includes O_DSYNC.
+			if in.Flags&syscall.O_DSYNC != 0 {
+				return f.syncFile(c.ctx, file, in.Fh)
+			}
 			return f.publishAppend(c.ctx, file, data)
 		})
 		if offset != in.Offset && in.Fh&appendHandleBit == 0 {
@@ -255,14 +259,35 @@ func limitBuffer(buffer []byte, offset, end uint64) []byte {
 // Fsync implements fuse.RawFileSystem.
 func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
-		if content := f.files.find(in.NodeId).contents.Load(); content != nil {
-			if err := content.Sync(); err != nil {
-				return err
-			}
-		}
-		_, _, err := f.commitInode(c.ctx, in.NodeId)
-		return err
+		return f.lockFile(c.ctx, in.NodeId, func(file *openFile) error { return f.syncFile(c.ctx, file, in.Fh) })
 	})
+}
+
+// syncFile makes the writes to a locked file durable.
+func (f *fileSystem) syncFile(ctx context.Context, file *openFile, handle uint64) error {
+	if content := file.contents.Load(); content != nil {
+		if err := f.recordWritebackError(file, content.Sync()); err != nil {
+			return err
+		}
+	}
+	_, _, err := f.commitFile(ctx, file)
+	return cmp.Or(file.getWritebackError(handle), err)
+}
+
+// recordWritebackError keeps err, which the storage reports only once, for the open handles of a locked file. It returns err.
+func (f *fileSystem) recordWritebackError(file *openFile, err error) error {
+	if err != nil {
+		file.writebackError, file.writebackErrorSequence = err, f.files.handleSequence.Load()
+	}
+	return err
+}
+
+// getWritebackError returns the last such error since handle was opened, if handle is writable.
+func (file *openFile) getWritebackError(handle uint64) error {
+	if handle&writableHandleBit != 0 && handle&^(writableHandleBit|appendHandleBit) <= file.writebackErrorSequence {
+		return file.writebackError
+	}
+	return nil
 }
 
 // Ioctl implements fuse.RawFileSystem.

@@ -46,6 +46,9 @@ type openFile struct {
 	// writtenEnd is the end of the writes since the last commit, and writer the last user among them.
 	writtenEnd uint64
 	writer     *caller
+	// writebackError occurred when fileTable.handleSequence was writebackErrorSequence.
+	writebackError         error
+	writebackErrorSequence uint64
 	// commitTimer commits those writes after commitDelay.
 	commitTimer *time.Timer
 	// sizeLock is held in mode sizeLockType for sizeLockCount users: the calls of lockSize, and splitAppendTimer.
@@ -193,7 +196,7 @@ func (f *fileSystem) commitFile(ctx context.Context, file *openFile) (attributes
 	if !file.isDirty.Load() || content == nil {
 		return attributes, false, nil
 	}
-	if err := content.Flush(); err != nil {
+	if err := f.recordWritebackError(file, content.Flush()); err != nil {
 		return attributes, false, err
 	}
 	err = f.lockSize(ctx, file, syscall.F_RDLCK, func() error {

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"syscall"
 
@@ -12,6 +13,9 @@ import (
 
 // appendHandleBit marks a handle that was opened with O_APPEND.
 const appendHandleBit = 1 << 63
+
+// writableHandleBit marks a handle that was opened for writing.
+const writableHandleBit = 1 << 62
 
 // Open implements fuse.RawFileSystem. For O_TRUNC the kernel sends SETATTR afterwards.
 func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -52,6 +56,9 @@ func (f *fileSystem) openInode(c call, number uint64, flags uint32, out *fuse.Op
 	}
 	// Without FOPEN_KEEP_CACHE the kernel drops its pages, which is the second half of close-to-open.
 	out.Fh = f.files.handleSequence.Add(1)
+	if flags&syscall.O_ACCMODE != syscall.O_RDONLY {
+		out.Fh |= writableHandleBit
+	}
 	if flags&syscall.O_APPEND != 0 {
 		// The kernel's offset may be out of date, so the data must not enter its cache there.
 		out.Fh, out.OpenFlags = out.Fh|appendHandleBit, fuse.FOPEN_DIRECT_IO
@@ -118,7 +125,7 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 		return f.lockFile(c.ctx, in.NodeId, func(file *openFile) error {
 			_, _, err := f.commitFile(c.ctx, file)
 			file.dropLocks(func(owner lockOwner, _ *heldLocks) bool { return owner == lockOwner{id: in.LockOwner} })
-			return err
+			return cmp.Or(file.getWritebackError(in.Fh), err)
 		})
 	})
 }
