@@ -26,7 +26,7 @@ type lockOwner struct {
 // heldLocks is a separate descriptor of the content file, which holds the locks of one owner.
 type heldLocks struct {
 	content *contents.File
-	// handle is the descriptor through which the owner locked first.
+	// handle is the descriptor through which the owner locked last. The late RELEASE of an earlier one must not end the locks.
 	handle uint64
 }
 
@@ -47,6 +47,9 @@ func (f *fileSystem) applyToLocks(interrupt <-chan struct{}, in *fuse.LkIn, acti
 		return fuse.Status(syscall.ENOLCK)
 	}
 	owner := lockOwner{id: in.Owner, isFlock: in.LkFlags&fuse.LK_FLOCK != 0}
+	if owner.isFlock {
+		owner.id = in.Fh // The kernel reuses in.Owner before the RELEASE of its former handle arrives.
+	}
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
 		return f.lockFile(c.ctx, in.NodeId, func(file *openFile) error {
 			if file.locks[owner] == nil {
@@ -64,6 +67,7 @@ func (f *fileSystem) applyToLocks(interrupt <-chan struct{}, in *fuse.LkIn, acti
 				}
 				file.locks[owner] = &heldLocks{content: content, handle: in.Fh}
 			}
+			file.locks[owner].handle = in.Fh
 			// As on NFS, a lock request publishes this mount's writes first.
 			if _, _, err := f.commitFile(c.ctx, file); err != nil {
 				return err
@@ -89,6 +93,9 @@ func (f *fileSystem) GetLk(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.L
 // SetLk implements fuse.RawFileSystem.
 func (f *fileSystem) SetLk(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	nodeID := in.NodeId // serve removes the alias.
+	if in.Lk.Typ != syscall.F_WRLCK {
+		f.loop.invalidateInode(nodeID, true) // The kernel writes back the pages of shared mappings.
+	}
 	status := f.applyToLocks(interrupt, in, func(content *contents.File) error {
 		if in.LkFlags&fuse.LK_FLOCK != 0 {
 			return content.SetFileLock(getFlockOperation(in.Lk.Typ))

@@ -1,0 +1,140 @@
+package mount
+
+import (
+	"context"
+	"io"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	gofuse "github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/internal/localcluster"
+	"github.com/mulberry-render-works/rangefs/test/harness"
+)
+
+// startSerialFixture is startFixture for a test whose descriptors no child of a parallel test may close.
+func startSerialFixture(t *testing.T) fixture {
+	harness.SkipWithoutFUSE(t)
+	f := fixture{harness.StartCluster(t, localcluster.Config{}), t.TempDir()}
+	f.RequireSuccess("fs", "create", fileSystemName)
+	return f
+}
+
+// TestSynchronousWriteSurvivesMountCrash kills the mount after write(2) has returned.
+func TestSynchronousWriteSurvivesMountCrash(t *testing.T) {
+	f := startSerialFixture(t)
+	for name, flags := range map[string]int{
+		"sync": unix.O_SYNC, "append_sync": unix.O_APPEND | unix.O_SYNC, "append_dsync": unix.O_APPEND | unix.O_DSYNC,
+	} {
+		writer := f.mount()
+		descriptor, err := unix.Open(writer.Path(name), unix.O_CREAT|unix.O_WRONLY|unix.O_CLOEXEC|flags, 0o644)
+		require.NoError(t, err)
+		_, err = unix.Write(descriptor, []byte("committed record\n"))
+		require.NoError(t, err)
+		writer.Stop(syscall.SIGKILL)
+		unix.Close(descriptor)
+		data, err := os.ReadFile(f.mount().Path(name))
+		require.NoError(t, err)
+		assert.Equal(t, "committed record\n", string(data), "file %q", name)
+	}
+}
+
+// TestLockPublishesMappedWrites changes a shared mapping under flock(2) on one mount, and reads under the lock on another.
+func TestLockPublishesMappedWrites(t *testing.T) {
+	f := startSerialFixture(t)
+	first, second := f.mount(), f.mount()
+	writeFile(t, first.Path("counter"), "old")
+	writer, reader := openFile(t, first.Path("counter"), os.O_RDWR), openFile(t, second.Path("counter"), os.O_RDWR)
+	mapping, err := unix.Mmap(int(writer.Fd()), 0, 3, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(t, err)
+	defer unix.Munmap(mapping)
+	require.NoError(t, unix.Flock(int(writer.Fd()), unix.LOCK_EX))
+	copy(mapping, "new")
+	require.NoError(t, unix.Flock(int(writer.Fd()), unix.LOCK_UN))
+	require.NoError(t, unix.Flock(int(reader.Fd()), unix.LOCK_EX))
+	data, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	require.Equal(t, "new", string(data))
+}
+
+// writebackStorage is a data directory that defers write errors. While isFull is set it discards each write, and
+// reports ENOSPC once, at the next flush or fsync.
+type writebackStorage struct {
+	isFull, hasPendingError atomic.Bool
+}
+
+type writebackNode struct {
+	*gofuse.LoopbackNode
+	storage *writebackStorage
+}
+
+func (n *writebackNode) WrapChild(_ context.Context, child gofuse.InodeEmbedder) gofuse.InodeEmbedder {
+	return &writebackNode{child.(*gofuse.LoopbackNode), n.storage}
+}
+
+func (n *writebackNode) Write(ctx context.Context, file gofuse.FileHandle, data []byte, offset int64) (uint32, syscall.Errno) {
+	if n.storage.isFull.Load() {
+		n.storage.hasPendingError.Store(true)
+		return uint32(len(data)), 0
+	}
+	return file.(gofuse.FileWriter).Write(ctx, data, offset)
+}
+
+func (n *writebackNode) takeError() syscall.Errno {
+	if n.storage.hasPendingError.Swap(false) {
+		return syscall.ENOSPC
+	}
+	return 0
+}
+
+func (n *writebackNode) Flush(context.Context, gofuse.FileHandle) syscall.Errno { return n.takeError() }
+
+func (n *writebackNode) Fsync(context.Context, gofuse.FileHandle, uint32) syscall.Errno {
+	return n.takeError()
+}
+
+func mountWritebackStorage(t *testing.T) (directory string, storage *writebackStorage) {
+	directory, storage = t.TempDir(), &writebackStorage{}
+	root, err := gofuse.NewLoopbackRoot(t.TempDir())
+	require.NoError(t, err)
+	server, err := gofuse.Mount(directory, &writebackNode{root.(*gofuse.LoopbackNode), storage},
+		&gofuse.Options{MountOptions: fuse.MountOptions{DirectMount: true, MaxBackground: 512, DisabledCapabilities: fuse.CAP_PASSTHROUGH}})
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, server.Unmount()) })
+	return directory, storage
+}
+
+// TestWriterLearnsOfWritebackError checks that a writer's fsync(2) or close(2) fails when its bytes were lost.
+func TestWriterLearnsOfWritebackError(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startSerialFixture(t)
+	var storage *writebackStorage
+	f.dataDirectory, storage = mountWritebackStorage(t)
+	m := f.mount()
+	for name, intervene := range map[string]func(path string){
+		"nothing":       func(string) {},
+		"stat":          func(path string) { _, _ = os.Stat(path) },
+		"another_fsync": nil,
+	} {
+		path := m.Path(name)
+		writer := openFile(t, path, os.O_CREATE|os.O_WRONLY)
+		if intervene == nil {
+			other := openFile(t, path, os.O_WRONLY)
+			intervene = func(string) { _ = other.Sync() }
+		}
+		storage.isFull.Store(true)
+		writeAt(t, writer, "frame", 0)
+		storage.isFull.Store(false)
+		intervene(path)
+		syncError, closeError := writer.Sync(), writer.Close()
+		data, _ := os.ReadFile(path)
+		t.Logf("after %s: fsync returned %v, close returned %v, and the file holds %q", name, syncError, closeError, data)
+		assert.True(t, syncError != nil || closeError != nil, "after %s, the writer saw no error", name)
+	}
+}
