@@ -1,0 +1,26 @@
+# A late RELEASE drops a lock, and an unlock omits mapped writes
+
+## Found by
+
+An independent tester of the mount, a model.
+
+## Symptom
+
+Two mounts held `LOCK_EX`. The next holder read former bytes.
+
+## Cause
+
+The kernel reuses an owner id before the RELEASE of its former handle, and keeps dirty pages.
+
+## Fix
+
+A `flock` belongs to its handle, and other locks to the handle that they last used. An unlock first invalidates the pages. Linux 6.12 may not wait
+there for a write-back that has already begun.
+
+## Cost
+
+An unlock drops the cached pages.
+
+## Test
+
+`TestLockPublishesMappedWrites`. The late RELEASE has no test here, since its reproducer depends on sleeps.
