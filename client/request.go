@@ -86,6 +86,8 @@ func (o *operation) send(x *exchange, isQueued bool) error {
 	now := c.clock.Now()
 	if !x.isMutation() {
 		x.request.RenewLease = c.cache != nil && c.cache.NeedsRenewal(x.leader, now)
+	} else if x.session.Sequence == 0 && x.mutation.Kind == pb.MutationKind_MUTATION_KIND_RENEW_RETAINED {
+		o.beginRenewalSequence(entry.PartitionId, &x.session)
 	} else if x.session.Sequence == 0 && !o.beginSequence(entry.PartitionId, &x.session, x.furtherSequenceCount) {
 		return errWindowFull
 	}
@@ -200,6 +202,12 @@ func (o *operation) getResult(x *exchange) (isFinal bool, err error) {
 // prepareRetry repairs what made an attempt fail, and returns the delay before the next.
 func (o *operation) prepareRetry(x *exchange, responder string, cause error, age time.Duration) time.Duration {
 	status, staleVersion := x.response.Status, x.request.RouteVersion
+	if x.session.Sequence != 0 {
+		laterCount := o.updateHeader(x.entry.PartitionId, &x.session)
+		if status == pb.Status_STATUS_RETRY && !x.mayApply && laterCount >= sessionWindow/2 {
+			o.endMutation(x) // No attempt can apply, so the next takes a new sequence and the window advances.
+		}
+	}
 	switch {
 	case status == pb.Status_STATUS_OVERLOADED || errors.Is(cause, rpc.ErrOverloaded):
 		limit := min(max(age, minOverloadBackoff), maxOverloadBackoff)

@@ -64,12 +64,36 @@ func (s *fileSystemState) beginSequence(partitionID uint64, header *pb.Session, 
 	if len(current.unfinished) > 0 && current.lastSequence+1+furtherCount-current.unfinished[0] >= sessionWindow {
 		return false
 	}
+	s.assignSequence(current, header, furtherCount)
+	return true
+}
+
+// beginRenewalSequence is beginSequence regardless of the window, for a renewal of retained inodes.
+func (s *fileSystemState) beginRenewalSequence(partitionID uint64, header *pb.Session) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.assignSequence(s.getSession(partitionID), header, 0)
+}
+
+// assignSequence requires s.mutex.
+func (s *fileSystemState) assignSequence(current *session, header *pb.Session, furtherCount uint64) {
 	current.lastSequence++
 	current.unfinished = append(current.unfinished, current.lastSequence)
 	header.ClientId, header.Sequence = s.client.id, current.lastSequence
 	header.LowestUnfinishedSequence, header.ObservedIndex = current.unfinished[0], current.observedIndex
 	current.lastSequence += furtherCount
-	return true
+}
+
+// updateHeader sets the current lowest unfinished sequence in the header of an unfinished mutation, and returns
+// the count of sequences that were begun after it.
+func (s *fileSystemState) updateHeader(partitionID uint64, header *pb.Session) (laterCount uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current := s.getSession(partitionID)
+	if len(current.unfinished) > 0 {
+		header.LowestUnfinishedSequence = current.unfinished[0]
+	}
+	return current.lastSequence - header.Sequence
 }
 
 // endSequence states that the mutation or the batch with this sequence will not be sent again, except for the

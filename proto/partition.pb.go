@@ -51,6 +51,8 @@ type PartitionCommand struct {
 	QuotaThreshold uint64 `protobuf:"varint,21,opt,name=quota_threshold,json=quotaThreshold,proto3" json:"quota_threshold,omitempty"`
 	// A replica's server is out of memory, so the command must not make the partition grow.
 	IsMemoryExhausted bool `protobuf:"varint,22,opt,name=is_memory_exhausted,json=isMemoryExhausted,proto3" json:"is_memory_exhausted,omitempty"`
+	// With mutation: keeps the session alive even if it has no room for the result. Requires cluster version 2.
+	RenewsFullSession bool `protobuf:"varint,40,opt,name=renews_full_session,json=renewsFullSession,proto3" json:"renews_full_session,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -200,6 +202,13 @@ func (x *PartitionCommand) GetQuotaThreshold() uint64 {
 func (x *PartitionCommand) GetIsMemoryExhausted() bool {
 	if x != nil {
 		return x.IsMemoryExhausted
+	}
+	return false
+}
+
+func (x *PartitionCommand) GetRenewsFullSession() bool {
+	if x != nil {
+		return x.RenewsFullSession
 	}
 	return false
 }
@@ -611,7 +620,7 @@ var File_partition_proto protoreflect.FileDescriptor
 const file_partition_proto_rawDesc = "" +
 	"\n" +
 	"\x0fpartition.proto\x12\arangefs\x1a\tcut.proto\x1a\n" +
-	"dump.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\x93\x06\n" +
+	"dump.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\xc3\x06\n" +
 	"\x10PartitionCommand\x12-\n" +
 	"\bmutation\x18\x01 \x01(\v2\x11.rangefs.MutationR\bmutation\x126\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x14.rangefs.CredentialsR\vcredentials\x12*\n" +
@@ -632,7 +641,8 @@ const file_partition_proto_rawDesc = "" +
 	"\x0fadd_name_filter\x18\x1e \x01(\x04R\raddNameFilter\x12*\n" +
 	"\x11drop_name_filters\x18\x1f \x01(\bR\x0fdropNameFilters\x12'\n" +
 	"\x0fquota_threshold\x18\x15 \x01(\x04R\x0equotaThreshold\x12.\n" +
-	"\x13is_memory_exhausted\x18\x16 \x01(\bR\x11isMemoryExhausted\"J\n" +
+	"\x13is_memory_exhausted\x18\x16 \x01(\bR\x11isMemoryExhausted\x12.\n" +
+	"\x13renews_full_session\x18( \x01(\bR\x11renewsFullSession\"J\n" +
 	"\x06Intent\x12*\n" +
 	"\aprepare\x18\x01 \x01(\v2\x10.rangefs.PrepareR\aprepare\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"S\n" +

@@ -41,6 +41,7 @@ func (m *PartitionCommand) CloneVT() *PartitionCommand {
 	r.DropNameFilters = m.DropNameFilters
 	r.QuotaThreshold = m.QuotaThreshold
 	r.IsMemoryExhausted = m.IsMemoryExhausted
+	r.RenewsFullSession = m.RenewsFullSession
 	if rhs := m.Forget; rhs != nil {
 		tmpContainer := make([]*TransactionID, len(rhs))
 		for k, v := range rhs {
@@ -269,6 +270,9 @@ func (this *PartitionCommand) EqualVT(that *PartitionCommand) bool {
 		return false
 	}
 	if this.DropNameFilters != that.DropNameFilters {
+		return false
+	}
+	if this.RenewsFullSession != that.RenewsFullSession {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -541,6 +545,18 @@ func (m *PartitionCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RenewsFullSession {
+		i--
+		if m.RenewsFullSession {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.DropNameFilters {
 		i--
@@ -1156,6 +1172,9 @@ func (m *PartitionCommand) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AddNameFilter))
 	}
 	if m.DropNameFilters {
+		n += 3
+	}
+	if m.RenewsFullSession {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -1862,6 +1881,26 @@ func (m *PartitionCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.DropNameFilters = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenewsFullSession", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RenewsFullSession = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

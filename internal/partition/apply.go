@@ -135,6 +135,9 @@ func (a *Applier) applyMutation(p *Partition, entry Entry) Outcome {
 		return Outcome{Disposition: disposition}
 	}
 	if outcome, isAnswered := p.CheckSession(&a.session); isAnswered {
+		if outcome.Disposition == SessionFull && a.command.RenewsFullSession {
+			p.sessions.touch(a.session.ClientId, entry.Index)
+		}
 		return outcome
 	}
 	outcome := a.executeMutation(p, entry)

@@ -102,6 +102,7 @@ func (s *server) handleMutation(conn *rpc.ServerConn, requestID uint64, payload 
 
 func (e *exchange) initializeCommand(command *pb.PartitionCommand) {
 	*command = pb.PartitionCommand{Mutation: &e.mutation, Credentials: &e.credentials, Session: &e.session}
+	e.server.setVersionedFields(command)
 }
 
 // needsPlan predicts whether the mutation involves another partition or a lease. A wrong "no" costs one commit.

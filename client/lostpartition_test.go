@@ -1,0 +1,76 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+)
+
+func runWithTwoPartitions(t *testing.T, test func(t *testing.T, f *fixture, healthy, lost uint64, killMajority func())) {
+	runWithCluster(t, testcluster.Config{ServerCount: 8}, client.FileSystemOptions{OpenPartitions: 16}, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{DisablePathCache: true})
+		servers := map[uint64]map[string]bool{}
+		for index := range 64 {
+			lost := f.check(u.Mkdir(f.ctx, fmt.Sprint("directory-", index), 0o777)).Inode
+			servers[lost] = map[string]bool{}
+			for _, replica := range f.getPartition(lost).Replicas {
+				servers[lost][replica.ServerName] = true
+			}
+			for healthy := range servers {
+				var exclusive []string
+				for name := range servers[lost] {
+					if !servers[healthy][name] {
+						exclusive = append(exclusive, name)
+					}
+				}
+				if len(exclusive) >= 2 && len(servers[lost]) == 3 {
+					test(t, f, healthy, lost, func() {
+						f.GetNode(exclusive[0]).Kill()
+						f.GetNode(exclusive[1]).Kill()
+					})
+					return
+				}
+			}
+		}
+		require.FailNow(t, "every two partitions share a majority of their servers")
+	})
+}
+
+func TestStalledMutationKeepsRetainedInodes(t *testing.T) {
+	for _, mayApply := range []bool{false, true} {
+		t.Run(fmt.Sprint("mayApply=", mayApply), func(t *testing.T) {
+			runWithTwoPartitions(t, func(t *testing.T, f *fixture, healthy, lost uint64, killMajority func()) {
+				u := f.open(client.Config{Timeout: time.Hour})
+				files := f.requireCreated(u.CreateBatch(f.ctx, healthy, getCreateRequests([]string{"retained", "source"})))
+				retained := files[0].Info.Inode
+				require.NoError(t, u.UnlinkAndRetain(f.ctx, healthy, "retained", retained))
+				killMajority()
+				ctx, cancel := context.WithTimeout(f.ctx, 140*time.Second)
+				var rename sync.WaitGroup
+				defer rename.Wait()
+				defer cancel()
+				rename.Go(func() { _ = u.RenameAt(ctx, healthy, "source", lost, "target", client.RenameOptions{}) })
+				time.Sleep(100 * time.Millisecond)
+				if mayApply {
+					f.Network.ResetConnections(u.host, f.getPartition(healthy).LeaderName)
+				}
+				var err error
+				for index := 0; index < 4200 && err == nil; index++ {
+					_, err = u.SetAttrAt(ctx, retained, "", client.AttributeChange{Fields: client.FieldSize, Size: uint64(index)})
+				}
+				if !mayApply {
+					require.NoError(t, err)
+				}
+				<-ctx.Done()
+				f.check(u.StatAt(f.ctx, retained, ""))
+			})
+		})
+	}
+}
