@@ -53,8 +53,10 @@ type PartitionCommand struct {
 	IsMemoryExhausted bool `protobuf:"varint,22,opt,name=is_memory_exhausted,json=isMemoryExhausted,proto3" json:"is_memory_exhausted,omitempty"`
 	// With mutation: keeps the session alive even if it has no room for the result. Requires cluster version 2.
 	RenewsFullSession bool `protobuf:"varint,40,opt,name=renews_full_session,json=renewsFullSession,proto3" json:"renews_full_session,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With decision or resolve: no step lowers times that were set after the plan. Requires cluster version 2.
+	KeepsLaterTimes bool `protobuf:"varint,41,opt,name=keeps_later_times,json=keepsLaterTimes,proto3" json:"keeps_later_times,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PartitionCommand) Reset() {
@@ -209,6 +211,13 @@ func (x *PartitionCommand) GetIsMemoryExhausted() bool {
 func (x *PartitionCommand) GetRenewsFullSession() bool {
 	if x != nil {
 		return x.RenewsFullSession
+	}
+	return false
+}
+
+func (x *PartitionCommand) GetKeepsLaterTimes() bool {
+	if x != nil {
+		return x.KeepsLaterTimes
 	}
 	return false
 }
@@ -620,7 +629,7 @@ var File_partition_proto protoreflect.FileDescriptor
 const file_partition_proto_rawDesc = "" +
 	"\n" +
 	"\x0fpartition.proto\x12\arangefs\x1a\tcut.proto\x1a\n" +
-	"dump.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\xc3\x06\n" +
+	"dump.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\xef\x06\n" +
 	"\x10PartitionCommand\x12-\n" +
 	"\bmutation\x18\x01 \x01(\v2\x11.rangefs.MutationR\bmutation\x126\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x14.rangefs.CredentialsR\vcredentials\x12*\n" +
@@ -642,7 +651,8 @@ const file_partition_proto_rawDesc = "" +
 	"\x11drop_name_filters\x18\x1f \x01(\bR\x0fdropNameFilters\x12'\n" +
 	"\x0fquota_threshold\x18\x15 \x01(\x04R\x0equotaThreshold\x12.\n" +
 	"\x13is_memory_exhausted\x18\x16 \x01(\bR\x11isMemoryExhausted\x12.\n" +
-	"\x13renews_full_session\x18( \x01(\bR\x11renewsFullSession\"J\n" +
+	"\x13renews_full_session\x18( \x01(\bR\x11renewsFullSession\x12*\n" +
+	"\x11keeps_later_times\x18) \x01(\bR\x0fkeepsLaterTimes\"J\n" +
 	"\x06Intent\x12*\n" +
 	"\aprepare\x18\x01 \x01(\v2\x10.rangefs.PrepareR\aprepare\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"S\n" +

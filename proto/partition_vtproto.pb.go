@@ -42,6 +42,7 @@ func (m *PartitionCommand) CloneVT() *PartitionCommand {
 	r.QuotaThreshold = m.QuotaThreshold
 	r.IsMemoryExhausted = m.IsMemoryExhausted
 	r.RenewsFullSession = m.RenewsFullSession
+	r.KeepsLaterTimes = m.KeepsLaterTimes
 	if rhs := m.Forget; rhs != nil {
 		tmpContainer := make([]*TransactionID, len(rhs))
 		for k, v := range rhs {
@@ -273,6 +274,9 @@ func (this *PartitionCommand) EqualVT(that *PartitionCommand) bool {
 		return false
 	}
 	if this.RenewsFullSession != that.RenewsFullSession {
+		return false
+	}
+	if this.KeepsLaterTimes != that.KeepsLaterTimes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -545,6 +549,18 @@ func (m *PartitionCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepsLaterTimes {
+		i--
+		if m.KeepsLaterTimes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.RenewsFullSession {
 		i--
@@ -1175,6 +1191,9 @@ func (m *PartitionCommand) SizeVT() (n int) {
 		n += 3
 	}
 	if m.RenewsFullSession {
+		n += 3
+	}
+	if m.KeepsLaterTimes {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -1901,6 +1920,26 @@ func (m *PartitionCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.RenewsFullSession = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsLaterTimes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsLaterTimes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -104,7 +104,7 @@ func (a *Applier) Apply(p *Partition, entry Entry, encoded []byte) (outcome Outc
 	case command.Prepare != nil:
 		outcome = p.applyPrepare(entry, command)
 	case command.Resolve != nil:
-		p.applyResolve(entry, command.Resolve)
+		p.applyResolve(entry, command.Resolve, command.KeepsLaterTimes)
 	case command.AddNameFilter != 0:
 		p.addNameFilter(command.AddNameFilter)
 	case command.DropNameFilters:
@@ -203,7 +203,7 @@ func (a *Applier) executeMutation(p *Partition, entry Entry) Outcome {
 		}
 		planner.SetNewInode(p.allocateInode())
 	}
-	p.applySteps(entry.Index, planner.Steps, entry.Time)
+	p.applySteps(entry, planner.Steps, entry.Time, false)
 	return Outcome{Result: planner.Result}
 }
 
@@ -258,10 +258,18 @@ func (p *Partition) GetLeaseKeys(steps []*pb.Step) (keys []*pb.LeaseKey) {
 	return keys
 }
 
-func (p *Partition) applySteps(index uint64, steps []*pb.Step, now int64) {
+func (p *Partition) applySteps(entry Entry, steps []*pb.Step, planTime int64, keepsLaterTimes bool) {
 	for _, step := range steps {
 		if step.Retainer != 0 {
-			p.sessions.touch(step.Retainer, index)
+			p.sessions.touch(step.Retainer, entry.Index)
+		}
+		now := planTime
+		// The plan of a new link has checked the times of its inode, and has returned the new ones.
+		isUnchecked := step.Kind == pb.StepKind_STEP_KIND_TOUCH_DIRECTORY || step.Kind == pb.StepKind_STEP_KIND_RELINK_INODE && step.LinkDelta <= 0
+		if keepsLaterTimes && isUnchecked {
+			// The bound of entry.Time lets the times follow a wall clock that was set back.
+			attributes, _ := p.tables.GetInode(step.Inode)
+			now = max(planTime, min(attributes.ChangeTime, entry.Time))
 		}
 		p.tables.Apply(step, now)
 	}

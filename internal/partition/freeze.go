@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"math"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/namespace"
@@ -41,7 +42,7 @@ func (p *Partition) applyFreeze(entry Entry, freeze *pb.Freeze) Outcome {
 // getCommittedIndex returns the index of the intent with which a transaction committed, or zero.
 func (p *Partition) Settle(getCommittedIndex func(TransactionKey) uint64) *namespace.Tables {
 	for key := range p.intents {
-		p.applyResolve(Entry{Index: p.appliedIndex}, &pb.Resolve{Id: key.ID(), CommittedIntentIndex: getCommittedIndex(key)})
+		p.applyResolve(Entry{Index: p.appliedIndex, Time: math.MaxInt64}, &pb.Resolve{Id: key.ID(), CommittedIntentIndex: getCommittedIndex(key)}, true)
 	}
 	return p.tables
 }

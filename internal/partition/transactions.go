@@ -91,7 +91,7 @@ func (p *Partition) addIntent(intent *pb.Intent) {
 
 // applyResolve ends an intent. One whose index is not the committed one comes from a duplicate of the
 // prepare that arrived after the transaction had been resolved, and is discarded.
-func (p *Partition) applyResolve(entry Entry, resolve *pb.Resolve) {
+func (p *Partition) applyResolve(entry Entry, resolve *pb.Resolve, keepsLaterTimes bool) {
 	key := GetTransactionKey(resolve.Id)
 	intent := p.intents[key]
 	if intent == nil {
@@ -100,7 +100,7 @@ func (p *Partition) applyResolve(entry Entry, resolve *pb.Resolve) {
 	deleteFromMap(&p.intents, key)
 	p.locks.adjust(intent.Prepare.Steps, -1)
 	if intent.Index == resolve.CommittedIntentIndex {
-		p.applySteps(entry.Index, intent.Prepare.Steps, intent.Prepare.Time)
+		p.applySteps(entry, intent.Prepare.Steps, intent.Prepare.Time, keepsLaterTimes)
 	}
 }
 
@@ -129,7 +129,7 @@ func (p *Partition) applyDecision(entry Entry, command *pb.PartitionCommand) (Ou
 	if outcome := p.checkSteps(entry, decision.Steps, command.Revoked); outcome.Disposition != Done {
 		return outcome, nil
 	}
-	p.applySteps(entry.Index, decision.Steps, decision.Time)
+	p.applySteps(entry, decision.Steps, decision.Time, command.KeepsLaterTimes)
 	p.sessions.storeResult(command.Session, entry.Index, &result)
 	for index, batched := range decision.BatchedResults {
 		p.sessions.storeResult(batched.Session, entry.Index, &batchedResults[index])

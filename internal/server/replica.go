@@ -232,6 +232,7 @@ func (r *replica) WaitForUnlock(ctx context.Context, number, appliedIndex uint64
 
 func (r *replica) encodeCommand(command *pb.PartitionCommand) ([]byte, error) {
 	r.attachLimits(command)
+	r.server.setVersionedFields(command)
 	encoded, err := command.MarshalVT()
 	if err == nil {
 		err = commandSchema.Check(encoded)

@@ -11,4 +11,5 @@ func (s *server) setVersionedFields(command *pb.PartitionCommand) {
 		return
 	}
 	command.RenewsFullSession = command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_RENEW_RETAINED
+	command.KeepsLaterTimes = command.Decision != nil || command.Resolve != nil
 }
