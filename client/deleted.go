@@ -12,7 +12,7 @@ const deletedPageLimit = 100
 
 // ListDeleted iterates over the queue of deleted inodes that had a layout, in the order of their numbers.
 // An inode stays in the queue until [FileSystem.AcknowledgeDeleted]. A partition that fails yields an error,
-// and the iteration can continue with the next partition.
+// and the iteration can continue with the next partition. Both calls fail with EPERM unless the caller has uid 0.
 func (f *FileSystem) ListDeleted(ctx context.Context) iter.Seq2[DeletedInode, error] {
 	return func(yield func(DeletedInode, error) bool) {
 		o := f.newOperation(ctx)

@@ -37,7 +37,9 @@ func (t *Tables) Read(view ReadView, caller *pb.Credentials, read *pb.Read, resp
 	case pb.ReadKind_READ_KIND_LIST, pb.ReadKind_READ_KIND_LIST_NAMES:
 		errno = t.list(view, caller, read, response)
 	case pb.ReadKind_READ_KIND_LIST_DELETED:
-		t.listDeleted(read, response)
+		if errno = errnoUnless(isRoot(caller), syscall.EPERM); errno == 0 {
+			t.listDeleted(read, response)
+		}
 	case pb.ReadKind_READ_KIND_GET_INDEX:
 	default:
 		errno = t.readValue(view, caller, read, response)

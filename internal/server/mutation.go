@@ -76,6 +76,11 @@ func (s *server) handleMutation(conn *rpc.ServerConn, requestID uint64, payload 
 		e.proposeBatch()
 		return
 	}
+	if errno := e.validateMutation(); errno != 0 {
+		e.response.Errno = uint32(errno)
+		e.reply()
+		return
+	}
 	s.admission.proposalCount.Add(1)
 	proposal := s.proposals.get()
 	proposal.exchange, proposal.resubmissionCount = e, 0
