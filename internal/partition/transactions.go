@@ -41,6 +41,20 @@ func (p *Partition) GetDecision(key TransactionKey) []*pb.Participant { return p
 // HasTransactions reports whether the partition has an intent or a decision.
 func (p *Partition) HasTransactions() bool { return len(p.intents)+len(p.decisions) > 0 }
 
+// HasPendingDeletion reports whether an intent with an index up to maxIndex may add to the queue of deleted inodes.
+func (p *Partition) HasPendingDeletion(maxIndex uint64) bool {
+	for _, intent := range p.intents {
+		for _, step := range intent.Prepare.Steps {
+			if intent.Index <= maxIndex && step.Kind == pb.StepKind_STEP_KIND_RELINK_INODE && step.LinkDelta < 0 && step.Retainer == 0 {
+				if attributes, _ := p.tables.GetInode(step.Inode); attributes.HasLayout && attributes.LinkCount == 1 {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
 func (p *Partition) applyPrepare(entry Entry, command *pb.PartitionCommand) Outcome {
 	prepare := command.Prepare
 	intent := p.intents[GetTransactionKey(prepare.Id)]

@@ -25,6 +25,8 @@ type exchange struct {
 	largeSize int64
 	// batch, if set, is the storage of the response's results.
 	batch *mutationBatch
+	// barrierIndex is the applied index when a read passed its barrier.
+	barrierIndex uint64
 
 	request     pb.Request
 	credentials pb.Credentials

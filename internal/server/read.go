@@ -41,6 +41,7 @@ func (s *server) handleRead(conn *rpc.ServerConn, requestID uint64, payload []by
 
 // serveRead answers a read that has passed its barrier.
 func (e *exchange) serveRead(holder *lease.Holder, confirmation lease.Confirmation) {
+	e.barrierIndex = e.replica.appliedIndex.Load()
 	if disposition := e.executeRead(holder, confirmation); disposition != partition.Locked {
 		e.setDisposition(disposition)
 		e.reply()
@@ -76,6 +77,11 @@ func (e *exchange) executeRead(holder *lease.Holder, confirmation lease.Confirma
 	if r.servingTerm.Load() == 0 { // The term ends before an entry of a later leader applies.
 		r.mutex.RUnlock()
 		return partition.NotServing
+	}
+	// An unlink is acknowledged before its intent is resolved. Later intents are concurrent with the read.
+	if e.read.Kind == pb.ReadKind_READ_KIND_LIST_DELETED && r.state.HasPendingDeletion(e.barrierIndex) {
+		r.mutex.RUnlock()
+		return partition.Locked
 	}
 	e.view = r.state.NewView()
 	disposition := e.view.Read(&e.credentials, &e.read, &e.response)
