@@ -266,7 +266,8 @@ func (c *Client) callManagers(ctx context.Context, isMutation bool, call func(ct
 	bounded, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	defer context.AfterFunc(c.lifetime, cancel)()
-	return convertManagerError(ctx, isMutation, call(bounded))
+	err := call(bounded)
+	return convertManagerError(isMutation, err, c.getInterruption(ctx))
 }
 
 // CreateFileSystem creates a file system whose root belongs to the client's user, and opens it.
@@ -345,5 +346,5 @@ func (c *Client) ListFileSystems(ctx context.Context) (names []string, err error
 		}
 		return err
 	})
-	return names, err
+	return names, wrapPathError("list file systems", "", err)
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -43,9 +42,9 @@ func newAbandonedError(mayApply bool, cause, interruption error) error {
 }
 
 // convertManagerError maps an error of package admin to those of this package.
-func convertManagerError(ctx context.Context, isMutation bool, err error) error {
+func convertManagerError(isMutation bool, err, interruption error) error {
 	if errors.Is(err, admin.ErrUnavailable) {
-		return newAbandonedError(isMutation, errors.New(err.Error()), ctx.Err())
+		return newAbandonedError(isMutation, errors.New(err.Error()), interruption)
 	}
 	return err
 }

@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/route"
@@ -66,6 +68,9 @@ func (f *FileSystem) StatFS(ctx context.Context) (usage Usage, err error) {
 	c := f.state.client
 	err = c.callManagers(ctx, false, func(ctx context.Context) error {
 		info, err := c.managers.GetFileSystem(ctx, f.state.name)
+		if errors.Is(err, syscall.ENOENT) {
+			return errFileSystemDeleted
+		}
 		if err != nil {
 			return err
 		}

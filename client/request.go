@@ -61,6 +61,9 @@ func (o *operation) send(x *exchange, isQueued bool) error {
 		return newAbandonedError(x.mayApply, nil, interruption)
 	}
 	if o.isDeleted.Load() {
+		if x.mayApply {
+			return newAbandonedError(true, errFileSystemDeleted, nil)
+		}
 		return errFileSystemDeleted
 	}
 	entry, routeVersion := o.findPartition(o.ctx, x.owner)
