@@ -59,21 +59,29 @@ func (s *server) checkMemory() {
 }
 
 // exceedsSessionMemory reports whether the leader must refuse a mutation before it proposes it. ENOSPC does not
-// stop the growth of sessions, because it is a stored result too.
-func (r *replica) exceedsSessionMemory(session *pb.Session) bool {
+// stop the growth of sessions, because it is a stored result too. The mutations that continue at the
+// memory limit have twice the bound, so that refused ones cannot block them.
+func (r *replica) exceedsSessionMemory(session *pb.Session, mutation *pb.Mutation) bool {
 	if !r.group.IsMemoryExhausted() {
 		return false
 	}
+	limit := 2 * maxResultsWhenExhausted
+	if kind := mutation.Kind; kind == pb.MutationKind_MUTATION_KIND_CREATE || kind == pb.MutationKind_MUTATION_KIND_LINK ||
+		kind == pb.MutationKind_MUTATION_KIND_SET_XATTR || len(mutation.Change.GetLayout()) > 0 {
+		limit = maxResultsWhenExhausted
+	}
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return r.state.StoredResultCount() >= maxResultsWhenExhausted && r.state.AddsResult(session)
+	return r.state.StoredResultCount() >= limit && r.state.AddsResult(session)
 }
 
 // attachLimits puts what the leader knows about the quota and the memory of the replicas into a command, so
 // that every replica decides alike. It reports whether the partition is going to refuse the command's inode
 // or link, in which case no other partition should be asked.
 func (r *replica) attachLimits(command *pb.PartitionCommand) (isRefused bool) {
-	command.IsMemoryExhausted = r.group.IsMemoryExhausted()
+	// A change of attributes without a layout adds at most the discarded range, which is one small value per file.
+	isExempt := command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_SET_ATTRIBUTES && len(command.Mutation.Change.GetLayout()) == 0
+	command.IsMemoryExhausted = r.group.IsMemoryExhausted() && !isExempt
 	isCreation := command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_CREATE
 	// A new directory may go to another partition, which costs this one only a dentry.
 	isRefused = command.IsMemoryExhausted && (command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_LINK ||

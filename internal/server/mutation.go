@@ -68,7 +68,7 @@ func (s *server) handleMutation(conn *rpc.ServerConn, requestID uint64, payload 
 		e.refuse(pb.Status_STATUS_SESSION_EXPIRED, "")
 		return
 	}
-	if e.exceedsFairShare() || e.replica.exceedsSessionMemory(&e.session) || !e.admitGrowth(len(payload)) {
+	if e.exceedsFairShare() || e.replica.exceedsSessionMemory(&e.session, &e.mutation) || !e.admitGrowth(len(payload)) {
 		e.refuseOverloaded()
 		return
 	}
