@@ -43,6 +43,8 @@ type exchange struct {
 	isPipelined bool
 	// wasRetried is set once the request has been sent more than once.
 	wasRetried bool
+	// isDeferred is set if the last pass ended with STATUS_RETRY: the leader is up, and waits for something else.
+	isDeferred bool
 }
 
 func (*Client) acquireExchange() *exchange { return exchangePool.Get().(*exchange) }

@@ -74,3 +74,19 @@ func TestStalledMutationKeepsRetainedInodes(t *testing.T) {
 		})
 	}
 }
+
+func TestLostParticipantFailsOnlyItsBatchElement(t *testing.T) {
+	runWithTwoPartitions(t, func(t *testing.T, f *fixture, healthy, lost uint64, killMajority func()) {
+		u, names := f.open(client.Config{Timeout: 5 * time.Second}), generateNames("frame", 600)
+		f.requireCreated(u.CreateBatch(f.ctx, lost, getCreateRequests(names[:1])))
+		require.NoError(t, u.RenameAt(f.ctx, lost, names[0], healthy, names[0], client.RenameOptions{}))
+		f.requireCreated(u.CreateBatch(f.ctx, healthy, getCreateRequests(names[1:])))
+		time.Sleep(time.Second)
+		killMajority()
+		results := u.UnlinkBatch(f.ctx, healthy, names)
+		require.ErrorContains(t, results[0], fmt.Sprintf("partition %d:", f.getPartition(lost).Id))
+		for _, err := range results[1:] {
+			require.NoError(t, err)
+		}
+	})
+}

@@ -16,6 +16,9 @@ const (
 	// slowLeaderTimeout bounds the wait for one attempt while the other replicas still name its server
 	// as the leader. It exceeds the wait for a lease.
 	slowLeaderTimeout = 10 * time.Second
+	// deferredPassTimeout is the least wait for a leader that has deferred the previous attempt. It exceeds the
+	// leader's own wait, since an unread refusal would count as an unknown outcome.
+	deferredPassTimeout = time.Second
 	// After an overload refusal, the delay is the age of the request within these bounds, before jitter.
 	minOverloadBackoff = 50 * time.Millisecond
 	maxOverloadBackoff = time.Second
@@ -163,7 +166,12 @@ func (o *operation) waitForResult(x *exchange) error {
 func (o *operation) waitForPass(x *exchange, deadline time.Duration) (router.Outcome, error) {
 	c := o.client
 	x.pass.SetSilenceTimeout(o.getSilenceTimeout())
-	outcome, err := x.pass.Wait(o.ctx, min(deadline-x.pass.StartedAt(), slowLeaderTimeout))
+	timeout := min(deadline-x.pass.StartedAt(), slowLeaderTimeout)
+	if x.isDeferred {
+		timeout = max(timeout, deferredPassTimeout)
+	}
+	outcome, err := x.pass.Wait(o.ctx, timeout)
+	x.isDeferred = err == nil && x.response.Status == pb.Status_STATUS_RETRY
 	o.hasMetSilentServer = o.hasMetSilentServer || outcome.HasReplacedSilentLeader
 	if count := uint64(outcome.ExtraAttemptCount); count > 0 {
 		c.counters.requests.Add(count)
@@ -237,7 +245,9 @@ func (o *operation) prepareRetry(x *exchange, responder string, cause error, age
 }
 
 func (o *operation) abandon(x *exchange, cause, interruption error) error {
-	o.recordFailure(x.entry.PartitionId, cause)
+	if !x.isDeferred {
+		o.recordFailure(x.entry.PartitionId, cause)
+	}
 	return newAbandonedError(x.mayApply, cause, interruption)
 }
 
