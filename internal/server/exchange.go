@@ -27,6 +27,8 @@ type exchange struct {
 	batch *mutationBatch
 	// barrierIndex is the applied index when a read passed its barrier.
 	barrierIndex uint64
+	// valueBuffer, if set, is the pool's element that backs response.Value.
+	valueBuffer *[]byte
 
 	request     pb.Request
 	credentials pb.Credentials
@@ -125,7 +127,23 @@ func (e *exchange) queueReply() {
 	e.release()
 }
 
+// acquireValueBuffer backs response.Value while a read executes. A listing can take over 1 MiB, so the exchanges that
+// wait or are pooled, of which there may be thousands, hold no such buffer.
+func (e *exchange) acquireValueBuffer() {
+	e.valueBuffer = e.server.valueBuffers.get()
+	e.response.Value = *e.valueBuffer
+}
+
+func (e *exchange) releaseValueBuffer() {
+	if e.valueBuffer != nil {
+		*e.valueBuffer = e.response.Value[:0]
+		e.server.valueBuffers.put(e.valueBuffer)
+		e.valueBuffer, e.response.Value = nil, nil
+	}
+}
+
 func (e *exchange) release() {
+	e.releaseValueBuffer()
 	if e.batch != nil {
 		e.response.Results = nil
 		e.server.batches.put(e.batch)

@@ -84,7 +84,11 @@ func (e *exchange) executeRead(holder *lease.Holder, confirmation lease.Confirma
 		return partition.Locked
 	}
 	e.view = r.state.NewView()
+	e.acquireValueBuffer()
 	disposition := e.view.Read(&e.credentials, &e.read, &e.response)
+	if disposition != partition.Done {
+		e.releaseValueBuffer()
+	}
 	if disposition == partition.Done && len(e.response.Grants) > 0 {
 		notices = e.grantLeases(holder, bytes.Split(e.read.Path, []byte("/")), confirmation)
 	}

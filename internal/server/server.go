@@ -78,6 +78,7 @@ type server struct {
 	recorder                   *telemetry.Recorder
 	exchanges                  pool[exchange]
 	proposals                  pool[mutationProposal]
+	valueBuffers               pool[[]byte]
 	batches                    pool[mutationBatch]
 	appliers                   pool[applier]
 
