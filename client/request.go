@@ -18,7 +18,7 @@ const (
 	slowLeaderTimeout = 10 * time.Second
 	// deferredPassTimeout is the least wait for a leader that has deferred the previous attempt. It exceeds the
 	// leader's own wait, since an unread refusal would count as an unknown outcome.
-	deferredPassTimeout = time.Second
+	deferredPassTimeout = 2 * time.Second
 	// After an overload refusal, the delay is the age of the request within these bounds, before jitter.
 	minOverloadBackoff = 50 * time.Millisecond
 	maxOverloadBackoff = time.Second

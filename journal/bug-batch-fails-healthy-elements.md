@@ -16,12 +16,12 @@ attempt, which the server holds for 700 ms.
 
 ## Fix
 
-A request that its leader deferred records no failure, and its last attempt gets 1 s. A probe that is unanswered when the refusal
+A request that its leader deferred records no failure, and its last attempt gets 2 s. A probe that is unanswered when the refusal
 arrives still makes the outcome unknown.
 
 ## Cost
 
-Such a call may outlast `Timeout` by 1 s. A batch waits for `Timeout` once per 512 elements among which one needs the lost
+Such a call may outlast `Timeout` by 2 s. A batch waits for `Timeout` once per 512 elements among which one needs the lost
 partition.
 
 ## Test

@@ -81,6 +81,14 @@ func (c *Caller) Call(ctx context.Context, entry *pb.RouteEntry, method pb.Metho
 	return pass.Wait(ctx, passTimeout)
 }
 
+// CallUntilDeadline is Call, but waits for a slow leader until the deadline of ctx, if there is one.
+func (c *Caller) CallUntilDeadline(ctx context.Context, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) (Outcome, error) {
+	var pass Pass
+	c.Start(&pass, c.clock.Now(), c.GetLeader(entry), entry, method, request, response)
+	deadline, _ := ctx.Deadline()
+	return pass.Wait(ctx, max(passTimeout, time.Until(deadline)))
+}
+
 // Start begins a pass by sending the request to leader, a result of GetLeader. now is a recent reading
 // of the clock. Pass.Wait must follow.
 func (c *Caller) Start(pass *Pass, now time.Duration, leader string, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) {

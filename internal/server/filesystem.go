@@ -47,7 +47,7 @@ func (f *fileSystem) Call(ctx context.Context, partitionID uint64, request *pb.T
 		}
 	}
 	response := &pb.Response{}
-	_, err := f.server.caller.Call(ctx, entry, pb.Method_METHOD_TRANSACTION, &pb.Request{FileSystemId: f.id, Transaction: request}, response)
+	_, err := f.server.caller.CallUntilDeadline(ctx, entry, pb.Method_METHOD_TRANSACTION, &pb.Request{FileSystemId: f.id, Transaction: request}, response)
 	if err != nil {
 		// The replicas may have moved. A heartbeat brings the new route without delaying this request.
 		f.server.agent.Notify()

@@ -250,8 +250,11 @@ func (d *Driver) commit(ctx context.Context, txn *transaction, revoked *pb.Revok
 // prepare asks each participant for an intent, and returns those that were granted.
 func (d *Driver) prepare(ctx context.Context, txn *transaction, key partition.TransactionKey) (participants []*pb.Participant, err error) {
 	runInParallel(len(txn.shares), func(index int) {
-		remote := txn.shares[index]
-		remote.response, remote.err = d.call(ctx, remote.partitionID, &pb.TransactionRequest{
+		remote, call := txn.shares[index], d.callPrepare
+		if remote.partitionID == txn.placement.PartitionID {
+			call = d.call // Another partition can take the new inode.
+		}
+		remote.response, remote.err = call(ctx, remote.partitionID, &pb.TransactionRequest{
 			Prepare:        &pb.Prepare{Id: key.ID(), Steps: remote.steps, ExceedSizeLimit: txn.placement.ExceedSizeLimit, Time: txn.time},
 			EarlierResolve: txn.unresolved.getResolve(0), IsBatch: txn.isBatch,
 		})

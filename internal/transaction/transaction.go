@@ -86,6 +86,8 @@ type Driver struct {
 	spawn   func(task func(context.Context))
 	now     func() time.Time
 	batches batchTable
+	// slowParticipants is the set of partition ids for which callPrepare extends the timeout.
+	slowParticipants sync.Map
 
 	mutex       sync.Mutex
 	lastCounter uint64
