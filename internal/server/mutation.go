@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/inode"
 	"github.com/mulberry-render-works/rangefs/internal/multiraft"
 	"github.com/mulberry-render-works/rangefs/internal/namespace"
@@ -81,6 +82,10 @@ func (s *server) handleMutation(conn *rpc.ServerConn, requestID uint64, payload 
 		e.reply()
 		return
 	}
+	if e.replica.getMutationDelay(&e.mutation) > 0 {
+		e.executeWithDriver()
+		return
+	}
 	s.admission.proposalCount.Add(1)
 	proposal := s.proposals.get()
 	proposal.exchange, proposal.resubmissionCount = e, 0
@@ -138,6 +143,9 @@ func (r *replica) owns(number uint64) bool {
 // executeWithDriver gives the mutation a goroutine, and replies when it has an outcome.
 func (e *exchange) executeWithDriver() {
 	isSpawned := e.server.tasks.spawnWaiter(&e.server.clientWaiters, func(ctx context.Context) {
+		if delay := e.replica.getMutationDelay(&e.mutation); delay > 0 {
+			_ = clock.Sleep(ctx, delay) // The end of ctx only shortens the delay.
+		}
 		command := &pb.PartitionCommand{}
 		e.initializeCommand(command)
 		outcome, err := e.replica.driver.Execute(ctx, command)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
+	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/partition"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
 	pb "github.com/mulberry-render-works/rangefs/proto"
@@ -33,7 +34,7 @@ func (s *server) handleTransaction(conn *rpc.ServerConn, requestID uint64, paylo
 
 // canPrepareAtOnce reports whether a prepare need not yield to waiting requests or revoke leases.
 func (r *replica) canPrepareAtOnce(request *pb.TransactionRequest) bool {
-	if r.contention.isContended(request.Prepare.Steps) {
+	if r.contention.isContended(request.Prepare.Steps) || r.getPrepareDelay(request.Prepare.Steps) > 0 {
 		return false
 	}
 	r.mutex.RLock()
@@ -159,6 +160,9 @@ func (e *exchange) servePrepare(ctx context.Context, request *pb.TransactionRequ
 		outcome, err = e.replica.Commit(&pb.PartitionCommand{Resolve: request.EarlierResolve})
 		isResolved = err == nil && outcome.Disposition == partition.Done
 	}
+	if delay := e.replica.getPrepareDelay(request.Prepare.Steps); delay > 0 {
+		_ = clock.Sleep(ctx, delay) // The end of ctx only shortens the delay.
+	}
 	e.replica.contention.yield(ctx, request.Prepare.Steps)
 	if request.IsBatch {
 		outcome, err = e.replica.Commit(&pb.PartitionCommand{Prepare: request.Prepare})
@@ -174,6 +178,13 @@ func (e *exchange) servePrepare(ctx context.Context, request *pb.TransactionRequ
 // setParticipantOutcome sets the response to a prepare or a resolve.
 func (e *exchange) setParticipantOutcome(outcome *partition.Outcome) {
 	e.response.IntentIndex, e.response.Inode = outcome.IntentIndex, outcome.Result.Inode
+	if outcome.Disposition == partition.Locked || outcome.Disposition == partition.Outdated {
+		for _, step := range e.request.Transaction.Prepare.GetSteps() {
+			if isExclusiveStep(step) {
+				e.replica.reservations.recordConflict(step.Inode, e.server.clock.Now())
+			}
+		}
+	}
 	if outcome.Disposition == partition.Locked && e.request.Transaction.Prepare != nil {
 		e.setDisposition(partition.Outdated)
 	} else {

@@ -26,13 +26,14 @@ var commandSchema, requestSchema = schema.New(&pb.PartitionCommand{}), schema.Ne
 // replica connects the state of one partition to its Raft group. It implements multiraft.StateMachine and
 // transaction.Replica.
 type replica struct {
-	server      *server
-	group       *multiraft.Group
-	fileSystem  *fileSystem
-	leases      *lease.Table
-	driver      *transaction.Driver
-	contention  contention
-	nameFilters nameFilterState
+	server       *server
+	group        *multiraft.Group
+	fileSystem   *fileSystem
+	leases       *lease.Table
+	driver       *transaction.Driver
+	contention   contention
+	reservations reservationTable
+	nameFilters  nameFilterState
 
 	// mutex guards state.
 	mutex sync.RWMutex

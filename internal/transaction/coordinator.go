@@ -71,6 +71,7 @@ func (d *Driver) Execute(ctx context.Context, command *pb.PartitionCommand) (par
 		case !errors.Is(err, errConflict):
 			return outcome, err
 		}
+		d.replica.ReportConflict(command.Mutation)
 		if clock.Sleep(ctx, rand.N(backoff)) != nil {
 			return outcome, err
 		}

@@ -45,6 +45,8 @@ type Replica interface {
 	// WaitForUnlock waits briefly for an entry after appliedIndex, which may resolve an intent. Meanwhile, new
 	// intents on the inode are delayed.
 	WaitForUnlock(ctx context.Context, number, appliedIndex uint64) error
+	// ReportConflict records a failed attempt of mutation. After several, the requests that conflict with it are delayed.
+	ReportConflict(mutation *pb.Mutation)
 }
 
 // Peers are the other partitions of a file system.
