@@ -49,6 +49,7 @@ func completeDaemonCommand(options *globalOptions, command *cobra.Command, run r
 		"under load from many clients, how long a request may wait to be read with others; negative: never")
 	flags.BoolVar(&config.DisableLeaderLeases, "disable-leader-leases", false, "confirm every read with a majority; for machines whose clock can stop")
 	flags.BoolVar(&config.SkipManagerWitnesses, "skip-manager-witnesses", false, "start after a reboot without a majority of the managers; only for their recovery")
+	flags.BoolVar(&config.SkipPeerWitnesses, "skip-peer-witnesses", false, "vote after a reboot without an answer from the other replicas; only if one will not return")
 	markSettings(flags)
 	_ = command.MarkFlagRequired("listen")
 	_ = command.MarkFlagRequired("data-dir")

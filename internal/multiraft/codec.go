@@ -38,6 +38,10 @@ const (
 	flagCommitOnly
 	// flagQuiesce marks a MsgHeartbeat that stops the follower's ticks, and its response.
 	flagQuiesce
+	// flagRequestsLogEnd marks a kindQuery that asks where the recipient's log ends, and flagLogEnd the kindQuery that
+	// answers with that index and logTerm.
+	flagRequestsLogEnd
+	flagLogEnd
 )
 
 // Flags of a heartbeat.
@@ -47,6 +51,8 @@ const (
 	flagDiskSlow
 	flagMemoryExhausted
 	flagStopping
+	// flagReportsLogEnd is absent only in the first release.
+	flagReportsLogEnd
 )
 
 const (

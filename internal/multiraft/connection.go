@@ -21,7 +21,10 @@ const (
 	simultaneousDialWindow = 500 * time.Millisecond
 )
 
-var errSuperseded = errors.New("another connection to the peer is in use")
+var (
+	errSuperseded = errors.New("another connection to the peer is in use")
+	errOtherStore = errors.New("another store answered")
+)
 
 // connection is the one stream between two stores. Both directions use it, so that TCP
 // acknowledgements travel with responses.
@@ -66,7 +69,7 @@ func (h *Host) dialStore(storeID uint64, address string, kind rpc.StreamKind) (*
 	}
 	err = h.checkRemoteStore(stream.Peer())
 	if found := stream.Peer().StoreID; found != storeID {
-		err = fmt.Errorf("address %q has store %d, expected %d", address, found, storeID)
+		err = fmt.Errorf("%w: address %q has store %d, expected %d", errOtherStore, address, found, storeID)
 	}
 	if err != nil {
 		_ = stream.Close()
@@ -98,6 +101,9 @@ func (p *peer) dial() {
 		now := h.clock.Now()
 		p.downAt = min(p.downAt, max(now, p.supportExpiry))
 		p.scheduleDialLocked(now)
+		if errors.Is(err, errOtherStore) {
+			p.cannotReportLogEnd.Store(true)
+		}
 	}
 	p.mutex.Unlock()
 	h.signalLiveness()

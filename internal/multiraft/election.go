@@ -107,7 +107,7 @@ func (g *Group) reviewElection(b *burst) {
 		_ = g.raw.ForgetLeader()
 		g.advance(b)
 	}
-	if e.deferredVote != nil && g.releaseSupport() {
+	if e.deferredVote != nil && g.releaseSupport() && g.mayVoteFor(e.deferredVote) {
 		g.stepRaft(&e.deferredVote.raft)
 		e.deferredVote = nil
 		g.advance(b)
@@ -115,7 +115,7 @@ func (g *Group) reviewElection(b *burst) {
 	if !g.isVoter || len(g.pendingWrites)+len(g.committed) > 0 || g.host.isDiskStalled.Load() || !g.hasLiveQuorum() {
 		return
 	}
-	if now := g.host.clock.Now(); now >= e.campaignAt && g.releaseSupport() {
+	if now := g.host.clock.Now(); now >= e.campaignAt && g.releaseSupport() && g.mayElect(g.getLogEnd()) {
 		e.campaignAt, e.campaignedAt = now+e.getBackoff(), now
 		e.campaignCount++
 		g.host.counters.campaigns.Add(1)
@@ -136,7 +136,7 @@ func (g *Group) stepVoteRequest(b *burst, sender *member, m *message) {
 			g.broadcastHeartbeat()
 		}
 		return
-	case g.leaderID != raft.None || !g.releaseSupport():
+	case g.leaderID != raft.None || !g.releaseSupport() || !g.mayVoteFor(m):
 		g.election.deferredVote = m
 		g.wakeFollower(b)
 		if m.from == g.leaderID {

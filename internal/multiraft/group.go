@@ -35,6 +35,8 @@ type Group struct {
 	laggingVoters   atomic.Pointer[[]uint64]
 	isStopped       atomic.Bool
 	hasFailed       atomic.Bool
+	// needsCatchUp is true while the log may lack entries that this replica acknowledged before a reboot.
+	needsCatchUp atomic.Bool
 	// failureCount counts the failures of this replica since the process started.
 	failureCount atomic.Uint32
 	// These count the requests in the inbox and those that the owner has not yet proposed or answered.
@@ -164,6 +166,7 @@ func (g *Group) load(b *burst) {
 		for _, m := range g.members {
 			g.sendControl(b, m, kindQuery, 0)
 		}
+		g.queryLogEnds(b)
 		g.finishRound(b)
 	})
 	g.run(b)
@@ -233,6 +236,9 @@ func (g *Group) handleEvents(b *burst, events event) {
 	if events&eventPeerChange != 0 {
 		g.handlePeerChange(b)
 	}
+	if events&(eventPeerChange|eventTick) != 0 {
+		g.queryLogEnds(b)
+	}
 	if events&eventWake != 0 {
 		g.wakeFollower(b)
 	}
@@ -249,6 +255,7 @@ func (g *Group) handleEvents(b *burst, events event) {
 
 func (g *Group) finishRound(b *burst) {
 	g.advance(b)
+	g.reviewCatchUp()
 	if g.leadership == nil {
 		g.reviewElection(b)
 	}

@@ -76,6 +76,7 @@ func (h *Host) runLiveness() {
 		h.postPeerChanges(peers)
 		if isTick {
 			h.publishExhaustedPeers(peers)
+			h.reviewCatchUp()
 			awaitingTick = h.postTicks(awaitingTick)
 		}
 		timer.Reset(wakeAt - h.clock.Now())
@@ -167,7 +168,7 @@ func (h *Host) postToGroups(groups []*Group, e event) {
 }
 
 func (p *peer) queueHeartbeatLocked(now time.Duration) {
-	h := heartbeat{runID: p.host.runID, sentAt: now, echo: p.echo, epoch: p.echoEpoch}
+	h := heartbeat{flags: flagReportsLogEnd, runID: p.host.runID, sentAt: now, echo: p.echo, epoch: p.echoEpoch}
 	if !p.host.config.DisableLeaderLeases {
 		h.flags |= flagRequestsSupport
 	}
@@ -194,6 +195,7 @@ func (c *connection) handleHeartbeat(h heartbeat) {
 		return
 	}
 	now := c.host.clock.Now()
+	p.cannotReportLogEnd.Store(h.flags&flagReportsLogEnd == 0)
 	if !c.hasHeartbeat {
 		c.hasHeartbeat = true
 		if p.runID != 0 && p.runID != h.runID {

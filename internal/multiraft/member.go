@@ -23,6 +23,8 @@ type member struct {
 	isGuest bool
 	// The peer's counters when the group last examined them.
 	connectionCount, restartCount uint32
+	// logEnd is the last answer to queryLogEnds, or nil.
+	logEnd *logPosition
 	followerState
 }
 

@@ -185,7 +185,7 @@ func (g *Group) GetProgress() Progress {
 	_ = g.execute(g.host.ctx, func(*burst) error {
 		progress = Progress{IsLeader: g.leadership != nil, CommitIndex: g.commitIndex,
 			LastIndex: g.lastIndex, Descriptor: g.descriptor}
-		progress.LastTerm, _ = (*logStorage)(g).Term(g.lastIndex) // The last term is never compacted.
+		progress.LastTerm = g.getLogEnd().term
 		if !progress.IsLeader {
 			return nil
 		}

@@ -35,6 +35,8 @@ type peer struct {
 	sharesGroups                  atomic.Bool
 	isDiskSlow                    atomic.Bool
 	isMemoryExhausted, isStopping atomic.Bool
+	// cannotReportLogEnd is true if the peer runs the first release, or another store has replaced it at its address.
+	cannotReportLogEnd atomic.Bool
 	// connectionCount increases when messages may have been lost, and restartCount when the peer's
 	// process has changed.
 	connectionCount, restartCount atomic.Uint32

@@ -37,7 +37,7 @@ func (g *Group) scheduleReload(cause error) {
 			return
 		}
 		g.close()
-		reloaded := h.addGroup(g.replica)
+		reloaded := h.addGroup(g.replica, g.needsCatchUp.Load())
 		// Unlike a restart, a reload does not end the epoch under which the leader counts this replica for its lease.
 		reloaded.support, reloaded.election.votingStart = promised, votingStart
 		reloaded.failureCount.Store(g.failureCount.Load())

@@ -23,7 +23,7 @@ func (h *Host) startLoading() {
 	// The previous run may have promised support that has not expired.
 	votingStart := h.clock.Now() + supportDuration
 	for _, replica := range replicas {
-		g := h.addGroup(replica)
+		g := h.addGroup(replica, h.store.NeedsCatchUp())
 		g.election.votingStart = votingStart
 		groups <- g
 	}
@@ -45,8 +45,9 @@ func (h *Host) startLoading() {
 }
 
 // addGroup registers a group that the caller owns and must load.
-func (h *Host) addGroup(replica *store.Replica) *Group {
+func (h *Host) addGroup(replica *store.Replica, needsCatchUp bool) *Group {
 	g := newGroup(h, replica)
+	g.needsCatchUp.Store(needsCatchUp)
 	h.groupsMutex.Lock()
 	defer h.groupsMutex.Unlock()
 	h.groups[g.id] = g
@@ -128,7 +129,7 @@ func (h *Host) createReplicas(descriptors []*pb.GroupDescriptor, index, term uin
 		if replica == nil {
 			err = errors.Join(err, fmt.Errorf("replica %d of group %d: %w", specs[i].ReplicaID, specs[i].Descriptor.GroupId, ErrReplicaDeleted))
 		} else if h.GetGroup(replica.GroupID()) == nil {
-			h.addGroup(replica).load(b)
+			h.addGroup(replica, false).load(b)
 		}
 	}
 	return err

@@ -21,7 +21,10 @@ const followerApplyCount = 8
 func (h *Host) deliver(b *burst, m *message, size int) {
 	h.counters.messagesReceived.Add(1)
 	g := h.GetGroup(m.groupID)
-	if g == nil || g.replicaID != m.to {
+	if g == nil || g.replicaID != m.to || g.hasFailed.Load() {
+		if m.kind == kindQuery && m.flags&flagRequestsLogEnd != 0 {
+			reportLogEnd(b, m, logPosition{})
+		}
 		return
 	}
 	g.mutex.Lock()
@@ -57,7 +60,11 @@ func (g *Group) step(b *burst, m *message) {
 	case raftpb.MsgTimeoutNow:
 		g.stepTimeoutNow(b, m)
 	case kindQuery:
-		g.stepQuery(b, sender, m)
+		if m.flags&(flagRequestsLogEnd|flagLogEnd) != 0 {
+			g.stepLogEnd(b, sender, m)
+		} else {
+			g.stepQuery(b, sender, m)
+		}
 	case kindStepDown:
 		g.handleStepDown(m)
 	}

@@ -57,6 +57,9 @@ type Config struct {
 	// managers. It is off because it weakens the old-disk check. Turn it on only to recover from the
 	// permanent loss of that majority (journal/old-disk-check.md).
 	SkipManagerWitnesses bool
+	// SkipPeerWitnesses lets the replicas vote after a reboot without knowing the logs of the other voters. If the disk
+	// is old, that can lose acknowledged mutations. Turn it on only if such a voter will not return.
+	SkipPeerWitnesses bool
 
 	// MaxPollInterval is that of rpc.BatchingConfig.
 	MaxPollInterval time.Duration

@@ -77,9 +77,13 @@ func (n *Node) checkDisk(ctx context.Context, background *sync.WaitGroup) (isVer
 		}
 		n.waitForWitnesses(ctx, witnesses, results)
 		close(checked)
+		n.logSilentPeers(witnesses)
 	}
 	if ctx.Err() != nil {
 		return false
+	}
+	if n.SkipPeerWitnesses {
+		n.Store.MarkCaughtUp()
 	}
 	n.Store.MarkVerified()
 	return n.Store.Err() == nil
@@ -136,6 +140,18 @@ func (n *Node) logSilentManagers(witnesses map[string]*witness) {
 		if w := witnesses[address]; w.isManager && !w.hasAnswered {
 			n.Logger.Warn("cannot serve until a majority of the managers confirms that the disk is current",
 				"manager", address, "error", w.lastErr)
+		}
+	}
+}
+
+func (n *Node) logSilentPeers(witnesses map[string]*witness) {
+	if !n.Store.NeedsCatchUp() || n.SkipPeerWitnesses {
+		return
+	}
+	for _, address := range slices.Sorted(maps.Keys(witnesses)) {
+		if w := witnesses[address]; w.lastErr != nil && w.isManager == (n.role == rpc.RoleManager) {
+			n.Logger.Warn("after a reboot, replicas may not vote until this peer answers; if it will not return, restart once with --skip-peer-witnesses",
+				"peer", address, "error", w.lastErr)
 		}
 	}
 }

@@ -17,7 +17,7 @@ import (
 const runBits = 16
 
 const (
-	witnessSaveDelay = 2 * time.Second
+	witnessSaveDelay = 100 * time.Millisecond
 	maxWitnessed     = 1 << 16
 )
 
@@ -32,13 +32,20 @@ type ownSequence struct {
 	counter    disk.Counter // nil if the machine has none
 	hasCounter bool
 	isVerified atomic.Bool
+	// While needsCatchUp is true, the run bits of the counter are zero, which tells the next run in this boot.
+	needsCatchUp atomic.Bool
 }
 
 // publish runs before any acknowledgement of the frame, and makes no system call.
 func (o *ownSequence) publish(frameSequence uint64) {
 	sequence := frameSequence<<runBits | getRun(o.start)
 	if o.counter != nil && o.isVerified.Load() {
-		o.counter.Value().Store(sequence)
+		if o.needsCatchUp.Load() {
+			o.counter.Value().Store(frameSequence << runBits)
+		}
+		if !o.needsCatchUp.Load() { // It is read again because of a concurrent MarkCaughtUp.
+			o.counter.Value().Store(sequence)
+		}
 	}
 	o.synced.Store(sequence)
 }
@@ -47,6 +54,7 @@ func (o *ownSequence) publish(frameSequence uint64) {
 func (s *Store) startRun(frameSequence uint64) error {
 	s.own.start = frameSequence<<runBits | (1 + rand.Uint64N(1<<runBits-1))
 	s.own.synced.Store(s.own.start)
+	s.own.needsCatchUp.Store(s.config.AwaitsWitnesses && frameSequence > 0)
 	counter, err := s.config.FileSystem.OpenCounter(s.config.Directory, s.StoreID())
 	if err != nil {
 		s.config.Logger.Warn("no tmpfs counter, so each restart waits for its witnesses as after a reboot", "error", err)
@@ -55,6 +63,9 @@ func (s *Store) startRun(frameSequence uint64) error {
 	s.own.counter = counter
 	counted := counter.Value().Load()
 	s.own.hasCounter = counted != 0
+	if getRun(counted) != 0 {
+		s.own.needsCatchUp.Store(false)
+	}
 	if getFrameSequence(counted) > frameSequence {
 		return newOldDiskError(frameSequence, "the counter of this machine", getFrameSequence(counted))
 	}
@@ -67,6 +78,17 @@ func newOldDiskError(frameSequence uint64, witness string, witnessed uint64) err
 
 // HasCounter reports whether a verified run of this store since the last reboot vouches for the disk.
 func (s *Store) HasCounter() bool { return s.own.hasCounter }
+
+// NeedsCatchUp reports whether the store is older than this boot, and no run in this boot has called MarkCaughtUp.
+// Its logs may then lack acknowledged entries, although no witness has objected.
+func (s *Store) NeedsCatchUp() bool { return s.own.needsCatchUp.Load() }
+
+// MarkCaughtUp records that no log lacks a committed entry that this store has acknowledged.
+func (s *Store) MarkCaughtUp() {
+	if o := &s.own; o.needsCatchUp.Swap(false) && o.counter != nil && o.isVerified.Load() {
+		o.counter.Value().Or(getRun(o.start))
+	}
+}
 
 // MarkVerified ends the old-disk check, and allows writes. Before it, a restart must find the same
 // sequence and no counter, or an old disk could outgrow its witnesses' knowledge.
@@ -139,7 +161,7 @@ func (w *witnessedStore) getHighestOutsideRun(startSequence uint64) uint64 {
 	return w.highest
 }
 
-// ObserveSequence records the SyncedSequence of another store. It becomes durable a few seconds later.
+// ObserveSequence records the SyncedSequence of another store. Its write starts within witnessSaveDelay.
 func (s *Store) ObserveSequence(storeID, sequence uint64) {
 	table := &s.witness
 	table.mutex.Lock()

@@ -1,0 +1,124 @@
+package server_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/disk"
+	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// TestLostWriteIsDetectedAfterSitePowerLoss lets one disk of three lose its last synced write, as a volatile
+// cache does, in a power loss of every machine. Every machine returns, so no witness is silent.
+func TestLostWriteIsDetectedAfterSitePowerLoss(t *testing.T) {
+	for _, delay := range []time.Duration{200 * time.Millisecond, 3 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) { checkLostWriteIsDetected(t, delay) })
+	}
+}
+
+func readIdentity(t *testing.T, node *testcluster.Node) string {
+	data, err := disk.ReadFile(node.Disk, "/data/store/identity", nil)
+	require.NoError(t, err)
+	return string(data)
+}
+
+// checkLostWriteIsDetected cuts the power at delay after the write.
+func checkLostWriteIsDetected(t *testing.T, delay time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		p := startRootPartition(t)
+		faulty, slow := getFollowers(p.cluster, p.info)
+		connection, _ := p.cluster.Dial(client.Config{DisablePathCache: true})
+		fileSystem, err := connection.OpenFileSystem(t.Context(), "show")
+		require.NoError(t, err)
+
+		earlierDisk, oldIdentity := faulty.Disk.Clone(), readIdentity(t, faulty)
+		setWriteLatency(slow, time.Second)
+		require.NoError(t, getError(fileSystem.Create(t.Context(), "/acknowledged", 0o644)))
+		time.Sleep(delay)
+		runOnEach(p.cluster.Nodes(), (*testcluster.Node).LosePower)
+		faulty.Disk = earlierDisk
+
+		runOnEach(p.cluster.Nodes(), (*testcluster.Node).Start)
+		time.Sleep(30 * time.Second)
+		require.NotEqual(t, oldIdentity, readIdentity(t, faulty), "%s lost a synced write, every witness answered, and its store was not replaced", faulty.Name)
+	})
+}
+
+func getFollowers(cluster *testcluster.Cluster, info *pb.PartitionInfo) (first, second *testcluster.Node) {
+	var followers []*testcluster.Node
+	for _, replica := range info.Replicas {
+		if replica.Member.Address != info.LeaderAddress {
+			followers = append(followers, cluster.GetNode(replica.Member.Address))
+		}
+	}
+	return followers[0], followers[1]
+}
+
+// The leader, which is down, is the only witness of the write that the rolled-back disk has lost.
+func TestRolledBackDiskDoesNotVoteWhileItsWitnessIsSilent(t *testing.T) {
+	for name, restart := range map[string]func(*testcluster.Node){
+		"one start":     func(*testcluster.Node) {},
+		"restart":       func(node *testcluster.Node) { node.Kill(); node.Start() },
+		"second reboot": func(node *testcluster.Node) { node.LosePower(); node.Start() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				p := startRootPartition(t)
+				leader := p.cluster.GetNode(p.info.LeaderAddress)
+				faulty, lagging := getFollowers(p.cluster, p.info)
+				connection, _ := p.cluster.Dial(client.Config{DisablePathCache: true})
+				fileSystem, err := connection.OpenFileSystem(t.Context(), "show")
+				require.NoError(t, err)
+
+				lagging.Kill()
+				earlierDisk := faulty.Disk.Clone()
+				for _, manager := range p.cluster.Managers() {
+					p.cluster.Network.Cut(faulty.Name, manager.Name)
+				}
+				require.NoError(t, getError(fileSystem.Create(t.Context(), "/acknowledged", 0o644)))
+				runOnEach([]*testcluster.Node{leader, faulty}, (*testcluster.Node).LosePower)
+				p.cluster.Network.HealAll()
+				faulty.Disk = earlierDisk
+				faulty.Start()
+				time.Sleep(30 * time.Second)
+				restart(faulty)
+				lagging.Start()
+				require.ErrorIs(t, getError(fileSystem.Stat(t.Context(), "/acknowledged")), client.ErrUnavailable)
+
+				leader.Start()
+				require.NoError(t, getError(fileSystem.Stat(t.Context(), "/acknowledged")))
+			})
+		})
+	}
+}
+
+// Every machine loses power, and one server and one manager do not return with their stores.
+func TestRebootedMajorityServesWithoutALostStore(t *testing.T) {
+	for name, isErased := range map[string]bool{"erased": true, "SkipPeerWitnesses": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				p := startRootPartition(t)
+				runOnEach(p.cluster.Nodes(), (*testcluster.Node).LosePower)
+				for _, node := range p.cluster.Nodes() {
+					if node.Address != p.info.LeaderAddress && node != p.cluster.Managers()[0] {
+						node.SkipPeerWitnesses = !isErased
+						node.Start()
+					} else if isErased {
+						require.NoError(t, node.Disk.RemoveAll("/data/store"))
+						node.Start()
+					}
+				}
+				time.Sleep(25 * time.Second)
+				connection, _ := p.cluster.Dial(client.Config{})
+				fileSystem, err := connection.OpenFileSystem(t.Context(), "show")
+				require.NoError(t, err)
+				require.NoError(t, getError(fileSystem.Create(t.Context(), "/file", 0o644)))
+			})
+		})
+	}
+}
