@@ -24,6 +24,7 @@ type mountOptions struct {
 func newMountCommand(options *globalOptions) *cobra.Command {
 	var mounting mountOptions
 	var kernelOptions []string
+	var disablePathCache bool
 	command := &cobra.Command{
 		Use:   "mount FS DIR",
 		Short: "Mount a file system with FUSE",
@@ -54,6 +55,7 @@ as NAME=VALUE. For /etc/fstab, link /sbin/mount.rangefs to this program; see doc
 				Client: options.getClientConfig(), FileSystemName: strings.TrimSuffix(arguments[0], ":"), MountPoint: arguments[1],
 				DataDirectory: mounting.dataDirectory, KernelOptions: kernelOptions,
 			}
+			config.Client.DisablePathCache = disablePathCache
 			if os.Getenv("GOMAXPROCS") == "" {
 				config.MaxProcessorCount = runtime.GOMAXPROCS(0)
 			}
@@ -69,6 +71,7 @@ as NAME=VALUE. For /etc/fstab, link /sbin/mount.rangefs to this program; see doc
 	flags.StringSliceVarP(&mounting.optionList, "options", "o", nil, "comma-separated mount `OPTIONS`")
 	flags.BoolVar(&mounting.isBackground, "background", false, "return once the file system is mounted")
 	flags.StringVar(&mounting.logFile, "log-file", "", "append the log to `FILE` (default: standard error, or syslog with --background)")
+	flags.BoolVar(&disablePathCache, "disable-path-cache", false, "resolve every path component at the servers; for a machine whose clock can stop")
 	_ = command.MarkFlagDirname("data-dir")
 	return command
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/inode"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -15,9 +16,6 @@ const (
 	// maxKeysPerGrantSet bounds what a server records for one holder in one partition. At the bound the
 	// set is revoked, and the client fetches again what it still uses.
 	maxKeysPerGrantSet = 2048
-	// marginDivisor gives the share of the duration that the server adds for differences in clock rate.
-	// It equals the tolerance of leader leases. A larger margin would only lengthen the wait after a failover.
-	marginDivisor = 30
 )
 
 // Grantor is the server's end of the path-cache leases. One mutex covers it, its holders and its tables.
@@ -36,11 +34,13 @@ func NewGrantor(duration time.Duration, firstEpoch uint64) *Grantor {
 
 // GetClientDuration returns the duration to grant, so that with its margin a lease lasts fullWait.
 func GetClientDuration(fullWait time.Duration) time.Duration {
-	return fullWait * marginDivisor / (marginDivisor + 1)
+	return time.Duration(float64(fullWait) / clock.MaxRateRatio)
 }
 
 // GetFullWait returns how long after a grant or renewal a client may still use it.
-func (g *Grantor) GetFullWait() time.Duration { return g.duration + g.duration/marginDivisor }
+func (g *Grantor) GetFullWait() time.Duration {
+	return time.Duration(float64(g.duration) * clock.MaxRateRatio)
+}
 
 // Connection delivers revocations to a client.
 type Connection interface {

@@ -1,13 +1,16 @@
 package multiraft
 
-import "time"
+import (
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/clock"
+)
 
 const (
-	// leaseDuration counts from when the leader's store sent a heartbeat.
-	leaseDuration = 300 * time.Millisecond
-	// supportDuration counts from when the follower's store received it. The margin covers a
-	// difference of 3% between the rates of the two clocks.
-	supportDuration = leaseDuration + 10*time.Millisecond
+	// supportDuration counts from when the follower's store received a heartbeat. A failover waits for it.
+	supportDuration = 310 * time.Millisecond
+	// leaseDuration counts from when the leader's store sent that heartbeat, on a clock that may be slower.
+	leaseDuration = time.Duration(float64(supportDuration) / clock.MaxRateRatio)
 )
 
 // grant is the support that a peer has promised to this store. An epoch ends only after its last
