@@ -223,7 +223,7 @@ func (g *Group) tickLeader(b *burst) {
 	if l.noQuorumTicks++; g.hasLiveQuorum() {
 		l.noQuorumTicks = 0
 	}
-	if l.blockedTicks++; len(g.pendingWrites) == 0 {
+	if l.blockedTicks++; len(g.pendingWrites) == 0 && !g.host.isDiskStalled.Load() {
 		l.blockedTicks = 0
 	}
 	isStalled := l.blockedTicks >= minBlockedTicks && g.host.isDiskStalled.Load()

@@ -107,7 +107,7 @@ type leadership struct {
 	isLeaseRevoked bool
 	// isTicking is true while the heartbeats of a tick are sent.
 	isTicking bool
-	// blockedTicks counts consecutive ticks with a pending write.
+	// blockedTicks counts consecutive ticks with a pending write or a stalled disk.
 	blockedTicks  int
 	noQuorumTicks int
 	retainedIndex uint64

@@ -64,7 +64,10 @@ func (h *Host) runLiveness() {
 				slowUntil = now + slowDiskPeriod
 			}
 			h.isDiskSlow.Store(now < slowUntil)
-			h.isDiskStalled.Store(stall >= stalledDiskThreshold)
+			if isStalled := stall >= stalledDiskThreshold; !h.isDiskStalled.Swap(isStalled) && isStalled {
+				// Idle leaders must tick to step down. The managers repair no group whose leader does not report.
+				h.postToGroups(slices.DeleteFunc(h.Groups(), func(g *Group) bool { return !g.Status().IsLeader }), eventWake)
+			}
 		}
 		h.mutex.Lock()
 		peers = slices.AppendSeq(clearSlice(peers), maps.Values(h.peers))

@@ -34,7 +34,7 @@ func (g *Group) needsTicks() bool {
 				return true
 			}
 		}
-		return !g.isIdle()
+		return !g.isIdle() || g.host.isDiskStalled.Load()
 	case g.leaderID != raft.None:
 		return !e.isQuiescent || e.suspectsLeader
 	default:
