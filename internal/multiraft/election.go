@@ -231,6 +231,7 @@ func (g *Group) tickLeader(b *burst) {
 		g.stepDown()
 		return
 	}
+	l.tickCount++
 	g.raw.Tick()
 	l.isTicking = true
 	g.advance(b)

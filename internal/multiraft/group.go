@@ -110,6 +110,7 @@ type leadership struct {
 	// blockedTicks counts consecutive ticks with a pending write or a stalled disk.
 	blockedTicks  int
 	noQuorumTicks int
+	tickCount     int
 	retainedIndex uint64
 }
 

@@ -5,6 +5,10 @@ import "go.etcd.io/raft/v3"
 // A request to quiesce and its response each wait up to one tick for a write to share.
 const quiesceRetryTicks = 4
 
+// A leader that ticks sends a heartbeat even to a quiescent follower every quorumProbeTicks. Otherwise the library
+// would see no majority for leaderTimeoutTicks, and step down.
+const quorumProbeTicks = leaderTimeoutTicks / 2
+
 // isIdle reports whether the leader has no work, and every live member has its whole log and its
 // configuration. The heartbeats of an idle leader tell the followers to stop ticking.
 func (g *Group) isIdle() bool {

@@ -169,7 +169,7 @@ func (g *Group) send(b *burst, m *raftpb.Message) {
 		case l.isTicking && recipient.hasProgressed:
 			return // Appends are reaching the member.
 		case !g.isIdle():
-		case l.isTicking && (recipient.isQuiescent || recipient.quiesceWaitTicks > 0):
+		case l.isTicking && (recipient.isQuiescent && l.tickCount%quorumProbeTicks != 0 || recipient.quiesceWaitTicks > 0):
 			return
 		default:
 			e.flags, isUrgent = flagQuiesce, !l.isTicking
