@@ -207,6 +207,7 @@ func (s *Store) IsPeerDiskOld(storeID, startSequence uint64) bool {
 }
 
 func (s *Store) runWitnessSaver() {
+	var savedSegment uint32
 	for {
 		select {
 		case <-s.witness.wakeUp:
@@ -219,7 +220,11 @@ func (s *Store) runWitnessSaver() {
 			return
 		}
 		s.saveWitnessed(false)
-		_ = s.log.Flush() // It bounds the queue on a stalled disk; a failure ends the loop.
+		_ = s.log.Flush()                                                     // It bounds the queue on a stalled disk; a failure ends the loop.
+		if segment := s.log.DurableEnd().Segment(); segment != savedSegment { // handleSync sees only announced frames.
+			savedSegment = segment
+			signal(s.wakeUpCleaner)
+		}
 	}
 }
 

@@ -62,3 +62,16 @@ func TestIdleWitnessesStopWriting(t *testing.T) {
 		require.Equal(t, second.SyncedSequence(), restarted.GetTestimony(second.StoreID()).Highest)
 	})
 }
+
+func TestWitnessedSequencesKeepTheWALBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := newTestConfig(memorydisk.New(1))
+		config.SegmentBytes = 4096
+		s := openStore(t, config)
+		for frame := range uint64(3000) {
+			s.ObserveSequence(5, frame<<runBits|1)
+			time.Sleep(2 * witnessSaveDelay)
+		}
+		require.Less(t, s.GetDiskBytes(), 10*config.SegmentBytes)
+	})
+}
