@@ -139,15 +139,20 @@ func (n *Node) run(parent context.Context, serve func(ctx context.Context, n *No
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(context.WithoutCancel(parent))
 	defer cancel()
+	served := make(chan struct{})
+	defer close(served)
 	background.Go(func() {
 		n.waitForStop(ctx, parent)
 		cancel()
+		n.interruptStalledWrites(served)
 	})
 
 	if n.checkDisk(ctx, &background) {
 		err = serve(ctx, n)
 	}
-	if storeErr := n.Store.Err(); storeErr != nil {
+	if storeErr := n.Store.Err(); parent.Err() != nil && errors.Is(storeErr, store.ErrClosed) {
+		return nil
+	} else if storeErr != nil {
 		return fmt.Errorf("the store in %q has failed: %w", n.DataDirectory, storeErr)
 	}
 	if parent.Err() != nil && errors.Is(err, context.Canceled) {

@@ -30,3 +30,16 @@ func (n *Node) waitForStop(ctx, parent context.Context) {
 		}
 	}
 }
+
+// interruptStalledWrites runs from the end of serve's context until served is closed. A wait for the WAL takes no
+// context, and would last for as long as the disk is full.
+func (n *Node) interruptStalledWrites(served <-chan struct{}) {
+	for {
+		select {
+		case <-served:
+			return
+		case <-time.After(100 * time.Millisecond):
+			n.Store.FailIfStalled()
+		}
+	}
+}

@@ -204,6 +204,14 @@ func (s *Store) close() (err error) {
 	return errors.Join(err, s.lock.Close())
 }
 
+// FailIfStalled fails the store with ErrClosed if a write has waited for closeTimeout, which releases every caller
+// that waits for the disk. Nothing that is queued has been acknowledged.
+func (s *Store) FailIfStalled() {
+	if s.GetSyncStall() >= closeTimeout {
+		s.log.Fail(ErrClosed)
+	}
+}
+
 // StoreID returns the random, non-zero id of this store.
 func (s *Store) StoreID() uint64 { return s.identity.StoreID }
 
