@@ -85,6 +85,9 @@ func (m *manager) handleServerHeartbeat(ctx context.Context, conn *rpc.ServerCon
 		if err != nil || result != nil {
 			return result, err
 		}
+		if err := m.checkAdvertiseAddress(ctx, heartbeat.Server); err != nil {
+			return nil, err
+		}
 		if err := m.commitCommands(ctx, &pb.ManagerCommand{Operation: &pb.ManagerCommand_RegisterServer{RegisterServer: heartbeat.Server}}); err != nil {
 			return nil, err
 		}

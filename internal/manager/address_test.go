@@ -1,0 +1,60 @@
+package manager_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/internal/clock"
+	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
+	"github.com/mulberry-render-works/rangefs/internal/node"
+	"github.com/mulberry-render-works/rangefs/internal/server"
+	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+)
+
+// runMisconfiguredServer runs a server on host for at most 30 s, and returns its error.
+func (c cluster) runMisconfiguredServer(host, name, advertiseAddress string, disk *memorydisk.Disk) error {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	defer cancel()
+	defer time.AfterFunc(30*time.Second, cancel).Stop()
+	return server.Run(ctx, node.Environment{Network: c.Network.Host(host), FileSystem: disk, Clock: clock.Virtual{}, Logger: slog.New(slog.DiscardHandler)},
+		server.Config{Config: node.Config{Name: name, ListenAddress: host + ":7000", AdvertiseAddress: advertiseAddress,
+			DataDirectory: "/data", Managers: c.ManagerAddresses, Insecure: true}})
+}
+
+func TestServerWithAWrongAdvertiseAddressExits(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		first := c.Servers()[0]
+		first.Kill()
+		require.ErrorContains(t, c.runMisconfiguredServer(first.Name, first.Name, first.Name+":7001", first.Disk), "cannot connect to the advertise address")
+		require.Equal(t, first.Address, c.listServers().Servers[0].Address)
+	})
+}
+
+func TestClonedConfigurationDoesNotEvictTheServer(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		original := c.listServers().Servers[0]
+		require.ErrorContains(t, c.runMisconfiguredServer("clone", original.Name, original.Address, memorydisk.New(7)), "another process answers")
+		require.Equal(t, original.StoreId, c.listServers().Servers[0].StoreId)
+	})
+}
+
+func TestKnownBugSilentAdvertiseAddressIsAccepted(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		first := c.Servers()[0]
+		first.Kill()
+		c.Network.Host("silent")
+		c.Network.Isolate("silent")
+		_ = c.runMisconfiguredServer(first.Name, first.Name, "silent:7000", first.Disk) // The record shows the outcome.
+		var violation error
+		if address := c.listServers().Servers[0].Address; address != first.Address {
+			violation = fmt.Errorf("the unreachable address %s was registered", address)
+		}
+		knownbug.ExpectFailure(t, "wrong-advertise-address", violation)
+	})
+}
