@@ -74,7 +74,7 @@ func RemoveContents(ctx context.Context, tree Tree, removedCount *atomic.Uint64)
 // traversal found them. Requests address a directory by its inode number, which a rename does not change.
 func (t Tree) checkLocation(ctx context.Context, directory *Directory) error {
 	for ; directory != nil; directory = directory.Parent {
-		parent, name := uint64(client.RootInode), t.StartPath
+		parent, name := client.RootInode, t.StartPath
 		if directory.Parent != nil {
 			parent, name = directory.Parent.Inode, directory.Name
 		} else if name == "" {

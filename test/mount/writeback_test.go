@@ -53,7 +53,7 @@ func TestLockPublishesMappedWrites(t *testing.T) {
 	writer, reader := openFile(t, first.Path("counter"), os.O_RDWR), openFile(t, second.Path("counter"), os.O_RDWR)
 	mapping, err := unix.Mmap(int(writer.Fd()), 0, 3, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	require.NoError(t, err)
-	defer unix.Munmap(mapping)
+	defer func() { assert.NoError(t, unix.Munmap(mapping)) }()
 	require.NoError(t, unix.Flock(int(writer.Fd()), unix.LOCK_EX))
 	copy(mapping, "new")
 	require.NoError(t, unix.Flock(int(writer.Fd()), unix.LOCK_UN))
