@@ -32,7 +32,7 @@ func (s *Store) LockSize(ctx context.Context, number uint64, lockType int16) (*F
 		select {
 		case err = <-result:
 		case <-ctx.Done():
-			go func() { <-result; _ = file.Close() }()
+			go func() { _ = errors.Join(<-result, file.Close()) }()
 			return nil, context.Cause(ctx)
 		}
 	}
