@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +16,9 @@ type findOptions struct {
 	namePattern, typeName string
 	maxDepth              int
 	endsWithNUL           bool
+	// An empty value of a flag is a filter too.
+	filtersName, filtersType bool
+	parsedPattern            shellPattern
 }
 
 func newFindCommand(options *globalOptions) *cobra.Command {
@@ -31,15 +33,16 @@ lists itself. With --json, "name" is the path below the argument.`,
 		Example: `  rangefs find show1:/shots --name '*.exr' --type f
   rangefs find show1:/tmp --max-depth 1 --print0 | xargs -0 rangefs rm -r`,
 		Args: cobra.MinimumNArgs(1),
-		RunE: options.runWithSession(func(ctx context.Context, s *session, arguments []string) error {
-			if err := find.normalizeFilters(); err != nil {
-				return err
-			}
-			return s.finishRecords(s.applyToPaths(ctx, "find", arguments, func(target remotePath) error {
-				return find.listTree(ctx, s, target)
-			}))
-		}),
 	}
+	command.RunE = options.runWithSession(func(ctx context.Context, s *session, arguments []string) error {
+		find.filtersName, find.filtersType = command.Flags().Changed("name"), command.Flags().Changed("type")
+		if err := find.normalizeFilters(); err != nil {
+			return err
+		}
+		return s.finishRecords(s.applyToPaths(ctx, "find", arguments, func(target remotePath) error {
+			return find.listTree(ctx, s, target)
+		}))
+	})
 	flags := command.Flags()
 	flags.StringVar(&find.namePattern, "name", "", "list only names that match the shell `PATTERN`")
 	flags.StringVar(&find.typeName, "type", "", "list only this `TYPE`: f, d, l, p, s, c, b, or its name in JSON")
@@ -48,20 +51,18 @@ lists itself. With --json, "name" is the path below the argument.`,
 	return command
 }
 
-func (o *findOptions) normalizeFilters() error {
-	// The shell negates a character class with "!", and path.Match with "^".
-	o.namePattern = strings.NewReplacer(`\\`, `\\`, `\[`, `\[`, "[!", "[^").Replace(o.namePattern)
-	if _, err := path.Match(o.namePattern, ""); err != nil {
+func (o *findOptions) normalizeFilters() (err error) {
+	if o.parsedPattern, err = parseShellPattern(o.namePattern); err != nil {
 		return newUsageError("invalid --name %q: %v", o.namePattern, err)
 	}
 	if o.maxDepth < 0 {
 		return newUsageError("--max-depth is %d: expected 0 or more", o.maxDepth)
 	}
-	if o.typeName == "" {
+	if !o.filtersType {
 		return nil
 	}
 	index := slices.IndexFunc(inodeTypes[:], func(t inodeType) bool { return o.typeName == t.name || o.typeName == string(t.findLetter) })
-	if index < 0 {
+	if index < 0 || o.typeName == "" {
 		return newUsageError("invalid --type %q: expected f, d, l, p, s, c or b", o.typeName)
 	}
 	o.typeName = inodeTypes[index].name
@@ -69,14 +70,10 @@ func (o *findOptions) normalizeFilters() error {
 }
 
 func (o *findOptions) matchesEntry(name string, attributes *client.Attributes) bool {
-	if o.typeName != "" && o.typeName != inodeTypes[attributes.Type()].name {
+	if o.filtersType && o.typeName != inodeTypes[attributes.Type()].name {
 		return false
 	}
-	if o.namePattern == "" {
-		return true
-	}
-	isMatch, _ := path.Match(o.namePattern, name) // normalizeFilters validated the pattern.
-	return isMatch
+	return !o.filtersName || o.parsedPattern.matchesName(name)
 }
 
 func (o *findOptions) appendEntry(console *console, buffer *recordBuffer, e entry) {
