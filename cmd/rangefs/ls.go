@@ -138,7 +138,7 @@ func readTargets(ctx context.Context, fileSystem *client.FileSystem, entries []e
 			group.Go(func() (err error) {
 				link.target, err = fileSystem.ReadlinkAt(ctx, link.inode, "")
 				if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ESTALE) {
-					return nil
+					return treewalk.CheckFileSystemExists(ctx, fileSystem, err)
 				}
 				return err
 			})

@@ -133,18 +133,29 @@ func (w *walker) walkDirectory(task *forkjoin.Task, directory *Directory) error 
 }
 
 // reportError passes the failure of an operation on the entry name of directory to OnError. It
-// returns an error only if ctx has ended.
+// returns an error only if ctx has ended or the file system was deleted.
 func (w *walker) reportError(ctx context.Context, operation string, directory *Directory, name string, err error) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ESTALE) {
-		return nil // Another client removed the entry after it was listed.
+		return CheckFileSystemExists(ctx, w.FileSystem, err) // Otherwise another client removed the entry after it was listed.
 	}
 	for ancestor := directory; ancestor != nil; ancestor = ancestor.Parent {
 		ancestor.isIncomplete.Store(true)
 	}
 	w.OnError(ReplacePath(operation, JoinPath(w.Path, path.Join(directory.GetPath(), name)), err))
+	return nil
+}
+
+// CheckFileSystemExists returns an error if an operation on a listed entry failed with cause because fileSystem was
+// deleted. ESTALE alone does not distinguish that from the removal of one inode.
+func CheckFileSystemExists(ctx context.Context, fileSystem *client.FileSystem, cause error) error {
+	if errors.Is(cause, syscall.ESTALE) {
+		if _, err := fileSystem.Stat(ctx, "/"); errors.Is(err, syscall.ESTALE) {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -1,11 +1,15 @@
 package e2e
 
 import (
+	"errors"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/localcluster"
+	"github.com/mulberry-render-works/rangefs/internal/treewalk"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
@@ -17,4 +21,24 @@ func TestFindMatchesShellPatterns(t *testing.T) {
 	require.Equal(t, "show:/take1.mov\n", c.RequireSuccess("find", "show:/", "--name", "*[[:digit:]].mov"))
 	require.Empty(t, c.RequireSuccess("find", "show:/", "--name", ""))
 	c.RequireFailure(2, "invalid --type", "find", "show:/", "--type", "")
+}
+
+func TestWalkOfDeletedFileSystemFails(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Config{})
+	c.RequireSuccess("fs", "create", "show")
+	c.RequireSuccess("mkdir", "-p", "show:/shots/010")
+	fileSystem, err := c.Dial(client.Config{}).OpenFileSystem(t.Context(), "show")
+	require.NoError(t, err)
+	start, err := fileSystem.Stat(t.Context(), "/shots")
+	require.NoError(t, err)
+
+	c.RequireSuccess("fs", "delete", "show", "--yes")
+	harness.WaitUntil(t, "the servers have deleted the file system", func() bool {
+		_, err := fileSystem.ReadDirPageAt(t.Context(), start.Inode, "", client.ListOptions{})
+		return errors.Is(err, syscall.ESTALE)
+	})
+	tree := treewalk.Tree{FileSystem: fileSystem, Inode: start.Inode, OnError: func(err error) { t.Error(err) }}
+	err = treewalk.Walk(t.Context(), tree, treewalk.Options{}, func(*treewalk.Directory, []client.DirEntry) error { return nil })
+	require.ErrorIs(t, err, syscall.ESTALE)
 }
