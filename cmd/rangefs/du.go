@@ -31,7 +31,8 @@ func newDuCommand(options *globalOptions) *cobra.Command {
 		Short: "Sum sizes and inodes per directory, in parallel",
 		Long: `Print the apparent size of each directory's subtree, in KiB by default, after its subdirectories.
 
-A file with several hard links is counted once. A directory counts as one inode of size 0.`,
+Each inode is counted once, even with several hard links or overlapping arguments.
+A directory counts as one inode of size 0.`,
 		Example: `  rangefs du -sh show1:/shots
   rangefs du --inodes -d 1 show1:/ | sort -n`,
 		Args: cobra.MinimumNArgs(1),
@@ -44,7 +45,7 @@ A file with several hard links is counted once. A directory counts as one inode 
 		stopProgress := s.startProgress(func(elapsed time.Duration) string {
 			return "listed " + formatRate(counter.EntryCount.Load(), elapsed)
 		})
-		err := s.applyToPaths(ctx, "du", arguments, func(target remotePath) error { return du.measurePath(ctx, s, &counter, target) })
+		err := du.measurePaths(ctx, s, &counter, arguments)
 		stopProgress()
 		return s.finishRecords(err)
 	})
@@ -59,13 +60,32 @@ A file with several hard links is counted once. A directory counts as one inode 
 	return command
 }
 
+func (o *duOptions) measurePaths(ctx context.Context, s *session, counter *treewalk.UsageCounter, arguments []string) error {
+	var existingPaths []string
+	if err := s.applyToPaths(ctx, "du", arguments, func(start remotePath) error {
+		info, err := statPath(ctx, start, false)
+		if err == nil {
+			counter.AddStart(start.fileSystem, info.Inode)
+			existingPaths = append(existingPaths, start.String())
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	return s.applyToPaths(ctx, "du", existingPaths, func(start remotePath) error { return o.measurePath(ctx, s, counter, start) })
+}
+
 func (o *duOptions) measurePath(ctx context.Context, s *session, counter *treewalk.UsageCounter, start remotePath) error {
 	info, err := statPath(ctx, start, false)
 	if err != nil {
 		return err
 	}
 	if !info.IsDir() {
-		return o.printUsage(s.console, start.String(), counter.MeasureInode(start.fileSystem, info.Inode, &info.Attributes))
+		usage := counter.MeasureInode(start.fileSystem, info.Inode, &info.Attributes)
+		if usage.InodeCount == 0 {
+			return nil
+		}
+		return o.printUsage(s.console, start.String(), usage)
 	}
 	return counter.MeasureTree(ctx, s.newTree(start, info.Inode), func(directory *treewalk.Directory, usage treewalk.Usage) error {
 		if uint(directory.Depth) > o.maxDepth {

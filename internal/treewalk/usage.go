@@ -21,6 +21,8 @@ type UsageCounter struct {
 	// EntryCount is the count of entries listed so far.
 	EntryCount atomic.Uint64
 
+	isStartCounted map[inodeKey]*atomic.Bool
+
 	mutex sync.Mutex
 	// remainingLinks holds, for each inode of which only some links were met, the count of the others.
 	remainingLinks map[inodeKey]uint32
@@ -28,15 +30,28 @@ type UsageCounter struct {
 
 type inodeKey struct{ fileSystemID, inode uint64 }
 
-// MeasureInode returns the usage of one inode, which is zero if another link to it was counted.
-func (c *UsageCounter) MeasureInode(fileSystem *client.FileSystem, inode uint64, attributes *client.Attributes) Usage {
-	if attributes.IsDirectory() {
-		return Usage{InodeCount: 1}
+// AddStart declares an inode at which a measurement will start, so that overlapping trees are counted once. All calls
+// must precede the first measurement.
+func (c *UsageCounter) AddStart(fileSystem *client.FileSystem, inode uint64) {
+	if c.isStartCounted == nil {
+		c.isStartCounted = map[inodeKey]*atomic.Bool{}
 	}
-	if attributes.LinkCount > 1 && !c.recordLink(inodeKey{fileSystem.ID(), inode}, attributes.LinkCount) {
+	c.isStartCounted[inodeKey{fileSystem.ID(), inode}] = new(atomic.Bool)
+}
+
+// MeasureInode returns the usage of one inode that is not a directory, which is zero if it was already counted.
+func (c *UsageCounter) MeasureInode(fileSystem *client.FileSystem, inode uint64, attributes *client.Attributes) Usage {
+	key := inodeKey{fileSystem.ID(), inode}
+	if !c.recordStart(key) || attributes.LinkCount > 1 && !c.recordLink(key, attributes.LinkCount) {
 		return Usage{}
 	}
 	return Usage{InodeCount: 1, Bytes: attributes.Size}
+}
+
+// recordStart returns false if key is an inode of AddStart that was already counted.
+func (c *UsageCounter) recordStart(key inodeKey) bool {
+	isCounted := c.isStartCounted[key]
+	return isCounted == nil || !isCounted.Swap(true)
 }
 
 // recordLink reports whether this is the first link to the inode.
@@ -60,6 +75,7 @@ func (c *UsageCounter) recordLink(key inodeKey, linkCount uint32) bool {
 // included. A directory is reported after its subdirectories.
 func (c *UsageCounter) MeasureTree(ctx context.Context, tree Tree, report func(*Directory, Usage) error) error {
 	w := &walker{Tree: tree}
+	w.enterDirectory = func(directory *Directory) bool { return c.recordStart(inodeKey{tree.FileSystem.ID(), directory.Inode}) }
 	w.visitPage = func(directory *Directory, entries []client.DirEntry) error {
 		var sum Usage
 		for index := range entries {

@@ -91,6 +91,8 @@ type walker struct {
 	visitPage func(*Directory, []client.DirEntry) error
 	// forksPages runs visitPage in parallel with the rest of its directory, subdirectories included.
 	forksPages bool
+	// enterDirectory, if set, returns false to skip a directory and its subtree.
+	enterDirectory func(*Directory) bool
 	// leaveDirectory, if set, runs after all else in the directory's subtree.
 	leaveDirectory func(*Directory) error
 }
@@ -102,6 +104,9 @@ func (w *walker) walkTree(ctx context.Context) error {
 }
 
 func (w *walker) walkDirectory(task *forkjoin.Task, directory *Directory) error {
+	if w.enterDirectory != nil && !w.enterDirectory(directory) {
+		return nil
+	}
 	options := client.ListOptions{Limit: pageSize, NamesOnly: w.NamesOnly}
 	for entries, err := range ReadPages(task.Context(), w.FileSystem, directory.Inode, options) {
 		if err != nil {

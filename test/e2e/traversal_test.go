@@ -42,3 +42,21 @@ func TestWalkOfDeletedFileSystemFails(t *testing.T) {
 	err = treewalk.Walk(t.Context(), tree, treewalk.Options{}, func(*treewalk.Directory, []client.DirEntry) error { return nil })
 	require.ErrorIs(t, err, syscall.ESTALE)
 }
+
+func TestDuCountsOverlappingArgumentsOnce(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Config{})
+	c.RequireSuccess("fs", "create", "s")
+	c.RequireSuccess("mkdir", "-p", "s:/a/b")
+	c.RequireSuccess("touch", "s:/a/single", "s:/a/b/first")
+	c.RequireSuccess("ln", "s:/a/b/first", "s:/a/b/second")
+	// Each expected output is that of coreutils.
+	for expected, paths := range map[string][]string{
+		"2\ts:/a/b\n2\ts:/a\n":       {"s:/a/b", "s:/a"},
+		"4\ts:/a\n":                  {"s:/a", "s:/a/b", "s:/a/single", "s:/a/b/first", "s:/a/b/.."},
+		"1\ts:/a/single\n3\ts:/a\n":  {"s:/a/single", "s:/a/single", "s:/a"},
+		"1\ts:/a/b/first\n3\ts:/a\n": {"s:/a/b/first", "s:/a/b/second", "s:/a"},
+	} {
+		require.Equal(t, expected, c.RequireSuccess(append([]string{"du", "-s", "--inodes"}, paths...)...))
+	}
+}
