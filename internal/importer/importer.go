@@ -102,7 +102,7 @@ func Import(ctx context.Context, config Config, statistics *Statistics) error {
 	}
 	defer file.Close()
 	var status unix.Stat_t
-	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
+	if err := readStatus(int(file.Fd()), ".", &status); err != nil {
 		return treewalk.ReplacePath("stat", config.Source, err)
 	}
 	i := &importer{Config: config, statistics: statistics, sourceDevice: status.Dev,
@@ -209,7 +209,7 @@ func (i *importer) importEntries(task *forkjoin.Task, d *directory, names []stri
 // readNode fills entry.status and returns the inode to create.
 func (i *importer) readNode(d *directory, entry *sourceEntry) (client.Node, error) {
 	descriptor := int(d.file.Fd())
-	if err := unix.Fstatat(descriptor, entry.name, &entry.status, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+	if err := readStatus(descriptor, entry.name, &entry.status); err != nil {
 		return client.Node{}, err
 	}
 	node := buildNode(&entry.status, i.FileSystem.Credentials())
