@@ -3,8 +3,10 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"sync/atomic"
@@ -27,6 +29,8 @@ const (
 	// queues of its partition.
 	maxPendingCreates = 16 * batchSize
 )
+
+var errImportIntoItself = fmt.Errorf("cannot import a directory into itself: %w", syscall.EINVAL)
 
 // Config describes one import.
 type Config struct {
@@ -69,10 +73,11 @@ func (s *Statistics) recordCreate(mode uint32) {
 
 type importer struct {
 	Config
-	statistics     *Statistics
-	sourceDevice   uint64
-	links          linkTable
-	pendingCreates *semaphore.Weighted
+	statistics       *Statistics
+	sourceDevice     uint64
+	destinationInode uint64
+	links            linkTable
+	pendingCreates   *semaphore.Weighted
 }
 
 // directory is a source directory and its copy.
@@ -112,7 +117,7 @@ func Import(ctx context.Context, config Config, statistics *Statistics) error {
 	if err != nil {
 		return i.wrapDestinationError("mkdir", root, "", err)
 	}
-	root.inode = created.Inode
+	root.inode, i.destinationInode = created.Inode, created.Inode
 	return forkjoin.Run(ctx, concurrency, func(task *forkjoin.Task) error {
 		return i.importDirectory(task, root, &status, &created.Attributes)
 	})
@@ -179,6 +184,12 @@ func (i *importer) importEntries(task *forkjoin.Task, d *directory, names []stri
 			i.reportSourceError("stat", d, name, err)
 			continue
 		}
+		if isDestination, err := i.isDestination(ctx, d, &entry); err != nil {
+			return err
+		} else if isDestination {
+			i.reportSourceError("import", d, name, errImportIntoItself)
+			continue
+		}
 		isFirstName := true
 		if entry.status.Nlink > 1 && !isDirectory(&entry.status) {
 			entry.link, isFirstName = i.links.recordName(&entry.status)
@@ -204,6 +215,23 @@ func (i *importer) importEntries(task *forkjoin.Task, d *directory, names []stri
 		task.Fork(func(*forkjoin.Task) error { return i.createLink(ctx, d, &additionalLinks[index]) })
 	}
 	return nil
+}
+
+// isDestination reports whether entry is the destination, seen through a mount. Other file systems have the same
+// inode numbers, so it also requires a change time between those that the destination has just before and after.
+func (i *importer) isDestination(ctx context.Context, d *directory, entry *sourceEntry) (bool, error) {
+	if !isDirectory(&entry.status) || entry.status.Ino != i.destinationInode {
+		return false, nil
+	}
+	var status unix.Stat_t
+	before, beforeError := i.FileSystem.StatAt(ctx, i.destinationInode, "")
+	sourceError := readStatus(int(d.file.Fd()), entry.name, &status)
+	after, afterError := i.FileSystem.StatAt(ctx, i.destinationInode, "")
+	if err := cmp.Or(beforeError, afterError); err != nil {
+		return false, i.wrapDestinationError("stat", &directory{}, "", err)
+	}
+	changeTime := status.Ctim.Nano()
+	return sourceError == nil && before.Attributes.ChangeTime <= changeTime && changeTime <= after.Attributes.ChangeTime, nil
 }
 
 // readNode fills entry.status and returns the inode to create.

@@ -40,3 +40,20 @@ func TestImportDoesNotGrantACLMask(t *testing.T) {
 		require.Equal(t, "0740", statEntry(c.CLI, "show:/copy/"+name).Mode, name)
 	}
 }
+
+func TestImportSkipsItsDestination(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Config{})
+	c.RequireSuccess("fs", "create", "show", "--inode-quota", "200", "--open-partitions", "1") // The quota ends an endless import.
+	c.RequireSuccess("mkdir", "-p", "show:/project/shot")
+	c.RequireSuccess("touch", "show:/project/shot/frame")
+	mount := c.StartMount("show")
+
+	// An equal inode number in another file system is not the destination.
+	c.RequireSuccess("fs", "create", "other", "--open-partitions", "1")
+	c.RequireSuccess("import", mount.Directory, "other:/copy")
+	require.Equal(t, statEntry(c.CLI, "show:/project").Inode, statEntry(c.CLI, "other:/copy").Inode)
+
+	c.RequireFailure(1, "into itself", "import", mount.Path("project"), "show:/project/shot/backup")
+	require.Equal(t, "show:/project/shot/backup/shot\nshow:/project/shot/backup/shot/frame\n", c.RequireSuccess("find", "show:/project/shot/backup"))
+}
