@@ -64,30 +64,31 @@ func TestLockPublishesMappedWrites(t *testing.T) {
 }
 
 // writebackStorage is a data directory that defers write errors. While isFull is set it discards each write, and
-// reports ENOSPC once, at the next flush or fsync.
+// reports ENOSPC once, at the next flush or fsync of that file.
 type writebackStorage struct {
-	isFull, hasPendingError atomic.Bool
+	isFull atomic.Bool
 }
 
 type writebackNode struct {
 	*gofuse.LoopbackNode
-	storage *writebackStorage
+	storage         *writebackStorage
+	hasPendingError atomic.Bool
 }
 
 func (n *writebackNode) WrapChild(_ context.Context, child gofuse.InodeEmbedder) gofuse.InodeEmbedder {
-	return &writebackNode{child.(*gofuse.LoopbackNode), n.storage}
+	return &writebackNode{LoopbackNode: child.(*gofuse.LoopbackNode), storage: n.storage}
 }
 
 func (n *writebackNode) Write(ctx context.Context, file gofuse.FileHandle, data []byte, offset int64) (uint32, syscall.Errno) {
 	if n.storage.isFull.Load() {
-		n.storage.hasPendingError.Store(true)
+		n.hasPendingError.Store(true)
 		return uint32(len(data)), 0
 	}
 	return file.(gofuse.FileWriter).Write(ctx, data, offset)
 }
 
 func (n *writebackNode) takeError() syscall.Errno {
-	if n.storage.hasPendingError.Swap(false) {
+	if n.hasPendingError.Swap(false) {
 		return syscall.ENOSPC
 	}
 	return 0
@@ -103,7 +104,7 @@ func mountWritebackStorage(t *testing.T) (directory string, storage *writebackSt
 	directory, storage = t.TempDir(), &writebackStorage{}
 	root, err := gofuse.NewLoopbackRoot(t.TempDir())
 	require.NoError(t, err)
-	server, err := gofuse.Mount(directory, &writebackNode{root.(*gofuse.LoopbackNode), storage},
+	server, err := gofuse.Mount(directory, &writebackNode{LoopbackNode: root.(*gofuse.LoopbackNode), storage: storage},
 		&gofuse.Options{MountOptions: fuse.MountOptions{DirectMount: true, MaxBackground: 512, DisabledCapabilities: fuse.CAP_PASSTHROUGH}})
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, server.Unmount()) })
