@@ -39,6 +39,11 @@ func (m *Monitor) checkAccess(request *http.Request, allowed []rpc.Role) error {
 	if err != nil {
 		return err
 	}
+	if _, err := m.config.TLS.VerifyChain(request.TLS.PeerCertificates, m.config.Logger); err != nil {
+		// The certificate was valid at the handshake. If the connection closes without a response, an HTTP client
+		// repeats the request on a new one, with its renewed certificate.
+		panic(http.ErrAbortHandler)
+	}
 	if !slices.Contains(allowed, identity.Role) {
 		return fmt.Errorf("certificate %q has role %s, expected one of %v", identity.Name, identity.Role, allowed)
 	}

@@ -55,6 +55,7 @@ func (t *Transport) dial(ctx context.Context, address string, kind StreamKind) (
 		c.socket.close()
 		return nil, fmt.Errorf("connect to %s: %w", address, err)
 	}
+	t.monitorTrust(c)
 	return c, nil
 }
 

@@ -297,6 +297,7 @@ func (s *Server) runHandshake(conn *ServerConn) {
 		s.removeConnection(conn)
 		return
 	}
+	s.transport.monitorTrust(conn.connection)
 	s.goroutines.Go(func() {
 		defer s.removeConnection(conn)
 		if stream.handle == nil {

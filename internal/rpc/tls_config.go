@@ -2,8 +2,10 @@ package rpc
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,9 +17,13 @@ const tlsReloadInterval = time.Second
 
 // TLSConfig is the certificate of a process and the authorities that it trusts. Transports may share one.
 type TLSConfig struct {
-	directory     string // empty if the credentials are fixed
-	current       atomic.Pointer[tlsState]
-	lastCheckTime atomic.Int64
+	directory string // empty if the credentials are fixed
+	current   atomic.Pointer[tlsState]
+
+	// mutex makes a handshake wait for a reload in progress, since the previous certificate may have expired.
+	mutex         sync.Mutex
+	lastCheckTime time.Time
+	lastFailure   string
 }
 
 // tlsState is one immutable version of the credentials.
@@ -70,6 +76,11 @@ func (c *TLSConfig) GetHTTPConfig(logger *slog.Logger) *tls.Config {
 	return config
 }
 
+// VerifyChain returns the identity in chain, leaf first, if it is valid now and comes from a current authority.
+func (c *TLSConfig) VerifyChain(chain []*x509.Certificate, logger *slog.Logger) (*certificate.Identity, error) {
+	return c.getState(logger).credentials.VerifyChain(chain)
+}
+
 func newTLSState(bundle certificate.Bundle) (*tlsState, error) {
 	credentials, err := bundle.Parse()
 	if err != nil {
@@ -114,10 +125,14 @@ func newTLSState(bundle certificate.Bundle) (*tlsState, error) {
 
 // getState returns the current credentials, after a check of the files if one is due.
 func (c *TLSConfig) getState(logger *slog.Logger) *tlsState {
-	now, lastCheckTime := time.Now().UnixNano(), c.lastCheckTime.Load()
-	if c.directory != "" && time.Duration(now-lastCheckTime).Abs() >= tlsReloadInterval &&
-		c.lastCheckTime.CompareAndSwap(lastCheckTime, now) {
-		if err := c.reloadFiles(logger); err != nil {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.directory != "" && time.Since(c.lastCheckTime).Abs() >= tlsReloadInterval {
+		c.lastCheckTime = time.Now()
+		if err := c.reloadFiles(logger); err == nil {
+			c.lastFailure = ""
+		} else if err.Error() != c.lastFailure {
+			c.lastFailure = err.Error()
 			logger.Warn("certificate files are invalid; the previous certificate stays in use", "directory", c.directory, "error", err)
 		}
 	}

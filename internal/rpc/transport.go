@@ -42,6 +42,7 @@ type Transport struct {
 	maxConnections int
 	batching       BatchingConfig
 	admission      handshakeAdmission
+	trust          trustMonitor
 	local          atomic.Pointer[Peer]
 	// loop is the event loop of the newest Server, which reads dialed streams too.
 	loop atomic.Pointer[eventLoop]
