@@ -24,10 +24,12 @@ import (
 )
 
 const (
-	readHeaderTimeout = 10 * time.Second
-	idleTimeout       = 2 * time.Minute
-	maxHeaderBytes    = 64 << 10
-	maxScrapeCount    = 8
+	// readTimeout covers the header and the body. pprof adds the duration of a profile to writeTimeout.
+	readTimeout    = 10 * time.Second
+	writeTimeout   = time.Minute
+	idleTimeout    = 2 * time.Minute
+	maxHeaderBytes = 64 << 10
+	maxScrapeCount = 8
 	// loadCheckTimeout is how long a readiness check waits for the replicas to load.
 	loadCheckTimeout = 10 * time.Millisecond
 	// maxSyncStall is how long one write of the WAL may take before the node is not ready.
@@ -88,8 +90,8 @@ func Start(config Config) (*Monitor, error) {
 		}})
 	}
 	m := &Monitor{config: config, address: listener.Addr().String(), stopped: make(chan struct{})}
-	m.server = &http.Server{Handler: m.newHandler(), ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout,
-		MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug)}
+	m.server = &http.Server{Handler: m.newHandler(), ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
+		ConnState: new(connectionLimiter).recordState, MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug)}
 	go func() {
 		defer close(m.stopped)
 		_ = m.server.Serve(listener) // Serve retries temporary errors and returns on Close.

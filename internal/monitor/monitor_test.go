@@ -4,7 +4,9 @@ import (
 	"crypto/tls"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
+	"os"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -66,4 +68,38 @@ func TestRemovedAuthorityLosesAccessOverHTTP(t *testing.T) {
 	presented.Store(issueCertificates(t, directory))
 	require.Eventually(t, func() bool { return getStatus(withdrawn, url) != http.StatusOK }, 30*time.Second, 20*time.Millisecond)
 	require.Equal(t, http.StatusOK, getStatus(renewed, url))
+}
+
+// sendIncompleteRequest announces a body and never sends it.
+func sendIncompleteRequest(t *testing.T, monitor *Monitor) net.Conn {
+	conn, err := net.Dial("tcp", monitor.address)
+	require.NoError(t, err)
+	t.Cleanup(func() { conn.Close() })
+	_, err = io.WriteString(conn, "GET /healthz HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\n\r\n")
+	require.NoError(t, err)
+	return conn
+}
+
+func requireClosedByPeer(t *testing.T, conn net.Conn) {
+	require.NoError(t, conn.SetReadDeadline(time.Now().Add(idleTimeout/3)))
+	_, err := io.ReadAll(conn)
+	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+}
+
+func TestIncompleteRequestBodyTimesOut(t *testing.T) {
+	requireClosedByPeer(t, sendIncompleteRequest(t, startMonitor(t, nil)))
+}
+
+func TestConnectionLimitClosesTheOldest(t *testing.T) {
+	monitor := startMonitor(t, nil)
+	var conns []net.Conn
+	for range 2 * maxConnectionCount {
+		conn := sendIncompleteRequest(t, monitor)
+		_, err := conn.Write([]byte("x"))
+		require.NoError(t, err)
+		_, err = conn.Read(make([]byte, 1))
+		require.NoError(t, err, "a new connection is served at the limit")
+		conns = append(conns, conn)
+	}
+	requireClosedByPeer(t, conns[0])
 }
