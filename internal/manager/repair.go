@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
+	"github.com/mulberry-render-works/rangefs/internal/multiraft"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -17,7 +18,7 @@ const (
 	moveTargetTimeout = 10 * time.Second
 	moveTimeout       = 10 * time.Minute
 	// maxFailureCount is the failure at which a replica is replaced. Its server has then tried to load it for a minute.
-	maxFailureCount = 7
+	maxFailureCount = multiraft.MaxFailureCount
 	// sweepLength partitions are examined at every tick, for the needs that no event announces, such
 	// as a new failure domain. A cycle over 60,000 partitions takes a minute.
 	sweepLength = 100

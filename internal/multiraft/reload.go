@@ -1,9 +1,11 @@
 package multiraft
 
 import (
+	"errors"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/clock"
+	"github.com/mulberry-render-works/rangefs/internal/store"
 )
 
 // The delay before a failed replica is loaded again doubles with each failure in this run.
@@ -11,6 +13,9 @@ const (
 	minReloadDelay = time.Second
 	maxReloadDelay = time.Minute
 )
+
+// MaxFailureCount is the failure at which a replica is replaced. Its host has then tried to load it for a minute.
+const MaxFailureCount = 7
 
 // GetFailureCount returns 0 unless the replica is out of service, and then how often it has failed in this process.
 func (g *Group) GetFailureCount() uint32 {
@@ -20,9 +25,12 @@ func (g *Group) GetFailureCount() uint32 {
 	return g.failureCount.Load()
 }
 
-// scheduleReload replaces a replica that has just failed with a new one on the same stored state. Damage fails
-// the whole store instead, so the cause here is most often temporary, such as a lack of file descriptors.
+// scheduleReload replaces a replica that has just failed with a new one on the same stored state. The cause
+// is most often temporary, such as a lack of file descriptors. The managers replace a replica that keeps failing.
 func (g *Group) scheduleReload(cause error) {
+	if errors.Is(cause, store.ErrDamaged) && !g.isLoaded.Load() && g.failureCount.Load() < MaxFailureCount {
+		g.failureCount.Store(MaxFailureCount - 1) // No reload repairs a damaged checkpoint.
+	}
 	h, delay := g.host, min(minReloadDelay<<min(g.failureCount.Add(1)-1, 8), maxReloadDelay)
 	h.logger.Error("replica is out of service until it is loaded again", "group", g.id, "replica", g.replicaID, "delay", delay, "error", cause)
 	g.hasFailed.Store(true)

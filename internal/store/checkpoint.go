@@ -60,8 +60,8 @@ func (r *Replica) Checkpoint() Checkpoint {
 }
 
 // OpenCheckpoint returns the current checkpoint and a buffered stream of its verified payload, which
-// stays readable if the checkpoint is replaced. The stream is nil for the empty initial state. Damage
-// to the file fails the store.
+// stays readable if the checkpoint is replaced. The stream is nil for the empty initial state. An error,
+// which matches ErrDamaged if the file is missing or altered, fails the store only if that has no other replica.
 func (r *Replica) OpenCheckpoint() (Checkpoint, io.ReadCloser, error) {
 	for {
 		stored, err := r.getStoredCheckpoint()
@@ -79,7 +79,9 @@ func (r *Replica) openCheckpointFile(stored *pb.StoredCheckpoint) (io.ReadCloser
 	path := s.getCheckpointPath(stored)
 	fail := func(err error) error {
 		err = fmt.Errorf("read checkpoint %q: %w", path, err)
-		s.log.Fail(err)
+		if len(s.listReplicas()) == 1 { // As on a manager, which rejoins only as a new store.
+			s.log.Fail(err)
+		}
 		return err
 	}
 	file, err := s.config.FileSystem.Open(path)

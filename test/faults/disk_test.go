@@ -15,6 +15,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
 	"github.com/mulberry-render-works/rangefs/internal/store"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
 const diskFaultDuration = 6 * time.Second
@@ -145,13 +146,19 @@ func TestDiskFaultOfALeaderCausesNoError(t *testing.T) {
 							created <- err
 						})
 						fault.inject(t, w.virtual.GetNode(faultyNode))
+						// A server keeps its store, and loses only the replicas whose checkpoints are damaged.
+						replacesStore, damagedReplicaIDs := fault.replacesStore, map[uint64]uint64{}
+						if role == "server" && name == "damaged checkpoints" {
+							replacesStore, damagedReplicaIDs = false, listReplicasWithCheckpoints(t, w.virtual.GetNode(faultyNode))
+						}
 						w.virtual.GetNode(faultyNode).Start()
 						require.NoError(t, <-created)
-						if fault.replacesStore {
+						w.waitUntilReplicasRemoved(damagedReplicaIDs)
+						if replacesStore {
 							w.waitUntil("the store is replaced", func() bool { current := w.getStoreID(faultyNode); return current != storeID && current != 0 })
 						}
 						w.waitUntilRepaired()
-						require.Equal(t, fault.replacesStore, storeID != w.getStoreID(faultyNode))
+						require.Equal(t, replacesStore, storeID != w.getStoreID(faultyNode))
 						// Groups that the faultyNode shares with this peer now need the faultyNode for their majority.
 						peer := peers[0]
 						if peer == faultyNode {
@@ -165,6 +172,33 @@ func TestDiskFaultOfALeaderCausesNoError(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// listReplicasWithCheckpoints returns the id of each replica of a stopped server that has a checkpoint file, by partition id.
+func listReplicasWithCheckpoints(t *testing.T, node *testcluster.Node) map[uint64]uint64 {
+	copied, err := store.Open(store.Config{FileSystem: node.Disk.Clone(), Directory: "/data", Role: "server"})
+	require.NoError(t, err)
+	defer copied.Close()
+	replicaIDs := map[uint64]uint64{}
+	for _, replica := range copied.Replicas() {
+		if replica.Checkpoint().Index > 1 {
+			replicaIDs[replica.GroupID()] = replica.ReplicaID()
+		}
+	}
+	require.NotEmpty(t, replicaIDs)
+	return replicaIDs
+}
+
+func (w *world) waitUntilReplicasRemoved(replicaIDs map[uint64]uint64) {
+	if len(replicaIDs) == 0 {
+		return
+	}
+	hasListedReplica := func(partition *pb.PartitionInfo) bool {
+		return slices.ContainsFunc(partition.Replicas, func(replica *pb.ReplicaInfo) bool { return replica.Member.ReplicaId == replicaIDs[partition.Id] })
+	}
+	for _, fileSystem := range queryManagers(w, w.access.Admin.ListFileSystems) {
+		w.waitUntil("the damaged replicas are removed", func() bool { return !slices.ContainsFunc(w.listPartitions(fileSystem.Name), hasListedReplica) })
 	}
 }
 
