@@ -6,16 +6,17 @@ A review of the project's records, by a model.
 
 ## Symptom
 
-The store is refused instead of quarantined.
+The store was refused instead of quarantined. After any other damage to `identity`, the quarantined files were never deleted.
 
 ## Cause
 
-`decodeIdentity` checks the version before the checksum.
+`decodeIdentity` checked the version before the checksum. A quarantine gave a damaged identity a random store id, which no manager
+knew.
 
-## Open
+## Fix
 
-No fix was tried. Two released tests expect the refusal for an identity with a higher version and no valid checksum, and would
-need replacing.
+A wrong checksum is damage, whatever the version. The quarantine keeps the ids that it can parse. The managers release the files
+only if such an id matches their record, so a damaged id keeps them.
 
 ## Cost
 
@@ -23,4 +24,5 @@ None.
 
 ## Test
 
-None yet.
+`TestEveryBitFlipInIdentityCausesQuarantine`. The end-to-end test of a newer format raised the version without updating the
+checksum, which is damage; it now writes a valid one.

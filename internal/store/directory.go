@@ -42,15 +42,19 @@ func encodeIdentity(id identity) []byte {
 	return slices.Concat(line, []byte("\n"), formatChecksumLine(line))
 }
 
+// decodeIdentity returns, with ErrDamaged, the unverified fields that it could parse.
 func decodeIdentity(data []byte) (identity, error) {
 	var id identity
 	line, checksum, _ := bytes.Cut(data, []byte("\n"))
 	err := json.Unmarshal(line, &id)
+	expectedChecksum := formatChecksumLine(line)
+	isIntact := bytes.Equal(checksum, expectedChecksum)
 	switch {
-	case id.FormatVersion > formatVersion:
+	// A later format may have another kind of checksum. One of this kind must match, or the version itself may be damaged.
+	case id.FormatVersion > formatVersion && (isIntact || len(checksum) != len(expectedChecksum)):
 		return identity{}, fmt.Errorf("%w: it has version %d, and the highest supported is %d", ErrNewerFormat, id.FormatVersion, formatVersion)
-	case err != nil || !bytes.Equal(checksum, formatChecksumLine(line)) || id.StoreID == 0:
-		return identity{}, fmt.Errorf("%w: the identity file is invalid", ErrDamaged)
+	case err != nil || !isIntact || id.StoreID == 0:
+		return id, fmt.Errorf("%w: the identity file is invalid", ErrDamaged)
 	}
 	return id, nil
 }

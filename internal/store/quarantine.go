@@ -19,7 +19,7 @@ const quarantineReportFile = "quarantine.json"
 // QuarantinedStore describes the files of a former store in this data directory.
 type QuarantinedStore struct {
 	FormatVersion uint64 `json:"format_version"`
-	// StoreID is random if the identity file was damaged.
+	// StoreID and ClusterID may be wrong if the identity file was damaged. The managers then never release the files.
 	StoreID   uint64   `json:"store_id"`
 	ClusterID uint64   `json:"cluster_id"`
 	Reason    string   `json:"reason"`

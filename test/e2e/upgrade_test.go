@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/bench"
 	"github.com/mulberry-render-works/rangefs/internal/localcluster"
+	"github.com/mulberry-render-works/rangefs/internal/wal"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
@@ -77,7 +79,8 @@ func TestIncompatibleVersionsAreRefused(t *testing.T) {
 	identityPath := filepath.Join(server.DataDirectory, "store", "identity")
 	identity, err := os.ReadFile(identityPath)
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(identityPath, bytes.Replace(identity, []byte(`"format_version":1`), []byte(`"format_version":2`), 1), 0o600))
+	line, _, _ := bytes.Cut(bytes.Replace(identity, []byte(`"format_version":1`), []byte(`"format_version":2`), 1), []byte("\n"))
+	require.NoError(t, os.WriteFile(identityPath, fmt.Appendf(nil, "%s\n%08x\n", line, wal.Checksum(line)), 0o600))
 	c.RequireFailure(1, "it has version 2, and the highest supported is 1", server.Args[1:]...)
 	require.NoDirExists(t, filepath.Join(server.DataDirectory, "quarantine"))
 }
