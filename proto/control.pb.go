@@ -987,9 +987,11 @@ type ManagerProbe struct {
 	StoreId uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// Absent until the manager belongs to a cluster.
-	Bootstrap     *ManagerBootstrap `protobuf:"bytes,3,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Bootstrap *ManagerBootstrap `protobuf:"bytes,3,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
+	// The data directory holds a quarantined store, so a cluster has existed. Set only without bootstrap.
+	HasQuarantinedStore bool `protobuf:"varint,80,opt,name=has_quarantined_store,json=hasQuarantinedStore,proto3" json:"has_quarantined_store,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ManagerProbe) Reset() {
@@ -1041,6 +1043,13 @@ func (x *ManagerProbe) GetBootstrap() *ManagerBootstrap {
 		return x.Bootstrap
 	}
 	return nil
+}
+
+func (x *ManagerProbe) GetHasQuarantinedStore() bool {
+	if x != nil {
+		return x.HasQuarantinedStore
+	}
+	return false
 }
 
 // ManagerHeartbeat registers a manager with the leader, and keeps it listed as live.
@@ -1746,11 +1755,12 @@ const file_control_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12.\n" +
 	"\x05group\x18\x02 \x01(\v2\x18.rangefs.GroupDescriptorR\x05group\x12\x1d\n" +
 	"\n" +
-	"is_rebuild\x18\x03 \x01(\bR\tisRebuild\"|\n" +
+	"is_rebuild\x18\x03 \x01(\bR\tisRebuild\"\xb0\x01\n" +
 	"\fManagerProbe\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x127\n" +
-	"\tbootstrap\x18\x03 \x01(\v2\x19.rangefs.ManagerBootstrapR\tbootstrap\"\xb9\x01\n" +
+	"\tbootstrap\x18\x03 \x01(\v2\x19.rangefs.ManagerBootstrapR\tbootstrap\x122\n" +
+	"\x15has_quarantined_store\x18P \x01(\bR\x13hasQuarantinedStore\"\xb9\x01\n" +
 	"\x10ManagerHeartbeat\x120\n" +
 	"\amanager\x18\x01 \x01(\v2\x16.rangefs.ManagerRecordR\amanager\x12!\n" +
 	"\fwal_sequence\x18\x02 \x01(\x04R\vwalSequence\x12#\n" +

@@ -310,6 +310,7 @@ func (m *ManagerProbe) CloneVT() *ManagerProbe {
 	r.StoreId = m.StoreId
 	r.Address = m.Address
 	r.Bootstrap = m.Bootstrap.CloneVT()
+	r.HasQuarantinedStore = m.HasQuarantinedStore
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1024,6 +1025,9 @@ func (this *ManagerProbe) EqualVT(that *ManagerProbe) bool {
 		return false
 	}
 	if !this.Bootstrap.EqualVT(that.Bootstrap) {
+		return false
+	}
+	if this.HasQuarantinedStore != that.HasQuarantinedStore {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2255,6 +2259,18 @@ func (m *ManagerProbe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasQuarantinedStore {
+		i--
+		if m.HasQuarantinedStore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Bootstrap != nil {
 		size, err := m.Bootstrap.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3190,6 +3206,9 @@ func (m *ManagerProbe) SizeVT() (n int) {
 	if m.Bootstrap != nil {
 		l = m.Bootstrap.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasQuarantinedStore {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5828,6 +5847,26 @@ func (m *ManagerProbe) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasQuarantinedStore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasQuarantinedStore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

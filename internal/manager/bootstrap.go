@@ -41,9 +41,14 @@ func (m *manager) loadBootstrap() error {
 func (m *manager) answerProbe(context.Context, *rpc.Peer, *pb.Empty) (*pb.ManagerProbe, error) {
 	probe := &pb.ManagerProbe{StoreId: m.node.Store.StoreID(), Address: m.getAddress()}
 	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	probe.Bootstrap = m.bootstrap
-	return probe, nil
+	m.mutex.Unlock()
+	if probe.Bootstrap != nil {
+		return probe, nil
+	}
+	quarantined, err := m.node.Store.ListQuarantined()
+	probe.HasQuarantinedStore = len(quarantined) > 0
+	return probe, err
 }
 
 // joinCluster returns once this store belongs to a cluster, and has created its replica if it is an
@@ -91,6 +96,10 @@ func (m *manager) findBootstrap(ctx context.Context) (*pb.ManagerBootstrap, erro
 			return probes[index].Bootstrap, nil
 		}
 		if err == nil {
+			if index := slices.IndexFunc(probes, (*pb.ManagerProbe).GetHasQuarantinedStore); index >= 0 {
+				return nil, fmt.Errorf("refusing to create an empty cluster: no manager has the cluster's state, and the one at %s has quarantined "+
+					"an old or damaged store; see \"Every manager has quarantined its store\" in docs/operations.md", probes[index].Address)
+			}
 			bootstrap := deriveBootstrap(probes)
 			if state.FindStore(bootstrap.Group, m.node.Store.StoreID()) != nil {
 				m.node.Logger.Info("bootstrapping a new cluster", "cluster_id", bootstrap.ClusterId, "manager_count", len(bootstrap.Group.Members))
