@@ -76,8 +76,8 @@ func (f *FileSystem) setAttributes(ctx context.Context, operationName string, di
 	o := f.newOperation(ctx)
 	result, err := o.changeByName(directory, path, change)
 	if errors.Is(err, errIndirect) {
-		err = o.applyToInode(directory, path, policy, func(entry DirEntry) (err error) {
-			result, err = o.sendChange(entry.Inode, "", change)
+		err = o.applyToInode(directory, path, policy, func(entry resolvedInode) (err error) {
+			result, err = o.sendChange(entry, "", change)
 			return err
 		})
 	}
@@ -97,17 +97,17 @@ func (o *operation) changeByName(directory uint64, path string, change *Attribut
 	if !last.isOrdinary() || o.resolveCached(last.directory, last.name).Rest == "" {
 		return DirEntry{}, errIndirect
 	}
-	return o.sendChange(last.directory, last.name, change)
+	return o.sendChange(newNumberedInode(last.directory), last.name, change)
 }
 
-func (o *operation) sendChange(number uint64, name string, change *AttributeChange) (DirEntry, error) {
+func (o *operation) sendChange(target resolvedInode, name string, change *AttributeChange) (DirEntry, error) {
 	x := o.client.acquireExchange()
 	defer o.client.releaseExchange(x)
-	x.setMutation(pb.MutationKind_MUTATION_KIND_SET_ATTRIBUTES, number, name)
+	x.setInodeMutation(pb.MutationKind_MUTATION_KIND_SET_ATTRIBUTES, target, name)
 	if err := x.setChange(change); err != nil {
 		return DirEntry{}, err
 	}
-	return o.executeForEntry(x, number)
+	return o.executeForEntry(x, target.Inode)
 }
 
 // GetLayout returns the layout of path, which is empty until [FieldLayout] sets it.
@@ -123,8 +123,8 @@ func (f *FileSystem) GetLayoutAt(ctx context.Context, directory uint64, path str
 
 func (f *FileSystem) readValueAt(ctx context.Context, kind pb.ReadKind, directory uint64, path, name string) (value []byte, err error) {
 	o := f.newOperation(ctx)
-	err = o.applyToInode(directory, path, followSymlink, func(entry DirEntry) (err error) {
-		value, err = o.readValue(kind, entry.Inode, name)
+	err = o.applyToInode(directory, path, followSymlink, func(entry resolvedInode) (err error) {
+		value, err = o.readInodeValue(kind, entry, name)
 		return err
 	})
 	return value, err

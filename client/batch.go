@@ -8,6 +8,9 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/inode"
 )
 
+// statBatchRoundCount is 2 because a partition may refuse a name condition once although the name is intact.
+const statBatchRoundCount = 2
+
 // CreateBatch is [FileSystem.MknodAt] for each request. A batch is not atomic: its
 // elements succeed or fail independently and in no particular order, so none may depend on another.
 // The results are parallel to requests.
@@ -42,31 +45,51 @@ func (f *FileSystem) UnlinkBatch(ctx context.Context, directory uint64, paths []
 func (f *FileSystem) StatBatch(ctx context.Context, directory uint64, paths []string) []Result {
 	o := f.newOperation(ctx)
 	results := make([]Result, len(paths))
-	statAlone := func(index int) {
-		entry, err := o.stat(directory, paths[index], followSymlink)
-		results[index] = newResult("stat", paths[index], entry, err)
+	indexes := make([]int, len(paths))
+	for index := range indexes {
+		indexes[index] = index
 	}
+	for range statBatchRoundCount {
+		indexes = o.runStatRound(directory, paths, indexes, results)
+	}
+	for _, index := range indexes {
+		results[index] = o.getStatResult(directory, paths[index])
+	}
+	return results
+}
+
+func (o *operation) getStatResult(directory uint64, path string) Result {
+	entry, err := o.stat(directory, path, followSymlink)
+	return newResult("stat", path, entry, err)
+}
+
+// runStatRound sets the results at indexes, and returns the indexes whose names must be looked up again.
+func (o *operation) runStatRound(directory uint64, paths []string, indexes []int, results []Result) (staleIndexes []int) {
 	var remote []*DirEntry
 	var remoteIndexes []int
-	o.runPipeline(len(paths), func(index int, x *exchange) error {
-		return o.prepareLastLookup(x, directory, paths[index])
-	}, func(index int, x *exchange, err error) {
+	snapshot := o.getIndexSnapshot()
+	o.runPipeline(len(indexes), func(position int, x *exchange) error {
+		return o.prepareLastLookup(x, directory, paths[indexes[position]])
+	}, func(position int, x *exchange, err error) {
 		var entry DirEntry
 		if err == nil {
 			entry, err = x.decodeEntry(0)
 		}
-		switch {
+		switch index := indexes[position]; {
 		case errors.Is(err, errIndirect) || entry.Attributes.Type() == inode.TypeSymlink:
-			statAlone(index)
+			results[index] = o.getStatResult(directory, paths[index])
 		case err == nil && !entry.HasAttributes:
 			remote, remoteIndexes = append(remote, new(entry)), append(remoteIndexes, index)
 		default:
 			results[index] = newResult("stat", paths[index], entry, err)
 		}
 	})
-	o.fetchAttributes(remote, func(position int, err error) {
-		if index := remoteIndexes[position]; errors.Is(err, syscall.ESTALE) {
-			statAlone(index)
+	o.fetchAttributes(remote, func(x *exchange, position int) {
+		_, name := splitLast(paths[remoteIndexes[position]])
+		x.addNameCondition(snapshot, name)
+	}, func(position int, err error) {
+		if index := remoteIndexes[position]; errors.Is(err, syscall.ESTALE) || errors.Is(err, errIndirect) {
+			staleIndexes = append(staleIndexes, index)
 		} else {
 			results[index] = newResult("stat", paths[index], DirEntry{}, err)
 		}
@@ -76,7 +99,7 @@ func (f *FileSystem) StatBatch(ctx context.Context, directory uint64, paths []st
 			results[index] = newResult("stat", paths[index], *remote[position], nil)
 		}
 	}
-	return results
+	return staleIndexes
 }
 
 // prepareLastLookup returns errIndirect for a path that needs more than a lookup of its last component.

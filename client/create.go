@@ -183,8 +183,20 @@ func (f *FileSystem) Link(ctx context.Context, oldPath, newPath string) (FileInf
 // inode oldDirectory.
 func (f *FileSystem) LinkAt(ctx context.Context, oldDirectory uint64, oldPath string, newDirectory uint64, newPath string) (FileInfo, error) {
 	o := f.newOperation(ctx)
-	var result DirEntry
-	err := o.applyToInode(oldDirectory, oldPath, keepSymlink, func(target DirEntry) error {
+	result, err := o.createLink(oldDirectory, oldPath, newDirectory, newPath)
+	return newFileInfo(newPath, result, err), wrapLinkError("link", oldPath, newPath, err)
+}
+
+func (o *operation) createLink(oldDirectory uint64, oldPath string, newDirectory uint64, newPath string) (result DirEntry, err error) {
+	var source lastComponent
+	if oldPath != "" {
+		if source, err = o.resolveParent(oldDirectory, oldPath); err != nil {
+			return DirEntry{}, err
+		} else if source.isOrdinary() {
+			oldDirectory, oldPath = source.directory, source.name
+		}
+	}
+	err = o.applyToInode(oldDirectory, oldPath, keepSymlink, func(target resolvedInode) error {
 		if target.Inode == 0 {
 			return syscall.ENOENT
 		}
@@ -194,9 +206,12 @@ func (f *FileSystem) LinkAt(ctx context.Context, oldDirectory uint64, oldPath st
 		}
 		x := o.client.acquireExchange()
 		defer o.client.releaseExchange(x)
-		x.setMutation(pb.MutationKind_MUTATION_KIND_LINK, last.directory, last.name).TargetInode = target.Inode
+		mutation := x.setMutation(pb.MutationKind_MUTATION_KIND_LINK, last.directory, last.name)
+		if mutation.TargetInode = target.Inode; source.isOrdinary() {
+			mutation.TargetParent, mutation.TargetName = source.directory, x.storeName(source.name)
+		}
 		result, err = o.executeForEntry(x, target.Inode)
 		return err
 	})
-	return newFileInfo(newPath, result, err), wrapLinkError("link", oldPath, newPath, err)
+	return result, err
 }

@@ -28,6 +28,9 @@ type exchange struct {
 	names []byte
 	// path is read.Path, to which grants refer.
 	path string
+	// condition gets its index from conditionIndexes once the partition is known.
+	condition        pb.NameCondition
+	conditionIndexes indexSnapshot
 
 	method pb.Method
 	// owner is the inode number that selects the partition.
@@ -56,9 +59,9 @@ func (*Client) releaseExchange(x *exchange) {
 }
 
 func (x *exchange) reset() {
-	names, attributes := x.names[:0], x.response.Attributes[:0]
+	names, attributes, nameHashes := x.names[:0], x.response.Attributes[:0], x.condition.NameHashes[:0]
 	*x = exchange{}
-	x.names, x.response.Attributes = names, attributes
+	x.names, x.response.Attributes, x.condition.NameHashes = names, attributes, nameHashes
 }
 
 func (x *exchange) storeName(name string) []byte {

@@ -28,6 +28,7 @@ type fileSystemState struct {
 	isDeleted atomic.Bool
 	// announcedVersion is the highest route version that a response has shown since the last refresh.
 	announcedVersion atomic.Uint64
+	indexSnapshot    atomic.Pointer[indexSnapshot]
 
 	mutex         sync.Mutex
 	refresh       refreshState

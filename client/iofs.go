@@ -97,7 +97,7 @@ func (f *openFile) ReadDir(count int) (entries []fs.DirEntry, err error) {
 				break
 			}
 			o := f.adapter.fileSystem.newOperation(f.adapter.ctx)
-			page, err := o.readPage(f.info.Inode, ListOptions{After: f.page.Next})
+			page, err := o.readPage(newNumberedInode(f.info.Inode), ListOptions{After: f.page.Next})
 			if err != nil {
 				return entries, wrapPathError("readdir", f.path, err)
 			}

@@ -65,7 +65,7 @@ func (f *FileSystem) listPages(ctx context.Context, directory uint64, path strin
 		page, err := o.readPageAt(directory, path, options)
 		for yield(page, wrapPathError("readdir", path, err)) && err == nil && page.HasMore {
 			options.After = page.Next
-			page, err = o.readPage(page.Directory, options)
+			page, err = o.readPage(newNumberedInode(page.Directory), options)
 		}
 	}
 }
@@ -83,17 +83,17 @@ func (f *FileSystem) ReadDirPageAt(ctx context.Context, directory uint64, path s
 }
 
 func (o *operation) readPageAt(directory uint64, path string, options ListOptions) (page Page, err error) {
-	err = o.applyToInode(directory, path, followSymlink, func(entry DirEntry) (err error) {
+	err = o.applyToInode(directory, path, followSymlink, func(entry resolvedInode) (err error) {
 		if path != "" && !entry.IsDir() {
 			return syscall.ENOTDIR
 		}
-		page, err = o.readPage(entry.Inode, options)
+		page, err = o.readPage(entry, options)
 		return err
 	})
 	return page, err
 }
 
-func (o *operation) readPage(directory uint64, options ListOptions) (Page, error) {
+func (o *operation) readPage(directory resolvedInode, options ListOptions) (Page, error) {
 	if len(options.After) > inode.MaxNameLength {
 		return Page{}, syscall.ENAMETOOLONG
 	}
@@ -106,15 +106,15 @@ func (o *operation) readPage(directory uint64, options ListOptions) (Page, error
 	}
 	x := o.client.acquireExchange()
 	defer o.client.releaseExchange(x)
-	x.setRead(kind, directory, options.After).Limit = uint32(limit)
+	x.setInodeRead(kind, directory, options.After).Limit = uint32(limit)
 	if err := o.execute(x); err != nil {
 		return Page{}, err
 	}
 	entries, err := decodeListing(x.response.Value, options.Buffer)
 	if err != nil || len(entries) == 0 {
-		return Page{Directory: directory, Next: options.After}, err
+		return Page{Directory: directory.Inode, Next: options.After}, err
 	}
-	page := Page{Directory: directory, Entries: entries, HasMore: x.response.HasMore, Next: entries[len(entries)-1].name}
+	page := Page{Directory: directory.Inode, Entries: entries, HasMore: x.response.HasMore, Next: entries[len(entries)-1].name}
 	if !options.NamesOnly {
 		if err = o.addRemoteAttributes(&page); err != nil {
 			return Page{}, err
@@ -172,7 +172,7 @@ func (o *operation) addRemoteAttributes(page *Page) error {
 		}
 	}
 	var firstError error
-	o.fetchAttributes(remote, func(index int, err error) {
+	o.fetchAttributes(remote, func(*exchange, int) {}, func(index int, err error) {
 		entry := remote[index]
 		if errors.Is(err, syscall.ESTALE) {
 			name := entry.name

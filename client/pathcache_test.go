@@ -48,8 +48,9 @@ func TestWarmCacheMakesEachCallOneRequest(t *testing.T) {
 		}))
 
 		uncached := f.open(client.Config{DisablePathCache: true})
-		for range 2 {
-			require.EqualValues(t, strings.Count(deepDirectory, "/")+1, uncached.countRequests(func() { f.check(uncached.Stat(f.ctx, deepDirectory)) }))
+		// The first walk precedes any index of the last partition, where a name has been removed, so it is repeated.
+		for _, walkCount := range []int{2, 1, 1} {
+			require.EqualValues(t, walkCount*(strings.Count(deepDirectory, "/")+1), uncached.countRequests(func() { f.check(uncached.Stat(f.ctx, deepDirectory)) }))
 		}
 	})
 }

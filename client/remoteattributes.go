@@ -12,7 +12,8 @@ import (
 const maxInodesPerRead = 1024
 
 // fetchAttributes fills in the attributes of entries, with one request per partition, and reports each failure.
-func (o *operation) fetchAttributes(entries []*DirEntry, handleError func(index int, err error)) {
+// addCondition is called for each entry of each request.
+func (o *operation) fetchAttributes(entries []*DirEntry, addCondition func(x *exchange, index int), handleError func(index int, err error)) {
 	groups := o.groupByPartition(entries)
 	var omitted []int
 	o.runPipeline(len(groups), func(position int, x *exchange) error {
@@ -21,6 +22,7 @@ func (o *operation) fetchAttributes(entries []*DirEntry, handleError func(index 
 		read.Inodes = make([]uint64, len(group))
 		for offset, index := range group {
 			read.Inodes[offset] = entries[index].Inode
+			addCondition(x, index)
 		}
 		return nil
 	}, func(position int, x *exchange, err error) {
@@ -42,6 +44,7 @@ func (o *operation) fetchAttributes(entries []*DirEntry, handleError func(index 
 	// A read of one inode waits for a pending change, follows a redirect, and reports an absent inode.
 	o.runPipeline(len(omitted), func(position int, x *exchange) error {
 		x.setRead(pb.ReadKind_READ_KIND_GET_ATTRIBUTES, entries[omitted[position]].Inode, "")
+		addCondition(x, omitted[position])
 		return nil
 	}, func(position int, x *exchange, err error) {
 		setAttributes(entries, omitted[position], x.response.Attributes, err, handleError)

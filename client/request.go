@@ -28,8 +28,9 @@ const (
 
 var (
 	errWindowFull = fmt.Errorf("%d mutations of this client are unfinished in one partition", sessionWindow)
-	// errIndirect means that a mutation by name must be repeated by inode number.
-	errIndirect = fmt.Errorf("the name must be resolved by the client: %w", syscall.EIO)
+	// errIndirect means that the client must resolve the name, and repeat the request by inode number.
+	errIndirect     = fmt.Errorf("the name must be resolved by the client: %w", syscall.EIO)
+	errNameUnstable = errors.New("the name was renamed or replaced after each lookup")
 )
 
 // execute sends the request of x and retries it until it has a final result.
@@ -89,6 +90,7 @@ func (o *operation) send(x *exchange, isQueued bool) error {
 	}
 	x.entry, x.leader = entry, c.caller.GetLeader(entry)
 	x.request.FileSystemId, x.request.RouteVersion, x.request.Credentials = o.id, routeVersion, o.credentials
+	x.condition.ObservedIndex = x.conditionIndexes[entry.PartitionId]
 	now := c.clock.Now()
 	if !x.isMutation() {
 		x.request.RenewLease = c.cache != nil && c.cache.NeedsRenewal(x.leader, now)
@@ -280,9 +282,14 @@ func describeRefusal(response *pb.Response) string {
 
 // readValue executes a read whose result is Response.value.
 func (o *operation) readValue(kind pb.ReadKind, number uint64, name string) ([]byte, error) {
+	return o.readInodeValue(kind, newNumberedInode(number), name)
+}
+
+// readInodeValue is readValue on the condition that target still has its name.
+func (o *operation) readInodeValue(kind pb.ReadKind, target resolvedInode, name string) ([]byte, error) {
 	x := o.client.acquireExchange()
 	defer o.client.releaseExchange(x)
-	x.setRead(kind, number, name)
+	x.setInodeRead(kind, target, name)
 	if err := o.execute(x); err != nil {
 		return nil, err
 	}

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"syscall"
+	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/inode"
 	pb "github.com/mulberry-render-works/rangefs/proto"
@@ -23,23 +25,33 @@ const (
 	keepSymlink   symlinkPolicy = false
 )
 
-// applyToInode resolves path and calls apply with its inode. It repeats both if the inode is deleted in
-// between, since the name may have been replaced. For an empty path, the entry has only the number.
-func (o *operation) applyToInode(directory uint64, path string, policy symlinkPolicy, apply func(DirEntry) error) error {
+// applyToInode resolves path and calls apply with its inode. It repeats both if the inode is deleted or may have lost
+// its name in between. For an empty path, the entry has only the number.
+func (o *operation) applyToInode(directory uint64, path string, policy symlinkPolicy, apply func(resolvedInode) error) error {
 	if path == "" {
-		return apply(DirEntry{Inode: directory})
+		return apply(newNumberedInode(directory))
 	}
-	for staleCount := 0; ; staleCount++ {
+	defer func() { o.bypassCache = false }()
+	var deadline time.Duration
+	for staleCount := 0; ; {
 		o.symlinkCount = 0
+		indexes := o.getIndexSnapshot()
 		entry, err := o.resolve(directory, path, policy)
 		if err != nil {
 			return err
 		}
-		if err = apply(entry); !errors.Is(err, syscall.ESTALE) || staleCount == maxStaleCount {
-			o.bypassCache = false
+		switch err = apply(resolvedInode{entry, indexes}); {
+		case errors.Is(err, errIndirect):
+			now := o.client.clock.Now()
+			if deadline = cmp.Or(deadline, now+o.client.timeout); now >= deadline {
+				return newAbandonedError(false, errNameUnstable, nil)
+			}
+		case errors.Is(err, syscall.ESTALE) && staleCount < maxStaleCount:
+			staleCount++
+			o.bypassCache = true
+		default:
 			return err
 		}
-		o.bypassCache = true
 	}
 }
 
@@ -67,6 +79,7 @@ func (o *operation) walkToDirectory(directory uint64, components string) (DirEnt
 func (o *operation) walk(directory uint64, components string, policy symlinkPolicy) (DirEntry, error) {
 	for {
 		prefix := o.resolveCached(directory, components)
+		_, name := splitLast(components)
 		directory, components = prefix.Directory, prefix.Rest
 		if prefix.IsDenied {
 			return DirEntry{}, syscall.EACCES
@@ -75,13 +88,14 @@ func (o *operation) walk(directory uint64, components string, policy symlinkPoli
 			return DirEntry{}, syscall.ENOENT
 		}
 		if components == "" {
-			return DirEntry{Inode: directory, Attributes: Attributes{Mode: syscall.S_IFDIR}}, nil
+			return DirEntry{Inode: directory, Attributes: Attributes{Mode: syscall.S_IFDIR}, name: name}, nil
 		}
 		step, err := o.lookup(directory, components)
 		if err != nil {
 			return DirEntry{}, err
 		}
 		entry := step.entry
+		entry.name = name
 		resolved, rest := splitAfter(components, step.resolvedCount)
 		if entry.Attributes.Type() == inode.TypeSymlink && (rest != "" || policy == followSymlink) {
 			if parent, _ := splitLast(resolved); parent != "" {

@@ -133,6 +133,9 @@ func (s *fileSystemState) observeResponse(partitionID uint64, address string, re
 	if response.Status == pb.Status_STATUS_OK || response.Status == pb.Status_STATUS_SESSION_EXPIRED {
 		current.observedIndexExpiry = max(current.observedIndexExpiry, sentAt+observedIndexLifetime)
 	}
+	if response.Status == pb.Status_STATUS_INDIRECT {
+		s.advanceIndexSnapshot(partitionID, response.AppliedIndex)
+	}
 	if response.RouteVersion != 0 && response.RouteVersion >= s.announcedVersion.Load() {
 		s.refresh.announcer = address
 		s.announcedVersion.Store(response.RouteVersion)

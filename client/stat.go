@@ -38,8 +38,8 @@ func (f *FileSystem) LstatAt(ctx context.Context, directory uint64, path string)
 func (f *FileSystem) LookupAt(ctx context.Context, directory uint64, relativePath string) (DirEntry, error) {
 	o := f.newOperation(ctx)
 	var result DirEntry
-	err := o.applyToInode(directory, relativePath, keepSymlink, func(entry DirEntry) (err error) {
-		if result = entry; !entry.IsDir() {
+	err := o.applyToInode(directory, relativePath, keepSymlink, func(entry resolvedInode) (err error) {
+		if result = entry.DirEntry; !entry.IsDir() {
 			result, err = o.ensureAttributes(entry)
 		}
 		return err
@@ -52,7 +52,7 @@ func (f *FileSystem) LookupAt(ctx context.Context, directory uint64, relativePat
 }
 
 func (o *operation) stat(directory uint64, path string, policy symlinkPolicy) (result DirEntry, err error) {
-	err = o.applyToInode(directory, path, policy, func(entry DirEntry) (err error) {
+	err = o.applyToInode(directory, path, policy, func(entry resolvedInode) (err error) {
 		result, err = o.ensureAttributes(entry)
 		return err
 	})
@@ -60,13 +60,13 @@ func (o *operation) stat(directory uint64, path string, policy symlinkPolicy) (r
 }
 
 // ensureAttributes fetches the attributes of entry if it has none.
-func (o *operation) ensureAttributes(entry DirEntry) (DirEntry, error) {
+func (o *operation) ensureAttributes(entry resolvedInode) (DirEntry, error) {
 	if entry.HasAttributes {
-		return entry, nil
+		return entry.DirEntry, nil
 	}
 	x := o.client.acquireExchange()
 	defer o.client.releaseExchange(x)
-	x.setRead(pb.ReadKind_READ_KIND_GET_ATTRIBUTES, entry.Inode, "")
+	x.setInodeRead(pb.ReadKind_READ_KIND_GET_ATTRIBUTES, entry, "")
 	return o.executeForEntry(x, entry.Inode)
 }
 
@@ -79,7 +79,7 @@ func (f *FileSystem) Readlink(ctx context.Context, path string) (string, error) 
 func (f *FileSystem) ReadlinkAt(ctx context.Context, directory uint64, path string) (string, error) {
 	o := f.newOperation(ctx)
 	var target []byte
-	err := o.applyToInode(directory, path, keepSymlink, func(entry DirEntry) (err error) {
+	err := o.applyToInode(directory, path, keepSymlink, func(entry resolvedInode) (err error) {
 		if path != "" && entry.Attributes.Type() != inode.TypeSymlink {
 			return syscall.EINVAL
 		}

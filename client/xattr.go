@@ -62,10 +62,10 @@ func (f *FileSystem) mutateXattr(ctx context.Context, kind pb.MutationKind, dire
 		return err
 	}
 	o := f.newOperation(ctx)
-	return o.applyToInode(directory, path, followSymlink, func(entry DirEntry) error {
+	return o.applyToInode(directory, path, followSymlink, func(entry resolvedInode) error {
 		x := o.client.acquireExchange()
 		defer o.client.releaseExchange(x)
-		mutation := x.setMutation(kind, entry.Inode, name)
+		mutation := x.setInodeMutation(kind, entry, name)
 		mutation.Value, mutation.Flags = value, uint32(flags)
 		return o.execute(x)
 	})

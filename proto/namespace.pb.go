@@ -372,8 +372,13 @@ type Mutation struct {
 	// For a rename: the path of name, or of new_name, ends in a slash.
 	NameHasTrailingSlash    bool `protobuf:"varint,21,opt,name=name_has_trailing_slash,json=nameHasTrailingSlash,proto3" json:"name_has_trailing_slash,omitempty"`
 	NewNameHasTrailingSlash bool `protobuf:"varint,22,opt,name=new_name_has_trailing_slash,json=newNameHasTrailingSlash,proto3" json:"new_name_has_trailing_slash,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// For a change of attributes or extended attributes. The leader drops it below cluster version 2.
+	Condition *NameCondition `protobuf:"bytes,23,opt,name=condition,proto3" json:"condition,omitempty"`
+	// For a link: STATUS_INDIRECT unless this dentry refers to target_inode. The leader drops it below cluster version 2.
+	TargetParent  uint64 `protobuf:"varint,24,opt,name=target_parent,json=targetParent,proto3" json:"target_parent,omitempty"`
+	TargetName    []byte `protobuf:"bytes,25,opt,name=target_name,json=targetName,proto3" json:"target_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -504,6 +509,83 @@ func (x *Mutation) GetNewNameHasTrailingSlash() bool {
 	return false
 }
 
+func (x *Mutation) GetCondition() *NameCondition {
+	if x != nil {
+		return x.Condition
+	}
+	return nil
+}
+
+func (x *Mutation) GetTargetParent() uint64 {
+	if x != nil {
+		return x.TargetParent
+	}
+	return 0
+}
+
+func (x *Mutation) GetTargetName() []byte {
+	if x != nil {
+		return x.TargetName
+	}
+	return nil
+}
+
+// NameCondition makes a request by inode number atomic with the lookup that returned the number. The status is
+// STATUS_INDIRECT if the inode may have lost the name after observed_index.
+type NameCondition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An applied_index of the inode's partition that the client saw before it began the lookup, or zero.
+	ObservedIndex uint64 `protobuf:"varint,1,opt,name=observed_index,json=observedIndex,proto3" json:"observed_index,omitempty"`
+	// The low half of the XXH64 of the name of each inode of the request.
+	NameHashes    []uint32 `protobuf:"fixed32,2,rep,packed,name=name_hashes,json=nameHashes,proto3" json:"name_hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NameCondition) Reset() {
+	*x = NameCondition{}
+	mi := &file_namespace_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NameCondition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NameCondition) ProtoMessage() {}
+
+func (x *NameCondition) ProtoReflect() protoreflect.Message {
+	mi := &file_namespace_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NameCondition.ProtoReflect.Descriptor instead.
+func (*NameCondition) Descriptor() ([]byte, []int) {
+	return file_namespace_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NameCondition) GetObservedIndex() uint64 {
+	if x != nil {
+		return x.ObservedIndex
+	}
+	return 0
+}
+
+func (x *NameCondition) GetNameHashes() []uint32 {
+	if x != nil {
+		return x.NameHashes
+	}
+	return nil
+}
+
 type AttributeChange struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Fields uint32                 `protobuf:"varint,1,opt,name=fields,proto3" json:"fields,omitempty"`
@@ -521,7 +603,7 @@ type AttributeChange struct {
 
 func (x *AttributeChange) Reset() {
 	*x = AttributeChange{}
-	mi := &file_namespace_proto_msgTypes[2]
+	mi := &file_namespace_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +615,7 @@ func (x *AttributeChange) String() string {
 func (*AttributeChange) ProtoMessage() {}
 
 func (x *AttributeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[2]
+	mi := &file_namespace_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +628,7 @@ func (x *AttributeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttributeChange.ProtoReflect.Descriptor instead.
 func (*AttributeChange) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{2}
+	return file_namespace_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AttributeChange) GetFields() uint32 {
@@ -611,17 +693,18 @@ type Read struct {
 	Kind  ReadKind               `protobuf:"varint,1,opt,name=kind,proto3,enum=rangefs.ReadKind" json:"kind,omitempty"`
 	Inode uint64                 `protobuf:"varint,2,opt,name=inode,proto3" json:"inode,omitempty"`
 	// Components separated by single slashes.
-	Path          []byte   `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
-	Limit         uint32   `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
-	RequestGrants bool     `protobuf:"varint,5,opt,name=request_grants,json=requestGrants,proto3" json:"request_grants,omitempty"`
-	Inodes        []uint64 `protobuf:"fixed64,6,rep,packed,name=inodes,proto3" json:"inodes,omitempty"`
+	Path          []byte         `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	Limit         uint32         `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	RequestGrants bool           `protobuf:"varint,5,opt,name=request_grants,json=requestGrants,proto3" json:"request_grants,omitempty"`
+	Inodes        []uint64       `protobuf:"fixed64,6,rep,packed,name=inodes,proto3" json:"inodes,omitempty"`
+	Condition     *NameCondition `protobuf:"bytes,7,opt,name=condition,proto3" json:"condition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_namespace_proto_msgTypes[3]
+	mi := &file_namespace_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +716,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[3]
+	mi := &file_namespace_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +729,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{3}
+	return file_namespace_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Read) GetKind() ReadKind {
@@ -691,6 +774,13 @@ func (x *Read) GetInodes() []uint64 {
 	return nil
 }
 
+func (x *Read) GetCondition() *NameCondition {
+	if x != nil {
+		return x.Condition
+	}
+	return nil
+}
+
 type DeletedInode struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Inode         uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
@@ -701,7 +791,7 @@ type DeletedInode struct {
 
 func (x *DeletedInode) Reset() {
 	*x = DeletedInode{}
-	mi := &file_namespace_proto_msgTypes[4]
+	mi := &file_namespace_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +803,7 @@ func (x *DeletedInode) String() string {
 func (*DeletedInode) ProtoMessage() {}
 
 func (x *DeletedInode) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[4]
+	mi := &file_namespace_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +816,7 @@ func (x *DeletedInode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletedInode.ProtoReflect.Descriptor instead.
 func (*DeletedInode) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{4}
+	return file_namespace_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DeletedInode) GetInode() uint64 {
@@ -751,7 +841,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\vCredentials\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xde\x03\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xda\x04\n" +
 	"\bMutation\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.rangefs.MutationKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -768,7 +858,15 @@ const file_namespace_proto_rawDesc = "" +
 	"\x05value\x18\v \x01(\fR\x05value\x12!\n" +
 	"\fretain_inode\x18\f \x01(\x04R\vretainInode\x125\n" +
 	"\x17name_has_trailing_slash\x18\x15 \x01(\bR\x14nameHasTrailingSlash\x12<\n" +
-	"\x1bnew_name_has_trailing_slash\x18\x16 \x01(\bR\x17newNameHasTrailingSlash\"\xcf\x01\n" +
+	"\x1bnew_name_has_trailing_slash\x18\x16 \x01(\bR\x17newNameHasTrailingSlash\x124\n" +
+	"\tcondition\x18\x17 \x01(\v2\x16.rangefs.NameConditionR\tcondition\x12#\n" +
+	"\rtarget_parent\x18\x18 \x01(\x04R\ftargetParent\x12\x1f\n" +
+	"\vtarget_name\x18\x19 \x01(\fR\n" +
+	"targetName\"W\n" +
+	"\rNameCondition\x12%\n" +
+	"\x0eobserved_index\x18\x01 \x01(\x04R\robservedIndex\x12\x1f\n" +
+	"\vname_hashes\x18\x02 \x03(\aR\n" +
+	"nameHashes\"\xcf\x01\n" +
 	"\x0fAttributeChange\x12\x16\n" +
 	"\x06fields\x18\x01 \x01(\rR\x06fields\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -779,14 +877,15 @@ const file_namespace_proto_rawDesc = "" +
 	"accessTime\x12\x1f\n" +
 	"\vmodify_time\x18\a \x01(\x10R\n" +
 	"modifyTime\x12\x16\n" +
-	"\x06layout\x18\b \x01(\fR\x06layout\"\xac\x01\n" +
+	"\x06layout\x18\b \x01(\fR\x06layout\"\xe2\x01\n" +
 	"\x04Read\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.rangefs.ReadKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\fR\x04path\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12%\n" +
 	"\x0erequest_grants\x18\x05 \x01(\bR\rrequestGrants\x12\x16\n" +
-	"\x06inodes\x18\x06 \x03(\x06R\x06inodes\"<\n" +
+	"\x06inodes\x18\x06 \x03(\x06R\x06inodes\x124\n" +
+	"\tcondition\x18\a \x01(\v2\x16.rangefs.NameConditionR\tcondition\"<\n" +
 	"\fDeletedInode\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\fR\x06layout*\xf8\x02\n" +
@@ -847,26 +946,29 @@ func file_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_namespace_proto_goTypes = []any{
 	(MutationKind)(0),       // 0: rangefs.MutationKind
 	(AttributeField)(0),     // 1: rangefs.AttributeField
 	(ReadKind)(0),           // 2: rangefs.ReadKind
 	(*Credentials)(nil),     // 3: rangefs.Credentials
 	(*Mutation)(nil),        // 4: rangefs.Mutation
-	(*AttributeChange)(nil), // 5: rangefs.AttributeChange
-	(*Read)(nil),            // 6: rangefs.Read
-	(*DeletedInode)(nil),    // 7: rangefs.DeletedInode
+	(*NameCondition)(nil),   // 5: rangefs.NameCondition
+	(*AttributeChange)(nil), // 6: rangefs.AttributeChange
+	(*Read)(nil),            // 7: rangefs.Read
+	(*DeletedInode)(nil),    // 8: rangefs.DeletedInode
 }
 var file_namespace_proto_depIdxs = []int32{
 	0, // 0: rangefs.Mutation.kind:type_name -> rangefs.MutationKind
-	5, // 1: rangefs.Mutation.change:type_name -> rangefs.AttributeChange
-	2, // 2: rangefs.Read.kind:type_name -> rangefs.ReadKind
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 1: rangefs.Mutation.change:type_name -> rangefs.AttributeChange
+	5, // 2: rangefs.Mutation.condition:type_name -> rangefs.NameCondition
+	2, // 3: rangefs.Read.kind:type_name -> rangefs.ReadKind
+	5, // 4: rangefs.Read.condition:type_name -> rangefs.NameCondition
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_namespace_proto_init() }
@@ -880,7 +982,7 @@ func file_namespace_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespace_proto_rawDesc), len(file_namespace_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -464,6 +464,67 @@ func (x *StoredNameFilter) GetFilter() []byte {
 	return nil
 }
 
+// StoredNameWatch states that an inode has not lost a name with this hash after removal_index.
+type StoredNameWatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Inode         uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	NameHash      uint32                 `protobuf:"fixed32,2,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"`
+	RemovalIndex  uint64                 `protobuf:"varint,3,opt,name=removal_index,json=removalIndex,proto3" json:"removal_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredNameWatch) Reset() {
+	*x = StoredNameWatch{}
+	mi := &file_partition_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredNameWatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredNameWatch) ProtoMessage() {}
+
+func (x *StoredNameWatch) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredNameWatch.ProtoReflect.Descriptor instead.
+func (*StoredNameWatch) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StoredNameWatch) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *StoredNameWatch) GetNameHash() uint32 {
+	if x != nil {
+		return x.NameHash
+	}
+	return 0
+}
+
+func (x *StoredNameWatch) GetRemovalIndex() uint64 {
+	if x != nil {
+		return x.RemovalIndex
+	}
+	return 0
+}
+
 // PartitionCheckpoint is the state of a partition apart from its tables. Lists are sorted by key.
 type PartitionCheckpoint struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -485,13 +546,16 @@ type PartitionCheckpoint struct {
 	NameFilters []*StoredNameFilter `protobuf:"bytes,30,rep,name=name_filters,json=nameFilters,proto3" json:"name_filters,omitempty"`
 	// The lowest inode count of this partition that would exceed the quota of the file system. Zero if unknown.
 	QuotaThreshold uint64 `protobuf:"varint,14,opt,name=quota_threshold,json=quotaThreshold,proto3" json:"quota_threshold,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// No inode has lost a name after this index. Zero until the first mutation with a condition.
+	LastNameRemovalIndex uint64             `protobuf:"varint,40,opt,name=last_name_removal_index,json=lastNameRemovalIndex,proto3" json:"last_name_removal_index,omitempty"`
+	NameWatches          []*StoredNameWatch `protobuf:"bytes,41,rep,name=name_watches,json=nameWatches,proto3" json:"name_watches,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PartitionCheckpoint) Reset() {
 	*x = PartitionCheckpoint{}
-	mi := &file_partition_proto_msgTypes[5]
+	mi := &file_partition_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +567,7 @@ func (x *PartitionCheckpoint) String() string {
 func (*PartitionCheckpoint) ProtoMessage() {}
 
 func (x *PartitionCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[5]
+	mi := &file_partition_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +580,7 @@ func (x *PartitionCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionCheckpoint.ProtoReflect.Descriptor instead.
 func (*PartitionCheckpoint) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{5}
+	return file_partition_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PartitionCheckpoint) GetAssignment() *PartitionAssignment {
@@ -624,6 +688,20 @@ func (x *PartitionCheckpoint) GetQuotaThreshold() uint64 {
 	return 0
 }
 
+func (x *PartitionCheckpoint) GetLastNameRemovalIndex() uint64 {
+	if x != nil {
+		return x.LastNameRemovalIndex
+	}
+	return 0
+}
+
+func (x *PartitionCheckpoint) GetNameWatches() []*StoredNameWatch {
+	if x != nil {
+		return x.NameWatches
+	}
+	return nil
+}
+
 var File_partition_proto protoreflect.FileDescriptor
 
 const file_partition_proto_rawDesc = "" +
@@ -670,7 +748,11 @@ const file_partition_proto_rawDesc = "" +
 	"\aresults\x18\x06 \x03(\v2\x15.rangefs.StoredResultR\aresults\"H\n" +
 	"\x10StoredNameFilter\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x16\n" +
-	"\x06filter\x18\x02 \x01(\fR\x06filter\"\x85\x05\n" +
+	"\x06filter\x18\x02 \x01(\fR\x06filter\"i\n" +
+	"\x0fStoredNameWatch\x12\x14\n" +
+	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x1b\n" +
+	"\tname_hash\x18\x02 \x01(\aR\bnameHash\x12#\n" +
+	"\rremoval_index\x18\x03 \x01(\x04R\fremovalIndex\"\xf9\x05\n" +
 	"\x13PartitionCheckpoint\x12<\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1c.rangefs.PartitionAssignmentR\n" +
@@ -693,7 +775,9 @@ const file_partition_proto_rawDesc = "" +
 	"\n" +
 	"is_loading\x18\r \x01(\bR\tisLoading\x12<\n" +
 	"\fname_filters\x18\x1e \x03(\v2\x19.rangefs.StoredNameFilterR\vnameFilters\x12'\n" +
-	"\x0fquota_threshold\x18\x0e \x01(\x04R\x0equotaThresholdB0Z.github.com/mulberry-render-works/rangefs/protob\x06proto3"
+	"\x0fquota_threshold\x18\x0e \x01(\x04R\x0equotaThreshold\x125\n" +
+	"\x17last_name_removal_index\x18( \x01(\x04R\x14lastNameRemovalIndex\x12;\n" +
+	"\fname_watches\x18) \x03(\v2\x18.rangefs.StoredNameWatchR\vnameWatchesB0Z.github.com/mulberry-render-works/rangefs/protob\x06proto3"
 
 var (
 	file_partition_proto_rawDescOnce sync.Once
@@ -707,53 +791,55 @@ func file_partition_proto_rawDescGZIP() []byte {
 	return file_partition_proto_rawDescData
 }
 
-var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_partition_proto_goTypes = []any{
 	(*PartitionCommand)(nil),    // 0: rangefs.PartitionCommand
 	(*Intent)(nil),              // 1: rangefs.Intent
 	(*StoredResult)(nil),        // 2: rangefs.StoredResult
 	(*StoredSession)(nil),       // 3: rangefs.StoredSession
 	(*StoredNameFilter)(nil),    // 4: rangefs.StoredNameFilter
-	(*PartitionCheckpoint)(nil), // 5: rangefs.PartitionCheckpoint
-	(*Mutation)(nil),            // 6: rangefs.Mutation
-	(*Credentials)(nil),         // 7: rangefs.Credentials
-	(*Session)(nil),             // 8: rangefs.Session
-	(*Revoked)(nil),             // 9: rangefs.Revoked
-	(*Decision)(nil),            // 10: rangefs.Decision
-	(*Prepare)(nil),             // 11: rangefs.Prepare
-	(*Resolve)(nil),             // 12: rangefs.Resolve
-	(*TransactionID)(nil),       // 13: rangefs.TransactionID
-	(*PartitionAssignment)(nil), // 14: rangefs.PartitionAssignment
-	(*Freeze)(nil),              // 15: rangefs.Freeze
-	(*DumpChunk)(nil),           // 16: rangefs.DumpChunk
-	(*Result)(nil),              // 17: rangefs.Result
+	(*StoredNameWatch)(nil),     // 5: rangefs.StoredNameWatch
+	(*PartitionCheckpoint)(nil), // 6: rangefs.PartitionCheckpoint
+	(*Mutation)(nil),            // 7: rangefs.Mutation
+	(*Credentials)(nil),         // 8: rangefs.Credentials
+	(*Session)(nil),             // 9: rangefs.Session
+	(*Revoked)(nil),             // 10: rangefs.Revoked
+	(*Decision)(nil),            // 11: rangefs.Decision
+	(*Prepare)(nil),             // 12: rangefs.Prepare
+	(*Resolve)(nil),             // 13: rangefs.Resolve
+	(*TransactionID)(nil),       // 14: rangefs.TransactionID
+	(*PartitionAssignment)(nil), // 15: rangefs.PartitionAssignment
+	(*Freeze)(nil),              // 16: rangefs.Freeze
+	(*DumpChunk)(nil),           // 17: rangefs.DumpChunk
+	(*Result)(nil),              // 18: rangefs.Result
 }
 var file_partition_proto_depIdxs = []int32{
-	6,  // 0: rangefs.PartitionCommand.mutation:type_name -> rangefs.Mutation
-	7,  // 1: rangefs.PartitionCommand.credentials:type_name -> rangefs.Credentials
-	8,  // 2: rangefs.PartitionCommand.session:type_name -> rangefs.Session
-	9,  // 3: rangefs.PartitionCommand.revoked:type_name -> rangefs.Revoked
-	10, // 4: rangefs.PartitionCommand.decision:type_name -> rangefs.Decision
-	11, // 5: rangefs.PartitionCommand.prepare:type_name -> rangefs.Prepare
-	12, // 6: rangefs.PartitionCommand.resolve:type_name -> rangefs.Resolve
-	13, // 7: rangefs.PartitionCommand.forget:type_name -> rangefs.TransactionID
-	14, // 8: rangefs.PartitionCommand.assignment:type_name -> rangefs.PartitionAssignment
-	15, // 9: rangefs.PartitionCommand.freeze:type_name -> rangefs.Freeze
-	16, // 10: rangefs.PartitionCommand.load:type_name -> rangefs.DumpChunk
-	11, // 11: rangefs.Intent.prepare:type_name -> rangefs.Prepare
-	17, // 12: rangefs.StoredResult.result:type_name -> rangefs.Result
+	7,  // 0: rangefs.PartitionCommand.mutation:type_name -> rangefs.Mutation
+	8,  // 1: rangefs.PartitionCommand.credentials:type_name -> rangefs.Credentials
+	9,  // 2: rangefs.PartitionCommand.session:type_name -> rangefs.Session
+	10, // 3: rangefs.PartitionCommand.revoked:type_name -> rangefs.Revoked
+	11, // 4: rangefs.PartitionCommand.decision:type_name -> rangefs.Decision
+	12, // 5: rangefs.PartitionCommand.prepare:type_name -> rangefs.Prepare
+	13, // 6: rangefs.PartitionCommand.resolve:type_name -> rangefs.Resolve
+	14, // 7: rangefs.PartitionCommand.forget:type_name -> rangefs.TransactionID
+	15, // 8: rangefs.PartitionCommand.assignment:type_name -> rangefs.PartitionAssignment
+	16, // 9: rangefs.PartitionCommand.freeze:type_name -> rangefs.Freeze
+	17, // 10: rangefs.PartitionCommand.load:type_name -> rangefs.DumpChunk
+	12, // 11: rangefs.Intent.prepare:type_name -> rangefs.Prepare
+	18, // 12: rangefs.StoredResult.result:type_name -> rangefs.Result
 	2,  // 13: rangefs.StoredSession.results:type_name -> rangefs.StoredResult
-	14, // 14: rangefs.PartitionCheckpoint.assignment:type_name -> rangefs.PartitionAssignment
+	15, // 14: rangefs.PartitionCheckpoint.assignment:type_name -> rangefs.PartitionAssignment
 	3,  // 15: rangefs.PartitionCheckpoint.sessions:type_name -> rangefs.StoredSession
 	1,  // 16: rangefs.PartitionCheckpoint.intents:type_name -> rangefs.Intent
-	10, // 17: rangefs.PartitionCheckpoint.decisions:type_name -> rangefs.Decision
-	15, // 18: rangefs.PartitionCheckpoint.freeze:type_name -> rangefs.Freeze
+	11, // 17: rangefs.PartitionCheckpoint.decisions:type_name -> rangefs.Decision
+	16, // 18: rangefs.PartitionCheckpoint.freeze:type_name -> rangefs.Freeze
 	4,  // 19: rangefs.PartitionCheckpoint.name_filters:type_name -> rangefs.StoredNameFilter
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	5,  // 20: rangefs.PartitionCheckpoint.name_watches:type_name -> rangefs.StoredNameWatch
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -772,7 +858,7 @@ func file_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_partition_proto_rawDesc), len(file_partition_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

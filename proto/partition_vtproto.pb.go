@@ -147,6 +147,25 @@ func (m *StoredNameFilter) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *StoredNameWatch) CloneVT() *StoredNameWatch {
+	if m == nil {
+		return (*StoredNameWatch)(nil)
+	}
+	r := new(StoredNameWatch)
+	r.Inode = m.Inode
+	r.NameHash = m.NameHash
+	r.RemovalIndex = m.RemovalIndex
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *StoredNameWatch) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *PartitionCheckpoint) CloneVT() *PartitionCheckpoint {
 	if m == nil {
 		return (*PartitionCheckpoint)(nil)
@@ -163,6 +182,7 @@ func (m *PartitionCheckpoint) CloneVT() *PartitionCheckpoint {
 	r.FreezeTime = m.FreezeTime
 	r.IsLoading = m.IsLoading
 	r.QuotaThreshold = m.QuotaThreshold
+	r.LastNameRemovalIndex = m.LastNameRemovalIndex
 	if rhs := m.Sessions; rhs != nil {
 		tmpContainer := make([]*StoredSession, len(rhs))
 		for k, v := range rhs {
@@ -190,6 +210,13 @@ func (m *PartitionCheckpoint) CloneVT() *PartitionCheckpoint {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.NameFilters = tmpContainer
+	}
+	if rhs := m.NameWatches; rhs != nil {
+		tmpContainer := make([]*StoredNameWatch, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.NameWatches = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -403,6 +430,31 @@ func (this *StoredNameFilter) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *StoredNameWatch) EqualVT(that *StoredNameWatch) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Inode != that.Inode {
+		return false
+	}
+	if this.NameHash != that.NameHash {
+		return false
+	}
+	if this.RemovalIndex != that.RemovalIndex {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *StoredNameWatch) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*StoredNameWatch)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *PartitionCheckpoint) EqualVT(that *PartitionCheckpoint) bool {
 	if this == that {
 		return true
@@ -504,6 +556,26 @@ func (this *PartitionCheckpoint) EqualVT(that *PartitionCheckpoint) bool {
 			}
 			if q == nil {
 				q = &StoredNameFilter{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.LastNameRemovalIndex != that.LastNameRemovalIndex {
+		return false
+	}
+	if len(this.NameWatches) != len(that.NameWatches) {
+		return false
+	}
+	for i, vx := range this.NameWatches {
+		vy := that.NameWatches[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &StoredNameWatch{}
+			}
+			if q == nil {
+				q = &StoredNameWatch{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -961,6 +1033,55 @@ func (m *StoredNameFilter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *StoredNameWatch) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *StoredNameWatch) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *StoredNameWatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RemovalIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalIndex))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.NameHash != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.NameHash))
+		i--
+		dAtA[i] = 0x15
+	}
+	if m.Inode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Inode))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *PartitionCheckpoint) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -990,6 +1111,27 @@ func (m *PartitionCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.NameWatches) > 0 {
+		for iNdEx := len(m.NameWatches) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.NameWatches[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xca
+		}
+	}
+	if m.LastNameRemovalIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastNameRemovalIndex))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.NameFilters) > 0 {
 		for iNdEx := len(m.NameFilters) - 1; iNdEx >= 0; iNdEx-- {
@@ -1282,6 +1424,25 @@ func (m *StoredNameFilter) SizeVT() (n int) {
 	return n
 }
 
+func (m *StoredNameWatch) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Inode != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Inode))
+	}
+	if m.NameHash != 0 {
+		n += 5
+	}
+	if m.RemovalIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemovalIndex))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *PartitionCheckpoint) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1343,6 +1504,15 @@ func (m *PartitionCheckpoint) SizeVT() (n int) {
 	}
 	if len(m.NameFilters) > 0 {
 		for _, e := range m.NameFilters {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.LastNameRemovalIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastNameRemovalIndex))
+	}
+	if len(m.NameWatches) > 0 {
+		for _, e := range m.NameWatches {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2481,6 +2651,113 @@ func (m *StoredNameFilter) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	}
 	return nil
 }
+func (m *StoredNameWatch) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *StoredNameWatch) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: StoredNameWatch: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: StoredNameWatch: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inode", wireType)
+			}
+			m.Inode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Inode |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameHash", wireType)
+			}
+			m.NameHash = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NameHash = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovalIndex", wireType)
+			}
+			m.RemovalIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovalIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *PartitionCheckpoint) UnmarshalVT(dAtA []byte) error {
 	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
@@ -2887,6 +3164,59 @@ func (m *PartitionCheckpoint) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.NameFilters = append(m.NameFilters, &StoredNameFilter{})
 			if err := m.NameFilters[len(m.NameFilters)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastNameRemovalIndex", wireType)
+			}
+			m.LastNameRemovalIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastNameRemovalIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameWatches", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NameWatches = append(m.NameWatches, &StoredNameWatch{})
+			if err := m.NameWatches[len(m.NameWatches)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -44,7 +44,7 @@ const (
 	Status_STATUS_SESSION_EXPIRED Status = 7
 	// The request is malformed or not permitted for this peer; message names the cause.
 	Status_STATUS_INVALID Status = 8
-	// Final for this sequence: resolve the name, and send a new mutation for its inode.
+	// Final for this sequence: resolve the name, and send a new request for its inode.
 	Status_STATUS_INDIRECT Status = 9
 	// Between partitions: a precondition failed or a lock is held. Abort and plan again.
 	Status_STATUS_CONFLICT Status = 10

@@ -71,7 +71,7 @@ func (p *Planner) dropLink(removed *entry) syscall.Errno {
 		return syscall.ENOTEMPTY
 	}
 	step := p.addStep(pb.StepKind_STEP_KIND_RELINK_INODE, removed.target.Number)
-	step.LinkDelta = -1
+	step.Name, step.LinkDelta = removed.name, -1
 	if removed.isDirectory() {
 		step.LinkDelta = -emptyDirectoryLinkCount
 	} else if p.operation.RetainInode == removed.target.Number {
@@ -96,6 +96,10 @@ func (p *Planner) planRemove(expectDirectory bool) syscall.Errno {
 func (p *Planner) planLink() syscall.Errno {
 	number := p.operation.TargetInode
 	attributes, found := p.view.GetInode(number)
+	if p.operation.TargetParent != 0 && p.view.GetDentry(p.operation.TargetParent, p.operation.TargetName).Number != number {
+		p.Result.IsIndirect = true
+		return 0
+	}
 	if !found {
 		return syscall.ESTALE
 	}

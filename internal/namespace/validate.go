@@ -26,6 +26,9 @@ func ValidateMutation(mutation *pb.Mutation) syscall.Errno {
 	case pb.MutationKind_MUTATION_KIND_UNLINK, pb.MutationKind_MUTATION_KIND_RMDIR:
 		return validateName(mutation.Name)
 	case pb.MutationKind_MUTATION_KIND_LINK:
+		if mutation.TargetParent != 0 && validateName(mutation.TargetName) != 0 {
+			return syscall.EINVAL
+		}
 		return getFirstErrno(errnoUnless(mutation.TargetInode != 0, syscall.EINVAL), validateName(mutation.Name))
 	case pb.MutationKind_MUTATION_KIND_RENAME:
 		isValid := mutation.NewParent != 0 &&

@@ -113,6 +113,7 @@ func (a *Applier) Apply(p *Partition, entry Entry, encoded []byte) (outcome Outc
 		}
 	case command.AgeSessions:
 		p.sessions.age()
+		p.mutationWatches.removalIndexes, p.readWatches.removalIndexes = nil, nil
 		p.tables.ReleaseAbandoned(p.sessions.isExpired)
 	default:
 		p.forgetDecisions(command.Forget)
@@ -170,6 +171,9 @@ func (a *Applier) executeMutation(p *Partition, entry Entry) Outcome {
 		if a.command.IsMemoryExhausted {
 			return Outcome{Result: namespace.Result{Errno: syscall.ENOSPC}}
 		}
+	}
+	if !p.checkMutationCondition(entry, &a.mutation) {
+		return Outcome{Result: namespace.Result{IsIndirect: true}}
 	}
 
 	planner := &a.planner
@@ -263,9 +267,13 @@ func (p *Partition) applySteps(entry Entry, steps []*pb.Step, planTime int64, ke
 		if step.Retainer != 0 {
 			p.sessions.touch(step.Retainer, entry.Index)
 		}
+		removesName := step.Kind == pb.StepKind_STEP_KIND_RELINK_INODE && step.LinkDelta <= 0
+		if removesName {
+			p.recordNameRemoval(step, entry.Index)
+		}
 		now := planTime
 		// The plan of a new link has checked the times of its inode, and has returned the new ones.
-		isUnchecked := step.Kind == pb.StepKind_STEP_KIND_TOUCH_DIRECTORY || step.Kind == pb.StepKind_STEP_KIND_RELINK_INODE && step.LinkDelta <= 0
+		isUnchecked := step.Kind == pb.StepKind_STEP_KIND_TOUCH_DIRECTORY || removesName
 		if keepsLaterTimes && isUnchecked {
 			// The bound of entry.Time lets the times follow a wall clock that was set back.
 			attributes, _ := p.tables.GetInode(step.Inode)

@@ -45,6 +45,7 @@ func (p *Partition) Snapshot() *Snapshot {
 			Assignment: p.assignment, NextInode: p.nextInode, IsSealed: p.isSealed, AppliedIndex: p.appliedIndex,
 			FirstTerm: p.firstTerm, SessionEpoch: p.sessions.epoch, SessionWatermark: p.sessions.watermark,
 			NameFilters: p.encodeNameFilters(), Freeze: p.freeze, FreezeTime: p.freezeTime, IsLoading: p.isLoading, QuotaThreshold: p.quotaThreshold,
+			LastNameRemovalIndex: p.mutationWatches.lastRemovalIndex, NameWatches: p.mutationWatches.encodeWatches(),
 		},
 		sessions: make([]sessionCopy, 0, len(p.sessions.byClient)),
 	}
@@ -130,6 +131,7 @@ func Read(reader io.Reader) (*Partition, error) {
 		p.sessions.resultCount += len(record.results)
 		putInMap(&p.sessions.byClient, stored.ClientId, record)
 	}
+	p.restoreNameWatches(state)
 	p.restoreNameFilters(state.NameFilters)
 	for _, intent := range state.Intents {
 		p.addIntent(intent)

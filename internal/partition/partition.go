@@ -7,6 +7,7 @@ package partition
 
 import (
 	"cmp"
+	"sync"
 
 	"github.com/mulberry-render-works/rangefs/internal/inode"
 	"github.com/mulberry-render-works/rangefs/internal/namespace"
@@ -38,6 +39,9 @@ type Partition struct {
 	isLoading bool
 	// quotaThreshold is the lowest inode count that would exceed the quota of the file system, or zero.
 	quotaThreshold uint64
+	// mutationWatches is replicated. readWatches is local to the replica, and concurrent readers hold readWatchMutex.
+	mutationWatches, readWatches nameWatchTable
+	readWatchMutex               sync.Mutex
 }
 
 // New returns a partition without a range.

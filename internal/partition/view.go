@@ -22,6 +22,10 @@ func (v *View) Read(caller *pb.Credentials, read *pb.Read, response *pb.Response
 	if disposition := v.partition.CheckOwnership(read.Inode); disposition != Done {
 		return disposition
 	}
+	if !v.partition.checkReadCondition(read) {
+		response.Status = pb.Status_STATUS_INDIRECT
+		return Done
+	}
 	v.partition.tables.Read(v, caller, read, response)
 	return v.Disposition
 }

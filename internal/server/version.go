@@ -5,9 +5,12 @@ import (
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
-// setVersionedFields sets the fields of command that a replica of an earlier cluster version would refuse.
+// setVersionedFields sets or clears the fields of command that a replica of an earlier cluster version would refuse.
 func (s *server) setVersionedFields(command *pb.PartitionCommand) {
 	if s.node.GetClusterVersion() < schema.Version2 {
+		if mutation := command.Mutation; mutation != nil {
+			mutation.Condition, mutation.TargetParent, mutation.TargetName = nil, 0, nil
+		}
 		return
 	}
 	command.RenewsFullSession = command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_RENEW_RETAINED

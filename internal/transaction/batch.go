@@ -99,6 +99,9 @@ func (d *Driver) Submit(ctx context.Context, command *pb.PartitionCommand, propo
 // partition is zero if the plan probably involves several.
 func (d *Driver) predictRemoteReads(mutation *pb.Mutation, first *pb.LeaseKey) (participantID uint64, keys []*pb.LeaseKey) {
 	participantID, _ = d.findRemoteOwner(first.Parent)
+	if mutation.TargetParent != 0 && first.Parent == mutation.TargetInode && d.peers.FindOwner(mutation.TargetParent) == participantID {
+		return participantID, []*pb.LeaseKey{first, {Parent: mutation.TargetParent, Name: mutation.TargetName}}
+	}
 	if mutation.Kind != pb.MutationKind_MUTATION_KIND_RENAME || first.Parent != mutation.NewParent {
 		return participantID, []*pb.LeaseKey{first}
 	}

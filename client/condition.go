@@ -1,0 +1,62 @@
+package client
+
+import (
+	"maps"
+
+	"github.com/mulberry-render-works/rangefs/internal/inode"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// indexSnapshot is an immutable map from partition ids to applied indexes that responses have shown.
+type indexSnapshot map[uint64]uint64
+
+// getIndexSnapshot must precede the lookups whose names a condition covers.
+func (s *fileSystemState) getIndexSnapshot() indexSnapshot {
+	if snapshot := s.indexSnapshot.Load(); snapshot != nil {
+		return *snapshot
+	}
+	return nil
+}
+
+// advanceIndexSnapshot records the index of a partition that has refused a condition. It requires s.mutex.
+func (s *fileSystemState) advanceIndexSnapshot(partitionID, index uint64) {
+	if current := s.getIndexSnapshot(); index > current[partitionID] {
+		next := make(indexSnapshot, len(current)+1)
+		maps.Copy(next, current)
+		next[partitionID] = index
+		s.indexSnapshot.Store(&next)
+	}
+}
+
+// addNameCondition makes a request by inode number fail with errIndirect if the inode has lost name since its lookup,
+// which indexes must precede. It is called once for each inode of the request.
+func (x *exchange) addNameCondition(indexes indexSnapshot, name string) {
+	if (lastComponent{name: name}).isSpecial() {
+		return
+	}
+	x.conditionIndexes, x.condition.NameHashes = indexes, append(x.condition.NameHashes, uint32(inode.HashName([]byte(name))))
+	x.read.Condition, x.mutation.Condition = &x.condition, &x.condition
+}
+
+// resolvedInode is the inode of a path. The name of its entry is the last component that was looked up, if any.
+type resolvedInode struct {
+	DirEntry
+	// indexes precedes that lookup.
+	indexes indexSnapshot
+}
+
+func newNumberedInode(number uint64) resolvedInode {
+	return resolvedInode{DirEntry: DirEntry{Inode: number}}
+}
+
+// setInodeRead is setRead on the condition that target still has its name.
+func (x *exchange) setInodeRead(kind pb.ReadKind, target resolvedInode, path string) *pb.Read {
+	x.addNameCondition(target.indexes, target.name)
+	return x.setRead(kind, target.Inode, path)
+}
+
+// setInodeMutation is setMutation on the condition that target still has its name.
+func (x *exchange) setInodeMutation(kind pb.MutationKind, target resolvedInode, name string) *pb.Mutation {
+	x.addNameCondition(target.indexes, target.name)
+	return x.setMutation(kind, target.Inode, name)
+}
