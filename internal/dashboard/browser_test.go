@@ -2,8 +2,11 @@ package dashboard
 
 import (
 	"context"
+	"io"
+	"net/http"
 	"net/http/httptest"
 	"os/exec"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,24 +34,29 @@ func startBrowser(t *testing.T) context.Context {
 	return ctx
 }
 
-func TestPageInBrowser(t *testing.T) {
-	tab := startBrowser(t)
-	dashboard, _ := startDashboard(t)
-	server := httptest.NewServer(dashboard)
-	defer server.Close()
-	evaluateScript := func(expression string) string {
+func openPage(tab context.Context, t *testing.T, url string) (evaluateScript func(string) string, waitForText func(selector, expected string)) {
+	evaluateScript = func(expression string) string {
 		t.Helper()
 		result, err := chromedp.Run(tab, chromedp.Evaluate[string]("String("+expression+")"))
 		assert.NoError(t, err, expression)
 		return result
 	}
-	waitForText := func(selector, expected string) {
+	waitForText = func(selector, expected string) {
 		t.Helper()
 		require.EventuallyWithT(t, func(collector *assert.CollectT) {
 			require.Contains(collector, evaluateScript("document.querySelector('"+selector+"')?.textContent"), expected)
 		}, browserTimeout/4, 50*time.Millisecond)
 	}
-	require.NoError(t, chromedp.Do(tab, chromedp.Navigate(server.URL)))
+	require.NoError(t, chromedp.Do(tab, chromedp.Navigate(url)))
+	return evaluateScript, waitForText
+}
+
+func TestPageInBrowser(t *testing.T) {
+	tab := startBrowser(t)
+	dashboard, _ := startDashboard(t)
+	server := httptest.NewServer(dashboard)
+	defer server.Close()
+	evaluateScript, waitForText := openPage(tab, t, server.URL)
 
 	waitForText("#health", "unavailable")
 	waitForText("#totals", "60,000")
@@ -77,4 +85,36 @@ func TestPageInBrowser(t *testing.T) {
 
 	server.Close()
 	waitForText("#health", "disconnected")
+}
+
+func TestHiddenPageNoticesHangingManager(t *testing.T) {
+	tab := startBrowser(t)
+	var isHanging atomic.Bool
+	routes := http.NewServeMux()
+	routes.Handle("/", New(nil))
+	routes.HandleFunc("/api/state", func(response http.ResponseWriter, _ *http.Request) {
+		if isHanging.Load() {
+			<-t.Context().Done()
+			return
+		}
+		_, _ = io.WriteString(response, `{"health": "healthy", "problems": [], "status": {}, "servers": [], "file_systems": [], "history": []}`)
+	})
+	server := httptest.NewServer(routes)
+	t.Cleanup(server.Close)
+	evaluateScript, waitForText := openPage(tab, t, server.URL)
+	waitForText("title", "healthy")
+	evaluateScript("Object.defineProperty(document, 'hidden', {value: true})")
+	isHanging.Store(true)
+	waitForText("title", "stale")
+}
+
+func TestPageWithoutManagersClaimsNoEmptyCluster(t *testing.T) {
+	tab := startBrowser(t)
+	cluster := new(largeCluster)
+	cluster.areManagersDown.Store(true)
+	server := httptest.NewServer(runDashboard(t, cluster))
+	defer server.Close()
+	_, waitForText := openPage(tab, t, server.URL)
+	waitForText("#file-system-note", "unknown until the managers answer")
+	waitForText("#totals", "Inodes–")
 }

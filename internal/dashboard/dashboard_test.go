@@ -30,6 +30,7 @@ const (
 type largeCluster struct {
 	startTime       atomic.Int64
 	areManagersDown atomic.Bool
+	areServersDown  atomic.Bool
 	runID           atomic.Uint64
 	pollCount       atomic.Int64
 }
@@ -82,7 +83,7 @@ func (c *largeCluster) CollectActivity(_ context.Context, servers []*pb.ServerIn
 	buckets[len(buckets)-1] = readCount
 	activities := make([]*pb.ServerActivity, len(servers))
 	for index, server := range servers {
-		if server.IsLive {
+		if server.IsLive && !c.areServersDown.Load() {
 			activities[index] = &pb.ServerActivity{RunId: c.runID.Load(), ReadCount: readCount, ReadLatency: buckets, FsyncLatency: buckets}
 		}
 	}
@@ -92,10 +93,14 @@ func (c *largeCluster) CollectActivity(_ context.Context, servers []*pb.ServerIn
 func startDashboard(t *testing.T) (*Dashboard, *largeCluster) {
 	cluster := new(largeCluster)
 	cluster.startTime.Store(time.Now().UnixNano())
+	return runDashboard(t, cluster), cluster
+}
+
+func runDashboard(t *testing.T, cluster Cluster) *Dashboard {
 	dashboard := New(cluster)
 	go dashboard.Run(t.Context())
 	t.Cleanup(func() { <-dashboard.stopped })
-	return dashboard, cluster
+	return dashboard
 }
 
 func getResponse(dashboard *Dashboard, target string) *httptest.ResponseRecorder {
@@ -140,5 +145,16 @@ func TestPagesSharePolls(t *testing.T) {
 		require.Contains(t, getState(t, dashboard).Problems[0].Summary, markupName)
 		require.Equal(t, http.StatusBadRequest, getResponse(dashboard, "/api/partitions?fs=a&first=-1").Code)
 		require.Contains(t, getResponse(dashboard, "/api/partitions?fs=a&first=0").Body.String(), "does not exist")
+	})
+}
+
+func TestRatesEndWithTheLastServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dashboard, cluster := startDashboard(t)
+		time.Sleep(time.Minute + time.Second)
+		cluster.areServersDown.Store(true)
+		time.Sleep(maxStateAge)
+		history := getState(t, dashboard).History
+		require.Equal(t, historyPoint{Time: time.Now().UnixMilli()}, history[len(history)-1])
 	})
 }

@@ -15,6 +15,8 @@ type stateDocument struct {
 	Servers     []serverDocument     `json:"servers"`
 	FileSystems []fileSystemDocument `json:"file_systems"`
 	History     []historyPoint       `json:"history"`
+	// AreManagersDown means that Status, Servers and FileSystems are those of an earlier poll, or empty.
+	AreManagersDown bool `json:"managers_down"`
 }
 
 type serverDocument struct {

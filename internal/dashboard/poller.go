@@ -52,7 +52,7 @@ func (p *poller) poll(ctx context.Context) *stateDocument {
 		}
 	}
 	state.Health, state.Problems = health.Diagnose(p.status, p.servers, unavailableFileSystems)
-	if managerErr != nil {
+	if state.AreManagersDown = managerErr != nil; state.AreManagersDown {
 		state.Health, state.Problems = health.LevelUnavailable, []health.Problem{{Level: health.LevelUnavailable,
 			Summary: fmt.Sprintf("The managers do not answer, so only the charts are current: %v.", managerErr),
 			Action:  "Check that a majority of the managers is running. Running clients continue without them."}}
@@ -87,7 +87,8 @@ func (p *poller) pollServers(ctx context.Context) (fsyncP99s []float64) {
 	fsyncP99s = make([]float64, len(p.servers))
 	point, hasData := historyPoint{Time: now.UnixMilli()}, false
 	var reads, mutations, fsyncs telemetry.Buckets
-	for index, current := range p.cluster.CollectActivity(ctx, p.servers, &pb.ActivityRequest{}) {
+	activities := p.cluster.CollectActivity(ctx, p.servers, &pb.ActivityRequest{})
+	for index, current := range activities {
 		storeID := p.servers[index].StoreId
 		previous := previousActivities[storeID]
 		if p.activities[storeID] = current; current == nil || previous == nil || current.RunId != previous.RunId {
@@ -109,7 +110,9 @@ func (p *poller) pollServers(ctx context.Context) (fsyncP99s []float64) {
 	p.history = slices.DeleteFunc(p.history, func(old historyPoint) bool {
 		return old.Time < point.Time-historyDuration.Milliseconds() || old.Time >= point.Time
 	})
-	if hasData {
+	// The page shows the last point as the current rates, which are zero if every server is down.
+	hasAnswer := slices.ContainsFunc(activities, func(activity *pb.ServerActivity) bool { return activity != nil })
+	if hasData || len(activities) != 0 && !hasAnswer {
 		p.history = append(p.history, point)
 	}
 	return fsyncP99s

@@ -25,7 +25,7 @@ const (
 const (
 	// replicaCount is the count of servers, or of managers, that tolerates one failure.
 	replicaCount = 3
-	// maxListedNames bounds the names in one problem.
+	// maxListedNames bounds the names of nodes in one problem. No other command lists the unavailable file systems.
 	maxListedNames = 8
 )
 
@@ -46,7 +46,7 @@ func Diagnose(status *pb.ClusterStatus, servers []*pb.ServerInfo, unavailableFil
 	if count := status.UnavailablePartitionCount; count != 0 {
 		addProblem(LevelUnavailable, "Restart the servers that are down. 'rangefs partition list FS' shows which ones each partition needs. "+
 			"If their disks are permanently lost, see 'rangefs partition recover --help'.",
-			"Partitions without a leader: %d%s. Operations on their directories fail with a retryable error.", count, formatNames(unavailableFileSystems))
+			"Partitions without a leader: %d%s. Operations on their directories fail with a retryable error.", count, formatAllNames(unavailableFileSystems))
 	}
 	if status.ServerCount == 0 {
 		addProblem(LevelUnavailable, "Start at least three with 'rangefs server run'.", "No server has registered.")
@@ -112,11 +112,15 @@ func Diagnose(status *pb.ClusterStatus, servers []*pb.ServerInfo, unavailableFil
 }
 
 func formatNames(names []string) string {
-	switch {
-	case len(names) == 0:
-		return ""
-	case len(names) > maxListedNames:
+	if len(names) > maxListedNames {
 		return fmt.Sprintf(" (%s and %d more)", strings.Join(names[:maxListedNames], ", "), len(names)-maxListedNames)
+	}
+	return formatAllNames(names)
+}
+
+func formatAllNames(names []string) string {
+	if len(names) == 0 {
+		return ""
 	}
 	return " (" + strings.Join(names, ", ") + ")"
 }

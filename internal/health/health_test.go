@@ -42,3 +42,9 @@ func TestDiagnose(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryUnavailableFileSystemIsNamed(t *testing.T) {
+	names := []string{"a", "b", "c", "d", "e", "f", "g", "h", "i", "j"}
+	_, problems := Diagnose(&pb.ClusterStatus{UnavailablePartitionCount: 10}, nil, names)
+	require.Contains(t, problems[0].Summary, "(a, b, c, d, e, f, g, h, i, j)")
+}

@@ -6,30 +6,44 @@ import { renderRanges } from "./ranges.js";
 import { renderServers } from "./servers.js";
 
 const POLL_INTERVAL_MILLISECONDS = 2000;
+// A poll that waits for one silent server takes 1.5 s.
+const STALE_TIMEOUT_MILLISECONDS = 2000;
 const FETCH_TIMEOUT_MILLISECONDS = 15_000;
 
 let state = null;
 
 function renderHealth(health, problems) {
   document.title = `rangefs: ${health}`;
-  document.body.classList.toggle("is-stale", health === "disconnected");
+  document.body.classList.toggle("is-stale", health === "disconnected" || health === "stale");
   Object.assign(getElement("health"), { textContent: health, className: `badge ${health}` });
   getElement("problems").replaceChildren(...problems.map(({ level, summary, action }) =>
     createElement("li", level, createElement("strong", "", summary), `Action: ${action}`)));
 }
 
+function renderStaleness(health, cause) {
+  renderHealth(health, [{ level: "unavailable", summary: `This page is out of date: ${cause}`, action: "Open the dashboard of another manager." }]);
+}
+
+// Withdraws a verdict that says that every operation works.
+function markStale(cause) {
+  if (["healthy", "degraded"].includes(getElement("health").textContent)) renderStaleness("stale", cause);
+}
+
 // The manager omits the fields of status that are zero.
-function renderTotals({ cluster_id: clusterID, status, history }) {
-  const managers = status.managers ?? [];
+function renderTotals({ cluster_id: clusterID, status, history, managers_down: areManagersDown }) {
+  const managers = areManagersDown ? [] : (status.managers ?? []);
   const latest = history.at(-1) ?? { read_rate: 0, mutation_rate: 0 };
   getElement("identity").textContent = `cluster ${clusterID} · leader ${managers.find((manager) => manager.is_leader)?.name ?? "unknown"}`;
-  getElement("totals").replaceChildren(...[
-    ["Requests/s", formatCompact(latest.read_rate + latest.mutation_rate), ""],
-    ["Mutation p99", formatLatency(latest.mutation_p99), ""],
+  const managerTotals = [
     ["Inodes", formatCompact(status.inode_count), formatBytes(status.size_bytes)],
     ["Partitions", formatExact(status.partition_count), status.moving_partition_count ? `${formatExact(status.moving_partition_count)} moving` : ""],
     ["Servers up", formatExact(status.live_server_count), `of ${formatExact(status.server_count)}`],
     ["Managers up", formatExact(managers.filter((manager) => manager.is_live).length), `of ${managers.length}`],
+  ];
+  getElement("totals").replaceChildren(...[
+    ["Requests/s", formatCompact(latest.read_rate + latest.mutation_rate), ""],
+    ["Mutation p99", formatLatency(latest.mutation_p99), ""],
+    ...managerTotals.map((row) => (areManagersDown ? [row[0], "–", ""] : row)),
   ].map(([label, value, note]) =>
     createElement("div", "", createElement("dt", "", label), createElement("dd", "", value, createElement("small", "", note)))));
 }
@@ -38,11 +52,12 @@ function renderState() {
   if (!state) return;
   renderTotals(state);
   renderCharts(state.history);
-  renderRanges(state.file_systems);
+  renderRanges(state.file_systems, state.managers_down);
   renderServers(state.servers);
 }
 
 async function refreshState() {
+  const staleTimer = setTimeout(markStale, STALE_TIMEOUT_MILLISECONDS, "the manager has not answered yet");
   try {
     const response = await fetch("api/state", { signal: AbortSignal.timeout(FETCH_TIMEOUT_MILLISECONDS) });
     if (!response.ok) throw new Error(await response.text());
@@ -50,14 +65,16 @@ async function refreshState() {
     renderHealth(state.health, state.problems);
     renderState();
   } catch (error) {
-    const summary = `This page is out of date: ${error.message}`;
-    renderHealth("disconnected", [{ level: "unavailable", summary, action: "Open the dashboard of another manager." }]);
+    renderStaleness("disconnected", error.message);
   }
+  clearTimeout(staleTimer);
 }
 
 addEventListener("resize", renderState);
 addEventListener("input", renderState);
+document.addEventListener("freeze", () => markStale("the browser suspended it"));
+// A hidden page polls too, since its title shows the health.
 for (;;) {
-  if (!document.hidden) await refreshState();
+  await refreshState();
   await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MILLISECONDS));
 }

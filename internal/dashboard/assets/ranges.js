@@ -79,7 +79,7 @@ async function loadDetails(states) {
   if (selection === requested) details.replaceChildren(content);
 }
 
-export function renderRanges(fileSystems) {
+export function renderRanges(fileSystems, areManagersDown) {
   getElement("state-legend").replaceChildren(...[..."osfdu"].map((letter) => createKey(STATES[letter], STATES[letter])));
   const filter = getElement("file-system-filter").value.toLowerCase();
   const getSeverity = ({ states }) => (states.includes("u") ? 2 : Number(states.includes("d")));
@@ -105,5 +105,6 @@ export function renderRanges(fileSystems) {
   const omitted = matches.length > shown.length ? `${shown.length} of ${formatExact(matches.length)} file systems: those with faults, then the busiest. ` : "";
   getElement("file-system-note").textContent = fileSystems.length
     ? `${omitted}Each cell is a partition, from inode 1 on, filled towards its size threshold. Click one for details.`
+    : areManagersDown ? "The file systems are unknown until the managers answer."
     : "There is no file system yet. Create one with 'rangefs fs create NAME'.";
 }
