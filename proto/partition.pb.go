@@ -55,8 +55,10 @@ type PartitionCommand struct {
 	RenewsFullSession bool `protobuf:"varint,40,opt,name=renews_full_session,json=renewsFullSession,proto3" json:"renews_full_session,omitempty"`
 	// With decision or resolve: no step lowers times that were set after the plan. Requires cluster version 2.
 	KeepsLaterTimes bool `protobuf:"varint,41,opt,name=keeps_later_times,json=keepsLaterTimes,proto3" json:"keeps_later_times,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Serving time to add to the current session epoch. Requires cluster version 2.
+	ServedNanoseconds int64 `protobuf:"varint,42,opt,name=served_nanoseconds,json=servedNanoseconds,proto3" json:"served_nanoseconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PartitionCommand) Reset() {
@@ -220,6 +222,13 @@ func (x *PartitionCommand) GetKeepsLaterTimes() bool {
 		return x.KeepsLaterTimes
 	}
 	return false
+}
+
+func (x *PartitionCommand) GetServedNanoseconds() int64 {
+	if x != nil {
+		return x.ServedNanoseconds
+	}
+	return 0
 }
 
 // Intent is a prepared transaction on a participant.
@@ -549,8 +558,10 @@ type PartitionCheckpoint struct {
 	// No inode has lost a name after this index. Zero until the first mutation with a condition.
 	LastNameRemovalIndex uint64             `protobuf:"varint,40,opt,name=last_name_removal_index,json=lastNameRemovalIndex,proto3" json:"last_name_removal_index,omitempty"`
 	NameWatches          []*StoredNameWatch `protobuf:"bytes,41,rep,name=name_watches,json=nameWatches,proto3" json:"name_watches,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// A lower bound of the serving time of the current session epoch.
+	ServedNanoseconds int64 `protobuf:"varint,42,opt,name=served_nanoseconds,json=servedNanoseconds,proto3" json:"served_nanoseconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PartitionCheckpoint) Reset() {
@@ -702,12 +713,19 @@ func (x *PartitionCheckpoint) GetNameWatches() []*StoredNameWatch {
 	return nil
 }
 
+func (x *PartitionCheckpoint) GetServedNanoseconds() int64 {
+	if x != nil {
+		return x.ServedNanoseconds
+	}
+	return 0
+}
+
 var File_partition_proto protoreflect.FileDescriptor
 
 const file_partition_proto_rawDesc = "" +
 	"\n" +
 	"\x0fpartition.proto\x12\arangefs\x1a\tcut.proto\x1a\n" +
-	"dump.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\xef\x06\n" +
+	"dump.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\x9e\a\n" +
 	"\x10PartitionCommand\x12-\n" +
 	"\bmutation\x18\x01 \x01(\v2\x11.rangefs.MutationR\bmutation\x126\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x14.rangefs.CredentialsR\vcredentials\x12*\n" +
@@ -730,7 +748,8 @@ const file_partition_proto_rawDesc = "" +
 	"\x0fquota_threshold\x18\x15 \x01(\x04R\x0equotaThreshold\x12.\n" +
 	"\x13is_memory_exhausted\x18\x16 \x01(\bR\x11isMemoryExhausted\x12.\n" +
 	"\x13renews_full_session\x18( \x01(\bR\x11renewsFullSession\x12*\n" +
-	"\x11keeps_later_times\x18) \x01(\bR\x0fkeepsLaterTimes\"J\n" +
+	"\x11keeps_later_times\x18) \x01(\bR\x0fkeepsLaterTimes\x12-\n" +
+	"\x12served_nanoseconds\x18* \x01(\x03R\x11servedNanoseconds\"J\n" +
 	"\x06Intent\x12*\n" +
 	"\aprepare\x18\x01 \x01(\v2\x10.rangefs.PrepareR\aprepare\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"S\n" +
@@ -752,7 +771,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x0fStoredNameWatch\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x1b\n" +
 	"\tname_hash\x18\x02 \x01(\aR\bnameHash\x12#\n" +
-	"\rremoval_index\x18\x03 \x01(\x04R\fremovalIndex\"\xf9\x05\n" +
+	"\rremoval_index\x18\x03 \x01(\x04R\fremovalIndex\"\xa8\x06\n" +
 	"\x13PartitionCheckpoint\x12<\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1c.rangefs.PartitionAssignmentR\n" +
@@ -777,7 +796,8 @@ const file_partition_proto_rawDesc = "" +
 	"\fname_filters\x18\x1e \x03(\v2\x19.rangefs.StoredNameFilterR\vnameFilters\x12'\n" +
 	"\x0fquota_threshold\x18\x0e \x01(\x04R\x0equotaThreshold\x125\n" +
 	"\x17last_name_removal_index\x18( \x01(\x04R\x14lastNameRemovalIndex\x12;\n" +
-	"\fname_watches\x18) \x03(\v2\x18.rangefs.StoredNameWatchR\vnameWatchesB0Z.github.com/mulberry-render-works/rangefs/protob\x06proto3"
+	"\fname_watches\x18) \x03(\v2\x18.rangefs.StoredNameWatchR\vnameWatches\x12-\n" +
+	"\x12served_nanoseconds\x18* \x01(\x03R\x11servedNanosecondsB0Z.github.com/mulberry-render-works/rangefs/protob\x06proto3"
 
 var (
 	file_partition_proto_rawDescOnce sync.Once

@@ -43,6 +43,7 @@ func (m *PartitionCommand) CloneVT() *PartitionCommand {
 	r.IsMemoryExhausted = m.IsMemoryExhausted
 	r.RenewsFullSession = m.RenewsFullSession
 	r.KeepsLaterTimes = m.KeepsLaterTimes
+	r.ServedNanoseconds = m.ServedNanoseconds
 	if rhs := m.Forget; rhs != nil {
 		tmpContainer := make([]*TransactionID, len(rhs))
 		for k, v := range rhs {
@@ -183,6 +184,7 @@ func (m *PartitionCheckpoint) CloneVT() *PartitionCheckpoint {
 	r.IsLoading = m.IsLoading
 	r.QuotaThreshold = m.QuotaThreshold
 	r.LastNameRemovalIndex = m.LastNameRemovalIndex
+	r.ServedNanoseconds = m.ServedNanoseconds
 	if rhs := m.Sessions; rhs != nil {
 		tmpContainer := make([]*StoredSession, len(rhs))
 		for k, v := range rhs {
@@ -304,6 +306,9 @@ func (this *PartitionCommand) EqualVT(that *PartitionCommand) bool {
 		return false
 	}
 	if this.KeepsLaterTimes != that.KeepsLaterTimes {
+		return false
+	}
+	if this.ServedNanoseconds != that.ServedNanoseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -582,6 +587,9 @@ func (this *PartitionCheckpoint) EqualVT(that *PartitionCheckpoint) bool {
 			}
 		}
 	}
+	if this.ServedNanoseconds != that.ServedNanoseconds {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -621,6 +629,13 @@ func (m *PartitionCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ServedNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServedNanoseconds))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.KeepsLaterTimes {
 		i--
@@ -1112,6 +1127,13 @@ func (m *PartitionCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ServedNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServedNanoseconds))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.NameWatches) > 0 {
 		for iNdEx := len(m.NameWatches) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.NameWatches[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1338,6 +1360,9 @@ func (m *PartitionCommand) SizeVT() (n int) {
 	if m.KeepsLaterTimes {
 		n += 3
 	}
+	if m.ServedNanoseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ServedNanoseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1516,6 +1541,9 @@ func (m *PartitionCheckpoint) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ServedNanoseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ServedNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2110,6 +2138,25 @@ func (m *PartitionCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.KeepsLaterTimes = bool(v != 0)
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServedNanoseconds", wireType)
+			}
+			m.ServedNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ServedNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3220,6 +3267,25 @@ func (m *PartitionCheckpoint) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServedNanoseconds", wireType)
+			}
+			m.ServedNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ServedNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

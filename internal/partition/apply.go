@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/namespace"
 	pb "github.com/mulberry-render-works/rangefs/proto"
@@ -111,6 +112,8 @@ func (a *Applier) Apply(p *Partition, entry Entry, encoded []byte) (outcome Outc
 		if command.Revoked.GetTerm() == entry.Term {
 			p.dropNameFilters(command.Revoked.GetKeys())
 		}
+	case command.ServedNanoseconds != 0:
+		p.sessions.servedTime += time.Duration(command.ServedNanoseconds)
 	case command.AgeSessions:
 		p.sessions.age()
 		p.mutationWatches.removalIndexes, p.readWatches.removalIndexes = nil, nil

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -46,6 +47,7 @@ func (p *Partition) Snapshot() *Snapshot {
 			FirstTerm: p.firstTerm, SessionEpoch: p.sessions.epoch, SessionWatermark: p.sessions.watermark,
 			NameFilters: p.encodeNameFilters(), Freeze: p.freeze, FreezeTime: p.freezeTime, IsLoading: p.isLoading, QuotaThreshold: p.quotaThreshold,
 			LastNameRemovalIndex: p.mutationWatches.lastRemovalIndex, NameWatches: p.mutationWatches.encodeWatches(),
+			ServedNanoseconds: int64(p.sessions.servedTime),
 		},
 		sessions: make([]sessionCopy, 0, len(p.sessions.byClient)),
 	}
@@ -131,6 +133,7 @@ func Read(reader io.Reader) (*Partition, error) {
 		p.sessions.resultCount += len(record.results)
 		putInMap(&p.sessions.byClient, stored.ClientId, record)
 	}
+	p.sessions.servedTime = time.Duration(state.ServedNanoseconds)
 	p.restoreNameWatches(state)
 	p.restoreNameFilters(state.NameFilters)
 	for _, intent := range state.Intents {

@@ -3,6 +3,7 @@ package partition
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/namespace"
 	pb "github.com/mulberry-render-works/rangefs/proto"
@@ -64,6 +65,8 @@ func (s *session) makeRoom() {
 type sessionTable struct {
 	byClient map[uint64]*session
 	epoch    uint64
+	// servedTime is the serving time that leaders have recorded in this epoch.
+	servedTime time.Duration
 	// resultCount is the sum of the lengths of all results.
 	resultCount int
 	// watermark is the highest log index at which an expired record stored a result.
@@ -114,6 +117,9 @@ func (p *Partition) HasSessions() bool { return len(p.sessions.byClient) > 0 }
 // GetSessionWatermark returns the lowest observed index for which no request is refused as expired.
 func (p *Partition) GetSessionWatermark() uint64 { return p.sessions.watermark }
 
+// GetServedTime returns the serving time that leaders have recorded since the last age_sessions command.
+func (p *Partition) GetServedTime() time.Duration { return p.sessions.servedTime }
+
 // touch returns the record of a client, which it creates or keeps alive.
 func (t *sessionTable) touch(clientID, index uint64) *session {
 	record := t.byClient[clientID]
@@ -141,7 +147,7 @@ func (t *sessionTable) storeResult(request *pb.Session, index uint64, result *na
 }
 
 func (t *sessionTable) age() {
-	t.epoch++
+	t.epoch, t.servedTime = t.epoch+1, 0
 	for clientID, record := range t.byClient {
 		if t.epoch-record.lastEpoch >= SessionEpochCount {
 			t.watermark = max(t.watermark, record.lastIndex)

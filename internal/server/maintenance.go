@@ -10,10 +10,6 @@ import (
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
-// sessionAgingInterval is the serving time between two age_sessions commands. An idle session expires after
-// partition.SessionEpochCount of them, which is 60 to 90 s. The client's observedIndexLifetime is a part of that.
-const sessionAgingInterval = 30 * time.Second
-
 func (s *server) setLeader(target *replica, isServing bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -59,13 +55,8 @@ func (r *replica) maintain(now time.Duration) {
 	if r.hasTransactions.Load() {
 		r.driver.Recover()
 	}
-	if r.hasSessions.Load() && int64(now) >= r.nextSessionAging.Load() && !r.isAgingSessions.Swap(true) {
-		r.server.tasks.spawn(func(context.Context) {
-			_, _ = r.Commit(&pb.PartitionCommand{AgeSessions: true})
-			// The interval starts after the commit, so a slow commit cannot shorten a session's lifetime.
-			r.nextSessionAging.Store(int64(r.server.clock.Now() + sessionAgingInterval))
-			r.isAgingSessions.Store(false)
-		})
+	if r.hasSessions.Load() {
+		r.ageSessions(now)
 	}
 }
 

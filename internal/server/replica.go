@@ -45,15 +45,14 @@ type replica struct {
 	capacity        atomic.Int32
 	hasTransactions atomic.Bool
 	hasSessions     atomic.Bool
+	servedTime      atomic.Int64
 	inodeCount      atomic.Uint64
 	inodeQuota      atomic.Uint64
 	// inheritedInodeCount is inodeCount when the replica began to serve.
 	inheritedInodeCount atomic.Uint64
-	// nextSessionAging is a time of the server's clock.
-	nextSessionAging atomic.Int64
-	isAgingSessions  atomic.Bool
-	sessionWatermark atomic.Uint64
-	requestCount     atomic.Uint64
+	sessionTimer        atomic.Pointer[sessionTimer]
+	sessionWatermark    atomic.Uint64
+	requestCount        atomic.Uint64
 	// targetLookupBudget is the number of mutations for which isTargetRemote still looks up the name.
 	targetLookupBudget atomic.Int32
 }
@@ -121,6 +120,7 @@ func (r *replica) publishState() (hasCapacityChanged bool) {
 	r.appliedIndex.Store(r.state.AppliedIndex())
 	r.hasTransactions.Store(r.state.HasTransactions())
 	r.hasSessions.Store(r.state.HasSessions())
+	r.servedTime.Store(int64(r.state.GetServedTime()))
 	r.publishNameFilters()
 	r.sessionWatermark.Store(r.state.GetSessionWatermark())
 	r.inodeCount.Store(r.state.InodeCount())
@@ -176,7 +176,7 @@ func (r *replica) ObserveStatus(status multiraft.Status) {
 	if notices := r.leases.SetTerm(term, now+r.getInheritedLeaseWait(status), now); len(notices) > 0 {
 		s.tasks.spawn(func(context.Context) { lease.PushNotices(notices) })
 	}
-	r.nextSessionAging.Store(int64(now + sessionAgingInterval))
+	r.startSessionTimer(now)
 	r.inheritedInodeCount.Store(r.inodeCount.Load())
 	r.servingTerm.Store(term)
 	s.setLeader(r, term != 0)
