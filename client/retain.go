@@ -23,7 +23,9 @@ func (o *operation) executeRetaining(x *exchange, number uint64) error {
 	}
 	o.addRetained(number)
 	err := o.execute(x)
-	if err != nil && !errors.Is(err, ErrUnknownOutcome) {
+	if errors.Is(err, ErrUnknownOutcome) {
+		o.addUnfenced(number, x)
+	} else if err != nil {
 		o.withdrawRetained(number)
 	}
 	return err
@@ -36,7 +38,8 @@ func (f *FileSystem) ReleaseInode(ctx context.Context, number uint64) error {
 	o.mutex.Lock()
 	current, isRetained := o.retained[number]
 	if isRetained {
-		o.retained[number] = retention{callCount: current.callCount, isReleasing: true}
+		current.isReleasing = true
+		o.retained[number] = current
 	}
 	o.mutex.Unlock()
 	if !isRetained {
@@ -46,8 +49,11 @@ func (f *FileSystem) ReleaseInode(ctx context.Context, number uint64) error {
 }
 
 func (o *operation) releaseRetained(number uint64) error {
+	o.mutex.Lock()
+	isFinal := len(o.retained[number].unfenced) == 0
+	o.mutex.Unlock()
 	err := o.mutateInode(pb.MutationKind_MUTATION_KIND_RELEASE_RETAINED, number)
-	if !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrUnknownOutcome) {
+	if isFinal && !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrUnknownOutcome) {
 		o.removeRetained(number)
 	}
 	return err
@@ -59,6 +65,8 @@ type retention struct {
 	callCount int
 	// isReleasing: the release has not been confirmed, so each renewal repeats it.
 	isReleasing bool
+	// unfenced are the mutations that may still retain the inode after a release. The slice is immutable.
+	unfenced []unfencedMutation
 }
 
 func (s *fileSystemState) addRetained(number uint64) {
@@ -67,7 +75,7 @@ func (s *fileSystemState) addRetained(number uint64) {
 	if s.retained == nil {
 		s.retained = map[uint64]retention{}
 	}
-	s.retained[number] = retention{callCount: s.retained[number].callCount + 1}
+	s.retained[number] = retention{callCount: s.retained[number].callCount + 1, unfenced: s.retained[number].unfenced}
 	if s.retainedTimer == nil && !s.client.isClosed.Load() {
 		s.retainedTimer = time.AfterFunc(retainedRenewalInterval, func() {
 			s.client.startTask(retainedRenewalInterval, s.renewRetained)
@@ -130,6 +138,12 @@ func (s *fileSystemState) renewRetained(ctx context.Context) {
 	}
 	fileSystem := newFileSystem(s, s.client.credentials)
 	var group sync.WaitGroup
+	for _, parent := range listFenceParents(retained) {
+		group.Go(func() {
+			o := fileSystem.newOperation(ctx)
+			o.fenceMutations(parent)
+		})
+	}
 	for _, numbers := range byPartition {
 		group.Go(func() {
 			o := fileSystem.newOperation(ctx)

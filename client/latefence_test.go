@@ -1,0 +1,35 @@
+package client_test
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+)
+
+func TestUnlinkThatArrivesAfterReleaseRetainsNothing(t *testing.T) {
+	runWithTwoPartitions(t, func(t *testing.T, f *fixture, source, target uint64, _ func()) {
+		u := f.open(client.Config{Timeout: 100 * time.Millisecond})
+		for index := 0; f.getPartition(source).LeaderName == f.getPartition(target).LeaderName; index++ {
+			target = f.check(u.Mkdir(f.ctx, fmt.Sprint("target-", index), 0o777)).Inode
+		}
+		number := f.check(u.CreateAt(f.ctx, source, "file", 0o644)).Inode
+		require.NoError(t, u.RenameAt(f.ctx, source, "file", target, "file", client.RenameOptions{}))
+		f.check(u.CreateAt(f.ctx, target, "other", 0o644))
+		f.Network.Stall(u.host, f.getPartition(target).LeaderName, time.Second)
+		require.ErrorIs(t, u.UnlinkAndRetain(f.ctx, target, "file", number), client.ErrUnknownOutcome)
+		require.NoError(t, u.ReleaseInode(f.ctx, number))
+		// The creates keep the client's session in the inode's partition alive.
+		for index := range 12 {
+			time.Sleep(10 * time.Second)
+			f.check(u.CreateAt(f.ctx, source, fmt.Sprint("other-", index), 0o644))
+		}
+		require.ErrorIs(t, getError(u.StatAt(f.ctx, target, "file")), syscall.ENOENT)
+		require.ErrorIs(t, getError(u.StatAt(f.ctx, number, "")), syscall.ESTALE)
+		require.Zero(t, u.countRequests(func() { time.Sleep(time.Minute) }))
+	})
+}
