@@ -6,11 +6,23 @@ import (
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
+var knownAttributeFields = getKnownAttributeFields()
+
+func getKnownAttributeFields() (fields uint32) {
+	for field := range pb.AttributeField_name {
+		fields |= uint32(field)
+	}
+	return fields
+}
+
 // validateMutation returns the errno of a mutation that must not enter the log, or zero. The state machine cannot
 // refuse it, since logs of the first release may contain it.
 func (e *exchange) validateMutation() syscall.Errno {
 	if e.mutation.Kind == pb.MutationKind_MUTATION_KIND_ACKNOWLEDGE_DELETED && e.credentials.Uid != 0 {
 		return syscall.EPERM
+	}
+	if e.mutation.Change.GetFields()&^knownAttributeFields != 0 {
+		return syscall.EINVAL
 	}
 	return 0
 }
