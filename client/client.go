@@ -296,7 +296,7 @@ func (c *Client) CreateFileSystem(ctx context.Context, name string, options File
 }
 
 // OpenFileSystem returns the file system called name, or fails with ENOENT. It needs the managers;
-// calls on the result do not, except [FileSystem.StatFS].
+// calls on the result do not, except [FileSystem.StatFS] and the end of [FileSystem.ListDeleted].
 func (c *Client) OpenFileSystem(ctx context.Context, name string) (*FileSystem, error) {
 	var fileSystem *FileSystem
 	err := c.callManagers(ctx, false, func(ctx context.Context) error {

@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"iter"
+	"syscall"
 
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -13,6 +15,7 @@ const deletedPageLimit = 100
 // ListDeleted iterates over the queue of deleted inodes that had a layout, in the order of their numbers.
 // An inode stays in the queue until [FileSystem.AcknowledgeDeleted]. A partition that fails yields an error,
 // and the iteration can continue with the next partition. Both calls fail with EPERM unless the caller has uid 0.
+// Without the managers, it yields ErrUnavailable after the last partition that the client knows.
 func (f *FileSystem) ListDeleted(ctx context.Context) iter.Seq2[DeletedInode, error] {
 	return func(yield func(DeletedInode, error) bool) {
 		o := f.newOperation(ctx)
@@ -28,12 +31,23 @@ func (f *FileSystem) ListDeleted(ctx context.Context) iter.Seq2[DeletedInode, er
 			}
 			if hasMore && len(deleted) > 0 {
 				next = deleted[len(deleted)-1].Inode + 1
-			} else {
-				entry, _ := o.findPartition(ctx, next)
-				next = entry.End
+			} else if next, err = o.findRangeEnd(next); err != nil {
+				yield(DeletedInode{}, wrapPathError("list deleted", o.name, err))
+				return
 			}
 		}
 	}
+}
+
+// findRangeEnd returns the end of the range of number, or zero for the tail. Only the managers know that a partition is
+// still the tail, since they cap it without asking it.
+func (o *operation) findRangeEnd(number uint64) (end uint64, err error) {
+	if o.route.Load().Lookup(number).End == 0 {
+		if err = o.client.callManagers(o.ctx, false, o.fetchRouteFromManagers); errors.Is(err, syscall.ENOENT) {
+			err = errFileSystemDeleted
+		}
+	}
+	return o.route.Load().Lookup(number).End, err
 }
 
 func (o *operation) readDeleted(first uint64) (deleted []*pb.DeletedInode, hasMore bool, err error) {
