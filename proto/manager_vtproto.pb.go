@@ -145,6 +145,7 @@ func (m *FileSystemInfo) CloneVT() *FileSystemInfo {
 	r.InodeCount = m.InodeCount
 	r.SizeBytes = m.SizeBytes
 	r.RequestsPerSecond = m.RequestsPerSecond
+	r.ClusterId = m.ClusterId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -694,6 +695,9 @@ func (this *FileSystemInfo) EqualVT(that *FileSystemInfo) bool {
 		return false
 	}
 	if this.RequestsPerSecond != that.RequestsPerSecond {
+		return false
+	}
+	if this.ClusterId != that.ClusterId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1612,6 +1616,11 @@ func (m *FileSystemInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClusterId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterId))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.RequestsPerSecond != 0 {
 		i -= 8
@@ -2850,6 +2859,9 @@ func (m *FileSystemInfo) SizeVT() (n int) {
 	}
 	if m.RequestsPerSecond != 0 {
 		n += 9
+	}
+	if m.ClusterId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4304,6 +4316,25 @@ func (m *FileSystemInfo) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.RequestsPerSecond = float64(math.Float64frombits(v))
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
+			}
+			m.ClusterId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -17,6 +17,7 @@ import (
 // mountOptions holds the flags of mount.
 type mountOptions struct {
 	dataDirectory, logFile string
+	adoptionToken          string
 	optionList             []string
 	isBackground           bool
 }
@@ -53,7 +54,7 @@ as NAME=VALUE. For /etc/fstab, link /sbin/mount.rangefs to this program; see doc
 			}
 			config := mount.Config{
 				Client: options.getClientConfig(), FileSystemName: strings.TrimSuffix(arguments[0], ":"), MountPoint: arguments[1],
-				DataDirectory: mounting.dataDirectory, KernelOptions: kernelOptions,
+				DataDirectory: mounting.dataDirectory, AdoptionToken: mounting.adoptionToken, KernelOptions: kernelOptions,
 			}
 			config.Client.DisablePathCache = disablePathCache
 			if os.Getenv("GOMAXPROCS") == "" {
@@ -68,6 +69,7 @@ as NAME=VALUE. For /etc/fstab, link /sbin/mount.rangefs to this program; see doc
 	flags := command.Flags()
 	// It is not a setting, since RANGEFS_DATA_DIR names the directory of a daemon.
 	flags.StringVar(&mounting.dataDirectory, "data-dir", "", "`DIR` on shared storage for the contents of files")
+	flags.StringVar(&mounting.adoptionToken, "adopt-data-dir", "", "use a --data-dir that was refused as stale or as another file system's; the refusal names `TOKEN`")
 	flags.StringSliceVarP(&mounting.optionList, "options", "o", nil, "comma-separated mount `OPTIONS`")
 	flags.BoolVar(&mounting.isBackground, "background", false, "return once the file system is mounted")
 	flags.StringVar(&mounting.logFile, "log-file", "", "append the log to `FILE` (default: standard error, or syslog with --background)")

@@ -1,6 +1,8 @@
 // Package contents is the reference data layer: the contents of each inode are one file in a directory
 // on storage that every mount shares.
 //
+//	DATA_DIRECTORY/STORE_ID/owner.json
+//	DATA_DIRECTORY/STORE_ID/mounts.lock
 //	DATA_DIRECTORY/STORE_ID/reclaim.lock
 //	DATA_DIRECTORY/STORE_ID/leftover.lock
 //	DATA_DIRECTORY/STORE_ID/size.lock
@@ -42,10 +44,13 @@ var storeIDPattern = regexp.MustCompile(`^[A-Z2-7]{26,64}$`)
 type Store struct {
 	directory  string
 	isReadOnly bool
+	// owner and mountLock are set by Claim. Each writable mount holds mountLock in shared mode.
+	owner     ownerID
+	mountLock *File
 }
 
 // OpenStore opens the store of fileSystem in dataDirectory, and creates it if the file system has none.
-// fileSystem must have the credentials of root.
+// fileSystem must have the credentials of root. The caller must call Claim next.
 func OpenStore(ctx context.Context, fileSystem *client.FileSystem, dataDirectory string, isReadOnly bool) (*Store, error) {
 	dataDirectory, err := filepath.Abs(dataDirectory)
 	if err != nil {

@@ -113,6 +113,7 @@ func (m *manager) getFileSystem(_ context.Context, peer *rpc.Peer, request *pb.F
 			return admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY, "file system %q is still being created", request.Name)
 		}
 		info = f.describe()
+		info.ClusterId = m.node.Store.ClusterID()
 		return nil
 	})
 	return info, err

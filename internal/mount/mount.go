@@ -43,6 +43,8 @@ type Config struct {
 	MountPoint     string
 	// DataDirectory holds the contents of files. If it is empty, writes fail.
 	DataDirectory string
+	// AdoptionToken overrides the refusal of DataDirectory that named it.
+	AdoptionToken string
 	// KernelOptions are mount(8) options that the kernel interprets, such as ro and default_permissions.
 	KernelOptions []string
 	// MaxProcessorCount, unless it is zero, lets the mount set GOMAXPROCS up to that value.
@@ -162,6 +164,9 @@ func (m *Mount) openFileSystem(ctx context.Context, config Config, timeout time.
 func (m *Mount) openStore(ctx context.Context, config Config) error {
 	isReadOnly := slices.Contains(config.KernelOptions, "ro")
 	store, err := contents.OpenStore(ctx, m.fileSystem.root, config.DataDirectory, isReadOnly)
+	if err == nil {
+		err = store.Claim(ctx, m.clients[0], m.fileSystem.root, config.AdoptionToken)
+	}
 	if m.fileSystem.store = store; err != nil || isReadOnly {
 		return err
 	}
@@ -218,6 +223,11 @@ func (m *Mount) Close() (err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
 	err = errors.Join(err, m.fileSystem.closeFiles(ctx))
+	if f := m.fileSystem; f.store != nil {
+		if err := f.store.Release(ctx, f.root); ignoreStale(err) != nil {
+			f.logger.Warn("cannot record the end of the mount in the data directory", "error", err)
+		}
+	}
 	m.releaseResources()
 	return err
 }

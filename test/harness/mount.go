@@ -64,6 +64,27 @@ func (c CLI) StartMount(fileSystem string, flags ...string) *Mount {
 // StartMountOn is StartMount on a directory from CreateMountPoint.
 func (c CLI) StartMountOn(directory, fileSystem string, flags ...string) *Mount {
 	c.T.Helper()
+	m := c.startMountProcess(directory, fileSystem, flags)
+	WaitUntil(c.T, "the file system is mounted", func() bool {
+		require.False(c.T, m.hasExited(), "rangefs mount exited")
+		return strings.Contains(m.ReadLog(), "msg=mounted")
+	})
+	return m
+}
+
+// RequireMountFailure returns the log of a mount that must exit with code 1 instead of serving.
+func (c CLI) RequireMountFailure(fileSystem string, flags ...string) string {
+	c.T.Helper()
+	m := c.startMountProcess(CreateMountPoint(c.T), fileSystem, flags)
+	WaitUntil(c.T, "rangefs mount has exited", func() bool {
+		require.NotContains(c.T, m.ReadLog(), "msg=mounted")
+		return m.hasExited()
+	})
+	require.Equal(c.T, 1, m.Wait())
+	return m.ReadLog()
+}
+
+func (c CLI) startMountProcess(directory, fileSystem string, flags []string) *Mount {
 	SkipWithoutFUSE(c.T)
 	m := &Mount{t: c.T, Directory: directory, logPath: filepath.Join(c.T.TempDir(), "mount.log"), exited: make(chan struct{})}
 	log, err := os.Create(m.logPath)
@@ -84,10 +105,6 @@ func (c CLI) StartMountOn(directory, fileSystem string, flags ...string) *Mount 
 		if c.T.Failed() {
 			c.T.Logf("log of the mount on %s:\n%s", directory, m.ReadLog())
 		}
-	})
-	WaitUntil(c.T, "the file system is mounted", func() bool {
-		require.False(c.T, m.hasExited(), "rangefs mount exited")
-		return strings.Contains(m.ReadLog(), "msg=mounted")
 	})
 	return m
 }

@@ -1,0 +1,180 @@
+package contents
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/client"
+)
+
+// Claim fails unless the store is the current one of fileSystem, or fileSystem is a restored dump and no other file
+// system uses the store. adoptionToken overrides the refusal that named it. Unless the store is read-only, Claim records
+// fileSystem as the owner, and the caller must call Release. See journal/bug-restored-copy-shares-contents.md.
+func (s *Store) Claim(ctx context.Context, cluster *client.Client, fileSystem *client.FileSystem, adoptionToken string) (err error) {
+	if s.owner, err = fetchOwnerID(ctx, cluster, fileSystem); err != nil {
+		return err
+	}
+	// The record is read later, because another mount changes the two in the opposite order.
+	published, err := fetchClaim(ctx, fileSystem)
+	if err != nil {
+		return err
+	}
+	check := func(record *ownerRecord) error {
+		current, err := s.readFingerprint()
+		if err != nil {
+			return err
+		}
+		isCopy := current.Inode != record.Fingerprint.Inode && current.ChangeTime != record.Fingerprint.ChangeTime
+		conflict, err := s.findConflict(ctx, cluster, published, *record, isCopy)
+		switch {
+		case err != nil:
+			return err
+		case conflict != "" && adoptionToken != record.formatToken():
+			return fmt.Errorf("data directory %q cannot serve file system %q: %s. If this directory is the right one, and no other "+
+				"file system needs it, mount once with --adopt-data-dir %s", filepath.Dir(s.directory), fileSystem.Name(), conflict, record.formatToken())
+		case s.isReadOnly:
+			return nil
+		case conflict != "":
+			if err := s.mountLock.SetFileLock(syscall.LOCK_EX); err != nil {
+				return fmt.Errorf("cannot adopt data directory %q while other mounts use it", filepath.Dir(s.directory))
+			}
+		}
+		*record = ownerRecord{claim{s.owner, max(record.Generation, published.Generation)}, current, true}
+		return s.mountLock.SetFileLock(syscall.LOCK_SH)
+	}
+	if s.isReadOnly {
+		record, err := s.readOwnerRecord()
+		if err != nil {
+			return err
+		}
+		return check(&record)
+	}
+	if s.mountLock, err = openFile(s.getMountLockPath(), os.O_RDWR|os.O_CREATE); err != nil {
+		return err
+	}
+	if err = s.advanceGeneration(ctx, fileSystem, check); err != nil {
+		s.mountLock.Close()
+	}
+	return err
+}
+
+// Release records the end of a mount that has called Claim.
+func (s *Store) Release(ctx context.Context, fileSystem *client.FileSystem) error {
+	if s.isReadOnly {
+		return nil
+	}
+	defer s.mountLock.Close()
+	return s.advanceGeneration(ctx, fileSystem, func(record *ownerRecord) error {
+		if record.Owner != s.owner {
+			return errOtherOwner
+		}
+		record.IsMounted = s.mountLock.SetFileLock(syscall.LOCK_EX) != nil
+		return s.mountLock.SetFileLock(syscall.LOCK_UN)
+	})
+}
+
+var errOtherOwner = errors.New("owner.json in the data directory does not name this file system")
+
+// advanceGeneration applies update to the owner record, and stores the result with the next generation.
+func (s *Store) advanceGeneration(ctx context.Context, fileSystem *client.FileSystem, update func(*ownerRecord) error) error {
+	lock, err := s.acquireLock(ctx)
+	if err != nil {
+		return err
+	}
+	record, err := s.readOwnerRecord()
+	isTakeover := s.hasOtherOwner(record)
+	if err == nil {
+		err = update(&record)
+	}
+	if err != nil {
+		return errors.Join(err, lock.Close())
+	}
+	record.Generation++
+	if err = errors.Join(s.writeOwnerRecord(record), lock.Close()); err == nil {
+		err = publishClaim(ctx, fileSystem, record.claim)
+	}
+	// Full storage or a full server must not prevent the mount through which files are deleted.
+	if !isTakeover && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) {
+		return nil
+	}
+	return err
+}
+
+func (s *Store) hasOtherOwner(record ownerRecord) bool {
+	return record.Owner != s.owner && record.Owner != ownerID{}
+}
+
+// findConflict returns the reason why s.owner must not use the store, or an empty string.
+func (s *Store) findConflict(ctx context.Context, cluster *client.Client, published claim, record ownerRecord, isCopy bool) (string, error) {
+	switch isClaimed := published.Owner == s.owner; {
+	case isClaimed && s.hasOtherOwner(record):
+		return "it belongs to another file system", nil
+	case isClaimed && record.Generation < published.Generation:
+		return fmt.Sprintf("it is a stale copy, with generation %d instead of %d", record.Generation, published.Generation), nil
+	case record.Owner == ownerID{}:
+		return s.findOriginal(ctx, cluster)
+	case record.Owner == s.owner && isCopy && record.IsMounted:
+		return "it may be a stale copy, since it was copied before every mount had ended", nil
+	case record.Owner == s.owner || isCopy:
+		return "", nil
+	case record.Owner.ClusterID != s.owner.ClusterID:
+		return fmt.Sprintf("it belongs to a file system of cluster %x, which may still exist", record.Owner.ClusterID), nil
+	}
+	_, err := cluster.Admin().GetRoute(ctx, record.Owner.FileSystemID, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	} else if errors.Is(err, fs.ErrPermission) {
+		err = nil
+	}
+	return fmt.Sprintf("it belongs to the file system with id %d, which still exists", record.Owner.FileSystemID), err
+}
+
+// findOriginal is findConflict for a store without an owner record. It belongs to the oldest file system with its id.
+func (s *Store) findOriginal(ctx context.Context, cluster *client.Client) (string, error) {
+	if subdirectories, err := fs.Glob(os.DirFS(s.directory), "??"); err != nil || len(subdirectories) == 0 {
+		return "", err // A new store has no contents to protect.
+	}
+	infos, err := cluster.Admin().ListFileSystems(ctx)
+	for _, info := range infos {
+		if info.Id >= s.owner.FileSystemID {
+			continue
+		}
+		id, err := fetchStoreID(ctx, cluster, info.Name)
+		if string(id) == filepath.Base(s.directory) {
+			return fmt.Sprintf("it belongs to file system %q", info.Name), nil
+		}
+		if err != nil && !errors.Is(err, syscall.ENODATA) && !errors.Is(err, syscall.ENOENT) {
+			return fmt.Sprintf("it may belong to file system %q (%v)", info.Name, err), nil
+		}
+	}
+	return "", err
+}
+
+// fetchStoreID has its own timeout, so that an unavailable file system leaves time for an adoption.
+func fetchStoreID(ctx context.Context, cluster *client.Client, name string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	fileSystem, err := cluster.OpenFileSystem(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return fileSystem.GetXattr(ctx, "/", StoreIDXattr)
+}
+
+func fetchOwnerID(ctx context.Context, cluster *client.Client, fileSystem *client.FileSystem) (ownerID, error) {
+	info, err := cluster.Admin().GetFileSystem(ctx, fileSystem.Name())
+	if err != nil || info.ClusterId != 0 {
+		return ownerID{info.GetClusterId(), fileSystem.ID()}, err
+	}
+	status, err := cluster.Admin().GetStatus(ctx)
+	if err != nil {
+		err = fmt.Errorf("get the cluster id from a manager of the first release; upgrade the managers first: %w", err)
+	}
+	return ownerID{status.GetClusterId(), fileSystem.ID()}, err
+}

@@ -1,0 +1,109 @@
+package contents
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/mulberry-render-works/rangefs/client"
+)
+
+// ClaimXattr is the extended attribute of the root directory that holds the file system's last claim.
+const ClaimXattr = "trusted.rangefs.claim"
+
+// ownerID identifies a file system. Unlike the store id, it is not in a dump.
+type ownerID struct {
+	ClusterID    uint64 `json:"cluster_id"`
+	FileSystemID uint64 `json:"file_system_id"`
+}
+
+// claim is written to the store and then to ClaimXattr, so a store with a lower generation is out of date.
+type claim struct {
+	Owner ownerID `json:"owner"`
+	// Generation increases when a writable mount starts or ends.
+	Generation uint64 `json:"generation"`
+}
+
+// formatToken returns the value of --adopt-data-dir, which is valid for one generation.
+func (c claim) formatToken() string {
+	return fmt.Sprintf("%x-%d-%d", c.Owner.ClusterID, c.Owner.FileSystemID, c.Generation)
+}
+
+// fingerprint describes mounts.lock, which is never modified. A copy of the file differs in both fields.
+type fingerprint struct {
+	Inode      uint64 `json:"inode"`
+	ChangeTime int64  `json:"change_time"`
+}
+
+// ownerRecord is the content of owner.json. It is zero for a store that has no such file yet.
+type ownerRecord struct {
+	claim
+	Fingerprint fingerprint `json:"fingerprint"`
+	// IsMounted is cleared when the last writable mount ends.
+	IsMounted bool `json:"is_mounted"`
+}
+
+func (s *Store) getOwnerPath() string     { return filepath.Join(s.directory, "owner.json") }
+func (s *Store) getMountLockPath() string { return filepath.Join(s.directory, "mounts.lock") }
+
+func (s *Store) readFingerprint() (fingerprint, error) {
+	var status syscall.Stat_t
+	if err := syscall.Stat(s.getMountLockPath(), &status); err != nil && !errors.Is(err, syscall.ENOENT) {
+		return fingerprint{}, &os.PathError{Op: "stat", Path: s.getMountLockPath(), Err: err}
+	}
+	return fingerprint{status.Ino, status.Ctim.Nano()}, nil
+}
+
+func (s *Store) readOwnerRecord() (record ownerRecord, err error) {
+	data, err := os.ReadFile(s.getOwnerPath())
+	if errors.Is(err, syscall.ENOENT) {
+		_, err = os.Stat(s.directory)
+		return record, err
+	}
+	if err == nil {
+		if err = json.Unmarshal(data, &record); err != nil {
+			err = fmt.Errorf("parse %q: %w", s.getOwnerPath(), err)
+		}
+	}
+	return record, err
+}
+
+// writeOwnerRecord replaces the record atomically and durably. The caller holds the lock of acquireLock.
+func (s *Store) writeOwnerRecord(record ownerRecord) error {
+	temporary, err := os.OpenFile(s.getOwnerPath()+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, fileMode)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(json.NewEncoder(temporary).Encode(record), temporary.Sync(), temporary.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(temporary.Name(), s.getOwnerPath()); err != nil {
+		return err
+	}
+	return syncDirectory(s.directory)
+}
+
+func fetchClaim(ctx context.Context, fileSystem *client.FileSystem) (published claim, err error) {
+	data, err := fileSystem.GetXattr(ctx, "/", ClaimXattr)
+	if errors.Is(err, syscall.ENODATA) {
+		return published, nil
+	}
+	if err == nil {
+		if err = json.Unmarshal(data, &published); err != nil {
+			err = fmt.Errorf("parse extended attribute %s of the root: %w", ClaimXattr, err)
+		}
+	}
+	return published, err
+}
+
+func publishClaim(ctx context.Context, fileSystem *client.FileSystem, published claim) error {
+	data, err := json.Marshal(published)
+	if err != nil {
+		return err
+	}
+	return fileSystem.SetXattr(ctx, "/", ClaimXattr, data, 0)
+}

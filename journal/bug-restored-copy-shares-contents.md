@@ -1,0 +1,40 @@
+# A restored dump overwrites the original's contents
+
+## Found by
+
+An independent tester, a model.
+
+## Symptom
+
+A loaded dump that was mounted with the original's `--data-dir` overwrote and deleted 20 of 20 live files. A stale copy of a data
+directory was accepted, and served former contents.
+
+## Cause
+
+The only check was the store id, which both a dump and a copy of the directory keep.
+
+## Fix
+
+`owner.json` in the store names the cluster and the file system that own it, with a generation that each start and end of a writable
+mount raises. The root's attribute `trusted.rangefs.claim` follows, so a store with a lower generation is stale. The record also holds
+the inode number and change time of `mounts.lock`, which tell a copy from the directory itself, and whether a mount was running.
+
+A restored file system takes over a copy, or a store whose owner the managers report as deleted. Silence of another cluster does not
+show that its file system is gone, so that case needs `--adopt-data-dir` with a token for one generation. A store of the first release
+belongs to the oldest file system of the cluster with its id.
+
+## Cost
+
+One commit and two syncs when a writable mount starts or ends, which also changes the root's `ctime`. One confirmation for a restore
+into another cluster.
+
+## Test
+
+`TestRestoredCopyCannotShareContentsWithOriginal`, `TestRestoredCopyCannotClaimStoreOfFirstRelease`,
+`TestRestoredCopyInAnotherClusterAdoptsContents`, `TestStaleDataDirectoryIsRefused`.
+
+## What remains
+
+A snapshot that keeps inode numbers is not recognized as stale until a writable mount has started or ended after it. Mounts of the
+first release make no check, and a store that no newer mount has opened is not protected from another cluster, or from a mount whose
+certificate does not cover the original.

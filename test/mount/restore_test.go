@@ -1,0 +1,100 @@
+package mount
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/internal/localcluster"
+	"github.com/mulberry-render-works/rangefs/test/harness"
+)
+
+// dumpFrame writes the file "frame" through a mount that stays running, and dumps the file system.
+func (f fixture) dumpFrame(t *testing.T) (original *harness.Mount, dumpPath string) {
+	original, dumpPath = f.mount(), filepath.Join(t.TempDir(), "dump")
+	writeFile(t, original.Path("frame"), "original")
+	f.RequireSuccess("dump", fileSystemName, dumpPath)
+	return original, dumpPath
+}
+
+// copyDataDirectory returns f with a copy of its data directory.
+func (f fixture) copyDataDirectory(t *testing.T) fixture {
+	copied := fixture{f.Cluster, t.TempDir()}
+	runScript(t, `cp -a "$1/." "$2"`, f.dataDirectory, copied.dataDirectory)
+	return copied
+}
+
+// requireMountRefusal returns the adoption token in the refusal, if it has one.
+func (f fixture) requireMountRefusal(reason, name string, flags ...string) string {
+	f.T.Helper()
+	log := f.RequireMountFailure(name, append(flags, "--data-dir", f.dataDirectory)...)
+	require.Contains(f.T, log, reason)
+	return regexp.MustCompile(`--adopt-data-dir (\S+)|$`).FindStringSubmatch(log)[1]
+}
+
+func TestRestoredCopyCannotShareContentsWithOriginal(t *testing.T) {
+	f := startFixture(t)
+	original, dumpPath := f.dumpFrame(t)
+	snapshot := f.copyDataDirectory(t)
+	f.RequireSuccess("load", "copy", dumpPath)
+	f.requireMountRefusal("still exists", "copy", "-o", "ro")
+	token := f.requireMountRefusal("still exists", "copy")
+	f.requireMountRefusal("while other mounts use it", "copy", "--adopt-data-dir", token)
+
+	restored := f.StartMount("copy", "--data-dir", snapshot.dataDirectory)
+	requireText(t, "original", restored.Path("frame"))
+	writeFile(t, restored.Path("frame"), "replaced")
+	requireText(t, "original", original.Path("frame"))
+	snapshot.requireMountRefusal("another file system", fileSystemName)
+
+	f.RequireSuccess("fs", "delete", fileSystemName, "--yes")
+	f.requireMountRefusal("another file system", "copy")
+	f.RequireSuccess("load", fileSystemName, dumpPath)
+	requireText(t, "original", f.mount().Path("frame"))
+}
+
+func TestRestoredCopyCannotClaimStoreOfFirstRelease(t *testing.T) {
+	f := startFixture(t)
+	original, dumpPath := f.dumpFrame(t)
+	require.Zero(t, original.Stop(syscall.SIGTERM))
+	runScript(t, `rm "$1"/*/owner.json "$1"/*/mounts.lock`, f.dataDirectory)
+	require.NoError(t, f.openFileSystem().RemoveXattr(t.Context(), "/", "trusted.rangefs.claim"))
+	f.RequireSuccess("load", "copy", dumpPath)
+	f.requireMountRefusal(`belongs to file system "show"`, "copy")
+	requireText(t, "original", f.mount().Path("frame"))
+}
+
+func TestRestoredCopyInAnotherClusterAdoptsContents(t *testing.T) {
+	f := startFixture(t)
+	original, dumpPath := f.dumpFrame(t)
+	require.Zero(t, original.Stop(syscall.SIGTERM))
+	other := fixture{harness.StartCluster(t, localcluster.Config{}), f.dataDirectory}
+	other.RequireSuccess("load", fileSystemName, dumpPath)
+	token := other.requireMountRefusal("may still exist", fileSystemName)
+	requireText(t, "original", other.mount("--adopt-data-dir", token).Path("frame"))
+	requireText(t, "original", other.mount().Path("frame"))
+	f.requireMountRefusal("another file system", fileSystemName, "--adopt-data-dir", token)
+}
+
+func TestStaleDataDirectoryIsRefused(t *testing.T) {
+	f := startFixture(t)
+	m := f.mount()
+	writeFile(t, m.Path("frame"), "old")
+	stale := f.copyDataDirectory(t)
+	writeFile(t, m.Path("frame"), "new")
+	stale.requireMountRefusal("may be a stale copy", fileSystemName)
+	m.Stop(syscall.SIGKILL)
+	require.Zero(t, f.mount().Stop(syscall.SIGTERM))
+	stale.requireMountRefusal("is a stale copy", fileSystemName, "-o", "ro")
+
+	moved := f.copyDataDirectory(t)
+	requireText(t, "new", moved.mount().Path("frame"))
+	f.requireMountRefusal("is a stale copy", fileSystemName)
+	alias := filepath.Join(t.TempDir(), "alias")
+	require.NoError(t, os.Symlink(moved.dataDirectory, alias))
+	requireText(t, "new", f.StartMount(fileSystemName, "--data-dir", alias).Path("frame"))
+}
