@@ -6,15 +6,15 @@ An independent tester of storage faults, a model.
 
 ## Symptom
 
-Only the log of the daemon reports a quarantine.
+Only the log of the daemon reported a quarantine.
 
 ## Cause
 
-The managers use the reported ids only to release the files.
+The managers used the reported ids only to release the files.
 
-## Open
+## Fix
 
-No fix was tried.
+`status` and the dashboard name each manager and server that has quarantined files, until the repair or an operator deletes them.
 
 ## Cost
 
@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-None yet.
+`TestStatusNamesNodesWithQuarantinedStores`.

@@ -1061,9 +1061,10 @@ type ManagerHeartbeat struct {
 	// Zero unless the local replica is out of service, and then how often it has failed.
 	FailureCount uint32 `protobuf:"varint,3,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
 	// As in ServerHeartbeat.
-	SupportedVersion uint32 `protobuf:"varint,60,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	SupportedVersion    uint32 `protobuf:"varint,60,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	HasQuarantinedStore bool   `protobuf:"varint,80,opt,name=has_quarantined_store,json=hasQuarantinedStore,proto3" json:"has_quarantined_store,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ManagerHeartbeat) Reset() {
@@ -1122,6 +1123,13 @@ func (x *ManagerHeartbeat) GetSupportedVersion() uint32 {
 		return x.SupportedVersion
 	}
 	return 0
+}
+
+func (x *ManagerHeartbeat) GetHasQuarantinedStore() bool {
+	if x != nil {
+		return x.HasQuarantinedStore
+	}
+	return false
 }
 
 type ManagerHeartbeatResult struct {
@@ -1760,12 +1768,13 @@ const file_control_proto_rawDesc = "" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x127\n" +
 	"\tbootstrap\x18\x03 \x01(\v2\x19.rangefs.ManagerBootstrapR\tbootstrap\x122\n" +
-	"\x15has_quarantined_store\x18P \x01(\bR\x13hasQuarantinedStore\"\xb9\x01\n" +
+	"\x15has_quarantined_store\x18P \x01(\bR\x13hasQuarantinedStore\"\xed\x01\n" +
 	"\x10ManagerHeartbeat\x120\n" +
 	"\amanager\x18\x01 \x01(\v2\x16.rangefs.ManagerRecordR\amanager\x12!\n" +
 	"\fwal_sequence\x18\x02 \x01(\x04R\vwalSequence\x12#\n" +
 	"\rfailure_count\x18\x03 \x01(\rR\ffailureCount\x12+\n" +
-	"\x11supported_version\x18< \x01(\rR\x10supportedVersion\"\xce\x01\n" +
+	"\x11supported_version\x18< \x01(\rR\x10supportedVersion\x122\n" +
+	"\x15has_quarantined_store\x18P \x01(\bR\x13hasQuarantinedStore\"\xce\x01\n" +
 	"\x16ManagerHeartbeatResult\x12.\n" +
 	"\x05group\x18\x01 \x01(\v2\x18.rangefs.GroupDescriptorR\x05group\x120\n" +
 	"\bmanagers\x18\x02 \x03(\v2\x14.rangefs.GroupMemberR\bmanagers\x12,\n" +

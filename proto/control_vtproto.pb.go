@@ -331,6 +331,7 @@ func (m *ManagerHeartbeat) CloneVT() *ManagerHeartbeat {
 	r.WalSequence = m.WalSequence
 	r.FailureCount = m.FailureCount
 	r.SupportedVersion = m.SupportedVersion
+	r.HasQuarantinedStore = m.HasQuarantinedStore
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1056,6 +1057,9 @@ func (this *ManagerHeartbeat) EqualVT(that *ManagerHeartbeat) bool {
 		return false
 	}
 	if this.SupportedVersion != that.SupportedVersion {
+		return false
+	}
+	if this.HasQuarantinedStore != that.HasQuarantinedStore {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2326,6 +2330,18 @@ func (m *ManagerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasQuarantinedStore {
+		i--
+		if m.HasQuarantinedStore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.SupportedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupportedVersion))
 		i--
@@ -3232,6 +3248,9 @@ func (m *ManagerHeartbeat) SizeVT() (n int) {
 	}
 	if m.SupportedVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SupportedVersion))
+	}
+	if m.HasQuarantinedStore {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6019,6 +6038,26 @@ func (m *ManagerHeartbeat) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasQuarantinedStore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasQuarantinedStore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

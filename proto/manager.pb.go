@@ -1225,9 +1225,10 @@ type ServerInfo struct {
 	SilenceNanoseconds int64       `protobuf:"varint,11,opt,name=silence_nanoseconds,json=silenceNanoseconds,proto3" json:"silence_nanoseconds,omitempty"`
 	MemoryState        MemoryState `protobuf:"varint,20,opt,name=memory_state,json=memoryState,proto3,enum=rangefs.MemoryState" json:"memory_state,omitempty"`
 	// ServerHeartbeat.is_disk_full.
-	IsDiskFull    bool `protobuf:"varint,70,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDiskFull          bool `protobuf:"varint,70,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	HasQuarantinedStore bool `protobuf:"varint,80,opt,name=has_quarantined_store,json=hasQuarantinedStore,proto3" json:"has_quarantined_store,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ServerInfo) Reset() {
@@ -1351,16 +1352,24 @@ func (x *ServerInfo) GetIsDiskFull() bool {
 	return false
 }
 
+func (x *ServerInfo) GetHasQuarantinedStore() bool {
+	if x != nil {
+		return x.HasQuarantinedStore
+	}
+	return false
+}
+
 type ManagerInfo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	StoreId       uint64                 `protobuf:"varint,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	IsLeader      bool                   `protobuf:"varint,4,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
-	IsLive        bool                   `protobuf:"varint,5,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
-	IsVoter       bool                   `protobuf:"varint,6,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Name                string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	StoreId             uint64                 `protobuf:"varint,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Address             string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	IsLeader            bool                   `protobuf:"varint,4,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	IsLive              bool                   `protobuf:"varint,5,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
+	IsVoter             bool                   `protobuf:"varint,6,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`
+	HasQuarantinedStore bool                   `protobuf:"varint,80,opt,name=has_quarantined_store,json=hasQuarantinedStore,proto3" json:"has_quarantined_store,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ManagerInfo) Reset() {
@@ -1431,6 +1440,13 @@ func (x *ManagerInfo) GetIsLive() bool {
 func (x *ManagerInfo) GetIsVoter() bool {
 	if x != nil {
 		return x.IsVoter
+	}
+	return false
+}
+
+func (x *ManagerInfo) GetHasQuarantinedStore() bool {
+	if x != nil {
+		return x.HasQuarantinedStore
 	}
 	return false
 }
@@ -2116,7 +2132,7 @@ const file_manager_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x03 \x03(\v2\x16.rangefs.PartitionInfoR\n" +
 	"partitions\x12\x17\n" +
-	"\anext_id\x18\x04 \x01(\x04R\x06nextId\"\xc6\x03\n" +
+	"\anext_id\x18\x04 \x01(\x04R\x06nextId\"\xfa\x03\n" +
 	"\n" +
 	"ServerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
@@ -2133,14 +2149,16 @@ const file_manager_proto_rawDesc = "" +
 	"\x13silence_nanoseconds\x18\v \x01(\x03R\x12silenceNanoseconds\x127\n" +
 	"\fmemory_state\x18\x14 \x01(\x0e2\x14.rangefs.MemoryStateR\vmemoryState\x12 \n" +
 	"\fis_disk_full\x18F \x01(\bR\n" +
-	"isDiskFull\"\xa7\x01\n" +
+	"isDiskFull\x122\n" +
+	"\x15has_quarantined_store\x18P \x01(\bR\x13hasQuarantinedStore\"\xdb\x01\n" +
 	"\vManagerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1b\n" +
 	"\tis_leader\x18\x04 \x01(\bR\bisLeader\x12\x17\n" +
 	"\ais_live\x18\x05 \x01(\bR\x06isLive\x12\x19\n" +
-	"\bis_voter\x18\x06 \x01(\bR\aisVoter\"m\n" +
+	"\bis_voter\x18\x06 \x01(\bR\aisVoter\x122\n" +
+	"\x15has_quarantined_store\x18P \x01(\bR\x13hasQuarantinedStore\"m\n" +
 	"\n" +
 	"ServerList\x12-\n" +
 	"\aservers\x18\x01 \x03(\v2\x13.rangefs.ServerInfoR\aservers\x120\n" +

@@ -295,6 +295,7 @@ func (m *ServerInfo) CloneVT() *ServerInfo {
 	r.SilenceNanoseconds = m.SilenceNanoseconds
 	r.MemoryState = m.MemoryState
 	r.IsDiskFull = m.IsDiskFull
+	r.HasQuarantinedStore = m.HasQuarantinedStore
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -317,6 +318,7 @@ func (m *ManagerInfo) CloneVT() *ManagerInfo {
 	r.IsLeader = m.IsLeader
 	r.IsLive = m.IsLive
 	r.IsVoter = m.IsVoter
+	r.HasQuarantinedStore = m.HasQuarantinedStore
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -943,6 +945,9 @@ func (this *ServerInfo) EqualVT(that *ServerInfo) bool {
 	if this.IsDiskFull != that.IsDiskFull {
 		return false
 	}
+	if this.HasQuarantinedStore != that.HasQuarantinedStore {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -975,6 +980,9 @@ func (this *ManagerInfo) EqualVT(that *ManagerInfo) bool {
 		return false
 	}
 	if this.IsVoter != that.IsVoter {
+		return false
+	}
+	if this.HasQuarantinedStore != that.HasQuarantinedStore {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2028,6 +2036,18 @@ func (m *ServerInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasQuarantinedStore {
+		i--
+		if m.HasQuarantinedStore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.IsDiskFull {
 		i--
 		if m.IsDiskFull {
@@ -2148,6 +2168,18 @@ func (m *ManagerInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasQuarantinedStore {
+		i--
+		if m.HasQuarantinedStore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.IsVoter {
 		i--
@@ -3047,6 +3079,9 @@ func (m *ServerInfo) SizeVT() (n int) {
 	if m.IsDiskFull {
 		n += 3
 	}
+	if m.HasQuarantinedStore {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3076,6 +3111,9 @@ func (m *ManagerInfo) SizeVT() (n int) {
 	}
 	if m.IsVoter {
 		n += 2
+	}
+	if m.HasQuarantinedStore {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5524,6 +5562,26 @@ func (m *ServerInfo) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsDiskFull = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasQuarantinedStore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasQuarantinedStore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5726,6 +5784,26 @@ func (m *ManagerInfo) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsVoter = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasQuarantinedStore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasQuarantinedStore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -64,13 +64,7 @@ func (a *Agent) runHeartbeats(ctx context.Context) error {
 	}
 	l := &heartbeatLoop{Agent: a, reporter: newReporter(a), runID: rand.Uint64() | 1, isReset: true}
 	l.managers = a.listStoredManagers()
-	quarantined, err := a.Node.Store.ListQuarantined()
-	if err != nil {
-		a.Node.Logger.Warn("cannot list the quarantined stores", "error", err)
-	}
-	for _, report := range quarantined {
-		l.quarantinedIDs = append(l.quarantinedIDs, report.StoreID)
-	}
+	l.loadQuarantinedIDs()
 	limiter := rate.NewLimiter(maxScanRate, maxScanBurst)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -112,6 +106,9 @@ func (l *heartbeatLoop) sendIfDue(ctx context.Context, isNotified bool) error {
 	if isPeriodic {
 		// The jitter keeps servers that started together from sending together.
 		l.periodicTime = now + heartbeatInterval - rand.N(heartbeatInterval/10)
+		if len(l.quarantinedIDs) > 0 { // An operator may have deleted one.
+			l.loadQuarantinedIDs()
+		}
 	}
 	if isNotified {
 		l.dueTime = min(l.dueTime, l.sendTime+max(l.updateInterval, unchangedInterval))
@@ -224,6 +221,18 @@ func (l *heartbeatLoop) applyResult(ctx context.Context, result *pb.ServerHeartb
 		}
 	}
 	return nil
+}
+
+func (l *heartbeatLoop) loadQuarantinedIDs() {
+	reports, err := l.Node.Store.ListQuarantined()
+	if err != nil {
+		l.Node.Logger.Warn("cannot list the quarantined stores", "error", err)
+		return
+	}
+	l.quarantinedIDs = nil
+	for _, report := range reports {
+		l.quarantinedIDs = append(l.quarantinedIDs, report.StoreID)
+	}
 }
 
 func (l *heartbeatLoop) releaseQuarantined(storeIDs []uint64) {

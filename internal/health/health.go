@@ -101,6 +101,11 @@ func Diagnose(status *pb.ClusterStatus, servers []*pb.ServerInfo, unavailableFil
 		}
 		addProblem(LevelDegraded, action, "Partitions with too few live replicas: %d.", count)
 	}
+	if names := listQuarantiningNodes(status.Managers, servers); len(names) != 0 {
+		addProblem(LevelDegraded, "Check each one's disk; quarantine/*/quarantine.json in its data directory has the reason. "+
+			"The files are deleted after the repair. Delete any that remain when no other problem is listed.",
+			"Nodes that have quarantined an old or damaged store: %d%s.", len(names), formatNames(names))
+	}
 	if status.ServerCount != 0 && status.ServerCount < replicaCount {
 		addProblem(LevelDegraded, "Start more with 'rangefs server run'.",
 			"Servers registered: %d. Tolerating one failure needs three.", status.ServerCount)
@@ -109,6 +114,20 @@ func Diagnose(status *pb.ClusterStatus, servers []*pb.ServerInfo, unavailableFil
 		return LevelHealthy, problems
 	}
 	return problems[0].Level, problems
+}
+
+func listQuarantiningNodes(managers []*pb.ManagerInfo, servers []*pb.ServerInfo) (names []string) {
+	for _, manager := range managers {
+		if manager.HasQuarantinedStore {
+			names = append(names, manager.Name)
+		}
+	}
+	for _, server := range servers {
+		if server.HasQuarantinedStore {
+			names = append(names, server.Name)
+		}
+	}
+	return names
 }
 
 func formatNames(names []string) string {

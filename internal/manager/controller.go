@@ -98,6 +98,8 @@ type server struct {
 	incomingCount int
 	memoryState   pb.MemoryState
 	isDiskFull    bool
+
+	hasQuarantinedStore bool
 }
 
 func (s *server) getID() uint64  { return s.Record.StoreId }

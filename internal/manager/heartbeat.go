@@ -140,6 +140,7 @@ func (c *controller) processHeartbeat(conn connection, heartbeat *pb.ServerHeart
 	c.updateLiveness(s)
 	c.updateMemoryState(s, heartbeat.MemoryState)
 	s.isLoading, s.isDiskFull = heartbeat.IsLoading, heartbeat.IsDiskFull
+	s.hasQuarantinedStore = len(heartbeat.QuarantinedStoreIds) > 0
 	c.updatePlacement(s)
 	c.applyReports(s, heartbeat)
 	for _, deletion := range heartbeat.CompletedDeletions {

@@ -20,8 +20,13 @@ const managerHeartbeatInterval = time.Second
 // if this store has no replica. It fails if this manager has been removed or must replace its store.
 func (m *manager) sendHeartbeats(ctx context.Context) error {
 	deleteQuarantined := sync.OnceFunc(m.deleteQuarantined)
-	for {
-		heartbeat := &pb.ManagerHeartbeat{WalSequence: m.node.Store.SyncedSequence(), SupportedVersion: uint32(schema.CurrentVersion),
+	for hasQuarantinedStore := true; ; {
+		if hasQuarantinedStore { // The list only shrinks while this store runs.
+			reports, _ := m.node.Store.ListQuarantined() // deleteQuarantined logs the error.
+			hasQuarantinedStore = len(reports) > 0
+		}
+		heartbeat := &pb.ManagerHeartbeat{HasQuarantinedStore: hasQuarantinedStore,
+			WalSequence: m.node.Store.SyncedSequence(), SupportedVersion: uint32(schema.CurrentVersion),
 			Manager: &pb.ManagerRecord{StoreId: m.node.Store.StoreID(), Name: cmp.Or(m.node.Name, m.getAddress()), Address: m.getAddress()}}
 		if group := m.host.GetGroup(GroupID); group != nil {
 			heartbeat.Manager.ReplicaId, heartbeat.FailureCount = group.ReplicaID(), group.GetFailureCount()

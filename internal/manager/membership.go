@@ -33,6 +33,8 @@ type managerReport struct {
 	isLagging bool
 	// unstableUntil is managerRecoveryDuration after the last report with hasFailed.
 	unstableUntil time.Duration
+
+	hasQuarantinedStore bool
 }
 
 // listManagers returns the members of the group and the managers that are about to join it. A member
@@ -132,7 +134,7 @@ func (m *manager) handleManagerHeartbeat(ctx context.Context, peer *rpc.Peer, he
 	result := new(pb.ManagerHeartbeatResult)
 	return result, m.withController(func(c *controller) error {
 		record := m.state.Managers[sender.StoreId]
-		report := managerReport{time: c.clock.Now(), hasReplica: sender.ReplicaId == record.GetReplicaId(),
+		report := managerReport{time: c.clock.Now(), hasReplica: sender.ReplicaId == record.GetReplicaId(), hasQuarantinedStore: heartbeat.HasQuarantinedStore,
 			hasFailed: heartbeat.FailureCount > 0, isLagging: isLagging, unstableUntil: c.managerReports[sender.StoreId].unstableUntil}
 		if report.hasFailed {
 			report.unstableUntil = report.time + managerRecoveryDuration

@@ -24,7 +24,8 @@ func (c *controller) checkReportsComplete() error {
 func (m *manager) describeManagers(c *controller) (managers []*pb.ManagerInfo) {
 	for _, record := range m.listManagers() {
 		managers = append(managers, &pb.ManagerInfo{Name: record.Name, StoreId: record.StoreId, Address: record.Address,
-			IsLeader: record.StoreId == m.node.Store.StoreID(), IsLive: c.isManagerLive(record.StoreId), IsVoter: m.isVoter(record.StoreId)})
+			IsLeader: record.StoreId == m.node.Store.StoreID(), IsLive: c.isManagerLive(record.StoreId), IsVoter: m.isVoter(record.StoreId),
+			HasQuarantinedStore: c.managerReports[record.StoreId].hasQuarantinedStore})
 	}
 	return managers
 }
@@ -38,7 +39,7 @@ func (m *manager) listServers(context.Context, *rpc.Peer, *pb.Empty) (*pb.Server
 			info := &pb.ServerInfo{Name: record.Name, StoreId: record.StoreId, Address: record.Address, Zone: record.Zone, Host: record.Host,
 				State: record.State, IsLive: s.isLive, ReplicaCount: uint64(len(s.Partitions)), SilenceNanoseconds: int64(c.clock.Now() - s.heartbeatTime)}
 			if s.isLive {
-				info.MemoryState, info.IsDiskFull = s.memoryState, s.isDiskFull
+				info.MemoryState, info.IsDiskFull, info.HasQuarantinedStore = s.memoryState, s.isDiskFull, s.hasQuarantinedStore
 				info.ReplicaCount += uint64(len(s.Deletions))
 				info.LeaderCount, info.RequestsPerSecond = uint64(len(s.led)), float64(s.load)
 			}
