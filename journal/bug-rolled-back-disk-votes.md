@@ -35,7 +35,7 @@ three. A peer of the first release cannot answer, so during an upgrade only its 
 ## Cost
 
 If a machine reboots while another replica of a group of three is down, that group has no leader until the replica returns, an
-empty store takes its address, or an operator uses `--skip-peer-witnesses` or `partition recover`. That includes a power loss of
+empty store takes its address, or an operator uses `--skip-peer-witnesses`. That includes a power loss of
 the site from which one machine does not return. No rule can avoid it: the two survivors are in the same state whether or not one
 was rolled back. A store with nothing else to write syncs up to 10 times per second for its busy peers.
 

@@ -40,16 +40,21 @@ func (a *Agent) listRecoveredGroups(context.Context, *rpc.Peer, *pb.Empty) (*pb.
 // runRecoveryChecks queries each peer that may have been recovered without this server: all of them after a start
 // or a pause of the process, and otherwise those that have been unreachable. It is idle while heartbeats succeed.
 func (a *Agent) runRecoveryChecks(ctx context.Context) {
-	pending := map[uint64]bool{}
+	pending, hasAnswered := map[uint64]bool{}, map[uint64]bool{a.Node.Store.StoreID(): true}
 	for wasStopped := true; ; {
 		if contactTime := time.Duration(a.managerContactTime.Load()); contactTime != 0 && a.Node.Clock.Now()-contactTime < managerContactTimeout {
 			clear(pending)
 		} else {
 			addresses := a.listPeerAddresses()
+			isUnconfirmed := slices.ContainsFunc(a.Host.Groups(), (*multiraft.Group).MayBeDiscarded)
 			maps.DeleteFunc(addresses, func(storeID uint64, _ string) bool {
-				return !wasStopped && !pending[storeID] && !a.Host.IsPeerDown(storeID)
+				return !wasStopped && (!isUnconfirmed || hasAnswered[storeID]) && !pending[storeID] && !a.Host.IsPeerDown(storeID)
 			})
 			pending = a.queryRecoveries(ctx, addresses)
+			for storeID, hasFailed := range pending {
+				hasAnswered[storeID] = hasAnswered[storeID] || !hasFailed
+			}
+			a.confirmMemberships(func(member *pb.GroupMember) bool { return !hasAnswered[member.StoreId] })
 		}
 		sleepTime := a.Node.Clock.Now()
 		if clock.Sleep(ctx, recoveryCheckInterval) != nil {
@@ -57,6 +62,19 @@ func (a *Agent) runRecoveryChecks(ctx context.Context) {
 		}
 		wasStopped = a.Node.Clock.Now()-sleepTime >= managerContactTimeout
 	}
+}
+
+// confirmMemberships lets each replica campaign whose group has no member for which isSilent is true.
+func (a *Agent) confirmMemberships(isSilent func(*pb.GroupMember) bool) {
+	for _, group := range a.Host.Groups() {
+		if group.MayBeDiscarded() && !slices.ContainsFunc(group.Status().Descriptor.GetMembers(), isSilent) {
+			group.ConfirmMembership()
+		}
+	}
+}
+
+func isDeletion(instruction *pb.Instruction) bool {
+	return instruction.Kind == pb.InstructionKind_INSTRUCTION_KIND_DELETE_REPLICA
 }
 
 // listPeerAddresses returns the address of each other store that shares a group, by store id.

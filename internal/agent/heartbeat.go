@@ -212,6 +212,9 @@ func (l *heartbeatLoop) applyResult(ctx context.Context, result *pb.ServerHeartb
 	}
 	l.reporter.applyQuotas(result.FileSystems)
 	l.startInstructions(ctx, result.Instructions)
+	if !slices.ContainsFunc(result.Instructions, isDeletion) { // Every discarded replica has been deleted.
+		l.confirmMemberships(func(*pb.GroupMember) bool { return false })
+	}
 	l.releaseQuarantined(result.ReleasedStoreIds)
 	if !slices.Equal(l.managers, result.ManagerAddresses) {
 		l.managers = result.ManagerAddresses

@@ -56,7 +56,7 @@ func (a *Agent) finishInstructions(ctx context.Context, err error, instructions 
 	a.mutex.Lock()
 	for _, instruction := range instructions {
 		delete(a.running, instructionKey{instruction.PartitionId, instruction.Kind})
-		if instruction.Kind == pb.InstructionKind_INSTRUCTION_KIND_DELETE_REPLICA && err == nil {
+		if isDeletion(instruction) && err == nil {
 			a.completedDeletions = append(a.completedDeletions,
 				&pb.ReplicaDeletion{PartitionId: instruction.PartitionId, ReplicaId: instruction.Member.GetReplicaId()})
 		}

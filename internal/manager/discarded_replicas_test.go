@@ -13,7 +13,7 @@ import (
 
 func TestDiscardedReplicasDoNotServeWithoutManagers(t *testing.T) {
 	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
-		stale, survivor, discarded := c.recoverRootAndLoseManagers()
+		stale, survivor, discarded := c.recoverRootAndLoseManagers((*testcluster.Node).Kill)
 		restartNodes(discarded)
 
 		survivor.Kill() // Only the discarded replicas could acknowledge the create.
@@ -26,8 +26,37 @@ func TestDiscardedReplicasDoNotServeWithoutManagers(t *testing.T) {
 	})
 }
 
-// recoverRootAndLoseManagers returns an isolated client with the old route, the survivor, and the stopped, discarded servers.
-func (c cluster) recoverRootAndLoseManagers() (*client.FileSystem, *testcluster.Node, []*testcluster.Node) {
+func TestRestartedDiscardedReplicasDoNotServeInIsolation(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		stale, survivor, discarded := c.recoverRootAndLoseManagers((*testcluster.Node).Kill)
+		survivor.Kill()
+		restartNodes(discarded)
+		c.Network.Rejoin("client-0")
+		_, err := stale.Create(t.Context(), "/lost", 0o644)
+		require.ErrorIs(t, err, client.ErrUnavailable)
+	})
+}
+
+func TestRestartedServersServeWithoutManagers(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		fileSystem := c.createFileSystem("show", client.FileSystemOptions{})
+		c.waitUntilSettled(time.Minute)
+		for _, node := range c.Nodes() {
+			node.Kill()
+		}
+		restartNodes(c.Servers())
+		makeDirectories(t, fileSystem, "all", 5)
+		c.Servers()[2].Kill()
+		for _, server := range c.Servers()[:2] {
+			server.Kill()
+			server.Start()
+			makeDirectories(t, fileSystem, server.Name, 5)
+		}
+	})
+}
+
+// recoverRootAndLoseManagers returns an isolated client with the old route, the survivor, and the discarded servers.
+func (c cluster) recoverRootAndLoseManagers(loseServer func(*testcluster.Node)) (*client.FileSystem, *testcluster.Node, []*testcluster.Node) {
 	t := c.t
 	stale := c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
 	makeDirectories(t, stale, "before", 1)
@@ -36,7 +65,7 @@ func (c cluster) recoverRootAndLoseManagers() (*client.FileSystem, *testcluster.
 	survivorIndex := slices.IndexFunc(c.Servers(), func(n *testcluster.Node) bool { return n.Name != root.LeaderName })
 	survivor, discarded := c.Servers()[survivorIndex], slices.Delete(c.Servers(), survivorIndex, survivorIndex+1)
 	for _, server := range discarded {
-		server.Kill()
+		loseServer(server)
 	}
 	c.Network.Isolate("client-0")
 	time.Sleep(5 * time.Second)

@@ -54,9 +54,11 @@ func TestKnownBugPartitionWithoutReplicasCannotBeRecovered(t *testing.T) {
 
 func TestKnownBugIsolatedDiscardedReplicasServe(t *testing.T) {
 	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
-		stale, survivor, discarded := c.recoverRootAndLoseManagers()
+		stale, survivor, discarded := c.recoverRootAndLoseManagers(func(server *testcluster.Node) { c.Network.Isolate(server.Name) })
 		survivor.Kill()
-		restartNodes(discarded)
+		for _, server := range discarded {
+			c.Network.Rejoin(server.Name)
+		}
 		c.Network.Rejoin("client-0")
 		var violation error
 		if _, err := stale.Create(t.Context(), "/lost", 0o644); err == nil {

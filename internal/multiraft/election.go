@@ -60,6 +60,7 @@ func (g *Group) observeRole(oldLeaderID uint64) {
 	e.suspectsLeader = false
 	switch {
 	case g.leaderID != raft.None:
+		g.ConfirmMembership()
 		e.campaignCount, e.formerLeaderID, e.deferredVote = 0, raft.None, nil
 	case oldLeaderID != raft.None:
 		e.formerLeaderID, e.isQuiescent = oldLeaderID, false
@@ -112,7 +113,7 @@ func (g *Group) reviewElection(b *burst) {
 		e.deferredVote = nil
 		g.advance(b)
 	}
-	if !g.isVoter || len(g.pendingWrites)+len(g.committed) > 0 || g.host.isDiskStalled.Load() || !g.hasLiveQuorum() {
+	if !g.isVoter || g.mayBeDiscarded.Load() || len(g.pendingWrites)+len(g.committed) > 0 || g.host.isDiskStalled.Load() || !g.hasLiveQuorum() {
 		return
 	}
 	if now := g.host.clock.Now(); now >= e.campaignAt && g.releaseSupport() && g.mayElect(g.getLogEnd()) {
@@ -125,6 +126,7 @@ func (g *Group) reviewElection(b *burst) {
 }
 
 func (g *Group) stepVoteRequest(b *burst, sender *member, m *message) {
+	g.ConfirmMembership() // Only a confirmed replica campaigns, and its log may be too short to win.
 	g.advance(b)
 	g.learnCommitIndex(b, m)
 	switch {

@@ -37,6 +37,8 @@ type Group struct {
 	hasFailed       atomic.Bool
 	// needsCatchUp is true while the log may lack entries that this replica acknowledged before a reboot.
 	needsCatchUp atomic.Bool
+	// mayBeDiscarded is true from a start with Config.AwaitsMembershipConfirmation until ConfirmMembership.
+	mayBeDiscarded atomic.Bool
 	// failureCount counts the failures of this replica since the process started.
 	failureCount atomic.Uint32
 	// These count the requests in the inbox and those that the owner has not yet proposed or answered.

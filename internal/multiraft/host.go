@@ -35,6 +35,8 @@ type Config struct {
 	// costs a round trip to a majority. Turn it on where CLOCK_BOOTTIME can stop while peers run.
 	// See journal/leader-leases-against-readindex.md.
 	DisableLeaderLeases bool
+	// AwaitsMembershipConfirmation starts each stored replica in the state of Group.MayBeDiscarded.
+	AwaitsMembershipConfirmation bool
 	// SnapshotBytesPerSecond limits the sum of all outgoing snapshots.
 	SnapshotBytesPerSecond int
 	// CheckpointBytesPerSecond limits the writing of checkpoints.

@@ -8,3 +8,10 @@ import (
 func CountRecoveries(descriptor *pb.GroupDescriptor) uint64 {
 	return descriptor.GetConfigurationVersion() / forcedIncrement
 }
+
+// MayBeDiscarded reports whether the replica does not campaign because ForceMembers may have excluded it while this
+// process was not running. A leader or a candidate of the group ends that state, as ConfirmMembership does.
+func (g *Group) MayBeDiscarded() bool { return g.mayBeDiscarded.Load() }
+
+// ConfirmMembership lets the replica campaign, from its next tick.
+func (g *Group) ConfirmMembership() { g.mayBeDiscarded.Store(false) }

@@ -48,6 +48,7 @@ func (g *Group) scheduleReload(cause error) {
 		reloaded := h.addGroup(g.replica, g.needsCatchUp.Load())
 		// Unlike a restart, a reload does not end the epoch under which the leader counts this replica for its lease.
 		reloaded.support, reloaded.election.votingStart = promised, votingStart
+		reloaded.mayBeDiscarded.Store(g.mayBeDiscarded.Load())
 		reloaded.failureCount.Store(g.failureCount.Load())
 		b := h.startBurst(false)
 		defer h.endBurst(b)

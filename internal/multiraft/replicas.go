@@ -25,6 +25,7 @@ func (h *Host) startLoading() {
 	for _, replica := range replicas {
 		g := h.addGroup(replica, h.store.NeedsCatchUp())
 		g.election.votingStart = votingStart
+		g.mayBeDiscarded.Store(h.config.AwaitsMembershipConfirmation)
 		groups <- g
 	}
 	close(groups)

@@ -211,6 +211,8 @@ func (n *Node) NewHost(factory func(*multiraft.Group, *pb.GroupDescriptor) multi
 		DisableLeaderLeases:      n.DisableLeaderLeases,
 		SnapshotBytesPerSecond:   n.SnapshotBytesPerSecond,
 		CheckpointBytesPerSecond: int(cmp.Or(n.StoreTuning.CheckpointBytesPerSecond, store.DefaultCheckpointBytesPerSecond)),
+
+		AwaitsMembershipConfirmation: n.role == rpc.RoleServer,
 	})
 }
 
