@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/admin"
 	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/cut"
@@ -42,7 +43,7 @@ type loader struct {
 // Load creates the file system called name from a dump. The file system becomes visible only when all of
 // the dump has been verified and committed; after an error before that, it is deleted.
 func Load(ctx context.Context, cluster cut.Cluster, name string, input io.Reader, options Options) (Summary, error) {
-	decoder, err := newDecoder(input)
+	decoder, err := newDecoder(interruptibleStream{ctx, input.Read})
 	if err != nil {
 		return Summary{}, err
 	}
@@ -163,7 +164,7 @@ func (l *loader) sendChunk(ctx context.Context, chunk *pb.DumpChunk) error {
 			}
 		}
 		if clock.Sleep(ctx, router.GetBackoff(time.Since(start))) != nil {
-			return fmt.Errorf("%w: %s", admin.ErrUnavailable, cause)
+			return fmt.Errorf("%w: %s", client.ErrUnavailable, cause)
 		}
 	}
 }

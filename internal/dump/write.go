@@ -51,7 +51,7 @@ func Write(ctx context.Context, cluster cut.Cluster, name string, output io.Writ
 	if header.RangeLimits, err = listRangeLimits(ctx, cluster, name, taken.Parts, options); err != nil {
 		return Summary{}, err
 	}
-	encoder := newEncoder(output)
+	encoder := newEncoder(interruptibleStream{ctx, output.Write})
 	encoder.summary.PauseMilliseconds = float64(taken.Pause) / float64(time.Millisecond)
 	if err := encoder.writeFrame(header); err != nil {
 		return Summary{}, err
