@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/admin"
 	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/partition"
@@ -27,12 +28,16 @@ import (
 
 const (
 	maxAttempts = 5
+	// maxConflicts bounds the attempts that fail because of another cut, which maxAttempts does not count.
+	maxConflicts = 30
 	// retryDelay lets the mutations that a failed attempt held back finish.
 	retryDelay = time.Second
 	// keepInterval is well below the minute for which a server keeps an unused snapshot.
 	keepInterval   = 15 * time.Second
 	requestTimeout = 5 * time.Second
 )
+
+var errConcurrentCut = fmt.Errorf("%w: another dump or fsck is taking a cut", client.ErrUnavailable)
 
 // Cluster is the access of an administrator to a cluster.
 type Cluster struct {
@@ -71,10 +76,10 @@ type Cut struct {
 }
 
 // Take takes a cut. Mutations pause for two rounds of commits, and at most for partition.MaxFreezeDuration.
-// If a partition is down, the error matches admin.ErrUnavailable.
+// If a partition is down, the error matches client.ErrUnavailable, and if the managers are, admin.ErrUnavailable.
 func Take(ctx context.Context, cluster Cluster, fileSystemID uint64) (*Cut, error) {
 	taker := &taker{cluster: cluster, fileSystemID: fileSystemID, caller: router.NewCaller(cluster.Pool, cluster.Clock)}
-	for attempt := 1; ; attempt++ {
+	for failureCount, conflictCount := 0, 0; ; {
 		taken := &Cut{cluster: cluster}
 		err := taker.freezeAndThaw(ctx, taken)
 		if err == nil {
@@ -91,8 +96,16 @@ func Take(ctx context.Context, cluster Cluster, fileSystemID uint64) (*Cut, erro
 			return taken, nil
 		}
 		taken.broadcast(context.WithoutCancel(ctx), pb.CutAction_CUT_ACTION_RELEASE)
-		if !errors.Is(err, admin.ErrUnavailable) || attempt == maxAttempts || clock.Sleep(ctx, retryDelay) != nil {
-			return nil, fmt.Errorf("take a consistent cut: %w", err)
+		delay := retryDelay
+		if errors.Is(err, errConcurrentCut) {
+			conflictCount++
+			delay += rand.N(2 * retryDelay) // The other cut has usually failed too, and retries.
+		} else {
+			failureCount++
+		}
+		isRetryable := errors.Is(err, client.ErrUnavailable) || errors.Is(err, admin.ErrUnavailable)
+		if !isRetryable || failureCount == maxAttempts || conflictCount == maxConflicts || clock.Sleep(ctx, delay) != nil {
+			return nil, fmt.Errorf("take a consistent cut: %w", cmp.Or(context.Cause(ctx), err))
 		}
 	}
 }
@@ -207,11 +220,17 @@ func (t *taker) call(ctx context.Context, part *Part, method pb.Method, request 
 		if rpc.IsConfigurationError(err) {
 			return nil, err
 		}
-		if err == nil {
+		switch {
+		case err != nil:
+		case response.Status != pb.Status_STATUS_CONFLICT:
 			err = fmt.Errorf("%s %s", response.Status, response.Message)
+		case part.Index == 0:
+			return nil, errConcurrentCut
+		default:
+			err = fmt.Errorf("the freeze, which lasts at most %s, ended before the cut was complete", partition.MaxFreezeDuration)
 		}
 		if response.Status == pb.Status_STATUS_CONFLICT || clock.Sleep(ctx, router.GetBackoff(time.Since(start))) != nil {
-			return nil, fmt.Errorf("partition %d: %w: %s", part.Entry.PartitionId, admin.ErrUnavailable, err.Error())
+			return nil, fmt.Errorf("partition %d: %w: %s", part.Entry.PartitionId, client.ErrUnavailable, err.Error())
 		}
 	}
 }

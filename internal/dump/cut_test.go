@@ -1,0 +1,63 @@
+package dump
+
+import (
+	"context"
+	"io"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
+)
+
+func TestSimultaneousDumpsSucceed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := startWorld(t, client.FileSystemOptions{OpenPartitions: 16})
+		time.Sleep(5 * time.Second)
+		var dumps sync.WaitGroup
+		for range 8 {
+			access := w.ConnectAdministrator()
+			dumps.Go(func() {
+				_, err := Write(t.Context(), access, "source", io.Discard, Options{})
+				assert.NoError(t, err)
+			})
+		}
+		dumps.Wait()
+	})
+}
+
+func TestFailedCutNamesItsCause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := startWorld(t, client.FileSystemOptions{})
+		for _, server := range w.Servers() {
+			server.Kill()
+		}
+		_, err := Write(t.Context(), w.ConnectAdministrator(), "source", io.Discard, Options{})
+		assert.ErrorIs(t, err, client.ErrUnavailable)
+		assert.NotContains(t, err.Error(), "managers")
+
+		ctx, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(time.Second, cancel)
+		_, err = Write(ctx, w.ConnectAdministrator(), "source", io.Discard, Options{})
+		assert.ErrorIs(t, err, context.Canceled)
+	})
+}
+
+func TestKnownBugSlowCommitsFailCut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := startWorld(t, client.FileSystemOptions{OpenPartitions: 1})
+		for _, server := range w.Servers() {
+			server.Disk.SetSyncLatency(950 * time.Millisecond)
+			defer server.Disk.SetSyncLatency(0)
+		}
+		_, err := w.source.Create(t.Context(), "/file", 0o644)
+		require.NoError(t, err)
+		_, err = Write(t.Context(), w.ConnectAdministrator(), "source", io.Discard, Options{})
+		knownbug.ExpectFailure(t, "slow-commits-fail-cut", err)
+	})
+}
