@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/internal/cut"
 	"github.com/mulberry-render-works/rangefs/internal/disk"
@@ -36,6 +38,9 @@ when it is complete and synced. The contents of files are not part of a dump.`,
 			name, path := arguments[0], arguments[1]
 			if path == standardStream && (options.isStdoutTerminal || options.isJSON) {
 				return newUsageError("a dump is binary: with FILE -, standard output must not be a terminal and --json must not be set")
+			}
+			if path == standardStream && wasClosedAtStart(os.Stdout) {
+				return fmt.Errorf("standard output is closed, or is %s opened for reading and writing: %w", os.DevNull, unix.EBADF)
 			}
 			transferOptions, finish := startTransfer(options, "dumped")
 			var summary dump.Summary
@@ -75,11 +80,36 @@ func startTransfer(options *globalOptions, verb string) (_ dump.Options, finish 
 	return dump.Options{Timeout: options.timeout, OnProgress: func(summary dump.Summary) { progress.Store(&summary) }}, finish
 }
 
+// wasClosedAtStart reports whether stream is what the Go runtime opens in place of a closed standard descriptor:
+// the null device in mode O_RDWR. A redirection of the shell has O_WRONLY.
+func wasClosedAtStart(stream *os.File) bool {
+	flags, flagsError := unix.FcntlInt(stream.Fd(), unix.F_GETFL, 0)
+	info, statError := stream.Stat()
+	nullInfo, nullError := os.Stat(os.DevNull)
+	return cmp.Or(flagsError, statError, nullError) == nil && flags&unix.O_ACCMODE == unix.O_RDWR && os.SameFile(info, nullInfo)
+}
+
+// resolveOutputPath returns the path without symbolic links of a regular file, or of an unused name.
+func resolveOutputPath(path string) (string, error) {
+	if _, err := os.Lstat(path); errors.Is(err, os.ErrNotExist) {
+		directory, name := filepath.Split(path)
+		directory, err := filepath.EvalSymlinks(directory + ".")
+		return filepath.Join(directory, name), err
+	}
+	if info, err := os.Stat(path); err != nil {
+		return "", err
+	} else if !info.Mode().IsRegular() {
+		return "", fmt.Errorf("%s is not a regular file; pass - to write to standard output", path)
+	}
+	return filepath.EvalSymlinks(path)
+}
+
 // replaceFile durably replaces path with the output of write, or leaves it unchanged. Only its owner may read
 // the new file, since it bypasses the permissions of the file system.
 func replaceFile(path string, write func(io.Writer) error) error {
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("%s is not a regular file; pass - to write to standard output", path)
+	path, err := resolveOutputPath(path)
+	if err != nil {
+		return err
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-*")
 	if err != nil {
