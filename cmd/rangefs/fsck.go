@@ -22,7 +22,8 @@ func newFsckCommand(options *globalOptions) *cobra.Command {
 		Long: `Check ranges, dentries, link counts, reachability, replica equality and stray replicas.
 
 Each file system is checked on one consistent cut, for which its mutations pause for a few
-milliseconds and never for more than a second. Nothing is changed. The exit code is 1 if there is a problem.`,
+milliseconds and never for more than a second. Nothing is changed. The exit code is 1 if there is a problem.
+A file system that is unavailable is reported, with exit code 75 and in "errors" of --json, and the others are checked.`,
 		Example: `  rangefs fsck
   rangefs fsck show1 --json`,
 		Args: cobra.MaximumNArgs(1),
@@ -37,10 +38,10 @@ milliseconds and never for more than a second. Nothing is changed. The exit code
 			})
 			report, err := fsck.Check(ctx, cluster, checkOptions)
 			stopProgress()
-			if err != nil {
-				return err
+			if report != nil {
+				options.reportError(printFsckReport(options.console, report))
 			}
-			return printFsckReport(options.console, report)
+			return err
 		}),
 	}
 }

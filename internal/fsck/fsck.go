@@ -4,6 +4,7 @@ package fsck
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -49,6 +50,8 @@ type Report struct {
 	Problems []Problem `json:"problems"`
 	// ProblemCount includes the problems past the limit of the list.
 	ProblemCount int `json:"problem_count"`
+	// Errors name what could not be checked. The counts omit it, or include it in part.
+	Errors []string `json:"errors,omitempty"`
 	// Warnings name the replicas that could not be compared.
 	Warnings        []string `json:"warnings"`
 	FileSystemCount int      `json:"file_system_count"`
@@ -93,30 +96,49 @@ func (f *findings) update(change func(*Report)) {
 }
 
 // Check checks ranges, dentries, link counts, reachability, replica equality and stray replicas. An error
-// means that the check is incomplete.
+// means that the check is incomplete. The report is then that of the other file systems, or nil if none was checked.
 func Check(ctx context.Context, cluster cut.Cluster, options Options) (*Report, error) {
 	fileSystems, err := listFileSystems(ctx, cluster, options)
 	if err != nil {
 		return nil, err
 	}
-	report := &Report{Problems: []Problem{}, Warnings: []string{}, FileSystemCount: len(fileSystems)}
+	report := &Report{Problems: []Problem{}, Warnings: []string{}}
+	var failures []error
+	recordFailure := func(err error) {
+		failures, report.Errors = append(failures, err), append(report.Errors, err.Error())
+	}
 	for _, fileSystem := range fileSystems {
-		if err := checkFileSystem(ctx, cluster, fileSystem.Id, &findings{fileSystem: fileSystem.Name, report: report}, options); err != nil {
-			return nil, fmt.Errorf("check file system %q: %w", fileSystem.Name, err)
+		switch err := checkFileSystem(ctx, cluster, fileSystem.Id, &findings{fileSystem: fileSystem.Name, report: report}, options); {
+		case ctx.Err() != nil:
+			return nil, context.Cause(ctx)
+		case err != nil:
+			recordFailure(fmt.Errorf("check file system %q: %w", fileSystem.Name, err))
+		default:
+			report.FileSystemCount++
 		}
 	}
+	if err := checkStrayReplicas(ctx, cluster, report, options); err != nil {
+		recordFailure(fmt.Errorf("list stray replicas: %w", err))
+	}
+	if len(failures) != 0 && report.FileSystemCount+report.ProblemCount == 0 {
+		report = nil
+	}
+	return report, errors.Join(failures...)
+}
+
+func checkStrayReplicas(ctx context.Context, cluster cut.Cluster, report *Report, options Options) error {
 	ctx, cancel := context.WithTimeout(ctx, options.getTimeout())
 	defer cancel()
 	strays, err := cluster.Admin.ListStrayReplicas(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	clusterFindings := &findings{report: report}
 	for _, stray := range strays {
 		clusterFindings.addProblem(KindStrayReplica, "server %q has replica %d of partition %d, which the managers do not list",
 			stray.ServerName, stray.ReplicaId, stray.PartitionId)
 	}
-	return report, nil
+	return nil
 }
 
 func listFileSystems(ctx context.Context, cluster cut.Cluster, options Options) ([]*pb.FileSystemInfo, error) {
