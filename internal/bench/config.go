@@ -11,7 +11,9 @@ package bench
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math"
+	"math/rand/v2"
 	"strings"
 	"time"
 
@@ -60,7 +62,7 @@ type Settings struct {
 	OpenPartitions     int    `json:"open_partitions,omitempty"`
 	// ExpectedRate sizes the prefill of a closed loop. If it is zero, a calibration measures the rate.
 	ExpectedRate float64 `json:"expected_rate,omitempty"`
-	// RunID names the run's top directory. The default is derived from Config.StartAt or the current time.
+	// RunID names the run's top directory. The default is Config.StartAt or the current time, with a suffix.
 	RunID string `json:"run_id"`
 }
 
@@ -107,6 +109,19 @@ func GetDefaultLoad(cpuCount int) (clientCount int, rate float64) {
 	return min(32*cpuCount, FullScaleClientCount), float64(125 * cpuCount)
 }
 
+// generateRunID returns the start time and a suffix that separates simultaneous runs. Shards do not communicate, so
+// theirs is a hash of Settings.
+func (c *Config) generateRunID() string {
+	origin, suffix := c.StartAt, rand.Uint32()
+	if origin.IsZero() {
+		origin = time.Now()
+	}
+	if c.ShardCount > 1 {
+		suffix = crc32.ChecksumIEEE(fmt.Append(nil, c.Settings))
+	}
+	return fmt.Sprintf("%s-%08x", origin.UTC().Format("20060102-150405.000"), suffix)
+}
+
 // normalize applies the defaults and validates the result.
 func (c *Config) normalize() error {
 	if c.Workload == "" {
@@ -119,11 +134,7 @@ func (c *Config) normalize() error {
 		c.ShardCount = 1
 	}
 	if c.RunID == "" {
-		origin := c.StartAt
-		if origin.IsZero() {
-			origin = time.Now()
-		}
-		c.RunID = origin.UTC().Format("20060102-150405.000")
+		c.RunID = c.generateRunID()
 	}
 	if err := c.validate(); err != nil {
 		return err
