@@ -332,8 +332,13 @@ func (c *Client) attachFileSystem(ctx context.Context, info *pb.FileSystemInfo) 
 
 // DeleteFileSystem deletes a file system with all its contents.
 func (c *Client) DeleteFileSystem(ctx context.Context, name string) error {
+	return c.DeleteFileSystemWithID(ctx, name, 0)
+}
+
+// DeleteFileSystemWithID is DeleteFileSystem, but fails with EINVAL unless expectedID is zero or the [FileSystem.ID].
+func (c *Client) DeleteFileSystemWithID(ctx context.Context, name string, expectedID uint64) error {
 	return wrapPathError("delete file system", name, c.callManagers(ctx, true, func(ctx context.Context) error {
-		return c.managers.DeleteFileSystem(ctx, name)
+		return c.managers.DeleteFileSystemWithID(ctx, name, expectedID)
 	}))
 }
 

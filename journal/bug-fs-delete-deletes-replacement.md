@@ -14,13 +14,13 @@ The prompt described an id, and the request named only a name.
 
 ## Fix
 
-The command reads the id again after the confirmation, and refuses another one. The request itself still names only the name, so a
-replacement that completes during that one request is deleted. Closing that needs the id in the managers' log, which was not attempted.
+The request carries the id, and the managers compare it when they apply the deletion. Until the cluster version is 2, the leader
+compares it just before it proposes. A first fix only read the id again after the prompt, which left the request's own duration open.
 
 ## Cost
 
-One more read.
+One field. A manager of the first release refuses it, so the new command needs upgraded managers.
 
 ## Test
 
-`TestFsDeleteRefusesReplacement`
+`TestFsDeleteRefusesReplacement`, `TestDeletionRefusesAnotherFileSystemID`.

@@ -601,7 +601,9 @@ type FileSystemRequest struct {
 	// In a set: sets open_partitions to zero.
 	ResetOpenPartitions bool `protobuf:"varint,3,opt,name=reset_open_partitions,json=resetOpenPartitions,proto3" json:"reset_open_partitions,omitempty"`
 	// Random. The same in every attempt of one create, set or delete.
-	RequestId     uint64 `protobuf:"fixed64,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId uint64 `protobuf:"fixed64,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// In a delete, unless zero: refuses a file system with another id. In the log from cluster version 2.
+	ExpectedId    uint64 `protobuf:"varint,5,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -660,6 +662,13 @@ func (x *FileSystemRequest) GetResetOpenPartitions() bool {
 func (x *FileSystemRequest) GetRequestId() uint64 {
 	if x != nil {
 		return x.RequestId
+	}
+	return 0
+}
+
+func (x *FileSystemRequest) GetExpectedId() uint64 {
+	if x != nil {
+		return x.ExpectedId
 	}
 	return 0
 }
@@ -2075,13 +2084,15 @@ const file_manager_proto_rawDesc = "" +
 	"\broot_gid\x18\x06 \x01(\rR\arootGid\x12$\n" +
 	"\vinode_quota\x18\a \x01(\x04H\x00R\n" +
 	"inodeQuota\x88\x01\x01B\x0e\n" +
-	"\f_inode_quota\"\xb3\x01\n" +
+	"\f_inode_quota\"\xd4\x01\n" +
 	"\x11FileSystemRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1b.rangefs.FileSystemSettingsR\bsettings\x122\n" +
 	"\x15reset_open_partitions\x18\x03 \x01(\bR\x13resetOpenPartitions\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\x06R\trequestId\"\x9a\x01\n" +
+	"request_id\x18\x04 \x01(\x06R\trequestId\x12\x1f\n" +
+	"\vexpected_id\x18\x05 \x01(\x04R\n" +
+	"expectedId\"\x9a\x01\n" +
 	"\vLoadRequest\x12+\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x13.rangefs.LoadActionR\x06action\x12;\n" +
 	"\vfile_system\x18\x02 \x01(\v2\x1a.rangefs.FileSystemRequestR\n" +

@@ -97,6 +97,7 @@ func (m *FileSystemRequest) CloneVT() *FileSystemRequest {
 	r.Settings = m.Settings.CloneVT()
 	r.ResetOpenPartitions = m.ResetOpenPartitions
 	r.RequestId = m.RequestId
+	r.ExpectedId = m.ExpectedId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -623,6 +624,9 @@ func (this *FileSystemRequest) EqualVT(that *FileSystemRequest) bool {
 		return false
 	}
 	if this.RequestId != that.RequestId {
+		return false
+	}
+	if this.ExpectedId != that.ExpectedId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1490,6 +1494,11 @@ func (m *FileSystemRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpectedId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedId))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.RequestId != 0 {
 		i -= 8
@@ -2829,6 +2838,9 @@ func (m *FileSystemRequest) SizeVT() (n int) {
 	if m.RequestId != 0 {
 		n += 9
 	}
+	if m.ExpectedId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpectedId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3912,6 +3924,25 @@ func (m *FileSystemRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.RequestId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedId", wireType)
+			}
+			m.ExpectedId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpectedId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

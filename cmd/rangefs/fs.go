@@ -152,12 +152,9 @@ func newFsDeleteCommand(options *globalOptions) *cobra.Command {
 		Args: cobra.ExactArgs(1),
 		RunE: options.runWithClient(func(ctx context.Context, connection *client.Client, arguments []string) error {
 			name := arguments[0]
-			fetchInfo := func() (*pb.FileSystemInfo, error) {
-				lookupContext, cancel := context.WithTimeout(ctx, options.timeout)
-				defer cancel()
-				return connection.Admin().GetFileSystem(lookupContext, name)
-			}
-			info, err := fetchInfo()
+			lookupContext, cancel := context.WithTimeout(ctx, options.timeout)
+			defer cancel()
+			info, err := connection.Admin().GetFileSystem(lookupContext, name)
 			if err != nil {
 				return err
 			}
@@ -165,12 +162,7 @@ func newFsDeleteCommand(options *globalOptions) *cobra.Command {
 			if err := options.confirmAction(ctx, isConfirmed, warning, name); err != nil {
 				return err
 			}
-			if current, err := fetchInfo(); err != nil {
-				return err
-			} else if current.Id != info.Id {
-				return fmt.Errorf("file system %q was replaced meanwhile (id %d, expected %d); nothing was deleted", name, current.Id, info.Id)
-			}
-			if err := connection.DeleteFileSystem(ctx, name); err != nil {
+			if err := connection.DeleteFileSystemWithID(ctx, name, info.Id); err != nil {
 				return err
 			}
 			return options.printResult(deletionDocument{name}, "Deleted file system %s.", name)

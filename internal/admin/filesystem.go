@@ -44,7 +44,13 @@ func (c *Client) SetFileSystem(ctx context.Context, name string, settings *pb.Fi
 // DeleteFileSystem deletes a file system with all its contents. The servers delete the replicas
 // in the background.
 func (c *Client) DeleteFileSystem(ctx context.Context, name string) error {
-	return c.Call(ctx, pb.ManagerMethod_MANAGER_METHOD_DELETE_FILE_SYSTEM, &pb.FileSystemRequest{Name: name, RequestId: NewRequestID()}, nil)
+	return c.DeleteFileSystemWithID(ctx, name, 0)
+}
+
+// DeleteFileSystemWithID is DeleteFileSystem, but fails unless expectedID is zero or the id of the file system.
+func (c *Client) DeleteFileSystemWithID(ctx context.Context, name string, expectedID uint64) error {
+	return c.Call(ctx, pb.ManagerMethod_MANAGER_METHOD_DELETE_FILE_SYSTEM,
+		&pb.FileSystemRequest{Name: name, RequestId: NewRequestID(), ExpectedId: expectedID}, nil)
 }
 
 // ControlLoad begins, renews, finishes or aborts the load of a dump.

@@ -12,6 +12,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	"github.com/mulberry-render-works/rangefs/internal/schema"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -88,6 +89,18 @@ func (m *manager) setFileSystem(ctx context.Context, peer *rpc.Peer, request *pb
 
 func (m *manager) deleteFileSystem(ctx context.Context, _ *rpc.Peer, request *pb.FileSystemRequest) (*pb.Empty, error) {
 	if err := state.ValidateFileSystemName(request.Name); err != nil {
+		return nil, err
+	}
+	if err := m.withController(func(c *controller) (err error) {
+		// A manager of the first release cannot apply ExpectedId, so the leader alone checks it.
+		if c.state.GetClusterVersion() < schema.Version2 && request.ExpectedId != 0 {
+			if !c.state.IsRequestCompleted(request.RequestId) {
+				_, err = c.state.FindDeletionTarget(request)
+			}
+			request.ExpectedId = 0
+		}
+		return err
+	}); err != nil {
 		return nil, err
 	}
 	return &pb.Empty{}, m.commitCommands(ctx, &pb.ManagerCommand{Operation: &pb.ManagerCommand_DeleteFileSystem{DeleteFileSystem: request}})

@@ -94,13 +94,23 @@ func (s *State) deleteFileSystem(request *pb.FileSystemRequest) error {
 	if s.IsRequestCompleted(request.RequestId) {
 		return nil
 	}
-	fileSystem, err := s.FindFileSystem(request.Name)
+	fileSystem, err := s.FindDeletionTarget(request)
 	if err != nil {
 		return err
 	}
 	s.removeFileSystem(fileSystem)
 	s.completeRequest(request.RequestId)
 	return nil
+}
+
+// FindDeletionTarget returns the file system that has the name and the ExpectedId of request.
+func (s *State) FindDeletionTarget(request *pb.FileSystemRequest) (*FileSystem, error) {
+	fileSystem, err := s.FindFileSystem(request.Name)
+	if err == nil && request.ExpectedId != 0 && request.ExpectedId != fileSystem.Record.Id {
+		return nil, fmt.Errorf("%w: file system %q was replaced meanwhile (id %d, expected %d); nothing was deleted",
+			ErrInvalid, request.Name, fileSystem.Record.Id, request.ExpectedId)
+	}
+	return fileSystem, err
 }
 
 func (s *State) removeFileSystem(fileSystem *FileSystem) {

@@ -1,0 +1,20 @@
+package manager_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+)
+
+func TestDeletionRefusesAnotherFileSystemID(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		firstID := c.createFileSystem("show", client.FileSystemOptions{}).ID()
+		require.NoError(t, c.Admin.DeleteFileSystemWithID(t.Context(), "show", firstID))
+		c.createFileSystem("show", client.FileSystemOptions{})
+		require.ErrorContains(t, c.Admin.DeleteFileSystemWithID(t.Context(), "show", firstID), "was replaced")
+		require.EqualValues(t, 1, c.getStatus().FileSystemCount)
+	})
+}
