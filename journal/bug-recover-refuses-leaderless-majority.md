@@ -12,14 +12,15 @@ The command answers "it needs no recovery" although the partition has no leader.
 
 `checkMajorityLost` only counts live voters.
 
-## Open
+## Fix
 
-No fix was tried. For rebooted replicas that wait for a lost one, `--skip-peer-witnesses` ends the wait.
+A partition that has had no leader for 10 s is accepted, whatever its count of live voters. The survivor still refuses while it
+follows a leader that only the managers cannot reach.
 
 ## Cost
 
-None.
+The command waits for the rest of the 10 s.
 
 ## Test
 
-None yet.
+`TestRecoveryAcceptsALeaderlessMajority`.

@@ -5,12 +5,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/admin"
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
+
+// leaderlessTimeout is how long a partition must lack a leader before a recovery without a lost majority or without a
+// survivor. It exceeds an election and every lease.
+const leaderlessTimeout = 10 * time.Second
 
 // recoverPartition makes the most advanced live replica the only voter. The rest follows from that
 // replica's reports, as for any change of members: the others are deleted, and repair adds new ones.
@@ -76,11 +81,21 @@ func (c *controller) checkMajorityLost(p *partition) error {
 		return err
 	}
 	liveCount, voterCount := c.countLiveVoters(p, 0)
+	if liveCount > voterCount/2 && !p.hasLeader() {
+		return c.checkLeaderlessTimeout(p)
+	}
 	if liveCount > voterCount/2 {
 		return fmt.Errorf("%w: %d of the %d voters of partition %d are live, so it needs no recovery", state.ErrInvalid, liveCount, voterCount, p.record.Id)
 	}
 	if p.hasLeader() {
 		return admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY, "partition %d still has a leader, %q", p.record.Id, p.leader.Record.Name)
+	}
+	return nil
+}
+
+func (c *controller) checkLeaderlessTimeout(p *partition) error {
+	if c.clock.Now()-max(p.graceDeadline-graceDuration, c.startTime) < leaderlessTimeout {
+		return admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY, "partition %d has lacked a leader for less than %v", p.record.Id, leaderlessTimeout)
 	}
 	return nil
 }
