@@ -67,7 +67,7 @@ func Diagnose(status *pb.ClusterStatus, servers []*pb.ServerInfo, unavailableFil
 	if names := listInState(pb.MemoryState_MEMORY_STATE_HIGH); len(names) != 0 {
 		addProblem(LevelDegraded, memoryAction, "Servers near their memory limit: %d%s. They take no new replicas or directories.", len(names), formatNames(names))
 	}
-	var downServers, downManagers, fullServers []string
+	var downServers, downManagers, joiningManagers, fullServers []string
 	for _, server := range servers {
 		if server.IsDiskFull {
 			fullServers = append(fullServers, server.Name)
@@ -88,7 +88,13 @@ func Diagnose(status *pb.ClusterStatus, servers []*pb.ServerInfo, unavailableFil
 	for _, manager := range status.Managers {
 		if !manager.IsLive {
 			downManagers = append(downManagers, manager.Name)
+		} else if !manager.IsVoter {
+			joiningManagers = append(joiningManagers, manager.Name)
 		}
+	}
+	if len(joiningManagers) != 0 {
+		addProblem(LevelDegraded, "None: each one votes once it has caught up. Stop no other manager until then.",
+			"Managers that do not vote yet: %d of %d%s.", len(joiningManagers), len(status.Managers), formatNames(joiningManagers))
 	}
 	if len(downManagers) != 0 {
 		addProblem(LevelDegraded, "Restart each one, or run 'rangefs manager remove NAME' and start a replacement.",
