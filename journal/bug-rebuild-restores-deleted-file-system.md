@@ -18,14 +18,16 @@ Pending deletions were only in the managers' state, and one replica counted as p
 The [catalog](bug-incomplete-rebuild.md) has the last file system id. An id up to that one which the catalog lacks was deleted, so
 the rebuild schedules the deletion of its replicas. Tombstones were rejected as proof, because moves leave them too.
 
-An id from before an earlier rebuild is never taken as deleted, since that rebuild may have omitted it. Such a file system can
-still return, as can one whose load was unfinished.
+The absence of an id from before an earlier rebuild proves nothing, since that rebuild may have omitted it. So the state lists the
+deleted ones, from cluster version 2, which a rebuild now keeps.
+
+A load counts as aborted if the catalog does not show it as finished and a majority of one of its partitions still awaits its range.
+The catalog alone was rejected as proof: a load can finish in the second before the managers are lost.
 
 ## Cost
 
-None.
+A few bytes per file system that was created before a rebuild and deleted.
 
 ## Test
 
-`TestRebuildFinishesTheDeletionOfAFileSystem`.
-`TestKnownBugSecondRebuildRestoresDeletedFileSystem` shows the case of an earlier rebuild. The unfinished load has no test.
+`TestRebuildFinishesTheDeletionOfAFileSystem`, `TestSecondRebuildRestoresNoDeletedFileSystem`, `TestRebuildAbortsAnUnfinishedLoad`.

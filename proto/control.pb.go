@@ -1323,7 +1323,9 @@ type InventoryReplica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group *GroupDescriptor       `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
 	// Absent until the replica has applied one.
-	Assignment    *PartitionAssignment `protobuf:"bytes,2,opt,name=assignment,proto3" json:"assignment,omitempty"`
+	Assignment *PartitionAssignment `protobuf:"bytes,2,opt,name=assignment,proto3" json:"assignment,omitempty"`
+	// The replica has not applied the end of the load of its range from a dump.
+	AwaitsLoad    bool `protobuf:"varint,3,opt,name=awaits_load,json=awaitsLoad,proto3" json:"awaits_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1370,6 +1372,13 @@ func (x *InventoryReplica) GetAssignment() *PartitionAssignment {
 		return x.Assignment
 	}
 	return nil
+}
+
+func (x *InventoryReplica) GetAwaitsLoad() bool {
+	if x != nil {
+		return x.AwaitsLoad
+	}
+	return false
 }
 
 // ServerInventory is one page of what a server knows, from which the managers' state can be rebuilt.
@@ -1480,7 +1489,7 @@ func (x *ServerInventory) GetManagerAddresses() []string {
 type ClusterCatalog struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// A gzip-compressed ManagerCheckpoint with servers, file_systems and counters.file_system_id. The route_version
+	// A gzip-compressed ManagerCheckpoint with servers, file_systems and counters. The route_version
 	// of a file system is 1 if clients can open it, and otherwise 0.
 	Checkpoint    []byte `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1790,12 +1799,14 @@ const file_control_proto_rawDesc = "" +
 	"\x0fReplicaRecovery\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1b\n" +
-	"\tlast_term\x18\x03 \x01(\x04R\blastTermJ\x04\b\x01\x10\x02\"\x80\x01\n" +
+	"\tlast_term\x18\x03 \x01(\x04R\blastTermJ\x04\b\x01\x10\x02\"\xa1\x01\n" +
 	"\x10InventoryReplica\x12.\n" +
 	"\x05group\x18\x01 \x01(\v2\x18.rangefs.GroupDescriptorR\x05group\x12<\n" +
 	"\n" +
 	"assignment\x18\x02 \x01(\v2\x1c.rangefs.PartitionAssignmentR\n" +
-	"assignment\"\xcc\x02\n" +
+	"assignment\x12\x1f\n" +
+	"\vawaits_load\x18\x03 \x01(\bR\n" +
+	"awaitsLoad\"\xcc\x02\n" +
 	"\x0fServerInventory\x12-\n" +
 	"\x06server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordR\x06server\x12\x1d\n" +
 	"\n" +

@@ -413,6 +413,7 @@ func (m *InventoryReplica) CloneVT() *InventoryReplica {
 	r := new(InventoryReplica)
 	r.Group = m.Group.CloneVT()
 	r.Assignment = m.Assignment.CloneVT()
+	r.AwaitsLoad = m.AwaitsLoad
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1171,6 +1172,9 @@ func (this *InventoryReplica) EqualVT(that *InventoryReplica) bool {
 		return false
 	}
 	if !this.Assignment.EqualVT(that.Assignment) {
+		return false
+	}
+	if this.AwaitsLoad != that.AwaitsLoad {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2573,6 +2577,16 @@ func (m *InventoryReplica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsLoad {
+		i--
+		if m.AwaitsLoad {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Assignment != nil {
 		size, err := m.Assignment.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3331,6 +3345,9 @@ func (m *InventoryReplica) SizeVT() (n int) {
 	if m.Assignment != nil {
 		l = m.Assignment.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AwaitsLoad {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6588,6 +6605,26 @@ func (m *InventoryReplica) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsLoad", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsLoad = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

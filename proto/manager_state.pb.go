@@ -514,8 +514,10 @@ type ManagerCounters struct {
 	TermOffset uint64 `protobuf:"varint,5,opt,name=term_offset,json=termOffset,proto3" json:"term_offset,omitempty"`
 	// Every daemon supports the commands and fields of this version. Zero means 1.
 	ClusterVersion uint32 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Deleted file systems that were created before the last rebuild. From cluster version 2.
+	DeletedFileSystemIds []uint64 `protobuf:"varint,61,rep,packed,name=deleted_file_system_ids,json=deletedFileSystemIds,proto3" json:"deleted_file_system_ids,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ManagerCounters) Reset() {
@@ -588,6 +590,13 @@ func (x *ManagerCounters) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *ManagerCounters) GetDeletedFileSystemIds() []uint64 {
+	if x != nil {
+		return x.DeletedFileSystemIds
+	}
+	return nil
 }
 
 type ManagerCheckpoint struct {
@@ -1513,7 +1522,7 @@ const file_manager_state_proto_rawDesc = "" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x03 \x01(\x04R\treplicaId\"\xfb\x01\n" +
+	"replica_id\x18\x03 \x01(\x04R\treplicaId\"\xb2\x02\n" +
 	"\x0fManagerCounters\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12'\n" +
@@ -1521,7 +1530,8 @@ const file_manager_state_proto_rawDesc = "" +
 	"\x12manager_replica_id\x18\x04 \x01(\x04R\x10managerReplicaId\x12\x1f\n" +
 	"\vterm_offset\x18\x05 \x01(\x04R\n" +
 	"termOffset\x12'\n" +
-	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\"\xe9\x03\n" +
+	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x125\n" +
+	"\x17deleted_file_system_ids\x18= \x03(\x04R\x14deletedFileSystemIds\"\xe9\x03\n" +
 	"\x11ManagerCheckpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x124\n" +
 	"\bcounters\x18\x02 \x01(\v2\x18.rangefs.ManagerCountersR\bcounters\x12/\n" +

@@ -38,7 +38,7 @@ func (c *controller) updateCatalogEntry(f *fileSystem) {
 func (c *controller) collectCatalog(sinceVersion uint64) *pb.ClusterCatalog {
 	publisher, now := &c.catalog, c.clock.Now()
 	if publisher.isChanged && now >= publisher.encodeTime {
-		checkpoint := &pb.ManagerCheckpoint{Counters: &pb.ManagerCounters{FileSystemId: c.state.Counters.FileSystemId}}
+		checkpoint := &pb.ManagerCheckpoint{Counters: c.state.Counters}
 		for _, s := range c.servers {
 			checkpoint.Servers = append(checkpoint.Servers, s.Record)
 		}

@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
 	"github.com/mulberry-render-works/rangefs/internal/knownbug"
@@ -65,23 +63,5 @@ func TestKnownBugIsolatedDiscardedReplicasServe(t *testing.T) {
 			violation = errors.New("the discarded replicas acknowledged a create")
 		}
 		knownbug.ExpectFailure(t, "discarded-replicas-serve", violation)
-	})
-}
-
-func TestKnownBugSecondRebuildRestoresDeletedFileSystem(t *testing.T) {
-	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
-		c.createFileSystem("finished", client.FileSystemOptions{})
-		c.loseManagers()
-		require.NoError(t, c.rebuildManager(c.Servers()[0]))
-		c.Servers()[2].Kill()
-		dialed, _ := c.Dial(client.Config{})
-		require.NoError(t, dialed.DeleteFileSystem(t.Context(), "finished"))
-		c.loseManagers()
-		restartNodes(c.Servers()[2:])
-		violation := c.rebuildManager(c.Servers()[0])
-		if violation == nil && c.getStatus().FileSystemCount > 0 {
-			violation = errors.New("the deleted file system is listed again")
-		}
-		knownbug.ExpectFailure(t, "rebuild-restores-deleted-file-system", violation)
 	})
 }

@@ -14,9 +14,11 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/admin"
 	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
 	"github.com/mulberry-render-works/rangefs/internal/manager"
+	"github.com/mulberry-render-works/rangefs/internal/manager/state"
 	"github.com/mulberry-render-works/rangefs/internal/node"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
 // loseManagers erases every manager, after the servers have had one heartbeat interval.
@@ -214,5 +216,35 @@ func TestOldManagersStopAfterARebuild(t *testing.T) {
 				server.Kill()
 			}
 		}
+	})
+}
+
+func TestSecondRebuildRestoresNoDeletedFileSystem(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		for _, name := range []string{"first", "second", "kept"} {
+			c.createFileSystem(name, client.FileSystemOptions{})
+		}
+		time.Sleep(2 * time.Second) // Every replica stores its range and its route.
+		c.Servers()[2].Kill()
+		require.NoError(t, c.Admin.DeleteFileSystem(t.Context(), "first"))
+		c.loseManagers()
+		require.NoError(t, c.rebuildManager(c.Servers()[0]))
+		dialed, _ := c.Dial(client.Config{})
+		require.NoError(t, dialed.DeleteFileSystem(t.Context(), "second"))
+		c.loseManagers()
+		restartNodes(c.Servers()[2:])
+		require.NoError(t, c.rebuildManager(c.Servers()[0]))
+		require.EqualValues(t, 1, c.getStatus().FileSystemCount)
+	})
+}
+
+func TestRebuildAbortsAnUnfinishedLoad(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		_, err := c.Admin.ControlLoad(t.Context(), &pb.LoadRequest{Action: pb.LoadAction_LOAD_ACTION_BEGIN,
+			FileSystem: &pb.FileSystemRequest{Name: "show", RequestId: 1, Settings: state.GetDefaultSettings()}, RangeLimits: []uint64{1 << 20}})
+		require.NoError(t, err)
+		c.loseManagers()
+		require.NoError(t, c.rebuildManager(c.Servers()[0]))
+		require.Zero(t, c.getStatus().FileSystemCount)
 	})
 }

@@ -93,7 +93,7 @@ func (r *rebuilder) checkCompleteness(rebuilt *State) error {
 // addCatalog adds the settings of the file systems, the states of the servers, and the servers that did not answer.
 func (r *rebuilder) addCatalog() {
 	counters := r.checkpoint.Counters
-	counters.FileSystemId = r.Catalog.GetCounters().GetFileSystemId()
+	counters.FileSystemId, counters.ClusterVersion = r.Catalog.GetCounters().GetFileSystemId(), r.Catalog.GetCounters().GetClusterVersion()
 	for _, record := range r.Catalog.GetFileSystems() {
 		r.settings[record.Id] = record.Settings
 	}
@@ -122,11 +122,30 @@ func (r *rebuilder) addCatalog() {
 	}
 }
 
-// isDeleted reports whether the managers that wrote the catalog have issued fileSystemID and deleted that file system.
-// The absence of an id of an earlier generation proves nothing, since a rebuild may have omitted it.
-func (r *rebuilder) isDeleted(fileSystemID uint64) bool {
-	lastID := r.Catalog.GetCounters().GetFileSystemId()
-	return r.Catalog != nil && r.settings[fileSystemID] == nil && fileSystemID <= lastID && GetGeneration(fileSystemID) == GetGeneration(lastID)
+// findDeletedFileSystems returns the ids that the managers who wrote the catalog have deleted, and those of unfinished
+// loads. The absence of an id of an earlier generation proves nothing, since a rebuild may have omitted it.
+func (r *rebuilder) findDeletedFileSystems() map[uint64]bool {
+	deleted := map[uint64]bool{}
+	if r.Catalog == nil {
+		return deleted
+	}
+	for _, id := range r.Catalog.Counters.GetDeletedFileSystemIds() {
+		deleted[id] = true
+	}
+	for id := r.Catalog.Counters.GetFileSystemId(); id%rebuildMargin != 0; id-- {
+		if r.settings[id] == nil {
+			deleted[id] = true
+		}
+	}
+	for partitionID, count := range r.awaitingLoadCounts {
+		record := r.partitions[partitionID]
+		isVisible := func(f *pb.FileSystemRecord) bool { return f.Id == record.FileSystemId && f.RouteVersion != 0 }
+		// The catalog alone is no proof, since the load may have finished after it was written.
+		if count > len(record.Group.Members)/2 && !slices.ContainsFunc(r.Catalog.FileSystems, isVisible) {
+			deleted[record.FileSystemId] = true
+		}
+	}
+	return deleted
 }
 
 // addDeletions schedules the deletion of the known replicas of a partition.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/mulberry-render-works/rangefs/internal/schema"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -119,6 +120,9 @@ func (s *State) removeFileSystem(fileSystem *FileSystem) {
 	}
 	for _, entry := range fileSystem.Route.Entries() {
 		s.deletePartition(s.Partitions[entry.PartitionId])
+	}
+	if id := fileSystem.Record.Id; GetGeneration(id) < GetGeneration(s.Counters.FileSystemId) && s.GetClusterVersion() >= schema.Version2 {
+		s.Counters.DeletedFileSystemIds = append(s.Counters.DeletedFileSystemIds, id)
 	}
 	delete(s.FileSystems, fileSystem.Record.Id)
 	delete(s.FileSystemsByName, fileSystem.Record.Name)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/compression"
 	"github.com/mulberry-render-works/rangefs/internal/route"
+	"github.com/mulberry-render-works/rangefs/internal/schema"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -46,6 +47,8 @@ type rebuilder struct {
 	settings    map[uint64]*pb.FileSystemSettings
 	partitions  map[uint64]*pb.PartitionRecord
 	assignments map[uint64]*pb.PartitionAssignment
+	// awaitingLoadCounts maps a partition id to the count of its replicas that await a load.
+	awaitingLoadCounts map[uint64]int
 }
 
 // Rebuild returns the command that loads the state which the evidence implies. It omits partitions
@@ -53,7 +56,7 @@ type rebuilder struct {
 func Rebuild(evidence Evidence) (*pb.ManagerCommand, error) {
 	r := &rebuilder{Evidence: evidence, checkpoint: &pb.ManagerCheckpoint{FormatVersion: formatVersion, Counters: &pb.ManagerCounters{}},
 		servers: map[uint64]*pb.ServerRecord{}, names: map[uint64]string{}, settings: map[uint64]*pb.FileSystemSettings{},
-		partitions: map[uint64]*pb.PartitionRecord{}, assignments: map[uint64]*pb.PartitionAssignment{}}
+		partitions: map[uint64]*pb.PartitionRecord{}, assignments: map[uint64]*pb.PartitionAssignment{}, awaitingLoadCounts: map[uint64]int{}}
 	for _, inventory := range evidence.Inventories {
 		if err := r.addInventory(inventory); err != nil {
 			return nil, err
@@ -61,9 +64,13 @@ func Rebuild(evidence Evidence) (*pb.ManagerCommand, error) {
 	}
 	r.addCatalog()
 	counters, byFileSystem := r.checkpoint.Counters, map[uint64][]*pb.PartitionRecord{}
+	deleted := r.findDeletedFileSystems()
+	if schema.DecodeVersion(counters.ClusterVersion) >= schema.Version2 {
+		counters.DeletedFileSystemIds = slices.Sorted(maps.Keys(deleted))
+	}
 	for _, record := range r.addRoutes() {
 		counters.FileSystemId, counters.PartitionId = max(counters.FileSystemId, record.FileSystemId), max(counters.PartitionId, record.Id)
-		if r.isDeleted(record.FileSystemId) {
+		if deleted[record.FileSystemId] {
 			r.addDeletions(record)
 		} else if record.Start != 0 {
 			byFileSystem[record.FileSystemId] = append(byFileSystem[record.FileSystemId], record)
@@ -111,6 +118,9 @@ func (r *rebuilder) addInventory(inventory *pb.ServerInventory) error {
 		if old := r.partitions[group.GroupId].GetGroup(); old == nil ||
 			cmp.Or(cmp.Compare(group.ConfigurationVersion, old.ConfigurationVersion), len(old.Members)-len(group.Members)) > 0 {
 			r.partitions[group.GroupId] = &pb.PartitionRecord{Id: group.GroupId, FileSystemId: identity.FileSystemId, Group: group.CloneVT()}
+		}
+		if replica.AwaitsLoad {
+			r.awaitingLoadCounts[group.GroupId]++
 		}
 		if replica.Assignment.GetVersion() > r.assignments[group.GroupId].GetVersion() {
 			r.assignments[group.GroupId] = replica.Assignment
