@@ -7,22 +7,22 @@ An independent tester of the operator's tools, a model.
 ## Symptom
 
 After all replicas of one partition are erased, `dump` fails, names of its inodes cannot be removed, and `server remove` never
-ends. `fsck` also repairs none of the one-sided operations that `partition recover` can leave.
+ends.
 
 ## Cause
 
 A recovery needs a surviving replica, and nothing else can take over a range.
 
-## Open
+## Fix
 
-No fix was attempted, for lack of time. One to try: a managers' command, from cluster version 2, that gives the same id and range
-to an empty group, with a higher term and index and an allocation floor at the granted limit. `fsck` must then remove dangling
-names and link orphans.
+`partition recover --accept-data-loss` gives the same id and range to one empty replica, and repair adds the others. The new group
+has a higher term and configuration version, and issues no number of the granted range. The command refuses while a server of the
+partition is merely down: each must have a new store, or be in removal.
 
 ## Cost
 
-None.
+One command in the managers' log, from cluster version 2.
 
 ## Test
 
-`TestKnownBugPartitionWithoutReplicasCannotBeRecovered`.
+`TestPartitionWithoutReplicasRestartsEmpty`.

@@ -1141,8 +1141,9 @@ type ManagerCommand struct {
 	//	*ManagerCommand_ControlLoad
 	//	*ManagerCommand_StoreReply
 	//	*ManagerCommand_RaiseClusterVersion
+	//	*ManagerCommand_ResetPartition
 	Operation isManagerCommand_Operation `protobuf_oneof:"operation"`
-	// The administrator's request, if any, behind a put_manager or a skip_granted_range.
+	// The administrator's request, if any, behind a put_manager, a skip_granted_range or a reset_partition.
 	RequestId     uint64 `protobuf:"fixed64,16,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1347,6 +1348,15 @@ func (x *ManagerCommand) GetRaiseClusterVersion() uint32 {
 	return 0
 }
 
+func (x *ManagerCommand) GetResetPartition() *ReplicaMove {
+	if x != nil {
+		if x, ok := x.Operation.(*ManagerCommand_ResetPartition); ok {
+			return x.ResetPartition
+		}
+	}
+	return nil
+}
+
 func (x *ManagerCommand) GetRequestId() uint64 {
 	if x != nil {
 		return x.RequestId
@@ -1435,6 +1445,11 @@ type ManagerCommand_RaiseClusterVersion struct {
 	RaiseClusterVersion uint32 `protobuf:"varint,60,opt,name=raise_cluster_version,json=raiseClusterVersion,proto3,oneof"`
 }
 
+type ManagerCommand_ResetPartition struct {
+	// Replaces every replica by an empty one on incoming_store_id. From cluster version 2.
+	ResetPartition *ReplicaMove `protobuf:"bytes,61,opt,name=reset_partition,json=resetPartition,proto3,oneof"`
+}
+
 func (*ManagerCommand_RegisterServer) isManagerCommand_Operation() {}
 
 func (*ManagerCommand_SetServerState) isManagerCommand_Operation() {}
@@ -1470,6 +1485,8 @@ func (*ManagerCommand_ControlLoad) isManagerCommand_Operation() {}
 func (*ManagerCommand_StoreReply) isManagerCommand_Operation() {}
 
 func (*ManagerCommand_RaiseClusterVersion) isManagerCommand_Operation() {}
+
+func (*ManagerCommand_ResetPartition) isManagerCommand_Operation() {}
 
 var File_manager_state_proto protoreflect.FileDescriptor
 
@@ -1573,7 +1590,8 @@ const file_manager_state_proto_rawDesc = "" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.rangefs.ServerStateR\x05state\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\x06R\trequestId\"\xbf\t\n" +
+	"request_id\x18\x03 \x01(\x06R\trequestId\"\x80\n" +
+	"\n" +
 	"\x0eManagerCommand\x12@\n" +
 	"\x0fregister_server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordH\x00R\x0eregisterServer\x12F\n" +
 	"\x10set_server_state\x18\x02 \x01(\v2\x1a.rangefs.ServerStateChangeH\x00R\x0esetServerState\x129\n" +
@@ -1596,7 +1614,8 @@ const file_manager_state_proto_rawDesc = "" +
 	"\fcontrol_load\x18\x14 \x01(\v2\x14.rangefs.LoadRequestH\x00R\vcontrolLoad\x127\n" +
 	"\vstore_reply\x18\x15 \x01(\v2\x14.rangefs.StoredReplyH\x00R\n" +
 	"storeReply\x124\n" +
-	"\x15raise_cluster_version\x18< \x01(\rH\x00R\x13raiseClusterVersion\x12\x1d\n" +
+	"\x15raise_cluster_version\x18< \x01(\rH\x00R\x13raiseClusterVersion\x12?\n" +
+	"\x0freset_partition\x18= \x01(\v2\x14.rangefs.ReplicaMoveH\x00R\x0eresetPartition\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x10 \x01(\x06R\trequestIdB\v\n" +
 	"\toperationB0Z.github.com/mulberry-render-works/rangefs/protob\x06proto3"
@@ -1669,11 +1688,12 @@ var file_manager_state_proto_depIdxs = []int32{
 	4,  // 27: rangefs.ManagerCommand.confirm_deletion:type_name -> rangefs.ReplicaDeletion
 	21, // 28: rangefs.ManagerCommand.control_load:type_name -> rangefs.LoadRequest
 	7,  // 29: rangefs.ManagerCommand.store_reply:type_name -> rangefs.StoredReply
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	12, // 30: rangefs.ManagerCommand.reset_partition:type_name -> rangefs.ReplicaMove
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_manager_state_proto_init() }
@@ -1702,6 +1722,7 @@ func file_manager_state_proto_init() {
 		(*ManagerCommand_ControlLoad)(nil),
 		(*ManagerCommand_StoreReply)(nil),
 		(*ManagerCommand_RaiseClusterVersion)(nil),
+		(*ManagerCommand_ResetPartition)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -569,6 +569,15 @@ func (m *ManagerCommand_RaiseClusterVersion) CloneVT() isManagerCommand_Operatio
 	return r
 }
 
+func (m *ManagerCommand_ResetPartition) CloneVT() isManagerCommand_Operation {
+	if m == nil {
+		return (*ManagerCommand_ResetPartition)(nil)
+	}
+	r := new(ManagerCommand_ResetPartition)
+	r.ResetPartition = m.ResetPartition.CloneVT()
+	return r
+}
+
 func (this *ServerRecord) EqualVT(that *ServerRecord) bool {
 	if this == that {
 		return true
@@ -1585,6 +1594,31 @@ func (this *ManagerCommand_RaiseClusterVersion) EqualVT(thatIface isManagerComma
 	}
 	if this.RaiseClusterVersion != that.RaiseClusterVersion {
 		return false
+	}
+	return true
+}
+
+func (this *ManagerCommand_ResetPartition) EqualVT(thatIface isManagerCommand_Operation) bool {
+	that, ok := thatIface.(*ManagerCommand_ResetPartition)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ResetPartition, that.ResetPartition; p != q {
+		if p == nil {
+			p = &ReplicaMove{}
+		}
+		if q == nil {
+			q = &ReplicaMove{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
 	}
 	return true
 }
@@ -3042,6 +3076,33 @@ func (m *ManagerCommand_RaiseClusterVersion) MarshalToSizedBufferVT(dAtA []byte)
 	dAtA[i] = 0xe0
 	return len(dAtA) - i, nil
 }
+func (m *ManagerCommand_ResetPartition) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ManagerCommand_ResetPartition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ResetPartition != nil {
+		size, err := m.ResetPartition.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
+	}
+	return len(dAtA) - i, nil
+}
 func (m *ServerRecord) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3697,6 +3758,20 @@ func (m *ManagerCommand_RaiseClusterVersion) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.RaiseClusterVersion))
+	return n
+}
+func (m *ManagerCommand_ResetPartition) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ResetPartition != nil {
+		l = m.ResetPartition.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
 	return n
 }
 func (m *ServerRecord) UnmarshalVT(dAtA []byte) error {
@@ -7198,6 +7273,47 @@ func (m *ManagerCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Operation = &ManagerCommand_RaiseClusterVersion{RaiseClusterVersion: v}
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResetPartition", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*ManagerCommand_ResetPartition); ok {
+				if err := oneof.ResetPartition.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+					return err
+				}
+			} else {
+				v := &ReplicaMove{}
+				if err := v.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+					return err
+				}
+				m.Operation = &ManagerCommand_ResetPartition{ResetPartition: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -127,7 +127,9 @@ func newPartitionRecoverCommand(options *globalOptions) *cobra.Command {
 replicas are permanently lost. If those servers can return, restart them instead: that loses nothing.
 
 Acknowledged mutations that the survivor has not received are lost. Inode numbers are still never
-reused. Without --accept-data-loss, the command only describes the recovery.`,
+reused. Without --accept-data-loss, the command only describes the recovery.
+
+A partition whose servers have all been removed or have new disks restarts empty.`,
 		Example: `  rangefs partition recover show1 42
   rangefs partition recover show1 42 --accept-data-loss`,
 		Args: cobra.ExactArgs(2),
@@ -148,8 +150,12 @@ reused. Without --accept-data-loss, the command only describes the recovery.`,
 			if recovery.IsExecuted {
 				outcome = "The partition is recovered. Run 'rangefs fsck' to find what the lost mutations left inconsistent."
 			}
-			_, err = fmt.Fprintf(options.stdout, "Survivor:   %s, at log index %d. Later mutations may be lost.\nDiscarded:  %s\nNext inode: %d or higher\n%s\n",
-				escapeMessage(recovery.SurvivorName), recovery.AppliedIndex, escapeMessage(strings.Join(recovery.DiscardedNames, " ")), recovery.AllocationFloor, outcome)
+			survivor := fmt.Sprintf("%s, at log index %d. Later mutations may be lost.", escapeMessage(recovery.SurvivorName), recovery.AppliedIndex)
+			if recovery.SurvivorName == "" {
+				survivor = "none. The partition restarts empty, so all its inodes and directories are lost."
+			}
+			_, err = fmt.Fprintf(options.stdout, "Survivor:   %s\nDiscarded:  %s\nNext inode: %d or higher\n%s\n",
+				survivor, escapeMessage(strings.Join(recovery.DiscardedNames, " ")), recovery.AllocationFloor, outcome)
 			return err
 		}),
 	}

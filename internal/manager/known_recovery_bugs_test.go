@@ -36,20 +36,6 @@ func TestKnownBugTemporaryStoresKeepPartitionsUnavailable(t *testing.T) {
 	})
 }
 
-func TestKnownBugPartitionWithoutReplicasCannotBeRecovered(t *testing.T) {
-	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
-		c.createFileSystem("show", client.FileSystemOptions{})
-		id := c.listPartitions("show")[0].Id
-		for index, server := range c.Servers() {
-			server.Kill()
-			server.Disk = memorydisk.New(uint64(90 + index))
-		}
-		restartNodes(c.Servers())
-		_, violation := c.Admin.RecoverPartition(t.Context(), "show", id, true)
-		knownbug.ExpectFailure(t, "partition-without-replicas", violation)
-	})
-}
-
 func TestKnownBugIsolatedDiscardedReplicasServe(t *testing.T) {
 	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
 		stale, survivor, discarded := c.recoverRootAndLoseManagers(func(server *testcluster.Node) { c.Network.Isolate(server.Name) })

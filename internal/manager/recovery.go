@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/admin"
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	"github.com/mulberry-render-works/rangefs/internal/schema"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -36,6 +38,9 @@ func (m *manager) recoverPartition(ctx context.Context, peer *rpc.Peer, request 
 	survivor, lastIndex, err := m.chooseSurvivor(ctx, info)
 	if err != nil {
 		return nil, err
+	}
+	if survivor == nil {
+		return m.resetPartition(ctx, peer, request)
 	}
 	recovery := &pb.PartitionRecovery{SurvivorName: survivor.ServerName, AppliedIndex: lastIndex,
 		AllocationFloor: info.AllocationLimit, IsExecuted: request.AcceptDataLoss}
@@ -65,6 +70,39 @@ func (m *manager) recoverPartition(ctx context.Context, peer *rpc.Peer, request 
 	recovery.AllocationFloor = assignment.AllocationFloor
 	m.node.Logger.Warn("recovered a partition from one replica", "file_system", request.FileSystemName, "partition_id", info.Id, "survivor", survivor.ServerName)
 	return recovery, nil
+}
+
+// resetPartition restarts a partition that has no survivor as an empty one.
+func (m *manager) resetPartition(ctx context.Context, peer *rpc.Peer, request *pb.PartitionRecoveryRequest) (*pb.PartitionRecovery, error) {
+	recovery, reset := &pb.PartitionRecovery{IsExecuted: request.AcceptDataLoss}, &pb.ReplicaMove{PartitionId: request.PartitionId}
+	err := m.withRecoveredPartition(peer, request, func(c *controller, p *partition) error {
+		for _, member := range slices.Concat(p.record.Group.Members, p.record.Retired) {
+			s := c.servers[member.StoreId]
+			isRemoved := !s.isLive && s.Record.State == pb.ServerState_SERVER_STATE_REMOVING
+			if s.IsCurrent() && !isRemoved && !c.isMissing(p, member) {
+				return fmt.Errorf("%w: no live server has data of partition %d; start server %q, or run 'rangefs server remove' for it if its disk is lost",
+					state.ErrInvalid, p.record.Id, s.Record.Name)
+			}
+			recovery.DiscardedNames = append(recovery.DiscardedNames, s.Record.Name)
+		}
+		if c.state.GetClusterVersion() < schema.Version2 {
+			return fmt.Errorf("%w: partition %d has no replica left, and restarting it empty needs cluster version 2", state.ErrInvalid, p.record.Id)
+		}
+		recovery.AllocationFloor, reset.ExpectedConfigurationVersion = p.record.AllocationLimit, p.record.Group.ConfigurationVersion
+		reset.IncomingStoreId = c.placement.ChooseAddition(nil, func(storeID uint64) bool {
+			_, hasReplica := c.servers[storeID].Partitions[p.record.Id]
+			return hasReplica
+		})
+		if reset.IncomingStoreId == 0 {
+			return fmt.Errorf("%w: no server can take a replica of partition %d; add one", state.ErrInvalid, p.record.Id)
+		}
+		return c.checkLeaderlessTimeout(p)
+	})
+	if err != nil || !request.AcceptDataLoss {
+		return recovery, err
+	}
+	m.node.Logger.Warn("restarting a partition as an empty one", "file_system", request.FileSystemName, "partition_id", request.PartitionId)
+	return recovery, m.commitCommands(ctx, &pb.ManagerCommand{Operation: &pb.ManagerCommand_ResetPartition{ResetPartition: reset}, RequestId: request.RequestId})
 }
 
 func (m *manager) withRecoveredPartition(peer *rpc.Peer, request *pb.PartitionRecoveryRequest, use func(*controller, *partition) error) error {
@@ -100,7 +138,7 @@ func (c *controller) checkLeaderlessTimeout(p *partition) error {
 	return nil
 }
 
-// chooseSurvivor returns the live replica whose log Raft would prefer in an election. The commit index is no
+// chooseSurvivor returns the live replica whose log Raft would prefer in an election, or nil. The commit index is no
 // criterion, since each follower learns it at another time.
 func (m *manager) chooseSurvivor(ctx context.Context, info *pb.PartitionInfo) (survivor *pb.ReplicaInfo, lastIndex uint64, err error) {
 	best := new(pb.ReplicaRecovery)
@@ -115,9 +153,6 @@ func (m *manager) chooseSurvivor(ctx context.Context, info *pb.PartitionInfo) (s
 		if cmp.Or(cmp.Compare(found.LastTerm, best.LastTerm), cmp.Compare(found.LastIndex, best.LastIndex)) > 0 {
 			survivor, best = replica, found
 		}
-	}
-	if survivor == nil {
-		return nil, 0, fmt.Errorf("%w: no live server has data of partition %d", state.ErrInvalid, info.Id)
 	}
 	return survivor, best.LastIndex, nil
 }

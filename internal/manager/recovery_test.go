@@ -1,11 +1,15 @@
 package manager_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 )
 
@@ -21,5 +25,36 @@ func TestRecoveryAcceptsALeaderlessMajority(t *testing.T) {
 		_, err := c.Admin.RecoverPartition(t.Context(), "show", id, true)
 		require.NoError(t, err)
 		requireInodes(t, fileSystem, expected)
+	})
+}
+
+func TestPartitionWithoutReplicasRestartsEmpty(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		fileSystem := c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 2})
+		lost := slices.Collect(maps.Values(makeDirectories(t, fileSystem, "lost", 20)))
+		partitions := c.listPartitions("show")
+		for _, server := range c.Servers() {
+			server.Kill()
+		}
+		time.Sleep(time.Minute)
+		_, err := c.Admin.RecoverPartition(t.Context(), "show", partitions[0].Id, true)
+		require.ErrorContains(t, err, "start server", "servers that are only down keep their data")
+
+		for index, server := range c.Servers() {
+			server.Disk = memorydisk.New(uint64(90 + index))
+		}
+		restartNodes(c.Servers())
+		for _, partition := range partitions {
+			recovery, err := c.Admin.RecoverPartition(t.Context(), "show", partition.Id, true)
+			require.NoError(t, err)
+			require.Empty(t, recovery.SurvivorName)
+		}
+		c.waitUntilSettled(time.Minute)
+		created := makeDirectories(t, fileSystem, "lost", 20)
+		for _, number := range created {
+			require.NotContains(t, lost, number)
+		}
+		restartNodes(c.Servers())
+		requireInodes(t, fileSystem, created)
 	})
 }

@@ -15,3 +15,8 @@ func (g *Group) MayBeDiscarded() bool { return g.mayBeDiscarded.Load() }
 
 // ConfirmMembership lets the replica campaign, from its next tick.
 func (g *Group) ConfirmMembership() { g.mayBeDiscarded.Store(false) }
+
+// GetNextRecoveryVersion returns the lowest configuration version that counts one recovery more than descriptor.
+func GetNextRecoveryVersion(descriptor *pb.GroupDescriptor) uint64 {
+	return (CountRecoveries(descriptor) + 1) * forcedIncrement
+}

@@ -110,6 +110,10 @@ func (h *Host) createReplicas(descriptors []*pb.GroupDescriptor, index, term uin
 		}
 		groupIDs[descriptor.GroupId] = true
 		specs[i] = store.ReplicaSpec{ReplicaID: local.ReplicaId, Descriptor: descriptor.CloneVT(), Index: index, Term: term}
+		if index != 0 {
+			// A group that replaces a lost one must not repeat its terms, which are part of transaction ids.
+			specs[i].Term += CountRecoveries(descriptor) * forcedIncrement * forcedIncrement
+		}
 	}
 	if err := h.lockReplicas(); err != nil {
 		return err

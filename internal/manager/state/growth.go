@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/mulberry-render-works/rangefs/internal/multiraft"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -103,6 +104,29 @@ func (s *State) skipGrantedRange(id uint64) error {
 	s.cancelMove(record)
 	s.putPartition(id, record)
 	return nil
+}
+
+// resetPartition gives the range of a partition whose replicas are all lost to an empty replica.
+func (s *State) resetPartition(reset *pb.ReplicaMove) error {
+	old, target := s.Partitions[reset.PartitionId], s.Servers[reset.IncomingStoreId]
+	if old == nil || target == nil || old.Group.ConfigurationVersion != reset.ExpectedConfigurationVersion {
+		return ErrObsolete
+	}
+	if _, hasReplica := target.Partitions[old.Id]; hasReplica || target.Record.State != pb.ServerState_SERVER_STATE_ACTIVE {
+		return ErrObsolete
+	}
+	if err := s.skipGrantedRange(old.Id); err != nil {
+		return err
+	}
+	for _, member := range listReplicas(old) {
+		s.scheduleDeletion(old.Id, member)
+	}
+	record := s.Partitions[old.Id].CloneVT()
+	record.Group.Members = []*pb.GroupMember{{ReplicaId: record.NextReplicaId, StoreId: reset.IncomingStoreId, Address: target.Record.Address}}
+	record.Group.ConfigurationVersion = multiraft.GetNextRecoveryVersion(old.Group)
+	record.InitialGroup, record.Retired = record.Group.CloneVT(), nil
+	record.NextReplicaId++
+	return s.publishRoute(s.FileSystems[record.FileSystemId], record)
 }
 
 func (s *State) abandonPartition(id uint64) error {

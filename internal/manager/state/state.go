@@ -122,6 +122,8 @@ func (s *State) executeCommand(command *pb.ManagerCommand) error {
 		return s.moveReplica(operation.MoveReplica)
 	case *pb.ManagerCommand_ConfirmDeletion:
 		return s.confirmDeletion(operation.ConfirmDeletion)
+	case *pb.ManagerCommand_ResetPartition:
+		return s.resetPartition(operation.ResetPartition)
 	case *pb.ManagerCommand_SkipGrantedRange:
 		return s.skipGrantedRange(operation.SkipGrantedRange)
 	case *pb.ManagerCommand_LoadRebuiltState:
