@@ -201,7 +201,9 @@ type FileSystemRecord struct {
 	RouteVersion    uint64                 `protobuf:"varint,4,opt,name=route_version,json=routeVersion,proto3" json:"route_version,omitempty"`
 	CreateRequestId uint64                 `protobuf:"fixed64,5,opt,name=create_request_id,json=createRequestId,proto3" json:"create_request_id,omitempty"`
 	// The exclusive end of each range of a dump, while that is being loaded.
-	LoadLimits    []uint64 `protobuf:"varint,10,rep,packed,name=load_limits,json=loadLimits,proto3" json:"load_limits,omitempty"`
+	LoadLimits []uint64 `protobuf:"varint,10,rep,packed,name=load_limits,json=loadLimits,proto3" json:"load_limits,omitempty"`
+	// Only in a ClusterCatalog: the allocation limit of the tail, rounded down.
+	TailLimit     uint64 `protobuf:"varint,11,opt,name=tail_limit,json=tailLimit,proto3" json:"tail_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +278,13 @@ func (x *FileSystemRecord) GetLoadLimits() []uint64 {
 		return x.LoadLimits
 	}
 	return nil
+}
+
+func (x *FileSystemRecord) GetTailLimit() uint64 {
+	if x != nil {
+		return x.TailLimit
+	}
+	return 0
 }
 
 type PartitionRecord struct {
@@ -1508,7 +1517,7 @@ const file_manager_state_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x04 \x01(\x04R\treplicaId\x12\x1d\n" +
 	"\n" +
-	"is_removed\x18\x05 \x01(\bR\tisRemoved\"\xe1\x01\n" +
+	"is_removed\x18\x05 \x01(\bR\tisRemoved\"\x80\x02\n" +
 	"\x10FileSystemRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x127\n" +
@@ -1517,7 +1526,9 @@ const file_manager_state_proto_rawDesc = "" +
 	"\x11create_request_id\x18\x05 \x01(\x06R\x0fcreateRequestId\x12\x1f\n" +
 	"\vload_limits\x18\n" +
 	" \x03(\x04R\n" +
-	"loadLimits\"\xdb\x04\n" +
+	"loadLimits\x12\x1d\n" +
+	"\n" +
+	"tail_limit\x18\v \x01(\x04R\ttailLimit\"\xdb\x04\n" +
 	"\x0fPartitionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x0efile_system_id\x18\x02 \x01(\x04R\ffileSystemId\x12.\n" +

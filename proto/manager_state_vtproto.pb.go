@@ -74,6 +74,7 @@ func (m *FileSystemRecord) CloneVT() *FileSystemRecord {
 	r.Settings = m.Settings.CloneVT()
 	r.RouteVersion = m.RouteVersion
 	r.CreateRequestId = m.CreateRequestId
+	r.TailLimit = m.TailLimit
 	if rhs := m.LoadLimits; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -675,6 +676,9 @@ func (this *FileSystemRecord) EqualVT(that *FileSystemRecord) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.TailLimit != that.TailLimit {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1795,6 +1799,11 @@ func (m *FileSystemRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TailLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TailLimit))
+		i--
+		dAtA[i] = 0x58
 	}
 	if len(m.LoadLimits) > 0 {
 		var pksize2 int
@@ -3195,6 +3204,9 @@ func (m *FileSystemRecord) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.TailLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TailLimit))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4427,6 +4439,25 @@ func (m *FileSystemRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LoadLimits", wireType)
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TailLimit", wireType)
+			}
+			m.TailLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TailLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -58,6 +58,7 @@ func (c *controller) isReady(p *partition) bool {
 }
 
 func (c *controller) reconcileFileSystem(f *fileSystem, plan *reservations) {
+	c.updateCatalogEntry(f)
 	if f.IsLoading() {
 		c.reconcileLoad(f, plan)
 		return

@@ -248,3 +248,22 @@ func TestRebuildAbortsAnUnfinishedLoad(t *testing.T) {
 		require.Zero(t, c.getStatus().FileSystemCount)
 	})
 }
+
+func TestRebuildSkipsTheNumbersOfALostTail(t *testing.T) {
+	runCluster(t, testcluster.Config{ServerCount: 5, Manager: manager.Config{DisableBalancing: true}}, func(t *testing.T, c cluster) {
+		c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 3})
+		c.loseManagers()
+		require.NoError(t, c.rebuildManager(c.Servers()[0]))
+		before := c.listPartitions("show")
+		tail := before[len(before)-1]
+		c.loseManagers()
+		var lostNames []string
+		for _, replica := range tail.Replicas {
+			c.GetNode(replica.ServerName).Kill()
+			lostNames = append(lostNames, replica.ServerName)
+		}
+		survivors := slices.DeleteFunc(c.Servers(), func(n *testcluster.Node) bool { return slices.Contains(lostNames, n.Name) })
+		require.NoError(t, c.rebuildManager(survivors[0], lostNames...))
+		require.Greater(t, c.listPartitions("show")[len(before)-1].AllocationLimit, tail.AllocationLimit)
+	})
+}

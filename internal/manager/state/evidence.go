@@ -95,7 +95,7 @@ func (r *rebuilder) addCatalog() {
 	counters := r.checkpoint.Counters
 	counters.FileSystemId, counters.ClusterVersion = r.Catalog.GetCounters().GetFileSystemId(), r.Catalog.GetCounters().GetClusterVersion()
 	for _, record := range r.Catalog.GetFileSystems() {
-		r.settings[record.Id] = record.Settings
+		r.catalogEntries[record.Id] = record
 	}
 	for _, record := range r.Catalog.GetServers() {
 		counters.AddressVersion = max(counters.AddressVersion, record.AddressVersion)
@@ -133,15 +133,14 @@ func (r *rebuilder) findDeletedFileSystems() map[uint64]bool {
 		deleted[id] = true
 	}
 	for id := r.Catalog.Counters.GetFileSystemId(); id%rebuildMargin != 0; id-- {
-		if r.settings[id] == nil {
+		if r.catalogEntries[id] == nil {
 			deleted[id] = true
 		}
 	}
 	for partitionID, count := range r.awaitingLoadCounts {
 		record := r.partitions[partitionID]
-		isVisible := func(f *pb.FileSystemRecord) bool { return f.Id == record.FileSystemId && f.RouteVersion != 0 }
 		// The catalog alone is no proof, since the load may have finished after it was written.
-		if count > len(record.Group.Members)/2 && !slices.ContainsFunc(r.Catalog.FileSystems, isVisible) {
+		if count > len(record.Group.Members)/2 && r.catalogEntries[record.FileSystemId].GetRouteVersion() == 0 {
 			deleted[record.FileSystemId] = true
 		}
 	}

@@ -41,12 +41,12 @@ type Evidence struct {
 // rebuilder merges the evidence.
 type rebuilder struct {
 	Evidence
-	checkpoint  *pb.ManagerCheckpoint
-	servers     map[uint64]*pb.ServerRecord
-	names       map[uint64]string
-	settings    map[uint64]*pb.FileSystemSettings
-	partitions  map[uint64]*pb.PartitionRecord
-	assignments map[uint64]*pb.PartitionAssignment
+	checkpoint     *pb.ManagerCheckpoint
+	servers        map[uint64]*pb.ServerRecord
+	names          map[uint64]string
+	catalogEntries map[uint64]*pb.FileSystemRecord
+	partitions     map[uint64]*pb.PartitionRecord
+	assignments    map[uint64]*pb.PartitionAssignment
 	// awaitingLoadCounts maps a partition id to the count of its replicas that await a load.
 	awaitingLoadCounts map[uint64]int
 }
@@ -55,7 +55,7 @@ type rebuilder struct {
 // without a known range and file systems without a known root; their replicas become strays.
 func Rebuild(evidence Evidence) (*pb.ManagerCommand, error) {
 	r := &rebuilder{Evidence: evidence, checkpoint: &pb.ManagerCheckpoint{FormatVersion: formatVersion, Counters: &pb.ManagerCounters{}},
-		servers: map[uint64]*pb.ServerRecord{}, names: map[uint64]string{}, settings: map[uint64]*pb.FileSystemSettings{},
+		servers: map[uint64]*pb.ServerRecord{}, names: map[uint64]string{}, catalogEntries: map[uint64]*pb.FileSystemRecord{},
 		partitions: map[uint64]*pb.PartitionRecord{}, assignments: map[uint64]*pb.PartitionAssignment{}, awaitingLoadCounts: map[uint64]int{}}
 	for _, inventory := range evidence.Inventories {
 		if err := r.addInventory(inventory); err != nil {
@@ -151,7 +151,7 @@ func (r *rebuilder) addRoutes() []*pb.PartitionRecord {
 }
 
 func (r *rebuilder) addFileSystem(id uint64, records []*pb.PartitionRecord) error {
-	fileSystem := &pb.FileSystemRecord{Id: id, Name: r.names[id], Settings: cmp.Or(r.settings[id], r.deriveSettings(records)),
+	fileSystem := &pb.FileSystemRecord{Id: id, Name: r.names[id], Settings: cmp.Or(r.catalogEntries[id].GetSettings(), r.deriveSettings(records)),
 		RouteVersion: r.Routes[id].Version() + rebuildMargin}
 	expectedStart := uint64(1)
 	for _, record := range records {
@@ -171,7 +171,7 @@ func (r *rebuilder) addFileSystem(id uint64, records []*pb.PartitionRecord) erro
 			record.End, record.AllocationLimit = records[index+1].Start, records[index+1].Start
 		} else {
 			rangeSize := fileSystem.Settings.RangeSize
-			record.AllocationFloor = min(max(record.AllocationLimit, record.Start)+rebuildSkippedGrants*rangeSize, maxInode-rangeSize)
+			record.AllocationFloor = min(max(record.AllocationLimit, record.Start, r.catalogEntries[id].GetTailLimit())+rebuildSkippedGrants*rangeSize, maxInode-rangeSize)
 			record.AllocationLimit = record.AllocationFloor + rangeSize
 		}
 		record.IsRoot, record.RouteVersion = index == 0, fileSystem.RouteVersion
@@ -186,6 +186,13 @@ func (r *rebuilder) addFileSystem(id uint64, records []*pb.PartitionRecord) erro
 	}
 	r.checkpoint.FileSystems, r.checkpoint.Partitions = append(r.checkpoint.FileSystems, fileSystem), append(r.checkpoint.Partitions, records...)
 	return nil
+}
+
+// GetRoundedTailLimit returns FileSystemRecord.TailLimit. It is rounded by half of what a rebuild skips, so that growth
+// seldom changes the catalog.
+func (s *State) GetRoundedTailLimit(f *FileSystem) uint64 {
+	limit := s.Partitions[f.GetTailID()].GetAllocationLimit()
+	return limit - limit%(rebuildSkippedGrants/2*f.Record.Settings.RangeSize)
 }
 
 // deriveSettings takes the thresholds of the newest assignment, and the smallest grant as the range size.
