@@ -78,14 +78,20 @@ func (o *rmOptions) removePath(ctx context.Context, s *session, target remotePat
 	default:
 		if o.isRecursive {
 			if isComplete, err := treewalk.RemoveContents(ctx, s.newTree(target, info.Inode), &o.removedCount); !isComplete {
-				return err
+				return o.ignoreAbsence(err)
 			}
 		}
 		err = target.fileSystem.Rmdir(ctx, target.path)
 	}
 	if err == nil {
 		o.removedCount.Add(1)
-	} else if o.isForced && errors.Is(err, syscall.ENOENT) {
+	}
+	return o.ignoreAbsence(err)
+}
+
+// ignoreAbsence returns nil for ENOENT if -f is set, and otherwise err.
+func (o *rmOptions) ignoreAbsence(err error) error {
+	if o.isForced && errors.Is(err, syscall.ENOENT) {
 		return nil
 	}
 	return err

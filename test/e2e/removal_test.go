@@ -3,10 +3,12 @@ package e2e
 import (
 	"bufio"
 	"io"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
@@ -56,4 +58,22 @@ func TestFsDeleteRefusesReplacement(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualError(t, command.Wait(), "exit status 1")
 	c.RequireSuccess("stat", "show:/")
+}
+
+func TestConcurrentForcedRemovalsSucceed(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Config{})
+	c.RequireSuccess("fs", "create", "show")
+	for range 8 {
+		c.RequireSuccess("mkdir", "-p", "show:/tree/a/b/c", "show:/tree/d/e")
+		var removals sync.WaitGroup
+		for range 8 {
+			removals.Go(func() {
+				output, err := c.NewCommand("rm", "-rf", "show:/tree").CombinedOutput()
+				assert.NoError(t, err, "%s", output)
+			})
+		}
+		removals.Wait()
+		require.Empty(t, c.RequireSuccess("ls", "show:/"))
+	}
 }
