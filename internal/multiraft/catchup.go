@@ -9,7 +9,8 @@ import (
 
 // After a reboot, nothing on a machine shows whether its disk has lost entries that it acknowledged. Each such entry
 // that was committed is also in the log of another voter. So a replica asks the other voters where their logs end, and
-// until it has applied that much, it helps to elect only a log that is at least as recent as theirs.
+// until it has applied that much, it helps to elect only a log that is at least as recent as theirs. The disk may also
+// have lost a term, so the replica takes the terms of the answers, and supports no leader before it has them.
 
 // logPosition is the last entry of a log. The zero value stands for a replica that has no usable log.
 type logPosition struct{ term, index uint64 }
@@ -39,18 +40,36 @@ func (m *member) isLogEndAwaited() bool {
 	return m.isVoter() && m.logEnd == nil && !m.peer.cannotReportLogEnd.Load()
 }
 
-// coversOtherVoters reports whether no voter has reported a later entry than position, and the voters that have not
-// answered could not have committed an entry together with this replica.
-func (g *Group) coversOtherVoters(position logPosition) bool {
+// hasSilentQuorum reports whether the voters that have not answered could have committed an entry, or elected a
+// leader, together with this replica.
+func (g *Group) hasSilentQuorum() bool {
 	silentCount := 0
 	for _, m := range g.members {
 		if m.isLogEndAwaited() {
 			silentCount++
-		} else if m.isVoter() && m.logEnd != nil && !m.peer.cannotReportLogEnd.Load() && position.isBefore(*m.logEnd) {
-			return false
 		}
 	}
-	return silentCount == 0 || silentCount < countVoters(g.descriptor)/2
+	return silentCount > 0 && silentCount >= countVoters(g.descriptor)/2
+}
+
+// coversOtherVoters reports whether enough voters have answered, and none with a later entry than position.
+func (g *Group) coversOtherVoters(position logPosition) bool {
+	return !g.hasSilentQuorum() && !slices.ContainsFunc(g.members, func(m *member) bool {
+		return m.isVoter() && m.logEnd != nil && !m.peer.cannotReportLogEnd.Load() && position.isBefore(*m.logEnd)
+	})
+}
+
+// maySupport reports whether a response in term may count toward the majority of a commit, a read or a lease.
+func (g *Group) maySupport(term uint64) bool {
+	return !g.needsCatchUp.Load() || term == g.term && !g.hasSilentQuorum()
+}
+
+// withholdSupport reduces a response to what the leader needs to send committed entries. Those may remove a silent voter.
+func (g *Group) withholdSupport(response *raftpb.Message) {
+	response.Context = nil
+	if !response.GetReject() {
+		response.Index = new(min(response.GetIndex(), g.commitIndex))
+	}
 }
 
 // reviewCatchUp uses the applied entry, which is durable.
@@ -82,15 +101,21 @@ func (g *Group) queryLogEnds(b *burst) {
 func (g *Group) stepLogEnd(b *burst, sender *member, m *message) {
 	if m.flags&flagLogEnd != 0 {
 		sender.logEnd = &logPosition{m.logTerm, m.index}
+		g.advance(b)
+		if g.needsCatchUp.Load() && m.term > g.term {
+			// Any response of a later term makes the library a follower in that term.
+			g.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), To: &g.replicaID, From: &sender.id, Term: new(m.term)})
+			g.advance(b)
+		}
 		return
 	}
 	g.advance(b)
-	reportLogEnd(b, m, g.getLogEnd())
+	reportLogEnd(b, m, g.getLogEnd(), g.term)
 }
 
-func reportLogEnd(b *burst, request *message, logEnd logPosition) {
+func reportLogEnd(b *burst, request *message, logEnd logPosition, term uint64) {
 	request.sender.queueMessage(envelope{groupID: request.groupID, flags: flagLogEnd},
-		&raftpb.Message{Type: kindQuery.Enum(), To: &request.from, From: &request.to, LogTerm: &logEnd.term, Index: &logEnd.index})
+		&raftpb.Message{Type: kindQuery.Enum(), To: &request.from, From: &request.to, Term: &term, LogTerm: &logEnd.term, Index: &logEnd.index})
 	b.markForFlush(request.sender)
 }
 

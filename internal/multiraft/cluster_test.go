@@ -136,6 +136,8 @@ type testNode struct {
 	disk    *memorydisk.Disk
 	clock   pausableClock
 	storeID uint64
+	// mayHaveOldDisk makes the replicas catch up after a start without a counter.
+	mayHaveOldDisk bool
 
 	store     *store.Store
 	transport *rpc.Transport
@@ -153,8 +155,10 @@ func (n *testNode) open(t testing.TB, network rpc.Network, fileSystem disk.FileS
 		logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug})).With("node", n.name)
 	}
 	var err error
-	n.store, err = store.Open(store.Config{FileSystem: fileSystem, Directory: directory, Role: "server", Logger: logger, Tuning: tuning})
+	n.store, err = store.Open(store.Config{FileSystem: fileSystem, Directory: directory, Role: "server", Logger: logger, Tuning: tuning,
+		AwaitsWitnesses: n.mayHaveOldDisk})
 	require.NoError(t, err)
+	n.store.MarkVerified()
 	n.storeID = n.store.StoreID()
 	n.transport = rpc.NewTransport(rpc.TransportConfig{Network: network, Logger: logger,
 		Local: rpc.Peer{Role: rpc.RoleServer, StoreID: n.storeID, StartSequence: n.store.StartSequence()}})

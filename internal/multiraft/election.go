@@ -130,7 +130,7 @@ func (g *Group) stepVoteRequest(b *burst, sender *member, m *message) {
 	g.advance(b)
 	g.learnCommitIndex(b, m)
 	switch {
-	case m.kind == raftpb.MsgVote && m.term > g.term && string(m.raft.Context) == transferContext:
+	case m.kind == raftpb.MsgVote && m.term > g.term && string(m.raft.Context) == transferContext && g.mayVoteFor(m):
 		// The leader of the previous term gave up its lease before it started this election.
 		g.support = support{}
 	case g.leadership != nil:

@@ -22,8 +22,9 @@ func (h *Host) deliver(b *burst, m *message, size int) {
 	h.counters.messagesReceived.Add(1)
 	g := h.GetGroup(m.groupID)
 	if g == nil || g.replicaID != m.to || g.hasFailed.Load() {
-		if m.kind == kindQuery && m.flags&flagRequestsLogEnd != 0 {
-			reportLogEnd(b, m, logPosition{})
+		// A deleted replica is silent: it has a successor that the sender does not know.
+		if m.kind == kindQuery && m.flags&flagRequestsLogEnd != 0 && !h.store.IsReplicaDeleted(m.groupID, m.to) {
+			reportLogEnd(b, m, logPosition{}, 0)
 		}
 		return
 	}
@@ -104,7 +105,7 @@ func (g *Group) stepFromLeader(b *burst, m *message) {
 // deferCommit hides the commit index of an append until followerApplyCount entries can apply or a tick has passed.
 // A follower answers no request from its state. See journal/peak-latency.md.
 func (g *Group) deferCommit(m *message) {
-	if !g.isCommitDue && m.commit < g.commitIndex+followerApplyCount && mayDeferCommit(m.raft.Entries) {
+	if !g.isCommitDue && !g.needsCatchUp.Load() && m.commit < g.commitIndex+followerApplyCount && mayDeferCommit(m.raft.Entries) {
 		m.commit = min(m.commit, g.commitIndex)
 	} else {
 		g.isCommitDue = false
@@ -179,7 +180,9 @@ func (g *Group) send(b *burst, m *raftpb.Message) {
 			recipient.quiesceWaitTicks = quiesceRetryTicks
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		if m.GetTerm() == g.term && m.GetTo() == g.leaderID {
+		if !g.maySupport(m.GetTerm()) {
+			g.withholdSupport(m)
+		} else if m.GetTerm() == g.term && m.GetTo() == g.leaderID {
 			e.epoch, e.configurationVersion = g.promiseSupport(recipient), g.durableVersion
 			if g.election.isQuiescent && m.GetType() == raftpb.MsgHeartbeatResp {
 				e.flags, isUrgent = flagQuiesce, false

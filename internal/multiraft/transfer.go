@@ -123,7 +123,7 @@ func (g *Group) finishTransfer(err error) {
 
 func (g *Group) stepTimeoutNow(b *burst, m *message) {
 	g.advance(b) // The library does not campaign with an unapplied membership change.
-	if m.term != g.term || m.from != g.leaderID {
+	if m.term != g.term || m.from != g.leaderID || !g.mayElect(g.getLogEnd()) {
 		return
 	}
 	g.support = support{}

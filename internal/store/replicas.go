@@ -125,3 +125,11 @@ func (s *Store) IsDeleted(groupID, replicaID uint64) bool {
 	deletedID, hasTombstone := s.tombstones[groupID]
 	return hasTombstone && replicaID <= deletedID
 }
+
+// IsReplicaDeleted reports whether replicaID of groupID has a tombstone, or a successor in this store.
+func (s *Store) IsReplicaDeleted(groupID, replicaID uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current := s.replicas[groupID]
+	return replicaID <= s.tombstones[groupID] || current != nil && replicaID < current.replicaID
+}

@@ -1,0 +1,83 @@
+package multiraft
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
+)
+
+func (n *testNode) rebootWithDisk(device *memorydisk.Disk) {
+	n.crash()
+	n.disk, n.mayHaveOldDisk = device, true
+	n.start()
+}
+
+func TestRolledBackDiskGivesADeposedLeaderNoMajority(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		deposed, witness, restored := c.nodes[0], c.nodes[1], c.nodes[2]
+		c.createGroups(1, c.nodes...)
+		c.waitForCount(c.mustIncrement(deposed, 1), c.nodes...)
+		c.waitForQuiescence(c.nodes...)
+		deposed.pause()
+		c.network.Cut(deposed.name, witness.name)
+		c.network.Cut(deposed.name, restored.name)
+		backup := restored.disk.Clone()
+		acknowledgedCount := c.mustIncrement(c.waitForLeader(witness, restored), 10)
+		witness.crash()
+		restored.rebootWithDisk(backup)
+		time.Sleep(time.Second)
+		c.network.HealAll()
+		deposed.resume()
+		time.Sleep(300 * time.Millisecond)
+		result := c.startProposal(deposed.group(), 100)
+		count, err := readCount(deposed.group())
+		require.Error(t, err, "the deposed leader read count %d after %d was acknowledged", count, acknowledgedCount)
+		time.Sleep(5 * time.Second)
+		witness.start()
+		require.Error(t, (<-result).err)
+	})
+}
+
+// The backup lists a voter that has since been replaced. Its successor, which is down, is the only other holder of the last entries.
+func TestRolledBackDiskDoesNotCountARemovedVoter(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		lagging, removed, restored, added := c.nodes[0], c.nodes[1], c.nodes[2], c.nodes[3]
+		c.createGroups(1, c.nodes[:3]...)
+		c.waitForQuiescence(c.nodes...)
+		c.network.Cut(restored.name, lagging.name)
+		c.network.Cut(restored.name, removed.name)
+		backup := restored.disk.Clone()
+		c.addVoter(lagging, added, 4)
+		require.NoError(t, c.changeMembers(lagging, RemoveMember, removed.describe(2)))
+		require.NoError(t, removed.host.Load().DeleteReplica(testGroupID, 2))
+		require.NoError(t, lagging.group().TransferLeadership(t.Context(), 4, nil))
+		c.waitForCount(c.mustIncrement(c.waitForLeader(added), 1), restored)
+		lagging.crash()
+		c.mustIncrement(added, 10)
+		added.crash()
+		restored.rebootWithDisk(backup)
+		c.network.HealAll()
+		lagging.start()
+		time.Sleep(10 * time.Second)
+		require.Zero(t, countElections(lagging, restored))
+	})
+}
+
+func TestRebootedReplicaCatchesUpAfterASilentVoterWasReplaced(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		leader, removed, rebooted, added := c.nodes[0], c.nodes[1], c.nodes[2], c.nodes[3]
+		c.createGroups(1, c.nodes[:3]...)
+		rebooted.crash()
+		c.addVoter(leader, added, 4)
+		require.NoError(t, c.changeMembers(leader, RemoveMember, removed.describe(2)))
+		removed.crash()
+		rebooted.rebootWithDisk(rebooted.disk.Clone())
+		c.waitForCount(c.mustIncrement(leader, 3), rebooted)
+		c.waitUntil("the store has caught up", func() bool { return !rebooted.store.NeedsCatchUp() })
+		leader.crash()
+		require.EqualValues(t, 4, c.mustIncrement(c.waitForLeader(rebooted, added), 1))
+	})
+}
