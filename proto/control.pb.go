@@ -1542,11 +1542,12 @@ func (x *ClusterCatalog) GetCheckpoint() []byte {
 
 // StoredControlState is what a server keeps of its heartbeat results across a restart.
 type StoredControlState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	MovedStores   []*GroupMember         `protobuf:"bytes,2,rep,name=moved_stores,json=movedStores,proto3" json:"moved_stores,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Term           uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	MovedStores    []*GroupMember         `protobuf:"bytes,2,rep,name=moved_stores,json=movedStores,proto3" json:"moved_stores,omitempty"`
+	ClusterVersion uint32                 `protobuf:"varint,3,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoredControlState) Reset() {
@@ -1591,6 +1592,13 @@ func (x *StoredControlState) GetMovedStores() []*GroupMember {
 		return x.MovedStores
 	}
 	return nil
+}
+
+func (x *StoredControlState) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // StoredRoutes holds the whole route of each file system of which a server has a replica.
@@ -1821,10 +1829,11 @@ const file_control_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\fR\n" +
-	"checkpoint\"a\n" +
+	"checkpoint\"\x8a\x01\n" +
 	"\x12StoredControlState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x127\n" +
-	"\fmoved_stores\x18\x02 \x03(\v2\x14.rangefs.GroupMemberR\vmovedStores\";\n" +
+	"\fmoved_stores\x18\x02 \x03(\v2\x14.rangefs.GroupMemberR\vmovedStores\x12'\n" +
+	"\x0fcluster_version\x18\x03 \x01(\rR\x0eclusterVersion\";\n" +
 	"\fStoredRoutes\x12+\n" +
 	"\x06routes\x18\x01 \x03(\v2\x13.rangefs.RouteDeltaR\x06routes\"F\n" +
 	"\x12RecoveredGroupList\x120\n" +

@@ -487,6 +487,7 @@ func (m *StoredControlState) CloneVT() *StoredControlState {
 	}
 	r := new(StoredControlState)
 	r.Term = m.Term
+	r.ClusterVersion = m.ClusterVersion
 	if rhs := m.MovedStores; rhs != nil {
 		tmpContainer := make([]*GroupMember, len(rhs))
 		for k, v := range rhs {
@@ -1294,6 +1295,9 @@ func (this *StoredControlState) EqualVT(that *StoredControlState) bool {
 				return false
 			}
 		}
+	}
+	if this.ClusterVersion != that.ClusterVersion {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2779,6 +2783,11 @@ func (m *StoredControlState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.MovedStores) > 0 {
 		for iNdEx := len(m.MovedStores) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.MovedStores[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3426,6 +3435,9 @@ func (m *StoredControlState) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ClusterVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7122,6 +7134,25 @@ func (m *StoredControlState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
+			}
+			m.ClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -198,9 +198,8 @@ func (l *heartbeatLoop) applyResult(ctx context.Context, result *pb.ServerHeartb
 	}
 	l.isRegistered = true
 	l.managerContactTime.Store(int64(l.sendTime))
-	l.updateControlState(result.Term, result.MovedStores)
+	l.updateControlState(result.Term, result.ClusterVersion, result.MovedStores)
 	l.addressVersion.Store(result.AddressVersion)
-	l.Node.LearnClusterVersion(result.ClusterVersion)
 	l.updateInterval = time.Duration(result.UpdateIntervalNanoseconds)
 	if result.Catalog != nil {
 		l.catalog.Store(result.Catalog)

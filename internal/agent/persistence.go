@@ -11,6 +11,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/compression"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	"github.com/mulberry-render-works/rangefs/internal/schema"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -34,7 +35,7 @@ func (a *Agent) loadState() error {
 			}
 		}
 	}
-	a.updateControlState(control.Term, control.MovedStores)
+	a.updateControlState(control.Term, control.ClusterVersion, control.MovedStores)
 	a.catalog.Store(catalog)
 	for _, delta := range routes.Routes {
 		a.GetFileSystem(delta.FileSystemId).applyDelta(delta)
@@ -43,9 +44,10 @@ func (a *Agent) loadState() error {
 	return nil
 }
 
-// updateControlState records the managers' term and the new addresses of movedStores.
-func (a *Agent) updateControlState(term uint64, movedStores []*pb.GroupMember) {
-	isChanged := a.term.Swap(term) != term
+// updateControlState records the managers' term, the cluster version and the new addresses of movedStores.
+func (a *Agent) updateControlState(term uint64, clusterVersion uint32, movedStores []*pb.GroupMember) {
+	isChanged := a.term.Swap(term) != term || schema.DecodeVersion(clusterVersion) > a.Node.GetClusterVersion()
+	a.Node.LearnClusterVersion(clusterVersion)
 	for _, member := range movedStores {
 		a.Host.SetAddress(member.StoreId, member.Address)
 		a.mutex.Lock()
@@ -113,7 +115,7 @@ func (a *Agent) buildStoredMessage(key string) storedMessage {
 	a.mutex.Unlock()
 	switch key {
 	case controlStateKey:
-		return &pb.StoredControlState{Term: a.term.Load(), MovedStores: movedStores}
+		return &pb.StoredControlState{Term: a.term.Load(), ClusterVersion: uint32(a.Node.GetClusterVersion()), MovedStores: movedStores}
 	case catalogKey:
 		return a.catalog.Load()
 	}

@@ -82,7 +82,7 @@ type Node struct {
 
 	role     rpc.Role
 	handOver atomic.Pointer[func(context.Context)]
-	// clusterVersion is the highest version that the managers have stated to this process.
+	// clusterVersion is the highest version that the managers have stated to this store.
 	clusterVersion atomic.Uint32
 }
 

@@ -1,0 +1,34 @@
+package server_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/internal/agent"
+	"github.com/mulberry-render-works/rangefs/internal/node"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	"github.com/mulberry-render-works/rangefs/internal/schema"
+	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+)
+
+func TestRestartedServerKnowsClusterVersionWithoutManagers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startRootPartition(t).cluster
+		time.Sleep(5 * time.Second)
+		runOnEach(cluster.Nodes(), (*testcluster.Node).Kill)
+		server := cluster.Servers()[0]
+		environment := node.Environment{Network: cluster.Network.Host(server.Name), FileSystem: server.Disk, Clock: server.Clock}
+		config := node.Config{ListenAddress: server.Address, DataDirectory: "/data", Insecure: true}
+		var version schema.Version
+		require.NoError(t, node.Run(t.Context(), environment, config, rpc.RoleServer, func(_ context.Context, n *node.Node) error {
+			agent.New(agent.Config{Node: n})
+			version = n.GetClusterVersion()
+			return nil
+		}))
+		require.Equal(t, schema.CurrentVersion, version)
+	})
+}
