@@ -10,6 +10,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/admin"
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
+	"github.com/mulberry-render-works/rangefs/internal/multiraft"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
 	"github.com/mulberry-render-works/rangefs/internal/schema"
 	pb "github.com/mulberry-render-works/rangefs/proto"
@@ -19,8 +20,7 @@ import (
 // survivor. It exceeds an election and every lease.
 const leaderlessTimeout = 10 * time.Second
 
-// recoverPartition makes the most advanced live replica the only voter. The rest follows from that
-// replica's reports, as for any change of members: the others are deleted, and repair adds new ones.
+// recoverPartition discards all replicas but the most advanced live one, and then makes that the only voter.
 func (m *manager) recoverPartition(ctx context.Context, peer *rpc.Peer, request *pb.PartitionRecoveryRequest) (*pb.PartitionRecovery, error) {
 	var info *pb.PartitionInfo
 	err := m.withRecoveredPartition(peer, request, func(c *controller, p *partition) error {
@@ -53,8 +53,11 @@ func (m *manager) recoverPartition(ctx context.Context, peer *rpc.Peer, request 
 		return recovery, nil
 	}
 
-	skip := &pb.ManagerCommand{Operation: &pb.ManagerCommand_SkipGrantedRange{SkipGrantedRange: info.Id}, RequestId: request.RequestId}
-	if err := m.commitCommands(ctx, skip); err != nil {
+	commands := []*pb.ManagerCommand{{Operation: &pb.ManagerCommand_SkipGrantedRange{SkipGrantedRange: info.Id}, RequestId: request.RequestId}}
+	if len(info.Replicas) > 1 {
+		commands = append(commands, newDiscardCommand(info, survivor.Member))
+	}
+	if err := m.commitCommands(ctx, commands...); err != nil {
 		return nil, err
 	}
 	var assignment *pb.PartitionAssignment
@@ -72,10 +75,23 @@ func (m *manager) recoverPartition(ctx context.Context, peer *rpc.Peer, request 
 	return recovery, nil
 }
 
+// newDiscardCommand records survivor as the only member, so that the others are deleted even if it never reports.
+// The version is above any of theirs, and below that of the forced configuration.
+func newDiscardCommand(info *pb.PartitionInfo, survivor *pb.GroupMember) *pb.ManagerCommand {
+	group := &pb.GroupDescriptor{GroupId: info.Id, ConfigurationVersion: info.ConfigurationVersion,
+		Members: []*pb.GroupMember{{ReplicaId: survivor.ReplicaId, StoreId: survivor.StoreId, Address: survivor.Address}}}
+	group.ConfigurationVersion = multiraft.GetNextRecoveryVersion(group) - 1
+	return &pb.ManagerCommand{Operation: &pb.ManagerCommand_UpdateConfiguration{UpdateConfiguration: &pb.ConfigurationUpdate{Group: group, IsDurable: true}}}
+}
+
 // resetPartition restarts a partition that has no survivor as an empty one.
 func (m *manager) resetPartition(ctx context.Context, peer *rpc.Peer, request *pb.PartitionRecoveryRequest) (*pb.PartitionRecovery, error) {
 	recovery, reset := &pb.PartitionRecovery{IsExecuted: request.AcceptDataLoss}, &pb.ReplicaMove{PartitionId: request.PartitionId}
 	err := m.withRecoveredPartition(peer, request, func(c *controller, p *partition) error {
+		if c.state.IsRequestCompleted(request.RequestId) {
+			return admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY,
+				"the recovery of partition %d has begun, but its survivor is down; start it, and repeat the command if no leader appears", p.record.Id)
+		}
 		for _, member := range slices.Concat(p.record.Group.Members, p.record.Retired) {
 			s := c.servers[member.StoreId]
 			isRemoved := !s.isLive && s.Record.State == pb.ServerState_SERVER_STATE_REMOVING

@@ -58,3 +58,25 @@ func TestPartitionWithoutReplicasRestartsEmpty(t *testing.T) {
 		requireInodes(t, fileSystem, created)
 	})
 }
+
+func TestDiscardedReplicasDoNotServeIfTheSurvivorNeverReports(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		fileSystem := c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
+		expected := makeDirectories(t, fileSystem, "before", 1)
+		time.Sleep(2 * time.Second)
+		id, survivor, discarded := c.listPartitions("show")[0].Id, c.Servers()[0], c.Servers()[1:]
+		for _, server := range discarded {
+			server.Kill()
+		}
+		time.Sleep(5 * time.Second)
+		survivor.Disk.SetSyncLatency(100 * time.Millisecond) // Delays its election, and so its report.
+		_, err := c.Admin.RecoverPartition(t.Context(), "show", id, true)
+		require.NoError(t, err)
+		survivor.Kill()
+		restartNodes(discarded)
+		_, err = fileSystem.Create(t.Context(), "/lost", 0o644)
+		require.Error(t, err)
+		survivor.Start()
+		requireInodes(t, fileSystem, expected)
+	})
+}
