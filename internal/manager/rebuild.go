@@ -34,13 +34,28 @@ func (m *manager) startRebuild(ctx context.Context) (*pb.ManagerBootstrap, error
 	if pages[0].ClusterId == 0 {
 		return nil, fmt.Errorf("the server at %s has never belonged to a cluster", m.config.RebuildFrom[0])
 	}
-	probes, _ := m.probeManagers(ctx, pages[0].ManagerAddresses...) // the lost managers do not answer
-	if index := slices.IndexFunc(probes, func(probe *pb.ManagerProbe) bool { return probe.Bootstrap != nil }); index >= 0 {
-		return nil, fmt.Errorf("cannot rebuild while the manager at %s runs; stop every old manager permanently", probes[index].Address)
+	if err := m.checkOldManagersStopped(ctx, pages, nil); err != nil {
+		return nil, err
 	}
 	bootstrap := deriveBootstrap([]*pb.ManagerProbe{{StoreId: m.node.Store.StoreID(), Address: m.getAddress()}})
 	bootstrap.ClusterId, bootstrap.IsRebuild = pages[0].ClusterId, true
 	return bootstrap, nil
+}
+
+// checkOldManagersStopped fails if a manager that the inventories name runs with another bootstrap record than own.
+func (m *manager) checkOldManagersStopped(ctx context.Context, inventories []*pb.ServerInventory, own *pb.ManagerBootstrap) error {
+	var addresses []string
+	for _, inventory := range inventories {
+		addresses = append(addresses, inventory.ManagerAddresses...)
+	}
+	slices.Sort(addresses)
+	probes, _ := m.probeManagers(ctx, slices.Compact(addresses)...) // the lost managers do not answer
+	for _, probe := range probes {
+		if probe.Bootstrap != nil && !probe.Bootstrap.EqualVT(own) {
+			return fmt.Errorf("cannot rebuild while the manager at %s runs; stop every old manager permanently", probe.Address)
+		}
+	}
+	return nil
 }
 
 // finishRebuild keeps the first manager of a rebuilt cluster from serving until it has the state.
@@ -67,6 +82,9 @@ func (m *manager) finishRebuild(ctx context.Context) error {
 	}
 	evidence, err := m.collectEvidence(ctx)
 	if err != nil {
+		return err
+	}
+	if err := m.checkOldManagersStopped(ctx, evidence.Inventories, m.bootstrap); err != nil {
 		return err
 	}
 	command, err := state.Rebuild(evidence)

@@ -267,3 +267,17 @@ func TestRebuildSkipsTheNumbersOfALostTail(t *testing.T) {
 		require.Greater(t, c.listPartitions("show")[len(before)-1].AllocationLimit, tail.AllocationLimit)
 	})
 }
+
+func TestRepeatedRebuildRefusesWhileOldManagersRun(t *testing.T) {
+	runCluster(t, testcluster.Config{ServerCount: 4}, func(t *testing.T, c cluster) {
+		c.createFileSystem("show", client.FileSystemOptions{})
+		time.Sleep(2 * time.Second)
+		for _, failed := range slices.Concat(c.Managers(), c.Servers()[1:]) {
+			failed.Kill()
+		}
+		c.Managers()[0].Disk = memorydisk.New(7)
+		require.ErrorContains(t, c.rebuildManager(c.Servers()[0]), "start the servers")
+		restartNodes(slices.Concat(c.Managers()[1:], c.Servers()[1:]))
+		require.ErrorContains(t, c.rebuildManager(c.Servers()[0]), "stop every old manager")
+	})
+}
