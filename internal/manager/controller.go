@@ -84,6 +84,8 @@ type server struct {
 	isLoading  bool
 	// hosted maps a partition id to the id of the replica that the server has.
 	hosted map[uint64]uint64
+	// strays holds the keys of hosted whose partition did not list this server at the time of the report.
+	strays map[uint64]struct{}
 	// failureCounts has the partitions whose replica on the server is out of service.
 	failureCounts map[uint64]uint32
 	led           partitionSet
@@ -215,7 +217,8 @@ func (c *controller) mirrorServer(id uint64) {
 	s := c.servers[id]
 	if s == nil {
 		s = &server{Server: c.state.Servers[id], heartbeatTime: c.clock.Now(), livenessTime: c.clock.Now(), hosted: map[uint64]uint64{}, failureCounts: map[uint64]uint32{},
-			led: partitionSet{}, instructed: map[uint64]instructionKey{}, confirmed: map[uint64]confirmation{}}
+			strays: map[uint64]struct{}{},
+			led:    partitionSet{}, instructed: map[uint64]instructionKey{}, confirmed: map[uint64]confirmation{}}
 		c.servers[id] = s
 	}
 	if s.catalogEntry != s.Record {

@@ -202,6 +202,9 @@ func (c *controller) applyReport(s *server, report *pb.ReplicaReport) {
 	if p == nil {
 		return
 	}
+	if _, isListed := s.Partitions[id]; !isListed {
+		s.strays[id] = struct{}{}
+	}
 	if c.isLeaderReport(s, p, report) {
 		isChanged = isChanged || p.leader != s || report.Group != nil || p.isDurable != report.IsConfigurationDurable ||
 			p.report.GetAssignmentVersion() != report.Partition.AssignmentVersion

@@ -85,11 +85,29 @@ func (c *controller) collectInstructions(s *server) (instructions []*pb.Instruct
 			break
 		}
 		if s.confirmed[id].replicaID != replicaID {
-			instructions = append(instructions, &pb.Instruction{Kind: pb.InstructionKind_INSTRUCTION_KIND_DELETE_REPLICA,
-				PartitionId: id, Member: &pb.GroupMember{ReplicaId: replicaID}})
+			instructions = append(instructions, newDeletion(id, replicaID))
+		}
+	}
+	for id := range s.strays {
+		p := c.partitions[id]
+		if _, isListed := s.Partitions[id]; p == nil || isListed || s.hosted[id] <= s.Deletions[id] {
+			delete(s.strays, id)
+		} else if len(instructions) < limit && p.hasExcluded(s.hosted[id]) {
+			instructions = append(instructions, newDeletion(id, s.hosted[id]))
 		}
 	}
 	return instructions
+}
+
+func newDeletion(partitionID, replicaID uint64) *pb.Instruction {
+	return &pb.Instruction{Kind: pb.InstructionKind_INSTRUCTION_KIND_DELETE_REPLICA, PartitionId: partitionID, Member: &pb.GroupMember{ReplicaId: replicaID}}
+}
+
+// hasExcluded reports whether the group works, in a durable configuration, with a later replica than the unlisted one
+// with replicaID. A rebuild of the managers, or the removal of a server, forgets the deletion of such a replica.
+func (p *partition) hasExcluded(replicaID uint64) bool {
+	return p.isServing() && p.isDurable && p.group.GetConfigurationVersion() == p.record.Group.ConfigurationVersion &&
+		slices.ContainsFunc(p.record.Group.Members, func(member *pb.GroupMember) bool { return member.ReplicaId > replicaID })
 }
 
 // getInitialGroup returns the first configuration while one of its members may lack its replica, or else nil.

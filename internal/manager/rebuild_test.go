@@ -281,3 +281,21 @@ func TestRepeatedRebuildRefusesWhileOldManagersRun(t *testing.T) {
 		require.ErrorContains(t, c.rebuildManager(c.Servers()[0]), "stop every old manager")
 	})
 }
+
+func TestReplacedReplicaIsDeletedAfterARebuild(t *testing.T) {
+	runCluster(t, testcluster.Config{ServerCount: 4}, func(t *testing.T, c cluster) {
+		c.createFileSystem("show", client.FileSystemOptions{})
+		time.Sleep(2 * time.Second)
+		absent := c.listHolders("show")[0]
+		absent.Kill()
+		source := c.AddServer()
+		time.Sleep(manager.DefaultRepairDelay + time.Minute)
+		require.False(t, slices.Contains(c.listHolders("show"), absent))
+		c.loseManagers()
+		require.NoError(t, c.rebuildManager(source))
+		restartNodes([]*testcluster.Node{absent})
+		strays, err := c.Admin.ListStrayReplicas(t.Context())
+		require.NoError(t, err)
+		require.Empty(t, strays)
+	})
+}
