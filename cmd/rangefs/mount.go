@@ -36,7 +36,7 @@ of FS. Without it, writes fail with EOPNOTSUPP.
 
 While a partition is unavailable, system calls wait without limit, unless --timeout is set.
 
--o takes ro, noexec, suid, dev, allow_other (the default for root), default_permissions, and any flag
+-o takes ro, noexec, suid, dev, allow_other (the default for root), and any flag
 as NAME=VALUE. For /etc/fstab, link /sbin/mount.rangefs to this program; see docs/mount.md.`,
 		Example: `  rangefs mount show1 /mnt/show1 --data-dir /mnt/storage/rangefs
   rangefs mount show1 /mnt/show1 --background -o ro,data-dir=/mnt/storage/rangefs`,
@@ -84,10 +84,7 @@ func applyMountOptions(command *cobra.Command, optionList []string) ([]string, e
 	for _, option := range optionList {
 		name, value, hasValue := strings.Cut(strings.TrimSpace(option), "=")
 		switch name = strings.ToLower(name); {
-		// default_permissions makes the kernel check permissions too, which a program cannot bypass for
-		// FIFOs and sockets. It is off because it adds a server request per path component; turn it on
-		// where local users are not trusted. See journal/mount-kernel-caching.md.
-		case slices.Contains([]string{"ro", "noexec", "suid", "dev", "allow_other", "default_permissions"}, name) && !hasValue:
+		case slices.Contains([]string{"ro", "noexec", "suid", "dev", "allow_other"}, name) && !hasValue:
 			enabled[name] = true
 		case name == "rw":
 			enabled["ro"] = false
@@ -104,8 +101,6 @@ func applyMountOptions(command *cobra.Command, optionList []string) ([]string, e
 			return nil, fmt.Errorf("unknown mount option %q; to list several managers, repeat managers=HOST:PORT", option)
 		}
 	}
-	// Only the kernel can check the permission to open a device.
-	enabled["default_permissions"] = enabled["default_permissions"] || enabled["dev"]
 	maps.DeleteFunc(enabled, func(_ string, isEnabled bool) bool { return !isEnabled })
 	return slices.Sorted(maps.Keys(enabled)), nil
 }
@@ -114,7 +109,7 @@ func applyMountOptions(command *cobra.Command, optionList []string) ([]string, e
 func isIgnoredMountOption(name string) bool {
 	return strings.HasPrefix(name, "x-") || slices.Contains([]string{
 		"", "defaults", "auto", "noauto", "user", "users", "nouser", "owner", "group", "_netdev", "nofail", "comment",
-		"async", "noatime", "nodiratime", "relatime",
+		"async", "noatime", "nodiratime", "relatime", "default_permissions",
 	}, name)
 }
 

@@ -66,6 +66,18 @@ func (f *fileSystem) fillEntry(out *fuse.EntryOut, nodeID uint64, attributes *cl
 	f.fillAttributes(&out.Attr, nodeID, attributes)
 }
 
+// createdFile is the reply to a CREATE, until the GETATTR with which the kernel ends that open(2).
+type createdFile struct {
+	threadID   uint32
+	attributes client.Attributes
+}
+
+// fillCreatedEntry is fillEntry for CREATE.
+func (f *fileSystem) fillCreatedEntry(c call, out *fuse.EntryOut, number uint64, attributes *client.Attributes) {
+	f.created.put(number, createdFile{c.threadID, *attributes})
+	f.fillEntry(out, number, attributes)
+}
+
 func (f *fileSystem) fillAttributes(out *fuse.Attr, nodeID uint64, attributes *client.Attributes) {
 	number := f.nodes.getNumber(nodeID)
 	if fileType := attributes.Type(); fileType == inode.TypeDirectory {
@@ -100,20 +112,42 @@ func (f *fileSystem) fetchAttributes(ctx context.Context, number uint64) (client
 
 // getAttributes is fetchAttributes for an inode that the kernel may still use after its deletion.
 func (f *fileSystem) getAttributes(c call, number uint64) (client.Attributes, error) {
-	lookup := &c.thread.lookup
 	attributes, err := f.fetchAttributes(c.ctx, number)
+	return f.recoverAttributes(c, number, attributes, err)
+}
+
+// recoverAttributes replaces the result of a read if it is an ESTALE that the program must not receive.
+func (f *fileSystem) recoverAttributes(c call, number uint64, attributes client.Attributes, err error) (client.Attributes, error) {
+	lookup := &c.thread.lookup
 	if !errors.Is(err, syscall.ESTALE) {
 		return attributes, err
 	}
-	if c.isPathRetry() {
+	isRetry := c.isPathRetry()
+	if isRetry && !lookup.isPending {
 		// A second ESTALE would reach the program. These attributes were current during its system call.
 		return lookup.attributes, nil
 	}
 	// No server retains a directory or a special file, but a descriptor of one stays usable. After a
 	// lookup of a directory, ESTALE makes the kernel resolve the path again.
-	if known, found := f.lastSeen.get(number); found && (lookup.number != number || !known.IsDirectory()) {
+	if known, found := f.lastSeen.get(number); found && (isRetry || lookup.number != number || lookup.isHandled || !known.IsDirectory()) {
 		known.LinkCount = 0
 		return known, nil
+	}
+	return attributes, err
+}
+
+// getNodeAttributes is getAttributes for GETATTR, which also precedes each permission check of the kernel.
+func (f *fileSystem) getNodeAttributes(c call, number uint64) (client.Attributes, error) {
+	if _, isDirectory := f.nodes.getStep(c.nodeID); isDirectory || number == inode.Root {
+		attributes, err := f.fetchDirectory(c, number)
+		return f.recoverAttributes(c, number, attributes, err)
+	}
+	attributes, err := f.getAttributes(c, number)
+	if created, found := f.created.get(number); found && created.threadID == c.threadID {
+		f.created.removeValue(number, created)
+		if err != nil { // The create has applied, so its open must neither fail nor be repeated.
+			return created.attributes, nil
+		}
 	}
 	return attributes, err
 }
@@ -121,12 +155,12 @@ func (f *fileSystem) getAttributes(c call, number uint64) (client.Attributes, er
 // GetAttr implements fuse.RawFileSystem.
 func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
-		attributes := c.thread.lookup.attributes
-		if !c.continuesStat() || f.files.hasNewerSize(in.NodeId, c.thread.lookup.commitCount) {
-			var err error
-			if attributes, err = f.getAttributes(c, in.NodeId); err != nil {
-				return err
-			}
+		attributes, err := f.getNodeAttributes(c, in.NodeId)
+		if err != nil {
+			return err
+		}
+		if !attributes.IsDirectory() {
+			f.threads.endWalk(c.threadID)
 		}
 		if in.Flags()&fuse.FUSE_GETATTR_FH == 0 {
 			if err := f.loop.resizes.waitForKernel(c); err != nil {
@@ -137,24 +171,6 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		f.fillAttributes(&out.Attr, c.nodeID, &attributes)
 		return nil
 	})
-}
-
-// readStatOf reports whether the thread is in a stat of a path that has name as its last component only. It does not wait.
-func (c call) readStatOf(name string) (current systemCall, isStat bool) {
-	if current, _ = c.systemCalls.read(c.threadID); current.kind != callStat {
-		return current, false
-	}
-	return current, isOnlyLastComponent(readPath(c.threadID, current.arguments[1]), name)
-}
-
-// continuesStat reports whether a GETATTR belongs to the same system call as the thread's lookup, whose
-// attributes were then current during that call. See journal/mount-kernel-caching.md.
-func (c call) continuesStat() bool {
-	if lookup := &c.thread.lookup; lookup.isStat && lookup.node.id == c.nodeID {
-		current, _ := c.systemCalls.read(c.threadID)
-		return current == lookup.systemCall
-	}
-	return false
 }
 
 // protectLinkCount keeps the kernel from adopting a count of one that it may decrement again. See claimTable.
@@ -173,20 +189,12 @@ func (f *fileSystem) protectLinkCount(c call, in *fuse.GetAttrIn, attributes *cl
 	}
 }
 
-// Access implements fuse.RawFileSystem. The kernel sends it for access(2) and chdir(2).
-func (f *fileSystem) Access(interrupt <-chan struct{}, in *fuse.AccessIn) fuse.Status {
-	return f.serve(interrupt, &in.InHeader, func(c call) error {
-		attributes, err := f.getAttributes(c, in.NodeId)
-		if err != nil {
-			return err
-		}
-		return c.caller.checkPermission(&attributes, inode.Permission(in.Mask))
-	})
-}
-
 // SetAttr implements fuse.RawFileSystem.
 func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
+		if in.Valid&fuse.FATTR_GID != 0 {
+			c.caller = c.caller.assumeGroup(in.Gid)
+		}
 		// The reply describes the inode of the request, even if the change goes to its replacement.
 		attributes := c.thread.lookup.attributes
 		err := f.applyToInode(c, in.NodeId, func(number uint64) error {

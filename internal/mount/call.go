@@ -1,13 +1,14 @@
 package mount
 
 import (
-	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/client"
 )
@@ -66,13 +67,10 @@ type watchedRequest struct {
 }
 
 // mayWait predicts whether a request waits for a server or for the data layer. A wrong result costs only time.
-func (f *fileSystem) mayWait(header *fuse.InHeader, payload []byte) bool {
+func (f *fileSystem) mayWait(header *fuse.InHeader) bool {
 	switch header.Opcode {
 	case opcodeForget, opcodeBatchForget, opcodeInterrupt, opcodeReleaseDir:
 		return false
-	case opcodeLookup:
-		name, _, _ := bytes.Cut(payload, []byte{0})
-		return !f.root.IsDirectoryCached(f.nodes.getNumber(header.NodeId), string(name))
 	case opcodeFlush, opcodeRelease:
 		file := f.files.find(header.NodeId &^ aliasMask)
 		return file == nil || file.contents.Load() != nil || file.isRetained.Load() || len(file.lock) > 0
@@ -94,6 +92,9 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, ope
 	c := call{ctx: w.ctx, caller: f.callers.getCaller(f.root, header.Caller), threadID: header.Pid, nodeID: header.NodeId, thread: &w.thread, systemCalls: &f.systemCalls}
 	f.loadThread(c, header.Opcode)
 	header.NodeId = f.nodes.getNumber(c.nodeID)
+	if header.Opcode != opcodeGetAttr && header.Opcode != opcodeRead && header.Opcode != opcodeWrite && header.Opcode != opcodeFlush {
+		c.caller = f.inferGroups(c, header.NodeId)
+	}
 	err := operation(c)
 	f.threads.endRequest(c.thread)
 	if w.timer.Stop() {
@@ -111,25 +112,34 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, ope
 
 // loadThread fills c.thread, and starts a retry if the kernel may have failed the thread's last lookup.
 func (f *fileSystem) loadThread(c call, opcode uint32) {
-	isWalk := opcode == opcodeLookup || opcode == opcodeReadlink || opcode == opcodeGetAttr && f.kernelChecksPermissions
+	isWalk := opcode == opcodeLookup || opcode == opcodeReadlink || opcode == opcodeGetAttr
 	*c.thread = f.threads.beginRequest(c.threadID, opcode, !isWalk)
 	lookup := &c.thread.lookup
-	if lookup.attributes.IsDirectory() && f.nodes.confirmReply(lookup.node, c.nodeID) && opcode == opcodeLookup && !c.isLookupRepeated() {
+	if !lookup.attributes.IsDirectory() || lookup.isHandled {
+		return
+	}
+	nextNodeID := c.nodeID
+	if lookup.node.isMove && c.mayStartIn(lookup.number) {
+		nextNodeID = 0
+	}
+	// A retry starts with the GETATTR of its first directory. A lookup that is only repeated, after the kernel has
+	// discarded another dentry, has none.
+	if f.nodes.confirmReply(lookup.node, nextNodeID) && opcode == opcodeGetAttr {
 		f.threads.recordStale(c.threadID)
 		c.thread.staleAt, c.thread.retryLookupCount = time.Now(), 0
 	}
 }
 
-// isLookupRepeated reports whether the last reply only made the kernel discard another dentry, after which it repeats
-// that lookup. After a failure it would start at the first component. The thread's lookup of the parent does not
-// tell these apart by itself, since it may belong to an earlier system call.
-func (c call) isLookupRepeated() bool {
-	lookup := &c.thread.lookup
-	if c.nodeID != lookup.parentID || c.nodeID != c.thread.getOtherStep(lookup).nodeID {
-		return false
+// mayStartIn reports whether a path of the system call leaves the directory number through "..".
+func (c call) mayStartIn(number uint64) bool {
+	current, _ := c.readSystemCall()
+	for index, descriptor := range [...]int32{unix.AT_FDCWD, int32(current.arguments[0])} {
+		path := parseWalkPath(c.threadID, descriptor, readPath(c.threadID, current.arguments[index]))
+		if slices.Contains(path.directories, "..") && path.readStart() == number {
+			return true
+		}
 	}
-	current, err := c.readSystemCall()
-	return err == nil && !current.hasFirstComponent(c.threadID, lookup.name)
+	return false
 }
 
 func (w *interruptWatcher) watchRequest() {

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -26,6 +27,8 @@ type caller struct {
 	*client.FileSystem
 	identity  fuse.Caller
 	expiresAt time.Time
+	// hasUnknownGroups is set for a thread that /proc does not show, such as one outside the PID namespace.
+	hasUnknownGroups bool
 }
 
 // callerCache saves most reads of /proc, which is the only source of the supplementary groups.
@@ -41,10 +44,10 @@ func (c *callerCache) getCaller(root *client.FileSystem, identity fuse.Caller) *
 	}
 	result := &caller{identity: identity}
 	credentials := client.Credentials{UID: identity.Uid, GID: identity.Gid}
-	// No rule depends on the groups of root. A thread in another PID namespace has only its primary group.
+	// No rule depends on the groups of root.
 	if !isRoot {
-		status, _ := readThreadStatus(identity.Pid)
-		credentials.Groups = status.getGroups()
+		status, err := readThreadStatus(identity.Pid)
+		credentials.Groups, result.hasUnknownGroups = status.getGroups(), err != nil
 		if mayChangeGroups := status.getMask("CapPrm")&(1<<unix.CAP_SETGID) != 0; !mayChangeGroups {
 			result.expiresAt = time.Now().Add(groupsLifetime)
 		}
@@ -52,6 +55,36 @@ func (c *callerCache) getCaller(root *client.FileSystem, identity fuse.Caller) *
 	result.FileSystem = root.WithCredentials(credentials)
 	slot.Store(result)
 	return result
+}
+
+// assumeGroup returns a caller that is a member of group, if the groups of c are not known.
+func (c *caller) assumeGroup(group uint32) *caller {
+	if !c.hasUnknownGroups {
+		return c
+	}
+	member, credentials := *c, c.Credentials()
+	credentials.Groups = append(slices.Clip(credentials.Groups), group)
+	member.FileSystem = c.WithCredentials(credentials)
+	return &member
+}
+
+// inferGroups gives a caller with unknown groups the group of each inode, unless that only takes rights away. The kernel
+// has checked the request against the real groups, and the servers must not refuse what it has allowed.
+func (f *fileSystem) inferGroups(c call, numbers ...uint64) *caller {
+	if !c.caller.hasUnknownGroups {
+		return c.caller
+	}
+	for _, number := range numbers {
+		attributes, found := f.lastSeen.get(number)
+		if !found && number != 0 {
+			info, err := f.root.LstatAt(c.ctx, number, "") // The operation reports any failure.
+			attributes, found = info.Attributes, err == nil
+		}
+		if groupBits, otherBits := attributes.Mode>>3&7, attributes.Mode&7; found && (groupBits == otherBits || groupBits&^otherBits != 0) {
+			c.caller = c.caller.assumeGroup(attributes.GID)
+		}
+	}
+	return c.caller
 }
 
 // checkPermission fails with EACCES unless the attributes give the caller every right in required.

@@ -17,7 +17,7 @@ const maxTransferSize = 128 << 10
 // attachMount mounts a FUSE file system and returns its connection, which is not blocking. Without the privilege
 // to mount, it asks fusermount3.
 func attachMount(source, mountPoint string, options []string) (*os.File, error) {
-	options = append([]string{fmt.Sprint("max_read=", maxTransferSize)}, options...)
+	options = append([]string{fmt.Sprint("max_read=", maxTransferSize), "default_permissions"}, options...)
 	descriptor, err := mountDirectly(source, mountPoint, options)
 	if errors.Is(err, os.ErrPermission) {
 		descriptor, err = mountWithHelper(source, mountPoint, options)

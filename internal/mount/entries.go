@@ -44,9 +44,6 @@ func (f *fileSystem) Symlink(interrupt <-chan struct{}, header *fuse.InHeader, t
 // Readlink implements fuse.RawFileSystem.
 func (f *fileSystem) Readlink(interrupt <-chan struct{}, header *fuse.InHeader) (target []byte, status fuse.Status) {
 	status = f.serve(interrupt, header, func(c call) error {
-		if err := f.checkSymlink(c); err != nil {
-			return err
-		}
 		if lookup := &c.thread.lookup; lookup.number == header.NodeId && lookup.linkTarget != "" {
 			target = []byte(lookup.linkTarget)
 			return nil
@@ -77,7 +74,7 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 		number := in.Oldnodeid &^ aliasMask
 		attributes, err := f.addLink(c, number, in.NodeId, name)
 		if err == nil {
-			f.fillEntry(out, number|in.Oldnodeid&isolatedAlias, &attributes)
+			f.fillEntry(out, number, &attributes)
 		} else if errors.Is(err, syscall.ESTALE) && c.thread.isRetrying() {
 			return syscall.ENOENT // As on a local disk, when the source is deleted after its lookup.
 		}
@@ -88,9 +85,6 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 func (f *fileSystem) addLink(c call, number, parent uint64, name string) (attributes client.Attributes, err error) {
 	// The kernel adopts the size in the reply.
 	if _, _, err := f.commitInode(c.ctx, number); err != nil {
-		return attributes, err
-	}
-	if err := f.checkLinkSource(c, number); err != nil {
 		return attributes, err
 	}
 	info, err := c.caller.LinkAt(c.ctx, number, "", parent, name)
@@ -125,6 +119,7 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
 		newParent := f.nodes.getNumber(in.Newdir)
 		source, target := c.thread.findNode(c.nodeID, oldName), c.thread.lookup.node.id
+		c.caller = f.inferGroups(c, newParent, f.nodes.getNumber(source), f.nodes.getNumber(target))
 		rename := func(retainedNumber uint64) error {
 			err := c.caller.RenameAt(c.ctx, in.NodeId, oldName, newParent, newName, client.RenameOptions{
 				NoReplace: in.Flags&unix.RENAME_NOREPLACE != 0, Exchange: in.Flags&unix.RENAME_EXCHANGE != 0, RetainInode: retainedNumber,

@@ -18,6 +18,8 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 		lookup := lastLookup{parent: header.NodeId, parentID: c.nodeID, name: name, isRetry: c.thread.isRetrying()}
 		if lookup.isRetry {
 			lookup.systemCall, _ = c.readSystemCall() // See isPathRetry for an unknown call.
+			// No request marks the end of a stat(2) or an access(2).
+			lookup.isRetry = c.thread.retryLookupCount == 0 || lookup.systemCall == c.thread.lookup.systemCall
 		}
 		err := repeatWhileDeleted(func() error { return f.resolveName(c, &lookup) })
 		if errors.Is(err, syscall.ESTALE) && lookup.attributes.LinkCount > 0 {
@@ -26,9 +28,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 		var attributes client.Attributes
 		switch {
 		case err == nil:
-			if attributes, err = f.chooseNode(c, &lookup); err != nil {
-				return err
-			}
+			attributes = f.chooseNode(c, &lookup)
 			if f.keepInodeOfSource(c, &lookup) {
 				attributes = lookup.attributes
 			}
@@ -49,23 +49,18 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 }
 
 // chooseNode sets the node of lookup, and returns the attributes for the reply.
-func (f *fileSystem) chooseNode(c call, lookup *lastLookup) (attributes client.Attributes, err error) {
+func (f *fileSystem) chooseNode(c call, lookup *lastLookup) (attributes client.Attributes) {
 	if attributes = lookup.attributes; attributes.IsDirectory() {
 		lookup.node = f.chooseDirectoryNode(c, lookup)
-		return attributes, nil
+		return attributes
 	}
 	f.threads.claimName(c.threadID, lookup, false, time.Now())
 	isContended := f.threads.claims.isContended(lookup.number, c.threadID, lookup)
-	if lookup.node.id, err = f.chooseFileNode(c, lookup, isContended); err != nil {
-		return attributes, err
-	}
-	if c.thread.expectsStat && !lookup.isRetry && attributes.Type() == inode.TypeFile && !f.kernelChecksPermissions {
-		lookup.systemCall, lookup.isStat = c.readStatOf(lookup.name)
-	}
+	lookup.node.id = c.chooseFileNode(lookup, isContended)
 	if isContended {
 		attributes.LinkCount++ // No program receives the attributes of a lookup.
 	}
-	return attributes, nil
+	return attributes
 }
 
 // chooseDirectoryNode returns the node for the lookup of a directory.
@@ -86,14 +81,15 @@ func (f *fileSystem) chooseDirectoryNode(c call, lookup *lastLookup) nodeReply {
 		request.excludedID = 0
 	}
 	// rename(2) itself holds the mutex that a move needs, and the kernel never repeats the lookup of a new name.
-	request.isTemporary = current.kind == callRename || current.kind == callCreate || current.kind == callLink
+	request.isTemporary = current.kind == callRename || current.kind == callCreate || current.kind == callLink ||
+		current.kind == callStat && lookup.isRetry
 	request.mayMove, request.isStat = err == nil && !request.isTemporary && !lookup.isRetry, current.kind == callStat
 	return f.nodes.acquire(request)
 }
 
 // chooseFileNode returns the node id for the lookup of any other inode. It is an alias only in system calls that
 // leave the program no reference to the contents.
-func (f *fileSystem) chooseFileNode(c call, lookup *lastLookup, isContended bool) (nodeID uint64, err error) {
+func (c call) chooseFileNode(lookup *lastLookup, isContended bool) (nodeID uint64) {
 	nodeID = lookup.number
 	otherNodeID := c.thread.getOtherStep(lookup).nodeID
 	if isContended || nodeID == otherNodeID {
@@ -106,16 +102,7 @@ func (f *fileSystem) chooseFileNode(c call, lookup *lastLookup, isContended bool
 			nodeID |= targetAlias // See chooseDirectoryNode.
 		}
 	}
-	if fileType := lookup.attributes.Type(); (fileType == inode.TypeFIFO || fileType == inode.TypeSocket) && !f.kernelChecksPermissions {
-		mayReachPeer, err := f.checkSpecialFile(c, lookup)
-		if !mayReachPeer {
-			if nodeID |= isolatedAlias; nodeID == otherNodeID {
-				nodeID ^= targetAlias
-			}
-		}
-		return nodeID, err
-	}
-	return nodeID, nil
+	return nodeID
 }
 
 // errInodeDeleted means that the inode of a name was deleted during its lookup, which must be repeated.
@@ -158,11 +145,9 @@ func (f *fileSystem) resolveName(c call, lookup *lastLookup) error {
 			return err
 		}
 	case !entry.HasAttributes:
-		// Only a retry reports these attributes of a cached directory, but O_NOATIME checks their owner.
-		if known, found := f.lastSeen.get(entry.Inode); found && !lookup.isRetry {
-			lookup.attributes = known
-			return nil
-		}
+		// The kernel may check permissions against these attributes, also for another thread.
+		lookup.attributes, lookup.isPending, err = f.root.PeekDirectory(c.ctx, entry.Inode)
+		return convertStale(err)
 	case !f.files.hasNewerSize(entry.Inode, lookup.commitCount):
 		return nil
 	}
@@ -216,4 +201,5 @@ func (f *fileSystem) applyToInode(c call, number uint64, apply func(number uint6
 func (f *fileSystem) Forget(nodeID, lookupCount uint64) {
 	f.lastSeen.remove(f.nodes.forgetLookups(nodeID, lookupCount))
 	f.linkTargets.remove(nodeID &^ aliasMask)
+	f.created.remove(nodeID)
 }

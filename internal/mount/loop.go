@@ -30,7 +30,7 @@ type requestLoop struct {
 	connection syscall.RawConn
 	protocol   *fuse.ProtocolServer
 	// mayWait predicts whether a request waits for a server or for the data layer.
-	mayWait func(header *fuse.InHeader, payload []byte) bool
+	mayWait func(header *fuse.InHeader) bool
 	logger  *slog.Logger
 	tuner   processorTuner
 	resizes resizeTable
@@ -117,7 +117,7 @@ func (l *requestLoop) serveRequest(w *worker, stallTimer *time.Timer, write func
 	if started := l.resizes.begin(request); started != nil {
 		defer l.resizes.end(started)
 	}
-	mayWait := l.mayWait(header, request[unsafe.Sizeof(*header):])
+	mayWait := l.mayWait(header)
 	if mayWait {
 		l.tuner.beginRequest(header.Opcode)
 		l.removeReader()

@@ -1,9 +1,8 @@
 // Package mount serves a file system to the Linux kernel through FUSE.
 //
 // A node id is an inode number or an alias of one (see aliasMask). The kernel caches no entry and no attribute, so every system call sees
-// what other mounts have acknowledged, and the client's path cache answers the lookups of directories.
-// The servers check permissions; this package checks only those of open(2) and access(2), for which no
-// server request exists. See journal/mount-kernel-caching.md.
+// what other mounts have acknowledged. The kernel checks permissions (default_permissions), and the servers check them
+// again for each operation. See journal/mount-kernel-caching.md.
 package mount
 
 import (
@@ -17,6 +16,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -45,19 +45,16 @@ type Config struct {
 	DataDirectory string
 	// AdoptionToken overrides the refusal of DataDirectory that named it.
 	AdoptionToken string
-	// KernelOptions are mount(8) options that the kernel interprets, such as ro and default_permissions.
+	// KernelOptions are mount(8) options that the kernel interprets, such as ro and allow_other.
 	KernelOptions []string
 	// MaxProcessorCount, unless it is zero, lets the mount set GOMAXPROCS up to that value.
 	MaxProcessorCount int
-	// SettingsDirectory holds the kernel's protected_* settings. The default is /proc/sys/fs.
-	SettingsDirectory string
 	Logger            *slog.Logger
 }
 
 // Mount is a mounted file system.
 type Mount struct {
 	mountPoint string
-	device     uint64
 	fileSystem *fileSystem
 	// unmounted is closed when the kernel has ended the connection.
 	unmounted     chan struct{}
@@ -77,18 +74,19 @@ type fileSystem struct {
 	logger *slog.Logger
 	// timeout bounds the wait for a size lock, unless it is zero.
 	timeout time.Duration
-	// kernelChecksPermissions is set by the option default_permissions.
-	kernelChecksPermissions bool
+	// mountPoint is absolute and has no symbolic link. device is the device number of the mount.
+	mountPoint string
+	device     atomic.Uint64
 
 	idleWatchers sync.Pool
 	callers      callerCache
 	threads      threadTable
 	nodes        nodeTable
 	systemCalls  systemCallReader
-	protections  protectionCache
 	// lastSeen holds the last attributes that the kernel received for each directory and special file.
 	lastSeen    nodeMap[client.Attributes]
 	linkTargets nodeMap[string]
+	created     nodeMap[createdFile]
 	files       fileTable
 	directories directoryTable
 	usage       usageCache
@@ -112,9 +110,9 @@ func (m *Mount) start(ctx context.Context, config Config) (err error) {
 	}
 	f := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), logger: config.Logger, timeout: config.Client.Timeout,
-		kernelChecksPermissions: slices.Contains(config.KernelOptions, "default_permissions"),
+		mountPoint: m.mountPoint,
 	}
-	m.fileSystem, f.protections.directory = f, cmp.Or(config.SettingsDirectory, "/proc/sys/fs")
+	m.fileSystem = f
 	if f.root, err = m.openFileSystem(ctx, config, cmp.Or(config.Client.Timeout, math.MaxInt64)); err != nil {
 		return err
 	}
@@ -129,8 +127,6 @@ func (m *Mount) start(ctx context.Context, config Config) (err error) {
 		MaxWrite:      maxTransferSize,
 		Logger:        slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 		MaxBackground: maxBackgroundRequests, EnableLocks: true,
-		// Otherwise checkSymlink needs a request each time that a link is followed.
-		EnableSymlinkCaching: f.kernelChecksPermissions,
 		// The kernel would look up each name again, so the attributes in a listing would be wasted.
 		DisableReadDirPlus: true,
 		// The servers clear the set-user-ID and set-group-ID bits.
@@ -142,7 +138,9 @@ func (m *Mount) start(ctx context.Context, config Config) (err error) {
 		return fmt.Errorf("mount on %q (needs /dev/fuse, and root or fusermount3): %w", m.mountPoint, err)
 	}
 	if err = f.loop.start(); err == nil {
-		m.device, err = getDevice(m.mountPoint)
+		var device uint64
+		device, err = getDevice(m.mountPoint)
+		f.device.Store(device)
 	}
 	if err != nil {
 		return errors.Join(err, detachMount(m.mountPoint))
@@ -212,7 +210,7 @@ func (m *Mount) Close() (err error) {
 	case <-m.unmounted:
 	default:
 		// After a lazy umount(8), the mount point may hold another file system.
-		if device, _ := getDevice(m.mountPoint); device == m.device {
+		if device, _ := getDevice(m.mountPoint); device == m.fileSystem.device.Load() {
 			err = detachMount(m.mountPoint)
 		}
 	}

@@ -19,9 +19,6 @@ const (
 	targetAlias = 3 << aliasShift
 	// directoryAlias is followed by a sequence number in place of the inode number.
 	directoryAlias = 4 << aliasShift
-	// isolatedAlias is a FIFO or socket for a caller that may not use it. Pipes and bound sockets belong to a
-	// kernel inode, so no system call on this alias reaches the peer.
-	isolatedAlias = 8 << aliasShift
 )
 
 // maxReplyDelay is how long a thread that makes no further request may still be handling the reply to its lookup.

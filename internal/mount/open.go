@@ -20,15 +20,9 @@ const writableHandleBit = 1 << 62
 // Open implements fuse.RawFileSystem. For O_TRUNC the kernel sends SETATTR afterwards.
 func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
-		if lookup := &c.thread.lookup; lookup.node.id == c.nodeID {
-			if err := f.checkCreatingOpen(c, lookup, f.protections.get().regularFiles); err != nil {
-				return err
-			}
-			if lookup.isRetry {
-				opened := *lookup
-				opened.isOpened = true
-				defer f.threads.recordLookup(c.threadID, &opened) // The retry continues with O_TRUNC.
-			}
+		if opened := c.thread.lookup; opened.node.id == c.nodeID && opened.isRetry {
+			opened.isOpened = true
+			defer f.threads.recordLookup(c.threadID, &opened) // The retry continues with O_TRUNC.
 		}
 		return f.openInode(c, in.NodeId, in.Flags, out, func() (client.Attributes, error) {
 			attributes, err := f.getAttributes(c, in.NodeId)
@@ -81,7 +75,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 			if err != nil {
 				return err
 			}
-			f.fillEntry(&out.EntryOut, info.Inode, &info.Attributes)
+			f.fillCreatedEntry(c, &out.EntryOut, info.Inode, &info.Attributes)
 			return f.openInode(c, info.Inode, in.Flags, &out.OpenOut, func() (client.Attributes, error) { return info.Attributes, nil })
 		})
 	})
@@ -100,8 +94,9 @@ func (f *fileSystem) openExisting(c call, in *fuse.CreateIn, name string, out *f
 	case entry.Attributes.Type() != inode.TypeFile:
 		return syscall.ESTALE // The kernel resolves the path again.
 	}
-	if err := f.checkCreatingOpen(c, &lastLookup{parent: in.NodeId, attributes: entry.Attributes}, f.protections.get().regularFiles); err != nil {
-		return err
+	// The kernel makes no check after CREATE, and only it knows fs.protected_regular and every caller's groups.
+	if parent, _ := f.lastSeen.get(in.NodeId); entry.Attributes.UID != in.Uid && (parent.Mode&syscall.S_ISVTX != 0 || c.caller.hasUnknownGroups) {
+		return syscall.ESTALE
 	}
 	err = f.openInode(c, entry.Inode, in.Flags, &out.OpenOut, func() (client.Attributes, error) {
 		attributes, err := f.fetchAttributes(c.ctx, entry.Inode)
@@ -112,7 +107,7 @@ func (f *fileSystem) openExisting(c call, in *fuse.CreateIn, name string, out *f
 			attributes, err = f.setAttributes(c, entry.Inode, client.AttributeChange{Fields: client.FieldSize})
 		}
 		if err == nil {
-			f.fillEntry(&out.EntryOut, entry.Inode, &attributes)
+			f.fillCreatedEntry(c, &out.EntryOut, entry.Inode, &attributes)
 		}
 		return attributes, err
 	})

@@ -2,12 +2,10 @@ package mount
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"runtime"
-	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -23,29 +21,25 @@ type callKind uint8
 
 const (
 	callOther callKind = iota
-	callOpen
+	// callWalk resolves a path, returns no attributes, and has none of the following kinds.
+	callWalk
 	// callCreate adds a name other than by open(2) and link(2).
 	callCreate
 	callLink
 	callUnlink
 	callRename
-	callReadlink
 	// callStat sends GETATTR after its last lookup.
 	callStat
-	// callSend reaches a socket by its name.
-	callSend
 )
 
 // systemCallSlotCount bounds the descriptors of a systemCallReader.
 const systemCallSlotCount = 256
 
-// pathArgumentCount is the count of the leading arguments of a system call that can be paths.
-const pathArgumentCount = 4
-
 // The system calls of amd64 that newer architectures do not have.
 const (
-	amd64Open, amd64Rename, amd64Mkdir, amd64Creat, amd64Link = 2, 82, 83, 85, 86
-	amd64Unlink, amd64Symlink, amd64Readlink, amd64Mknod      = 87, 88, 89, 133
+	amd64Open, amd64Rename, amd64Mkdir, amd64Creat, amd64Link    = 2, 82, 83, 85, 86
+	amd64Unlink, amd64Symlink, amd64Readlink, amd64Mknod         = 87, 88, 89, 133
+	amd64Access, amd64Rmdir, amd64Chmod, amd64Chown, amd64Lchown = 21, 84, 90, 92, 94
 )
 
 // systemCall is the system call in which a thread waits.
@@ -53,8 +47,6 @@ type systemCall struct {
 	number    int
 	arguments [6]uint64
 	kind      callKind
-	// openFlags is zero unless kind is callOpen.
-	openFlags uint32
 }
 
 // errThreadRunning means that a thread has queued its request but does not wait for it yet.
@@ -121,7 +113,7 @@ func parseSystemCall(text string, threadID uint32) (current systemCall, err erro
 	if err != nil {
 		return systemCall{}, fmt.Errorf("system call of thread %d: %w", threadID, err)
 	}
-	current.kind, current.openFlags = current.classify(threadID)
+	current.kind = current.classify()
 	return current, nil
 }
 
@@ -142,86 +134,44 @@ func (c call) readSystemCall() (systemCall, error) {
 	return systemCall{}, errThreadRunning
 }
 
-func (s *systemCall) classify(threadID uint32) (kind callKind, openFlags uint32) {
+func (s *systemCall) classify() callKind {
 	switch s.number {
-	case unix.SYS_OPENAT:
-		return callOpen, uint32(s.arguments[2])
-	case unix.SYS_OPENAT2:
-		if how := readMemory(threadID, s.arguments[2], 8); len(how) == 8 {
-			return callOpen, uint32(binary.NativeEndian.Uint64(how))
-		}
+	case unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_READLINKAT, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_CHDIR, unix.SYS_FCHDIR,
+		unix.SYS_EXECVE, unix.SYS_FCHMODAT, unix.SYS_FCHMODAT2, unix.SYS_FCHOWNAT, unix.SYS_UTIMENSAT, unix.SYS_TRUNCATE, unix.SYS_STATFS,
+		unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR,
+		unix.SYS_INOTIFY_ADD_WATCH, unix.SYS_CONNECT:
+		return callWalk
 	case unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT, unix.SYS_BIND:
-		return callCreate, 0
+		return callCreate
 	case unix.SYS_LINKAT:
-		return callLink, 0
+		return callLink
 	case unix.SYS_UNLINKAT:
-		return callUnlink, 0
+		return callUnlink
 	case unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2:
-		return callRename, 0
+		return callRename
 	case unix.SYS_NEWFSTATAT:
-		return callStat, 0
+		return callStat
 	case unix.SYS_STATX:
 		if s.arguments[2]&unix.AT_STATX_DONT_SYNC == 0 && s.arguments[3]&unix.STATX_BASIC_STATS != 0 {
-			return callStat, 0
+			return callStat
 		}
-	case unix.SYS_READLINKAT:
-		return callReadlink, 0
-	case unix.SYS_CONNECT, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG:
-		return callSend, 0
 	}
 	if runtime.GOARCH != "amd64" {
-		return callOther, 0
+		return callOther
 	}
 	switch s.number {
-	case amd64Open:
-		return callOpen, uint32(s.arguments[1])
-	case amd64Creat:
-		return callOpen, unix.O_CREAT | unix.O_WRONLY | unix.O_TRUNC
+	case amd64Open, amd64Creat, amd64Readlink, amd64Access, amd64Rmdir, amd64Chmod, amd64Chown, amd64Lchown:
+		return callWalk
 	case amd64Mkdir, amd64Mknod, amd64Symlink:
-		return callCreate, 0
+		return callCreate
 	case amd64Link:
-		return callLink, 0
+		return callLink
 	case amd64Unlink:
-		return callUnlink, 0
+		return callUnlink
 	case amd64Rename:
-		return callRename, 0
-	case amd64Readlink:
-		return callReadlink, 0
+		return callRename
 	}
-	return callOther, 0
-}
-
-// hasInnerComponent reports whether name is a component of a path among the arguments, and the last one of none.
-func (s *systemCall) hasInnerComponent(threadID uint32, name string) (found bool) {
-	for _, address := range s.arguments[:pathArgumentCount] {
-		components := strings.Split(strings.TrimRight(readPath(threadID, address), "/"), "/")
-		if components[len(components)-1] == name {
-			return false
-		}
-		found = found || slices.Contains(components, name)
-	}
-	return found
-}
-
-// hasFirstComponent reports whether name is the first that the kernel looks up for a path among the arguments.
-func (s *systemCall) hasFirstComponent(threadID uint32, name string) bool {
-	return slices.ContainsFunc(s.arguments[:pathArgumentCount], func(address uint64) bool { return getFirstName(readPath(threadID, address)) == name })
-}
-
-// getFirstName returns the first component of path that needs a lookup.
-func getFirstName(path string) string {
-	for component := range strings.SplitSeq(path, "/") {
-		if component != "" && component != "." && component != ".." {
-			return component
-		}
-	}
-	return ""
-}
-
-// isOnlyLastComponent reports whether path ends in name, without a slash, and has name nowhere else.
-func isOnlyLastComponent(path, name string) bool {
-	components := strings.Split(path, "/")
-	return slices.Index(components, name) == len(components)-1
+	return callOther
 }
 
 // readRename returns nil unless the system call is a rename.

@@ -32,8 +32,10 @@ type lastLookup struct {
 	// zero if that is not known.
 	isRetry    bool
 	systemCall systemCall
-	// isStat is set if systemCall is a stat of this name, which can use attributes.
-	isStat bool
+	// isPending is set if only the mode, owner and group of attributes are current.
+	isPending bool
+	// isHandled is set once the thread has made a later request.
+	isHandled bool
 	// linkTarget is set if the retry has found a symbolic link. A late FORGET can remove it from fileSystem.linkTargets.
 	linkTarget string
 	// isOpened is set if the retry has opened the file.
@@ -53,8 +55,6 @@ type threadState struct {
 	isWalking        bool
 	staleAt          time.Time
 	retryLookupCount int
-	// expectsStat is set if the last system call was a stat.
-	expectsStat bool
 	// claimedNumber is the file of the thread's nameClaim, or zero.
 	claimedNumber uint64
 }
@@ -154,7 +154,9 @@ func (t *threadTable) beginRequest(threadID, opcode uint32, endsCall bool) (prev
 			previous.steps = slices.Clone(previous.steps) // All threads of other PID namespaces share this state.
 		}
 		if endsCall {
-			*state = threadState{threadID: threadID, steps: state.steps[:0], claimedNumber: state.claimedNumber, expectsStat: opcode == opcodeGetAttr}
+			*state = threadState{threadID: threadID, steps: state.steps[:0], claimedNumber: state.claimedNumber}
+		} else {
+			state.lookup.isHandled = true
 		}
 	})
 	return previous
@@ -167,6 +169,11 @@ func (t *threadTable) endRequest(previous *threadState) {
 	}
 }
 
+// endWalk follows the GETATTR of an inode other than a directory, which no rename sends.
+func (t *threadTable) endWalk(threadID uint32) {
+	t.update(threadID, func(state *threadState) { state.steps = state.steps[:0] })
+}
+
 func (t *threadTable) recordLookup(threadID uint32, lookup *lastLookup) {
 	t.update(threadID, func(state *threadState) {
 		if len(state.steps) == maxWalkSteps {
@@ -176,6 +183,8 @@ func (t *threadTable) recordLookup(threadID uint32, lookup *lastLookup) {
 		if lookup.isRetry {
 			state.staleAt = time.Now() // The lookup may have waited for a failover.
 			state.retryLookupCount++
+		} else if state.retryLookupCount > 0 {
+			state.staleAt, state.retryLookupCount = time.Time{}, 0
 		}
 	})
 }

@@ -92,6 +92,8 @@ func (t *Tables) lookup(view ReadView, caller *pb.Credentials, read *pb.Read, re
 			// that is about to change are left to a separate read.
 			if view.IsSettled(target.Number) {
 				response.Attributes = append(response.Attributes, t.GetEncodedInode(target.Number)...)
+			} else if target.Number == parent { // The search permission has waited for any change of the mode or owner.
+				response.Value = append(response.Value, t.GetEncodedInode(parent)...)
 			}
 			return 0
 		}

@@ -64,9 +64,22 @@ func (c CLI) StartMount(fileSystem string, flags ...string) *Mount {
 // StartMountOn is StartMount on a directory from CreateMountPoint.
 func (c CLI) StartMountOn(directory, fileSystem string, flags ...string) *Mount {
 	c.T.Helper()
-	m := c.startMountProcess(directory, fileSystem, flags)
-	WaitUntil(c.T, "the file system is mounted", func() bool {
-		require.False(c.T, m.hasExited(), "rangefs mount exited")
+	return c.startMountProcess(directory, fileSystem, flags, 0).waitUntilMounted()
+}
+
+// StartMountInPIDNamespace is StartMount for a process to which the kernel reports no thread id of the test.
+func (c CLI) StartMountInPIDNamespace(fileSystem string, flags ...string) *Mount {
+	c.T.Helper()
+	if output, err := exec.Command("unshare", "--pid", "--fork", "true").CombinedOutput(); err != nil {
+		c.T.Skipf("the test needs a PID namespace: %v: %s", err, output)
+	}
+	return c.startMountProcess(CreateMountPoint(c.T), fileSystem, flags, syscall.CLONE_NEWPID).waitUntilMounted()
+}
+
+func (m *Mount) waitUntilMounted() *Mount {
+	m.t.Helper()
+	WaitUntil(m.t, "the file system is mounted", func() bool {
+		require.False(m.t, m.hasExited(), "rangefs mount exited")
 		return strings.Contains(m.ReadLog(), "msg=mounted")
 	})
 	return m
@@ -75,7 +88,7 @@ func (c CLI) StartMountOn(directory, fileSystem string, flags ...string) *Mount 
 // RequireMountFailure returns the log of a mount that must exit with code 1 instead of serving.
 func (c CLI) RequireMountFailure(fileSystem string, flags ...string) string {
 	c.T.Helper()
-	m := c.startMountProcess(CreateMountPoint(c.T), fileSystem, flags)
+	m := c.startMountProcess(CreateMountPoint(c.T), fileSystem, flags, 0)
 	WaitUntil(c.T, "rangefs mount has exited", func() bool {
 		require.NotContains(c.T, m.ReadLog(), "msg=mounted")
 		return m.hasExited()
@@ -84,13 +97,14 @@ func (c CLI) RequireMountFailure(fileSystem string, flags ...string) string {
 	return m.ReadLog()
 }
 
-func (c CLI) startMountProcess(directory, fileSystem string, flags []string) *Mount {
+func (c CLI) startMountProcess(directory, fileSystem string, flags []string, cloneFlags uintptr) *Mount {
 	SkipWithoutFUSE(c.T)
 	m := &Mount{t: c.T, Directory: directory, logPath: filepath.Join(c.T.TempDir(), "mount.log"), exited: make(chan struct{})}
 	log, err := os.Create(m.logPath)
 	require.NoError(c.T, err)
 	defer log.Close()
 	m.command = c.NewCommand(append([]string{"mount", fileSystem, directory}, flags...)...)
+	m.command.SysProcAttr.Cloneflags = cloneFlags
 	// SIGKILL would leave the mount point unusable if the test process dies.
 	m.command.Stderr, m.command.SysProcAttr.Pdeathsig = log, syscall.SIGTERM
 	require.NoError(c.T, m.command.Start())

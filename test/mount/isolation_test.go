@@ -3,7 +3,6 @@ package mount
 import (
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"net"
 	"os"
 	"os/exec"
@@ -11,15 +10,14 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/mount"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
-// reopenPath returns a name for path whose resolution sends no FUSE request.
+// reopenPath returns a name for path whose resolution sends no lookup.
 func reopenPath(t *testing.T, path string) string {
 	return fmt.Sprint("/proc/self/fd/", openFile(t, path, unix.O_PATH).Fd())
 }
@@ -38,9 +36,9 @@ func TestUserWithoutPermissionNeverReachesFIFOOrSocket(t *testing.T) {
 
 	runAs(t, otherID, otherID, nil, func() {
 		require.Equal(t, expected, getStatus(t, m.Path("fifo")))
-		require.ErrorIs(t, tryOpen(reopenPath(t, m.Path("fifo")), unix.O_WRONLY|unix.O_NONBLOCK), syscall.ENXIO, "the pipe has no reader")
+		require.ErrorIs(t, tryOpen(reopenPath(t, m.Path("fifo")), unix.O_WRONLY|unix.O_NONBLOCK), syscall.EACCES)
 		_, err := net.Dial("unix", reopenPath(t, m.Path("socket")))
-		require.ErrorIs(t, err, syscall.ECONNREFUSED)
+		require.ErrorIs(t, err, syscall.EACCES)
 	})
 	runAs(t, otherID, otherID, []int{sharedGroupID}, func() {
 		require.NoError(t, tryOpen(m.Path("fifo"), unix.O_WRONLY|unix.O_NONBLOCK))
@@ -63,38 +61,74 @@ func TestUserWithOneRightReachesFIFOOnlyInThatDirection(t *testing.T) {
 		require.ErrorIs(t, tryOpen(m.Path("fifo"), unix.O_WRONLY|unix.O_NONBLOCK), syscall.EACCES)
 		_, err := unix.Openat2(unix.AT_FDCWD, m.Path("fifo"), &unix.OpenHow{Flags: unix.O_WRONLY | unix.O_NONBLOCK | unix.O_CLOEXEC})
 		require.ErrorIs(t, err, syscall.EACCES)
-		require.ErrorIs(t, tryOpen(reopenPath(t, m.Path("fifo")), unix.O_WRONLY|unix.O_NONBLOCK), syscall.ENXIO, "the pipe has no reader")
-		length, err := openFile(t, m.Path("fifo"), unix.O_RDONLY|unix.O_NONBLOCK).Read(make([]byte, 8))
+		require.ErrorIs(t, tryOpen(reopenPath(t, m.Path("fifo")), unix.O_WRONLY|unix.O_NONBLOCK), syscall.EACCES)
+		reader := openFile(t, reopenPath(t, m.Path("fifo")), unix.O_RDONLY|unix.O_NONBLOCK)
+		require.ErrorIs(t, tryOpen(fmt.Sprint("/proc/self/fd/", reader.Fd()), unix.O_WRONLY|unix.O_NONBLOCK), syscall.EACCES)
+		length, err := reader.Read(make([]byte, 8))
 		require.NoError(t, err)
 		require.Equal(t, 1, length)
 	})
 }
 
-// TestStickyDirectoryProtectionsAreEnforced runs the mount in this process, to give it its own settings.
+func TestUserCannotWatchOrSearchPrivateDirectory(t *testing.T) {
+	skipUnlessRoot(t)
+	m := startFixture(t).mount()
+	runScript(t, `cd "$1"; mkdir -m 700 private; touch file`, m.Directory)
+	watches, err := unix.InotifyInit1(unix.IN_CLOEXEC)
+	require.NoError(t, err)
+	defer unix.Close(watches)
+	runAs(t, otherID, otherID, nil, func() {
+		for _, path := range []string{m.Path("private"), reopenPath(t, m.Path("private"))} {
+			_, err := unix.InotifyAddWatch(watches, path, unix.IN_CREATE)
+			assert.ErrorIs(t, err, syscall.EACCES)
+		}
+		assert.ErrorIs(t, unix.Stat(m.Path("private/../file"), &unix.Stat_t{}), syscall.EACCES)
+	})
+}
+
+func (f fixture) mountInPIDNamespace() *harness.Mount {
+	return f.StartMountInPIDNamespace(fileSystemName, "--data-dir", f.dataDirectory)
+}
+
+func TestGroupsApplyOutsideThePIDNamespace(t *testing.T) {
+	skipUnlessRoot(t)
+	m := startFixture(t).mountInPIDNamespace()
+	testSupplementaryGroups(t, m.Path(""))
+	createOwnedNode(t, m.Path("shared"), unix.S_IFDIR|0o770)
+	createOwnedNode(t, m.Path("shared/moved"), unix.S_IFDIR|0o770)
+	createOwnedNode(t, m.Path("others"), unix.S_IFDIR|0o707)
+	require.NoError(t, unix.Chown(m.Path("others"), 0, 0))
+	runAs(t, otherID, otherID, []int{sharedGroupID}, func() {
+		writeFile(t, m.Path("shared/file"), "text")
+		require.NoError(t, unix.Rename(m.Path("shared/moved"), m.Path("others/moved")))
+		require.NoError(t, unix.Rename(m.Path("others/moved"), m.Path("shared/moved")))
+		require.ErrorIs(t, unix.Chown(m.Path("shared/file"), -1, sharedGroupID+1), syscall.EPERM)
+		require.NoError(t, unix.Chown(m.Path("shared/file"), -1, sharedGroupID))
+		require.NoError(t, unix.Chmod(m.Path("shared/file"), 0o2755))
+		require.EqualValues(t, unix.S_IFREG|0o2755, getStatus(t, m.Path("shared/file")).Mode)
+	})
+	runAs(t, otherID, otherID, nil, func() { require.ErrorIs(t, unix.Unlink(m.Path("shared/file")), syscall.EACCES) })
+}
+
+// The fs.protected_* settings belong to the machine, so a local directory gives the expected results.
 func TestStickyDirectoryProtectionsAreEnforced(t *testing.T) {
 	skipUnlessRoot(t)
-	f, settings, directory := startFixture(t), t.TempDir(), harness.CreateMountPoint(t)
-	runScript(t, `cd "$1"; echo 1 >protected_symlinks; echo 1 >protected_fifos; echo 2 >protected_regular`, settings)
-	mounted, err := mount.Start(t.Context(), mount.Config{
-		Client: client.Config{Managers: f.Managers()}, FileSystemName: fileSystemName, MountPoint: directory,
-		KernelOptions: []string{"allow_other"}, SettingsDirectory: settings, Logger: slog.New(slog.DiscardHandler),
-	})
-	require.NoError(t, err)
-	defer mounted.Close()
-	runScript(t, `cd "$1"; mkdir shared target; touch target/file shared/file; mkfifo shared/fifo; ln -s ../target shared/link
-		chown -h 60001 shared/*; ln -s ../target shared/own`, directory)
+	f := startFixture(t)
+	directory, local := f.mount().Directory, t.TempDir()
+	for _, root := range []string{directory, local} {
+		runScript(t, `cd "$1"; mkdir shared target; touch target/file shared/file; mkfifo shared/fifo; ln -s ../target shared/link
+			chown -h 60001 shared/*; ln -s ../target shared/own; ln -s shared/link/file indirect`, root)
+	}
 	// Each command prints its name if it is refused.
 	const probes = `cd "$1"; probe() { name=$1; shift; ("$@") >/dev/null 2>&1 || printf '%s ' "$name"; }
 		probe follow stat -L shared/link; probe inner stat shared/link/file; probe readlink readlink shared/link
-		probe own stat -L shared/own; probe read cat shared/file
+		probe own stat -L shared/own; probe read cat shared/file; probe indirect stat -L indirect
 		probe regular sh -c ': >>shared/file'; probe fifo sh -c ': <>shared/fifo'`
 	fileSystem := f.openFileSystem()
-	for _, test := range []struct {
-		mode    fs.FileMode
-		refused string
-	}{{0o777, ""}, {fs.ModeSticky | 0o777, "follow regular fifo "}, {fs.ModeSticky | 0o775, "regular "}, {fs.ModeSticky | 0o755, ""}} {
-		require.NoError(t, fileSystem.Chmod(t.Context(), "shared", test.mode))
-		require.Equal(t, test.refused, runScript(t, probes, directory), "mode %v", test.mode)
+	for _, mode := range []fs.FileMode{0o777, fs.ModeSticky | 0o777, fs.ModeSticky | 0o775, fs.ModeSticky | 0o755} {
+		require.NoError(t, fileSystem.Chmod(t.Context(), "shared", mode))
+		require.NoError(t, os.Chmod(local+"/shared", mode))
+		require.Equal(t, runScript(t, probes, local), runScript(t, probes, directory), "mode %v", mode)
 	}
 }
 

@@ -31,17 +31,11 @@ func createOwnedNode(t *testing.T, path string, mode uint32) {
 
 func TestPermissions(t *testing.T) {
 	skipUnlessRoot(t)
-	f := startTinyFixture(t)
-	for name, m := range map[string]*harness.Mount{"server": f.mount(), "kernel": f.mount("-o", "default_permissions")} {
-		t.Run(name, func(t *testing.T) {
-			require.NoError(t, os.Mkdir(m.Path(name), 0o755))
-			root := m.Path(name + "/")
-			t.Run("groups", func(t *testing.T) { testSupplementaryGroups(t, root) })
-			t.Run("directories", func(t *testing.T) { testDirectoryPermissions(t, root) })
-			t.Run("special files", func(t *testing.T) { testSpecialFilePermissions(t, root) })
-			t.Run("open files", func(t *testing.T) { testOpenFilePermissions(t, root) })
-		})
-	}
+	root := startTinyFixture(t).mount().Path("")
+	t.Run("groups", func(t *testing.T) { testSupplementaryGroups(t, root) })
+	t.Run("directories", func(t *testing.T) { testDirectoryPermissions(t, root) })
+	t.Run("special files", func(t *testing.T) { testSpecialFilePermissions(t, root) })
+	t.Run("open files", func(t *testing.T) { testOpenFilePermissions(t, root) })
 }
 
 func testSupplementaryGroups(t *testing.T, root string) {

@@ -294,3 +294,29 @@ func TestReadlinkOfRemotelyReplacedLinkIsNeverStale(t *testing.T) {
 	defer startLoops(t, loops...)()
 	time.Sleep(3 * time.Second)
 }
+
+// The kernel reads the attributes of a new file before open(2) returns. ESTALE would make it create the file again.
+func TestCreateOfRemotelyUnlinkedNameAppliesOnce(t *testing.T) {
+	const createCount = 300
+	f := startFixture(t)
+	m, other := f.mount(), f.openFileSystem()
+	var unlinkCount atomic.Int64
+	unlink := func() error {
+		err := other.Unlink(t.Context(), "file")
+		if err == nil {
+			unlinkCount.Add(1)
+		}
+		return ignoreErrnos(err, syscall.ENOENT)
+	}
+	stop := sync.OnceFunc(startLoops(t, unlink, unlink, unlink, unlink))
+	defer stop()
+	for count := 0; count < createCount; {
+		err := tryOpen(m.Path("file"), os.O_CREATE|os.O_EXCL)
+		if require.NoError(t, ignoreErrnos(err, syscall.EEXIST)); err == nil {
+			count++
+		}
+	}
+	stop()
+	require.NoError(t, unlink())
+	require.EqualValues(t, createCount, unlinkCount.Load())
+}

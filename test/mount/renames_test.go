@@ -17,7 +17,8 @@ import (
 )
 
 // In each scenario another client repeats a cycle of moves. The results of the kernel's two lookups, or its ancestry,
-// can suggest an errno that no instant of that cycle has. The caller may change nothing, so EACCES stands for success.
+// can suggest an errno that no instant of that cycle has. Where the rename could succeed, the caller may change nothing, so
+// EACCES stands for success.
 func TestRenameHasTheResultOfOneInstant(t *testing.T) {
 	const eacces, einval = syscall.EACCES, syscall.EINVAL
 	for name, scenario := range map[string]struct {
@@ -39,7 +40,11 @@ func TestRenameHasTheResultOfOneInstant(t *testing.T) {
 			directory, stop := startMoves(t, scenario.script, scenario.moves)
 			defer stop()
 			root := int(openFile(t, directory, os.O_RDONLY).Fd())
-			repeatUnprivileged(t, func() {
+			uid := 0
+			if scenario.expected == eacces {
+				uid = otherID
+			}
+			repeatAs(t, uid, func() {
 				err := unix.Renameat2(root, scenario.source, root, scenario.target, scenario.flags)
 				require.NoError(t, ignoreErrnos(err, syscall.ENOENT, scenario.expected))
 			})
@@ -52,7 +57,7 @@ func TestRenameIsNotStaleWhileTheTargetLeavesTheSource(t *testing.T) {
 	directory, stop := startMoves(t, "mkdir -p a/b/c", "a/b>b b>a/b")
 	defer stop()
 	root := int(openFile(t, directory, os.O_RDONLY).Fd())
-	repeatUnprivileged(t, func() {
+	repeatAs(t, otherID, func() {
 		for _, target := range []string{"a/b/c", "a/b/new", "a/b/c/a"} {
 			require.NoError(t, ignoreErrnos(unix.Renameat(root, "a", root, target), syscall.ENOENT, syscall.EINVAL, syscall.EACCES), target)
 		}
@@ -115,8 +120,8 @@ func startMoves(t *testing.T, script, moves string) (directory string, stop func
 	})
 }
 
-func repeatUnprivileged(t *testing.T, action func()) {
-	runAs(t, otherID, otherID, nil, func() {
+func repeatAs(t *testing.T, uid int, action func()) {
+	runAs(t, uid, uid, nil, func() {
 		for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline); {
 			action()
 		}

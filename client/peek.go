@@ -1,0 +1,28 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"syscall"
+)
+
+// PeekDirectory returns the attributes of a directory that the caller may search. Unlike [FileSystem.LstatAt], it does
+// not wait for transactions that change only its entries. If there is one, isPending is set: the mode, owner and group
+// are current, but the times, the size and the link count may lack an acknowledged change.
+func (f *FileSystem) PeekDirectory(ctx context.Context, directory uint64) (attributes Attributes, isPending bool, err error) {
+	o := f.newOperation(ctx)
+	step, err := o.lookup(directory, ".")
+	switch {
+	case errors.Is(err, syscall.ENOENT):
+		err = syscall.ESTALE
+	case err != nil:
+	case len(step.target) == 0: // A server of the first release omits pending attributes.
+		step.entry, err = o.ensureAttributes(resolvedInode{DirEntry: step.entry})
+	case step.entry.Attributes.Decode(step.target) != nil:
+		err = errMalformedResponse
+	}
+	if err != nil {
+		return Attributes{}, false, wrapPathError("stat", "", err)
+	}
+	return step.entry.Attributes, !step.entry.HasAttributes, nil
+}
