@@ -18,3 +18,15 @@ func TestDeletionRefusesAnotherFileSystemID(t *testing.T) {
 		require.EqualValues(t, 1, c.getStatus().FileSystemCount)
 	})
 }
+
+func TestNewPartitionsHaveThreeReplicasWhileServersDrain(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		for _, server := range c.Servers()[1:] {
+			require.NoError(t, c.Admin.DrainServer(t.Context(), server.Name))
+		}
+		c.createFileSystem("show", client.FileSystemOptions{})
+		for _, partition := range c.listPartitions("show") {
+			require.Len(t, partition.Replicas, 3)
+		}
+	})
+}

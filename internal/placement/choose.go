@@ -86,7 +86,8 @@ func (c *Cluster) buildSet(leader *member, size, limit int) []*member {
 	chosen, allowedDownCount := []*member{leader}, (size-1)/2
 	for len(chosen) < size {
 		next := findBest(c.ordered, func(m *member) (score, bool) {
-			if !m.IsActive || m.IsFull || (!m.IsLive && allowedDownCount == 0) || slices.Contains(chosen, m) {
+			isEligible := m.IsActive || m.IsDraining && len(chosen) >= c.GetActiveCount()
+			if !isEligible || m.IsFull || (!m.IsLive && allowedDownCount == 0) || slices.Contains(chosen, m) {
 				return score{}, false
 			}
 			hostCount, zoneCount := countSharedDomains(m, chosen)

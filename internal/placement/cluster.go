@@ -26,7 +26,9 @@ type Server struct {
 	Zone, Host string
 	// IsActive is false for a server that must not take replicas.
 	IsActive bool
-	IsLive   bool
+	// IsDraining is true for an inactive server that still completes a new replica set if too few are active.
+	IsDraining bool
+	IsLive     bool
 	// IsDead is true for a server whose replicas are rebuilt elsewhere.
 	IsDead bool
 	// IsFull is true for a server that has no memory for another replica. Unlike one that is not active,
@@ -60,7 +62,8 @@ type Cluster struct {
 type domainCounts struct {
 	servers, hosts, zones int
 	// rootHosts counts the hosts over which a root partition can spread.
-	rootHosts int
+	rootHosts       int
+	drainingServers int
 }
 
 // NewCluster returns a cluster without servers.
@@ -91,6 +94,9 @@ func (c *Cluster) countDomains() *domainCounts {
 			hosts[m.Host], zones[m.Zone] = struct{}{}, struct{}{}
 		}
 		c.domains = &domainCounts{servers: len(active), hosts: len(hosts), zones: len(zones), rootHosts: countRootHosts(active, len(zones))}
+		for _, m := range c.ordered {
+			c.domains.drainingServers += countTrue(m.IsDraining)
+		}
 	}
 	return c.domains
 }
@@ -116,7 +122,7 @@ func (c *Cluster) GetReplicationFactor(isRoot bool) int {
 	if isRoot && c.countDomains().rootHosts >= 5 {
 		return 5
 	}
-	return min(3, c.GetActiveCount())
+	return min(3, c.GetActiveCount()+c.countDomains().drainingServers)
 }
 
 // GetReplicaCount returns the count of replica sets that contain the server.

@@ -5,8 +5,14 @@ import (
 	"slices"
 
 	"github.com/mulberry-render-works/rangefs/internal/multiraft"
+	"github.com/mulberry-render-works/rangefs/internal/schema"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
+
+// CanJoinNewPartition reports whether a new partition may have a replica on server. A draining one qualifies from cluster version 2.
+func (s *State) CanJoinNewPartition(server *Server) bool {
+	return server.Record.State == pb.ServerState_SERVER_STATE_ACTIVE || server.IsCurrent() && s.GetClusterVersion() >= schema.Version2
+}
 
 func (s *State) createPartition(creation *pb.PartitionCreation) error {
 	fileSystem := s.FileSystems[creation.FileSystemId]
@@ -20,7 +26,7 @@ func (s *State) createPartition(creation *pb.PartitionCreation) error {
 	group := &pb.GroupDescriptor{GroupId: s.Counters.PartitionId + 1, ConfigurationVersion: 1, Context: identity}
 	for index, storeID := range creation.StoreIds {
 		server := s.Servers[storeID]
-		if server == nil || server.Record.State != pb.ServerState_SERVER_STATE_ACTIVE || FindStore(group, storeID) != nil {
+		if server == nil || !s.CanJoinNewPartition(server) || FindStore(group, storeID) != nil {
 			return ErrObsolete
 		}
 		group.Members = append(group.Members, &pb.GroupMember{ReplicaId: uint64(index + 1), StoreId: storeID, Address: server.Record.Address})
