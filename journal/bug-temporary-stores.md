@@ -10,19 +10,24 @@ All servers ran for 5 s on empty directories, and then on their real ones. The c
 
 ## Cause
 
-The managers took the empty stores for replaced disks, and placed new partitions on them. Those have no replica once the real
-directories return.
+The managers took the empty stores for replaced disks, and placed new partitions on them. Those had no replica once the real
+directories returned. If only some servers were emptied, repair and balancing also moved majorities of existing partitions there.
 
-## Open
+## Fix
 
-No fix was attempted, for lack of time. One to try: refuse a new store under a known name while a partition needs the old store
-for its majority. That first needs a way to [give up a partition](bug-partition-without-replicas.md), or servers whose disks are
-really lost could never rejoin.
+A store counts as temporary while some partition has no majority without the store that it replaced. Growth, repair and balancing
+give such stores only a minority of any partition.
+
+A file system that is created or loaded on them is exempt, so that a backup can be restored after a real loss. If no partition has
+lost its majority, the empty directories are replaced disks: the cluster is repaired onto them, and they must be kept.
+
+Refusing the new stores was rejected, since servers whose disks are really lost must be able to rejoin. Restricting only growth
+failed the test with 2 of 5 servers emptied.
 
 ## Cost
 
-None.
+After the real loss of a majority, a small cluster finishes its repair and grows only once every lost partition is recovered.
 
 ## Test
 
-`TestKnownBugTemporaryStoresKeepPartitionsUnavailable`.
+`TestClusterRecoversFromAStartOnEmptyDirectories`.

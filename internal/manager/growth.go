@@ -135,12 +135,13 @@ func (c *controller) createPartitions(f *fileSystem, tail *partition, plan *rese
 		count = max(count, 1)
 	}
 	openLeaders := countLeaders(f.open, f.classes[classExpected])
+	excludedIDs := c.listExcludedGrowthTargets(f)
 	for ; count > 0; count, needsRoot = count-1, false {
 		if plan.creationCount >= maxCreationsPerPass {
 			c.deferredFileSystems = append(c.deferredFileSystems, f)
 			return
 		}
-		storeIDs := c.placement.ChooseReplicaSet(c.placement.GetReplicationFactor(needsRoot), openLeaders)
+		storeIDs := c.placement.ChooseReplicaSet(c.placement.GetReplicationFactor(needsRoot), openLeaders, excludedIDs...)
 		if storeIDs == nil && needsRoot {
 			storeIDs = c.placement.ChooseReplicaSet(c.placement.GetReplicationFactor(false), openLeaders)
 		}

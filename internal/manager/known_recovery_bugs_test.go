@@ -2,39 +2,11 @@ package manager_test
 
 import (
 	"errors"
-	"fmt"
 	"testing"
-	"time"
 
-	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
 	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 )
-
-func TestKnownBugTemporaryStoresKeepPartitionsUnavailable(t *testing.T) {
-	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
-		c.createFileSystem("show", client.FileSystemOptions{})
-		var disks []*memorydisk.Disk
-		for index, server := range c.Servers() {
-			server.Kill()
-			disks, server.Disk = append(disks, server.Disk), memorydisk.New(uint64(90+index))
-		}
-		restartNodes(c.Servers())
-		time.Sleep(10 * time.Second)
-		for index, server := range c.Servers() {
-			server.Kill()
-			server.Disk = disks[index]
-		}
-		restartNodes(c.Servers())
-		time.Sleep(2 * time.Minute)
-		var violation error
-		if count := c.getStatus().UnavailablePartitionCount; count > 0 {
-			violation = fmt.Errorf("%d partitions are unavailable although every server has its original directory", count)
-		}
-		knownbug.ExpectFailure(t, "temporary-stores", violation)
-	})
-}
 
 func TestKnownBugIsolatedDiscardedReplicasServe(t *testing.T) {
 	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {

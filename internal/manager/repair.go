@@ -76,6 +76,9 @@ func (c *controller) addMoveCommand(p *partition, move *pb.ReplicaMove) {
 }
 
 func (c *controller) startMove(p *partition, move *pb.ReplicaMove, plan *reservations) {
+	if slices.Contains(c.listExcludedMoveTargets(p), move.IncomingStoreId) {
+		return
+	}
 	plan.reserveMove(p, move)
 	c.addMoveCommand(p, move)
 }
@@ -205,7 +208,9 @@ func (c *controller) planRepair(p *partition) *pb.ReplicaMove {
 		// Its server can take a new replica only after this one has left the configuration.
 		return c.planRemoval(p, unfit[0])
 	case len(unfit) > 0 || len(fit) < minimum:
-		move := &pb.ReplicaMove{IncomingStoreId: c.placement.ChooseAddition(fit, isMember)}
+		excludedIDs := c.listExcludedMoveTargets(p)
+		isExcluded := func(storeID uint64) bool { return isMember(storeID) || slices.Contains(excludedIDs, storeID) }
+		move := &pb.ReplicaMove{IncomingStoreId: c.placement.ChooseAddition(fit, isExcluded)}
 		if move.IncomingStoreId == 0 {
 			if len(unfit) > 0 && c.isBroken(p, unfit[0]) {
 				return c.planRemoval(p, unfit[0]) // Its own server then takes the new replica.

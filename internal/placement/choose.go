@@ -62,8 +62,14 @@ func hashPair(first, second *member) int {
 
 // ChooseReplicaSet returns size servers for a new partition, its leader first, or nil if no set
 // has a live majority. openLeaders counts, per server, the open partitions of the same file system
-// that it leads. The caller records the choice with CountReplicaSet and CountLeader.
-func (c *Cluster) ChooseReplicaSet(size int, openLeaders map[uint64]int) []uint64 {
+// that it leads. The caller records the choice with CountReplicaSet and CountLeader. The servers in excludedIDs count as full.
+func (c *Cluster) ChooseReplicaSet(size int, openLeaders map[uint64]int, excludedIDs ...uint64) []uint64 {
+	for _, m := range c.ordered {
+		if !m.IsFull && slices.Contains(excludedIDs, m.ID) {
+			m.IsFull = true
+			defer func() { m.IsFull = false }()
+		}
+	}
 	limit := c.getReplicaLimit()
 	leader := findBest(c.ordered, func(m *member) (score, bool) {
 		return score{openLeaders[m.ID], m.leaderCount, m.replicaCount}, m.isAvailable() && !m.IsFull
