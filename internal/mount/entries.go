@@ -96,7 +96,7 @@ func (f *fileSystem) Rmdir(interrupt <-chan struct{}, header *fuse.InHeader, nam
 	return f.serve(interrupt, header, func(c call) error {
 		err := c.caller.RmdirAt(c.ctx, header.NodeId, name)
 		if err == nil {
-			f.nodes.recordRemoval(c.thread.lookup.node.id)
+			f.nodes.recordRemoval(f.threads.findNode(c, c.nodeID, name))
 		}
 		return err
 	})
@@ -118,7 +118,7 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	}
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
 		newParent := f.nodes.getNumber(in.Newdir)
-		source, target := c.thread.findNode(c.nodeID, oldName), c.thread.lookup.node.id
+		source, target := f.threads.findNode(c, c.nodeID, oldName), f.threads.findNode(c, in.Newdir, newName)
 		c.caller = f.inferGroups(c, newParent, f.nodes.getNumber(source), f.nodes.getNumber(target))
 		rename := func(retainedNumber uint64) error {
 			err := c.caller.RenameAt(c.ctx, in.NodeId, oldName, newParent, newName, client.RenameOptions{

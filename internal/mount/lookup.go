@@ -159,14 +159,14 @@ func (f *fileSystem) resolveName(c call, lookup *lastLookup) error {
 }
 
 // isPathRetry reports whether the request belongs to the kernel's retry of a call on a path, so that ESTALE
-// would reach the program. A call on a descriptor has no lookup of its own.
+// would reach the program. A call on a descriptor has no lookup of its own, so an unknown call is no retry.
 func (c call) isPathRetry() bool {
 	lookup := &c.thread.lookup
 	if !lookup.isRetry || lookup.node.id != c.nodeID {
 		return false
 	}
 	current, err := c.readSystemCall()
-	return current == lookup.systemCall && (err == nil || !lookup.isOpened && time.Since(c.thread.staleAt) < retryDuration)
+	return err == nil && current == lookup.systemCall
 }
 
 // applyToInode calls apply with the inode of a request. If the kernel cannot resolve the path again after that

@@ -53,8 +53,11 @@ func (f *fileSystem) checkRenameTarget(c call, lookup *lastLookup) error {
 		return nil
 	}
 	current, err := c.readSystemCall()
-	if err != nil && !f.isAncestryCached(target, source.parentID) {
-		f.replaceNode(c, lookup, false) // An alias is correct in any system call.
+	if err != nil && !f.isAncestryCurrent(target, source.parentID, func(parent uint64, name string) uint64 {
+		entry, _ := f.root.LookupAt(c.ctx, parent, name)
+		return entry.Inode
+	}) {
+		f.replaceNode(c, lookup, false) // Any system call can use an alias, but the kernel discards the former dentry.
 	}
 	sourceView, isSourceCertain := f.getKernelOperand(source, target)
 	targetView, isTargetCertain := f.getKernelOperand(target, source)
@@ -113,7 +116,7 @@ func (f *fileSystem) isKernelViewCurrent(source, target walkStep) bool {
 		}
 	}
 	return f.root.GetCachedDirectory(source.parent, source.name) == source.number &&
-		f.isAncestryCached(source, target.parentID) && f.isAncestryCached(target, source.parentID)
+		f.isAncestryCurrent(source, target.parentID, f.root.GetCachedDirectory) && f.isAncestryCurrent(target, source.parentID, f.root.GetCachedDirectory)
 }
 
 // isOutside reports whether the path cache shows that the directory number is neither nodeID nor one of its ancestors.
@@ -128,11 +131,11 @@ func (f *fileSystem) isOutside(nodeID, number uint64) bool {
 	return false
 }
 
-// isAncestryCached reports false if the kernel may have nodeID below ancestor, and the path cache does not confirm that.
-func (f *fileSystem) isAncestryCached(ancestor walkStep, nodeID uint64) bool {
+// isAncestryCurrent reports false if the kernel may have nodeID below ancestor, and resolve does not confirm that.
+func (f *fileSystem) isAncestryCurrent(ancestor walkStep, nodeID uint64, resolve func(parent uint64, name string) uint64) bool {
 	path, isAncestor, isCertain := f.nodes.findPath(ancestor, nodeID)
 	return !isAncestor || isCertain && !slices.ContainsFunc(path, func(step walkStep) bool {
-		return f.root.GetCachedDirectory(step.parent, step.name) != step.number
+		return resolve(step.parent, step.name) != step.number
 	})
 }
 

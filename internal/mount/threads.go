@@ -3,19 +3,23 @@ package mount
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/mulberry-render-works/rangefs/client"
 )
 
 const (
-	// retryDuration is how long a lookup of the kernel's retry keeps its inode alive, and how long the next request
-	// counts as part of that retry if the system call is not known.
+	// retryDuration is how long a lookup of the kernel's retry keeps its inode alive.
 	retryDuration = time.Second
 	// maxRetryLookups ends a retry for a thread whose calls all fail in a lookup, since the mount does not see their end.
 	maxRetryLookups = 256
 	// threadsPerSlot is the associativity of a threadTable.
 	threadsPerSlot = 4
+	// anonymousStepCount is prime, since the node ids of different partitions can differ only in their high bits.
+	anonymousStepCount = 16381
 )
 
 // lastLookup is the latest lookup of a thread, until a request uses it. Its number is zero for an absent name.
@@ -76,16 +80,6 @@ func (s *threadState) getOtherStep(lookup *lastLookup) walkStep {
 	return walkStep{}
 }
 
-// findNode returns the result of the latest lookup of a name, or zero.
-func (s *threadState) findNode(parentID uint64, name string) uint64 {
-	for _, step := range slices.Backward(s.steps) {
-		if step.parentID == parentID && step.name == name {
-			return step.nodeID
-		}
-	}
-	return 0
-}
-
 // threadTable connects the requests of one system call. An evicted thread only loses that context.
 type threadTable struct {
 	slots [threadSlotCount]struct {
@@ -94,6 +88,27 @@ type threadTable struct {
 		states [threadsPerSlot]threadState
 	}
 	claims claimTable
+	// anonymousSteps holds the latest lookups of thread id 0, by a hash of the parent and the name. All threads of
+	// other PID namespaces have that id, so its state mixes their system calls.
+	anonymousSteps [anonymousStepCount]atomic.Pointer[walkStep]
+}
+
+func (t *threadTable) getAnonymousSlot(parentID uint64, name string) *atomic.Pointer[walkStep] {
+	return &t.anonymousSteps[(parentID^xxhash.Sum64String(name))%anonymousStepCount]
+}
+
+// findNode returns the node that the system call of c has found under a name, or zero.
+func (t *threadTable) findNode(c call, parentID uint64, name string) uint64 {
+	steps := c.thread.steps
+	if step := t.getAnonymousSlot(parentID, name).Load(); c.threadID == 0 && step != nil {
+		steps = append(steps, *step)
+	}
+	for _, step := range slices.Backward(steps) {
+		if step.parentID == parentID && step.name == name {
+			return step.nodeID
+		}
+	}
+	return 0
 }
 
 // update calls action with the state of a thread locked.
@@ -175,6 +190,9 @@ func (t *threadTable) endWalk(threadID uint32) {
 }
 
 func (t *threadTable) recordLookup(threadID uint32, lookup *lastLookup) {
+	if threadID == 0 {
+		t.getAnonymousSlot(lookup.parentID, lookup.name).Store(new(lookup.getStep()))
+	}
 	t.update(threadID, func(state *threadState) {
 		if len(state.steps) == maxWalkSteps {
 			state.steps = slices.Delete(state.steps, 0, maxWalkSteps/2)
