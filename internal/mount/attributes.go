@@ -204,6 +204,9 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 			}
 			return err
 		})
+		if errors.Is(err, errReplacedBySymlink) {
+			err = nil // The kernel has permitted the change, which counts as the last before the deletion.
+		}
 		if err == nil {
 			f.fillAttributes(&out.Attr, c.nodeID, &attributes)
 		}

@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"syscall"
 	"time"
 
@@ -169,6 +170,9 @@ func (c call) isPathRetry() bool {
 	return err == nil && current == lookup.systemCall
 }
 
+// errReplacedBySymlink means that the file of the kernel's retry is deleted, and its name is a link that only the kernel can follow.
+var errReplacedBySymlink = fmt.Errorf("a symbolic link has replaced the file: %w", syscall.ESTALE)
+
 // applyToInode calls apply with the inode of a request. If the kernel cannot resolve the path again after that
 // inode was deleted, this function does.
 func (f *fileSystem) applyToInode(c call, number uint64, apply func(number uint64) error) error {
@@ -188,7 +192,7 @@ func (f *fileSystem) applyToInode(c call, number uint64, apply func(number uint6
 		case entry.Inode == number:
 			return syscall.ESTALE // The file system was deleted.
 		case entry.Attributes.Type() == inode.TypeSymlink && lookup.attributes.Type() != inode.TypeSymlink:
-			return syscall.ENOENT // Only the kernel can follow the link, and the file that it had found is gone.
+			return errReplacedBySymlink
 		}
 		number = entry.Inode
 		if err := apply(number); !errors.Is(err, syscall.ESTALE) {

@@ -320,3 +320,24 @@ func TestCreateOfRemotelyUnlinkedNameAppliesOnce(t *testing.T) {
 	require.NoError(t, unlink())
 	require.EqualValues(t, createCount, unlinkCount.Load())
 }
+
+// The name always leads to a file, but only the kernel can follow it once it is a symbolic link.
+func TestFileThatBecomesSymlinkIsNeverAbsent(t *testing.T) {
+	f := startFixture(t)
+	m, other := f.mount(), f.openFileSystem()
+	runScript(t, `cd "$1"; touch name target`, m.Directory)
+	var loops []func() error
+	for index := range 6 {
+		temporary := fmt.Sprint("temporary", index)
+		loops = append(loops, func() error {
+			_, err := other.Create(t.Context(), temporary, 0o644)
+			err = errors.Join(err, other.Rename(t.Context(), temporary, "name"))
+			_, linkError := other.Symlink(t.Context(), "target", temporary)
+			return errors.Join(err, linkError, other.Rename(t.Context(), temporary, "name"))
+		}, func() error {
+			return errors.Join(unix.Chmod(m.Path("name"), 0o600), ignoreErrnos(unix.Setxattr(m.Path("name"), "user.take", nil, 0), syscall.ESTALE))
+		})
+	}
+	defer startLoops(t, loops...)()
+	time.Sleep(3 * time.Second)
+}
