@@ -8,6 +8,7 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/mulberry-render-works/rangefs/client"
@@ -28,6 +29,8 @@ type openDirectory struct {
 	// mutex is uncontended, since the kernel serializes the reads of one descriptor.
 	mutex sync.Mutex
 	pages []directoryPage
+	// reloaded is the evicted page that was read last.
+	reloaded directoryPage
 }
 
 type directoryPage struct {
@@ -37,6 +40,8 @@ type directoryPage struct {
 	hasMore     bool
 	// entries is nil if the page is empty or was evicted.
 	entries []client.DirEntry
+	// digest identifies the names of an evicted page.
+	digest uint64
 }
 
 type directoryTable struct {
@@ -95,7 +100,7 @@ func (f *fileSystem) ReadDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 	defer directory.mutex.Unlock()
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
 		if in.Offset == 0 {
-			directory.pages = nil // rewinddir(3) starts a new listing.
+			directory.pages, directory.reloaded = nil, directoryPage{} // rewinddir(3) starts a new listing.
 		}
 		// The permission was checked when the directory was opened.
 		entries, err := directory.getEntries(c.ctx, f.root, max(in.Offset, dotEntryCount))
@@ -128,22 +133,54 @@ func (d *openDirectory) getEntries(ctx context.Context, fileSystem *client.FileS
 		case index < len(d.pages) && d.pages[index].entries != nil:
 			return d.pages[index].entries[offset-d.pages[index].firstOffset:], nil
 		case index < len(d.pages):
-			page, d.pages = d.pages[index], d.pages[:index]
+			return d.reloadEntries(ctx, fileSystem, d.pages[index], offset)
 		case index > 0 && !d.pages[index-1].hasMore:
 			return nil, nil
 		case index > 0:
 			page.firstOffset, page.after = d.pages[index-1].endOffset, d.pages[index-1].next
 		}
-		listed, err := fileSystem.ReadDirPageAt(ctx, d.number, "", client.ListOptions{After: page.after, NamesOnly: true})
-		if err != nil && !errors.Is(err, syscall.ENOENT) { // A removed directory is empty.
+		listed, err := d.readPage(ctx, fileSystem, page.after)
+		if err != nil {
 			return nil, err
 		}
 		page.entries, page.next, page.hasMore = listed.Entries, listed.Next, listed.HasMore
 		page.endOffset = page.firstOffset + uint64(len(listed.Entries))
 		if d.pages = append(d.pages, page); len(d.pages) > maxCachedPages {
 			evicted := &d.pages[len(d.pages)-1-maxCachedPages]
+			evicted.digest = computeNameDigest(evicted.entries)
 			// These names share their memory with the whole page.
 			evicted.entries, evicted.after, evicted.next = nil, strings.Clone(evicted.after), strings.Clone(evicted.next)
 		}
 	}
+}
+
+func (d *openDirectory) readPage(ctx context.Context, fileSystem *client.FileSystem, after string) (client.Page, error) {
+	listed, err := fileSystem.ReadDirPageAt(ctx, d.number, "", client.ListOptions{After: after, NamesOnly: true})
+	if errors.Is(err, syscall.ENOENT) { // A removed directory is empty.
+		err = nil
+	}
+	return listed, err
+}
+
+// reloadEntries is getEntries for an evicted page. It fails with ESTALE if the offsets no longer have the same names.
+func (d *openDirectory) reloadEntries(ctx context.Context, fileSystem *client.FileSystem, page directoryPage, offset uint64) ([]client.DirEntry, error) {
+	if d.reloaded.firstOffset != page.firstOffset {
+		listed, err := d.readPage(ctx, fileSystem, page.after)
+		if err != nil {
+			return nil, err
+		}
+		if page.entries = listed.Entries[:min(uint64(len(listed.Entries)), page.endOffset-page.firstOffset)]; computeNameDigest(page.entries) != page.digest {
+			return nil, syscall.ESTALE
+		}
+		d.reloaded = page
+	}
+	return d.reloaded.entries[offset-page.firstOffset:], nil
+}
+
+func computeNameDigest(entries []client.DirEntry) uint64 {
+	digest := xxhash.New()
+	for index := range entries {
+		_, _ = digest.WriteString(entries[index].Name() + "/")
+	}
+	return digest.Sum64()
 }
