@@ -89,7 +89,7 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, ope
 		w.timer = time.AfterFunc(interruptInterval, w.watchRequest)
 	}
 	w.request <- watchedRequest{interrupt, header.Pid}
-	c := call{ctx: w.ctx, caller: f.callers.getCaller(f.root, header.Caller), threadID: header.Pid, nodeID: header.NodeId, thread: &w.thread, systemCalls: &f.systemCalls}
+	c := call{ctx: w.ctx, caller: f.callers.getCaller(f.root, header.Caller), threadID: header.Pid, nodeID: header.NodeId &^ reservedNameAlias, thread: &w.thread, systemCalls: &f.systemCalls}
 	f.loadThread(c, header.Opcode)
 	header.NodeId = f.nodes.getNumber(c.nodeID)
 	if header.Opcode != opcodeGetAttr && header.Opcode != opcodeRead && header.Opcode != opcodeWrite && header.Opcode != opcodeFlush {

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"bytes"
 	"log/slog"
 	"os"
 	"sync"
@@ -123,6 +124,9 @@ func (l *requestLoop) serveRequest(w *worker, stallTimer *time.Timer, write func
 		l.removeReader()
 	} else {
 		stallTimer.Reset(stallTimeout)
+	}
+	if header.NodeId == fuse.FUSE_ROOT_ID && bytes.Contains(request, []byte(reservedName)) {
+		header.NodeId |= reservedNameAlias
 	}
 	var status fuse.Status
 	if w.length, status = l.protocol.HandleRequest([][]byte{request}, [][]byte{w.reply}); !status.Ok() {

@@ -129,8 +129,8 @@ func (m *Mount) start(ctx context.Context, config Config) (err error) {
 		MaxBackground: maxBackgroundRequests, EnableLocks: true,
 		// The kernel would look up each name again, so the attributes in a listing would be wasted.
 		DisableReadDirPlus: true,
-		// The servers clear the set-user-ID and set-group-ID bits.
-		ExtraCapabilities: fuse.CAP_HANDLE_KILLPRIV_V2,
+		// The servers clear the set-user-ID and set-group-ID bits. A file handle would be stale once the kernel has evicted its inode.
+		ExtraCapabilities: fuse.CAP_NO_EXPORT_SUPPORT | fuse.CAP_HANDLE_KILLPRIV_V2,
 		// Contents are revalidated by open(2). AUTO_INVAL_DATA would add a server request to each read(2).
 		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA,
 	})

@@ -19,6 +19,9 @@ const (
 	targetAlias = 3 << aliasShift
 	// directoryAlias is followed by a sequence number in place of the inode number.
 	directoryAlias = 4 << aliasShift
+	// reservedNameAlias hides the root from go-fuse, which would answer for reservedName by itself. The kernel never sees it.
+	reservedNameAlias = 8 << aliasShift
+	reservedName      = ".go-fuse-epoll-hack"
 )
 
 // maxReplyDelay is how long a thread that makes no further request may still be handling the reply to its lookup.

@@ -1,0 +1,29 @@
+package mount
+
+import (
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// go-fuse answers the requests for this name in the root by itself.
+func TestRootHasNoPhantomName(t *testing.T) {
+	m := startFixture(t).mount()
+	path := m.Path(".go-fuse-epoll-hack")
+	requireAbsent(t, path)
+	writeFile(t, path, "text")
+	require.NoError(t, os.Rename(path, m.Path("moved")))
+	requireText(t, "text", m.Path("moved"))
+	requireAbsent(t, path)
+}
+
+func TestFileHandlesAreRefused(t *testing.T) {
+	if runScript(t, `{ uname -r; echo 6.9; } | sort -V | head -n 1`) != "6.9\n" {
+		t.Skip("a FUSE file system can refuse file handles since Linux 6.9")
+	}
+	_, _, err := unix.NameToHandleAt(unix.AT_FDCWD, startFixture(t).mount().Directory, 0)
+	require.ErrorIs(t, err, syscall.EOPNOTSUPP)
+}
