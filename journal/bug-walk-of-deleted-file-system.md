@@ -19,7 +19,7 @@ After `ESTALE`, `CheckFileSystemExists` reads the root directory, which is stale
 
 ## Cost
 
-One read for each directory that is removed during a traversal.
+One read after each `ESTALE`.
 
 ## Test
 

@@ -375,10 +375,15 @@ type Mutation struct {
 	// For a change of attributes or extended attributes. The leader drops it below cluster version 2.
 	Condition *NameCondition `protobuf:"bytes,23,opt,name=condition,proto3" json:"condition,omitempty"`
 	// For a link: STATUS_INDIRECT unless this dentry refers to target_inode. The leader drops it below cluster version 2.
-	TargetParent  uint64 `protobuf:"varint,24,opt,name=target_parent,json=targetParent,proto3" json:"target_parent,omitempty"`
-	TargetName    []byte `protobuf:"bytes,25,opt,name=target_name,json=targetName,proto3" json:"target_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TargetParent uint64 `protobuf:"varint,24,opt,name=target_parent,json=targetParent,proto3" json:"target_parent,omitempty"`
+	TargetName   []byte `protobuf:"bytes,25,opt,name=target_name,json=targetName,proto3" json:"target_name,omitempty"`
+	// For an unlink or rmdir: an inode that a recovery has lost is no error. The leader sets it from cluster version 2 on.
+	RemovesDanglingName bool `protobuf:"varint,50,opt,name=removes_dangling_name,json=removesDanglingName,proto3" json:"removes_dangling_name,omitempty"`
+	// For a link, unless zero: target_inode has fewer dentries than links, and keeps its link count. EAGAIN unless this
+	// is its change time. The leader refuses it below cluster version 2.
+	OrphanChangeTime int64 `protobuf:"varint,51,opt,name=orphan_change_time,json=orphanChangeTime,proto3" json:"orphan_change_time,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -528,6 +533,20 @@ func (x *Mutation) GetTargetName() []byte {
 		return x.TargetName
 	}
 	return nil
+}
+
+func (x *Mutation) GetRemovesDanglingName() bool {
+	if x != nil {
+		return x.RemovesDanglingName
+	}
+	return false
+}
+
+func (x *Mutation) GetOrphanChangeTime() int64 {
+	if x != nil {
+		return x.OrphanChangeTime
+	}
+	return 0
 }
 
 // NameCondition makes a request by inode number atomic with the lookup that returned the number. The status is
@@ -841,7 +860,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\vCredentials\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xda\x04\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xbc\x05\n" +
 	"\bMutation\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.rangefs.MutationKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -862,7 +881,9 @@ const file_namespace_proto_rawDesc = "" +
 	"\tcondition\x18\x17 \x01(\v2\x16.rangefs.NameConditionR\tcondition\x12#\n" +
 	"\rtarget_parent\x18\x18 \x01(\x04R\ftargetParent\x12\x1f\n" +
 	"\vtarget_name\x18\x19 \x01(\fR\n" +
-	"targetName\"W\n" +
+	"targetName\x122\n" +
+	"\x15removes_dangling_name\x182 \x01(\bR\x13removesDanglingName\x12,\n" +
+	"\x12orphan_change_time\x183 \x01(\x03R\x10orphanChangeTime\"W\n" +
 	"\rNameCondition\x12%\n" +
 	"\x0eobserved_index\x18\x01 \x01(\x04R\robservedIndex\x12\x1f\n" +
 	"\vname_hashes\x18\x02 \x03(\aR\n" +

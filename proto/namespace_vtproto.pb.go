@@ -61,6 +61,8 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.NewNameHasTrailingSlash = m.NewNameHasTrailingSlash
 	r.Condition = m.Condition.CloneVT()
 	r.TargetParent = m.TargetParent
+	r.RemovesDanglingName = m.RemovesDanglingName
+	r.OrphanChangeTime = m.OrphanChangeTime
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -281,6 +283,12 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 		return false
 	}
 	if string(this.TargetName) != string(that.TargetName) {
+		return false
+	}
+	if this.RemovesDanglingName != that.RemovesDanglingName {
+		return false
+	}
+	if this.OrphanChangeTime != that.OrphanChangeTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -518,6 +526,25 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OrphanChangeTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OrphanChangeTime))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.RemovesDanglingName {
+		i--
+		if m.RemovesDanglingName {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.TargetName) > 0 {
 		i -= len(m.TargetName)
@@ -983,6 +1010,12 @@ func (m *Mutation) SizeVT() (n int) {
 	l = len(m.TargetName)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RemovesDanglingName {
+		n += 3
+	}
+	if m.OrphanChangeTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OrphanChangeTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1718,6 +1751,45 @@ func (m *Mutation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.TargetName = []byte{}
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovesDanglingName", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RemovesDanglingName = bool(v != 0)
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OrphanChangeTime", wireType)
+			}
+			m.OrphanChangeTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OrphanChangeTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,13 +2,16 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/cut"
 	"github.com/mulberry-render-works/rangefs/internal/fsck"
@@ -16,14 +19,18 @@ import (
 )
 
 func newFsckCommand(options *globalOptions) *cobra.Command {
-	return &cobra.Command{
+	var linksOrphans bool
+	command := &cobra.Command{
 		Use:   "fsck [FS]",
 		Short: "Check one file system, or all, on a live cluster",
 		Long: `Check ranges, dentries, link counts, reachability, replica equality and stray replicas.
 
 Each file system is checked on one consistent cut, for which its mutations pause for a few
-milliseconds and never for more than a second. Nothing is changed. The exit code is 1 if there is a problem.
-A file system that is unavailable is reported, with exit code 75 and in "errors" of --json, and the others are checked.`,
+milliseconds and never for more than a second. The exit code is 1 if the cut has a problem.
+A file system that is unavailable is reported, with exit code 75 and in "errors" of --json, and the others are checked.
+
+Nothing is changed without --link-orphans. With it, each inode that lacks a name, as after
+'partition recover', gets one in /lost+found. Run fsck again to see what remains.`,
 		Example: `  rangefs fsck
   rangefs fsck show1 --json`,
 		Args: cobra.MaximumNArgs(1),
@@ -40,10 +47,34 @@ A file system that is unavailable is reported, with exit code 75 and in "errors"
 			stopProgress()
 			if report != nil {
 				options.reportError(printFsckReport(options.console, report))
+				if linksOrphans {
+					options.reportError(linkOrphans(ctx, options, report.Orphans))
+				}
 			}
 			return err
 		}),
 	}
+	command.Flags().BoolVar(&linksOrphans, "link-orphans", false, "give each inode that lacks a name one in "+fsck.OrphanDirectory)
+	return command
+}
+
+func linkOrphans(ctx context.Context, options *globalOptions, orphans []fsck.Orphan) error {
+	connection, err := client.Dial(ctx, options.getClientConfig())
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	for _, orphan := range orphans {
+		switch path, err := fsck.LinkOrphan(ctx, connection, orphan); {
+		case errors.Is(err, syscall.EAGAIN):
+			options.printNotice("Skipped inode %d of %s, which has changed since the check.", orphan.Inode, orphan.FileSystem)
+		case err != nil:
+			return fmt.Errorf("link inode %d of file system %q: %w", orphan.Inode, orphan.FileSystem, err)
+		default:
+			options.printNotice("Linked inode %d as %s:%s.", orphan.Inode, orphan.FileSystem, path)
+		}
+	}
+	return nil
 }
 
 func printFsckReport(console *console, report *fsck.Report) error {

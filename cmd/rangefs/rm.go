@@ -68,6 +68,11 @@ func (o *rmOptions) removePath(ctx context.Context, s *session, target remotePat
 	switch {
 	case o.isForced && errors.Is(err, syscall.ENOTDIR):
 		return nil
+	case errors.Is(err, syscall.ESTALE): // A recovery has lost the inode of this name.
+		err = target.fileSystem.Unlink(ctx, target.path)
+		if errors.Is(err, syscall.EISDIR) && (o.isRecursive || o.removesEmptyDirectory) {
+			err = target.fileSystem.Rmdir(ctx, target.path)
+		}
 	case err != nil:
 	case !info.IsDir():
 		err = target.fileSystem.Unlink(ctx, target.path)

@@ -58,6 +58,8 @@ type Report struct {
 	PartitionCount  int      `json:"partition_count"`
 	InodeCount      uint64   `json:"inode_count"`
 	DentryCount     uint64   `json:"dentry_count"`
+	// Orphans are the arguments for LinkOrphan.
+	Orphans []Orphan `json:"-"`
 }
 
 // Options select what Check does.
@@ -74,10 +76,11 @@ func (o Options) getTimeout() time.Duration { return cmp.Or(o.Timeout, 30*time.S
 
 // findings collects the results of one file system into a report.
 type findings struct {
-	fileSystem  string
-	mutex       sync.Mutex
-	report      *Report
-	listedCount int
+	fileSystem   string
+	fileSystemID uint64
+	mutex        sync.Mutex
+	report       *Report
+	listedCount  int
 }
 
 func (f *findings) addProblem(kind Kind, format string, arguments ...any) {
@@ -108,7 +111,7 @@ func Check(ctx context.Context, cluster cut.Cluster, options Options) (*Report, 
 		failures, report.Errors = append(failures, err), append(report.Errors, err.Error())
 	}
 	for _, fileSystem := range fileSystems {
-		switch err := checkFileSystem(ctx, cluster, fileSystem.Id, &findings{fileSystem: fileSystem.Name, report: report}, options); {
+		switch err := checkFileSystem(ctx, cluster, fileSystem.Id, &findings{fileSystem: fileSystem.Name, fileSystemID: fileSystem.Id, report: report}, options); {
 		case ctx.Err() != nil:
 			return nil, context.Cause(ctx)
 		case err != nil:

@@ -28,6 +28,7 @@ type openInode struct {
 	inodeType inode.Type
 	// missingLinks is the link count less the dentries seen so far. A directory has one dentry.
 	missingLinks int
+	changeTime   int64
 }
 
 type link struct {
@@ -59,7 +60,7 @@ func (c *namespaceChecker) checkPartition(entry *pb.RouteEntry, content *cut.Con
 			c.findings.addProblem(KindInode, "inode %d: %v", number, err)
 			continue
 		}
-		open := openInode{inodeType: attributes.Type(), missingLinks: int(attributes.LinkCount)}
+		open := openInode{inodeType: attributes.Type(), missingLinks: int(attributes.LinkCount), changeTime: attributes.ChangeTime}
 		if attributes.IsDirectory() {
 			open.missingLinks = c.addDirectory(number, &attributes, subdirectoryCounts[number])
 		} else if (attributes.LinkCount == 0) != content.Tables.IsRetained(number) {
@@ -149,6 +150,9 @@ func (c *namespaceChecker) finish() {
 	for _, number := range slices.Sorted(maps.Keys(c.openInodes)) {
 		if missing := c.openInodes[number].missingLinks; missing > 0 {
 			c.findings.addProblem(KindOrphan, "inode %d lacks %d of its dentries", number, missing)
+			c.findings.update(func(report *Report) {
+				report.Orphans = append(report.Orphans, Orphan{c.findings.fileSystem, c.findings.fileSystemID, number, c.openInodes[number].changeTime, missing})
+			})
 		} else if missing < 0 {
 			c.findings.addProblem(KindLinkCount, "inode %d has %d more dentries than links", number, -missing)
 		}

@@ -58,7 +58,7 @@ func (p *Planner) checkRemoval(removed *entry, expectDirectory bool) (attributes
 		attributes, found = p.view.GetInode(removed.target.Number)
 	}
 	return attributes, getFirstErrno(
-		errnoUnless(found, syscall.ENOENT),
+		errnoUnless(found || p.operation.RemovesDanglingName, syscall.ENOENT),
 		checkPermission(&removed.parent, caller, inode.PermissionWrite),
 		errnoUnless(!requiresOwner || isOwnerOrRoot(caller, &attributes), syscall.EPERM),
 		errnoUnless(removed.isDirectory() || !expectDirectory, syscall.ENOTDIR),
@@ -104,6 +104,9 @@ func (p *Planner) planLink() syscall.Errno {
 		return syscall.ESTALE
 	}
 	unused, errno := p.findUnusedEntry()
+	if errno == 0 && p.operation.OrphanChangeTime != 0 {
+		return p.planOrphanLink(&unused, &attributes)
+	}
 	if errno = getFirstErrno(errno,
 		errnoUnless(!attributes.IsDirectory(), syscall.EPERM),
 		errnoUnless(attributes.LinkCount > 0, syscall.ENOENT),
@@ -116,6 +119,22 @@ func (p *Planner) planLink() syscall.Errno {
 	attributes.LinkCount++
 	advanceChangeTime(&attributes, p.operation.Time)
 	p.Result = Result{Inode: number, Attributes: attributes}
+	return 0
+}
+
+// planOrphanLink restores a dentry that a recovery has lost. The only ancestor of the new parent is the root, so no
+// cycle can form.
+func (p *Planner) planOrphanLink(unused *entry, orphan *inode.Attributes) syscall.Errno {
+	target := inode.Reference{Number: p.operation.TargetInode, Type: orphan.Type()}
+	if errno := getFirstErrno(
+		errnoUnless(isRoot(p.operation.Caller), syscall.EPERM),
+		errnoUnless(unused.parent.Parent == inode.Root && target.Number != inode.Root && target.Number != unused.parentNumber, syscall.EINVAL),
+		errnoUnless(orphan.LinkCount > 0, syscall.ENOENT),
+		errnoUnless(orphan.ChangeTime == p.operation.OrphanChangeTime, syscall.EAGAIN)); errno != 0 {
+		return errno
+	}
+	p.moveInode(&entry{target: target}, unused)
+	p.touchDirectory(unused.parentNumber, countSubdirectory(target.Type))
 	return 0
 }
 

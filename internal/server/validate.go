@@ -3,6 +3,7 @@ package server
 import (
 	"syscall"
 
+	"github.com/mulberry-render-works/rangefs/internal/schema"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -23,6 +24,9 @@ func (e *exchange) validateMutation() syscall.Errno {
 	}
 	if e.mutation.Change.GetFields()&^knownAttributeFields != 0 {
 		return syscall.EINVAL
+	}
+	if e.mutation.OrphanChangeTime != 0 && e.server.node.GetClusterVersion() < schema.Version2 {
+		return syscall.EOPNOTSUPP
 	}
 	return 0
 }

@@ -10,8 +10,12 @@ func (s *server) setVersionedFields(command *pb.PartitionCommand) {
 	if s.node.GetClusterVersion() < schema.Version2 {
 		if mutation := command.Mutation; mutation != nil {
 			mutation.Condition, mutation.TargetParent, mutation.TargetName = nil, 0, nil
+			mutation.RemovesDanglingName = false
 		}
 		return
+	}
+	if kind := command.Mutation.GetKind(); kind == pb.MutationKind_MUTATION_KIND_UNLINK || kind == pb.MutationKind_MUTATION_KIND_RMDIR {
+		command.Mutation.RemovesDanglingName = true
 	}
 	command.RenewsFullSession = command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_RENEW_RETAINED
 	command.KeepsLaterTimes = command.Decision != nil || command.Resolve != nil

@@ -143,8 +143,11 @@ func (w *walker) reportError(ctx context.Context, operation string, directory *D
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ESTALE) {
-		return CheckFileSystemExists(ctx, w.FileSystem, err) // Otherwise another client removed the entry after it was listed.
+	if errors.Is(err, syscall.ENOENT) {
+		return nil // Another client removed the entry after it was listed.
+	}
+	if err := CheckFileSystemExists(ctx, w.FileSystem, err); err != nil {
+		return err
 	}
 	for ancestor := directory; ancestor != nil; ancestor = ancestor.Parent {
 		ancestor.isIncomplete.Store(true)

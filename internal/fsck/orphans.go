@@ -1,0 +1,47 @@
+package fsck
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/mulberry-render-works/rangefs/client"
+)
+
+// OrphanDirectory is the directory in which LinkOrphan creates names.
+const OrphanDirectory = "/lost+found"
+
+// Orphan is an inode that had fewer dentries than links in a cut.
+type Orphan struct {
+	FileSystem       string
+	FileSystemID     uint64
+	Inode            uint64
+	ChangeTime       int64
+	MissingLinkCount int
+}
+
+// LinkOrphan creates one missing dentry of orphan in OrphanDirectory, and returns its path. It fails with EAGAIN if
+// the inode has changed since the cut.
+func LinkOrphan(ctx context.Context, connection *client.Client, orphan Orphan) (string, error) {
+	fileSystem, err := connection.OpenFileSystem(ctx, orphan.FileSystem)
+	if err != nil {
+		return "", err
+	}
+	if fileSystem.ID() != orphan.FileSystemID {
+		return "", fmt.Errorf("file system %q was replaced: %w", orphan.FileSystem, syscall.ESTALE)
+	}
+	fileSystem = fileSystem.WithCredentials(client.Credentials{})
+	directory, err := fileSystem.Lstat(ctx, OrphanDirectory)
+	if errors.Is(err, syscall.ENOENT) {
+		directory, err = fileSystem.Mkdir(ctx, OrphanDirectory, 0o700)
+	}
+	if err != nil {
+		return "", err
+	}
+	if !directory.IsDir() || directory.Attributes.UID != 0 {
+		return "", fmt.Errorf("%s is not a directory of uid 0: %w", OrphanDirectory, syscall.EEXIST)
+	}
+	name := fmt.Sprintf("%d-%d", orphan.Inode, orphan.MissingLinkCount)
+	return OrphanDirectory + "/" + name, fileSystem.LinkOrphan(ctx, orphan.Inode, orphan.ChangeTime, directory.Inode, name)
+}

@@ -1,0 +1,115 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
+	"github.com/mulberry-render-works/rangefs/internal/localcluster"
+	"github.com/mulberry-render-works/rangefs/test/harness"
+)
+
+// recoveryFixture is the file system "s", with the directory /lost in the partition that will lose mutations.
+type recoveryFixture struct {
+	*harness.Cluster
+	partitionID, rangeStart uint64
+}
+
+func startRecoveryFixture(t *testing.T) (f recoveryFixture) {
+	f.Cluster = harness.StartCluster(t, localcluster.Config{})
+	f.RequireSuccess("fs", "create", "s", "--open-partitions", "2")
+	harness.WaitUntil(t, "the file system has two partitions", func() bool {
+		partitions := harness.RunJSON[partitionList](f.CLI, "partition", "list", "s").Partitions
+		tail := partitions[len(partitions)-1]
+		f.partitionID, f.rangeStart = tail.ID, tail.Start
+		return len(partitions) > 1 && tail.State == "open"
+	})
+	f.makeDirectoryInPartition("s:/lost", true)
+	return f
+}
+
+func (f recoveryFixture) makeDirectoryInPartition(path string, isLostPartition bool) {
+	attemptCount := 0
+	harness.WaitUntil(f.T, "a directory is placed in the required partition", func() bool {
+		attemptCount++
+		candidate := fmt.Sprint(path, "-candidate-", attemptCount)
+		f.RequireSuccess("mkdir", candidate)
+		isPlaced := statEntry(f.CLI, candidate).Inode >= f.rangeStart == isLostPartition
+		if isPlaced {
+			f.RequireSuccess("mv", "-T", candidate, path)
+		}
+		return isPlaced
+	})
+}
+
+// loseMutations recovers the partition from a replica that has everything before mutate, and nothing of mutate.
+func (f recoveryFixture) loseMutations(mutate func()) {
+	harness.WaitUntil(f.T, "fsck compares every replica", func() bool {
+		return strings.Contains(f.Run("fsck", "--json").Stdout, `"warnings": []`)
+	})
+	require.NoError(f.T, f.Terminate("server-1"))
+	mutate()
+	require.NoError(f.T, f.Kill("server-2"))
+	require.NoError(f.T, f.Kill("server-3"))
+	f.RestartNodes("server-1")
+	harness.WaitUntil(f.T, "the partition is recovered", func() bool {
+		return f.Run("partition", "recover", "s", fmt.Sprint(f.partitionID), "--accept-data-loss").ExitCode == 0
+	})
+	f.RestartNodes("server-2", "server-3")
+	waitForHealth(f.CLI, "healthy")
+}
+
+func TestOneSidedOperationsAreRepairable(t *testing.T) {
+	t.Parallel()
+	f := startRecoveryFixture(t)
+	f.makeDirectoryInPartition("s:/shot", false)
+	f.makeDirectoryInPartition("s:/dangling", false)
+	f.RequireSuccess("touch", "s:/shot/frame", "s:/file")
+	directory, file := statEntry(f.CLI, "s:/shot").Inode, statEntry(f.CLI, "s:/file").Inode
+	f.loseMutations(func() {
+		f.makeDirectoryInPartition("s:/dangling/directory1", true)
+		f.makeDirectoryInPartition("s:/dangling/directory2", true)
+		f.RequireSuccess("touch", "s:/lost/file1", "s:/lost/file2")
+		f.RequireSuccess("mv", "s:/lost/file1", "s:/lost/file2", "s:/dangling")
+		f.RequireSuccess("mv", "s:/shot", "s:/file", "s:/lost")
+		f.RequireSuccess("du", "s:/") // Waits until every intent is resolved.
+	})
+
+	t.Run("name without inode", func(t *testing.T) {
+		c := f.ForTest(t)
+		c.RequireFailure(1, "ESTALE", "du", "s:/dangling")
+		c.RequireSuccess("rm", "s:/dangling/file1")
+		c.RequireFailure(1, "EISDIR", "rm", "s:/dangling/directory1")
+		c.RequireSuccess("rm", "-d", "s:/dangling/directory1")
+		c.RequireSuccess("rm", "-r", "s:/dangling")
+	})
+	t.Run("inode without name", func(t *testing.T) {
+		c := f.ForTest(t)
+		require.Contains(t, c.RequireFailure(1, "problems", "fsck", "s").Stdout, fmt.Sprintf("inode %d lacks 1", directory))
+		c.RequireFailure(1, "problems", "fsck", "s", "--link-orphans")
+		c.RequireSuccess("mv", fmt.Sprint("s:/lost+found/", directory, "-1"), "s:/shot")
+		c.RequireSuccess("stat", "s:/shot/frame")
+		c.RequireSuccess("rm", fmt.Sprint("s:/lost+found/", file, "-1"))
+		// The discarded replicas are stray until their servers have deleted them.
+		harness.WaitUntil(t, "fsck finds no problem", func() bool { return c.Run("fsck", "s").ExitCode == 0 })
+	})
+}
+
+func TestKnownBugRecoveryDuplicatesName(t *testing.T) {
+	t.Parallel()
+	f := startRecoveryFixture(t)
+	f.RequireSuccess("touch", "s:/lost/file")
+	f.loseMutations(func() {
+		f.RequireSuccess("mv", "s:/lost/file", "s:/file")
+		f.RequireSuccess("stat", "s:/file")
+	})
+	f.RequireSuccess("rm", "s:/lost/file")
+	var violation error
+	if result := f.Run("stat", "s:/file"); result.ExitCode != 0 {
+		violation = fmt.Errorf("removing the old name deleted the file: %s", result.Stderr)
+	}
+	knownbug.ExpectFailure(t, "recovery-leaves-one-sided-operations", violation)
+}
