@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"os/exec"
 	"sync/atomic"
 	"testing"
@@ -21,6 +22,7 @@ const browserTimeout = time.Minute
 func startBrowser(t *testing.T) context.Context {
 	executable, err := exec.LookPath("chromium")
 	if err != nil {
+		require.Empty(t, os.Getenv("CI"), "CI must run the browser tests: %v", err)
 		t.Skip("the browser test needs chromium on PATH")
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), browserTimeout)

@@ -191,6 +191,7 @@ func TestMountWithoutRoot(t *testing.T) {
 	skipUnlessRoot(t)
 	f := startFixture(t)
 	_, err := exec.LookPath("fusermount3")
+	require.True(t, err == nil || os.Getenv("CI") == "", "CI must install fusermount3: %v", err)
 	if device, _ := os.Stat("/dev/fuse"); err != nil || device.Mode()&0o006 != 0o006 {
 		t.Skip("the test needs fusermount3, and a /dev/fuse that every user may open")
 	}
