@@ -465,8 +465,10 @@ type Instruction struct {
 	Member               *GroupMember           `protobuf:"bytes,4,opt,name=member,proto3" json:"member,omitempty"`
 	ConfigurationVersion uint64                 `protobuf:"varint,5,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
 	Assignment           *PartitionAssignment   `protobuf:"bytes,6,opt,name=assignment,proto3" json:"assignment,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// RaftMemberChange.outgoing_replica_id, for a promotion.
+	OutgoingReplicaId uint64 `protobuf:"varint,80,opt,name=outgoing_replica_id,json=outgoingReplicaId,proto3" json:"outgoing_replica_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Instruction) Reset() {
@@ -539,6 +541,13 @@ func (x *Instruction) GetAssignment() *PartitionAssignment {
 		return x.Assignment
 	}
 	return nil
+}
+
+func (x *Instruction) GetOutgoingReplicaId() uint64 {
+	if x != nil {
+		return x.OutgoingReplicaId
+	}
+	return 0
 }
 
 // OpenPartitionList holds the partitions of a file system that take new inodes.
@@ -1731,7 +1740,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"is_loading\x18F \x01(\bR\tisLoading\x12 \n" +
 	"\fis_disk_full\x18G \x01(\bR\n" +
-	"isDiskFull\"\xaf\x02\n" +
+	"isDiskFull\"\xdf\x02\n" +
 	"\vInstruction\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.rangefs.InstructionKindR\x04kind\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12.\n" +
@@ -1740,7 +1749,8 @@ const file_control_proto_rawDesc = "" +
 	"\x15configuration_version\x18\x05 \x01(\x04R\x14configurationVersion\x12<\n" +
 	"\n" +
 	"assignment\x18\x06 \x01(\v2\x1c.rangefs.PartitionAssignmentR\n" +
-	"assignment\"h\n" +
+	"assignment\x12.\n" +
+	"\x13outgoing_replica_id\x18P \x01(\x04R\x11outgoingReplicaId\"h\n" +
 	"\x11OpenPartitionList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
 	"\rpartition_ids\x18\x02 \x03(\x04R\fpartitionIds\x12\x14\n" +

@@ -135,6 +135,7 @@ func (m *Instruction) CloneVT() *Instruction {
 	r.Member = m.Member.CloneVT()
 	r.ConfigurationVersion = m.ConfigurationVersion
 	r.Assignment = m.Assignment.CloneVT()
+	r.OutgoingReplicaId = m.OutgoingReplicaId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -763,6 +764,9 @@ func (this *Instruction) EqualVT(that *Instruction) bool {
 		return false
 	}
 	if !this.Assignment.EqualVT(that.Assignment) {
+		return false
+	}
+	if this.OutgoingReplicaId != that.OutgoingReplicaId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1755,6 +1759,13 @@ func (m *Instruction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OutgoingReplicaId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutgoingReplicaId))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Assignment != nil {
 		size, err := m.Assignment.MarshalToSizedBufferVT(dAtA[:i])
@@ -3061,6 +3072,9 @@ func (m *Instruction) SizeVT() (n int) {
 	if m.Assignment != nil {
 		l = m.Assignment.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OutgoingReplicaId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutgoingReplicaId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4603,6 +4617,25 @@ func (m *Instruction) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutgoingReplicaId", wireType)
+			}
+			m.OutgoingReplicaId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutgoingReplicaId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

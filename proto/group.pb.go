@@ -28,8 +28,12 @@ type GroupMember struct {
 	ReplicaId uint64 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	StoreId   uint64 `protobuf:"varint,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	// The address of the store when the replica was added; a newer one may override it.
-	Address       string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	IsLearner     bool   `protobuf:"varint,4,opt,name=is_learner,json=isLearner,proto3" json:"is_learner,omitempty"`
+	Address   string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	IsLearner bool   `protobuf:"varint,4,opt,name=is_learner,json=isLearner,proto3" json:"is_learner,omitempty"`
+	// In a joint configuration one voter is incoming and one is outgoing. A quorum is then a majority of the voters
+	// without the former, and also of those without the latter. Cluster version 2.
+	IsIncoming    bool `protobuf:"varint,5,opt,name=is_incoming,json=isIncoming,proto3" json:"is_incoming,omitempty"`
+	IsOutgoing    bool `protobuf:"varint,6,opt,name=is_outgoing,json=isOutgoing,proto3" json:"is_outgoing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,6 +92,20 @@ func (x *GroupMember) GetAddress() string {
 func (x *GroupMember) GetIsLearner() bool {
 	if x != nil {
 		return x.IsLearner
+	}
+	return false
+}
+
+func (x *GroupMember) GetIsIncoming() bool {
+	if x != nil {
+		return x.IsIncoming
+	}
+	return false
+}
+
+func (x *GroupMember) GetIsOutgoing() bool {
+	if x != nil {
+		return x.IsOutgoing
 	}
 	return false
 }
@@ -168,14 +186,18 @@ var File_group_proto protoreflect.FileDescriptor
 
 const file_group_proto_rawDesc = "" +
 	"\n" +
-	"\vgroup.proto\x12\arangefs\"\x80\x01\n" +
+	"\vgroup.proto\x12\arangefs\"\xc2\x01\n" +
 	"\vGroupMember\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"is_learner\x18\x04 \x01(\bR\tisLearner\"\xab\x01\n" +
+	"is_learner\x18\x04 \x01(\bR\tisLearner\x12\x1f\n" +
+	"\vis_incoming\x18\x05 \x01(\bR\n" +
+	"isIncoming\x12\x1f\n" +
+	"\vis_outgoing\x18\x06 \x01(\bR\n" +
+	"isOutgoing\"\xab\x01\n" +
 	"\x0fGroupDescriptor\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12.\n" +
 	"\amembers\x18\x02 \x03(\v2\x14.rangefs.GroupMemberR\amembers\x123\n" +

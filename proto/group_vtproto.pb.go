@@ -28,6 +28,8 @@ func (m *GroupMember) CloneVT() *GroupMember {
 	r.StoreId = m.StoreId
 	r.Address = m.Address
 	r.IsLearner = m.IsLearner
+	r.IsIncoming = m.IsIncoming
+	r.IsOutgoing = m.IsOutgoing
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -85,6 +87,12 @@ func (this *GroupMember) EqualVT(that *GroupMember) bool {
 		return false
 	}
 	if this.IsLearner != that.IsLearner {
+		return false
+	}
+	if this.IsIncoming != that.IsIncoming {
+		return false
+	}
+	if this.IsOutgoing != that.IsOutgoing {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -168,6 +176,26 @@ func (m *GroupMember) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsOutgoing {
+		i--
+		if m.IsOutgoing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.IsIncoming {
+		i--
+		if m.IsIncoming {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.IsLearner {
 		i--
@@ -278,6 +306,12 @@ func (m *GroupMember) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsLearner {
+		n += 2
+	}
+	if m.IsIncoming {
+		n += 2
+	}
+	if m.IsOutgoing {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -437,6 +471,46 @@ func (m *GroupMember) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsLearner = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIncoming", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIncoming = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOutgoing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOutgoing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

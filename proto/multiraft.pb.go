@@ -27,10 +27,12 @@ type RaftMemberChange struct {
 	// The change is a no-op unless the group has this configuration version when it applies.
 	ExpectedVersion uint64 `protobuf:"varint,1,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
 	// A multiraft.ChangeType.
-	Type          uint32       `protobuf:"varint,2,opt,name=type,proto3" json:"type,omitempty"`
-	Member        *GroupMember `protobuf:"bytes,3,opt,name=member,proto3" json:"member,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Type   uint32       `protobuf:"varint,2,opt,name=type,proto3" json:"type,omitempty"`
+	Member *GroupMember `protobuf:"bytes,3,opt,name=member,proto3" json:"member,omitempty"`
+	// multiraft.MemberChange.OutgoingReplicaID. Cluster version 2.
+	OutgoingReplicaId uint64 `protobuf:"varint,4,opt,name=outgoing_replica_id,json=outgoingReplicaId,proto3" json:"outgoing_replica_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RaftMemberChange) Reset() {
@@ -82,6 +84,13 @@ func (x *RaftMemberChange) GetMember() *GroupMember {
 		return x.Member
 	}
 	return nil
+}
+
+func (x *RaftMemberChange) GetOutgoingReplicaId() uint64 {
+	if x != nil {
+		return x.OutgoingReplicaId
+	}
+	return 0
 }
 
 // RaftSnapshotHeader starts a snapshot stream.
@@ -175,11 +184,12 @@ var File_multiraft_proto protoreflect.FileDescriptor
 
 const file_multiraft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fmultiraft.proto\x12\arangefs\x1a\vgroup.proto\"\x7f\n" +
+	"\x0fmultiraft.proto\x12\arangefs\x1a\vgroup.proto\"\xaf\x01\n" +
 	"\x10RaftMemberChange\x12)\n" +
 	"\x10expected_version\x18\x01 \x01(\x04R\x0fexpectedVersion\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12,\n" +
-	"\x06member\x18\x03 \x01(\v2\x14.rangefs.GroupMemberR\x06member\"\xd9\x01\n" +
+	"\x06member\x18\x03 \x01(\v2\x14.rangefs.GroupMemberR\x06member\x12.\n" +
+	"\x13outgoing_replica_id\x18\x04 \x01(\x04R\x11outgoingReplicaId\"\xd9\x01\n" +
 	"\x12RaftSnapshotHeader\x12&\n" +
 	"\x0ffrom_replica_id\x18\x01 \x01(\x04R\rfromReplicaId\x12\"\n" +
 	"\rto_replica_id\x18\x02 \x01(\x04R\vtoReplicaId\x12\x12\n" +

@@ -27,6 +27,7 @@ func (m *RaftMemberChange) CloneVT() *RaftMemberChange {
 	r.ExpectedVersion = m.ExpectedVersion
 	r.Type = m.Type
 	r.Member = m.Member.CloneVT()
+	r.OutgoingReplicaId = m.OutgoingReplicaId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -73,6 +74,9 @@ func (this *RaftMemberChange) EqualVT(that *RaftMemberChange) bool {
 		return false
 	}
 	if !this.Member.EqualVT(that.Member) {
+		return false
+	}
+	if this.OutgoingReplicaId != that.OutgoingReplicaId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -148,6 +152,11 @@ func (m *RaftMemberChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OutgoingReplicaId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutgoingReplicaId))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Member != nil {
 		size, err := m.Member.MarshalToSizedBufferVT(dAtA[:i])
@@ -255,6 +264,9 @@ func (m *RaftMemberChange) SizeVT() (n int) {
 	if m.Member != nil {
 		l = m.Member.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OutgoingReplicaId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutgoingReplicaId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -400,6 +412,25 @@ func (m *RaftMemberChange) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutgoingReplicaId", wireType)
+			}
+			m.OutgoingReplicaId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutgoingReplicaId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

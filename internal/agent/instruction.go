@@ -104,5 +104,6 @@ func (a *Agent) changeMembers(ctx context.Context, instruction *pb.Instruction, 
 	if group == nil {
 		return multiraft.ErrNotLeader
 	}
-	return group.ChangeMembers(ctx, instruction.ConfigurationVersion, multiraft.MemberChange{Type: changeType, Member: instruction.Member})
+	return group.ChangeMembers(ctx, instruction.ConfigurationVersion,
+		multiraft.MemberChange{Type: changeType, Member: instruction.Member, OutgoingReplicaID: instruction.OutgoingReplicaId})
 }

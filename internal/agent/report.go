@@ -90,18 +90,9 @@ func (r *reporter) trackReplica(group *multiraft.Group) *replicaState {
 
 // hasLiveMajority is needed because an idle leader does not notice by itself that it has lost its majority.
 func (r *reporter) hasLiveMajority(descriptor *pb.GroupDescriptor, laggingIDs []uint64) bool {
-	margin := 0
-	for _, member := range descriptor.Members {
-		if member.IsLearner {
-			continue
-		}
-		if r.agent.Host.IsPeerDown(member.StoreId) || slices.Contains(laggingIDs, member.ReplicaId) {
-			margin--
-		} else {
-			margin++
-		}
-	}
-	return margin > 0
+	return multiraft.IsQuorum(descriptor, func(voter *pb.GroupMember) bool {
+		return !r.agent.Host.IsPeerDown(voter.StoreId) && !slices.Contains(laggingIDs, voter.ReplicaId)
+	})
 }
 
 // reportChange returns nil if the manager's knowledge of the replica is good enough.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
+	"github.com/mulberry-render-works/rangefs/internal/multiraft"
 	"github.com/mulberry-render-works/rangefs/internal/placement"
 	"github.com/mulberry-render-works/rangefs/internal/schema"
 	pb "github.com/mulberry-render-works/rangefs/proto"
@@ -176,7 +177,7 @@ func (p *partition) isServing() bool  { return p.hasLeader() && p.report.GetAssi
 // isMoving reports whether the membership is between two stable configurations.
 func (p *partition) isMoving() bool {
 	return p.record.Incoming != nil || p.record.OutgoingReplicaId != 0 || len(p.record.Retired) > 0 ||
-		slices.ContainsFunc(p.record.Group.Members, (*pb.GroupMember).GetIsLearner)
+		slices.ContainsFunc(p.record.Group.Members, (*pb.GroupMember).GetIsLearner) || multiraft.FindOutgoingVoter(p.record.Group) != nil
 }
 
 func newController(config *Config, committed *state.State, clock clock.Clock, logger *slog.Logger, term uint64) *controller {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
+	"github.com/mulberry-render-works/rangefs/internal/multiraft"
+	"github.com/mulberry-render-works/rangefs/internal/schema"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -156,13 +158,31 @@ func (c *controller) getInstruction(p *partition, s *server) *pb.Instruction {
 	if member == nil {
 		return nil
 	}
-	return &pb.Instruction{Kind: kind, PartitionId: record.Id, Member: member, ConfigurationVersion: record.Group.ConfigurationVersion}
+	instruction := &pb.Instruction{Kind: kind, PartitionId: record.Id, Member: member, ConfigurationVersion: record.Group.ConfigurationVersion}
+	if kind == pb.InstructionKind_INSTRUCTION_KIND_PROMOTE_LEARNER && c.needsJointConfiguration(record) {
+		instruction.OutgoingReplicaId = record.OutgoingReplicaId
+	}
+	return instruction
+}
+
+// needsJointConfiguration reports whether the move of record stays within a zone or a host, which a plain promotion could
+// give half of the voters.
+func (c *controller) needsJointConfiguration(record *pb.PartitionRecord) bool {
+	outgoing := state.FindReplica(record.Group, record.OutgoingReplicaId)
+	if outgoing == nil || len(state.ListVoters(record.Group))%2 == 0 || c.state.GetClusterVersion() < schema.Version2 {
+		return false
+	}
+	source, target := c.servers[outgoing.StoreId].Record, c.servers[record.Incoming.StoreId].Record
+	return source.Zone != "" && source.Zone == target.Zone || source.Host != "" && source.Host == target.Host
 }
 
 // getMembershipStep orders a move: add a learner, promote it, move the leadership away from the
 // outgoing replica, remove that replica. It returns a nil member if there is no step to take now.
 func (c *controller) getMembershipStep(p *partition) (pb.InstructionKind, *pb.GroupMember) {
 	record := p.record
+	if outgoing := multiraft.FindOutgoingVoter(record.Group); outgoing != nil { // Even a cancelled move must finish.
+		return c.getRemovalStep(p, outgoing)
+	}
 	for _, member := range record.Group.Members {
 		if member.IsLearner && member.ReplicaId != record.Incoming.GetReplicaId() {
 			return pb.InstructionKind_INSTRUCTION_KIND_REMOVE_MEMBER, member
@@ -179,15 +199,19 @@ func (c *controller) getMembershipStep(p *partition) (pb.InstructionKind, *pb.Gr
 		}
 	}
 	if outgoing := state.FindReplica(record.Group, record.OutgoingReplicaId); outgoing != nil {
-		if liveCount, voterCount := p.countVoters(outgoing.ReplicaId, c.canReplicaCommit); liveCount <= voterCount/2 {
-			return 0, nil
-		}
-		if outgoing.StoreId != p.leader.getID() {
-			return pb.InstructionKind_INSTRUCTION_KIND_REMOVE_MEMBER, outgoing
-		}
-		return pb.InstructionKind_INSTRUCTION_KIND_TRANSFER_LEADERSHIP, c.chooseNextLeader(p)
+		return c.getRemovalStep(p, outgoing)
 	}
 	return pb.InstructionKind_INSTRUCTION_KIND_TRANSFER_LEADERSHIP, state.FindReplica(record.Group, p.transferTarget)
+}
+
+func (c *controller) getRemovalStep(p *partition, outgoing *pb.GroupMember) (pb.InstructionKind, *pb.GroupMember) {
+	if liveCount, voterCount := p.countVoters(outgoing.ReplicaId, c.canReplicaCommit); liveCount <= voterCount/2 {
+		return 0, nil
+	}
+	if outgoing.StoreId != p.leader.getID() {
+		return pb.InstructionKind_INSTRUCTION_KIND_REMOVE_MEMBER, outgoing
+	}
+	return pb.InstructionKind_INSTRUCTION_KIND_TRANSFER_LEADERSHIP, c.chooseNextLeader(p)
 }
 
 // chooseNextLeader prefers an active server, then the one with the fewest leaders. A refused transfer has no reply, so

@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
 // After a reboot, nothing on a machine shows whether its disk has lost entries that it acknowledged. Each such entry
@@ -43,13 +45,10 @@ func (m *member) isLogEndAwaited() bool {
 // hasSilentQuorum reports whether the voters that have not answered could have committed an entry, or elected a
 // leader, together with this replica.
 func (g *Group) hasSilentQuorum() bool {
-	silentCount := 0
-	for _, m := range g.members {
-		if m.isLogEndAwaited() {
-			silentCount++
-		}
-	}
-	return silentCount > 0 && silentCount >= countVoters(g.descriptor)/2
+	return slices.ContainsFunc(g.members, (*member).isLogEndAwaited) && IsQuorum(g.descriptor, func(voter *pb.GroupMember) bool {
+		m := g.getMember(voter.ReplicaId)
+		return m == nil || m.isLogEndAwaited() // nil is this replica.
+	})
 }
 
 // coversOtherVoters reports whether enough voters have answered, and none with a later entry than position.

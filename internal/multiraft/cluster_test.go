@@ -409,7 +409,7 @@ func readCount(g *Group) (uint64, error) {
 
 func (c *testCluster) changeMembers(leader *testNode, changeType ChangeType, member *pb.GroupMember) error {
 	g := leader.group()
-	return g.ChangeMembers(c.t.Context(), g.Status().Descriptor.ConfigurationVersion, MemberChange{changeType, member})
+	return g.ChangeMembers(c.t.Context(), g.Status().Descriptor.ConfigurationVersion, MemberChange{Type: changeType, Member: member})
 }
 
 func (c *testCluster) addLearner(leader, n *testNode, replicaID uint64) {

@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
 const (
@@ -245,13 +247,10 @@ func (g *Group) tickLeader(b *burst) {
 
 // hasFasterQuorum reports whether the other voters whose disks are healthy form a majority.
 func (g *Group) hasFasterQuorum() bool {
-	count := 0
-	for _, m := range g.members {
-		if m.isVoter() && m.peer.isLive() && !m.peer.isDiskSlow.Load() {
-			count++
-		}
-	}
-	return count > countVoters(g.descriptor)/2
+	return IsQuorum(g.descriptor, func(voter *pb.GroupMember) bool {
+		m := g.getMember(voter.ReplicaId)
+		return m != nil && m.peer.isLive() && !m.peer.isDiskSlow.Load()
+	})
 }
 
 // stepLocal steps a message that the library otherwise generates only from its timers.

@@ -207,6 +207,8 @@ func (g *Group) startRaft(b *burst) {
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
 		Logger:                    g.host.raftLogger,
+		// The library cannot read the changes, which checkMemberChange validates, and would refuse any in a joint configuration.
+		DisableConfChangeValidation: true,
 	})
 	abortOnError(err, "starting Raft")
 	g.raw = raw

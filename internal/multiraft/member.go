@@ -110,18 +110,10 @@ func (g *Group) setDescriptor(descriptor *pb.GroupDescriptor) {
 func (g *Group) hasLiveQuorum() bool { return g.hasLiveQuorumOf(g.descriptor) }
 
 func (g *Group) hasLiveQuorumOf(descriptor *pb.GroupDescriptor) bool {
-	balance := 0
-	for _, description := range descriptor.Members {
-		if description.IsLearner {
-			continue
-		}
-		if m := g.getMember(description.ReplicaId); m == nil || m.peer.isLive() { // nil is this replica.
-			balance++
-		} else {
-			balance--
-		}
-	}
-	return balance > 0
+	return IsQuorum(descriptor, func(voter *pb.GroupMember) bool {
+		m := g.getMember(voter.ReplicaId)
+		return m == nil || m.peer.isLive() // nil is this replica.
+	})
 }
 
 func findMemberByID(descriptor *pb.GroupDescriptor, replicaID uint64) *pb.GroupMember {
@@ -171,5 +163,5 @@ func validateDescriptor(descriptor *pb.GroupDescriptor) error {
 			return fmt.Errorf("group %d lists replica %d or store %d twice", descriptor.GroupId, m.ReplicaId, m.StoreId)
 		}
 	}
-	return nil
+	return validateJointConfiguration(descriptor)
 }

@@ -36,7 +36,8 @@ func (g *Group) ChangeMembers(ctx context.Context, expectedVersion uint64, chang
 	if change.Member == nil || change.Type < AddLearner || change.Type > RemoveMember {
 		return fmt.Errorf("%w: type %d, member %v", ErrInvalidChange, change.Type, change.Member)
 	}
-	request := &pb.RaftMemberChange{ExpectedVersion: expectedVersion, Type: uint32(change.Type), Member: change.Member.CloneVT()}
+	request := &pb.RaftMemberChange{ExpectedVersion: expectedVersion, Type: uint32(change.Type), Member: change.Member.CloneVT(),
+		OutgoingReplicaId: change.OutgoingReplicaID}
 	if err := checkMemberChangeIsKnown(request); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidChange, err)
 	}
@@ -106,15 +107,24 @@ func computeDescriptor(current *pb.GroupDescriptor, change *pb.RaftMemberChange)
 	next := current.CloneVT()
 	next.ConfigurationVersion++
 	existing := findMemberByID(next, change.Member.GetReplicaId())
+	outgoing := FindOutgoingVoter(next)
 	switch {
+	case outgoing != nil && changeType != forceSoleVoter && (changeType != RemoveMember || existing != outgoing):
+		return nil, fmt.Errorf("%w: group %d must first remove its outgoing replica %d", ErrInvalidChange, current.GroupId, outgoing.ReplicaId)
 	case changeType == AddLearner && existing == nil && change.Member != nil:
 		learner := change.Member.CloneVT()
 		learner.IsLearner = true
 		next.Members = append(next.Members, learner)
 	case changeType == PromoteLearner && existing.GetIsLearner():
-		existing.IsLearner = false
+		existing.IsLearner, existing.IsIncoming = false, change.OutgoingReplicaId != 0
+		if replaced := findMemberByID(next, change.OutgoingReplicaId); replaced != nil {
+			replaced.IsOutgoing = true
+		}
 	case changeType == RemoveMember && existing != nil:
 		next.Members = slices.DeleteFunc(next.Members, func(m *pb.GroupMember) bool { return m == existing })
+		for _, m := range next.Members {
+			m.IsIncoming = false
+		}
 	case changeType == forceSoleVoter && change.Member != nil:
 		next.Members = []*pb.GroupMember{change.Member}
 		next.ConfigurationVersion += forcedIncrement
@@ -157,15 +167,20 @@ func (g *Group) reconfigureRaft(next *pb.GroupDescriptor) {
 	applyChange := func(changeType raftpb.ConfChangeType, replicaID uint64) {
 		g.raw.ApplyConfChange(&raftpb.ConfChange{Type: &changeType, NodeId: &replicaID})
 	}
+	if FindOutgoingVoter(next) != nil {
+		g.enterJointConfiguration(next)
+		return
+	}
+	current := g.leaveJointConfiguration()
 	for _, m := range next.Members {
-		old := findMemberByID(g.descriptor, m.ReplicaId)
+		old := findMemberByID(current, m.ReplicaId)
 		if old == nil && m.IsLearner {
 			applyChange(raftpb.ConfChangeAddLearnerNode, m.ReplicaId)
 		} else if old == nil || old.IsLearner != m.IsLearner {
 			applyChange(raftpb.ConfChangeAddNode, m.ReplicaId)
 		}
 	}
-	for _, m := range g.descriptor.Members {
+	for _, m := range current.Members {
 		if findMemberByID(next, m.ReplicaId) == nil {
 			applyChange(raftpb.ConfChangeRemoveNode, m.ReplicaId)
 		}

@@ -108,7 +108,7 @@ func (c *testCluster) injectFault(random *rand.Rand) (undo func()) {
 }
 
 // runRebalancer keeps transferring leaderships and moving replicas, until isDone.
-func (c *testCluster) runRebalancer(groupID uint64, storeIDs []uint64, random *rand.Rand, isDone *atomic.Bool) {
+func (c *testCluster) runRebalancer(groupID uint64, storeIDs []uint64, usesJointConfigurations bool, random *rand.Rand, isDone *atomic.Bool) {
 	ctx := c.t.Context()
 	for replicaID := uint64(100); !isDone.Load(); replicaID++ {
 		time.Sleep(time.Duration(random.IntN(300)) * time.Millisecond)
@@ -125,21 +125,25 @@ func (c *testCluster) runRebalancer(groupID uint64, storeIDs []uint64, random *r
 					_ = host.JoinGroup(descriptor)
 				}
 			}
-			_ = g.ChangeMembers(ctx, version, MemberChange{PromoteLearner, m})
+			change := MemberChange{Type: PromoteLearner, Member: m}
+			if usesJointConfigurations {
+				change.OutgoingReplicaID = descriptor.Members[0].ReplicaId
+			}
+			_ = g.ChangeMembers(ctx, version, change)
 		case len(descriptor.Members) > 3:
-			_ = g.ChangeMembers(ctx, version, MemberChange{RemoveMember, descriptor.Members[0]})
+			_ = g.ChangeMembers(ctx, version, MemberChange{Type: RemoveMember, Member: descriptor.Members[0]})
 		case findMemberByStore(descriptor, storeIDs[index]) != nil:
 			_ = g.TransferLeadership(ctx, findMemberByStore(descriptor, storeIDs[index]).ReplicaId, nil)
 		case g.GetProgress().IsConfigurationDurable():
 			learner := (&testNode{storeID: storeIDs[index], address: c.nodes[index].name + ":7000"}).describe(replicaID)
-			_ = g.ChangeMembers(ctx, version, MemberChange{AddLearner, learner})
+			_ = g.ChangeMembers(ctx, version, MemberChange{Type: AddLearner, Member: learner})
 		}
 	}
 }
 
 func TestCountersStayLinearizableUnderRandomFaults(t *testing.T) {
 	const groupCount = 3
-	for seed := range uint64(12) {
+	for seed := range uint64(20) {
 		options := []func(*testCluster){checkpointOften}
 		if seed%4 == 3 {
 			options = append(options, disableLeases)
@@ -163,7 +167,7 @@ func TestCountersStayLinearizableUnderRandomFaults(t *testing.T) {
 						clients.Go(func() { c.runClient(n, groupID, checker, clientRandom, &isDone) })
 					}
 					if groupID > 1 {
-						clients.Go(func() { c.runRebalancer(groupID, storeIDs, rand.New(rand.NewPCG(seed, groupID)), &isDone) })
+						clients.Go(func() { c.runRebalancer(groupID, storeIDs, seed >= 12, rand.New(rand.NewPCG(seed, groupID)), &isDone) })
 					}
 				}
 				for range 30 {

@@ -82,7 +82,7 @@ func TestSnapshotsAreRateLimitedAndDoNotStallTheGroup(t *testing.T) {
 		c.createGroups(groupCount, c.nodes[:3]...)
 		start := time.Now()
 		for _, g := range leader.host.Load().Groups() {
-			require.NoError(t, g.ChangeMembers(t.Context(), 1, MemberChange{AddLearner, n.describe(4)}))
+			require.NoError(t, g.ChangeMembers(t.Context(), 1, MemberChange{Type: AddLearner, Member: n.describe(4)}))
 			require.NoError(t, n.host.Load().JoinGroup(g.Status().Descriptor))
 		}
 		var count uint64

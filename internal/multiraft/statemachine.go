@@ -107,6 +107,9 @@ const (
 type MemberChange struct {
 	Type   ChangeType
 	Member *pb.GroupMember
+	// OutgoingReplicaID, if not 0, makes PromoteLearner enter a joint configuration in which the learner replaces that
+	// voter. The count of voters must be odd, and the next change must remove that voter.
+	OutgoingReplicaID uint64
 }
 
 // Progress is the replication state of a group.

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -58,11 +59,17 @@ func (r *Replica) ReplicaID() uint64 { return r.replicaID }
 // NewConfState returns the Raft configuration of a descriptor.
 func NewConfState(descriptor *pb.GroupDescriptor) *raftpb.ConfState {
 	state := &raftpb.ConfState{}
+	isJoint := slices.ContainsFunc(descriptor.GetMembers(), (*pb.GroupMember).GetIsOutgoing)
 	for _, member := range descriptor.GetMembers() {
 		if member.IsLearner {
 			state.Learners = append(state.Learners, member.ReplicaId)
-		} else {
+			continue
+		}
+		if !member.IsOutgoing {
 			state.Voters = append(state.Voters, member.ReplicaId)
+		}
+		if isJoint && !member.IsIncoming {
+			state.VotersOutgoing = append(state.VotersOutgoing, member.ReplicaId)
 		}
 	}
 	return raftpb.EnsureConfState(state)
