@@ -15,6 +15,7 @@ Certificates were verified only in the handshake: by listeners, by dialers and b
 
 A second defect was next to it. While one handshake reloaded the files, concurrent ones used the previous certificate. A
 client that dialed several servers at once after a renewal could present the expired one, which is an error without a retry.
+And `mount --background` never reloaded a relative `tls-dir`, since it changes its working directory.
 
 ## Fix
 
@@ -29,9 +30,10 @@ the event loop.
 ## Cost
 
 A process with a TLS connection reads its three certificate files once a second. Each connection is opened again once per
-renewal, when the old certificate expires; a snapshot in transfer then starts again.
+renewal, when the old certificate expires; a snapshot in transfer then starts again, and the managers log the server as down until it has reconnected.
 
 ## Test
 
 `TestExpiredCertificateLosesAccess`, `TestRemovedAuthorityLosesAccess`, `TestRemovedAuthorityLosesAccessOverHTTP`,
-`TestRenewalAndRotationCauseNoConfigurationError`, `TestConcurrentDialsAllUseTheRenewedCertificate`.
+`TestRenewalAndRotationCauseNoConfigurationError`, `TestConcurrentDialsAllUseTheRenewedCertificate`,
+`TestRelativeCertificateDirectoryIsReloadedAfterChdir`.

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,7 +46,9 @@ func LoadTLSConfig(directory string) (*TLSConfig, error) {
 	if err != nil {
 		return nil, fmt.Errorf("certificate directory %q: %w", directory, err)
 	}
-	config.directory = directory
+	if config.directory, err = filepath.Abs(directory); err != nil {
+		return nil, err
+	}
 	return config, nil
 }
 

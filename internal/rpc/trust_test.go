@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"io"
+	"log/slog"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -114,4 +115,16 @@ func TestConcurrentDialsAllUseTheRenewedCertificate(t *testing.T) {
 		}
 		dials.Wait()
 	})
+}
+
+// rangefs mount --background changes its working directory.
+func TestRelativeCertificateDirectoryIsReloadedAfterChdir(t *testing.T) {
+	t.Chdir(t.TempDir())
+	files, authority := certificateFiles{directory: "tls", role: RoleAdmin}, newAuthority(t)
+	files.issue(t, time.Minute, authority)
+	config, err := LoadTLSConfig(files.directory)
+	require.NoError(t, err)
+	files.issue(t, time.Hour, authority)
+	t.Chdir("/")
+	require.Greater(t, time.Until(config.GetExpiry(slog.New(slog.DiscardHandler))), time.Minute)
 }
