@@ -11,8 +11,6 @@ import (
 const (
 	// MaxRetainedSize is the default bound on the sum of unsent replies and incomplete requests over the clients of a Server.
 	MaxRetainedSize = 256 << 20
-	// minRetainedSize is the size from which a connection counts, so that ordinary requests touch no shared counter.
-	minRetainedSize = 16 << 10
 	// checksPerLimit is the number of checks in which the sum can grow by the limit.
 	checksPerLimit = 8
 )
@@ -33,9 +31,7 @@ func (s *Server) SetRetentionLimit(limit int64) { s.retention.limit.Store(limit)
 
 // measureRetention returns the size of the connection's buffers, and its increase since the last call.
 func (c *ServerConn) measureRetention() (size, growth int64) {
-	if size = c.connection.queuedSize.Load() + c.partialSize.Load(); size < minRetainedSize {
-		size = 0
-	}
+	size = c.connection.queuedSize.Load() + c.partialSize.Load()
 	if size == c.retainedSize.Load() {
 		return size, 0
 	}

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"encoding/binary"
+	"runtime"
 	"testing"
 	"time"
 
@@ -52,4 +53,23 @@ func TestIncompleteRequestsAreBoundedAcrossConnections(t *testing.T) {
 	incomplete := make([]byte, 4<<20)
 	binary.LittleEndian.PutUint32(incomplete, MaxPayloadSize)
 	requireRetentionIsBounded(t, incomplete)
+}
+
+func TestSmallIncompleteRequestsAreBoundedAcrossConnections(t *testing.T) {
+	const requestSize, allowedCount = 4 << 10, 16
+	runtime.GC() // Two collections empty the pool, whose large buffers would count by their capacity.
+	runtime.GC()
+	runInMemory(t, fixtureConfig{}, func(t *testing.T, f *fixture) {
+		f.server.SetRetentionLimit(allowedCount * requestSize)
+		incomplete := make([]byte, requestSize)
+		binary.LittleEndian.PutUint32(incomplete, requestSize)
+		for range 8 * allowedCount {
+			c, err := f.client.dial(t.Context(), f.address, streamNone)
+			require.NoError(t, err)
+			t.Cleanup(c.socket.close)
+			require.NoError(t, c.socket.write(incomplete, time.Minute))
+		}
+		waitUntil(t, func() bool { return f.server.ConnectionCount() <= allowedCount+allowedCount/checksPerLimit })
+		require.NoError(t, f.callEcho())
+	})
 }

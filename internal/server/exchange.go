@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/mulberry-render-works/rangefs/internal/multiraft"
 	"github.com/mulberry-render-works/rangefs/internal/partition"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
@@ -80,6 +82,12 @@ func (s *server) accept(conn *rpc.ServerConn, requestID uint64, payload []byte) 
 
 // acceptFromClient is accept for a read or a mutation, whose memory it bounds.
 func (s *server) acceptFromClient(conn *rpc.ServerConn, requestID uint64, payload []byte) *exchange {
+	if hasForeignField(payload) {
+		e := s.newExchange(conn, requestID)
+		_ = e.decode(nil) // This clears the previous request.
+		e.refuse(pb.Status_STATUS_INVALID, "a read or a mutation must be well formed, and have neither a transaction nor a load")
+		return nil
+	}
 	e := s.accept(conn, requestID, payload)
 	if e == nil {
 		return nil
@@ -88,11 +96,21 @@ func (s *server) acceptFromClient(conn *rpc.ServerConn, requestID uint64, payloa
 		e.refuseOverloaded()
 		return nil
 	}
-	if e.request.Transaction != nil || e.request.Load != nil {
-		e.refuse(pb.Status_STATUS_INVALID, "a read or a mutation must have neither a transaction nor a load")
-		return nil
-	}
 	return e
+}
+
+// hasForeignField reports whether an encoded request is malformed or has a transaction or a load, which can take a
+// hundred times their size once decoded.
+func hasForeignField(payload []byte) bool {
+	const transactionField, loadField = 9, 20
+	for len(payload) > 0 {
+		number, _, size := protowire.ConsumeField(payload)
+		if size < 0 || number == transactionField || number == loadField {
+			return true
+		}
+		payload = payload[size:]
+	}
+	return false
 }
 
 func (e *exchange) decode(payload []byte) error {

@@ -103,3 +103,15 @@ func TestRequestOfALaterReleaseDoesNotEnterTheLog(t *testing.T) {
 		require.Zero(t, response.Errno)
 	})
 }
+
+func TestFieldsOfAnotherMethodAreNotDecoded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := startRootPartition(t)
+		// Decoding this transaction would report it as malformed.
+		read := newRootRead(pb.ReadKind_READ_KIND_LIST, "")
+		read.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 9, protowire.BytesType), make([]byte, 100<<10)))
+		response := p.startRequest(p.info.LeaderAddress, read)()
+		require.Equal(t, pb.Status_STATUS_INVALID, response.Status)
+		require.Contains(t, response.String(), "neither a transaction nor a load")
+	})
+}
