@@ -14,7 +14,8 @@ The kernel reuses an owner id before the RELEASE of its former handle, and keeps
 
 ## Fix
 
-A `flock` belongs to its handle, and other locks to the handle that they last used. An unlock first invalidates the pages. Linux 6.12 may not wait
+A `flock` or OFD lock belongs to its handle; the mount tells the latter from the system call.
+Other locks belong to the handle that they last used. An unlock first invalidates the pages. Linux 6.12 may not wait
 there for a write-back that has already begun.
 
 ## Cost
@@ -23,4 +24,4 @@ An unlock drops the cached pages.
 
 ## Test
 
-`TestLockPublishesMappedWrites`. The late RELEASE has no test here, since its reproducer depends on sleeps.
+`TestLockPublishesMappedWrites`. `TestLateReleaseKeepsTheNextLock` repeats the race.

@@ -33,7 +33,7 @@ func (c call) isAppend(in *fuse.WriteIn) bool {
 // mayHaveNextPart reports whether the kernel may have split a system call after this request. It splits at its limit
 // of pages, and a buffered write also at the end of a page.
 func mayHaveNextPart(in *fuse.WriteIn) bool {
-	return in.Size > maxTransferSize/2 || in.Fh&appendHandleBit == 0 && (in.Offset+uint64(in.Size))%uint64(os.Getpagesize()) == 0
+	return in.Size > maxTransferSize/2 || !isDirectWrite(in) && (in.Offset+uint64(in.Size))%uint64(os.Getpagesize()) == 0
 }
 
 // findEnd returns the offset of an append to a file whose size lock is exclusive. Stored bytes past the size are

@@ -29,6 +29,7 @@ const (
 	opcodeWrite       = 16
 	opcodeRelease     = 18
 	opcodeFlush       = 25
+	opcodeInit        = 26
 	opcodeReleaseDir  = 29
 	opcodeInterrupt   = 36
 	opcodeBatchForget = 42

@@ -31,6 +31,7 @@ func (f *fileSystem) prepareContents(ctx context.Context, file *openFile, attrib
 		return nil
 	}
 	file.hasLayout = true
+	file.readableSize.Store(attributes.Size)
 	if attributes.HasXattrs {
 		file.pendingDiscardChecks.Add(1)
 	}
@@ -121,6 +122,12 @@ func (f *fileSystem) modifyContents(c call, number uint64, lockType int16, chang
 	})
 }
 
+// isDirectRead reports whether a request bypasses the page cache. Only such a request names a lock owner.
+func isDirectRead(in *fuse.ReadIn) bool { return in.ReadFlags&fuse.READ_LOCKOWNER != 0 }
+
+// isDirectWrite is isDirectRead for a write.
+func isDirectWrite(in *fuse.WriteIn) bool { return in.WriteFlags&fuse.WRITE_LOCKOWNER != 0 }
+
 // Write implements fuse.RawFileSystem.
 func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	return uint32(len(data)), f.serve(interrupt, &in.InHeader, func(c call) error {
@@ -138,19 +145,20 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 			if err := content.WriteAt(data, offset); err != nil {
 				return err
 			}
-			if file.writtenEnd = max(file.writtenEnd, offset+uint64(len(data))); !isAppend {
-				return nil
-			}
-			if mayHaveNextPart(in) {
+			file.writtenEnd = max(file.writtenEnd, offset+uint64(len(data)))
+			if isAppend && mayHaveNextPart(in) {
 				f.beginSplitAppend(file)
 			}
 			// The kernel sends no FSYNC after a direct write. O_SYNC includes O_DSYNC.
 			if in.Flags&syscall.O_DSYNC != 0 {
 				return f.syncFile(c.ctx, file, in.Fh)
 			}
+			if !isAppend {
+				return nil
+			}
 			return f.publishAppend(c.ctx, file, data)
 		})
-		if offset != in.Offset && in.Fh&appendHandleBit == 0 {
+		if offset != in.Offset && !isDirectWrite(in) {
 			// The kernel has cached data at in.Offset, in a page that it may keep locked until the reply.
 			go f.loop.invalidateInode(c.nodeID, true)
 		}
@@ -190,12 +198,16 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 func (f *fileSystem) readContents(ctx context.Context, in *fuse.ReadIn, buffer []byte) ([]byte, error) {
 	file := f.files.find(in.NodeId)
 	content := file.contents.Load()
+	if !isDirectRead(in) {
+		file.hasCachedPages.Store(true)
+	}
 	// The kernel itself limits a buffered read to the size. It takes a short reply for a new size.
-	if content == nil || in.Flags&syscall.O_DIRECT != 0 || in.Fh&appendHandleBit != 0 {
+	if content == nil || in.Flags&syscall.O_DIRECT != 0 || isDirectRead(in) && in.Offset+uint64(in.Size) > file.readableSize.Load() {
 		attributes, err := f.fetchAttributes(ctx, in.NodeId)
 		if err != nil {
 			return nil, err
 		}
+		file.readableSize.Store(attributes.Size)
 		buffer = limitBuffer(buffer, in.Offset, attributes.Size)
 		switch {
 		case !attributes.HasLayout:
@@ -284,7 +296,7 @@ func (f *fileSystem) recordWritebackError(file *openFile, err error) error {
 
 // getWritebackError returns the last such error since handle was opened, if handle is writable.
 func (file *openFile) getWritebackError(handle uint64) error {
-	if handle&writableHandleBit != 0 && handle&^(writableHandleBit|appendHandleBit) <= file.writebackErrorSequence {
+	if handle&writableHandleBit != 0 && handle&^writableHandleBit <= file.writebackErrorSequence {
 		return file.writebackError
 	}
 	return nil

@@ -35,6 +35,11 @@ type openFile struct {
 	isRetained atomic.Bool
 	// pendingDiscardChecks counts the opens and locks since a read last found no discarded range.
 	pendingDiscardChecks atomic.Uint64
+	// readableSize is a size that the file has had since the last open or lock. A read below it needs no server.
+	readableSize atomic.Uint64
+	// hasCachedPages is set once the kernel has read into its page cache.
+	hasCachedPages atomic.Bool
+	refresh        refreshState
 
 	// lock guards the fields below. It is a channel so that a wait for it can be interrupted.
 	lock        chan struct{}
@@ -107,12 +112,12 @@ func (t *fileTable) isDirty(number uint64) bool {
 }
 
 // hasNewerSize reports whether attributes that were requested at commitCount may miss a write of this
-// mount. The kernel would adopt their size, and discard the mapped pages beyond it.
+// mount, or one that an open file must show. The kernel would adopt their size, and discard the mapped pages beyond it.
 func (t *fileTable) hasNewerSize(number, commitCount uint64) bool {
-	return t.isDirty(number) || t.lastCommits[number%commitSlotCount].Load() > commitCount
+	return t.find(number) != nil || t.lastCommits[number%commitSlotCount].Load() > commitCount
 }
 
-// recordCommit precedes the clearing of isDirty, so that hasNewerSize sees one of the two.
+// recordCommit precedes the removal of the entry, so that hasNewerSize sees one of the two.
 func (t *fileTable) recordCommit(number uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/internal/contents"
 )
@@ -19,15 +20,16 @@ const maxLockPollInterval = 50 * time.Millisecond
 
 // lockOwner is a process for fcntl(2), or an open file description for flock(2) and F_OFD_SETLK.
 type lockOwner struct {
-	id      uint64
-	isFlock bool
+	id                     uint64
+	isFlock, isDescription bool
 }
 
 // heldLocks is a separate descriptor of the content file, which holds the locks of one owner.
 type heldLocks struct {
 	content *contents.File
 	// handle is the descriptor through which the owner locked last. The late RELEASE of an earlier one must not end the locks.
-	handle uint64
+	handle           uint64
+	mayHoldWriteLock bool
 }
 
 // dropLocks releases the locks of the selected owners of a locked file.
@@ -41,74 +43,106 @@ func (file *openFile) dropLocks(isSelected func(lockOwner, *heldLocks) bool) {
 	})
 }
 
-// applyToLocks calls action with the descriptor of the request's owner.
-func (f *fileSystem) applyToLocks(interrupt <-chan struct{}, in *fuse.LkIn, action func(*contents.File) error) fuse.Status {
+// getLockOwner identifies an open file description by its handle, because the kernel reuses in.Owner before the RELEASE
+// of its former handle arrives.
+func (c call) getLockOwner(in *fuse.LkIn) lockOwner {
+	if in.LkFlags&fuse.LK_FLOCK != 0 {
+		return lockOwner{id: in.Fh, isFlock: true}
+	}
+	current, _ := c.readSystemCall()
+	if command := uint32(current.arguments[1]); current.number == unix.SYS_FCNTL && command >= unix.F_OFD_GETLK && command <= unix.F_OFD_SETLKW {
+		return lockOwner{id: in.Fh, isDescription: true}
+	}
+	return lockOwner{id: in.Owner}
+}
+
+// applyToLocks calls action with the locks of owner.
+func (f *fileSystem) applyToLocks(c call, in *fuse.LkIn, owner lockOwner, action func(*heldLocks) error) error {
 	if f.store == nil {
-		return fuse.Status(syscall.ENOLCK)
+		return syscall.ENOLCK
 	}
-	owner := lockOwner{id: in.Owner, isFlock: in.LkFlags&fuse.LK_FLOCK != 0}
-	if owner.isFlock {
-		owner.id = in.Fh // The kernel reuses in.Owner before the RELEASE of its former handle arrives.
-	}
-	return f.serve(interrupt, &in.InHeader, func(c call) error {
-		return f.lockFile(c.ctx, in.NodeId, func(file *openFile) error {
-			if file.locks[owner] == nil {
-				if _, err := f.ensureContents(c.ctx, file); errors.Is(err, syscall.EROFS) {
-					return syscall.ENOLCK
-				} else if err != nil {
-					return err
-				}
-				content, err := f.store.Open(file.number)
-				if err != nil {
-					return err
-				}
-				if file.locks == nil {
-					file.locks = map[lockOwner]*heldLocks{}
-				}
-				file.locks[owner] = &heldLocks{content: content, handle: in.Fh}
-			}
-			file.locks[owner].handle = in.Fh
-			// As on NFS, a lock request publishes this mount's writes first.
-			if _, _, err := f.commitFile(c.ctx, file); err != nil {
+	return f.lockFile(c.ctx, in.NodeId, func(file *openFile) error {
+		if file.locks[owner] == nil {
+			if _, err := f.ensureContents(c.ctx, file); errors.Is(err, syscall.EROFS) {
+				return syscall.ENOLCK
+			} else if err != nil {
 				return err
 			}
-			file.pendingDiscardChecks.Add(1)
-			return action(file.locks[owner].content)
-		})
+			content, err := f.store.Open(file.number)
+			if err != nil {
+				return err
+			}
+			if file.locks == nil {
+				file.locks = map[lockOwner]*heldLocks{}
+			}
+			file.locks[owner] = &heldLocks{content: content}
+		}
+		file.locks[owner].handle = in.Fh
+		// As on NFS, a lock request publishes this mount's writes first.
+		if _, _, err := f.commitFile(c.ctx, file); err != nil {
+			return err
+		}
+		file.pendingDiscardChecks.Add(1)
+		return action(file.locks[owner])
 	})
 }
 
 // GetLk implements fuse.RawFileSystem. The process id of a conflicting lock is not known.
 func (f *fileSystem) GetLk(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
-	return f.applyToLocks(interrupt, in, func(content *contents.File) error {
-		var lock syscall.Flock_t
-		in.Lk.ToFlockT(&lock)
-		lock, err := content.FindRangeLock(lock)
-		out.Lk.FromFlockT(&lock)
-		out.Lk.Pid = 0
-		return err
+	return f.serve(interrupt, &in.InHeader, func(c call) error {
+		return f.applyToLocks(c, in, c.getLockOwner(in), func(held *heldLocks) error {
+			var lock syscall.Flock_t
+			in.Lk.ToFlockT(&lock)
+			lock, err := held.content.FindRangeLock(lock)
+			out.Lk.FromFlockT(&lock)
+			out.Lk.Pid = 0
+			return err
+		})
 	})
 }
 
 // SetLk implements fuse.RawFileSystem.
 func (f *fileSystem) SetLk(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	nodeID := in.NodeId // serve removes the alias.
-	if in.Lk.Typ != syscall.F_WRLCK {
-		f.loop.invalidateInode(nodeID, true) // The kernel writes back the pages of shared mappings.
-	}
-	status := f.applyToLocks(interrupt, in, func(content *contents.File) error {
-		if in.LkFlags&fuse.LK_FLOCK != 0 {
-			return content.SetFileLock(getFlockOperation(in.Lk.Typ))
+	return f.serve(interrupt, &in.InHeader, func(c call) error {
+		owner, file := c.getLockOwner(in), f.files.find(in.NodeId)
+		if in.Lk.Typ != syscall.F_WRLCK && file.hasCachedPages.Load() {
+			if err := f.writeBackPages(c, in, owner); err != nil {
+				return err
+			}
 		}
-		var lock syscall.Flock_t
-		in.Lk.ToFlockT(&lock)
-		return content.SetRangeLock(lock)
+		err := f.applyToLocks(c, in, owner, func(held *heldLocks) error { return held.setLock(in) })
+		if err == nil && in.Lk.Typ != syscall.F_UNLCK {
+			f.refreshKernel(c.ctx, c.nodeID, file)
+		}
+		return err
 	})
-	if status.Ok() && in.Lk.Typ != syscall.F_UNLCK {
-		// The new holder must see the writes of the last one.
-		f.loop.invalidateInode(nodeID, true)
+}
+
+// writeBackPages makes the kernel write the pages of shared mappings, if owner may hold a write lock.
+func (f *fileSystem) writeBackPages(c call, in *fuse.LkIn, owner lockOwner) error {
+	mayHoldWriteLock := false
+	err := f.applyToLocks(c, in, owner, func(held *heldLocks) error {
+		mayHoldWriteLock = held.mayHoldWriteLock
+		return nil
+	})
+	if mayHoldWriteLock {
+		f.loop.invalidateInode(c.nodeID, true)
 	}
-	return status
+	return err
+}
+
+func (held *heldLocks) setLock(in *fuse.LkIn) (err error) {
+	var lock syscall.Flock_t
+	if in.LkFlags&fuse.LK_FLOCK != 0 {
+		err = held.content.SetFileLock(getFlockOperation(in.Lk.Typ))
+	} else {
+		in.Lk.ToFlockT(&lock)
+		err = held.content.SetRangeLock(lock)
+	}
+	if isWriteLock := in.Lk.Typ == syscall.F_WRLCK; err == nil && (isWriteLock || lock.Start == 0 && lock.Len == 0) {
+		held.mayHoldWriteLock = isWriteLock
+	}
+	return err
 }
 
 // SetLkw implements fuse.RawFileSystem. Any signal interrupts it, as on a local file system.

@@ -35,6 +35,8 @@ type requestLoop struct {
 	logger  *slog.Logger
 	tuner   processorTuner
 	resizes resizeTable
+	// canMapDirectHandles is set if the kernel allows shared mappings with FOPEN_DIRECT_IO, as Linux 6.6 does.
+	canMapDirectHandles atomic.Bool
 
 	// readerCount counts the workers that will read without waiting for anything else. It stays positive.
 	readerCount atomic.Int32
@@ -115,6 +117,9 @@ func (l *requestLoop) runWorker() {
 
 func (l *requestLoop) serveRequest(w *worker, stallTimer *time.Timer, write func(descriptor uintptr)) {
 	request, header := w.request[:w.length], (*fuse.InHeader)(unsafe.Pointer(&w.request[0]))
+	if header.Opcode == opcodeInit {
+		l.canMapDirectHandles.Store((*fuse.InitIn)(unsafe.Pointer(header)).Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0)
+	}
 	if started := l.resizes.begin(request); started != nil {
 		defer l.resizes.end(started)
 	}
@@ -174,8 +179,30 @@ func (l *requestLoop) invalidateInode(nodeID uint64, dropsPages bool) {
 	if message.Ino = nodeID; !dropsPages {
 		message.Off = -1
 	}
+	l.sendNotification(unsafe.Slice((*byte)(unsafe.Pointer(&message)), unsafe.Sizeof(message)))
+}
+
+// raiseSize makes the kernel's size of a node at least size. It stores the last byte from unreadable memory: the kernel
+// raises the size before the copy fails, and no cached byte changes.
+func (l *requestLoop) raiseSize(nodeID, size uint64) {
+	if size == 0 {
+		return
+	}
+	var message struct {
+		fuse.OutHeader
+		fuse.NotifyStoreOut
+	}
+	message.OutHeader = fuse.OutHeader{Length: uint32(unsafe.Sizeof(message)) + 1, Status: -fuse.NOTIFY_STORE_CACHE}
+	message.Nodeid, message.Offset, message.Size = nodeID, size-1, 1
+	l.sendNotification(unsafe.Slice((*byte)(unsafe.Pointer(&message)), unsafe.Sizeof(message)), getUnreadableByte())
+}
+
+var getUnreadableByte = sync.OnceValue(func() []byte {
+	mapping, _ := unix.Mmap(-1, 0, 1, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS) // The kernel refuses a short message.
+	return mapping
+})
+
+func (l *requestLoop) sendNotification(parts ...[]byte) {
 	// The write may wait for a page that another request holds, so it must not take the lock of os.File.Write.
-	_ = l.connection.Control(func(descriptor uintptr) {
-		_, _ = unix.Write(int(descriptor), unsafe.Slice((*byte)(unsafe.Pointer(&message)), unsafe.Sizeof(message)))
-	})
+	_ = l.connection.Control(func(descriptor uintptr) { _, _ = unix.Writev(int(descriptor), parts) })
 }

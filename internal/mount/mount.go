@@ -123,14 +123,18 @@ func (m *Mount) start(ctx context.Context, config Config) (err error) {
 	}
 	f.loop.mayWait, f.loop.logger, f.loop.ended = f.mayWait, config.Logger, m.unmounted
 	f.loop.tuner.maxCount = config.MaxProcessorCount
+	// The servers clear the set-user-ID and set-group-ID bits. A file handle would be stale once the kernel has evicted its inode.
+	capabilities := uint64(fuse.CAP_NO_EXPORT_SUPPORT | fuse.CAP_HANDLE_KILLPRIV_V2)
+	if f.store != nil {
+		capabilities |= fuse.CAP_DIRECT_IO_ALLOW_MMAP
+	}
 	f.loop.protocol = fuse.NewProtocolServer(f, &fuse.MountOptions{
 		MaxWrite:      maxTransferSize,
 		Logger:        slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 		MaxBackground: maxBackgroundRequests, EnableLocks: true,
 		// The kernel would look up each name again, so the attributes in a listing would be wasted.
 		DisableReadDirPlus: true,
-		// The servers clear the set-user-ID and set-group-ID bits. A file handle would be stale once the kernel has evicted its inode.
-		ExtraCapabilities: fuse.CAP_NO_EXPORT_SUPPORT | fuse.CAP_HANDLE_KILLPRIV_V2,
+		ExtraCapabilities:  capabilities,
 		// Contents are revalidated by open(2). AUTO_INVAL_DATA would add a server request to each read(2).
 		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA,
 	})

@@ -11,9 +11,6 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/inode"
 )
 
-// appendHandleBit marks a handle that was opened with O_APPEND.
-const appendHandleBit = 1 << 63
-
 // writableHandleBit marks a handle that was opened for writing.
 const writableHandleBit = 1 << 62
 
@@ -53,9 +50,9 @@ func (f *fileSystem) openInode(c call, number uint64, flags uint32, out *fuse.Op
 	if flags&syscall.O_ACCMODE != syscall.O_RDONLY {
 		out.Fh |= writableHandleBit
 	}
-	if flags&syscall.O_APPEND != 0 {
-		// The kernel's offset may be out of date, so the data must not enter its cache there.
-		out.Fh, out.OpenFlags = out.Fh|appendHandleBit, fuse.FOPEN_DIRECT_IO
+	if flags&syscall.O_APPEND != 0 || f.loop.canMapDirectHandles.Load() {
+		// The kernel's size may be out of date. Its cache would put an append there, and pad a read with zeros up to it.
+		out.OpenFlags = fuse.FOPEN_DIRECT_IO
 	}
 	if f.store == nil {
 		// Nothing awaits a close. Direct I/O refuses a shared mapping, whose writes could only be discarded.

@@ -1,0 +1,32 @@
+package mount
+
+import (
+	"context"
+	"sync"
+)
+
+// The kernel uses its own size for lseek(2), splice(2) and the offset after an append. It discards the reply to a GETATTR
+// if an invalidation or another reply came after the request. See journal/bug-kernel-keeps-stale-size.md.
+
+// refreshState orders the calls of refreshKernel for one file. The lock of the file cannot, since an invalidation waits
+// for WRITE requests.
+type refreshState struct {
+	mutex sync.Mutex
+	// changeTime is that of the inode at the last refresh.
+	changeTime int64
+}
+
+// refreshKernel makes the new holder of a lock see the writes of the last one. It does nothing for an unchanged file,
+// so the holders of a shared lock do not make the kernel discard each other's replies.
+func (f *fileSystem) refreshKernel(ctx context.Context, nodeID uint64, file *openFile) {
+	attributes, err := f.fetchAttributes(ctx, file.number)
+	file.readableSize.Store(attributes.Size)
+	file.refresh.mutex.Lock()
+	defer file.refresh.mutex.Unlock()
+	if err != nil || attributes.ChangeTime != file.refresh.changeTime {
+		file.refresh.changeTime = attributes.ChangeTime
+		f.loop.invalidateInode(nodeID, false) // An earlier reply must not lower the size again.
+		f.loop.raiseSize(nodeID, attributes.Size)
+		f.loop.invalidateInode(nodeID, true)
+	}
+}
