@@ -13,6 +13,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
+	"github.com/mulberry-render-works/rangefs/internal/schema"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -153,4 +154,8 @@ func startLoad(t *testing.T, fileSystem *client.FileSystem) (stopLoad func()) {
 		require.NotEmpty(t, inodes)
 		requireInodes(t, fileSystem, inodes)
 	}
+}
+
+func (c cluster) waitForCurrentVersion() {
+	c.waitUntil(time.Minute, "the current cluster version", func() bool { return c.getStatus().ClusterVersion == uint32(schema.CurrentVersion) })
 }

@@ -21,6 +21,7 @@ func TestDeletionRefusesAnotherFileSystemID(t *testing.T) {
 
 func TestNewPartitionsHaveThreeReplicasWhileServersDrain(t *testing.T) {
 	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		c.waitForCurrentVersion()
 		for _, server := range c.Servers()[1:] {
 			require.NoError(t, c.Admin.DrainServer(t.Context(), server.Name))
 		}

@@ -221,6 +221,7 @@ func TestOldManagersStopAfterARebuild(t *testing.T) {
 
 func TestSecondRebuildRestoresNoDeletedFileSystem(t *testing.T) {
 	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		c.waitForCurrentVersion()
 		for _, name := range []string{"first", "second", "kept"} {
 			c.createFileSystem(name, client.FileSystemOptions{})
 		}

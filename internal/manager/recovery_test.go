@@ -30,6 +30,7 @@ func TestRecoveryAcceptsALeaderlessMajority(t *testing.T) {
 
 func TestPartitionWithoutReplicasRestartsEmpty(t *testing.T) {
 	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		c.waitForCurrentVersion()
 		fileSystem := c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 2})
 		lost := slices.Collect(maps.Values(makeDirectories(t, fileSystem, "lost", 20)))
 		partitions := c.listPartitions("show")
