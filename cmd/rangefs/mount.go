@@ -36,7 +36,7 @@ of FS. Without it, writes fail with EOPNOTSUPP.
 
 While a partition is unavailable, system calls wait without limit, unless --timeout is set.
 
--o takes ro, noexec, suid, dev, allow_other (the default for root), and any flag
+-o takes remount, ro, noexec, suid, dev, allow_other (the default for root), and any flag
 as NAME=VALUE. For /etc/fstab, link /sbin/mount.rangefs to this program; see docs/mount.md.`,
 		Example: `  rangefs mount show1 /mnt/show1 --data-dir /mnt/storage/rangefs
   rangefs mount show1 /mnt/show1 --background -o ro,data-dir=/mnt/storage/rangefs`,
@@ -49,6 +49,9 @@ as NAME=VALUE. For /etc/fstab, link /sbin/mount.rangefs to this program; see doc
 			return options.resolveSettings(command, arguments)
 		},
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if slices.Contains(kernelOptions, "remount") {
+				return mount.Remount(arguments[1], kernelOptions)
+			}
 			if mounting.isBackground && !isBackgroundProcess() {
 				return startBackgroundProcess()
 			}
@@ -84,7 +87,7 @@ func applyMountOptions(command *cobra.Command, optionList []string) ([]string, e
 	for _, option := range optionList {
 		name, value, hasValue := strings.Cut(strings.TrimSpace(option), "=")
 		switch name = strings.ToLower(name); {
-		case slices.Contains([]string{"ro", "noexec", "suid", "dev", "allow_other"}, name) && !hasValue:
+		case slices.Contains([]string{"ro", "noexec", "suid", "dev", "allow_other", "remount"}, name) && !hasValue:
 			enabled[name] = true
 		case name == "rw":
 			enabled["ro"] = false
@@ -93,6 +96,7 @@ func applyMountOptions(command *cobra.Command, optionList []string) ([]string, e
 		case name == "nosuid", name == "nodev":
 			enabled[strings.TrimPrefix(name, "no")] = false
 		case isIgnoredMountOption(name):
+		case slices.Contains(optionList, "remount") && slices.Contains([]string{"user_id", "group_id", "max_read"}, name): // mount(8) repeats these.
 		case hasValue && name != "options" && command.Flags().Lookup(strings.ReplaceAll(name, "_", "-")) != nil:
 			if err := command.Flags().Set(strings.ReplaceAll(name, "_", "-"), value); err != nil {
 				return nil, fmt.Errorf("mount option %q: %w", option, err)

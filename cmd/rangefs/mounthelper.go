@@ -31,6 +31,11 @@ func getArguments(commandLine []string) []string {
 		return commandLine[1:]
 	}
 	arguments := []string{"mount", "--background"}
+	if len(commandLine) > 2 {
+		for _, option := range listOmittedOptions(commandLine[2]) {
+			arguments = append(arguments, "-o", option) // A later nosuid or nodev overrides it.
+		}
+	}
 	for rest := commandLine[1:]; len(rest) > 0; rest = rest[1:] {
 		switch {
 		case rest[0] == "-t" && len(rest) > 1:

@@ -31,15 +31,14 @@ func attachMount(source, mountPoint string, options []string) (*os.File, error) 
 	return os.NewFile(uintptr(descriptor), "/dev/fuse"), nil
 }
 
-func mountDirectly(source, mountPoint string, options []string) (descriptor int, err error) {
-	if descriptor, err = unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0); err != nil {
-		return 0, &os.PathError{Op: "open", Path: "/dev/fuse", Err: err}
-	}
-	flags := uintptr(unix.MS_NOSUID | unix.MS_NODEV)
-	data := fmt.Sprintf("fd=%d,rootmode=%o,user_id=%d,group_id=%d", descriptor, unix.S_IFDIR, os.Geteuid(), os.Getegid())
+// convertOptions returns the arguments of mount(2). Each option in data follows a comma.
+func convertOptions(options []string) (flags uintptr, data string) {
+	flags = unix.MS_NOSUID | unix.MS_NODEV
 	for _, option := range options {
 		feature, isDisabled := strings.CutPrefix(option, "no")
 		switch flag := map[string]uintptr{"suid": unix.MS_NOSUID, "dev": unix.MS_NODEV, "exec": unix.MS_NOEXEC}[feature]; {
+		case option == "ro":
+			flags |= unix.MS_RDONLY
 		case flag == 0:
 			data += "," + option
 		case isDisabled:
@@ -48,6 +47,15 @@ func mountDirectly(source, mountPoint string, options []string) (descriptor int,
 			flags &^= flag
 		}
 	}
+	return flags, data
+}
+
+func mountDirectly(source, mountPoint string, options []string) (descriptor int, err error) {
+	if descriptor, err = unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0); err != nil {
+		return 0, &os.PathError{Op: "open", Path: "/dev/fuse", Err: err}
+	}
+	flags, data := convertOptions(options)
+	data = fmt.Sprintf("fd=%d,rootmode=%o,user_id=%d,group_id=%d", descriptor, unix.S_IFDIR, os.Geteuid(), os.Getegid()) + data
 	if err := unix.Mount(source, mountPoint, "fuse.rangefs", flags, data); err != nil {
 		return 0, errors.Join(os.NewSyscallError("mount", err), unix.Close(descriptor))
 	}

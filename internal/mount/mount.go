@@ -73,7 +73,8 @@ type fileSystem struct {
 	loop   requestLoop
 	logger *slog.Logger
 	// timeout bounds the wait for a size lock, unless it is zero.
-	timeout time.Duration
+	timeout            time.Duration
+	hasStartedReadOnly bool
 	// mountPoint is absolute and has no symbolic link. device is the device number of the mount.
 	mountPoint string
 	device     atomic.Uint64
@@ -108,9 +109,12 @@ func (m *Mount) start(ctx context.Context, config Config) (err error) {
 	if m.mountPoint, err = prepareMountPoint(config.MountPoint); err != nil {
 		return err
 	}
+	if err := checkMountPoint(m.mountPoint, config.DataDirectory, config.Client.TLSDirectory); err != nil {
+		return err
+	}
 	f := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), logger: config.Logger, timeout: config.Client.Timeout,
-		mountPoint: m.mountPoint,
+		mountPoint: m.mountPoint, hasStartedReadOnly: slices.Contains(config.KernelOptions, "ro"),
 	}
 	m.fileSystem = f
 	if f.root, err = m.openFileSystem(ctx, config, cmp.Or(config.Client.Timeout, math.MaxInt64)); err != nil {
@@ -164,7 +168,7 @@ func (m *Mount) openFileSystem(ctx context.Context, config Config, timeout time.
 
 // openStore also starts the reclaimer, which has its own client because it needs a short timeout.
 func (m *Mount) openStore(ctx context.Context, config Config) error {
-	isReadOnly := slices.Contains(config.KernelOptions, "ro")
+	isReadOnly := m.fileSystem.hasStartedReadOnly
 	store, err := contents.OpenStore(ctx, m.fileSystem.root, config.DataDirectory, isReadOnly)
 	if err == nil {
 		err = store.Claim(ctx, m.clients[0], m.fileSystem.root, config.AdoptionToken)

@@ -14,7 +14,7 @@ import (
 // writes and ls(1) for each file. After EOPNOTSUPP, ls stops asking.
 func isXattrSupported(name string) bool {
 	switch name {
-	case contents.StoreIDXattr, contents.ClaimXattr, inode.DiscardedXattr, "security.capability", "security.selinux", "system.posix_acl_access", "system.posix_acl_default":
+	case contents.StoreIDXattr, contents.ClaimXattr, inode.DiscardedXattr, readOnlyXattr, "security.capability", "security.selinux", "system.posix_acl_access", "system.posix_acl_default":
 		return false
 	}
 	return true
@@ -30,6 +30,9 @@ func copyValue(destination, value []byte) (uint32, error) {
 
 // GetXAttr implements fuse.RawFileSystem.
 func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (size uint32, status fuse.Status) {
+	if name == readOnlyXattr && f.hasStartedReadOnly {
+		return 0, fuse.OK
+	}
 	if !isXattrSupported(name) {
 		return 0, fuse.ENOTSUP
 	}
