@@ -16,11 +16,11 @@ size lock: one byte of `size.lock` in the store, which the storage releases when
 No write starts while a range is recorded, so an erasure needs no list of writes to keep. Checking only at the first write after a
 commit would save a server read per write, but another mount could then erase the later writes.
 
-The kernel splits a large append, so a part that may have a successor keeps the lock for up to 5 s. At first FLUSH released it.
+The kernel splits a large append, so a part keeps the lock, for up to 5 s, if the system call is longer. At first FLUSH released it.
 A test then found split records, which ended once only the last RELEASE did so: each forked child sends a FLUSH.
 
 ## What remains
 
 - The servers do not fence a commit of unknown outcome. If it arrives after another mount's truncation, it extends the file with zeros.
-- `RWF_APPEND` needs the caller's system call from `/proc`. Another mount can append within a `writev` of over 32 small segments.
+- `RWF_APPEND` needs the caller's system call from `/proc`. Without it, another mount can also append within a split append.
 - Mounts of the first release take no lock. NFS was not tested, and the cost in speed was not measured.

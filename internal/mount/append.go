@@ -3,9 +3,7 @@ package mount
 import (
 	"bytes"
 	"context"
-	"os"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -14,26 +12,17 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/contents"
 )
 
-// nextPartTimeout bounds the time for which an append keeps the size lock for the next request of its system call.
-const nextPartTimeout = 5 * time.Second
-
 // isAppend reports whether a write belongs at the end of the file. in.Offset is then the kernel's size, which
 // misses the changes of other mounts. The request omits the flags of pwritev2(2).
-func (c call) isAppend(in *fuse.WriteIn) bool {
+func isAppend(in *fuse.WriteIn, current systemCall) bool {
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		return false
 	}
 	var flags uint64
-	if current, err := c.readSystemCall(); err == nil && current.number == unix.SYS_PWRITEV2 {
+	if current.number == unix.SYS_PWRITEV2 {
 		flags = current.arguments[5]
 	}
 	return flags&unix.RWF_APPEND != 0 || in.Flags&syscall.O_APPEND != 0 && flags&unix.RWF_NOAPPEND == 0
-}
-
-// mayHaveNextPart reports whether the kernel may have split a system call after this request. It splits at its limit
-// of pages, and a buffered write also at the end of a page.
-func mayHaveNextPart(in *fuse.WriteIn) bool {
-	return in.Size > maxTransferSize/2 || !isDirectWrite(in) && (in.Offset+uint64(in.Size))%uint64(os.Getpagesize()) == 0
 }
 
 // findEnd returns the offset of an append to a file whose size lock is exclusive. Stored bytes past the size are
@@ -62,28 +51,4 @@ func (f *fileSystem) publishAppend(ctx context.Context, file *openFile, data []b
 	}
 	_, _, err := f.commitFile(ctx, file)
 	return err
-}
-
-// beginSplitAppend keeps the size lock of a locked file until endSplitAppend or nextPartTimeout, so that no other mount
-// appends between the parts of one system call.
-func (f *fileSystem) beginSplitAppend(file *openFile) {
-	file.sizeLockCount++
-	var timer *time.Timer
-	timer = time.AfterFunc(nextPartTimeout, func() {
-		_ = f.lockFile(context.Background(), file.number, func(file *openFile) error {
-			if file.splitAppendTimer == timer {
-				file.endSplitAppend()
-			}
-			return nil
-		})
-	})
-	file.splitAppendTimer = timer
-}
-
-func (file *openFile) endSplitAppend() {
-	if file.splitAppendTimer != nil {
-		file.splitAppendTimer.Stop()
-		file.splitAppendTimer = nil
-		file.releaseSizeLock()
-	}
 }

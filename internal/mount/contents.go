@@ -131,12 +131,19 @@ func isDirectWrite(in *fuse.WriteIn) bool { return in.WriteFlags&fuse.WRITE_LOCK
 // Write implements fuse.RawFileSystem.
 func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	return uint32(len(data)), f.serve(interrupt, &in.InHeader, func(c call) error {
-		offset, lockType, isAppend := in.Offset, int16(syscall.F_RDLCK), c.isAppend(in)
+		current, _ := c.readSystemCall()
+		offset, lockType, isAppend := in.Offset, int16(syscall.F_RDLCK), isAppend(in, current)
 		if isAppend {
 			lockType = syscall.F_WRLCK
 		}
 		err := f.modifyContents(c, in.NodeId, lockType, func(file *openFile, content *contents.File) (err error) {
-			file.endSplitAppend()
+			defer func() {
+				if err == nil && isAppend {
+					f.updateSplitAppend(file, in, current)
+				} else {
+					file.endSplitAppend()
+				}
+			}()
 			if isAppend {
 				if offset, err = f.findEnd(c.ctx, file, content); err != nil {
 					return err
@@ -146,9 +153,6 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 				return err
 			}
 			file.writtenEnd = max(file.writtenEnd, offset+uint64(len(data)))
-			if isAppend && mayHaveNextPart(in) {
-				f.beginSplitAppend(file)
-			}
 			// The kernel sends no FSYNC after a direct write. O_SYNC includes O_DSYNC.
 			if in.Flags&syscall.O_DSYNC != 0 {
 				return f.syncFile(c.ctx, file, in.Fh)

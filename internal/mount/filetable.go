@@ -56,12 +56,12 @@ type openFile struct {
 	writebackErrorSequence uint64
 	// commitTimer commits those writes after commitDelay.
 	commitTimer *time.Timer
-	// sizeLock is held in mode sizeLockType for sizeLockCount users: the calls of lockSize, and splitAppendTimer.
-	sizeLock         *contents.File
-	sizeLockType     int16
-	sizeLockCount    int
-	splitAppendTimer *time.Timer
-	locks            map[lockOwner]*heldLocks
+	// sizeLock is held in mode sizeLockType for sizeLockCount users: the calls of lockSize, and splitAppend.
+	sizeLock      *contents.File
+	sizeLockType  int16
+	sizeLockCount int
+	splitAppend   *splitAppend
+	locks         map[lockOwner]*heldLocks
 }
 
 // fileTable holds the inodes that are open or whose names are being removed.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -188,5 +189,18 @@ func TestSizeMatchesModelAfterPausesAndKills(t *testing.T) {
 			require.Equal(t, expected, actual)
 			require.LessOrEqual(t, discardedCount, discardableCounts[index].Load())
 		}
+	}
+}
+
+func TestSizeLockEndsWithLargeAppend(t *testing.T) {
+	f := startFixture(t)
+	appender := openFile(t, f.mount().Path("log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND)
+	for _, size := range []int{100_000, 500_000} {
+		_, err := appender.Write(bytes.Repeat([]byte("x"), size))
+		require.NoError(t, err)
+		lock := unix.Flock_t{Type: unix.F_WRLCK}
+		lockFile := openFile(t, filepath.Join(f.listContentFiles()[0], "../../size.lock"), os.O_RDWR)
+		require.NoError(t, unix.FcntlFlock(lockFile.Fd(), unix.F_OFD_GETLK, &lock))
+		require.EqualValues(t, unix.F_UNLCK, lock.Type)
 	}
 }

@@ -1,0 +1,88 @@
+package mount
+
+import (
+	"context"
+	"encoding/binary"
+	"os"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// nextPartTimeout bounds the time for which an append keeps the size lock for the next request of its system call.
+const nextPartTimeout = 5 * time.Second
+
+// splitAppend is a system call that keeps the size lock, so that no other mount appends between its requests.
+type splitAppend struct {
+	systemCall systemCall
+	threadID   uint32
+	// remainingLength is zero if the length of the system call is unknown.
+	remainingLength uint64
+	timer           *time.Timer
+}
+
+// readWriteLength returns the byte count of a system call of the write(2) family, or zero.
+func (s *systemCall) readWriteLength(threadID uint32) (length uint64) {
+	const vectorSize, lengthOffset, maxVectorCount = 16, 8, 1024
+	switch s.number {
+	case unix.SYS_WRITE, unix.SYS_PWRITE64:
+		return s.arguments[2]
+	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
+		vectors := readMemory(threadID, s.arguments[1], vectorSize*int(max(1, min(s.arguments[2], maxVectorCount))))
+		for ; len(vectors) >= vectorSize; vectors = vectors[vectorSize:] {
+			length += binary.NativeEndian.Uint64(vectors[lengthOffset:])
+		}
+	}
+	return length
+}
+
+// mayHaveNextPart reports whether the kernel may have split a system call after this request. It splits at its limit
+// of pages, and a buffered write also at the end of a page.
+func mayHaveNextPart(in *fuse.WriteIn) bool {
+	return in.Size > maxTransferSize/2 || !isDirectWrite(in) && (in.Offset+uint64(in.Size))%uint64(os.Getpagesize()) == 0
+}
+
+// updateSplitAppend follows an append to a locked file. It keeps the size lock if the system call has another part.
+func (f *fileSystem) updateSplitAppend(file *openFile, in *fuse.WriteIn, current systemCall) {
+	next := &splitAppend{systemCall: current, threadID: in.Pid, remainingLength: current.readWriteLength(in.Pid)}
+	previous := file.splitAppend
+	if next.remainingLength == 0 {
+		if !mayHaveNextPart(in) {
+			file.endSplitAppend()
+		} else if previous == nil { // A new timer for each request could keep the lock forever.
+			f.beginSplitAppend(file, next)
+		}
+		return
+	}
+	if previous != nil && previous.systemCall == current && previous.threadID == in.Pid {
+		next.remainingLength = previous.remainingLength
+	}
+	file.endSplitAppend()
+	if next.remainingLength > uint64(in.Size) {
+		next.remainingLength -= uint64(in.Size)
+		f.beginSplitAppend(file, next)
+	}
+}
+
+// beginSplitAppend keeps the size lock of a locked file until endSplitAppend or nextPartTimeout.
+func (f *fileSystem) beginSplitAppend(file *openFile, split *splitAppend) {
+	file.sizeLockCount++
+	file.splitAppend = split
+	split.timer = time.AfterFunc(nextPartTimeout, func() {
+		_ = f.lockFile(context.Background(), file.number, func(file *openFile) error {
+			if file.splitAppend == split {
+				file.endSplitAppend()
+			}
+			return nil
+		})
+	})
+}
+
+func (file *openFile) endSplitAppend() {
+	if file.splitAppend != nil {
+		file.splitAppend.timer.Stop()
+		file.splitAppend = nil
+		file.releaseSizeLock()
+	}
+}
