@@ -83,15 +83,31 @@ func (f *File) IsZero(tested client.ByteRange) (bool, error) {
 	return true, nil
 }
 
-// WriteAt writes all of data, or fails.
-func (f *File) WriteAt(data []byte, offset uint64) error {
-	_, err := f.file.WriteAt(data, int64(offset))
-	return err
+// WriteAt writes all of data, or fails. Unlike that of os.File, its count includes a partial write.
+func (f *File) WriteAt(data []byte, offset uint64) (writtenCount int, err error) {
+	for writtenCount < len(data) {
+		count, err := unix.Pwrite(f.descriptor, data[writtenCount:], int64(offset)+int64(writtenCount))
+		if err == nil && count == 0 {
+			err = io.ErrShortWrite
+		}
+		if err != nil && !errors.Is(err, syscall.EINTR) {
+			return writtenCount, err
+		}
+		writtenCount += max(count, 0)
+	}
+	return writtenCount, nil
 }
 
-// Allocate is fallocate(2).
+// Allocate is fallocate(2), except that a failure keeps the size. The caller holds the size lock exclusively.
 func (f *File) Allocate(mode uint32, offset, length uint64) error {
-	return unix.Fallocate(f.descriptor, mode, int64(offset), int64(length))
+	size, err := f.GetSize()
+	if err != nil {
+		return err
+	}
+	if err := unix.Fallocate(f.descriptor, mode, int64(offset), int64(length)); err != nil {
+		return errors.Join(err, f.file.Truncate(int64(size)))
+	}
+	return nil
 }
 
 // Sync makes the contents and the name of the file durable.

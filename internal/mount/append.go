@@ -15,9 +15,6 @@ import (
 // isAppend reports whether a write belongs at the end of the file. in.Offset is then the kernel's size, which
 // misses the changes of other mounts. The request omits the flags of pwritev2(2).
 func isAppend(in *fuse.WriteIn, current systemCall) bool {
-	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
-		return false
-	}
 	var flags uint64
 	if current.number == unix.SYS_PWRITEV2 {
 		flags = current.arguments[5]

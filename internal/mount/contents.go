@@ -128,9 +128,16 @@ func isDirectRead(in *fuse.ReadIn) bool { return in.ReadFlags&fuse.READ_LOCKOWNE
 // isDirectWrite is isDirectRead for a write.
 func isDirectWrite(in *fuse.WriteIn) bool { return in.WriteFlags&fuse.WRITE_LOCKOWNER != 0 }
 
+// isWriteback reports whether a request holds pages of a shared mapping.
+func isWriteback(in *fuse.WriteIn) bool { return in.WriteFlags&fuse.WRITE_CACHE != 0 }
+
 // Write implements fuse.RawFileSystem.
 func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	return uint32(len(data)), f.serve(interrupt, &in.InHeader, func(c call) error {
+	writtenCount := len(data)
+	status := f.serve(interrupt, &in.InHeader, func(c call) error {
+		if isWriteback(in) {
+			return f.writePages(c, in, data)
+		}
 		current, _ := c.readSystemCall()
 		offset, lockType, isAppend := in.Offset, int16(syscall.F_RDLCK), isAppend(in, current)
 		if isAppend {
@@ -138,7 +145,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		}
 		err := f.modifyContents(c, in.NodeId, lockType, func(file *openFile, content *contents.File) (err error) {
 			defer func() {
-				if err == nil && isAppend {
+				if err == nil && isAppend && writtenCount == len(data) {
 					f.updateSplitAppend(file, in, current)
 				} else {
 					file.endSplitAppend()
@@ -149,10 +156,11 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 					return err
 				}
 			}
-			if err := content.WriteAt(data, offset); err != nil {
+			// As on a local disk, a partial write is a success with a short count.
+			if writtenCount, err = content.WriteAt(data, offset); writtenCount == 0 {
 				return err
 			}
-			file.writtenEnd = max(file.writtenEnd, offset+uint64(len(data)))
+			file.writtenEnd = max(file.writtenEnd, offset+uint64(writtenCount))
 			// The kernel sends no FSYNC after a direct write. O_SYNC includes O_DSYNC.
 			if in.Flags&syscall.O_DSYNC != 0 {
 				return f.syncFile(c.ctx, file, in.Fh)
@@ -160,7 +168,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 			if !isAppend {
 				return nil
 			}
-			return f.publishAppend(c.ctx, file, data)
+			return f.publishAppend(c.ctx, file, data[:writtenCount])
 		})
 		if offset != in.Offset && !isDirectWrite(in) {
 			// The kernel has cached data at in.Offset, in a page that it may keep locked until the reply.
@@ -168,6 +176,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		}
 		return err
 	})
+	return uint32(writtenCount), status
 }
 
 // Fallocate implements fuse.RawFileSystem. The kernel passes only modes that move no data.
@@ -177,7 +186,7 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 		if in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0 {
 			end = 0
 		}
-		return f.modifyContents(c, in.NodeId, syscall.F_RDLCK, func(file *openFile, content *contents.File) error {
+		return f.modifyContents(c, in.NodeId, syscall.F_WRLCK, func(file *openFile, content *contents.File) error {
 			err := content.Allocate(in.Mode, in.Offset, in.Length)
 			if err == nil {
 				file.writtenEnd = max(file.writtenEnd, end)
