@@ -100,7 +100,7 @@ func (s *Store) advanceGeneration(ctx context.Context, fileSystem *client.FileSy
 		err = publishClaim(ctx, fileSystem, record.claim)
 	}
 	// Full storage or a full server must not prevent the mount through which files are deleted.
-	if !isTakeover && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) {
+	if !isTakeover && isFull(err) {
 		return nil
 	}
 	return err

@@ -98,16 +98,21 @@ func (f *File) WriteAt(data []byte, offset uint64) (writtenCount int, err error)
 	return writtenCount, nil
 }
 
-// Allocate is fallocate(2), except that a failure keeps the size. The caller holds the size lock exclusively.
+// Allocate is fallocate(2), except that a lack of space keeps the size. The caller holds the size lock exclusively.
 func (f *File) Allocate(mode uint32, offset, length uint64) error {
 	size, err := f.GetSize()
 	if err != nil {
 		return err
 	}
-	if err := unix.Fallocate(f.descriptor, mode, int64(offset), int64(length)); err != nil {
+	err = unix.Fallocate(f.descriptor, mode, int64(offset), int64(length))
+	if isFull(err) {
 		return errors.Join(err, f.file.Truncate(int64(size)))
 	}
-	return nil
+	return err
+}
+
+func isFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 // Sync makes the contents and the name of the file durable.

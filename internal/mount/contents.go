@@ -156,6 +156,9 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 					return err
 				}
 			}
+			if !isDirectWrite(in) {
+				file.cleanPages.discard(in.Offset, in.Offset+uint64(in.Size))
+			}
 			// As on a local disk, a partial write is a success with a short count.
 			if writtenCount, err = content.WriteAt(data, offset); writtenCount == 0 {
 				return err
@@ -187,6 +190,9 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 			end = 0
 		}
 		return f.modifyContents(c, in.NodeId, syscall.F_WRLCK, func(file *openFile, content *contents.File) error {
+			if in.Mode&^unix.FALLOC_FL_KEEP_SIZE != 0 {
+				file.cleanPages.discard(in.Offset, in.Offset+in.Length)
+			}
 			err := content.Allocate(in.Mode, in.Offset, in.Length)
 			if err == nil {
 				file.writtenEnd = max(file.writtenEnd, end)
@@ -200,10 +206,15 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (result fuse.ReadResult, status fuse.Status) {
 	status = f.serve(interrupt, &in.InHeader, func(c call) error {
 		data, err := f.readContents(c.ctx, in, buffer[:in.Size])
-		if err == nil {
-			result = fuse.ReadResultData(data)
+		if err != nil {
+			return err
 		}
-		return err
+		if file := f.files.find(in.NodeId); !isDirectRead(in) && file.wasWritable.Load() {
+			file.cleanPages.discard(in.Offset+uint64(len(data)), in.Offset+uint64(in.Size))
+			file.cleanPages.record(data, in.Offset)
+		}
+		result = fuse.ReadResultData(data)
+		return nil
 	})
 	return result, status
 }

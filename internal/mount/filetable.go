@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,7 +40,10 @@ type openFile struct {
 	readableSize atomic.Uint64
 	// hasCachedPages is set once the kernel has read into its page cache.
 	hasCachedPages atomic.Bool
-	refresh        refreshState
+	// wasWritable is set once a handle could be mapped for writing. From then on, reads into the page cache fill cleanPages.
+	wasWritable atomic.Bool
+	cleanPages  cleanPages
+	refresh     refreshState
 
 	// lock guards the fields below. It is a channel so that a wait for it can be interrupted.
 	lock        chan struct{}
@@ -70,6 +74,7 @@ type fileTable struct {
 	byNumber map[uint64]*openFile
 
 	handleSequence atomic.Uint64
+	cleanPageCount atomic.Int64
 	commitCount    atomic.Uint64
 	// lastCommits holds commitCount as of the last commit of any inode in each slot.
 	lastCommits [commitSlotCount]atomic.Uint64
@@ -82,6 +87,7 @@ func (t *fileTable) acquire(number uint64) *openFile {
 	file := t.byNumber[number]
 	if file == nil {
 		file = &openFile{number: number, lock: make(chan struct{}, 1)}
+		file.cleanPages.totalCount = &t.cleanPageCount
 		if t.byNumber == nil {
 			t.byNumber = map[uint64]*openFile{}
 		}
@@ -112,12 +118,12 @@ func (t *fileTable) isDirty(number uint64) bool {
 }
 
 // hasNewerSize reports whether attributes that were requested at commitCount may miss a write of this
-// mount, or one that an open file must show. The kernel would adopt their size, and discard the mapped pages beyond it.
+// mount. The kernel would adopt their size, and discard the mapped pages beyond it.
 func (t *fileTable) hasNewerSize(number, commitCount uint64) bool {
-	return t.find(number) != nil || t.lastCommits[number%commitSlotCount].Load() > commitCount
+	return t.isDirty(number) || t.lastCommits[number%commitSlotCount].Load() > commitCount
 }
 
-// recordCommit precedes the removal of the entry, so that hasNewerSize sees one of the two.
+// recordCommit precedes the clearing of isDirty, so that hasNewerSize sees one of the two.
 func (t *fileTable) recordCommit(number uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -158,6 +164,7 @@ func (f *fileSystem) dropHandle(number, handle uint64) {
 			return err
 		}
 		file.endSplitAppend()
+		file.cleanPages.discard(0, math.MaxInt64)
 		if content := file.contents.Swap(nil); content != nil {
 			err = errors.Join(err, content.Close())
 		}

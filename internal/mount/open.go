@@ -50,6 +50,9 @@ func (f *fileSystem) openInode(c call, number uint64, flags uint32, out *fuse.Op
 	if flags&syscall.O_ACCMODE != syscall.O_RDONLY {
 		out.Fh |= writableHandleBit
 	}
+	if flags&syscall.O_ACCMODE == syscall.O_RDWR {
+		f.files.find(number).wasWritable.Store(true)
+	}
 	if flags&syscall.O_APPEND != 0 || f.loop.canMapDirectHandles.Load() {
 		// The kernel's size may be out of date. Its cache would put an append there, and pad a read with zeros up to it.
 		out.OpenFlags = fuse.FOPEN_DIRECT_IO

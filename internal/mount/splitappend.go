@@ -3,7 +3,6 @@ package mount
 import (
 	"context"
 	"encoding/binary"
-	"os"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -40,7 +39,7 @@ func (s *systemCall) readWriteLength(threadID uint32) (length uint64) {
 // mayHaveNextPart reports whether the kernel may have split a system call after this request. It splits at its limit
 // of pages, and a buffered write also at the end of a page.
 func mayHaveNextPart(in *fuse.WriteIn) bool {
-	return in.Size > maxTransferSize/2 || !isDirectWrite(in) && (in.Offset+uint64(in.Size))%uint64(os.Getpagesize()) == 0
+	return in.Size > maxTransferSize/2 || !isDirectWrite(in) && (in.Offset+uint64(in.Size))%pageSize == 0
 }
 
 // updateSplitAppend follows an append to a locked file. It keeps the size lock if the system call has another part.

@@ -139,3 +139,30 @@ func TestWriterLearnsOfWritebackError(t *testing.T) {
 		assert.True(t, syncError != nil || closeError != nil, "after %s, the writer saw no error", name)
 	}
 }
+
+func TestMappedPageKeepsWritesOfOtherMount(t *testing.T) {
+	f := startSerialFixture(t)
+	a, b := f.mount(), f.mount()
+	writeFile(t, a.Path("file"), "head")
+	mapping := mapFile(t, openFile(t, a.Path("file"), os.O_RDWR), 4)
+	mapping[3] = 'D'
+	require.NoError(t, writeDurably(b.Path("file"), 0, "H"))
+	require.NoError(t, writeDurably(b.Path("file"), os.O_APPEND, "tail"))
+	getStatus(t, a.Path("file"))
+	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+	requireText(t, "HeaDtail", b.Path("file"))
+
+	mapping[0] = 'h'
+	require.NoError(t, os.Truncate(b.Path("file"), 2))
+	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+	requireText(t, "he", b.Path("file"))
+
+	// This page is read after an append that the kernel does not know.
+	writeFile(t, a.Path("grown"), "head")
+	mapping = mapFile(t, openFile(t, a.Path("grown"), os.O_RDWR), 4)
+	require.NoError(t, writeDurably(b.Path("grown"), os.O_APPEND, "tail"))
+	mapping[0] = 'H'
+	getStatus(t, a.Path("grown"))
+	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+	requireText(t, "Headtail", b.Path("grown"))
+}
