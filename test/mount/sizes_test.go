@@ -198,7 +198,7 @@ func TestSizeLockEndsWithLargeAppend(t *testing.T) {
 	for _, size := range []int{100_000, 500_000} {
 		_, err := appender.Write(bytes.Repeat([]byte("x"), size))
 		require.NoError(t, err)
-		lock := unix.Flock_t{Type: unix.F_WRLCK}
+		lock := unix.Flock_t{Type: unix.F_RDLCK} // A commit may hold the lock in shared mode.
 		lockFile := openFile(t, filepath.Join(f.listContentFiles()[0], "../../size.lock"), os.O_RDWR)
 		require.NoError(t, unix.FcntlFlock(lockFile.Fd(), unix.F_OFD_GETLK, &lock))
 		require.EqualValues(t, unix.F_UNLCK, lock.Type)
