@@ -17,16 +17,16 @@ Only the managers knew which servers and file systems exist, and routes were onl
 
 The leader sends every server a catalog of all servers and file systems, which the server stores, as it does its routes. A rebuild
 asks every server in the newest catalog, and every server that sends it a heartbeat. It refuses, and names the servers, if a file
-system of the catalog is missing or if three servers are silent, since they can hold a whole group. `--lost-servers` declares
+system of the catalog is missing or if two servers are silent, since they can hold a majority. `--lost-servers` declares
 servers lost. The catalog also restores drains and the settings of file systems.
 
-Refusing at any silent server was rejected: the documented loss of two machines of three would need the new flag. A partition with
-fewer than three replicas, all silent, can still be missed if no other server has received a route with it.
+A first fix refused only from three silent servers, to spare the loss of two machines of three the new flag. Another independent
+tester, a model, then rebuilt from a server that had been down while the other two added partitions, and lost 500 of 600 files.
 
 ## Cost
 
 A heartbeat result carries the catalog after each change and each failover, at most 10 MB/s in total. A rebuild from servers
-without a catalog waits 8 s for heartbeats. The loss of three or more servers needs `--lost-servers`.
+without a catalog waits 8 s for heartbeats. The loss of two or more servers needs `--lost-servers`.
 
 ## Test
 

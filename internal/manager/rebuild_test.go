@@ -123,7 +123,7 @@ func TestRebuildFromARestartedSurvivorKeepsIdlePartitions(t *testing.T) {
 		c.Servers()[1].Kill()
 		c.Servers()[2].Kill()
 		restartNodes(c.Servers()[:1])
-		require.NoError(t, c.rebuildManager(c.Servers()[0]))
+		require.NoError(t, c.rebuildManager(c.Servers()[0], "server-1", "server-2"))
 		after := c.listPartitions("show")
 		for index, partition := range before {
 			require.Equal(t, partition.Id, after[index].Id)
@@ -298,5 +298,23 @@ func TestReplacedReplicaIsDeletedAfterARebuild(t *testing.T) {
 		strays, err := c.Admin.ListStrayReplicas(t.Context())
 		require.NoError(t, err)
 		require.Empty(t, strays)
+	})
+}
+
+func TestRebuildRefusesAStaleServerAlone(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		time.Sleep(2 * time.Second)
+		stale := c.Servers()[0]
+		stale.Kill()
+		c.createFileSystem("show", client.FileSystemOptions{})
+		c.loseManagers()
+		for _, server := range c.Servers()[1:] {
+			server.Kill()
+		}
+		restartNodes([]*testcluster.Node{stale})
+		require.ErrorContains(t, c.rebuildManager(stale), "2 servers did not answer")
+		restartNodes(c.Servers()[1:])
+		require.NoError(t, c.rebuildManager(stale))
+		require.EqualValues(t, 1, c.getStatus().FileSystemCount)
 	})
 }

@@ -84,8 +84,8 @@ func (r *rebuilder) checkCompleteness(rebuilt *State) error {
 			return fmt.Errorf("%w: no server that answered has file system %q; %s", ErrInvalid, expected.Name, remedy)
 		}
 	}
-	if len(silent) >= ReplicaCount {
-		return fmt.Errorf("%w: %d servers did not answer, and may have every replica of a partition; %s", ErrInvalid, len(silent), remedy)
+	if len(silent) > ReplicaCount/2 {
+		return fmt.Errorf("%w: %d servers did not answer, and may have the majority of a partition that the others do not know; %s", ErrInvalid, len(silent), remedy)
 	}
 	return nil
 }
