@@ -70,6 +70,8 @@ const (
 	ManagerMethod_MANAGER_METHOD_GET_INVENTORY ManagerMethod = 81
 	// Empty and RecoveredGroupList. Served by servers, to servers.
 	ManagerMethod_MANAGER_METHOD_LIST_RECOVERED_GROUPS ManagerMethod = 77
+	// StoredControlState, with only the term, and Empty. Served by servers, to a manager that rebuilds its state.
+	ManagerMethod_MANAGER_METHOD_STORE_TERM ManagerMethod = 78
 )
 
 // Enum value maps for ManagerMethod.
@@ -96,6 +98,7 @@ var (
 		80: "MANAGER_METHOD_RECOVER_REPLICA",
 		81: "MANAGER_METHOD_GET_INVENTORY",
 		77: "MANAGER_METHOD_LIST_RECOVERED_GROUPS",
+		78: "MANAGER_METHOD_STORE_TERM",
 	}
 	ManagerMethod_value = map[string]int32{
 		"MANAGER_METHOD_UNSPECIFIED":           0,
@@ -119,6 +122,7 @@ var (
 		"MANAGER_METHOD_RECOVER_REPLICA":       80,
 		"MANAGER_METHOD_GET_INVENTORY":         81,
 		"MANAGER_METHOD_LIST_RECOVERED_GROUPS": 77,
+		"MANAGER_METHOD_STORE_TERM":            78,
 	}
 )
 
@@ -2225,7 +2229,7 @@ const file_manager_proto_rawDesc = "" +
 	"replica_id\x18\x03 \x01(\x04R\treplicaId\"^\n" +
 	"\x10StrayReplicaList\x121\n" +
 	"\breplicas\x18\x01 \x03(\v2\x15.rangefs.StrayReplicaR\breplicas\x12\x17\n" +
-	"\anext_id\x18\x02 \x01(\x04R\x06nextId*\xf9\x05\n" +
+	"\anext_id\x18\x02 \x01(\x04R\x06nextId*\x98\x06\n" +
 	"\rManagerMethod\x12\x1e\n" +
 	"\x1aMANAGER_METHOD_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eMANAGER_METHOD_GET_FILE_SYSTEM\x10 \x12$\n" +
@@ -2247,7 +2251,8 @@ const file_manager_proto_rawDesc = "" +
 	"\x14MANAGER_METHOD_PROBE\x10B\x12\"\n" +
 	"\x1eMANAGER_METHOD_RECOVER_REPLICA\x10P\x12 \n" +
 	"\x1cMANAGER_METHOD_GET_INVENTORY\x10Q\x12(\n" +
-	"$MANAGER_METHOD_LIST_RECOVERED_GROUPS\x10M*\xca\x01\n" +
+	"$MANAGER_METHOD_LIST_RECOVERED_GROUPS\x10M\x12\x1d\n" +
+	"\x19MANAGER_METHOD_STORE_TERM\x10N*\xca\x01\n" +
 	"\vManagerCode\x12\x13\n" +
 	"\x0fMANAGER_CODE_OK\x10\x00\x12\x1b\n" +
 	"\x17MANAGER_CODE_NOT_LEADER\x10\x01\x12\x16\n" +

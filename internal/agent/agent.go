@@ -79,6 +79,7 @@ func New(config Config) *Agent {
 	managers := []rpc.Role{rpc.RoleManager}
 	rpc.HandleCall(a.Node.Server, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_RECOVER_REPLICA), managers, a.recoverReplica)
 	rpc.HandleCall(a.Node.Server, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_GET_INVENTORY), managers, a.getInventory)
+	rpc.HandleCall(a.Node.Server, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_STORE_TERM), managers, a.storeTerm)
 	rpc.HandleCall(a.Node.Server, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_LIST_RECOVERED_GROUPS), []rpc.Role{rpc.RoleServer}, a.listRecoveredGroups)
 	return a
 }

@@ -46,7 +46,7 @@ func (a *Agent) loadState() error {
 
 // updateControlState records the managers' term, the cluster version and the new addresses of movedStores.
 func (a *Agent) updateControlState(term uint64, clusterVersion uint32, movedStores []*pb.GroupMember) {
-	isChanged := a.term.Swap(term) != term || schema.DecodeVersion(clusterVersion) > a.Node.GetClusterVersion()
+	isChanged := a.raiseTerm(term) || schema.DecodeVersion(clusterVersion) > a.Node.GetClusterVersion()
 	a.Node.LearnClusterVersion(clusterVersion)
 	for _, member := range movedStores {
 		a.Host.SetAddress(member.StoreId, member.Address)
@@ -58,6 +58,24 @@ func (a *Agent) updateControlState(term uint64, clusterVersion uint32, movedStor
 	if isChanged {
 		a.scheduleSave(controlStateKey)
 	}
+}
+
+// raiseTerm reports whether term is higher than every earlier one.
+func (a *Agent) raiseTerm(term uint64) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.term.Swap(max(term, a.term.Load())) < term
+}
+
+// storeTerm makes this server ignore the managers from before a rebuild, durably.
+func (a *Agent) storeTerm(_ context.Context, _ *rpc.Peer, request *pb.StoredControlState) (*pb.Empty, error) {
+	a.raiseTerm(request.Term)
+	defer a.scheduleSave(controlStateKey) // runSaves may be writing an earlier version.
+	encoded, err := compression.Marshal(a.buildStoredMessage(controlStateKey))
+	if err != nil {
+		return nil, err
+	}
+	return &pb.Empty{}, a.Node.Store.PutMetadata(controlStateKey, encoded)
 }
 
 func (a *Agent) scheduleSave(key string) {

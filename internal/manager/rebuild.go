@@ -91,8 +91,31 @@ func (m *manager) finishRebuild(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("rebuild the managers' state: %w", err)
 	}
+	if err := m.storeTermOffset(ctx, evidence); err != nil {
+		return err
+	}
 	m.node.Logger.Warn("rebuilding the managers' state from the servers", "every_server_answered", evidence.IsComplete)
 	return m.commitCommands(ctx, command)
+}
+
+// storeTermOffset precedes the commit, so that any later rebuild supersedes this one.
+func (m *manager) storeTermOffset(ctx context.Context, evidence state.Evidence) error {
+	request := &pb.StoredControlState{Term: evidence.GetTermOffset()}
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentInventories)
+	for _, page := range evidence.Inventories {
+		if page.NextId != 0 {
+			continue
+		}
+		calls.Go(func() error {
+			err := m.callServer(ctx, page.Server.Address, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_STORE_TERM), request, &pb.Empty{})
+			if err == nil || errors.Is(err, rpc.ErrNoHandler) { // The first release stores no term.
+				return nil
+			}
+			return fmt.Errorf("store the managers' term on server %q: %w", page.Server.Name, err)
+		})
+	}
+	return calls.Wait()
 }
 
 // collectEvidence asks the configured servers, which must all answer, and then every server that
@@ -198,7 +221,9 @@ func listFileSystemIDs(pages []*pb.ServerInventory) map[uint64]struct{} {
 func (m *manager) fetchInventory(ctx context.Context, address string) (pages []*pb.ServerInventory, err error) {
 	for request := new(pb.PageRequest); ; {
 		page := new(pb.ServerInventory)
-		if err := m.callServer(ctx, address, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_GET_INVENTORY), request, page); err != nil {
+		if err := m.callServer(ctx, address, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_GET_INVENTORY), request, page); errors.Is(err, rpc.ErrNoHandler) {
+			return nil, fmt.Errorf("the process at %s is no server, or still checks its disk after a reboot: %w", address, err)
+		} else if err != nil {
 			return nil, fmt.Errorf("read the inventory of the server at %s: %w", address, err)
 		}
 		if pages, request.FirstId = append(pages, page), page.NextId; page.NextId == 0 {

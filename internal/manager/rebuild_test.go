@@ -318,3 +318,18 @@ func TestRebuildRefusesAStaleServerAlone(t *testing.T) {
 		require.EqualValues(t, 1, c.getStatus().FileSystemCount)
 	})
 }
+
+func TestServersStoreTheTermOfARebuildWithoutAHeartbeat(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		c.loseManagers()
+		first := c.Managers()[0]
+		first.Address = first.Name + ":7999" // No server knows this address.
+		require.NoError(t, c.rebuildManager(c.Servers()[0]))
+		first.Kill()
+		restartNodes(c.Servers())
+		var inventory pb.ServerInventory
+		require.NoError(t, c.NewPool("next", rpc.RoleManager).Call(t.Context(), c.Servers()[1].Address,
+			rpc.Method(pb.ManagerMethod_MANAGER_METHOD_GET_INVENTORY), &pb.PageRequest{}, &inventory))
+		require.EqualValues(t, 1, state.GetGeneration(inventory.Term))
+	})
+}

@@ -14,6 +14,14 @@ import (
 // GetGeneration returns the count of rebuilds that preceded a managers' term or a file system id.
 func GetGeneration(value uint64) uint64 { return value / rebuildMargin }
 
+// GetTermOffset returns the term offset of the rebuilt managers.
+func (e *Evidence) GetTermOffset() (offset uint64) {
+	for _, inventory := range e.Inventories {
+		offset = max(offset, inventory.Term)
+	}
+	return offset + rebuildMargin
+}
+
 // SelectCatalog sets Catalog to the newest one in Inventories.
 func (e *Evidence) SelectCatalog() error {
 	var newest *pb.ServerInventory

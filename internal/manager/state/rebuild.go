@@ -86,9 +86,10 @@ func Rebuild(evidence Evidence) (*pb.ManagerCommand, error) {
 			}
 		}
 	}
-	for _, counter := range []*uint64{&counters.FileSystemId, &counters.PartitionId, &counters.AddressVersion, &counters.TermOffset} {
+	for _, counter := range []*uint64{&counters.FileSystemId, &counters.PartitionId, &counters.AddressVersion} {
 		*counter += rebuildMargin
 	}
+	counters.TermOffset = r.GetTermOffset()
 	r.checkpoint.Servers = slices.Collect(maps.Values(r.servers))
 	rebuilt, err := Restore(r.checkpoint)
 	if err != nil {
@@ -106,7 +107,7 @@ func (r *rebuilder) addInventory(inventory *pb.ServerInventory) error {
 	}
 	r.servers[inventory.Server.StoreId] = inventory.Server.CloneVT()
 	counters := r.checkpoint.Counters
-	counters.TermOffset, counters.AddressVersion = max(counters.TermOffset, inventory.Term), max(counters.AddressVersion, inventory.AddressVersion)
+	counters.AddressVersion = max(counters.AddressVersion, inventory.AddressVersion)
 	for _, replica := range inventory.Replicas {
 		var identity pb.PartitionIdentity
 		group := replica.Group
