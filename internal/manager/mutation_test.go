@@ -129,16 +129,3 @@ func TestLateRecoveryDoesNotForceARepairedGroup(t *testing.T) {
 		})
 	})
 }
-
-func TestRetryOfAnInterruptedRecoveryDoesNotDenyIt(t *testing.T) {
-	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
-		c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
-		c.waitUntilSettled(10 * time.Second)
-		request := &pb.PartitionRecoveryRequest{FileSystemName: "show", PartitionId: c.listPartitions("show")[0].Id, AcceptDataLoss: true, RequestId: 1}
-		// Like the first command of a recovery, this one records the request id and stores no reply.
-		require.NoError(t, c.newAttempt(pb.ManagerMethod_MANAGER_METHOD_CREATE_FILE_SYSTEM, &pb.FileSystemRequest{Name: "other", RequestId: 1})())
-		require.ErrorContains(t, c.newAttempt(pb.ManagerMethod_MANAGER_METHOD_RECOVER_PARTITION, request)(), "may have recovered")
-		request.RequestId = 3
-		require.ErrorContains(t, c.newAttempt(pb.ManagerMethod_MANAGER_METHOD_RECOVER_PARTITION, request)(), "needs no recovery")
-	})
-}

@@ -26,7 +26,7 @@ func (m *manager) recoverPartition(ctx context.Context, peer *rpc.Peer, request 
 	err := m.withRecoveredPartition(peer, request, func(c *controller, p *partition) error {
 		info = c.describePartition(p)
 		err := c.checkMajorityLost(p)
-		if errors.Is(err, state.ErrInvalid) && c.state.IsRequestCompleted(request.RequestId) {
+		if errors.Is(err, state.ErrInvalid) && c.state.HasRecoveryBegun(request.RequestId) {
 			return fmt.Errorf("%w: an interrupted attempt of this request may have recovered partition %d, which has a majority now: run fsck",
 				state.ErrInvalid, info.Id)
 		}
@@ -88,7 +88,7 @@ func newDiscardCommand(info *pb.PartitionInfo, survivor *pb.GroupMember) *pb.Man
 func (m *manager) resetPartition(ctx context.Context, peer *rpc.Peer, request *pb.PartitionRecoveryRequest) (*pb.PartitionRecovery, error) {
 	recovery, reset := &pb.PartitionRecovery{IsExecuted: request.AcceptDataLoss}, &pb.ReplicaMove{PartitionId: request.PartitionId}
 	err := m.withRecoveredPartition(peer, request, func(c *controller, p *partition) error {
-		if c.state.IsRequestCompleted(request.RequestId) {
+		if c.state.HasRecoveryBegun(request.RequestId) {
 			return admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY,
 				"the recovery of partition %d has begun, but its survivor is down; start it, and repeat the command if no leader appears", p.record.Id)
 		}

@@ -81,3 +81,22 @@ func TestDiscardedReplicasDoNotServeIfTheSurvivorNeverReports(t *testing.T) {
 		requireInodes(t, fileSystem, expected)
 	})
 }
+
+func TestInterruptedRecoveryReportsItsEffect(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		c.waitForCurrentVersion()
+		c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
+		time.Sleep(2 * time.Second)
+		id, leader := c.listPartitions("show")[0].Id, c.getManagerLeader()
+		for _, server := range c.Servers()[1:] {
+			server.Kill()
+		}
+		time.Sleep(5 * time.Second)
+		c.Servers()[0].Disk.SetSyncLatency(100 * time.Millisecond)
+		time.AfterFunc(50*time.Millisecond, leader.Kill) // The survivor is then writing the forced membership.
+		_, err := c.Admin.RecoverPartition(t.Context(), "show", id, true)
+		require.ErrorContains(t, err, "may have recovered")
+		_, err = c.Admin.RecoverPartition(t.Context(), "show", id, true)
+		require.ErrorContains(t, err, "needs no recovery")
+	})
+}

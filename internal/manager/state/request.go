@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/mulberry-render-works/rangefs/internal/schema"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -36,6 +37,18 @@ func (s *State) completeRequest(requestID uint64) {
 		s.completedRequestIDs = appendToHistory(s.completedRequestIDs, requestID)
 	}
 }
+
+// recordRecovery returns err, and marks the recovery as begun if that is nil. The mark is the complement of requestID,
+// since the request is not complete and its reply has yet to be stored.
+func (s *State) recordRecovery(requestID uint64, err error) error {
+	if err == nil && requestID != 0 && s.GetClusterVersion() >= schema.Version2 {
+		s.completeRequest(^requestID)
+	}
+	return err
+}
+
+// HasRecoveryBegun reports whether an attempt of the recovery with requestID has had an effect.
+func (s *State) HasRecoveryBegun(requestID uint64) bool { return s.IsRequestCompleted(^requestID) }
 
 func (s *State) storeReply(stored *pb.StoredReply) error {
 	if s.IsRequestCompleted(stored.RequestId) || s.FindReply(stored.RequestId) != nil {

@@ -123,9 +123,9 @@ func (s *State) executeCommand(command *pb.ManagerCommand) error {
 	case *pb.ManagerCommand_ConfirmDeletion:
 		return s.confirmDeletion(operation.ConfirmDeletion)
 	case *pb.ManagerCommand_ResetPartition:
-		return s.resetPartition(operation.ResetPartition)
+		return s.recordRecovery(command.RequestId, s.resetPartition(operation.ResetPartition))
 	case *pb.ManagerCommand_SkipGrantedRange:
-		return s.skipGrantedRange(operation.SkipGrantedRange)
+		return s.recordRecovery(command.RequestId, s.skipGrantedRange(operation.SkipGrantedRange))
 	case *pb.ManagerCommand_LoadRebuiltState:
 		return s.loadRebuiltState(operation.LoadRebuiltState)
 	case *pb.ManagerCommand_ControlLoad:
