@@ -25,3 +25,4 @@ None beyond that of storing routes.
 ## Test
 
 `TestRebuildFromARestartedSurvivorKeepsIdlePartitions`.
+The original script passes only with `--lost-servers` added, which a rebuild from one server of three [needs](bug-incomplete-rebuild.md).

@@ -83,7 +83,7 @@ func (r *rebuilder) checkCompleteness(rebuilt *State) error {
 			required = append(required, fmt.Sprintf("%q at %s", record.Name, record.Address))
 		}
 	}
-	if len(required) == 0 {
+	if r.IsComplete || len(required) == 0 {
 		return nil
 	}
 	remedy := fmt.Sprintf("start the servers %s with their data directories, or name those that are permanently lost in --lost-servers", strings.Join(required, ", "))
