@@ -34,6 +34,7 @@ type peer struct {
 	state                         atomic.Int32
 	sharesGroups                  atomic.Bool
 	isDiskSlow                    atomic.Bool
+	outgoingSnapshotCount         atomic.Int32
 	isMemoryExhausted, isStopping atomic.Bool
 	// cannotReportLogEnd is true if the peer runs the first release, or another store has replaced it at its address.
 	cannotReportLogEnd atomic.Bool

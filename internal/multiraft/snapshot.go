@@ -78,6 +78,11 @@ func (j snapshotJob) run() {
 
 func (j snapshotJob) send() error {
 	g, h, recipient := j.group, j.group.host, j.recipient
+	defer recipient.peer.outgoingSnapshotCount.Add(-1)
+	isConcurrent := recipient.peer.outgoingSnapshotCount.Add(1) > 1
+	if isConcurrent && recipient.peer.isDiskSlow.Load() {
+		return errors.New("a recipient with a slow disk gets one snapshot at a time")
+	}
 	var checkpoint store.Checkpoint
 	var snapshot Snapshot
 	err := g.execute(h.ctx, func(*burst) error {
@@ -99,7 +104,7 @@ func (j snapshotJob) send() error {
 		return err
 	}
 	defer h.closeOnShutdown(stream)()
-	defer recipient.peer.closeOnFailure(stream, restartCount)()
+	defer recipient.peer.closeOnFailure(stream, restartCount, isConcurrent)()
 	chunks := newChunkStream(stream)
 	defer chunks.stopTimeout()
 	header := &pb.RaftSnapshotHeader{FromReplicaId: g.replicaID, ToReplicaId: recipient.id, Term: j.term,
@@ -125,11 +130,16 @@ func (j snapshotJob) send() error {
 
 // closeOnFailure closes stream if the peer goes down or restarts before stop is called. A sender that only
 // awaits a reply gets no reset from a machine that lost its power, and would wait for snapshotInstallTimeout.
-func (p *peer) closeOnFailure(stream *rpc.Stream, restartCount uint32) (stop func()) {
+// If isConcurrent, a disk that stays slow for snapshotIdleTimeout is a failure too, or one peer could occupy every sender.
+func (p *peer) closeOnFailure(stream *rpc.Stream, restartCount uint32, isConcurrent bool) (stop func()) {
 	ctx, stop := context.WithCancel(p.host.ctx)
 	p.host.startGoroutine(func() {
+		var slowDuration time.Duration
 		for clock.Sleep(ctx, tickInterval) == nil {
-			if p.isDown() || p.restartCount.Load() != restartCount {
+			if slowDuration += tickInterval; !p.isDiskSlow.Load() {
+				slowDuration = 0
+			}
+			if p.isDown() || p.restartCount.Load() != restartCount || isConcurrent && slowDuration >= snapshotIdleTimeout {
 				_ = stream.Close()
 				return
 			}

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -99,5 +100,36 @@ func TestSnapshotsAreRateLimitedAndDoNotStallTheGroup(t *testing.T) {
 	}, func(c *testCluster) {
 		c.config.SnapshotBytesPerSecond = bytesPerSecond
 		c.tuning.CheckpointLogBytes = 4 << 10
+	})
+}
+
+func TestStalledRecipientDoesNotOccupyEverySnapshotSender(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		leader, stalled, healthy := c.nodes[0], c.nodes[1], c.nodes[2]
+		c.createGroups(40, leader)
+		count := c.mustIncrement(leader, 1)
+		c.network.Cut(leader.name, stalled.name)
+		for _, g := range leader.host.Load().Groups() {
+			if g.ID() != testGroupID {
+				require.NoError(t, g.ChangeMembers(t.Context(), 1, MemberChange{Type: AddLearner, Member: stalled.describe(2)}))
+				require.NoError(t, stalled.host.Load().JoinGroup(g.Status().Descriptor))
+			}
+		}
+		stalled.disk.SetFault(func(operation memorydisk.Operation, path string) error {
+			if operation == memorydisk.OperationCreate && strings.HasSuffix(path, ".checkpoint") {
+				stalled.disk.SetFault(nil)
+				stalled.disk.SetStalled(true)
+			}
+			return nil
+		})
+		c.network.HealAll()
+		time.Sleep(5 * time.Second)
+		require.NoError(t, stalled.store.QueueMetadata("key", nil)) // The WAL detects the stall.
+		time.Sleep(snapshotIdleTimeout + time.Second)
+		c.addLearner(leader, healthy, 2)
+		duration := c.waitUntil("the healthy learner has the state", func() bool { return getState(healthy.group()).Count == count })
+		require.Less(t, duration, 2*time.Second)
+		stalled.disk.SetStalled(false)
+		c.waitUntil("the stalled learners have the state", func() bool { return stalled.getStatistics().SnapshotsReceived >= 39 })
 	})
 }
