@@ -33,6 +33,8 @@ type followerState struct {
 	matchIndex     uint64
 	epoch          uint64
 	durableVersion uint64
+	// respondingRun is the peer's restartCount at the last response. After a restart the replica may be loading.
+	respondingRun uint32
 	// snapshotIndex is the index of a snapshot after which the member still needs the log, or 0.
 	snapshotIndex     uint64
 	isSendingSnapshot bool

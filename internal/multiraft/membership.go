@@ -188,7 +188,8 @@ func (g *Group) reconfigureRaft(next *pb.GroupDescriptor) {
 }
 
 func (g *Group) isCaughtUp(m *member) bool {
-	return m != nil && m.needsReplication() && m.matchIndex > 0 && m.matchIndex+maxCaughtUpLag >= g.commitIndex
+	return m != nil && m.needsReplication() && m.respondingRun == m.peer.restartCount.Load() &&
+		m.matchIndex > 0 && m.matchIndex+maxCaughtUpLag >= g.commitIndex
 }
 
 // GetProgress returns the replication state. It is empty for a replica that is loading or stopped.

@@ -21,3 +21,19 @@ func TestSilentFollowerDoesNotDeposeAnIdleLeader(t *testing.T) {
 		require.Equal(t, electionCount, countElections(c.nodes...))
 	})
 }
+
+func TestLoadingFollowerIsNotCaughtUp(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		leader, loading := c.nodes[0], c.nodes[1]
+		c.createGroups(1, c.nodes...)
+		c.waitForCount(c.mustIncrement(leader, 50), c.nodes...)
+		loading.crash()
+		loading.applyDelay.Store(int64(time.Second))
+		loading.start()
+		time.Sleep(2 * time.Second)
+		err := leader.group().TransferLeadership(t.Context(), 2, nil)
+		loading.applyDelay.Store(0)
+		require.ErrorIs(t, err, ErrNotCaughtUp)
+		c.waitUntil("the transfer succeeds", func() bool { return leader.group().TransferLeadership(t.Context(), 2, nil) == nil })
+	})
+}

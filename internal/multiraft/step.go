@@ -133,7 +133,7 @@ func (g *Group) stepResponse(sender *member, m *message) {
 		} else {
 			g.isRepairing = true
 		}
-		sender.isQuiescent = m.flags&flagQuiesce != 0
+		sender.isQuiescent, sender.respondingRun = m.flags&flagQuiesce != 0, sender.peer.restartCount.Load()
 		sender.durableVersion = max(sender.durableVersion, m.configurationVersion)
 		if m.epoch != 0 && m.epoch != sender.epoch {
 			sender.epoch = m.epoch
