@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -36,8 +35,6 @@ const (
 	// nameConflictTimeout is longer than the managers need to notice that a name's holder is gone.
 	nameConflictTimeout = 10 * time.Second
 	failureLogInterval  = 30 * time.Second
-
-	managersKey = "agent/managers/1"
 )
 
 // heartbeatLoop is the state of Agent.runHeartbeats.
@@ -63,7 +60,7 @@ func (a *Agent) runHeartbeats(ctx context.Context) error {
 		return errors.New("a server needs the address of at least one manager")
 	}
 	l := &heartbeatLoop{Agent: a, reporter: newReporter(a), runID: rand.Uint64() | 1, isReset: true}
-	l.managers = a.listStoredManagers()
+	l.managers = a.Node.ListStoredManagers()
 	l.loadQuarantinedIDs()
 	limiter := rate.NewLimiter(maxScanRate, maxScanBurst)
 	timer := time.NewTimer(0)
@@ -218,7 +215,7 @@ func (l *heartbeatLoop) applyResult(ctx context.Context, result *pb.ServerHeartb
 	if !slices.Equal(l.managers, result.ManagerAddresses) {
 		l.managers = result.ManagerAddresses
 		l.client.LearnManagers(l.managers)
-		if err := l.Node.Store.PutMetadata(managersKey, []byte(strings.Join(l.managers, "\n"))); err != nil {
+		if err := l.Node.StoreManagers(l.managers); err != nil {
 			l.Node.Logger.Warn("cannot save the addresses of the managers", "error", err)
 		}
 	}

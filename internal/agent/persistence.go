@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/clock"
@@ -144,10 +143,4 @@ func (a *Agent) buildStoredMessage(key string) storedMessage {
 		}
 	}
 	return stored
-}
-
-// listStoredManagers returns the managers' addresses from the last heartbeat result.
-func (a *Agent) listStoredManagers() []string {
-	stored, _ := a.Node.Store.GetMetadata(managersKey)
-	return strings.Fields(string(stored))
 }

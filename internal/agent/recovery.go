@@ -47,7 +47,7 @@ func (a *Agent) getInventory(ctx context.Context, _ *rpc.Peer, request *pb.PageR
 	inventory := &pb.ServerInventory{Server: a.describeServer(), ClusterId: a.Node.Store.ClusterID(),
 		Term: a.term.Load(), AddressVersion: a.addressVersion.Load()}
 	if request.FirstId == 0 {
-		inventory.Catalog, inventory.ManagerAddresses = a.catalog.Load(), a.listStoredManagers()
+		inventory.Catalog, inventory.ManagerAddresses = a.catalog.Load(), a.Node.ListStoredManagers()
 	}
 	groups := slices.DeleteFunc(a.Host.Groups(), func(group *multiraft.Group) bool { return group.ID() < request.FirstId })
 	slices.SortFunc(groups, func(a, b *multiraft.Group) int { return cmp.Compare(a.ID(), b.ID()) })

@@ -299,3 +299,13 @@ func TestSystemEnvironmentKeepsItsPortAcrossQuarantine(t *testing.T) {
 	require.ErrorIs(t, err, errFinished)
 	require.Equal(t, []string{addresses[0], addresses[0]}, addresses)
 }
+
+func TestRebootedServerAsksManagersAtTheirStoredAddresses(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		require.NoError(t, c.server.node.Store.PutMetadata("agent/managers/1", []byte("m1:1\nm2:1\nm3:1")))
+		c.server.config.Managers = []string{"m1:1", "former2:1", "former3:1"}
+		c.server.cutPower()
+		c.server.start()
+		c.server.requireServing(rebootWitnessTimeout, true)
+	})
+}

@@ -56,7 +56,7 @@ func (n *Node) listWitnesses() map[string]*witness {
 			}
 		}
 	}
-	for _, address := range n.Managers {
+	for _, address := range slices.Concat(n.Managers, n.ListStoredManagers()) {
 		witnesses[address] = &witness{isManager: true}
 	}
 	if n.role == rpc.RoleManager {
@@ -94,25 +94,25 @@ func (n *Node) waitForWitnesses(ctx context.Context, witnesses map[string]*witne
 	if hasCounter {
 		timeout = counterWitnessTimeout
 	}
+	configuredManagers := n.Managers
+	if n.role == rpc.RoleManager {
+		configuredManagers = slices.Concat(n.Managers, []string{n.AdvertiseAddress})
+	}
 	ticker := time.NewTicker(timeout)
 	defer ticker.Stop()
 	for hasTimedOut := false; ; {
-		var silentCount, untriedPeerCount, managerCount, silentManagerCount int
+		var silentCount, untriedPeerCount int
 		for _, w := range witnesses {
-			if w.isManager {
-				managerCount++
-			}
 			if w.hasAnswered {
 				continue
 			}
 			silentCount++
-			if w.isManager {
-				silentManagerCount++
-			} else if w.lastErr == nil {
+			if !w.isManager && w.lastErr == nil {
 				untriedPeerCount++
 			}
 		}
-		hasManagerMajority := 2*silentManagerCount < managerCount || managerCount == 0 || n.SkipManagerWitnesses
+		hasManagerMajority := hasMajorityAnswered(witnesses, configuredManagers) || hasMajorityAnswered(witnesses, n.ListStoredManagers()) ||
+			len(n.Managers) == 0 || n.SkipManagerWitnesses
 		if silentCount == 0 || hasCounter && (untriedPeerCount == 0 || hasTimedOut) || hasTimedOut && hasManagerMajority {
 			return
 		}
@@ -133,6 +133,12 @@ func (n *Node) waitForWitnesses(ctx context.Context, witnesses map[string]*witne
 			return
 		}
 	}
+}
+
+func hasMajorityAnswered(witnesses map[string]*witness, addresses []string) bool {
+	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
+	totalCount := len(addresses)
+	return 2*len(slices.DeleteFunc(addresses, func(address string) bool { return !witnesses[address].hasAnswered })) > totalCount
 }
 
 func (n *Node) logSilentManagers(witnesses map[string]*witness) {
