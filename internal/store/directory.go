@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/mulberry-render-works/rangefs/internal/disk"
 	"github.com/mulberry-render-works/rangefs/internal/wal"
@@ -124,6 +125,12 @@ func newRandomID() uint64 { return 1 + rand.Uint64N(1<<53-1) }
 func (s *Store) createStore() error {
 	s.identity = identity{FormatVersion: formatVersion, StoreID: newRandomID(), Role: s.config.Role, WALSalt: newRandomID()}
 	fileSystem, temporary := s.config.FileSystem, s.getPath(storeDirectory+disk.TemporarySuffix)
+	// Whoever created the data directory may not have synced it. An ancestor may be unreadable, or read-only.
+	for path := s.config.Directory; path != filepath.Dir(path); path = filepath.Dir(path) {
+		if err := fileSystem.SyncDirectory(filepath.Dir(path)); errors.Is(err, syscall.EIO) {
+			return err
+		}
+	}
 	if err := fileSystem.RemoveAll(temporary); err != nil {
 		return err
 	}

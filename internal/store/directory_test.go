@@ -28,3 +28,13 @@ func TestEveryBitFlipInIdentityCausesQuarantine(t *testing.T) {
 		}
 	}
 }
+
+func TestStoreSurvivesPowerLossInAnUnsyncedDataDirectory(t *testing.T) {
+	for seed := range uint64(20) {
+		device := memorydisk.New(seed)
+		require.NoError(t, device.MakeDirectory("/prepared"))
+		require.NoError(t, device.Rename("/prepared", testDirectory)) // Like mkdir(1), it syncs no parent.
+		storeID := openStore(t, newTestConfig(device)).StoreID()
+		require.Equal(t, storeID, openStore(t, newTestConfig(device.Crash())).StoreID())
+	}
+}
