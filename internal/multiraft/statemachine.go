@@ -40,7 +40,8 @@ type StateMachine interface {
 	Apply(batch *Batch)
 	// Snapshot captures the applied state. It must be quick.
 	Snapshot() Snapshot
-	// Restore replaces the state with what a Snapshot wrote. It is not called for a new group.
+	// Restore replaces the state with what a Snapshot wrote. It is not called for a new group or on a leader.
+	// After an error only Close is called.
 	Restore(r io.Reader) error
 	// ObserveStatus is called on each change of Status, before Group.Status returns the new value.
 	// It must not block.

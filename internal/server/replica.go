@@ -140,6 +140,7 @@ func (r *replica) Snapshot() multiraft.Snapshot {
 
 // Restore implements multiraft.StateMachine.
 func (r *replica) Restore(reader io.Reader) error {
+	r.replaceState(partition.New()) // Both states together could exceed the memory limit.
 	state, err := partition.Read(reader)
 	if err == nil {
 		r.replaceState(state)
