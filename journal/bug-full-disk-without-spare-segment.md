@@ -6,15 +6,17 @@ A review of the project's records, by a model.
 
 ## Symptom
 
-Writes wait until an operator frees space.
+The server's writes wait until an operator frees space. Its partitions move to other leaders and are repaired elsewhere.
 
 ## Cause
 
-Releasing a segment needs a write to the WAL.
+Releasing a segment or deleting a replica needs a write to the WAL.
 
 ## Open
 
-No fix was tried.
+No fix was implemented. A reserved segment would be used up by ordinary entries, since the WAL is written in order. Deleting a
+checkpoint before its tombstone is durable would free space, but a stalled server sends no heartbeats, so it receives no order to
+delete.
 
 ## Cost
 
@@ -22,4 +24,4 @@ None.
 
 ## Test
 
-None yet.
+`TestKnownBugFullDiskCannotDeleteAReplica`.

@@ -28,3 +28,4 @@ A leader lease lasts 248 ms instead of 300, and a path lease 4 s instead of 4.84
 
 `TestLeaseEndsBeforeSupportWhileChronySlews` in `multiraft`, and `TestPathCacheIsCurrentWhileChronySlews` in `server`. The
 simulation draws its clock rates from the same constant.
+`TestRenameDoesNotWaitForPausedMountWithoutPathCache` tests the mount's flag.

@@ -14,7 +14,7 @@ Not isolated.
 
 ## Open
 
-No fix was tried.
+No fix was tried. It needs a run on many machines, and none was available.
 
 ## Cost
 
@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-None yet.
+None. In virtual time the bound holds, and 100 processes on one machine would measure its scheduler.

@@ -1,0 +1,35 @@
+package mount
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/internal/server"
+)
+
+// A lookup leaves more than half of a lease, so with the cache no attempt is quick. Without it, only load can delay one.
+func TestRenameDoesNotWaitForPausedMountWithoutPathCache(t *testing.T) {
+	const maxAttemptCount = 5
+	f := startFixture(t)
+	m, fileSystem := f.mount("--disable-path-cache"), f.openFileSystem()
+	for attempt := range maxAttemptCount {
+		directory := fmt.Sprint("directory", attempt)
+		_, err := fileSystem.MkdirAll(t.Context(), directory+"/child", 0o755)
+		require.NoError(t, err)
+		require.DirExists(t, m.Path(directory+"/child"))
+		m.SendSignal(syscall.SIGSTOP)
+		start := time.Now()
+		err = fileSystem.Rename(t.Context(), directory, directory+"-renamed")
+		duration := time.Since(start)
+		m.SendSignal(syscall.SIGCONT)
+		require.NoError(t, err)
+		if duration < server.LeaseDuration/4 {
+			return
+		}
+	}
+	t.Fatalf("each of %d renames waited for the paused mount", maxAttemptCount)
+}
