@@ -270,18 +270,28 @@ func (p *Partition) applySteps(entry Entry, steps []*pb.Step, planTime int64, ke
 		if step.Retainer != 0 {
 			p.sessions.touch(step.Retainer, entry.Index)
 		}
-		removesName := step.Kind == pb.StepKind_STEP_KIND_RELINK_INODE && step.LinkDelta <= 0
-		if removesName {
+		if removesName(step) {
 			p.recordNameRemoval(step, entry.Index)
 		}
 		now := planTime
-		// The plan of a new link has checked the times of its inode, and has returned the new ones.
-		isUnchecked := step.Kind == pb.StepKind_STEP_KIND_TOUCH_DIRECTORY || removesName
-		if keepsLaterTimes && isUnchecked {
-			// The bound of entry.Time lets the times follow a wall clock that was set back.
-			attributes, _ := p.tables.GetInode(step.Inode)
-			now = max(planTime, min(attributes.ChangeTime, entry.Time))
+		if keepsLaterTimes {
+			now = getLateStepTime(p.tables, step, planTime, entry.Time)
 		}
 		p.tables.Apply(step, now)
 	}
+}
+
+func removesName(step *pb.Step) bool {
+	return step.Kind == pb.StepKind_STEP_KIND_RELINK_INODE && step.LinkDelta <= 0
+}
+
+// getLateStepTime returns a time for step that does not lower the times which were set after planTime. The bound of
+// applyTime lets them follow a wall clock that was set back.
+func getLateStepTime(tables *namespace.Tables, step *pb.Step, planTime, applyTime int64) int64 {
+	// The plan of a new link has checked the times of its inode, and has returned the new ones.
+	if step.Kind != pb.StepKind_STEP_KIND_TOUCH_DIRECTORY && !removesName(step) {
+		return planTime
+	}
+	attributes, _ := tables.GetInode(step.Inode)
+	return max(planTime, min(attributes.ChangeTime, applyTime))
 }

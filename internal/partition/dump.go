@@ -2,6 +2,7 @@ package partition
 
 import (
 	"iter"
+	"math"
 
 	"github.com/mulberry-render-works/rangefs/internal/inode"
 	pb "github.com/mulberry-render-works/rangefs/proto"
@@ -21,7 +22,7 @@ func (s *Snapshot) Export(committed []*pb.Resolve) iter.Seq[*pb.DumpChunk] {
 		for _, intent := range s.GetState().Intents {
 			if committedIndexes[GetTransactionKey(intent.Prepare.Id)] == intent.Index {
 				for _, step := range intent.Prepare.Steps {
-					tables.Apply(step, intent.Prepare.Time)
+					tables.Apply(step, getLateStepTime(tables, step, intent.Prepare.Time, math.MaxInt64))
 				}
 			}
 		}

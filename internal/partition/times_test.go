@@ -35,6 +35,15 @@ func TestLateResolveKeepsDirectoryTimes(t *testing.T) {
 			Session:  &pb.Session{ClientId: 1, Sequence: 1},
 			Mutation: &pb.Mutation{Kind: pb.MutationKind_MUTATION_KIND_CREATE, Inode: 1, Name: []byte("file"), Mode: syscall.S_IFREG},
 		})
+		snapshot, loaded := state.Snapshot(), New()
+		defer snapshot.Release()
+		defer loaded.Free()
+		for chunk := range snapshot.Export([]*pb.Resolve{{Id: id, CommittedIntentIndex: prepared.IntentIndex}}) {
+			_, err := loaded.tables.PutRecords(chunk.Records, 1, 100)
+			require.NoError(t, err)
+		}
+		exported, _ := loaded.tables.GetInode(1)
+		require.EqualValues(t, 7*time.Second+1, exported.ModifyTime, "in a dump")
 		applyCommand(8*time.Second, &pb.PartitionCommand{
 			Resolve: &pb.Resolve{Id: id, CommittedIntentIndex: prepared.IntentIndex}, KeepsLaterTimes: keepsLaterTimes,
 		})
