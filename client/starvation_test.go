@@ -57,11 +57,20 @@ func TestRenamesIntoDirectoryDoNotStarveItsChanges(t *testing.T) {
 }
 
 func TestWritesDoNotStarveLink(t *testing.T) {
-	runWithDefaults(t, func(t *testing.T, f *fixture) {
-		u := f.open(client.Config{Timeout: 3 * time.Second})
-		f.createRemoteDirectory(u, "remote")
-		f.check(u.Create(f.ctx, "file", 0o644))
-		defer f.startWriters(16, func(writer user, _ string) error { return writer.Truncate(f.ctx, "file", 1) })()
-		f.check(u.LinkAt(f.ctx, client.RootInode, "file", client.RootInode, "remote/link"))
-	})
+	for name, write := range map[string]func(f *fixture, u user) error{
+		"truncate": func(f *fixture, u user) error { return u.Truncate(f.ctx, "file", 1) },
+		"setxattr": func(f *fixture, u user) error { return u.SetXattr(f.ctx, "file", "user.a", nil, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithDefaults(t, func(t *testing.T, f *fixture) {
+				u := f.open(client.Config{Timeout: 3 * time.Second})
+				f.createRemoteDirectory(u, "remote")
+				f.check(u.Create(f.ctx, "file", 0o644))
+				defer f.startWriters(16, func(writer user, _ string) error { return write(f, writer) })()
+				f.check(u.Link(f.ctx, "file", "remote/link"))
+				time.Sleep(2 * time.Second) // The reservation ends.
+				require.ErrorIs(t, getError(u.Link(f.ctx, "file", "remote/link")), syscall.EEXIST)
+			})
+		})
+	}
 }

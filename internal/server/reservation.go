@@ -65,8 +65,13 @@ func (t *reservationTable) getRemainingTime(number uint64, now time.Duration) ti
 	return max(t.byInode[number].expiresAt-now, 0)
 }
 
-// isExclusiveStep reports whether a step of a prepare conflicts with the intents that add entries to its inode.
+// isExclusiveStep reports whether a step of a prepare conflicts with the intents that add entries to its inode or,
+// if that is a file, with every change of it.
 func isExclusiveStep(step *pb.Step) bool {
+	if step.Kind == pb.StepKind_STEP_KIND_CHECK_INODE {
+		var attributes inode.Attributes
+		return attributes.Decode(step.Attributes) == nil && !attributes.IsDirectory()
+	}
 	return step.Kind == pb.StepKind_STEP_KIND_RELINK_INODE || step.Kind == pb.StepKind_STEP_KIND_CHECK_EMPTY ||
 		step.Kind == pb.StepKind_STEP_KIND_CHECK_NOT_EMPTY
 }
@@ -88,11 +93,16 @@ func (r *replica) getPrepareDelay(steps []*pb.Step) (delay time.Duration) {
 
 // getMutationDelay returns how long mutation yields to the reservation of a file.
 func (r *replica) getMutationDelay(mutation *pb.Mutation) time.Duration {
-	if mutation.Kind != pb.MutationKind_MUTATION_KIND_SET_ATTRIBUTES {
+	var name []byte
+	switch mutation.Kind {
+	case pb.MutationKind_MUTATION_KIND_SET_ATTRIBUTES:
+		name = mutation.Name
+	case pb.MutationKind_MUTATION_KIND_SET_XATTR, pb.MutationKind_MUTATION_KIND_REMOVE_XATTR:
+	default:
 		return 0
 	}
 	if now := r.server.clock.Now(); r.reservations.isActive(now) {
-		if target := r.findTarget(mutation.Inode, mutation.Name); target.Type != inode.TypeDirectory {
+		if target := r.findTarget(mutation.Inode, name); target.Type != inode.TypeDirectory {
 			return r.reservations.getRemainingTime(target.Number, now)
 		}
 	}
