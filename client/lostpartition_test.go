@@ -76,6 +76,12 @@ func TestStalledMutationKeepsRetainedInodes(t *testing.T) {
 }
 
 func TestLostParticipantFailsOnlyItsBatchElement(t *testing.T) {
+	for _, isPaused := range []bool{false, true} {
+		t.Run(fmt.Sprint("isPaused=", isPaused), func(t *testing.T) { unlinkBatchWithLostParticipant(t, isPaused) })
+	}
+}
+
+func unlinkBatchWithLostParticipant(t *testing.T, isPaused bool) {
 	runWithTwoPartitions(t, func(t *testing.T, f *fixture, healthy, lost uint64, killMajority func()) {
 		u, names := f.open(client.Config{Timeout: 5 * time.Second}), generateNames("frame", 600)
 		f.requireCreated(u.CreateBatch(f.ctx, lost, getCreateRequests(names[:1])))
@@ -83,6 +89,13 @@ func TestLostParticipantFailsOnlyItsBatchElement(t *testing.T) {
 		f.requireCreated(u.CreateBatch(f.ctx, healthy, getCreateRequests(names[1:])))
 		time.Sleep(time.Second)
 		killMajority()
+		for _, server := range f.Servers() {
+			if isPaused && !server.IsRunning() {
+				server.Start()
+				f.Network.Pause(server.Name)
+				defer f.Network.Resume(server.Name)
+			}
+		}
 		results := u.UnlinkBatch(f.ctx, healthy, names)
 		require.ErrorContains(t, results[0], fmt.Sprintf("partition %d:", f.getPartition(lost).Id))
 		for _, err := range results[1:] {

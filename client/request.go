@@ -16,9 +16,6 @@ const (
 	// slowLeaderTimeout bounds the wait for one attempt while the other replicas still name its server
 	// as the leader. It exceeds the wait for a lease.
 	slowLeaderTimeout = 10 * time.Second
-	// deferredPassTimeout is the least wait for a leader that has deferred the previous attempt. It exceeds the
-	// leader's own wait, since an unread refusal would count as an unknown outcome.
-	deferredPassTimeout = 2 * time.Second
 	// After an overload refusal, the delay is the age of the request within these bounds, before jitter.
 	minOverloadBackoff = 50 * time.Millisecond
 	maxOverloadBackoff = time.Second
@@ -170,7 +167,8 @@ func (o *operation) waitForPass(x *exchange, deadline time.Duration) (router.Out
 	x.pass.SetSilenceTimeout(o.getSilenceTimeout())
 	timeout := min(deadline-x.pass.StartedAt(), slowLeaderTimeout)
 	if x.isDeferred {
-		timeout = max(timeout, deferredPassTimeout)
+		// The leader may wait for a slow participant for seconds, and an unread refusal would count as an unknown outcome.
+		timeout = slowLeaderTimeout
 	}
 	outcome, err := x.pass.Wait(o.ctx, timeout)
 	x.isDeferred = err == nil && x.response.Status == pb.Status_STATUS_RETRY
