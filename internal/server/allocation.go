@@ -22,8 +22,6 @@ const (
 	refusalDuration = 2 * time.Second
 	// exhaustionDuration is the same for a partition without numbers, whose limit the manager may raise.
 	exhaustionDuration = 200 * time.Millisecond
-	// maxFallbackCandidates bounds the newest partitions that are asked to exceed their size limit.
-	maxFallbackCandidates = 32
 	// A directory leaves its parent's partition when the parent has maxKeptSiblings subdirectories, or the load
 	// of the partition exceeds maxKeptLoadRatio times that of another by keptLoadMargin. See
 	// journal/directory-placement.md.
@@ -191,16 +189,21 @@ func (f *fileSystem) chooseOpenPartition(request transaction.PlacementRequest, n
 	return chosen.ID
 }
 
-// chooseFallback returns a partition that may have a number left, or zero.
+// chooseFallback returns a partition that may have a number left, or zero. It prefers the one whose last refusal is
+// oldest, so that a search reaches every partition even if it outlasts exhaustionDuration, and then the newest.
 func (f *fileSystem) chooseFallback(request transaction.PlacementRequest, now time.Duration) uint64 {
 	if request.HasNumbers {
 		return request.PartitionID
 	}
-	entries := f.routes.GetRoute().Entries()
-	for _, entry := range slices.Backward(entries[max(0, len(entries)-maxFallbackCandidates):]) {
-		if entry.PartitionId != request.PartitionID && f.candidates.byID[entry.PartitionId].unusableUntil <= now {
-			return entry.PartitionId
+	var chosenID uint64
+	earliest := now + 1
+	for _, entry := range slices.Backward(f.routes.GetRoute().Entries()) {
+		if until := f.candidates.byID[entry.PartitionId].unusableUntil; entry.PartitionId != request.PartitionID && until < earliest {
+			chosenID, earliest = entry.PartitionId, until
+		}
+		if earliest == 0 {
+			break
 		}
 	}
-	return 0
+	return chosenID
 }
