@@ -3,8 +3,6 @@ package client_test
 import (
 	"errors"
 	"fmt"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,29 +47,5 @@ func TestKnownBugFailoverDelaysDirectoryChange(t *testing.T) {
 		u := f.open(client.Config{DisablePathCache: true, Timeout: 2 * time.Second})
 		f.GetNode(f.getPartition(client.RootInode).LeaderName).Kill()
 		knownbug.ExpectFailure(t, "failover-delays-directory-changes", u.Chmod(f.ctx, "/", 0o700))
-	})
-}
-
-func TestKnownBugRenamesOntoOneNameTimeOut(t *testing.T) {
-	runWithDefaults(t, func(t *testing.T, f *fixture) {
-		u, names := f.open(client.Config{Timeout: 3 * time.Second}), generateNames("frame", 150)
-		target := f.createRemoteDirectory(u, "remote").Inode
-		f.requireCreated(u.CreateBatch(f.ctx, client.RootInode, getCreateRequests(names)))
-		f.Network.SetDelay(time.Millisecond, 2*time.Millisecond)
-		var renames sync.WaitGroup
-		var failureCount atomic.Int64
-		for _, name := range names {
-			renames.Go(func() {
-				if u.RenameAt(f.ctx, client.RootInode, name, target, "latest", client.RenameOptions{}) != nil {
-					failureCount.Add(1)
-				}
-			})
-		}
-		renames.Wait()
-		var violation error
-		if failureCount.Load() > 0 {
-			violation = fmt.Errorf("%d of %d renames timed out", failureCount.Load(), len(names))
-		}
-		knownbug.ExpectFailure(t, "contended-name", violation)
 	})
 }

@@ -1,4 +1,4 @@
-# Thousands of transactions on one name time out
+# Thousands of transactions on one name timed out
 
 ## Found by
 
@@ -6,20 +6,22 @@ An independent tester of the Go API, a model.
 
 ## Symptom
 
-2,363 of 3,000 concurrent renames from other partitions onto one name failed after 30 s. Links to one file fail alike.
+2,363 of 3,000 concurrent renames from other partitions onto one name failed after 30 s. Links to one file failed alike.
 
 ## Cause
 
-Each commit invalidates every other attempt in flight.
+Each commit invalidated every other attempt in flight, and the intents of those delayed the next commit.
 
-## Open
+## Fix
 
-No fix was tried, for lack of time. It needs a queue per key.
+A coordinator runs in turn the renames onto one name, and the links and unlinks of one inode. A mutation that takes over 100 ms
+lets the next one start. Different coordinators still compete, with one attempt each.
 
 ## Cost
 
-None.
+Such mutations complete at the rate of one transaction at a time.
 
 ## Test
 
-`TestKnownBugRenamesOntoOneNameTimeOut`, at a smaller scale.
+`TestConcurrentTransactionsOnOneKeySucceed`.
+With real processes, 3,000 renames from 16 directories onto one name had 2,382 failures before, and none in 9 s after (one run each).

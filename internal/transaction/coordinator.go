@@ -35,6 +35,14 @@ var (
 // Execute runs the mutation of a command until it has an outcome for the client, or until ctx ends. The
 // error matches ErrRetry or is that of a proposal.
 func (d *Driver) Execute(ctx context.Context, command *pb.PartitionCommand) (partition.Outcome, error) {
+	if outcome, isAnswered := d.findAnswer(command); isAnswered {
+		return outcome, nil
+	}
+	releaseKey, err := d.keyQueues.acquireKey(ctx, d.findConflictKey(command.Mutation))
+	if err != nil {
+		return partition.Outcome{}, err
+	}
+	defer releaseKey()
 	guard := &leaseGuard{replica: d.replica}
 	defer guard.close()
 	for backoff, lockCount := minConflictBackoff, 0; ; {

@@ -85,9 +85,10 @@ type Driver struct {
 	replica     Replica
 	peers       Peers
 	// spawn runs a task in the background, with a context that ends when the server stops.
-	spawn   func(task func(context.Context))
-	now     func() time.Time
-	batches batchTable
+	spawn     func(task func(context.Context))
+	now       func() time.Time
+	batches   batchTable
+	keyQueues keyQueueTable
 	// slowParticipants is the set of partition ids for which callPrepare extends the timeout.
 	slowParticipants sync.Map
 

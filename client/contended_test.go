@@ -1,0 +1,79 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+)
+
+// countingNetwork counts the bytes that are written to the connections that it dials.
+type countingNetwork struct {
+	rpc.Network
+	byteCount *atomic.Int64
+}
+
+type countingConn struct {
+	net.Conn
+	byteCount *atomic.Int64
+}
+
+func (n countingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := n.Network.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return countingConn{conn, n.byteCount}, nil
+}
+
+func (c countingConn) Write(data []byte) (int, error) {
+	c.byteCount.Add(int64(len(data)))
+	return c.Conn.Write(data)
+}
+
+// Failed attempts take no virtual time, so the test measures them by the traffic between the servers.
+func TestConcurrentTransactionsOnOneKeySucceed(t *testing.T) {
+	var byteCount atomic.Int64
+	config := testcluster.Config{WrapNetwork: func(host string, network rpc.Network) rpc.Network {
+		if !strings.HasPrefix(host, "server") {
+			return network
+		}
+		return countingNetwork{network, &byteCount}
+	}}
+	runWithCluster(t, config, client.FileSystemOptions{}, func(t *testing.T, f *fixture) {
+		u, names := f.open(client.Config{}), generateNames("frame", 300)
+		target := f.createRemoteDirectory(u, "remote").Inode
+		f.requireCreated(u.CreateBatch(f.ctx, client.RootInode, getCreateRequests(names)))
+		f.Network.SetDelay(time.Millisecond, 2*time.Millisecond)
+		for _, mutate := range []func(name string) error{
+			func(name string) error {
+				return u.RenameAt(f.ctx, client.RootInode, name, target, "latest", client.RenameOptions{})
+			},
+			func(name string) error { return getError(u.LinkAt(f.ctx, target, "latest", target, name)) },
+			func(name string) error { return u.UnlinkAt(f.ctx, target, name) },
+		} {
+			var calls sync.WaitGroup
+			failures := make([]error, len(names))
+			for index, name := range names {
+				calls.Go(func() { failures[index] = mutate(name) })
+			}
+			calls.Wait()
+			bytesPerCall := int(byteCount.Swap(0)) / len(names)
+			t.Log(bytesPerCall, "bytes per call")
+			require.Less(t, bytesPerCall, 4000)
+			for _, err := range failures {
+				require.NoError(t, err)
+			}
+		}
+		f.RequireConsistent()
+	})
+}
