@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,19 +9,6 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 )
-
-func TestKnownBugXattrsBypassQuota(t *testing.T) {
-	runWithCluster(t, testcluster.Config{}, client.FileSystemOptions{InodeQuota: 2}, func(t *testing.T, f *fixture) {
-		u := f.open(client.Config{})
-		violation := errors.New("a file system with a quota of 2 inodes stored 4 MiB of extended attributes")
-		for index := range 64 {
-			if u.SetXattrAt(f.ctx, client.RootInode, "", fmt.Sprint("user.", index), make([]byte, 64<<10), 0) != nil {
-				violation = nil
-			}
-		}
-		knownbug.ExpectFailure(t, "unbounded-metadata", violation)
-	})
-}
 
 func TestKnownBugQuotaIsExceeded(t *testing.T) {
 	runWithCluster(t, testcluster.Config{}, client.FileSystemOptions{InodeQuota: 100}, func(t *testing.T, f *fixture) {

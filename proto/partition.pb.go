@@ -57,8 +57,10 @@ type PartitionCommand struct {
 	KeepsLaterTimes bool `protobuf:"varint,41,opt,name=keeps_later_times,json=keepsLaterTimes,proto3" json:"keeps_later_times,omitempty"`
 	// Serving time to add to the current session epoch. Requires cluster version 2.
 	ServedNanoseconds int64 `protobuf:"varint,42,opt,name=served_nanoseconds,json=servedNanoseconds,proto3" json:"served_nanoseconds,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With mutation: unless zero, bounds the sum of the extended attribute values of the inode. Requires cluster version 2.
+	MaxXattrBytes uint32 `protobuf:"varint,43,opt,name=max_xattr_bytes,json=maxXattrBytes,proto3" json:"max_xattr_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionCommand) Reset() {
@@ -227,6 +229,13 @@ func (x *PartitionCommand) GetKeepsLaterTimes() bool {
 func (x *PartitionCommand) GetServedNanoseconds() int64 {
 	if x != nil {
 		return x.ServedNanoseconds
+	}
+	return 0
+}
+
+func (x *PartitionCommand) GetMaxXattrBytes() uint32 {
+	if x != nil {
+		return x.MaxXattrBytes
 	}
 	return 0
 }
@@ -725,7 +734,7 @@ var File_partition_proto protoreflect.FileDescriptor
 const file_partition_proto_rawDesc = "" +
 	"\n" +
 	"\x0fpartition.proto\x12\arangefs\x1a\tcut.proto\x1a\n" +
-	"dump.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\x9e\a\n" +
+	"dump.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\xc6\a\n" +
 	"\x10PartitionCommand\x12-\n" +
 	"\bmutation\x18\x01 \x01(\v2\x11.rangefs.MutationR\bmutation\x126\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x14.rangefs.CredentialsR\vcredentials\x12*\n" +
@@ -749,7 +758,8 @@ const file_partition_proto_rawDesc = "" +
 	"\x13is_memory_exhausted\x18\x16 \x01(\bR\x11isMemoryExhausted\x12.\n" +
 	"\x13renews_full_session\x18( \x01(\bR\x11renewsFullSession\x12*\n" +
 	"\x11keeps_later_times\x18) \x01(\bR\x0fkeepsLaterTimes\x12-\n" +
-	"\x12served_nanoseconds\x18* \x01(\x03R\x11servedNanoseconds\"J\n" +
+	"\x12served_nanoseconds\x18* \x01(\x03R\x11servedNanoseconds\x12&\n" +
+	"\x0fmax_xattr_bytes\x18+ \x01(\rR\rmaxXattrBytes\"J\n" +
 	"\x06Intent\x12*\n" +
 	"\aprepare\x18\x01 \x01(\v2\x10.rangefs.PrepareR\aprepare\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"S\n" +

@@ -44,6 +44,7 @@ func (m *PartitionCommand) CloneVT() *PartitionCommand {
 	r.RenewsFullSession = m.RenewsFullSession
 	r.KeepsLaterTimes = m.KeepsLaterTimes
 	r.ServedNanoseconds = m.ServedNanoseconds
+	r.MaxXattrBytes = m.MaxXattrBytes
 	if rhs := m.Forget; rhs != nil {
 		tmpContainer := make([]*TransactionID, len(rhs))
 		for k, v := range rhs {
@@ -309,6 +310,9 @@ func (this *PartitionCommand) EqualVT(that *PartitionCommand) bool {
 		return false
 	}
 	if this.ServedNanoseconds != that.ServedNanoseconds {
+		return false
+	}
+	if this.MaxXattrBytes != that.MaxXattrBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -629,6 +633,13 @@ func (m *PartitionCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxXattrBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxXattrBytes))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.ServedNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServedNanoseconds))
@@ -1362,6 +1373,9 @@ func (m *PartitionCommand) SizeVT() (n int) {
 	}
 	if m.ServedNanoseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ServedNanoseconds))
+	}
+	if m.MaxXattrBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxXattrBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2153,6 +2167,25 @@ func (m *PartitionCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ServedNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxXattrBytes", wireType)
+			}
+			m.MaxXattrBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxXattrBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -20,7 +20,7 @@ type LocalView interface {
 	View
 	Owns(number uint64) bool
 	GetXattr(number uint64, name []byte) []byte
-	GetXattrUsage(number uint64, name []byte) (found bool, listSize int)
+	GetXattrUsage(number uint64, name []byte) XattrUsage
 }
 
 // Operation is a validated mutation with its context.
@@ -30,6 +30,8 @@ type Operation struct {
 	ClientID uint64
 	// Time is in nanoseconds since the Unix epoch.
 	Time int64
+	// MaxXattrBytes bounds the sum of the extended attribute values of an inode, unless it is zero.
+	MaxXattrBytes int
 }
 
 // Result is the outcome of a mutation.

@@ -81,20 +81,40 @@ func (t *Tables) appendXattrNames(names []byte, number uint64, isListed func(nam
 	var cursor btree.Cursor
 	prefix := buffer.encodeValueKind(number, valueXattr)
 	for cursor.Seek(t.trees[tableValues], prefix); isAtPrefix(&cursor, prefix); cursor.Next() {
-		key := cursor.Key()
-		name, suffix := key[len(prefix):len(key)-valueKeySuffixSize], key[len(key)-valueKeySuffixSize:]
-		if isFirstChunk := suffix[1] == 0 && suffix[2] == 0; isFirstChunk && isListed(bytes.Clone(name)) {
+		if name, isFirstChunk := decodeValueKey(cursor.Key()[len(prefix):]); isFirstChunk && isListed(bytes.Clone(name)) {
 			names = append(append(names, name...), 0)
 		}
 	}
 	return names
 }
 
-// GetXattrUsage reports whether an inode has the extended attribute name, and the size of its list of names.
-func (t *Tables) GetXattrUsage(number uint64, name []byte) (found bool, listSize int) {
-	names := t.appendXattrNames(nil, number, func(candidate []byte) bool {
-		found = found || bytes.Equal(candidate, name)
-		return true
-	})
-	return found, len(names)
+// XattrUsage describes the extended attributes of an inode, in bytes.
+type XattrUsage struct {
+	// Exists and ValueSize describe the one that was named.
+	Exists    bool
+	ValueSize int
+	// ListSize is the size of the list of names, and TotalSize that of all values.
+	ListSize, TotalSize int
+}
+
+// GetXattrUsage measures the extended attributes of an inode.
+func (t *Tables) GetXattrUsage(number uint64, name []byte) (usage XattrUsage) {
+	var buffer keyBuffer
+	var cursor btree.Cursor
+	prefix := buffer.encodeValueKind(number, valueXattr)
+	for cursor.Seek(t.trees[tableValues], prefix); isAtPrefix(&cursor, prefix); cursor.Next() {
+		candidate, isFirstChunk := decodeValueKey(cursor.Key()[len(prefix):])
+		if usage.TotalSize += len(cursor.Value()); isFirstChunk {
+			usage.ListSize += len(candidate) + 1
+		}
+		if bytes.Equal(candidate, name) {
+			usage.Exists, usage.ValueSize = true, usage.ValueSize+len(cursor.Value())
+		}
+	}
+	return usage
+}
+
+// decodeValueKey takes the part of a key after the kind.
+func decodeValueKey(key []byte) (name []byte, isFirstChunk bool) {
+	return key[:len(key)-valueKeySuffixSize], binary.BigEndian.Uint16(key[len(key)-2:]) == 0
 }

@@ -54,7 +54,8 @@ func (p *Planner) planXattrChange(view LocalView) syscall.Errno {
 	if errno := checkXattrAccess(&attributes, operation.Caller, operation.Name, inode.PermissionWrite); errno != 0 {
 		return errno
 	}
-	exists, listSize := view.GetXattrUsage(operation.Inode, operation.Name)
+	usage := view.GetXattrUsage(operation.Inode, operation.Name)
+	exists, growth := usage.Exists, len(operation.Value)-usage.ValueSize
 	if operation.Kind == pb.MutationKind_MUTATION_KIND_REMOVE_XATTR {
 		p.addStep(pb.StepKind_STEP_KIND_REMOVE_XATTR, operation.Inode).Name = operation.Name
 		return errnoUnless(exists && (len(operation.Value) == 0 || bytes.Equal(operation.Value, view.GetXattr(operation.Inode, operation.Name))), syscall.ENODATA)
@@ -64,5 +65,6 @@ func (p *Planner) planXattrChange(view LocalView) syscall.Errno {
 	return getFirstErrno(
 		errnoUnless(!exists || operation.Flags&unix.XATTR_CREATE == 0, syscall.EEXIST),
 		errnoUnless(exists || operation.Flags&unix.XATTR_REPLACE == 0, syscall.ENODATA),
-		errnoUnless(exists || listSize+len(operation.Name) < maxXattrListSize, syscall.ENOSPC))
+		errnoUnless(exists || usage.ListSize+len(operation.Name) < maxXattrListSize, syscall.ENOSPC),
+		errnoUnless(operation.MaxXattrBytes == 0 || growth <= 0 || usage.TotalSize+growth <= operation.MaxXattrBytes, syscall.ENOSPC))
 }

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"github.com/mulberry-render-works/rangefs/internal/inode"
+	"github.com/mulberry-render-works/rangefs/internal/namespace"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -88,7 +89,7 @@ func (v *View) GetXattr(number uint64, name []byte) []byte {
 }
 
 // GetXattrUsage implements namespace.LocalView.
-func (v *View) GetXattrUsage(number uint64, name []byte) (found bool, listSize int) {
+func (v *View) GetXattrUsage(number uint64, name []byte) namespace.XattrUsage {
 	return v.partition.tables.GetXattrUsage(number, name)
 }
 

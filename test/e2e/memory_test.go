@@ -75,7 +75,8 @@ func TestBurstStaysWithinTheMemoryLimit(t *testing.T) {
 			return err
 		}},
 		"large requests": {8, func(ctx context.Context, fileSystem *client.FileSystem, directory uint64, name string) error {
-			return fileSystem.SetXattrAt(ctx, directory, "", "user."+name, value, 0)
+			_, err := fileSystem.MknodAt(ctx, directory, name, client.Node{Initial: client.AttributeChange{Fields: client.FieldLayout, Layout: value}})
+			return err
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
