@@ -48,6 +48,11 @@ func (d *Driver) Execute(ctx context.Context, command *pb.PartitionCommand) (par
 	for backoff, lockCount := minConflictBackoff, 0; ; {
 		appliedIndex := d.replica.GetAppliedIndex()
 		outcome, err := d.attempt(ctx, command, guard)
+		if errors.Is(err, errLongPlan) {
+			extended, cancel := extendDeadline(ctx, longPlanTimeout)
+			outcome, err = d.attempt(extended, command, guard)
+			cancel()
+		}
 		if err == nil {
 			switch outcome.Disposition {
 			case partition.NeedsRevocation:
@@ -161,7 +166,11 @@ func (d *Driver) attempt(ctx context.Context, command *pb.PartitionCommand, guar
 	}
 	txn := d.newTransaction(command)
 	if isPlannable(command.Mutation) {
-		if err := d.plan(&recordingView{ctx: ctx, driver: d}, txn, command); err != nil {
+		view := &recordingView{ctx: ctx, driver: d}
+		if err := d.plan(view, txn, command); err != nil {
+			if errors.Is(ctx.Err(), context.DeadlineExceeded) && len(view.laterInodes) >= minLongPlanReads {
+				err = errLongPlan
+			}
 			return partition.Outcome{}, err
 		}
 		// Leases are revoked before any intent is taken, so that no lock is held during the wait.

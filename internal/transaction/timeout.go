@@ -3,6 +3,7 @@ package transaction
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	pb "github.com/mulberry-render-works/rangefs/proto"
@@ -11,18 +12,36 @@ import (
 // slowPrepareTimeout covers three writes of the slowest disk that keeps its leaderships.
 const slowPrepareTimeout = 3 * time.Second
 
+// A plan that has read minLongPlanReads inodes when its context ends is repeated with longPlanTimeout, which is below the
+// client's wait for a slow leader.
+const (
+	minLongPlanReads = 32
+	longPlanTimeout  = 8 * time.Second
+)
+
+var errLongPlan = fmt.Errorf("%w: reading the ancestors of the directory exceeded the timeout", ErrRetry)
+
+// extendDeadline replaces the deadline of ctx. A cancellation before that deadline still ends the result.
+func extendDeadline(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	extended, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+	stop := context.AfterFunc(ctx, func() {
+		if errors.Is(ctx.Err(), context.Canceled) {
+			cancel()
+		}
+	})
+	return extended, func() {
+		stop()
+		cancel()
+	}
+}
+
 // callPrepare is call for a prepare. If the last prepare of that participant outlasted its ctx, this one gets
 // slowPrepareTimeout instead, since every attempt with the same timeout would fail too.
 func (d *Driver) callPrepare(ctx context.Context, partitionID uint64, request *pb.TransactionRequest) (*pb.Response, error) {
 	callContext := ctx
 	if _, isSlow := d.slowParticipants.Load(partitionID); isSlow && ctx.Err() == nil {
-		extended, cancel := context.WithTimeout(context.WithoutCancel(ctx), slowPrepareTimeout)
+		extended, cancel := extendDeadline(ctx, slowPrepareTimeout)
 		defer cancel()
-		defer context.AfterFunc(ctx, func() {
-			if errors.Is(ctx.Err(), context.Canceled) {
-				cancel()
-			}
-		})()
 		callContext = extended
 	}
 	response, err := d.call(callContext, partitionID, request)
