@@ -113,6 +113,9 @@ type AttributeChange struct {
 	ModifyTime time.Time
 	// Layout is opaque to rangefs: a data layer records in it where the contents are.
 	Layout []byte
+	// ExpectedChangeTime, unless it is zero, makes the change fail with EUCLEAN if Attributes.ChangeTime differs. A data
+	// layer fences its delayed requests with it. It is ignored in a creation, and before cluster version 2.
+	ExpectedChangeTime int64
 }
 
 // Node describes an inode to create.

@@ -613,11 +613,13 @@ type AttributeChange struct {
 	Gid    uint32                 `protobuf:"varint,4,opt,name=gid,proto3" json:"gid,omitempty"`
 	Size   uint64                 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
 	// Nanoseconds since the Unix epoch.
-	AccessTime    int64  `protobuf:"fixed64,6,opt,name=access_time,json=accessTime,proto3" json:"access_time,omitempty"`
-	ModifyTime    int64  `protobuf:"fixed64,7,opt,name=modify_time,json=modifyTime,proto3" json:"modify_time,omitempty"`
-	Layout        []byte `protobuf:"bytes,8,opt,name=layout,proto3" json:"layout,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AccessTime int64  `protobuf:"fixed64,6,opt,name=access_time,json=accessTime,proto3" json:"access_time,omitempty"`
+	ModifyTime int64  `protobuf:"fixed64,7,opt,name=modify_time,json=modifyTime,proto3" json:"modify_time,omitempty"`
+	Layout     []byte `protobuf:"bytes,8,opt,name=layout,proto3" json:"layout,omitempty"`
+	// Unless it is zero, the change fails with EUCLEAN if the inode has another change time. Cluster version 2.
+	ExpectedChangeTime int64 `protobuf:"fixed64,9,opt,name=expected_change_time,json=expectedChangeTime,proto3" json:"expected_change_time,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AttributeChange) Reset() {
@@ -704,6 +706,13 @@ func (x *AttributeChange) GetLayout() []byte {
 		return x.Layout
 	}
 	return nil
+}
+
+func (x *AttributeChange) GetExpectedChangeTime() int64 {
+	if x != nil {
+		return x.ExpectedChangeTime
+	}
+	return 0
 }
 
 // Read is one linearizable read in the partition that owns `inode`.
@@ -887,7 +896,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\rNameCondition\x12%\n" +
 	"\x0eobserved_index\x18\x01 \x01(\x04R\robservedIndex\x12\x1f\n" +
 	"\vname_hashes\x18\x02 \x03(\aR\n" +
-	"nameHashes\"\xcf\x01\n" +
+	"nameHashes\"\x81\x02\n" +
 	"\x0fAttributeChange\x12\x16\n" +
 	"\x06fields\x18\x01 \x01(\rR\x06fields\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -898,7 +907,8 @@ const file_namespace_proto_rawDesc = "" +
 	"accessTime\x12\x1f\n" +
 	"\vmodify_time\x18\a \x01(\x10R\n" +
 	"modifyTime\x12\x16\n" +
-	"\x06layout\x18\b \x01(\fR\x06layout\"\xe2\x01\n" +
+	"\x06layout\x18\b \x01(\fR\x06layout\x120\n" +
+	"\x14expected_change_time\x18\t \x01(\x10R\x12expectedChangeTime\"\xe2\x01\n" +
 	"\x04Read\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.rangefs.ReadKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +

@@ -128,6 +128,7 @@ func (m *AttributeChange) CloneVT() *AttributeChange {
 	r.Size = m.Size
 	r.AccessTime = m.AccessTime
 	r.ModifyTime = m.ModifyTime
+	r.ExpectedChangeTime = m.ExpectedChangeTime
 	if rhs := m.Layout; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -357,6 +358,9 @@ func (this *AttributeChange) EqualVT(that *AttributeChange) bool {
 		return false
 	}
 	if string(this.Layout) != string(that.Layout) {
+		return false
+	}
+	if this.ExpectedChangeTime != that.ExpectedChangeTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -749,6 +753,12 @@ func (m *AttributeChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpectedChangeTime != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExpectedChangeTime))
+		i--
+		dAtA[i] = 0x49
+	}
 	if len(m.Layout) > 0 {
 		i -= len(m.Layout)
 		copy(dAtA[i:], m.Layout)
@@ -1067,6 +1077,9 @@ func (m *AttributeChange) SizeVT() (n int) {
 	l = len(m.Layout)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExpectedChangeTime != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2128,6 +2141,16 @@ func (m *AttributeChange) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Layout = []byte{}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedChangeTime", wireType)
+			}
+			m.ExpectedChangeTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpectedChangeTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -20,7 +20,22 @@ func getInodeLock(number uint64, lockType int16) syscall.Flock_t {
 // LockSize waits for the size lock of an inode, which orders the changes of its size and of its content file among all
 // mounts. lockType is F_RDLCK or F_WRLCK. Closing the result releases the lock. See journal/size-protocol.md.
 func (s *Store) LockSize(ctx context.Context, number uint64, lockType int16) (*File, error) {
-	file, err := openFile(filepath.Join(s.directory, "size.lock"), os.O_RDWR|os.O_CREATE)
+	return s.lockInode(ctx, "size.lock", number, lockType)
+}
+
+// isInodeLocked reports whether any mount holds the lock of an inode in the lock file name.
+func (s *Store) isInodeLocked(name string, number uint64) (bool, error) {
+	file, err := openFile(filepath.Join(s.directory, name), os.O_RDWR|os.O_CREATE)
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	conflict, err := file.FindRangeLock(getInodeLock(number, syscall.F_WRLCK))
+	return conflict.Type != syscall.F_UNLCK, err
+}
+
+func (s *Store) lockInode(ctx context.Context, name string, number uint64, lockType int16) (*File, error) {
+	file, err := openFile(filepath.Join(s.directory, name), os.O_RDWR|os.O_CREATE)
 	if err != nil {
 		return nil, err
 	}

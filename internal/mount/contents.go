@@ -116,6 +116,9 @@ func (f *fileSystem) modifyContents(c call, number uint64, lockType int16, chang
 			if discarded, err := f.root.GetDiscarded(c.ctx, number); err != nil || !discarded.IsEmpty() {
 				return cmp.Or(err, errDiscardPending)
 			}
+			if err := f.beginWrites(c.ctx, file, content); err != nil {
+				return err
+			}
 			f.markDirty(file, c.caller)
 			return change(file, content)
 		})

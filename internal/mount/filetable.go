@@ -58,6 +58,8 @@ type openFile struct {
 	// writebackError occurred when fileTable.handleSequence was writebackErrorSequence.
 	writebackError         error
 	writebackErrorSequence uint64
+	// dirtyLock tells other mounts that those writes will be committed.
+	dirtyLock *contents.File
 	// commitTimer commits those writes after commitDelay.
 	commitTimer *time.Timer
 	// sizeLock is held in mode sizeLockType for sizeLockCount users: the calls of lockSize, and splitAppend.
@@ -164,6 +166,10 @@ func (f *fileSystem) dropHandle(number, handle uint64) {
 			return err
 		}
 		file.endSplitAppend()
+		if file.dirtyLock != nil {
+			file.dirtyLock.Close()
+			file.dirtyLock = nil
+		}
 		file.cleanPages.discard(0, math.MaxInt64)
 		if content := file.contents.Swap(nil); content != nil {
 			err = errors.Join(err, content.Close())
@@ -211,21 +217,7 @@ func (f *fileSystem) commitFile(ctx context.Context, file *openFile) (attributes
 	if err := f.recordWritebackError(file, content.Flush()); err != nil {
 		return attributes, false, err
 	}
-	err = f.lockSize(ctx, file, syscall.F_RDLCK, func() error {
-		// A truncation since the writes has shrunk the content file.
-		storedSize, err := content.GetSize()
-		if err != nil {
-			return err
-		}
-		info, err := file.writer.LsetAttrAt(ctx, file.number, "", client.AttributeChange{
-			Fields: client.FieldSize | client.FieldGrowOnly | client.FieldOpenForWrite | client.FieldRequireNoDiscarded,
-			Size:   min(file.writtenEnd, storedSize),
-		})
-		if attributes = info.Attributes; errors.Is(err, syscall.EUCLEAN) {
-			return errDiscardPending
-		}
-		return err
-	})
+	attributes, err = f.commitWrittenEnd(ctx, file, content)
 	if err != nil {
 		return attributes, false, err
 	}
@@ -234,6 +226,45 @@ func (f *fileSystem) commitFile(ctx context.Context, file *openFile) (attributes
 	file.commitTimer.Stop()
 	file.writtenEnd = 0
 	return attributes, true, nil
+}
+
+// commitWrittenEnd raises the size of a locked file. The request is conditional, since it may outlive the size lock and
+// must not undo a truncation. After a conflict the lock is exclusive, so only calls such as chmod(2) can cause another.
+func (f *fileSystem) commitWrittenEnd(ctx context.Context, file *openFile, content *contents.File) (attributes client.Attributes, err error) {
+	const maxConditionalAttempts = 16
+	attemptCount := 0
+	err = f.lockSize(ctx, file, syscall.F_RDLCK, func() error {
+		info, err := f.root.LstatAt(ctx, file.number, "")
+		if err != nil {
+			return err
+		}
+		// A truncation since the writes has shrunk the content file.
+		storedSize, err := content.GetSize()
+		if err != nil {
+			return err
+		}
+		change := client.AttributeChange{Fields: client.FieldSize | client.FieldGrowOnly | client.FieldOpenForWrite | client.FieldRequireNoDiscarded}
+		if end := min(file.writtenEnd, storedSize); end > info.Attributes.Size {
+			change.Size = end
+			if attemptCount++; attemptCount <= maxConditionalAttempts {
+				change.ExpectedChangeTime = info.Attributes.ChangeTime
+			}
+		}
+		info, err = file.writer.LsetAttrAt(ctx, file.number, "", change)
+		if errors.Is(err, syscall.EINVAL) { // A server of the first release refuses the condition.
+			change.ExpectedChangeTime = 0
+			info, err = file.writer.LsetAttrAt(ctx, file.number, "", change)
+		}
+		if attributes = info.Attributes; errors.Is(err, syscall.EUCLEAN) {
+			return errDiscardPending
+		}
+		if err == nil && file.dirtyLock != nil {
+			f.store.EndWrites(file.number, content, file.dirtyLock, attributes.Size)
+			file.dirtyLock = nil
+		}
+		return err
+	})
+	return attributes, err
 }
 
 // markDirty precedes a write to a locked file.

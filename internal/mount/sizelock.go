@@ -7,13 +7,15 @@ import (
 	"syscall"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/contents"
 )
 
 // Every change of a content file or of a size is made under the inode's size lock. See journal/size-protocol.md.
 
 var (
 	errSizeLockTimeout = fmt.Errorf("another mount holds the size lock of the file: %w", client.ErrUnavailable)
-	// errDiscardPending means that the inode has a discarded range, which must be erased first.
+	// errDiscardPending means that the inode has a discarded range or abandoned writes, which must be erased first, or has
+	// changed since a commit read it.
 	errDiscardPending = errors.New("a truncation is incomplete")
 )
 
@@ -40,6 +42,9 @@ func (f *fileSystem) lockSize(ctx context.Context, file *openFile, lockType int1
 		if err := f.store.EraseDiscarded(ctx, f.root, file.number); err != nil {
 			return err
 		}
+		if err := f.store.EraseAbandoned(ctx, f.root, file.number); err != nil {
+			return err
+		}
 	}
 }
 
@@ -59,4 +64,19 @@ func (file *openFile) releaseSizeLock() {
 		file.sizeLock.Close()
 		file.sizeLock = nil
 	}
+}
+
+// beginWrites precedes each change of the contents, within lockSize.
+func (f *fileSystem) beginWrites(ctx context.Context, file *openFile, content *contents.File) error {
+	if file.dirtyLock != nil {
+		return nil
+	}
+	isAbandoned, err := f.store.HasAbandonedWrites(file.number, content)
+	if isAbandoned {
+		return errDiscardPending
+	}
+	if err == nil {
+		file.dirtyLock, err = f.store.BeginWrites(ctx, file.number, content)
+	}
+	return err
 }

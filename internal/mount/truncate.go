@@ -49,6 +49,9 @@ func (f *fileSystem) truncateFile(c call, number uint64, change client.Attribute
 // commitSize truncates a file whose size lock is exclusive. The commit records the discarded range, so after any later
 // failure readers mask that range and the next writer erases it.
 func (f *fileSystem) commitSize(ctx context.Context, caller *caller, number uint64, change client.AttributeChange) (client.Attributes, error) {
+	if err := f.store.EraseAbandoned(ctx, f.root, number); err != nil {
+		return client.Attributes{}, err
+	}
 	info, err := caller.LsetAttrAt(ctx, number, "", change)
 	if err != nil || !info.Attributes.HasLayout {
 		return info.Attributes, err

@@ -39,6 +39,9 @@ func (p *Planner) planSetAttributes(view LocalView) syscall.Errno {
 	if !found {
 		return syscall.ESTALE
 	}
+	if expected := operation.Change.GetExpectedChangeTime(); expected != 0 && expected != attributes.ChangeTime {
+		return syscall.EUCLEAN
+	}
 	previousSize := attributes.Size
 	advanceChangeTime(&attributes, operation.Time)
 	isOpenForWrite := hasField(operation.Change, pb.AttributeField_ATTRIBUTE_FIELD_OPEN_FOR_WRITE)

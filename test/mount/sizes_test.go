@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
@@ -203,4 +204,37 @@ func TestSizeLockEndsWithLargeAppend(t *testing.T) {
 		require.NoError(t, unix.FcntlFlock(lockFile.Fd(), unix.F_OFD_GETLK, &lock))
 		require.EqualValues(t, unix.F_UNLCK, lock.Type)
 	}
+}
+
+func TestSizeExtensionHidesWritesOfKilledMount(t *testing.T) {
+	f := startSerialFixture(t)
+	survivor := f.mount()
+	for name, extend := range map[string]func(*os.File){
+		"truncate": func(file *os.File) { require.NoError(t, file.Truncate(8)) },
+		"write":    func(file *os.File) { writeAt(t, file, "\x00", 7) },
+	} {
+		victim := f.mount()
+		writeAt(t, openFile(t, victim.Path(name), os.O_CREATE|os.O_WRONLY), "former", 0)
+		victim.Stop(syscall.SIGKILL)
+		committed, err := os.ReadFile(survivor.Path(name)) // It is empty unless the kill took 3 s.
+		require.NoError(t, err)
+		extend(openFile(t, survivor.Path(name), os.O_WRONLY))
+		requireText(t, string(committed)+strings.Repeat("\x00", 8-len(committed)), survivor.Path(name))
+	}
+}
+
+func TestSizeCommitIsFencedByTruncation(t *testing.T) {
+	f := startFixture(t)
+	path, fileSystem := f.mount().Path("file"), f.openFileSystem()
+	writeFile(t, path, "former")
+	info, err := fileSystem.Stat(t.Context(), "/file")
+	require.NoError(t, err)
+	harness.WaitUntil(t, "the servers have cluster version 2", func() bool {
+		writeFile(t, path, "new")
+		_, err := fileSystem.SetAttr(t.Context(), "/file", client.AttributeChange{
+			Fields: client.FieldSize | client.FieldGrowOnly, Size: 100, ExpectedChangeTime: info.Attributes.ChangeTime,
+		})
+		return errors.Is(err, syscall.EUCLEAN)
+	})
+	requireText(t, "new", path)
 }
