@@ -11,13 +11,15 @@ import (
 func TestSilentFollowerDoesNotDeposeAnIdleLeader(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		c.createGroups(1, c.nodes...)
+		c.mustIncrement(c.nodes[0], 50)
 		c.waitForQuiescence(c.nodes...)
-		electionCount := countElections(c.nodes...)
-		require.NoError(t, c.nodes[2].group().execute(t.Context(), func(*burst) error {
-			_, err := c.increment(c.nodes[0].group())
-			time.Sleep(20 * time.Second)
-			return err
-		}))
+		electionCount, loading := countElections(c.nodes...), c.nodes[2]
+		loading.crash()
+		loading.applyDelay.Store(int64(time.Second))
+		loading.start()
+		time.Sleep(20 * time.Second)
+		require.True(t, loading.host.Load().IsLoading())
+		loading.applyDelay.Store(0)
 		require.Equal(t, electionCount, countElections(c.nodes...))
 	})
 }
