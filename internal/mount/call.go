@@ -47,6 +47,8 @@ type call struct {
 	// thread is what the earlier requests of the system call have left.
 	thread      *threadState
 	systemCalls *systemCallReader
+	// isWriteback is set for a WRITE of mapped pages.
+	isWriteback bool
 }
 
 // interruptWatcher provides the context of a call. The kernel asks to interrupt a request for every

@@ -100,6 +100,9 @@ func (f *fileSystem) modifyContents(c call, number uint64, lockType int16, chang
 		return f.refuseContents()
 	}
 	return f.lockFile(c.ctx, number, func(file *openFile) error {
+		if f.shutdown.hasBegun.Load() && !c.isWriteback {
+			return errShuttingDown
+		}
 		content, err := f.ensureContents(c.ctx, file)
 		if err != nil {
 			return err
@@ -138,7 +141,8 @@ func isWriteback(in *fuse.WriteIn) bool { return in.WriteFlags&fuse.WRITE_CACHE 
 func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	writtenCount := len(data)
 	status := f.serve(interrupt, &in.InHeader, func(c call) error {
-		if isWriteback(in) {
+		if c.isWriteback = isWriteback(in); c.isWriteback {
+			defer f.shutdown.progressCount.Add(1)
 			return f.writePages(c, in, data)
 		}
 		current, _ := c.readSystemCall()
@@ -208,6 +212,9 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 // Read implements fuse.RawFileSystem.
 func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (result fuse.ReadResult, status fuse.Status) {
 	status = f.serve(interrupt, &in.InHeader, func(c call) error {
+		if f.shutdown.hasBegun.Load() && !isDirectRead(in) {
+			return errShuttingDown
+		}
 		data, err := f.readContents(c.ctx, in, buffer[:in.Size])
 		if err != nil {
 			return err

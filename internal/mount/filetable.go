@@ -3,9 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
-	"maps"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -291,21 +289,4 @@ func (f *fileSystem) scheduleCommit(file *openFile) {
 			return err
 		})
 	})
-}
-
-// closeFiles commits and releases the files that are open when the mount ends.
-func (f *fileSystem) closeFiles(ctx context.Context) (failure error) {
-	f.files.mutex.Lock()
-	numbers := slices.Collect(maps.Keys(f.files.byNumber))
-	f.files.mutex.Unlock()
-	for _, number := range numbers {
-		err := f.lockFile(ctx, number, func(file *openFile) error {
-			_, _, err := f.commitFile(ctx, file)
-			return errors.Join(err, f.releaseRetained(ctx, file))
-		})
-		if failure == nil && !errors.Is(err, syscall.ESTALE) {
-			failure = err
-		}
-	}
-	return failure
 }

@@ -27,7 +27,7 @@ import (
 )
 
 const (
-	// drainTimeout bounds each of the two waits of Close: for the users of open files, and for the servers.
+	// drainTimeout bounds each wait of Close: for the users of open files, and for the next reply of the servers.
 	drainTimeout = 3 * time.Second
 	// reclaimTimeout bounds the delay that an unavailable partition causes the reclamation in the others.
 	reclaimTimeout = 5 * time.Second
@@ -91,6 +91,7 @@ type fileSystem struct {
 	files       fileTable
 	directories directoryTable
 	usage       usageCache
+	shutdown    shutdownState
 	// noStoreWarning limits the log to one explanation.
 	noStoreWarning sync.Once
 }
@@ -116,6 +117,7 @@ func (m *Mount) start(ctx context.Context, config Config) (err error) {
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), logger: config.Logger, timeout: config.Client.Timeout,
 		mountPoint: m.mountPoint, hasStartedReadOnly: slices.Contains(config.KernelOptions, "ro"),
 	}
+	f.shutdown.aborted, f.shutdown.abort = context.WithCancel(context.Background())
 	m.fileSystem = f
 	if f.root, err = m.openFileSystem(ctx, config, cmp.Or(config.Client.Timeout, math.MaxInt64)); err != nil {
 		return err
@@ -226,9 +228,9 @@ func (m *Mount) Close() (err error) {
 	case <-m.unmounted:
 	case <-time.After(drainTimeout):
 	}
+	err = errors.Join(err, m.fileSystem.closeFiles(m.abortRequests))
 	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
-	err = errors.Join(err, m.fileSystem.closeFiles(ctx))
 	if f := m.fileSystem; f.store != nil {
 		if err := f.store.Release(ctx, f.root); ignoreStale(err) != nil {
 			f.logger.Warn("cannot record the end of the mount in the data directory", "error", err)
@@ -236,6 +238,12 @@ func (m *Mount) Close() (err error) {
 	}
 	m.releaseResources()
 	return err
+}
+
+// abortRequests fails every request that waits for a server or for another mount.
+func (m *Mount) abortRequests() {
+	m.fileSystem.shutdown.abort()
+	m.clients[0].Close()
 }
 
 func (m *Mount) releaseResources() {

@@ -49,8 +49,10 @@ func (f *fileSystem) lockSize(ctx context.Context, file *openFile, lockType int1
 }
 
 func (f *fileSystem) acquireSizeLock(ctx context.Context, file *openFile, lockType int16) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(f.shutdown.aborted, cancel)()
 	if f.timeout > 0 {
-		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeoutCause(ctx, f.timeout, errSizeLockTimeout)
 		defer cancel()
 	}
