@@ -28,7 +28,8 @@ func newImportCommand(options *globalOptions) *cobra.Command {
 
 import keeps names, types, modes, sizes, access and modification times, device numbers, and symbolic
 and hard links. It keeps owners if root runs it, and otherwise the groups of which the caller is a
-member. It does not copy contents or extended attributes.
+member. It does not copy contents or extended attributes. Through a mount, reading a non-empty file
+fails with EIO until it is replaced, as by 'rsync -a --ignore-times'.
 
 An unreadable source entry is reported and skipped, and the exit code is 1. After an interruption,
 remove PATH with 'rangefs rm -r' and run import again.`,

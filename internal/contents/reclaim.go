@@ -54,7 +54,7 @@ func (s *Store) reclaimDeleted(ctx context.Context, fileSystem *client.FileSyste
 	for deleted, err := range fileSystem.ListDeleted(ctx) {
 		if err != nil {
 			failure = err
-		} else if string(deleted.Layout) == Layout {
+		} else if layout := string(deleted.Layout); layout == Layout || layout == UnstoredLayout {
 			group.Go(func() error {
 				if err := s.Remove(deleted.Inode); err != nil {
 					return err

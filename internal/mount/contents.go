@@ -55,12 +55,16 @@ func (f *fileSystem) openContents(ctx context.Context, file *openFile) (*content
 	if content := file.contents.Load(); content != nil {
 		return content, nil
 	}
-	content, err := f.openContentFile(ctx, file.number)
+	content, err := f.openContentFile(ctx, file)
 	file.contents.Store(content)
 	return content, err
 }
 
-func (f *fileSystem) openContentFile(ctx context.Context, number uint64) (*contents.File, error) {
+func (f *fileSystem) openContentFile(ctx context.Context, file *openFile) (*contents.File, error) {
+	if err := f.requireStored(ctx, file); err != nil {
+		return nil, err
+	}
+	number := file.number
 	content, err := f.store.Open(number)
 	if errors.Is(err, syscall.ENOENT) {
 		// The inode is stale if its contents were reclaimed.
@@ -80,8 +84,7 @@ func (f *fileSystem) ensureContents(ctx context.Context, file *openFile) (*conte
 	if err != nil {
 		return nil, err
 	}
-	_, err = f.root.LsetAttrAt(ctx, file.number, "", client.AttributeChange{Fields: client.FieldLayout, Layout: []byte(contents.Layout)})
-	if err != nil {
+	if err := contents.SetLayout(ctx, f.root, file.number); err != nil {
 		content.Close()
 		if errors.Is(err, syscall.ESTALE) {
 			_ = f.store.Remove(file.number) // An empty file that remains is harmless.

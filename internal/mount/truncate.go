@@ -21,11 +21,15 @@ func (f *fileSystem) truncateFile(c call, number uint64, change client.Attribute
 		return info.Attributes, err
 	case attributes.HasLayout && change.Size > 0:
 		// Only a truncation to size 0 can replace a content file that is missing.
-		content, err := f.openContentFile(c.ctx, number)
-		if err != nil {
+		if err := f.lockFile(c.ctx, number, func(file *openFile) error {
+			content, err := f.openContentFile(c.ctx, file)
+			if err == nil {
+				content.Close()
+			}
+			return err
+		}); err != nil {
 			return attributes, err
 		}
-		content.Close()
 	}
 	// An interrupt ends the wait but not the commit. The size lock orders later writes after it.
 	var committed client.Attributes

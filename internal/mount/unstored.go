@@ -1,0 +1,30 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/mulberry-render-works/rangefs/internal/contents"
+)
+
+// requireStored fails with errContentsMissing if a locked file was imported and has not been truncated to size 0 since.
+func (f *fileSystem) requireStored(ctx context.Context, file *openFile) error {
+	// The layout is read again after the range, because another mount may complete the truncation in between.
+	for isRangeRead := false; ; isRangeRead = true {
+		if isUnstored, err := contents.IsUnstored(ctx, f.root, file.number); !isUnstored {
+			return err
+		}
+		if isRangeRead {
+			return fmt.Errorf("inode %d was imported without its contents: %w", file.number, errContentsMissing)
+		}
+		discarded, err := f.root.GetDiscarded(ctx, file.number)
+		if !discarded.IsEmpty() && discarded.Start == 0 {
+			err = f.lockSize(ctx, file, syscall.F_WRLCK, func() error { return f.store.EraseDiscarded(ctx, f.root, file.number) })
+		}
+		if err != nil && !errors.Is(err, syscall.EROFS) {
+			return err
+		}
+	}
+}
