@@ -31,7 +31,7 @@ func (s *Store) isInodeLocked(name string, number uint64) (bool, error) {
 	}
 	defer file.Close()
 	conflict, err := file.FindRangeLock(getInodeLock(number, syscall.F_WRLCK))
-	return conflict.Type != syscall.F_UNLCK, err
+	return err == nil && conflict.Type != syscall.F_UNLCK, err
 }
 
 func (s *Store) lockInode(ctx context.Context, name string, number uint64, lockType int16) (*File, error) {

@@ -56,6 +56,9 @@ func (s *Store) reclaimDeleted(ctx context.Context, fileSystem *client.FileSyste
 			failure = err
 		} else if layout := string(deleted.Layout); layout == Layout || layout == UnstoredLayout {
 			group.Go(func() error {
+				if isPinned, _ := s.isInodeLocked(pinLockName, deleted.Inode); isPinned {
+					return nil
+				}
 				if err := s.Remove(deleted.Inode); err != nil {
 					return err
 				}

@@ -7,6 +7,7 @@
 //	DATA_DIRECTORY/STORE_ID/leftover.lock
 //	DATA_DIRECTORY/STORE_ID/size.lock
 //	DATA_DIRECTORY/STORE_ID/dirty.lock
+//	DATA_DIRECTORY/STORE_ID/open.lock
 //	DATA_DIRECTORY/STORE_ID/XX/INODE       both in hexadecimal; XX is the low byte of INODE
 //
 // The size in the inode is authoritative. A content file may be shorter, and the rest reads as zeros.
@@ -48,6 +49,8 @@ type Store struct {
 	// owner and mountLock are set by Claim. Each writable mount holds mountLock in shared mode.
 	owner     ownerID
 	mountLock *File
+	// pins holds the locks of Pin.
+	pins *File
 }
 
 // OpenStore opens the store of fileSystem in dataDirectory, and creates it if the file system has none.
@@ -72,6 +75,7 @@ func OpenStore(ctx context.Context, fileSystem *client.FileSystem, dataDirectory
 		return nil, fmt.Errorf("data directory %q does not hold the contents of file system %q; every mount must use the same storage: %w",
 			dataDirectory, fileSystem.Name(), err)
 	}
+	store.openPins()
 	return store, nil
 }
 

@@ -107,6 +107,9 @@ func (f *fileSystem) fetchAttributes(ctx context.Context, number uint64) (client
 		return attributes, err
 	}
 	info, err := f.root.LstatAt(ctx, number, "")
+	if file := f.files.find(number); file != nil && err == nil {
+		file.recordAttributes(info.Attributes)
+	}
 	return info.Attributes, err
 }
 
@@ -148,6 +151,9 @@ func (f *fileSystem) getNodeAttributes(c call, number uint64) (client.Attributes
 		if err != nil { // The create has applied, so its open must neither fail nor be repeated.
 			return created.attributes, nil
 		}
+	}
+	if lookup := &c.thread.lookup; lookup.number != number || lookup.isHandled { // The call is on a descriptor.
+		return f.recoverDeleted(number, attributes, err)
 	}
 	return attributes, err
 }

@@ -31,11 +31,10 @@ func (f *fileSystem) prepareContents(ctx context.Context, file *openFile, attrib
 		return nil
 	}
 	file.hasLayout = true
-	file.readableSize.Store(attributes.Size)
-	if attributes.HasXattrs {
-		file.pendingDiscardChecks.Add(1)
+	_, err := f.getDiscarded(ctx, file) // A deletion would hide the range.
+	if ignoreStale(err) != nil {
+		return err
 	}
-	var err error
 	if content := file.contents.Load(); content != nil {
 		err = content.Revalidate()
 	} else {
@@ -56,7 +55,10 @@ func (f *fileSystem) openContents(ctx context.Context, file *openFile) (*content
 		return content, nil
 	}
 	content, err := f.openContentFile(ctx, file)
-	file.contents.Store(content)
+	if err == nil {
+		f.store.Pin(file.number)
+		file.contents.Store(content)
+	}
 	return content, err
 }
 
@@ -92,6 +94,7 @@ func (f *fileSystem) ensureContents(ctx context.Context, file *openFile) (*conte
 		return nil, err
 	}
 	file.hasLayout = true
+	f.store.Pin(file.number)
 	file.contents.Store(content)
 	return content, nil
 }
@@ -239,12 +242,11 @@ func (f *fileSystem) readContents(ctx context.Context, in *fuse.ReadIn, buffer [
 		file.hasCachedPages.Store(true)
 	}
 	// The kernel itself limits a buffered read to the size. It takes a short reply for a new size.
-	if content == nil || in.Flags&syscall.O_DIRECT != 0 || isDirectRead(in) && in.Offset+uint64(in.Size) > file.readableSize.Load() {
+	if content == nil || in.Flags&syscall.O_DIRECT != 0 || isDirectRead(in) && in.Offset+uint64(in.Size) > file.getReadableSize() {
 		attributes, err := f.fetchAttributes(ctx, in.NodeId)
-		if err != nil {
+		if attributes, err = f.recoverDeleted(in.NodeId, attributes, err); err != nil {
 			return nil, err
 		}
-		file.readableSize.Store(attributes.Size)
 		buffer = limitBuffer(buffer, in.Offset, attributes.Size)
 		switch {
 		case !attributes.HasLayout:
@@ -254,9 +256,7 @@ func (f *fileSystem) readContents(ctx context.Context, in *fuse.ReadIn, buffer [
 			return nil, f.refuseContents()
 		}
 		if err := f.lockFile(ctx, in.NodeId, func(file *openFile) (err error) {
-			if file.hasLayout = true; content == nil && attributes.HasXattrs {
-				file.pendingDiscardChecks.Add(1)
-			}
+			file.hasLayout = true
 			content, err = f.openContents(ctx, file)
 			return err
 		}); err != nil {
@@ -287,7 +287,7 @@ func (f *fileSystem) readToEnd(ctx context.Context, file *openFile, content *con
 			return buffer, nil
 		}
 		attributes, err := f.fetchAttributes(ctx, file.number)
-		if err != nil {
+		if attributes, err = f.recoverDeleted(file.number, attributes, err); err != nil {
 			return nil, err
 		}
 		if data := limitBuffer(buffer, offset, attributes.Size); len(data) <= storedCount {

@@ -2,6 +2,8 @@ package mount
 
 import (
 	"context"
+	"errors"
+	"syscall"
 
 	"github.com/mulberry-render-works/rangefs/client"
 )
@@ -13,11 +15,23 @@ import (
 // have had one when it was opened, and then each time, since a writer may have erased and rewritten it.
 func (f *fileSystem) getDiscarded(ctx context.Context, file *openFile) (discarded client.ByteRange, err error) {
 	checkCount := file.pendingDiscardChecks.Load()
+	attributes := file.lastAttributes.Load()
 	if checkCount == 0 {
 		return discarded, nil
 	}
-	if discarded, err = f.root.GetDiscarded(ctx, file.number); err == nil && discarded.IsEmpty() {
+	discarded, err = f.root.GetDiscarded(ctx, file.number)
+	if errors.Is(err, syscall.ESTALE) && file.isKnownIntact() {
+		return discarded, nil
+	}
+	if err == nil && discarded.IsEmpty() {
+		file.intactAttributes.Store(attributes)
 		file.pendingDiscardChecks.CompareAndSwap(checkCount, 0)
 	}
 	return discarded, err
+}
+
+// isKnownIntact reports whether the file had no discarded range when it had its last attributes.
+func (file *openFile) isKnownIntact() bool {
+	last, intact := file.lastAttributes.Load(), file.intactAttributes.Load()
+	return last != nil && (!last.HasXattrs || intact != nil && *intact == *last)
 }

@@ -32,10 +32,10 @@ type openFile struct {
 	contents atomic.Pointer[contents.File]
 	// isRetained is set if the servers may keep the inode for this client. It changes under the lock.
 	isRetained atomic.Bool
-	// pendingDiscardChecks counts the opens and locks since a read last found no discarded range.
+	// pendingDiscardChecks counts the reads of the attributes since a read last found no discarded range.
 	pendingDiscardChecks atomic.Uint64
-	// readableSize is a size that the file has had since the last open or lock. A read below it needs no server.
-	readableSize atomic.Uint64
+	// intactAttributes is the value of lastAttributes at that time.
+	lastAttributes, intactAttributes atomic.Pointer[client.Attributes]
 	// hasCachedPages is set once the kernel has read into its page cache.
 	hasCachedPages atomic.Bool
 	// wasWritable is set once a handle could be mapped for writing. From then on, reads into the page cache fill cleanPages.
@@ -171,6 +171,7 @@ func (f *fileSystem) dropHandle(number, handle uint64) {
 		file.cleanPages.discard(0, math.MaxInt64)
 		if content := file.contents.Swap(nil); content != nil {
 			err = errors.Join(err, content.Close())
+			f.store.Unpin(number)
 		}
 		return errors.Join(err, f.releaseRetained(ctx, file))
 	})
@@ -219,6 +220,7 @@ func (f *fileSystem) commitFile(ctx context.Context, file *openFile) (attributes
 	if err != nil {
 		return attributes, false, err
 	}
+	file.recordAttributes(attributes)
 	f.files.recordCommit(file.number)
 	file.isDirty.Store(false)
 	file.commitTimer.Stop()

@@ -38,6 +38,9 @@ func (f *fileSystem) openInode(c call, number uint64, flags uint32, out *fuse.Op
 		return err
 	}
 	attributes, err := check()
+	if err == nil {
+		f.files.find(number).recordAttributes(attributes)
+	}
 	if err == nil && (attributes.HasLayout || attributes.Mode&privilegeBits != 0) {
 		err = f.lockFile(c.ctx, number, func(file *openFile) error { return f.prepareContents(c.ctx, file, &attributes) })
 	}

@@ -20,7 +20,9 @@ type refreshState struct {
 // so the holders of a shared lock do not make the kernel discard each other's replies.
 func (f *fileSystem) refreshKernel(ctx context.Context, nodeID uint64, file *openFile) {
 	attributes, err := f.fetchAttributes(ctx, file.number)
-	file.readableSize.Store(attributes.Size)
+	if ignoreStale(err) != nil {
+		file.lastAttributes.Store(nil)
+	}
 	file.refresh.mutex.Lock()
 	defer file.refresh.mutex.Unlock()
 	if err != nil || attributes.ChangeTime != file.refresh.changeTime {

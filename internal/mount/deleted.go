@@ -1,0 +1,46 @@
+package mount
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/mulberry-render-works/rangefs/client"
+)
+
+// The servers do not know which files are open. After another client has deleted one, its descriptors read the content
+// file that this mount has open. See journal/bug-replaced-file-is-stale.md.
+
+// recordAttributes keeps the attributes of a file for its later reads.
+func (file *openFile) recordAttributes(attributes client.Attributes) {
+	if attributes.HasXattrs {
+		file.pendingDiscardChecks.Add(1)
+	}
+	file.lastAttributes.Store(&attributes)
+}
+
+// getReadableSize returns a size that the file has had since the last open or lock. A read below it needs no server.
+func (file *openFile) getReadableSize() uint64 {
+	if last := file.lastAttributes.Load(); last != nil {
+		return last.Size
+	}
+	return 0
+}
+
+// recoverDeleted replaces the ESTALE of an open file with its last attributes, if they describe its stored bytes.
+func (f *fileSystem) recoverDeleted(number uint64, attributes client.Attributes, err error) (client.Attributes, error) {
+	file := f.files.find(number)
+	if !errors.Is(err, syscall.ESTALE) || file == nil || file.isDirty.Load() || file.lastAttributes.Load() == nil {
+		return attributes, err
+	}
+	last := *file.lastAttributes.Load()
+	isCurrent := !last.HasLayout
+	if content := file.contents.Load(); content != nil {
+		storedSize, sizeError := content.GetSize()
+		isCurrent = sizeError == nil && storedSize == last.Size
+	}
+	if !isCurrent {
+		return attributes, err
+	}
+	last.LinkCount = 0
+	return last, nil
+}

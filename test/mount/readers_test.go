@@ -1,0 +1,54 @@
+package mount
+
+import (
+	"errors"
+	"io"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/test/harness"
+)
+
+func replaceFile(path, text string) error {
+	return errors.Join(os.WriteFile(path+".new", []byte(text), 0o666), os.Rename(path+".new", path))
+}
+
+func TestReaderFinishesRemotelyReplacedFile(t *testing.T) {
+	f := startFixture(t)
+	a, b := f.mount(), f.mount()
+	former := strings.Repeat("former", 50_000)
+	writeFile(t, a.Path("file"), former)
+	require.NoError(t, unix.Setxattr(a.Path("file"), "user.take", []byte("1"), 0))
+	reader := openFile(t, b.Path("file"), os.O_RDONLY)
+	require.NoError(t, errors.Join(replaceFile(a.Path("file"), "second"), replaceFile(a.Path("file"), "third")))
+	harness.WaitUntil(t, "the second version is reclaimed", func() bool { return len(f.listContentFiles()) < 3 })
+	data, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	require.Equal(t, former, string(data))
+	require.Zero(t, getOpenStatus(t, reader).Nlink)
+	require.Len(t, f.listContentFiles(), 2)
+	requireText(t, "third", b.Path("file"))
+	require.NoError(t, reader.Close())
+	harness.WaitUntil(t, "the first version is reclaimed", func() bool { return len(f.listContentFiles()) == 1 })
+
+	defer repeatConcurrently(t, func() error { return replaceFile(a.Path("file"), "third") })()
+	for range 300 {
+		requireText(t, "third", b.Path("file"))
+	}
+}
+
+func TestReaderThatSawTruncationGetsNoFormerBytes(t *testing.T) {
+	f := startFixture(t)
+	path, fileSystem := f.mount().Path("file"), f.openFileSystem()
+	writeFile(t, path, "former")
+	reader := openFile(t, path, os.O_RDONLY)
+	require.NoError(t, errors.Join(fileSystem.Truncate(t.Context(), "/file", 1), fileSystem.Truncate(t.Context(), "/file", 3)))
+	require.EqualValues(t, 3, getOpenStatus(t, reader).Size)
+	data := make([]byte, 6)
+	count, _ := reader.ReadAt(data, 0)
+	require.Equal(t, "f\x00\x00", string(data[:count]))
+}
