@@ -14,8 +14,8 @@ Each mount appended at its own end. SQLite shares its index through a mapping, w
 
 ## Fix
 
-Appends hold the size lock exclusively. See [size-protocol.md](size-protocol.md). SQLite in WAL mode is open; claiming its `-shm` file for one mount
-is still to be tried.
+Appends hold the size lock exclusively. See [size-protocol.md](size-protocol.md). Each SQLite connection in WAL mode first locks byte 128 of
+its `-shm` file. That lock now claims the file for the mount until its last close there, so a connection on a second mount fails.
 
 ## Cost
 
@@ -24,4 +24,9 @@ blocks changes of that file.
 
 ## Test
 
-`TestSizeKeepsConcurrentAppends`
+`TestSizeKeepsConcurrentAppends`, `TestSQLiteIndexIsLockedByOneMount`.
+
+## What remains
+
+A WRITE request does not carry `RWF_APPEND`. If the mount cannot read the caller's system call, it cannot tell such an append from
+a `pwrite` at the kernel's size, which overwrites another mount's append. `TestKnownBugAppendFlagOfInvisibleCaller` shows it.

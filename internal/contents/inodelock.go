@@ -64,3 +64,16 @@ func (f *File) waitForRangeLock(lock syscall.Flock_t) error {
 		}
 	}
 }
+
+// TryLockMapping takes the exclusive lock of an inode that programs use as shared memory, or fails with EAGAIN. Closing
+// the result releases the lock.
+func (s *Store) TryLockMapping(number uint64) (*File, error) {
+	file, err := openFile(filepath.Join(s.directory, "mapping.lock"), os.O_RDWR|os.O_CREATE)
+	if err != nil {
+		return nil, err
+	}
+	if err := file.SetRangeLock(getInodeLock(number, syscall.F_WRLCK)); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}

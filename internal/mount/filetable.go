@@ -38,6 +38,7 @@ type openFile struct {
 	lastAttributes, intactAttributes atomic.Pointer[client.Attributes]
 	// hasCachedPages is set once the kernel has read into its page cache.
 	hasCachedPages atomic.Bool
+	isSQLiteIndex  atomic.Bool
 	// wasWritable is set once a handle could be mapped for writing. From then on, reads into the page cache fill cleanPages.
 	wasWritable atomic.Bool
 	cleanPages  cleanPages
@@ -58,7 +59,9 @@ type openFile struct {
 	writebackErrorSequence uint64
 	// dirtyLock tells other mounts that those writes will be committed.
 	dirtyLock *contents.File
-	// commitTimer commits those writes after commitDelay.
+	// mappingLock is the claim of claimSQLiteIndex.
+	mappingLock *contents.File
+	// commitTimer commits the writes after commitDelay.
 	commitTimer *time.Timer
 	// sizeLock is held in mode sizeLockType for sizeLockCount users: the calls of lockSize, and splitAppend.
 	sizeLock      *contents.File
@@ -164,10 +167,12 @@ func (f *fileSystem) dropHandle(number, handle uint64) {
 			return err
 		}
 		file.endSplitAppend()
-		if file.dirtyLock != nil {
-			file.dirtyLock.Close()
-			file.dirtyLock = nil
+		for _, lock := range []*contents.File{file.dirtyLock, file.mappingLock} {
+			if lock != nil {
+				lock.Close()
+			}
 		}
+		file.dirtyLock, file.mappingLock = nil, nil
 		file.cleanPages.discard(0, math.MaxInt64)
 		if content := file.contents.Swap(nil); content != nil {
 			err = errors.Join(err, content.Close())

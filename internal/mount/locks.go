@@ -110,7 +110,12 @@ func (f *fileSystem) SetLk(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status
 				return err
 			}
 		}
-		err := f.applyToLocks(c, in, owner, func(held *heldLocks) error { return held.setLock(in) })
+		err := f.applyToLocks(c, in, owner, func(held *heldLocks) error {
+			if err := f.claimSQLiteIndex(file, &in.Lk); err != nil {
+				return err
+			}
+			return held.setLock(in)
+		})
 		if err == nil && in.Lk.Typ != syscall.F_UNLCK {
 			f.refreshKernel(c.ctx, c.nodeID, file)
 		}

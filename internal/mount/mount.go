@@ -92,8 +92,8 @@ type fileSystem struct {
 	directories directoryTable
 	usage       usageCache
 	shutdown    shutdownState
-	// noStoreWarning limits the log to one explanation.
-	noStoreWarning sync.Once
+	// These limit the log to one explanation each.
+	noStoreWarning, sqliteWarning sync.Once
 }
 
 // Start mounts a file system and returns once it serves. ctx bounds only the start.

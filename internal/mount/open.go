@@ -21,7 +21,11 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 			opened.isOpened = true
 			defer f.threads.recordLookup(c.threadID, &opened) // The retry continues with O_TRUNC.
 		}
-		return f.openInode(c, in.NodeId, in.Flags, out, func() (client.Attributes, error) {
+		var name string
+		if c.thread.lookup.number == in.NodeId {
+			name = c.thread.lookup.name
+		}
+		return f.openInode(c, in.NodeId, name, in.Flags, out, func() (client.Attributes, error) {
 			attributes, err := f.getAttributes(c, in.NodeId)
 			if err != nil {
 				return attributes, err
@@ -33,7 +37,7 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 
 // openInode registers a handle, and only then calls check, whose attributes so belong to an inode that no
 // unlink of this mount deletes.
-func (f *fileSystem) openInode(c call, number uint64, flags uint32, out *fuse.OpenOut, check func() (client.Attributes, error)) error {
+func (f *fileSystem) openInode(c call, number uint64, name string, flags uint32, out *fuse.OpenOut, check func() (client.Attributes, error)) error {
 	if err := f.addHandle(c.ctx, number); err != nil {
 		return err
 	}
@@ -52,6 +56,9 @@ func (f *fileSystem) openInode(c call, number uint64, flags uint32, out *fuse.Op
 	out.Fh = f.files.handleSequence.Add(1)
 	if flags&syscall.O_ACCMODE != syscall.O_RDONLY {
 		out.Fh |= writableHandleBit
+	}
+	if mayBeSQLiteIndex(name) {
+		f.files.find(number).isSQLiteIndex.Store(true)
 	}
 	if flags&syscall.O_ACCMODE == syscall.O_RDWR {
 		f.files.find(number).wasWritable.Store(true)
@@ -79,7 +86,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 				return err
 			}
 			f.fillCreatedEntry(c, &out.EntryOut, info.Inode, &info.Attributes)
-			return f.openInode(c, info.Inode, in.Flags, &out.OpenOut, func() (client.Attributes, error) { return info.Attributes, nil })
+			return f.openInode(c, info.Inode, name, in.Flags, &out.OpenOut, func() (client.Attributes, error) { return info.Attributes, nil })
 		})
 	})
 }
@@ -101,7 +108,7 @@ func (f *fileSystem) openExisting(c call, in *fuse.CreateIn, name string, out *f
 	if parent, _ := f.lastSeen.get(in.NodeId); entry.Attributes.UID != in.Uid && (parent.Mode&syscall.S_ISVTX != 0 || c.caller.hasUnknownGroups) {
 		return syscall.ESTALE
 	}
-	err = f.openInode(c, entry.Inode, in.Flags, &out.OpenOut, func() (client.Attributes, error) {
+	err = f.openInode(c, entry.Inode, name, in.Flags, &out.OpenOut, func() (client.Attributes, error) {
 		attributes, err := f.fetchAttributes(c.ctx, entry.Inode)
 		if err == nil {
 			err = c.caller.checkPermission(&attributes, getOpenPermission(in.Flags))

@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
 // repeatConcurrently repeats each action until the result is called, which fails the test if an action has failed.
@@ -115,4 +117,27 @@ func TestLateReleaseKeepsTheNextLock(t *testing.T) {
 			require.NoError(t, file.Close())
 		}
 	}
+}
+
+// TestSQLiteIndexIsLockedByOneMount takes the lock with which SQLite opens a database in WAL mode.
+func TestSQLiteIndexIsLockedByOneMount(t *testing.T) {
+	f := startFixture(t)
+	a, b := f.mount(), f.mount()
+	connect := func(path string) (*os.File, error) {
+		file := openFile(t, path, os.O_CREATE|os.O_RDWR)
+		return file, unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: 128, Len: 1})
+	}
+	var files []*os.File
+	for _, path := range []string{a.Path("db-shm"), a.Path("db-shm"), a.Path("other"), b.Path("other")} {
+		file, err := connect(path)
+		require.NoError(t, err)
+		files = append(files, file)
+	}
+	_, err := connect(b.Path("db-shm"))
+	require.ErrorIs(t, err, syscall.EAGAIN)
+	require.NoError(t, errors.Join(files[0].Close(), files[1].Close()))
+	harness.WaitUntil(t, "the first mount has released the file", func() bool {
+		_, err := connect(b.Path("db-shm"))
+		return err == nil
+	})
 }

@@ -1,0 +1,30 @@
+package mount
+
+import (
+	"errors"
+	"strings"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// SQLite in WAL mode coordinates its connections through a shared mapping of DATABASE-shm, which two kernels cannot share.
+// Each connection locks byte sqliteConnectionLock of that file first, so only one mount at a time may do that.
+const sqliteConnectionLock = 128
+
+// mayBeSQLiteIndex reports whether the name by which a file is opened is unknown or that of such a file.
+func mayBeSQLiteIndex(name string) bool { return name == "" || strings.HasSuffix(name, "-shm") }
+
+// claimSQLiteIndex precedes a lock request on a locked file. It fails with EAGAIN while another mount has the claim.
+func (f *fileSystem) claimSQLiteIndex(file *openFile, lock *fuse.FileLock) (err error) {
+	isConnection := lock.Typ != syscall.F_UNLCK && lock.Start == sqliteConnectionLock && lock.End == sqliteConnectionLock
+	if !isConnection || !file.isSQLiteIndex.Load() || file.mappingLock != nil {
+		return nil
+	}
+	if file.mappingLock, err = f.store.TryLockMapping(file.number); errors.Is(err, syscall.EAGAIN) {
+		f.sqliteWarning.Do(func() {
+			f.logger.Warn("refused a lock: another mount has this SQLite database open in WAL mode; use journal_mode=DELETE", "inode", file.number)
+		})
+	}
+	return err
+}
