@@ -308,7 +308,20 @@ func limitBuffer(buffer []byte, offset, end uint64) []byte {
 // Fsync implements fuse.RawFileSystem.
 func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
-		return f.lockFile(c.ctx, in.NodeId, func(file *openFile) error { return f.syncFile(c.ctx, file, in.Fh) })
+		return f.lockFile(c.ctx, in.NodeId, func(file *openFile) error {
+			if file.contents.Load() == nil && f.store != nil {
+				// Another mount may have written the file since it was opened here.
+				info, err := f.root.LstatAt(c.ctx, in.NodeId, "")
+				if err == nil && info.Attributes.HasLayout {
+					file.hasLayout = true
+					_, err = f.openContents(c.ctx, file)
+				}
+				if ignoreStale(err) != nil {
+					return err
+				}
+			}
+			return f.syncFile(c.ctx, file, in.Fh)
+		})
 	})
 }
 

@@ -66,7 +66,8 @@ func TestLockPublishesMappedWrites(t *testing.T) {
 // writebackStorage is a data directory that defers write errors. While isFull is set it discards each write, and
 // reports ENOSPC once, at the next flush or fsync of that file.
 type writebackStorage struct {
-	isFull atomic.Bool
+	isFull    atomic.Bool
+	syncCount atomic.Int64
 }
 
 type writebackNode struct {
@@ -97,6 +98,7 @@ func (n *writebackNode) takeError() syscall.Errno {
 func (n *writebackNode) Flush(context.Context, gofuse.FileHandle) syscall.Errno { return n.takeError() }
 
 func (n *writebackNode) Fsync(context.Context, gofuse.FileHandle, uint32) syscall.Errno {
+	n.storage.syncCount.Add(1)
 	return n.takeError()
 }
 
@@ -165,4 +167,16 @@ func TestMappedPageKeepsWritesOfOtherMount(t *testing.T) {
 	getStatus(t, a.Path("grown"))
 	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
 	requireText(t, "Headtail", b.Path("grown"))
+}
+
+func TestFsyncCoversFirstWriteOfOtherMount(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startSerialFixture(t)
+	var storage *writebackStorage
+	f.dataDirectory, storage = mountWritebackStorage(t)
+	file := openFile(t, f.mount().Path("file"), os.O_CREATE|os.O_RDWR)
+	writeFile(t, f.mount().Path("file"), "text")
+	syncCount := storage.syncCount.Load()
+	require.NoError(t, file.Sync())
+	require.Greater(t, storage.syncCount.Load(), syncCount)
 }
