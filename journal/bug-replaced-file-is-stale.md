@@ -30,4 +30,4 @@ A storage lock per open file, and a server read per open of a file that has had 
 
 ## What remains
 
-A file that ends in a hole, or whose size changed unseen before the deletion, still gives `ESTALE`.
+A file whose size changed unseen before the deletion still gives `ESTALE`.

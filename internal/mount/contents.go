@@ -40,6 +40,15 @@ func (f *fileSystem) prepareContents(ctx context.Context, file *openFile, attrib
 	} else {
 		_, err = f.openContents(ctx, file)
 	}
+	if content := file.contents.Load(); err == nil && content != nil {
+		sizes := &fileSizes{size: attributes.Size}
+		if sizes.storedSize, err = content.GetSize(); err == nil && sizes.storedSize != sizes.size {
+			// A truncation since the read of attributes could look like a hole.
+			if info, err := f.root.LstatAt(ctx, file.number, ""); err == nil && info.Attributes == *attributes {
+				file.openedSizes.Store(sizes)
+			}
+		}
+	}
 	// Each read and write reports a content file that is missing, so O_TRUNC can still replace it.
 	if errors.Is(err, errContentsMissing) || errors.Is(err, syscall.ENOENT) {
 		return nil

@@ -10,6 +10,9 @@ import (
 // The servers do not know which files are open. After another client has deleted one, its descriptors read the content
 // file that this mount has open. See journal/bug-replaced-file-is-stale.md.
 
+// fileSizes holds the sizes of an inode and of its content file, which differ if the file ends in a hole.
+type fileSizes struct{ size, storedSize uint64 }
+
 // recordAttributes keeps the attributes of a file for its later reads.
 func (file *openFile) recordAttributes(attributes client.Attributes) {
 	if attributes.HasXattrs {
@@ -36,7 +39,8 @@ func (f *fileSystem) recoverDeleted(number uint64, attributes client.Attributes,
 	isCurrent := !last.HasLayout
 	if content := file.contents.Load(); content != nil {
 		storedSize, sizeError := content.GetSize()
-		isCurrent = sizeError == nil && storedSize == last.Size
+		opened := file.openedSizes.Load()
+		isCurrent = sizeError == nil && (storedSize == last.Size || opened != nil && *opened == fileSizes{last.Size, storedSize})
 	}
 	if !isCurrent {
 		return attributes, err

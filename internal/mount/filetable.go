@@ -38,6 +38,7 @@ type openFile struct {
 	lastAttributes, intactAttributes atomic.Pointer[client.Attributes]
 	// hasCachedPages is set once the kernel has read into its page cache.
 	hasCachedPages atomic.Bool
+	openedSizes    atomic.Pointer[fileSizes]
 	isSQLiteIndex  atomic.Bool
 	// wasWritable is set once a handle could be mapped for writing. From then on, reads into the page cache fill cleanPages.
 	wasWritable atomic.Bool

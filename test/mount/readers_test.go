@@ -22,6 +22,8 @@ func TestReaderFinishesRemotelyReplacedFile(t *testing.T) {
 	a, b := f.mount(), f.mount()
 	former := strings.Repeat("former", 50_000)
 	writeFile(t, a.Path("file"), former)
+	former += "\x00"
+	require.NoError(t, os.Truncate(a.Path("file"), int64(len(former))))
 	require.NoError(t, unix.Setxattr(a.Path("file"), "user.take", []byte("1"), 0))
 	reader := openFile(t, b.Path("file"), os.O_RDONLY)
 	require.NoError(t, errors.Join(replaceFile(a.Path("file"), "second"), replaceFile(a.Path("file"), "third")))
