@@ -14,7 +14,7 @@ func (f *fileSystem) requireStored(ctx context.Context, file *openFile) error {
 	// The layout is read again after the range, because another mount may complete the truncation in between.
 	for isRangeRead := false; ; isRangeRead = true {
 		if isUnstored, err := contents.IsUnstored(ctx, f.root, file.number); !isUnstored {
-			return err
+			return ignoreStale(err) // The kernel's retry may open a file that has just been replaced.
 		}
 		if isRangeRead {
 			return fmt.Errorf("inode %d was imported without its contents: %w", file.number, errContentsMissing)

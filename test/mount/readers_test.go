@@ -37,7 +37,7 @@ func TestReaderFinishesRemotelyReplacedFile(t *testing.T) {
 	require.NoError(t, reader.Close())
 	harness.WaitUntil(t, "the first version is reclaimed", func() bool { return len(f.listContentFiles()) == 1 })
 
-	defer repeatConcurrently(t, func() error { return replaceFile(a.Path("file"), "third") })()
+	defer startLoops(t, func() error { return replaceFile(a.Path("file"), "third") })()
 	for range 300 {
 		requireText(t, "third", b.Path("file"))
 	}

@@ -2,7 +2,6 @@ package mount
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,29 +11,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
-
-// repeatConcurrently repeats each action until the result is called, which fails the test if an action has failed.
-func repeatConcurrently(t *testing.T, actions ...func() error) (stop func()) {
-	ctx, cancel := context.WithCancel(t.Context())
-	var group errgroup.Group
-	for _, action := range actions {
-		group.Go(func() (err error) {
-			for err == nil && ctx.Err() == nil {
-				err = action()
-			}
-			return err
-		})
-	}
-	return func() {
-		cancel()
-		require.NoError(t, group.Wait())
-	}
-}
 
 func skipBeforeLinux(t *testing.T, major, minor int) {
 	var name unix.Utsname
@@ -54,7 +34,7 @@ func TestSeekFindsEndBesideReaders(t *testing.T) {
 	for _, path := range paths {
 		files = append(files, openFile(t, path, os.O_CREATE|os.O_WRONLY))
 		reader := openFile(t, path, os.O_RDONLY)
-		defer repeatConcurrently(t, func() error {
+		defer startLoops(t, func() error {
 			return unix.FcntlFlock(reader.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK})
 		}, func() error { return unix.Stat(path, new(unix.Stat_t)) })()
 	}
@@ -86,7 +66,7 @@ func TestReaderOfLogGetsNoZeros(t *testing.T) {
 	f := startFixture(t)
 	a, b := f.mount(), f.mount()
 	appender := openFile(t, a.Path("log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND)
-	defer repeatConcurrently(t, func() error {
+	defer startLoops(t, func() error {
 		_, err := appender.WriteString(strings.Repeat("x", 50))
 		return err
 	}, func() error { return os.Truncate(b.Path("log"), 0) })()
