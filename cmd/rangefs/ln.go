@@ -55,7 +55,7 @@ func (o *lnOptions) createLinks(ctx context.Context, s *session, targets []strin
 	fileSystem := destination.fileSystem
 	if !o.isSymbolic {
 		return s.applyToPaths(ctx, "ln", targets, func(target remotePath) error {
-			return o.createLink(ctx, s, target.String(), target.path, destination.resolveSource(target.path), func(linkPath string) (client.FileInfo, error) {
+			return o.createLink(ctx, s, target.String(), []string{target.path}, destination.resolveSource(target.path), func(linkPath string) (client.FileInfo, error) {
 				if target.fileSystem != fileSystem {
 					return client.FileInfo{}, syscall.EXDEV
 				}
@@ -68,7 +68,11 @@ func (o *lnOptions) createLinks(ctx context.Context, s *session, targets []strin
 			target = "/" + rest
 		}
 		link := destination.resolveSource(target)
-		s.reportError(o.createLink(ctx, s, target, resolveLinkTarget(link.path, target), link, func(linkPath string) (client.FileInfo, error) {
+		targetPaths := []string{resolveLinkTarget(link.path, target)}
+		if !path.IsAbs(target) { // Every other command resolves such an argument from the root.
+			targetPaths = append(targetPaths, "/"+strings.TrimPrefix(target, destination.fileSystemName+":"))
+		}
+		s.reportError(o.createLink(ctx, s, target, targetPaths, link, func(linkPath string) (client.FileInfo, error) {
 			return fileSystem.Symlink(ctx, target, linkPath)
 		}))
 		if ctx.Err() != nil {
@@ -78,13 +82,11 @@ func (o *lnOptions) createLinks(ctx context.Context, s *session, targets []strin
 	return nil
 }
 
-// createLink creates link to the absolute path targetPath, which errors call target.
-func (o *lnOptions) createLink(ctx context.Context, s *session, target, targetPath string, link remotePath, create createFunc) error {
+// createLink creates link to target. It never replaces one of targetPaths, the absolute paths that target may mean.
+func (o *lnOptions) createLink(ctx context.Context, s *session, target string, targetPaths []string, link remotePath, create createFunc) error {
 	info, err := create(link.path)
 	if o.isForced && errors.Is(err, syscall.EEXIST) {
-		if o.created[link.path] {
-			err = errJustCreated
-		} else if err = checkReplacement(ctx, targetPath, link, false); err == nil {
+		if err = o.checkOverwrite(ctx, targetPaths, link); err == nil {
 			info, err = replaceLink(ctx, link, create)
 		}
 	}
@@ -93,6 +95,18 @@ func (o *lnOptions) createLink(ctx context.Context, s *session, target, targetPa
 		return wrapTransferError("ln", target, link, err)
 	}
 	return s.writeJSONEntry(link, info)
+}
+
+func (o *lnOptions) checkOverwrite(ctx context.Context, targetPaths []string, link remotePath) error {
+	if o.created[link.path] {
+		return errJustCreated
+	}
+	for _, targetPath := range targetPaths {
+		if err := checkReplacement(ctx, targetPath, link, false); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // replaceLink creates the link under a temporary name and renames it, so that the name always exists.

@@ -35,6 +35,8 @@ func TestOverwriteGuards(t *testing.T) {
 		for _, arguments := range [][]string{
 			{"ln", "-sf", "show:/a/tree", "show:/a/"},
 			{"ln", "-sf", "tree", "show:/a/tree"},
+			{"ln", "-sf", "a/tree", "show:a/tree"},
+			{"ln", "-sf", "show:a/tree", "show:a"},
 			{"ln", "-sf", "../b/tree", "show:/a/tree"},
 			{"ln", "-f", "show:/b/tree", "show:/a/tree"},
 			{"mv", "show:/b/tree", "show:/a/"},
