@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -18,7 +19,9 @@ type splitAppend struct {
 	threadID   uint32
 	// remainingLength is zero if the length of the system call is unknown.
 	remainingLength uint64
-	timer           *time.Timer
+	// wasRunning is set once a timeout has found the thread running.
+	wasRunning bool
+	timer      *time.Timer
 }
 
 // readWriteLength returns the byte count of a system call of the write(2) family, or zero.
@@ -70,12 +73,26 @@ func (f *fileSystem) beginSplitAppend(file *openFile, split *splitAppend) {
 	file.splitAppend = split
 	split.timer = time.AfterFunc(nextPartTimeout, func() {
 		_ = f.lockFile(context.Background(), file.number, func(file *openFile) error {
-			if file.splitAppend == split {
+			if file.splitAppend != split {
+				return nil
+			}
+			if f.mayContinue(split) {
+				split.timer.Reset(nextPartTimeout)
+			} else {
 				file.endSplitAppend()
 			}
 			return nil
 		})
 	})
+}
+
+// mayContinue reports whether the thread may still be in the system call of split, as after a pause of this process.
+func (f *fileSystem) mayContinue(split *splitAppend) bool {
+	current, err := f.systemCalls.read(split.threadID)
+	if errors.Is(err, errThreadRunning) && !split.wasRunning {
+		split.wasRunning, current = true, split.systemCall
+	}
+	return split.remainingLength > 0 && current == split.systemCall
 }
 
 func (file *openFile) endSplitAppend() {

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -237,4 +238,26 @@ func TestSizeCommitIsFencedByTruncation(t *testing.T) {
 		return errors.Is(err, syscall.EUCLEAN)
 	})
 	requireText(t, "new", path)
+}
+
+// TestSizePauseKeepsLargeAppendWhole delays a part of an append past the timeout. Its source is a mapping of a paused mount.
+func TestSizePauseKeepsLargeAppendWhole(t *testing.T) {
+	const headSize, pauseDuration = 300_000, 5500 * time.Millisecond
+	f := startSerialFixture(t)
+	a, b, source := f.mount(), f.mount(), f.mount()
+	writeFile(t, source.Path("tail"), "a")
+	parts := [][]byte{bytes.Repeat([]byte("a"), headSize), mapFile(t, openFile(t, source.Path("tail"), os.O_RDWR), 1)}
+	appender := openFile(t, a.Path("log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND|os.O_SYNC)
+	source.SendSignal(syscall.SIGSTOP)
+	time.AfterFunc(pauseDuration, func() { source.SendSignal(syscall.SIGCONT) })
+	var group errgroup.Group
+	group.Go(func() error {
+		_, err := unix.Writev(int(appender.Fd()), parts)
+		return err
+	})
+	harness.WaitUntil(t, "the append has begun", func() bool { return getStatus(t, b.Path("log")).Size > 0 })
+	require.NoError(t, errors.Join(writeDurably(b.Path("log"), os.O_APPEND, "b"), group.Wait()))
+	data, err := os.ReadFile(b.Path("log"))
+	require.NoError(t, err)
+	require.Equal(t, headSize+1, bytes.IndexByte(data, 'b'))
 }
