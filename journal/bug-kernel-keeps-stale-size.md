@@ -33,3 +33,4 @@ readers that lock without a pause starve a writer more easily.
 ## What remains
 
 The kernel computes the offset after an append from its own size. Without a lock, `lseek(SEEK_CUR)` then misses other mounts' appends.
+`TestKnownBugOffsetAfterAppend` shows it.

@@ -27,3 +27,4 @@ No read-ahead and no cache in the kernel: each `read` of up to 128 KiB is a roun
 ## What remains
 
 Kernels before 6.6, mappings and `splice` still use the page cache.
+`TestKnownBugSendfileOfLogGetsZeros` shows it.

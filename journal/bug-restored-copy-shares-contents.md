@@ -38,3 +38,4 @@ into another cluster.
 A snapshot that keeps inode numbers is not recognized as stale until a writable mount has started or ended after it. Mounts of the
 first release make no check, and a store that no newer mount has opened is not protected from another cluster, or from a mount whose
 certificate does not cover the original.
+`TestKnownBugRolledBackDataDirectory` shows the first.
