@@ -27,4 +27,5 @@ Up to 256 MiB of memory, and one server read, one storage read and one flush per
 
 ## What remains
 
-Pages beyond those 256 MiB are stored whole.
+Pages beyond those 256 MiB keep only a hash, and their write-back fails with `EIO` if another mount has changed them.
+`TestMappedPagePastTheCopyLimitReportsConflict` shows that.

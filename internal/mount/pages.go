@@ -2,27 +2,40 @@ package mount
 
 import (
 	"bytes"
-	"maps"
+	"errors"
 	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/mulberry-render-works/rangefs/internal/contents"
 )
 
-// maxCleanPageBytes bounds the clean pages of all files.
+// maxCleanPageBytes bounds the copies of clean pages of all files. Further pages have only a hash.
 const maxCleanPageBytes = 256 << 20
 
 var pageSize = uint64(os.Getpagesize())
+
+var errPageConflict = errors.New("another mount has changed a page of a shared mapping, which is too large to merge")
+
+type cleanPage struct {
+	data []byte
+	hash uint64
+}
+
+// hashPage hashes the first page of data, without its padding.
+func hashPage(data []byte) uint64 {
+	return xxhash.Sum64(bytes.TrimRight(limitBuffer(data, 0, pageSize), "\x00"))
+}
 
 // cleanPages holds the kernel's pages of a file as it last read or wrote them. The kernel writes back whole pages, whose
 // unchanged bytes another mount may have written since.
 type cleanPages struct {
 	mutex    sync.Mutex
-	byOffset map[uint64][]byte
+	byOffset map[uint64]cleanPage
 	// totalCount counts the pages of all files.
 	totalCount *atomic.Int64
 }
@@ -32,16 +45,17 @@ func (p *cleanPages) record(data []byte, offset uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.byOffset == nil {
-		p.byOffset = map[uint64][]byte{}
+		p.byOffset = map[uint64]cleanPage{}
 	}
 	for start := uint64(0); start < uint64(len(data)); start += pageSize {
 		page := p.byOffset[offset+start]
-		if page == nil && uint64(p.totalCount.Load())*pageSize < maxCleanPageBytes {
-			page = make([]byte, pageSize)
-			p.byOffset[offset+start] = page
+		if page.data == nil && uint64(p.totalCount.Load())*pageSize < maxCleanPageBytes {
+			page.data = make([]byte, pageSize)
 			p.totalCount.Add(1)
 		}
-		clear(page[copy(page, data[start:]):])
+		clear(page.data[copy(page.data, data[start:]):])
+		page.hash = hashPage(data[start:])
+		p.byOffset[offset+start] = page
 	}
 }
 
@@ -49,33 +63,47 @@ func (p *cleanPages) record(data []byte, offset uint64) {
 func (p *cleanPages) discard(start, end uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	count := len(p.byOffset)
-	if start -= start % pageSize; (end-start)/pageSize > uint64(count) {
-		maps.DeleteFunc(p.byOffset, func(offset uint64, _ []byte) bool { return offset >= start && offset < end })
-	} else {
+	if start -= start % pageSize; (end-start)/pageSize <= uint64(len(p.byOffset)) {
 		for ; start < end; start += pageSize {
-			delete(p.byOffset, start)
+			p.removePage(start)
+		}
+		return
+	}
+	for offset := range p.byOffset {
+		if offset >= start && offset < end {
+			p.removePage(offset)
 		}
 	}
-	p.totalCount.Add(int64(len(p.byOffset) - count))
 }
 
-// mergeChanges copies to stored the bytes of data that differ from the clean pages, and each page that has no clean copy.
-func (p *cleanPages) mergeChanges(stored, data []byte, offset uint64) {
+func (p *cleanPages) removePage(offset uint64) {
+	if p.byOffset[offset].data != nil {
+		p.totalCount.Add(-1)
+	}
+	delete(p.byOffset, offset)
+}
+
+// mergeChanges copies to stored the bytes of data that differ from the clean pages.
+func (p *cleanPages) mergeChanges(stored, data []byte, offset uint64) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for start := uint64(0); start < uint64(len(stored)); start += pageSize {
-		target, clean := limitBuffer(stored[start:], 0, pageSize), p.byOffset[offset+start]
-		if clean == nil || bytes.HasPrefix(clean, target) {
+		target := limitBuffer(stored[start:], 0, pageSize)
+		clean, found := p.byOffset[offset+start]
+		if !found || clean.hash == hashPage(target) {
 			copy(target, data[start:])
 			continue
 		}
+		if clean.data == nil {
+			return errPageConflict
+		}
 		for index, value := range data[start:][:len(target)] {
-			if value != clean[index] {
+			if value != clean.data[index] {
 				target[index] = value
 			}
 		}
 	}
+	return nil
 }
 
 // writePages stores the changes of a shared mapping, which never extend the file.
@@ -89,7 +117,9 @@ func (f *fileSystem) writePages(c call, in *fuse.WriteIn, data []byte) error {
 		if _, err := content.ReadAt(stored, in.Offset); err != nil {
 			return err
 		}
-		file.cleanPages.mergeChanges(stored, data, in.Offset)
+		if err := file.cleanPages.mergeChanges(stored, data, in.Offset); err != nil {
+			return err
+		}
 		if _, err := content.WriteAt(stored, in.Offset); err != nil {
 			return err
 		}

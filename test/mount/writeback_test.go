@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"os"
@@ -179,4 +180,21 @@ func TestFsyncCoversFirstWriteOfOtherMount(t *testing.T) {
 	syncCount := storage.syncCount.Load()
 	require.NoError(t, file.Sync())
 	require.Greater(t, storage.syncCount.Load(), syncCount)
+}
+
+func TestMappedPagePastTheCopyLimitReportsConflict(t *testing.T) {
+	const copyLimit = 256 << 20
+	f := startSerialFixture(t)
+	a, b := f.mount(), f.mount()
+	large := openFile(t, a.Path("large"), os.O_CREATE|os.O_RDWR)
+	require.NoError(t, large.Truncate(copyLimit))
+	require.Equal(t, copyLimit, bytes.Count(mapFile(t, large, copyLimit), []byte{0}))
+	writeFile(t, a.Path("file"), "ab")
+	mapping := mapFile(t, openFile(t, a.Path("file"), os.O_RDWR), 2)
+	mapping[1] = 'B'
+	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+	require.NoError(t, writeDurably(b.Path("file"), 0, "A"))
+	mapping[1] = 'C'
+	require.ErrorIs(t, unix.Msync(mapping, unix.MS_SYNC), syscall.EIO)
+	requireText(t, "AB", b.Path("file"))
 }
