@@ -467,8 +467,10 @@ type Instruction struct {
 	Assignment           *PartitionAssignment   `protobuf:"bytes,6,opt,name=assignment,proto3" json:"assignment,omitempty"`
 	// RaftMemberChange.outgoing_replica_id, for a promotion.
 	OutgoingReplicaId uint64 `protobuf:"varint,80,opt,name=outgoing_replica_id,json=outgoingReplicaId,proto3" json:"outgoing_replica_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For a creation: the partition has its range, so its group may have committed mutations.
+	IsActive      bool `protobuf:"varint,81,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Instruction) Reset() {
@@ -548,6 +550,13 @@ func (x *Instruction) GetOutgoingReplicaId() uint64 {
 		return x.OutgoingReplicaId
 	}
 	return 0
+}
+
+func (x *Instruction) GetIsActive() bool {
+	if x != nil {
+		return x.IsActive
+	}
+	return false
 }
 
 // OpenPartitionList holds the partitions of a file system that take new inodes.
@@ -1150,9 +1159,11 @@ type ManagerHeartbeatResult struct {
 	// The sender must quarantine its store, whose replica keeps failing, and join again as a new one.
 	MustReplaceStore bool `protobuf:"varint,3,opt,name=must_replace_store,json=mustReplaceStore,proto3" json:"must_replace_store,omitempty"`
 	// Every manager is a live voter, so the sender can delete its quarantined stores.
-	IsGroupWhole  bool `protobuf:"varint,4,opt,name=is_group_whole,json=isGroupWhole,proto3" json:"is_group_whole,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsGroupWhole bool `protobuf:"varint,4,opt,name=is_group_whole,json=isGroupWhole,proto3" json:"is_group_whole,omitempty"`
+	// The last ServerHeartbeat.wal_sequence of each server, by store id, so that every manager is its witness.
+	ServerSequences map[uint64]uint64 `protobuf:"bytes,80,rep,name=server_sequences,json=serverSequences,proto3" json:"server_sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ManagerHeartbeatResult) Reset() {
@@ -1211,6 +1222,13 @@ func (x *ManagerHeartbeatResult) GetIsGroupWhole() bool {
 		return x.IsGroupWhole
 	}
 	return false
+}
+
+func (x *ManagerHeartbeatResult) GetServerSequences() map[uint64]uint64 {
+	if x != nil {
+		return x.ServerSequences
+	}
+	return nil
 }
 
 // ReplicaRecoveryRequest inspects a replica, or with an assignment makes it the only voter of its group.
@@ -1740,7 +1758,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"is_loading\x18F \x01(\bR\tisLoading\x12 \n" +
 	"\fis_disk_full\x18G \x01(\bR\n" +
-	"isDiskFull\"\xdf\x02\n" +
+	"isDiskFull\"\xfc\x02\n" +
 	"\vInstruction\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.rangefs.InstructionKindR\x04kind\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12.\n" +
@@ -1750,7 +1768,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"assignment\x18\x06 \x01(\v2\x1c.rangefs.PartitionAssignmentR\n" +
 	"assignment\x12.\n" +
-	"\x13outgoing_replica_id\x18P \x01(\x04R\x11outgoingReplicaId\"h\n" +
+	"\x13outgoing_replica_id\x18P \x01(\x04R\x11outgoingReplicaId\x12\x1b\n" +
+	"\tis_active\x18Q \x01(\bR\bisActive\"h\n" +
 	"\x11OpenPartitionList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
 	"\rpartition_ids\x18\x02 \x03(\x04R\fpartitionIds\x12\x14\n" +
@@ -1801,12 +1820,16 @@ const file_control_proto_rawDesc = "" +
 	"\fwal_sequence\x18\x02 \x01(\x04R\vwalSequence\x12#\n" +
 	"\rfailure_count\x18\x03 \x01(\rR\ffailureCount\x12+\n" +
 	"\x11supported_version\x18< \x01(\rR\x10supportedVersion\x122\n" +
-	"\x15has_quarantined_store\x18P \x01(\bR\x13hasQuarantinedStore\"\xce\x01\n" +
+	"\x15has_quarantined_store\x18P \x01(\bR\x13hasQuarantinedStore\"\xf3\x02\n" +
 	"\x16ManagerHeartbeatResult\x12.\n" +
 	"\x05group\x18\x01 \x01(\v2\x18.rangefs.GroupDescriptorR\x05group\x120\n" +
 	"\bmanagers\x18\x02 \x03(\v2\x14.rangefs.GroupMemberR\bmanagers\x12,\n" +
 	"\x12must_replace_store\x18\x03 \x01(\bR\x10mustReplaceStore\x12$\n" +
-	"\x0eis_group_whole\x18\x04 \x01(\bR\fisGroupWhole\"\x98\x01\n" +
+	"\x0eis_group_whole\x18\x04 \x01(\bR\fisGroupWhole\x12_\n" +
+	"\x10server_sequences\x18P \x03(\v24.rangefs.ManagerHeartbeatResult.ServerSequencesEntryR\x0fserverSequences\x1aB\n" +
+	"\x14ServerSequencesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x98\x01\n" +
 	"\x16ReplicaRecoveryRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x1d\n" +
 	"\n" +
@@ -1872,7 +1895,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_control_proto_goTypes = []any{
 	(InstructionKind)(0),           // 0: rangefs.InstructionKind
 	(*ReplicaReport)(nil),          // 1: rangefs.ReplicaReport
@@ -1896,54 +1919,56 @@ var file_control_proto_goTypes = []any{
 	(*StoredControlState)(nil),     // 19: rangefs.StoredControlState
 	(*StoredRoutes)(nil),           // 20: rangefs.StoredRoutes
 	(*RecoveredGroupList)(nil),     // 21: rangefs.RecoveredGroupList
-	(*GroupDescriptor)(nil),        // 22: rangefs.GroupDescriptor
-	(*PartitionReport)(nil),        // 23: rangefs.PartitionReport
-	(*ServerRecord)(nil),           // 24: rangefs.ServerRecord
-	(*ReplicaDeletion)(nil),        // 25: rangefs.ReplicaDeletion
-	(MemoryState)(0),               // 26: rangefs.MemoryState
-	(*GroupMember)(nil),            // 27: rangefs.GroupMember
-	(*PartitionAssignment)(nil),    // 28: rangefs.PartitionAssignment
-	(*RouteDelta)(nil),             // 29: rangefs.RouteDelta
-	(*ManagerRecord)(nil),          // 30: rangefs.ManagerRecord
+	nil,                            // 22: rangefs.ManagerHeartbeatResult.ServerSequencesEntry
+	(*GroupDescriptor)(nil),        // 23: rangefs.GroupDescriptor
+	(*PartitionReport)(nil),        // 24: rangefs.PartitionReport
+	(*ServerRecord)(nil),           // 25: rangefs.ServerRecord
+	(*ReplicaDeletion)(nil),        // 26: rangefs.ReplicaDeletion
+	(MemoryState)(0),               // 27: rangefs.MemoryState
+	(*GroupMember)(nil),            // 28: rangefs.GroupMember
+	(*PartitionAssignment)(nil),    // 29: rangefs.PartitionAssignment
+	(*RouteDelta)(nil),             // 30: rangefs.RouteDelta
+	(*ManagerRecord)(nil),          // 31: rangefs.ManagerRecord
 }
 var file_control_proto_depIdxs = []int32{
-	22, // 0: rangefs.ReplicaReport.group:type_name -> rangefs.GroupDescriptor
-	23, // 1: rangefs.ReplicaReport.partition:type_name -> rangefs.PartitionReport
-	24, // 2: rangefs.ServerHeartbeat.server:type_name -> rangefs.ServerRecord
+	23, // 0: rangefs.ReplicaReport.group:type_name -> rangefs.GroupDescriptor
+	24, // 1: rangefs.ReplicaReport.partition:type_name -> rangefs.PartitionReport
+	25, // 2: rangefs.ServerHeartbeat.server:type_name -> rangefs.ServerRecord
 	1,  // 3: rangefs.ServerHeartbeat.reports:type_name -> rangefs.ReplicaReport
 	2,  // 4: rangefs.ServerHeartbeat.subscriptions:type_name -> rangefs.RouteSubscription
-	25, // 5: rangefs.ServerHeartbeat.completed_deletions:type_name -> rangefs.ReplicaDeletion
-	26, // 6: rangefs.ServerHeartbeat.memory_state:type_name -> rangefs.MemoryState
+	26, // 5: rangefs.ServerHeartbeat.completed_deletions:type_name -> rangefs.ReplicaDeletion
+	27, // 6: rangefs.ServerHeartbeat.memory_state:type_name -> rangefs.MemoryState
 	0,  // 7: rangefs.Instruction.kind:type_name -> rangefs.InstructionKind
-	22, // 8: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
-	27, // 9: rangefs.Instruction.member:type_name -> rangefs.GroupMember
-	28, // 10: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
-	29, // 11: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
+	23, // 8: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
+	28, // 9: rangefs.Instruction.member:type_name -> rangefs.GroupMember
+	29, // 10: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
+	30, // 11: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
 	5,  // 12: rangefs.FileSystemUpdate.open:type_name -> rangefs.OpenPartitionList
 	6,  // 13: rangefs.FileSystemUpdate.quota:type_name -> rangefs.QuotaState
 	4,  // 14: rangefs.ServerHeartbeatResult.instructions:type_name -> rangefs.Instruction
 	7,  // 15: rangefs.ServerHeartbeatResult.file_systems:type_name -> rangefs.FileSystemUpdate
-	27, // 16: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
+	28, // 16: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
 	18, // 17: rangefs.ServerHeartbeatResult.catalog:type_name -> rangefs.ClusterCatalog
-	22, // 18: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
+	23, // 18: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
 	10, // 19: rangefs.ManagerProbe.bootstrap:type_name -> rangefs.ManagerBootstrap
-	30, // 20: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
-	22, // 21: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
-	27, // 22: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
-	28, // 23: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
-	22, // 24: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
-	28, // 25: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
-	24, // 26: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
-	16, // 27: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
-	18, // 28: rangefs.ServerInventory.catalog:type_name -> rangefs.ClusterCatalog
-	27, // 29: rangefs.StoredControlState.moved_stores:type_name -> rangefs.GroupMember
-	29, // 30: rangefs.StoredRoutes.routes:type_name -> rangefs.RouteDelta
-	22, // 31: rangefs.RecoveredGroupList.groups:type_name -> rangefs.GroupDescriptor
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	31, // 20: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
+	23, // 21: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
+	28, // 22: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
+	22, // 23: rangefs.ManagerHeartbeatResult.server_sequences:type_name -> rangefs.ManagerHeartbeatResult.ServerSequencesEntry
+	29, // 24: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
+	23, // 25: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
+	29, // 26: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
+	25, // 27: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
+	16, // 28: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
+	18, // 29: rangefs.ServerInventory.catalog:type_name -> rangefs.ClusterCatalog
+	28, // 30: rangefs.StoredControlState.moved_stores:type_name -> rangefs.GroupMember
+	30, // 31: rangefs.StoredRoutes.routes:type_name -> rangefs.RouteDelta
+	23, // 32: rangefs.RecoveredGroupList.groups:type_name -> rangefs.GroupDescriptor
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -1961,7 +1986,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,6 +29,7 @@ type instructionKey struct {
 func (a *Agent) startInstructions(ctx context.Context, instructions []*pb.Instruction) {
 	var creations []*pb.Instruction
 	var descriptors []*pb.GroupDescriptor
+	var activeIDs []uint64
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, instruction := range instructions {
@@ -39,12 +40,15 @@ func (a *Agent) startInstructions(ctx context.Context, instructions []*pb.Instru
 		a.running[key] = struct{}{}
 		if instruction.Kind == pb.InstructionKind_INSTRUCTION_KIND_CREATE_REPLICA {
 			creations, descriptors = append(creations, instruction), append(descriptors, instruction.Group)
+			if instruction.IsActive {
+				activeIDs = append(activeIDs, instruction.PartitionId)
+			}
 		} else {
 			a.tasks.Go(func() { a.finishInstructions(ctx, a.executeInstruction(ctx, instruction), instruction) })
 		}
 	}
 	if len(creations) > 0 {
-		a.tasks.Go(func() { a.finishInstructions(ctx, a.Host.CreateGroups(descriptors), creations...) })
+		a.tasks.Go(func() { a.finishInstructions(ctx, a.Host.CreateGroups(descriptors, activeIDs...), creations...) })
 	}
 }
 

@@ -135,7 +135,8 @@ func (c *controller) getInstruction(p *partition, s *server) *pb.Instruction {
 		return nil
 	}
 	if member := state.FindStore(record.Group, s.getID()); member != nil && s.hosted[record.Id] != member.ReplicaId && p.canCreateReplica(member) {
-		return &pb.Instruction{Kind: pb.InstructionKind_INSTRUCTION_KIND_CREATE_REPLICA, PartitionId: record.Id, Group: p.getInitialGroup()}
+		return &pb.Instruction{Kind: pb.InstructionKind_INSTRUCTION_KIND_CREATE_REPLICA, PartitionId: record.Id, Group: p.getInitialGroup(),
+			IsActive: !p.isCreating()}
 	}
 	if p.isCreating() {
 		return nil

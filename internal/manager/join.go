@@ -40,6 +40,9 @@ func (m *manager) sendHeartbeats(ctx context.Context) error {
 			return err
 		}
 		if err == nil {
+			for storeID, sequence := range result.ServerSequences {
+				m.node.Store.ObserveSequence(storeID, sequence)
+			}
 			m.learnManagers(result.Managers)
 			for _, member := range result.Managers {
 				m.host.SetAddress(member.StoreId, member.Address)

@@ -142,6 +142,10 @@ func (m *manager) handleManagerHeartbeat(ctx context.Context, peer *rpc.Peer, he
 		c.managerReports[sender.StoreId] = report
 		// A learner has its state from the leader, so another new store would fail in the same way.
 		result.MustReplaceStore = heartbeat.FailureCount >= maxFailureCount && m.isVoter(sender.StoreId) && m.hasStableMajority(c)
+		result.ServerSequences = map[uint64]uint64{}
+		for _, stored := range m.state.ServersByName {
+			result.ServerSequences[stored.Record.StoreId] = m.node.Store.GetTestimony(stored.Record.StoreId).Highest
+		}
 		result.IsGroupWhole = true
 		for _, other := range m.listManagers() {
 			result.IsGroupWhole = result.IsGroupWhole && m.isVoter(other.StoreId) && c.isManagerLive(other.StoreId)

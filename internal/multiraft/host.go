@@ -50,6 +50,9 @@ const (
 
 // Host runs the Raft replicas of one store. Its methods are safe for concurrent use.
 type Host struct {
+	// mayHaveOldDisk is the value of Store.NeedsCatchUp at Start.
+	mayHaveOldDisk bool
+
 	config     Config
 	store      *store.Store
 	storeID    uint64

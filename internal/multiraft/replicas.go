@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"github.com/mulberry-render-works/rangefs/internal/store"
@@ -18,12 +19,13 @@ const (
 )
 
 func (h *Host) startLoading() {
+	h.mayHaveOldDisk = h.store.NeedsCatchUp()
 	replicas := h.store.Replicas()
 	groups := make(chan *Group, len(replicas))
 	// The previous run may have promised support that has not expired.
 	votingStart := h.clock.Now() + supportDuration
 	for _, replica := range replicas {
-		g := h.addGroup(replica, h.store.NeedsCatchUp())
+		g := h.addGroup(replica, h.mayHaveOldDisk)
 		g.election.votingStart = votingStart
 		g.mayBeDiscarded.Store(h.config.AwaitsMembershipConfirmation)
 		groups <- g
@@ -84,17 +86,23 @@ func (h *Host) unlockReplicas() {
 // CreateGroups creates this store's replica of each new group, with one sync. All initial members
 // must be given the same descriptor; the first member campaigns at once. A replica that exists is
 // left alone. If one was deleted, the others are created and the error matches ErrReplicaDeleted.
-func (h *Host) CreateGroups(descriptors []*pb.GroupDescriptor) error {
-	return h.createReplicas(descriptors, initialIndex, initialTerm)
+//
+// activeIDs names the groups that may have committed entries. An old disk may have lost its replica of one, so after a
+// reboot the new replica catches up like a stored one.
+func (h *Host) CreateGroups(descriptors []*pb.GroupDescriptor, activeIDs ...uint64) error {
+	if !h.mayHaveOldDisk {
+		activeIDs = nil
+	}
+	return h.createReplicas(descriptors, initialIndex, initialTerm, activeIDs)
 }
 
 // JoinGroup creates an empty replica of an existing group, which waits for the leader's snapshot.
 // The descriptor must list this store. An older replica of the group is deleted. It is idempotent.
 func (h *Host) JoinGroup(descriptor *pb.GroupDescriptor) error {
-	return h.createReplicas([]*pb.GroupDescriptor{descriptor}, 0, 0)
+	return h.createReplicas([]*pb.GroupDescriptor{descriptor}, 0, 0, nil)
 }
 
-func (h *Host) createReplicas(descriptors []*pb.GroupDescriptor, index, term uint64) error {
+func (h *Host) createReplicas(descriptors []*pb.GroupDescriptor, index, term uint64, catchUpIDs []uint64) error {
 	specs := make([]store.ReplicaSpec, len(descriptors))
 	groupIDs := make(map[uint64]bool, len(descriptors))
 	for i, descriptor := range descriptors {
@@ -134,7 +142,7 @@ func (h *Host) createReplicas(descriptors []*pb.GroupDescriptor, index, term uin
 		if replica == nil {
 			err = errors.Join(err, fmt.Errorf("replica %d of group %d: %w", specs[i].ReplicaID, specs[i].Descriptor.GroupId, ErrReplicaDeleted))
 		} else if h.GetGroup(replica.GroupID()) == nil {
-			h.addGroup(replica, false).load(b)
+			h.addGroup(replica, slices.Contains(catchUpIDs, replica.GroupID())).load(b)
 		}
 	}
 	return err

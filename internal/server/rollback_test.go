@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -118,6 +119,40 @@ func TestRebootedMajorityServesWithoutALostStore(t *testing.T) {
 				fileSystem, err := connection.OpenFileSystem(t.Context(), "show")
 				require.NoError(t, err)
 				require.NoError(t, getError(fileSystem.Create(t.Context(), "/file", 0o644)))
+			})
+		})
+	}
+}
+
+// The disk lacks the partition itself. Its only witnesses, the other replica and the managers' leader, are down.
+func TestRolledBackDiskDoesNotRecreateAVotingReplica(t *testing.T) {
+	for _, delay := range []time.Duration{0, 3 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := testcluster.Start(t, testcluster.Config{})
+				faulty, witness, absent := cluster.Servers()[0], cluster.Servers()[1], cluster.Servers()[2]
+				time.Sleep(2 * time.Second)
+				absent.Kill()
+				status, err := cluster.Admin.GetStatus(t.Context())
+				require.NoError(t, err)
+				managerLeader := cluster.GetNode(status.Managers[slices.IndexFunc(status.Managers, (*pb.ManagerInfo).GetIsLeader)].Name)
+				earlierDisk, oldIdentity := faulty.Disk.Clone(), readIdentity(t, faulty)
+				connection, _ := cluster.Dial(client.Config{DisablePathCache: true})
+				fileSystem, err := connection.CreateFileSystem(t.Context(), "show", client.FileSystemOptions{OpenPartitions: 1})
+				require.NoError(t, err)
+				require.NoError(t, getError(fileSystem.Create(t.Context(), "/acknowledged", 0o644)))
+				time.Sleep(delay)
+				runOnEach([]*testcluster.Node{faulty, witness, managerLeader}, (*testcluster.Node).Kill)
+				faulty.Disk = earlierDisk
+				faulty.Start()
+				absent.Start()
+				time.Sleep(25 * time.Second)
+				if delay > 0 {
+					require.NotEqual(t, oldIdentity, readIdentity(t, faulty), "the following managers have not witnessed the lost writes")
+				}
+				require.ErrorIs(t, getError(fileSystem.Stat(t.Context(), "/acknowledged")), client.ErrUnavailable)
+				witness.Start()
+				require.NoError(t, getError(fileSystem.Stat(t.Context(), "/acknowledged")))
 			})
 		})
 	}
