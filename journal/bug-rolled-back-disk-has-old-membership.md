@@ -21,7 +21,7 @@ so the majority that a rebooted server asks could know nothing.
 The leader passes the servers' sequences to the other managers every second, so any majority detects such a disk. In the first run
 after a reboot, a replica that is created for a partition with a range compares logs like a stored one.
 
-By reading, a window remains for a copy from the last two seconds before the server lost the managers, if the leader is lost too:
+A window remains for a copy from the last two seconds before the server lost the managers, if the leader is lost too:
 a voter was both removed and erased after it, or the daemon restarts again before a recreated replica has caught up.
 
 ## Cost
@@ -31,3 +31,4 @@ About 18 bytes per server in each heartbeat result of a manager, and one sync pe
 ## Test
 
 `TestRolledBackDiskDoesNotRecreateAVotingReplica`.
+`TestKnownBugRecreatedReplicaVotesAfterASecondRestart` shows the remainder.

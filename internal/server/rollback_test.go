@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/disk"
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -129,21 +131,9 @@ func TestRolledBackDiskDoesNotRecreateAVotingReplica(t *testing.T) {
 	for _, delay := range []time.Duration{0, 3 * time.Second} {
 		t.Run(delay.String(), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				cluster := testcluster.Start(t, testcluster.Config{})
+				cluster, fileSystem := rollBackBeforeCreation(t, delay)
 				faulty, witness, absent := cluster.Servers()[0], cluster.Servers()[1], cluster.Servers()[2]
-				time.Sleep(2 * time.Second)
-				absent.Kill()
-				status, err := cluster.Admin.GetStatus(t.Context())
-				require.NoError(t, err)
-				managerLeader := cluster.GetNode(status.Managers[slices.IndexFunc(status.Managers, (*pb.ManagerInfo).GetIsLeader)].Name)
-				earlierDisk, oldIdentity := faulty.Disk.Clone(), readIdentity(t, faulty)
-				connection, _ := cluster.Dial(client.Config{DisablePathCache: true})
-				fileSystem, err := connection.CreateFileSystem(t.Context(), "show", client.FileSystemOptions{OpenPartitions: 1})
-				require.NoError(t, err)
-				require.NoError(t, getError(fileSystem.Create(t.Context(), "/acknowledged", 0o644)))
-				time.Sleep(delay)
-				runOnEach([]*testcluster.Node{faulty, witness, managerLeader}, (*testcluster.Node).Kill)
-				faulty.Disk = earlierDisk
+				oldIdentity := readIdentity(t, faulty)
 				faulty.Start()
 				absent.Start()
 				time.Sleep(25 * time.Second)
@@ -156,4 +146,41 @@ func TestRolledBackDiskDoesNotRecreateAVotingReplica(t *testing.T) {
 			})
 		})
 	}
+}
+
+// rollBackBeforeCreation stops every server at delay after a create, and gives the first one a disk that lacks the partition.
+func rollBackBeforeCreation(t *testing.T, delay time.Duration) (*testcluster.Cluster, *client.FileSystem) {
+	cluster := testcluster.Start(t, testcluster.Config{})
+	faulty, witness, absent := cluster.Servers()[0], cluster.Servers()[1], cluster.Servers()[2]
+	time.Sleep(2 * time.Second)
+	absent.Kill()
+	status, err := cluster.Admin.GetStatus(t.Context())
+	require.NoError(t, err)
+	managerLeader := cluster.GetNode(status.Managers[slices.IndexFunc(status.Managers, (*pb.ManagerInfo).GetIsLeader)].Name)
+	earlierDisk := faulty.Disk.Clone()
+	connection, _ := cluster.Dial(client.Config{DisablePathCache: true})
+	fileSystem, err := connection.CreateFileSystem(t.Context(), "show", client.FileSystemOptions{OpenPartitions: 1})
+	require.NoError(t, err)
+	require.NoError(t, getError(fileSystem.Create(t.Context(), "/acknowledged", 0o644)))
+	time.Sleep(delay)
+	runOnEach([]*testcluster.Node{faulty, witness, managerLeader}, (*testcluster.Node).Kill)
+	faulty.Disk = earlierDisk
+	return cluster, fileSystem
+}
+
+func TestKnownBugRecreatedReplicaVotesAfterASecondRestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, fileSystem := rollBackBeforeCreation(t, 0)
+		faulty, absent := cluster.Servers()[0], cluster.Servers()[2]
+		faulty.Start()
+		time.Sleep(25 * time.Second)
+		faulty.Kill()
+		faulty.Start()
+		absent.Start()
+		violation := getError(fileSystem.Stat(t.Context(), "/acknowledged"))
+		if errors.Is(violation, client.ErrUnavailable) {
+			violation = nil
+		}
+		knownbug.ExpectFailure(t, "rolled-back-disk-has-old-membership", violation)
+	})
 }
