@@ -84,6 +84,8 @@ func (f *fileSystem) fillAttributes(out *fuse.Attr, nodeID uint64, attributes *c
 		f.lastSeen.put(number, *attributes)
 	} else if fileType != inode.TypeFile && fileType != inode.TypeSymlink {
 		f.lastSeen.put(nodeID, *attributes)
+	} else if file := f.files.find(number); file != nil {
+		file.reportedSize.recordReply(attributes)
 	}
 	*out = fuse.Attr{
 		Ino: number, Size: attributes.Size, Blocks: (attributes.Size + sectorSize - 1) / sectorSize, Blksize: maxTransferSize,
@@ -161,7 +163,11 @@ func (f *fileSystem) getNodeAttributes(c call, number uint64) (client.Attributes
 // GetAttr implements fuse.RawFileSystem.
 func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
-		attributes, err := f.getNodeAttributes(c, in.NodeId)
+		getAttributes := f.getNodeAttributes
+		if in.Flags()&fuse.FUSE_GETATTR_FH == 0 {
+			getAttributes = f.getStatAttributes
+		}
+		attributes, err := getAttributes(c, in.NodeId)
 		if err != nil {
 			return err
 		}

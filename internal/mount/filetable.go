@@ -41,9 +41,10 @@ type openFile struct {
 	openedSizes    atomic.Pointer[fileSizes]
 	isSQLiteIndex  atomic.Bool
 	// wasWritable is set once a handle could be mapped for writing. From then on, reads into the page cache fill cleanPages.
-	wasWritable atomic.Bool
-	cleanPages  cleanPages
-	refresh     refreshState
+	wasWritable  atomic.Bool
+	cleanPages   cleanPages
+	refresh      refreshState
+	reportedSize reportedSize
 
 	// lock guards the fields below. It is a channel so that a wait for it can be interrupted.
 	lock        chan struct{}

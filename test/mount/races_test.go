@@ -341,3 +341,38 @@ func TestFileThatBecomesSymlinkIsNeverAbsent(t *testing.T) {
 	defer startLoops(t, loops...)()
 	time.Sleep(3 * time.Second)
 }
+
+func TestStatThatEndsAsATruncationBeginsSeesRemoteSize(t *testing.T) {
+	t.Run("descriptor", func(t *testing.T) { require.NoError(t, raceStatsWithTruncation(t, true)) })
+	t.Run("path", func(t *testing.T) { require.NoError(t, raceStatsWithTruncation(t, false)) })
+}
+
+// raceStatsWithTruncation returns an error if a stat misses the extension by another client that preceded it.
+func raceStatsWithTruncation(t *testing.T, isOpen bool) error {
+	f := startFixture(t)
+	m, other := f.mount(), f.openFileSystem()
+	path := m.Path("file")
+	writeFile(t, path, "")
+	stat, truncate := func(status *unix.Stat_t) error { return unix.Stat(path, status) }, func(size int64) error { return unix.Truncate(path, size) }
+	if isOpen {
+		file := openFile(t, path, os.O_RDWR)
+		stat, truncate = func(status *unix.Stat_t) error { return unix.Fstat(int(file.Fd()), status) }, file.Truncate
+	}
+	return findViolation(func(round int64) error {
+		remoteSize := 2 * round
+		require.NoError(t, other.Truncate(t.Context(), "file", remoteSize))
+		var calls errgroup.Group
+		for range 1 + round%4 {
+			calls.Go(func() error {
+				var status unix.Stat_t
+				if err := stat(&status); err != nil || status.Size >= remoteSize {
+					return err
+				}
+				return fmt.Errorf("size %d after an extension to %d", status.Size, remoteSize)
+			})
+		}
+		_ = unix.Nanosleep(&unix.Timespec{Nsec: round % 60 * 10_000}, nil)
+		require.NoError(t, truncate(remoteSize+1))
+		return calls.Wait()
+	})
+}

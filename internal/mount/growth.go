@@ -1,0 +1,72 @@
+package mount
+
+import (
+	"sync"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/client"
+)
+
+// If a truncation begins before Linux 7.3 has handled the reply to a GETATTR, stat(2) reports no size above the kernel's
+// own. So that size is raised before the reply. See journal/bug-stat-races-truncation.md.
+
+// raiseTimeout ends the wait for raiseSize, which sets the size first and may then wait for a page that a truncation blocks.
+const raiseTimeout = time.Second
+
+// sizeVersion identifies one state of a file.
+type sizeVersion struct {
+	size       uint64
+	changeTime int64
+}
+
+// reportedSize is what the replies have told the kernel about an open file.
+type reportedSize struct {
+	mutex          sync.Mutex
+	latest, raised sizeVersion
+	// changeCount counts the changes of latest.
+	changeCount uint64
+}
+
+func (r *reportedSize) recordReply(attributes *client.Attributes) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if version := (sizeVersion{attributes.Size, attributes.ChangeTime}); version != r.latest {
+		r.latest = version
+		r.changeCount++
+	}
+}
+
+func (r *reportedSize) getChangeCount() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.changeCount
+}
+
+// getStatAttributes is getNodeAttributes, after which the kernel's size of an open file is at least that of the result.
+func (f *fileSystem) getStatAttributes(c call, number uint64) (client.Attributes, error) {
+	file := f.files.find(number)
+	if file == nil {
+		return f.getNodeAttributes(c, number)
+	}
+	r := &file.reportedSize
+	changeCount := r.getChangeCount()
+	attributes, err := f.getNodeAttributes(c, number)
+	version := sizeVersion{attributes.Size, attributes.ChangeTime}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// Any other reply during the read may have had a later, smaller size.
+	isLatest := r.changeCount == changeCount || r.changeCount == changeCount+1 && r.latest == version
+	if err == nil && isLatest && r.raised != version {
+		r.raised = version
+		raised := make(chan struct{})
+		go func() {
+			defer close(raised)
+			f.loop.raiseSize(c.nodeID, version.size)
+		}()
+		select {
+		case <-raised:
+		case <-time.After(raiseTimeout):
+		}
+	}
+	return attributes, err
+}

@@ -1,0 +1,112 @@
+package mount
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
+)
+
+// findViolation repeats attempt for 3 s, and returns its first error.
+func findViolation(attempt func(round int64) error) (violation error) {
+	for round, deadline := int64(1), time.Now().Add(3*time.Second); violation == nil && time.Now().Before(deadline); round++ {
+		violation = attempt(round)
+	}
+	return violation
+}
+
+func TestKnownBugDirectoryFlockCoversOneMount(t *testing.T) {
+	f := startFixture(t)
+	lock := func() error {
+		return unix.Flock(int(openFile(t, f.mount().Directory, os.O_RDONLY).Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	}
+	require.NoError(t, lock())
+	var violation error
+	if lock() == nil {
+		violation = errors.New("two mounts hold LOCK_EX on one directory")
+	}
+	knownbug.ExpectFailure(t, "directory-flock-is-local", violation)
+}
+
+func TestKnownBugMovedDirectoryKeepsFormerPath(t *testing.T) {
+	f := startFixture(t)
+	m := f.mount()
+	require.NoError(t, os.Mkdir(m.Path("old"), 0o755))
+	directory := openFile(t, m.Path("old"), os.O_RDONLY)
+	require.NoError(t, f.openFileSystem().Rename(t.Context(), "old", "new"))
+	var violation error
+	if path := readDescriptorPath(t, directory); path == m.Path("old") {
+		violation = fmt.Errorf("the path is still %q", path)
+	}
+	knownbug.ExpectFailure(t, "getcwd-after-remote-move", violation)
+}
+
+// The source and the target never exist together. The caller may change nothing, so EACCES stands for success.
+func TestKnownBugRenameOutsideThePIDNamespaceIsRefused(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	m, other := f.mountInPIDNamespace(), f.openFileSystem()
+	writeFile(t, m.Path("a"), "")
+	defer startLoops(t, func() error { return errors.Join(other.Rename(t.Context(), "a", "b"), other.Rename(t.Context(), "b", "a")) })()
+	runAs(t, otherID, otherID, nil, func() {
+		knownbug.ExpectFailure(t, "rename-refused-for-former-state", findViolation(func(int64) error {
+			return ignoreErrnos(unix.Renameat2(unix.AT_FDCWD, m.Path("a"), unix.AT_FDCWD, m.Path("b"), unix.RENAME_NOREPLACE), syscall.ENOENT, syscall.EACCES)
+		}))
+	})
+}
+
+// The link stalls in the kernel for longer than its claim lasts: a stopped mount is on the path of its new name.
+func TestKnownBugStalledLinkLosesItsSource(t *testing.T) {
+	f := startFixture(t)
+	m, stopped := f.mount(), f.mount()
+	runScript(t, `cd "$1"; mkdir links; touch file; ln -s "$1/links" detour`, m.Directory)
+	require.NoError(t, os.Link(m.Path("file"), m.Path("links/first")))
+	stopped.SendSignal(syscall.SIGSTOP)
+	defer stopped.SendSignal(syscall.SIGCONT)
+	var link errgroup.Group
+	link.Go(func() error { return unix.Link(m.Path("file"), stopped.Path("detour/second")) })
+	time.Sleep(1500 * time.Millisecond)
+	access := func() error { return unix.Access(m.Path("file"), unix.F_OK) }
+	stop := startLoops(t, access, access, access)
+	err := unix.Unlink(m.Path("links/first"))
+	stop()
+	require.NoError(t, err)
+	stopped.SendSignal(syscall.SIGCONT)
+	knownbug.ExpectFailure(t, "stalled-link-loses-source", link.Wait())
+}
+
+func TestKnownBugFchmodUsesFormerOwner(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	file := openFile(t, f.mount().Path("file"), os.O_RDWR|os.O_CREATE)
+	require.NoError(t, os.Chown(f.mount().Path("file"), ownerID, ownerID))
+	runAs(t, ownerID, ownerID, nil, func() { knownbug.ExpectFailure(t, "mount-misses-permission-checks", file.Chmod(0o600)) })
+}
+
+func TestKnownBugStatIgnoresHolesAndExceeds32Bits(t *testing.T) {
+	m := startFixture(t).mount()
+	var violations []error
+	file := openFile(t, m.Path("sparse"), os.O_RDWR|os.O_CREATE)
+	writeAt(t, file, "x", 1<<30)
+	if offset, _ := file.Seek(0, unix.SEEK_DATA); offset == 0 || getOpenStatus(t, file).Blocks > 1<<20 {
+		violations = append(violations, errors.New("a hole of 1 GiB counts as data"))
+	}
+	violations = append(violations, findViolation(func(round int64) error {
+		path := m.Path(fmt.Sprint(round))
+		require.NoError(t, os.Mkdir(path, 0o755))
+		if number := getStatus(t, path).Ino; number > math.MaxUint32 {
+			return fmt.Errorf("inode number %d overflows a 32-bit stat", number)
+		}
+		return nil
+	}))
+	knownbug.ExpectFailure(t, "holes-and-32-bit-programs", errors.Join(violations...))
+}
