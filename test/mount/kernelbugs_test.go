@@ -56,7 +56,9 @@ func TestKnownBugRenameOutsideThePIDNamespaceIsRefused(t *testing.T) {
 	f := startFixture(t)
 	m, other := f.mountInPIDNamespace(), f.openFileSystem()
 	writeFile(t, m.Path("a"), "")
-	defer startLoops(t, func() error { return errors.Join(other.Rename(t.Context(), "a", "b"), other.Rename(t.Context(), "b", "a")) })()
+	defer startLoops(t, func() error {
+		return errors.Join(other.Rename(t.Context(), "a", "b"), other.Rename(t.Context(), "b", "a"))
+	})()
 	runAs(t, otherID, otherID, nil, func() {
 		knownbug.ExpectFailure(t, "rename-refused-for-former-state", findViolation(func(int64) error {
 			return ignoreErrnos(unix.Renameat2(unix.AT_FDCWD, m.Path("a"), unix.AT_FDCWD, m.Path("b"), unix.RENAME_NOREPLACE), syscall.ENOENT, syscall.EACCES)
