@@ -19,6 +19,9 @@ A recovery needs a surviving replica, and nothing else can take over a range.
 has a higher term and configuration version, and issues no number of the granted range. The command refuses while a server of the
 partition is merely down: each must have a new store, or be in removal.
 
+An independent tester, a model, found that servers lost before the upgrade held the cluster version at 1, which their removal needed.
+A server that is down and in removal no longer counts for the version.
+
 ## Cost
 
 One command in the managers' log, from cluster version 2.

@@ -94,7 +94,7 @@ func (m *manager) resetPartition(ctx context.Context, peer *rpc.Peer, request *p
 		}
 		for _, member := range slices.Concat(p.record.Group.Members, p.record.Retired) {
 			s := c.servers[member.StoreId]
-			isRemoved := !s.isLive && s.Record.State == pb.ServerState_SERVER_STATE_REMOVING
+			isRemoved := (!s.isLive || c.isBroken(p, member)) && s.Record.State == pb.ServerState_SERVER_STATE_REMOVING
 			if s.IsCurrent() && !isRemoved && !c.isMissing(p, member) {
 				return fmt.Errorf("%w: no live server has data of partition %d; start server %q, or run 'rangefs server remove' for it if its disk is lost",
 					state.ErrInvalid, p.record.Id, s.Record.Name)

@@ -54,7 +54,12 @@ func (c *controller) planVersionRaise(managers *pb.GroupDescriptor) {
 func (c *controller) areAllUpgraded(managers *pb.GroupDescriptor) bool {
 	isUpgraded := func(storeID uint64) bool { return c.versions.supported[storeID] >= schema.CurrentVersion }
 	for _, stored := range c.state.ServersByName {
-		if storeID := stored.Record.StoreId; !c.servers[storeID].isLive || !isUpgraded(storeID) {
+		s := c.servers[stored.Record.StoreId]
+		// The removal of a lost server may need a recovery, which needs the new version.
+		if !s.isLive && s.Record.State == pb.ServerState_SERVER_STATE_REMOVING && c.isInformed {
+			continue
+		}
+		if !s.isLive || !isUpgraded(s.getID()) {
 			return false
 		}
 	}

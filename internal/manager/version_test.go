@@ -46,3 +46,15 @@ func TestClusterVersionRisesOnlyAfterEveryDaemonIsUpgraded(t *testing.T) {
 	require.Equal(t, schema.Version2, reportVersions(2, 2, true))
 	require.ErrorContains(t, c.checkVersion(serverID, "server", 0), `the cluster has version 2, and "server" runs a release that supports only version 1`)
 }
+
+func TestLostServerInRemovalDoesNotHoldTheClusterVersion(t *testing.T) {
+	committed := state.New()
+	_, err := committed.Apply(&pb.ManagerCommand{Operation: &pb.ManagerCommand_RegisterServer{
+		RegisterServer: &pb.ServerRecord{StoreId: 1, Name: "server", Address: "server:7401"}}})
+	require.NoError(t, err)
+	c := newController(&Config{RepairDelay: time.Hour}, committed, &steppedClock{}, slog.New(slog.DiscardHandler), 1)
+	c.isInformed = true
+	require.False(t, c.areAllUpgraded(nil))
+	committed.Servers[1].Record.State = pb.ServerState_SERVER_STATE_REMOVING
+	require.True(t, c.areAllUpgraded(nil))
+}
