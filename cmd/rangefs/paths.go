@@ -197,3 +197,28 @@ func resolveLinkTarget(linkPath, target string) string {
 	parent, _ := path.Split(linkPath)
 	return parent + target
 }
+
+// resolveParent returns the path of target with no symbolic link, "." or ".." before its last component.
+func resolveParent(ctx context.Context, target remotePath) (string, error) {
+	remaining, _ := path.Split(strings.TrimRight(target.path, "/"))
+	resolved, lastComponent := "/", target.path[len(remaining):]
+	for symlinkCount := 0; remaining != ""; {
+		var name string
+		name, remaining, _ = strings.Cut(remaining, "/")
+		linkTarget, err := target.fileSystem.Readlink(ctx, path.Join(resolved, name))
+		if errors.Is(err, syscall.EINVAL) {
+			resolved = path.Join(resolved, name)
+			continue
+		}
+		if err != nil {
+			return "", err
+		}
+		if symlinkCount++; symlinkCount > maxSymlinkCount {
+			return "", syscall.ELOOP
+		}
+		if remaining = linkTarget + "/" + remaining; path.IsAbs(linkTarget) {
+			resolved = "/"
+		}
+	}
+	return strings.TrimSuffix(resolved, "/") + "/" + lastComponent, nil
+}

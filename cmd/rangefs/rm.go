@@ -82,6 +82,9 @@ func (o *rmOptions) removePath(ctx context.Context, s *session, target remotePat
 		return fmt.Errorf("refusing to remove the root directory: %w", syscall.EBUSY)
 	default:
 		if o.isRecursive {
+			if target.path, err = resolveParent(ctx, target); err != nil {
+				return o.ignoreAbsence(err)
+			}
 			if isComplete, err := treewalk.RemoveContents(ctx, s.newTree(target, info.Inode), &o.removedCount); !isComplete {
 				return o.ignoreAbsence(err)
 			}

@@ -77,3 +77,15 @@ func TestConcurrentForcedRemovalsSucceed(t *testing.T) {
 		require.Empty(t, c.RequireSuccess("ls", "show:/"))
 	}
 }
+
+func TestRemovalOfPathThatPassesThroughItsTree(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Config{})
+	c.RequireSuccess("fs", "create", "show")
+	for _, argument := range []string{"show:/old/a/../../old", "show:old/up/old/"} {
+		c.RequireSuccess("mkdir", "-p", "show:/old/a", "show:/old/b/c/d")
+		c.RequireSuccess("ln", "-s", "..", "show:/old/up")
+		c.RequireSuccess("rm", "-rf", argument)
+		require.Empty(t, c.RequireSuccess("ls", "show:/"), argument)
+	}
+}
