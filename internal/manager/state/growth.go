@@ -129,7 +129,8 @@ func (s *State) resetPartition(reset *pb.ReplicaMove) error {
 	}
 	record := s.Partitions[old.Id].CloneVT()
 	record.Group.Members = []*pb.GroupMember{{ReplicaId: record.NextReplicaId, StoreId: reset.IncomingStoreId, Address: target.Record.Address}}
-	record.Group.ConfigurationVersion = multiraft.GetNextRecoveryVersion(old.Group)
+	record.Group.ConfigurationVersion++ // Counts a recovery whose survivor never reported.
+	record.Group.ConfigurationVersion = multiraft.GetNextRecoveryVersion(record.Group)
 	record.InitialGroup, record.Retired = record.Group.CloneVT(), nil
 	record.NextReplicaId++
 	return s.publishRoute(s.FileSystems[record.FileSystemId], record)

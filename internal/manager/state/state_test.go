@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/mulberry-render-works/rangefs/internal/multiraft"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -222,4 +223,14 @@ func TestFirstOfCommandAndStoredReplyDecidesARequest(t *testing.T) {
 	_, err = s.Apply(&pb.ManagerCommand{Operation: &pb.ManagerCommand_DeleteFileSystem{DeleteFileSystem: &pb.FileSystemRequest{Name: "show", RequestId: 2}}})
 	require.ErrorIs(t, err, ErrObsolete)
 	require.Len(t, s.FileSystems, 1)
+}
+
+func TestResetSupersedesAnUnreportedRecovery(t *testing.T) {
+	s := newTestState(t)
+	forced := s.Partitions[1].Group.CloneVT()
+	forced.Members, forced.ConfigurationVersion = forced.Members[:1], multiraft.GetNextRecoveryVersion(forced)-1
+	require.NoError(t, s.updateConfiguration(&pb.ConfigurationUpdate{Group: forced, IsDurable: true}))
+	require.NoError(t, s.resetPartition(&pb.ReplicaMove{PartitionId: 1, ExpectedConfigurationVersion: forced.ConfigurationVersion, IncomingStoreId: 4}))
+	forced.ConfigurationVersion += 3
+	require.ErrorIs(t, s.updateConfiguration(&pb.ConfigurationUpdate{Group: forced}), ErrObsolete)
 }
