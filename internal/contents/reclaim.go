@@ -18,12 +18,15 @@ const (
 	// reclaimInterval is the delay between two passes over the queue of deleted inodes.
 	reclaimInterval    = 2 * time.Second
 	reclaimConcurrency = 16
+	// maxMissedPasses is the count of intervals without a pass after which the holder of the lock counts as stopped.
+	maxMissedPasses = 3
 )
 
 // RunReclaimer deletes the contents of deleted inodes until ctx ends. A pass reads every partition, so of
-// all the processes that share the store only the one that holds its lock file does the work.
+// all the processes that share the store only the one that holds its lock file does the work, unless it has stopped.
 func (s *Store) RunReclaimer(ctx context.Context, fileSystem *client.FileSystem, logger *slog.Logger) {
 	var lock *File
+	passes := passMonitor{path: filepath.Join(s.directory, "reclaim.lock")}
 	for {
 		select {
 		case <-ctx.Done():
@@ -35,16 +38,41 @@ func (s *Store) RunReclaimer(ctx context.Context, fileSystem *client.FileSystem,
 		}
 		var err error
 		if lock == nil {
-			lock, err = openFile(filepath.Join(s.directory, "reclaim.lock"), os.O_RDWR|os.O_CREATE)
+			lock, err = openFile(passes.path, os.O_RDWR|os.O_CREATE)
 		}
 		// Passes are idempotent, so on storage without locks every process makes them.
-		if err == nil && !errors.Is(lock.SetFileLock(syscall.LOCK_EX), syscall.EAGAIN) {
+		if err == nil && (!errors.Is(lock.SetFileLock(syscall.LOCK_EX), syscall.EAGAIN) || passes.countMissed() >= maxMissedPasses) {
+			passes.recordPass()
 			err = s.reclaimDeleted(ctx, fileSystem)
 		}
 		if err != nil && ctx.Err() == nil {
 			logger.Warn("cannot reclaim the contents of deleted files; retrying", "error", err)
 		}
 	}
+}
+
+// passMonitor observes the passes of all processes through the modification time of the lock file.
+type passMonitor struct {
+	path        string
+	lastPass    time.Time
+	missedCount int
+}
+
+func (m *passMonitor) recordPass() {
+	_ = os.Chtimes(m.path, time.Time{}, time.Now()) // After a failure, other processes make passes too.
+}
+
+// countMissed returns the count of consecutive calls that have found no new pass.
+func (m *passMonitor) countMissed() int {
+	m.missedCount++
+	// Close-to-open storage reports the current time only after an open.
+	if file, err := os.Open(m.path); err == nil {
+		defer file.Close()
+		if info, err := file.Stat(); err == nil && !info.ModTime().Equal(m.lastPass) {
+			m.lastPass, m.missedCount = info.ModTime(), 0
+		}
+	}
+	return m.missedCount
 }
 
 // reclaimDeleted makes one pass. It continues after a failure, and returns one of them.

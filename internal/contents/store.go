@@ -99,7 +99,11 @@ func createStore(ctx context.Context, fileSystem *client.FileSystem, dataDirecto
 }
 
 func (s *Store) getPath(number uint64) string {
-	return fmt.Sprintf("%s/%02x/%x", s.directory, number&0xff, number)
+	return s.directory + "/" + formatRelativePath(number)
+}
+
+func formatRelativePath(number uint64) string {
+	return fmt.Sprintf("%02x/%x", number&0xff, number)
 }
 
 // Open opens the content file of an inode.
@@ -146,9 +150,14 @@ func (s *Store) Shrink(number, size uint64) error {
 	return errors.Join(err, file.Close())
 }
 
-// Remove deletes the content file of an inode, if it exists.
+// Remove deletes the content file of an inode, if it exists. It fails if the storage is not mounted.
 func (s *Store) Remove(number uint64) error {
-	if err := os.Remove(s.getPath(number)); !errors.Is(err, syscall.ENOENT) {
+	directory, err := openFile(s.directory, os.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	if err := syscall.Unlinkat(directory.descriptor, formatRelativePath(number)); !errors.Is(err, syscall.ENOENT) {
 		return err
 	}
 	return nil
