@@ -15,7 +15,7 @@ The kernel reuses an owner id before the RELEASE of its former handle, and keeps
 ## Fix
 
 A `flock` or OFD lock belongs to its handle; the mount tells the latter from the system call.
-Other locks belong to the handle that they last used. An unlock first invalidates the pages. Linux 6.12 may not wait
+Any other range ends with the handle that locked it. An unlock first invalidates the pages. Linux 6.12 may not wait
 there for a write-back that has already begun.
 
 ## Cost
@@ -24,4 +24,4 @@ An unlock drops the cached pages.
 
 ## Test
 
-`TestLockPublishesMappedWrites`. `TestLateReleaseKeepsTheNextLock` repeats the race.
+`TestLockPublishesMappedWrites`. `TestLateReleaseKeepsTheNextLock` repeats the race, and `TestLateReleaseEndsOnlyItsOwnLocks` forces it.

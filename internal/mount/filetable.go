@@ -45,6 +45,8 @@ type openFile struct {
 	cleanPages   cleanPages
 	refresh      refreshState
 	reportedSize reportedSize
+	// pendingUnlocks run at the end of commitFile.
+	pendingUnlocks unlockQueue
 
 	// lock guards the fields below. It is a channel so that a wait for it can be interrupted.
 	lock        chan struct{}
@@ -70,7 +72,10 @@ type openFile struct {
 	sizeLockType  int16
 	sizeLockCount int
 	splitAppend   *splitAppend
-	locks         map[lockOwner]*heldLocks
+	// locks holds a separate descriptor of the content file for each owner.
+	locks map[lockOwner]*contents.File
+	// closingLocks holds the marks of markClosing by handle.
+	closingLocks map[uint64]*contents.File
 }
 
 // fileTable holds the inodes that are open or whose names are being removed.
@@ -163,11 +168,15 @@ func (f *fileSystem) dropHandle(number, handle uint64) {
 	ctx := context.Background()
 	err := f.lockFile(ctx, number, func(file *openFile) error {
 		defer f.files.release(file)
+		file.pendingUnlocks.enqueue(func() {
+			f.dropLocks(file, func(held lockRecord) bool { return held.handle == handle })
+			file.unmarkClosing(handle)
+		})
 		_, _, err := f.commitFile(ctx, file)
-		file.dropLocks(func(_ lockOwner, held *heldLocks) bool { return held.handle == handle })
 		if file.handleCount--; file.handleCount > 0 {
 			return err
 		}
+		file.pendingUnlocks.runAfterCommit(nil) // No commit follows.
 		file.endSplitAppend()
 		for _, lock := range []*contents.File{file.dirtyLock, file.mappingLock} {
 			if lock != nil {
@@ -216,6 +225,7 @@ func (f *fileSystem) commitInode(ctx context.Context, number uint64) (attributes
 
 // commitFile is commitInode for a locked entry. The contents become visible before the size does.
 func (f *fileSystem) commitFile(ctx context.Context, file *openFile) (attributes client.Attributes, isCommitted bool, err error) {
+	defer func() { file.pendingUnlocks.runAfterCommit(err) }()
 	content := file.contents.Load()
 	if !file.isDirty.Load() || content == nil {
 		return attributes, false, nil

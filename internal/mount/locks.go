@@ -1,8 +1,9 @@
 package mount
 
 import (
+	"cmp"
+	"context"
 	"errors"
-	"maps"
 	"syscall"
 	"time"
 
@@ -24,136 +25,141 @@ type lockOwner struct {
 	isFlock, isDescription bool
 }
 
-// heldLocks is a separate descriptor of the content file, which holds the locks of one owner.
-type heldLocks struct {
-	content *contents.File
-	// handle is the descriptor through which the owner locked last. The late RELEASE of an earlier one must not end the locks.
-	handle           uint64
-	mayHoldWriteLock bool
-}
-
-// dropLocks releases the locks of the selected owners of a locked file.
-func (file *openFile) dropLocks(isSelected func(lockOwner, *heldLocks) bool) {
-	maps.DeleteFunc(file.locks, func(owner lockOwner, held *heldLocks) bool {
-		if !isSelected(owner, held) {
-			return false
-		}
-		held.content.Close()
-		return true
-	})
-}
-
-// getLockOwner identifies an open file description by its handle, because the kernel reuses in.Owner before the RELEASE
-// of its former handle arrives.
-func (c call) getLockOwner(in *fuse.LkIn) lockOwner {
+// parseLockRequest identifies an open file description by its handle, because the kernel reuses in.Owner before the
+// RELEASE of its former handle arrives.
+func (c call) parseLockRequest(in *fuse.LkIn) lockRecord {
+	request := lockRecord{FileLock: in.Lk, number: in.NodeId, handle: in.Fh, owner: lockOwner{id: in.Owner}}
 	if in.LkFlags&fuse.LK_FLOCK != 0 {
-		return lockOwner{id: in.Fh, isFlock: true}
+		request.owner = lockOwner{id: in.Fh, isFlock: true}
+	} else if current, _ := c.readSystemCall(); current.number == unix.SYS_FCNTL {
+		command := uint32(current.arguments[1])
+		if request.isProcess = command < unix.F_OFD_GETLK || command > unix.F_OFD_SETLKW; !request.isProcess {
+			request.owner = lockOwner{id: in.Fh, isDescription: true}
+		}
 	}
-	current, _ := c.readSystemCall()
-	if command := uint32(current.arguments[1]); current.number == unix.SYS_FCNTL && command >= unix.F_OFD_GETLK && command <= unix.F_OFD_SETLKW {
-		return lockOwner{id: in.Fh, isDescription: true}
-	}
-	return lockOwner{id: in.Owner}
+	return request
 }
 
-// applyToLocks calls action with the locks of owner.
-func (f *fileSystem) applyToLocks(c call, in *fuse.LkIn, owner lockOwner, action func(*heldLocks) error) error {
+// applyToLocks calls action with the descriptor of the content file that holds the locks of request.owner.
+func (f *fileSystem) applyToLocks(ctx context.Context, request lockRecord, action func(*contents.File) error) error {
 	if f.store == nil {
 		return syscall.ENOLCK
 	}
-	return f.lockFile(c.ctx, in.NodeId, func(file *openFile) error {
-		if file.locks[owner] == nil {
-			if _, err := f.ensureContents(c.ctx, file); errors.Is(err, syscall.EROFS) {
-				return syscall.ENOLCK
-			} else if err != nil {
-				return err
-			}
-			content, err := f.store.Open(file.number)
+	return f.lockFile(ctx, request.number, func(file *openFile) error {
+		// As on NFS, a lock request publishes this mount's writes first. That also runs the pending unlocks.
+		if _, _, err := f.commitFile(ctx, file); err != nil {
+			return err
+		}
+		if file.locks[request.owner] == nil {
+			content, err := f.openForLocks(ctx, file)
 			if err != nil {
 				return err
 			}
 			if file.locks == nil {
-				file.locks = map[lockOwner]*heldLocks{}
+				file.locks = map[lockOwner]*contents.File{}
 			}
-			file.locks[owner] = &heldLocks{content: content}
-		}
-		file.locks[owner].handle = in.Fh
-		// As on NFS, a lock request publishes this mount's writes first.
-		if _, _, err := f.commitFile(c.ctx, file); err != nil {
-			return err
+			file.locks[request.owner] = content
 		}
 		file.pendingDiscardChecks.Add(1)
-		return action(file.locks[owner])
+		return action(file.locks[request.owner])
 	})
 }
 
-// GetLk implements fuse.RawFileSystem. The process id of a conflicting lock is not known.
+// openForLocks returns a new descriptor of the contents of a locked file.
+func (f *fileSystem) openForLocks(ctx context.Context, file *openFile) (*contents.File, error) {
+	if _, err := f.ensureContents(ctx, file); errors.Is(err, syscall.EROFS) && !file.hasLayout {
+		return f.store.CreateForLocks(file.number)
+	} else if err != nil {
+		return nil, err
+	}
+	return f.store.Open(file.number)
+}
+
+// GetLk implements fuse.RawFileSystem.
 func (f *fileSystem) GetLk(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
-		return f.applyToLocks(c, in, c.getLockOwner(in), func(held *heldLocks) error {
+		request := c.parseLockRequest(in)
+		return f.applyToLocks(c.ctx, request, func(content *contents.File) error {
 			var lock syscall.Flock_t
 			in.Lk.ToFlockT(&lock)
-			lock, err := held.content.FindRangeLock(lock)
+			lock, err := content.FindRangeLock(lock)
 			out.Lk.FromFlockT(&lock)
-			out.Lk.Pid = 0
+			out.Lk.Pid = f.locks.findProcessID(request, out.Lk)
 			return err
 		})
 	})
 }
 
-// SetLk implements fuse.RawFileSystem.
+// SetLk implements fuse.RawFileSystem. It repeats a request whose conflict may be the lock of a closed descriptor.
 func (f *fileSystem) SetLk(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	return f.serve(interrupt, &in.InHeader, func(c call) error {
-		owner, file := c.getLockOwner(in), f.files.find(in.NodeId)
-		if in.Lk.Typ != syscall.F_WRLCK && file.hasCachedPages.Load() {
-			if err := f.writeBackPages(c, in, owner); err != nil {
-				return err
-			}
+	status := f.attemptLock(interrupt, in, false)
+	for deadline, isClosing := time.Now().Add(releaseTimeout), true; status == fuse.EAGAIN && isClosing; {
+		if isClosing = time.Now().Before(deadline) && f.store.IsClosing(in.NodeId); isClosing {
+			time.Sleep(time.Millisecond)
 		}
-		err := f.applyToLocks(c, in, owner, func(held *heldLocks) error {
+		status = f.attemptLock(interrupt, in, false)
+	}
+	return status
+}
+
+// attemptLock returns EAGAIN on a conflict. If isBlocking is set, the caller must call removeWaiter.
+func (f *fileSystem) attemptLock(interrupt <-chan struct{}, in *fuse.LkIn, isBlocking bool) fuse.Status {
+	return f.serve(interrupt, &in.InHeader, func(c call) error {
+		request, file := c.parseLockRequest(in), f.files.find(in.NodeId)
+		isOwnWriteLock := func(held lockRecord) bool { return held.owner == request.owner && held.Typ == syscall.F_WRLCK }
+		if request.Typ != syscall.F_WRLCK && file.hasCachedPages.Load() && f.locks.hasLock(file.number, isOwnWriteLock) {
+			f.loop.invalidateInode(c.nodeID, true) // The kernel writes the pages of shared mappings.
+		}
+		if request.Typ == syscall.F_UNLCK && f.store != nil {
+			return f.clearLock(c.ctx, file, request)
+		}
+		err := f.applyToLocks(c.ctx, request, func(content *contents.File) error {
 			if err := f.claimSQLiteIndex(file, &in.Lk); err != nil {
 				return err
 			}
-			return held.setLock(in)
+			return f.setLock(content, request)
 		})
-		if err == nil && in.Lk.Typ != syscall.F_UNLCK {
+		if err == nil {
 			f.refreshKernel(c.ctx, c.nodeID, file)
+		} else if errors.Is(err, syscall.EAGAIN) && isBlocking && request.isProcess && f.locks.addWaiter(in, request) {
+			return syscall.EDEADLK
 		}
 		return err
 	})
 }
 
-// writeBackPages makes the kernel write the pages of shared mappings, if owner may hold a write lock.
-func (f *fileSystem) writeBackPages(c call, in *fuse.LkIn, owner lockOwner) error {
-	mayHoldWriteLock := false
-	err := f.applyToLocks(c, in, owner, func(held *heldLocks) error {
-		mayHoldWriteLock = held.mayHoldWriteLock
-		return nil
-	})
-	if mayHoldWriteLock {
-		f.loop.invalidateInode(c.nodeID, true)
+// clearLock serves an unlock, which takes effect later if it is interrupted or times out.
+func (f *fileSystem) clearLock(ctx context.Context, file *openFile, request lockRecord) error {
+	var unlockError error
+	return f.commitAndUnlock(ctx, file, func() {
+		if content := file.locks[request.owner]; content != nil {
+			unlockError = f.setLock(content, request)
+		}
+	}, func(commitError error) error { return cmp.Or(commitError, unlockError) })
+}
+
+func (f *fileSystem) setLock(content *contents.File, request lockRecord) error {
+	err := setStoredLock(content, request)
+	if err == nil {
+		f.locks.applyRequest(request)
 	}
 	return err
 }
 
-func (held *heldLocks) setLock(in *fuse.LkIn) (err error) {
+func setStoredLock(content *contents.File, request lockRecord) error {
+	if request.owner.isFlock {
+		return content.SetFileLock(getFlockOperation(request.Typ))
+	}
 	var lock syscall.Flock_t
-	if in.LkFlags&fuse.LK_FLOCK != 0 {
-		err = held.content.SetFileLock(getFlockOperation(in.Lk.Typ))
-	} else {
-		in.Lk.ToFlockT(&lock)
-		err = held.content.SetRangeLock(lock)
-	}
-	if isWriteLock := in.Lk.Typ == syscall.F_WRLCK; err == nil && (isWriteLock || lock.Start == 0 && lock.Len == 0) {
-		held.mayHoldWriteLock = isWriteLock
-	}
-	return err
+	request.ToFlockT(&lock)
+	return content.SetRangeLock(lock)
 }
 
 // SetLkw implements fuse.RawFileSystem. Any signal interrupts it, as on a local file system.
 func (f *fileSystem) SetLkw(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status {
+	defer f.locks.removeWaiter(in)
 	for delay := time.Millisecond; ; delay = min(2*delay, maxLockPollInterval) {
-		if status := f.SetLk(interrupt, in); status != fuse.EAGAIN {
+		if status := f.attemptLock(interrupt, in, true); status != fuse.EAGAIN {
 			return status
 		}
 		select {

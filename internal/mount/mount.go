@@ -89,6 +89,7 @@ type fileSystem struct {
 	linkTargets nodeMap[string]
 	created     nodeMap[createdFile]
 	files       fileTable
+	locks       lockTable
 	directories directoryTable
 	usage       usageCache
 	shutdown    shutdownState

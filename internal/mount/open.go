@@ -127,15 +127,20 @@ func (f *fileSystem) openExisting(c call, in *fuse.CreateIn, name string, out *f
 // Flush implements fuse.RawFileSystem. The kernel sends it in each close(2).
 func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
-		return f.lockFile(c.ctx, in.NodeId, func(file *openFile) error {
-			_, _, err := f.commitFile(c.ctx, file)
-			file.dropLocks(func(owner lockOwner, _ *heldLocks) bool { return owner == lockOwner{id: in.LockOwner} })
-			return cmp.Or(file.getWritebackError(in.Fh), err)
+		file, owner := f.files.find(in.NodeId), lockOwner{id: in.LockOwner}
+		unlock := func() { f.dropLocks(file, func(held lockRecord) bool { return held.owner == owner }) }
+		return f.commitAndUnlock(c.ctx, file, unlock, func(commitError error) error {
+			f.markClosing(c.ctx, file, in.Fh)
+			return cmp.Or(file.getWritebackError(in.Fh), commitError)
 		})
 	})
 }
 
 // Release implements fuse.RawFileSystem. No program waits for it.
 func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
-	f.dropHandle(in.NodeId&^aliasMask, in.Fh)
+	if number := in.NodeId &^ aliasMask; f.mayWait(&in.InHeader) {
+		go f.dropHandle(number, in.Fh) // The request must not keep one of maxBackgroundRequests.
+	} else {
+		f.dropHandle(number, in.Fh)
+	}
 }

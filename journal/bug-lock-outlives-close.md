@@ -1,0 +1,31 @@
+# A lock outlives its last `close`
+
+## Found by
+
+An independent tester of the mount, a model.
+
+## Symptom
+
+4 of 72,310 non-blocking `flock` calls failed although the holder had closed the file. An OFD lock of a closed descriptor stayed until
+an unrelated one closed. While 128 releases waited for one file, no lock of any other file ended.
+
+## Cause
+
+The kernel sends RELEASE in the background, at most 128 at a time, and reuses the owner id before then.
+
+## Fix
+
+The mount records the handle of each locked range, and a RELEASE ends exactly those ranges. It answers a RELEASE before it waits.
+A `close` of a handle with such locks sets a byte of `closing.lock` until the RELEASE, and contenders on any mount retry meanwhile.
+
+FLUSH does not tell whether a `close` is the last, so that wait ends after 250 ms. A later RELEASE, as behind 128 reads or write-backs
+that wait, still gives `EAGAIN`.
+
+## Cost
+
+A refused non-blocking request makes two attempts. It takes up to 250 ms just after the holder has closed a duplicate descriptor.
+
+## Test
+
+`TestLateReleaseEndsOnlyItsOwnLocks`, `TestLockWaitsForReleaseOfClosedDescriptor`, `TestWaitingReleasesDoNotBlockOtherFiles`,
+`TestKnownBugFlockOutlivesClose`

@@ -1,0 +1,227 @@
+package mount
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
+	"github.com/mulberry-render-works/rangefs/test/harness"
+)
+
+func setRangeLock(file *os.File, command int, lockType int16, start, length int64) error {
+	for {
+		err := unix.FcntlFlock(file.Fd(), command, &unix.Flock_t{Type: lockType, Start: start, Len: length})
+		if !errors.Is(err, syscall.EINTR) {
+			return err
+		}
+	}
+}
+
+func tryFlock(file *os.File, operation int) error {
+	return unix.Flock(int(file.Fd()), operation|unix.LOCK_NB)
+}
+
+// delayReleases fills the kernel's queue of background requests with reads that wait until resume is called.
+func (f fixture) delayReleases(t *testing.T, m *harness.Mount) (resume func()) {
+	const requestCount, stride = 128, 1 << 20
+	file := openFile(t, m.Path("sparse"), os.O_CREATE|os.O_RDWR)
+	require.NoError(t, file.Truncate((requestCount+1)*stride))
+	number := getOpenStatus(t, file).Ino
+	writeAt(t, file, "x", 0)
+	lock := f.holdSizeLock(number)
+	for index := range int64(requestCount) {
+		require.NoError(t, unix.Fadvise(int(file.Fd()), (index+1)*stride, 1, unix.FADV_WILLNEED))
+	}
+	return func() { lock.Close() }
+}
+
+// The kernel reuses the owner id of a closed descriptor. A mount in a PID namespace cannot tell OFD locks from others.
+func TestLateReleaseEndsOnlyItsOwnLocks(t *testing.T) {
+	const closedCount = 20
+	skipUnlessRoot(t)
+	f := startSerialFixture(t)
+	observer := f.mount()
+	for index, m := range []*harness.Mount{f.mount(), f.StartMountInPIDNamespace(fileSystemName, "--data-dir", f.dataDirectory)} {
+		for _, command := range []int{unix.F_OFD_SETLK, unix.F_SETLK} {
+			name := fmt.Sprint(index, "-", command)
+			other, resume := openFile(t, observer.Path(name), os.O_CREATE|os.O_RDWR), f.delayReleases(t, m)
+			for offset := range int64(closedCount + 1) {
+				file := openFile(t, m.Path(name), os.O_RDWR)
+				require.NoError(t, errors.Join(setRangeLock(file, command, unix.F_WRLCK, offset, 1), tryFlock(file, unix.LOCK_SH)))
+				if offset < closedCount {
+					require.NoError(t, file.Close())
+				}
+			}
+			resume()
+			harness.WaitUntil(t, "the locks of the closed descriptors have ended", func() bool {
+				return setRangeLock(other, command, unix.F_WRLCK, 0, closedCount) == nil
+			})
+			require.ErrorIs(t, setRangeLock(other, command, unix.F_WRLCK, closedCount, 1), syscall.EAGAIN, name)
+			require.ErrorIs(t, tryFlock(other, unix.LOCK_EX), syscall.EAGAIN, name)
+		}
+	}
+}
+
+// lockAfterClose returns the result and the duration of a flock(2) whose conflict is a closed descriptor.
+func lockAfterClose(t *testing.T, releaseDelay time.Duration) (time.Duration, error) {
+	skipUnlessRoot(t)
+	f := startSerialFixture(t)
+	m := f.mount()
+	holder, contender := openFile(t, m.Path("lock"), os.O_CREATE), openFile(t, f.mount().Path("lock"), os.O_RDONLY)
+	require.NoError(t, tryFlock(holder, unix.LOCK_EX))
+	resume := f.delayReleases(t, m)
+	defer resume()
+	start := time.Now()
+	require.NoError(t, holder.Close())
+	defer time.AfterFunc(releaseDelay, resume).Stop()
+	err := tryFlock(contender, unix.LOCK_EX)
+	return time.Since(start), err
+}
+
+func TestLockWaitsForReleaseOfClosedDescriptor(t *testing.T) {
+	if duration, err := lockAfterClose(t, 20*time.Millisecond); err != nil {
+		require.GreaterOrEqual(t, duration, 250*time.Millisecond, "flock failed early with %v", err)
+	}
+}
+
+func TestKnownBugFlockOutlivesClose(t *testing.T) {
+	_, err := lockAfterClose(t, time.Minute)
+	knownbug.ExpectFailure(t, "lock-outlives-close", err)
+}
+
+func TestWaitingReleasesDoNotBlockOtherFiles(t *testing.T) {
+	f := startSerialFixture(t)
+	m := f.mount()
+	writer := openFile(t, m.Path("blocked"), os.O_CREATE|os.O_RDWR)
+	var mappings [][]byte
+	for range 130 {
+		file := openFile(t, m.Path("blocked"), os.O_RDONLY)
+		mapping, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ, unix.MAP_PRIVATE)
+		require.NoError(t, errors.Join(err, file.Close()))
+		mappings = append(mappings, mapping)
+	}
+	number := getOpenStatus(t, writer).Ino
+	writeAt(t, writer, "x", 0)
+	f.holdSizeLock(number)
+	for _, mapping := range mappings {
+		require.NoError(t, unix.Munmap(mapping))
+	}
+	holder, contender := openFile(t, m.Path("lock"), os.O_CREATE), openFile(t, m.Path("lock"), os.O_RDONLY)
+	require.NoError(t, errors.Join(tryFlock(holder, unix.LOCK_EX), holder.Close()))
+	harness.WaitUntil(t, "the lock has ended", func() bool { return tryFlock(contender, unix.LOCK_EX) == nil })
+}
+
+func TestUnlockFollowsDelayedCommit(t *testing.T) {
+	f := startSerialFixture(t)
+	m, observer := f.mount("--timeout", "3s"), f.mount()
+	for name, unlock := range map[string]func(*os.File) error{
+		"unlock": func(file *os.File) error { return setRangeLock(file, unix.F_SETLK, unix.F_UNLCK, 0, 0) },
+		"close":  (*os.File).Close,
+	} {
+		holder, contender := openFile(t, m.Path(name), os.O_CREATE|os.O_RDWR), openFile(t, observer.Path(name), os.O_RDWR)
+		number := getOpenStatus(t, holder).Ino
+		require.NoError(t, setRangeLock(holder, unix.F_SETLK, unix.F_WRLCK, 0, 0))
+		writeAt(t, holder, "record", 0)
+		sizeLock := f.holdSizeLock(number)
+		if err := unlock(holder); err != nil { // Otherwise the commit timer was first.
+			require.ErrorIs(t, err, syscall.ETIMEDOUT)
+			require.ErrorIs(t, setRangeLock(contender, unix.F_SETLK, unix.F_WRLCK, 0, 0), syscall.EAGAIN, name)
+		}
+		sizeLock.Close()
+		harness.WaitUntil(t, "the lock has ended", func() bool { return setRangeLock(contender, unix.F_SETLK, unix.F_WRLCK, 0, 0) == nil })
+		require.EqualValues(t, len("record"), getOpenStatus(t, contender).Size)
+	}
+}
+
+const lockProcessVariable = "TEST_LOCK_PROCESS"
+
+// With lockProcessVariable, the test binary locks each path on its standard input. Its exit code is the first errno.
+func init() {
+	if os.Getenv(lockProcessVariable) == "" {
+		return
+	}
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		descriptor, _ := unix.Open(lines.Text(), unix.O_RDWR|unix.O_CREAT, 0o666)
+		err := unix.FcntlFlock(uintptr(descriptor), unix.F_SETLKW, &unix.Flock_t{Type: unix.F_WRLCK})
+		if errno, isFailed := errors.AsType[syscall.Errno](err); isFailed {
+			os.Exit(int(errno))
+		}
+		fmt.Println()
+	}
+	os.Exit(0)
+}
+
+// startLockProcess returns a process that has locked path, and its standard input.
+func startLockProcess(t *testing.T, path string) (*exec.Cmd, io.WriteCloser) {
+	command := exec.CommandContext(t.Context(), "/proc/self/exe")
+	command.Env = append(os.Environ(), lockProcessVariable+"=1")
+	input, inputError := command.StdinPipe()
+	output, outputError := command.StdoutPipe()
+	require.NoError(t, errors.Join(inputError, outputError, command.Start()))
+	_, inputError = fmt.Fprintln(input, path)
+	_, outputError = output.Read(make([]byte, 1))
+	require.NoError(t, errors.Join(inputError, outputError))
+	return command, input
+}
+
+func TestGetLockNamesLocalProcess(t *testing.T) {
+	path := startFixture(t).mount().Path("lock")
+	holder, input := startLockProcess(t, path)
+	conflict := unix.Flock_t{Type: unix.F_RDLCK, Start: 4}
+	require.NoError(t, unix.FcntlFlock(openFile(t, path, os.O_RDWR).Fd(), unix.F_GETLK, &conflict))
+	require.Equal(t, unix.Flock_t{Type: unix.F_WRLCK, Pid: int32(holder.Process.Pid)}, conflict)
+	require.NoError(t, errors.Join(input.Close(), holder.Wait()))
+}
+
+// startDeadlock makes two processes lock two files in opposite orders, and returns their exit codes.
+func startDeadlock(t *testing.T, a, b *harness.Mount) <-chan int {
+	first, firstInput := startLockProcess(t, a.Path("first"))
+	second, secondInput := startLockProcess(t, b.Path("second"))
+	_, firstError := fmt.Fprintln(firstInput, a.Path("second"))
+	_, secondError := fmt.Fprintln(secondInput, b.Path("first"))
+	require.NoError(t, errors.Join(firstError, secondError, firstInput.Close(), secondInput.Close()))
+	exitCodes := make(chan int, 2)
+	for _, command := range []*exec.Cmd{first, second} {
+		go func() {
+			_ = command.Wait() // ProcessState holds the result.
+			exitCodes <- command.ProcessState.ExitCode()
+		}()
+	}
+	return exitCodes
+}
+
+func TestDeadlockOnOneMountIsDetected(t *testing.T) {
+	m := startFixture(t).mount()
+	skipUnlessRoot(t)
+	exitCodes := startDeadlock(t, m, m)
+	harness.WaitUntil(t, "both processes have exited", func() bool { return len(exitCodes) == 2 })
+	require.ElementsMatch(t, []int{0, int(syscall.EDEADLK)}, []int{<-exitCodes, <-exitCodes})
+}
+
+func TestKnownBugDeadlockAcrossMounts(t *testing.T) {
+	f := startFixture(t)
+	var violation error
+	select {
+	case <-startDeadlock(t, f.mount(), f.mount()):
+	case <-time.After(2 * time.Second):
+		violation = errors.New("neither process got EDEADLK within 2 s")
+	}
+	knownbug.ExpectFailure(t, "no-deadlock-detection", violation)
+}
+
+func TestReadOnlyMountLocksUnwrittenFile(t *testing.T) {
+	f := startFixture(t)
+	writer := openFile(t, f.mount().Path("lock"), os.O_CREATE|os.O_RDWR)
+	require.NoError(t, tryFlock(openFile(t, f.mount("-o", "ro").Path("lock"), os.O_RDONLY), unix.LOCK_SH))
+	require.ErrorIs(t, tryFlock(writer, unix.LOCK_EX), syscall.EAGAIN)
+}
