@@ -29,7 +29,7 @@ restarts in one boot. Witnesses also save after 100 ms.
 | A former leader abstains for 5 s | It only moves the timeout. |
 | Compare the logs, per group | Chosen. |
 
-A failed replica, and a store whose address has another store, count as empty: with an old disk, that would be two lost disks of
+A [damaged replica](bug-failed-replica-reports-empty-log.md), and a store whose address has another store, count as empty: with an old disk, that would be two lost disks of
 three. A peer of the first release cannot answer, so during an upgrade only its check of the sequence applies.
 
 ## Cost

@@ -112,6 +112,21 @@ func (g *Group) stepLogEnd(b *burst, sender *member, m *message) {
 	reportLogEnd(b, m, g.getLogEnd(), g.term)
 }
 
+// reportStoredLogEnd answers request for a replica that is absent or has failed. g is the local replica of the group, or
+// nil. Unless it is damaged, a failed replica may be loaded again, and may hold the only copy of a committed entry.
+func reportStoredLogEnd(b *burst, request *message, g *Group) {
+	if g == nil || g.replicaID != request.to || g.isDamaged.Load() {
+		reportLogEnd(b, request, logPosition{}, 0)
+		return
+	}
+	hardState, _, _ := g.replica.InitialState()
+	lastIndex, _ := g.replica.LastIndex()
+	// Term fails only if a reload or a deletion has changed the log since. The sender repeats request.
+	if lastTerm, err := g.replica.Term(lastIndex); err == nil {
+		reportLogEnd(b, request, logPosition{lastTerm, lastIndex}, hardState.GetTerm())
+	}
+}
+
 func reportLogEnd(b *burst, request *message, logEnd logPosition, term uint64) {
 	request.sender.queueMessage(envelope{groupID: request.groupID, flags: flagLogEnd},
 		&raftpb.Message{Type: kindQuery.Enum(), To: &request.from, From: &request.to, Term: &term, LogTerm: &logEnd.term, Index: &logEnd.index})

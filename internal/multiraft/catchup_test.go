@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -80,4 +81,41 @@ func TestRebootedReplicaCatchesUpAfterASilentVoterWasReplaced(t *testing.T) {
 		leader.crash()
 		require.EqualValues(t, 4, c.mustIncrement(c.waitForLeader(rebooted, added), 1))
 	})
+}
+
+// The only holder of the last entry cannot open its checkpoint for longer than MaxFailureCount reloads.
+func TestRolledBackDiskComparesTheLogOfAFailedReplica(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		failed, lagging, restored := c.nodes[0], c.nodes[1], c.nodes[2]
+		c.createGroups(1, c.nodes...)
+		c.waitForCount(c.compactLog(failed, 50), c.nodes...)
+		lagging.crash()
+		backup := restored.disk.Clone()
+		acknowledgedCount := c.mustIncrement(failed, 10)
+		failed.crash()
+		restored.rebootWithDisk(backup)
+		remainingCount := failed.failOpens(".checkpoint", math.MaxInt64)
+		failed.start()
+		lagging.start()
+		time.Sleep(2 * maxReloadDelay)
+		require.GreaterOrEqual(t, failed.group().GetFailureCount(), uint32(MaxFailureCount))
+		remainingCount.Store(0)
+		c.waitUntil("the replica has loaded", func() bool { return failed.group().GetFailureCount() == 0 })
+		require.Equal(t, acknowledgedCount+1, c.mustIncrement(c.waitForLeader(c.nodes...), 1))
+	}, checkpointOften)
+}
+
+func TestRebootedReplicaVotesBesideAFailedReplicaWithoutLaterEntries(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		rebooted, failed := c.nodes[0], c.nodes[2]
+		c.createGroups(1, c.nodes...)
+		count := c.compactLog(rebooted, 50)
+		c.waitForCount(count, c.nodes...)
+		failed.crash()
+		failed.failOpens(".checkpoint", math.MaxInt64)
+		failed.start()
+		rebooted.rebootWithDisk(rebooted.disk.Clone())
+		require.Equal(t, count+1, c.mustIncrement(c.waitForLeader(c.nodes[:2]...), 1))
+		require.NotZero(t, failed.group().GetFailureCount())
+	}, checkpointOften)
 }

@@ -35,6 +35,8 @@ type Group struct {
 	laggingVoters   atomic.Pointer[[]uint64]
 	isStopped       atomic.Bool
 	hasFailed       atomic.Bool
+	// isDamaged is set before hasFailed if no reload can succeed.
+	isDamaged atomic.Bool
 	// needsCatchUp is true while the log may lack entries that this replica acknowledged before a reboot.
 	needsCatchUp atomic.Bool
 	// mayBeDiscarded is true from a start with Config.AwaitsMembershipConfirmation until ConfirmMembership.

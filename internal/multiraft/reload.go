@@ -28,7 +28,8 @@ func (g *Group) GetFailureCount() uint32 {
 // scheduleReload replaces a replica that has just failed with a new one on the same stored state. The cause
 // is most often temporary, such as a lack of file descriptors. The managers replace a replica that keeps failing.
 func (g *Group) scheduleReload(cause error) {
-	if errors.Is(cause, store.ErrDamaged) && !g.isLoaded.Load() && g.failureCount.Load() < MaxFailureCount {
+	g.isDamaged.Store(errors.Is(cause, store.ErrDamaged) && !g.isLoaded.Load())
+	if g.isDamaged.Load() && g.failureCount.Load() < MaxFailureCount {
 		g.failureCount.Store(MaxFailureCount - 1) // No reload repairs a damaged checkpoint.
 	}
 	h, delay := g.host, min(minReloadDelay<<min(g.failureCount.Add(1)-1, 8), maxReloadDelay)

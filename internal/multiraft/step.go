@@ -24,7 +24,7 @@ func (h *Host) deliver(b *burst, m *message, size int) {
 	if g == nil || g.replicaID != m.to || g.hasFailed.Load() {
 		// A deleted replica is silent: it has a successor that the sender does not know.
 		if m.kind == kindQuery && m.flags&flagRequestsLogEnd != 0 && !h.store.IsReplicaDeleted(m.groupID, m.to) {
-			reportLogEnd(b, m, logPosition{}, 0)
+			reportStoredLogEnd(b, m, g)
 		}
 		return
 	}
