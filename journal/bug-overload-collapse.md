@@ -1,4 +1,4 @@
-# Sustained overload can collapse throughput
+# Sustained overload collapsed throughput
 
 ## Found by
 
@@ -6,21 +6,32 @@ Sporadic failures of `TestThreeTimesTheCapacityCausesNoCollapse`.
 
 ## Symptom
 
-Throughput sometimes falls to a third of the capacity or less.
+Throughput sometimes fell to a third of the capacity or less. With 256 clients that is rare. With `-overload-client-count 1500` it
+showed in both of two runs: 60 and 132 frames/s, at over 200 requests per frame instead of 13.
 
 ## Cause
 
-Not established. By reading, `Pass.handleSilence` abandons slow attempts, and `handleMutation` proposes each retry again.
+Counting the requests by reason showed two feedback loops. Any fast response erased the record that a server was slow, and an
+overloaded server gives some, so clients sent about one probe per request. Once that had raised the latency past 2 s, they closed
+their connections, and repeated every request and lookup on new ones.
 
-## Open
+## Fix
 
-Twelve runs, three at a time, did not reproduce it: under overload they kept 0.89 to 1.54 of the closed loop's throughput per
-core, at 13.1 to 16.4 requests per frame against 12.7. Nothing was changed.
+A client keeps the peak latency of a server for 10 s. After a slow response, it gives that connection 8 s of silence instead of 2
+s. With the first change, 1,500 clients completed 4,453 and 4,010 frames/s, at 14 to 15 requests each. With both, 3,000 clients
+completed 3,267 and 1,990, against about 3,100 in the closed loop. The servers shared one core of a busy machine.
+
+Backing off the probes while no follower answers made it worse (593 and 129 frames/s with 3,000 clients), and was dropped.
+
+Still open: once replies take longer than a path lease lasts, lookups multiply. `TestKnownBugLongQueuesMultiplyRequests` shows it
+in virtual time. It needs a bound on the concurrency of callers, which would also throttle clients of a slow disk or link.
 
 ## Cost
 
-None.
+For 10 s after a slow response, the first probe for a new leader can wait for up to 1.05 s instead of 0.25 s, or longer if every
+replica was slow. A dead connection to a server that was slow is noticed 6 s later.
 
 ## Test
 
-`TestThreeTimesTheCapacityCausesNoCollapse`, unchanged.
+`TestServerThatWasSlowIsNotProbedWithinItsLatency`, which had required the erasure, and
+`TestClientKeepsItsConnectionToASlowServer`. `TestThreeTimesTheCapacityCausesNoCollapse` is unchanged.

@@ -19,8 +19,17 @@ const (
 
 type latencySample struct{ latency, expiresAt time.Duration }
 
-// latencyTable holds the servers whose last response took SilenceTimeout or more. Their silence means overload
-// rather than failure, and probes or duplicates would add to it. See journal/overload-amplification.md.
+// getDecayedLatency returns the latency of s, which falls to half over latencyMemory and is zero afterwards.
+func (s latencySample) getDecayedLatency(now time.Duration) time.Duration {
+	if now >= s.expiresAt {
+		return 0
+	}
+	return time.Duration(float64(s.latency) * (1 + float64(s.expiresAt-now)/float64(latencyMemory)) / 2)
+}
+
+// latencyTable holds the recent peak latency of the servers for which it is SilenceTimeout or more. Their silence means
+// overload rather than failure, and probes or duplicates would add to it. A fast response does not lower the peak, since
+// an overloaded server gives some too. See journal/bug-overload-collapse.md.
 type latencyTable struct {
 	// hasSamples lets a response skip the mutex while no server is slow.
 	hasSamples atomic.Bool
@@ -35,10 +44,7 @@ func (t *latencyTable) getLatency(address string, now time.Duration) time.Durati
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if sample := t.samples[address]; now < sample.expiresAt {
-		return sample.latency
-	}
-	return 0
+	return t.samples[address].getDecayedLatency(now)
 }
 
 func (t *latencyTable) recordLatency(address string, latency, now time.Duration) {
@@ -47,10 +53,8 @@ func (t *latencyTable) recordLatency(address string, latency, now time.Duration)
 	if t.samples == nil {
 		t.samples = map[string]latencySample{}
 	}
-	if latency >= SilenceTimeout {
+	if latency >= max(SilenceTimeout, t.samples[address].getDecayedLatency(now)) {
 		t.samples[address] = latencySample{min(latency, maxLatency), now + latencyMemory}
-	} else if latency < SilenceTimeout/2 {
-		delete(t.samples, address)
 	}
 	// Each call examines an arbitrary sample, which removes those of servers that are no longer used.
 	for other, sample := range t.samples {

@@ -195,7 +195,9 @@ func TestServerThatWasSlowIsNotProbedWithinItsLatency(t *testing.T) {
 		require.Positive(t, callSlowLeader(time.Second))
 		require.Zero(t, callSlowLeader(time.Second))
 		require.Zero(t, callSlowLeader(0))
-		require.Positive(t, callSlowLeader(600*time.Millisecond), "a fast response restores the default")
+		require.Zero(t, callSlowLeader(600*time.Millisecond), "a fast response does not erase the peak")
+		time.Sleep(10 * time.Second)
+		require.Positive(t, callSlowLeader(600*time.Millisecond), "the peak expires")
 		callSlowLeader(3 * time.Second)
 
 		g.network.Pause("a")

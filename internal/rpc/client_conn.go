@@ -17,6 +17,11 @@ const (
 	// for a failure of the peer.
 	checksPerFailureTimeout = 4
 	checksBeforePing        = 2
+
+	// A peer that responds only after checksBeforePing is overloaded, and a new connection would repeat every request.
+	// For slowPeerMemory, the failure timeout of a client is slowPeerFactor times as long.
+	slowPeerFactor = 4
+	slowPeerMemory = 30 * time.Second
 )
 
 // clientConn is the entry of one address in a Pool: a dial in progress, an established connection, or
@@ -32,6 +37,7 @@ type clientConn struct {
 	// isAwaitingInput means that nothing has arrived since the last request, which may be cancelled.
 	isAwaitingInput  atomic.Bool
 	silentCheckCount atomic.Int32
+	lastSlowResponse atomic.Pointer[time.Time]
 
 	mutex         sync.Mutex
 	calls         map[uint64]*call
@@ -204,7 +210,9 @@ func (c *clientConn) failCalls(cause error) {
 
 func (c *clientConn) beginBatch() error {
 	c.isAwaitingInput.Store(false)
-	c.silentCheckCount.Store(0)
+	if c.silentCheckCount.Swap(0) >= checksBeforePing && c.pool.transport.local.Load().Role == RoleClient {
+		c.lastSlowResponse.Store(new(time.Now()))
+	}
 	return c.pool.transport.checkCluster(c.connection.Load().peer.ClusterID)
 }
 
@@ -257,9 +265,13 @@ func (c *clientConn) checkLiveness() bool {
 	if established == nil || !c.isAwaitingInput.Load() && !c.hasCalls() {
 		return false
 	}
+	factor := int32(1)
+	if last := c.lastSlowResponse.Load(); last != nil && time.Since(*last) < slowPeerMemory {
+		factor = slowPeerFactor
+	}
 	switch count := c.silentCheckCount.Add(1); {
-	case count > checksPerFailureTimeout:
-		_ = established.close(fmt.Errorf("no response for %s", c.pool.transport.failureTimeout))
+	case count > factor*checksPerFailureTimeout:
+		_ = established.close(fmt.Errorf("no response for %s", time.Duration(factor)*c.pool.transport.failureTimeout))
 		return false
 	case count == checksBeforePing:
 		c.isAwaitingInput.Store(true)

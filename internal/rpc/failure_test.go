@@ -61,6 +61,21 @@ func TestCallWithoutDeadlineFailsWhenTheServerIsSilent(t *testing.T) {
 	})
 }
 
+func TestClientKeepsItsConnectionToASlowServer(t *testing.T) {
+	setRole := func(config *TransportConfig) { config.Local.Role = RoleClient }
+	runInMemory(t, fixtureConfig{editClient: setRole}, func(t *testing.T, f *fixture) {
+		callWithDelay := func(delay time.Duration) error {
+			f.network.Stall("server", "client", delay)
+			return f.pool.Call(context.Background(), f.address, methodEcho, nil, nil)
+		}
+		require.NoError(t, f.callEcho())
+		require.NoError(t, callWithDelay(1200*time.Millisecond))
+		require.NoError(t, callWithDelay(7*time.Second))
+		time.Sleep(30 * time.Second)
+		require.ErrorIs(t, callWithDelay(3*time.Second), ErrConnectionLost)
+	})
+}
+
 func TestDialsAreSharedAndFailuresAreCached(t *testing.T) {
 	network := &countingNetwork{}
 	runInMemory(t, fixtureConfig{editClient: network.wrap}, func(t *testing.T, f *fixture) {

@@ -16,6 +16,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/bench"
 	"github.com/mulberry-render-works/rangefs/internal/clock"
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 )
 
@@ -114,6 +115,17 @@ func TestOverloadDoesNotAmplifyItself(t *testing.T) {
 		load := frameLoad{serverCount: 3, clientCount: 200, framesPerClient: 1, duration: 20 * time.Second, serviceTime: 2 * time.Millisecond}
 		_, requestsPerFrame := runFrames(t, load)
 		require.Less(t, requestsPerFrame, 120.0, "about 55, because the requests of unfinished frames count too")
+	})
+}
+
+func TestKnownBugLongQueuesMultiplyRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		load := frameLoad{serverCount: 3, clientCount: 96, framesPerClient: 1, duration: 20 * time.Second, serviceTime: 4 * time.Millisecond}
+		var violation error
+		if _, requestsPerFrame := runFrames(t, load); requestsPerFrame > 2*13 {
+			violation = fmt.Errorf("%.0f requests per completed frame instead of 13", requestsPerFrame)
+		}
+		knownbug.ExpectFailure(t, "overload-collapse", violation)
 	})
 }
 
