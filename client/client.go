@@ -266,6 +266,7 @@ func (c *Client) callManagers(ctx context.Context, isMutation bool, call func(ct
 	bounded, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	defer context.AfterFunc(c.lifetime, cancel)()
+	c.startManagerDiscovery(bounded)
 	err := call(bounded)
 	return convertManagerError(isMutation, err, c.getInterruption(ctx))
 }

@@ -123,6 +123,7 @@ func (s *fileSystemState) endRefresh(isFresh bool, reason refreshReason) (asksMa
 
 // askManagers runs beside the calls that need the route, so that managers that are down delay no retry.
 func (s *fileSystemState) askManagers(ctx context.Context) {
+	s.client.startManagerDiscovery(ctx)
 	staleVersion := s.route.Load().Version()
 	if err := s.fetchRouteFromManagers(ctx); errors.Is(err, syscall.ENOENT) {
 		s.isDeleted.Store(true)

@@ -178,9 +178,11 @@ type RouteRequest struct {
 	// Zero requests the whole route.
 	SinceVersion uint64 `protobuf:"varint,2,opt,name=since_version,json=sinceVersion,proto3" json:"since_version,omitempty"`
 	// The next_start of the previous page, or zero.
-	FirstStart    uint64 `protobuf:"varint,3,opt,name=first_start,json=firstStart,proto3" json:"first_start,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstStart uint64 `protobuf:"varint,3,opt,name=first_start,json=firstStart,proto3" json:"first_start,omitempty"`
+	// Asks a server for manager_addresses instead of the route.
+	RequestsManagers bool `protobuf:"varint,20,opt,name=requests_managers,json=requestsManagers,proto3" json:"requests_managers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RouteRequest) Reset() {
@@ -234,6 +236,13 @@ func (x *RouteRequest) GetFirstStart() uint64 {
 	return 0
 }
 
+func (x *RouteRequest) GetRequestsManagers() bool {
+	if x != nil {
+		return x.RequestsManagers
+	}
+	return false
+}
+
 // RouteDelta holds every entry whose version is above since_version.
 type RouteDelta struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -243,9 +252,10 @@ type RouteDelta struct {
 	Entries      []*RouteEntry          `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
 	// If not zero, this is one page of a delta that exceeds a frame, and the next page begins at this
 	// inode number. route.Fetch assembles the pages.
-	NextStart     uint64 `protobuf:"varint,5,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextStart        uint64   `protobuf:"varint,5,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
+	ManagerAddresses []string `protobuf:"bytes,20,rep,name=manager_addresses,json=managerAddresses,proto3" json:"manager_addresses,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RouteDelta) Reset() {
@@ -311,6 +321,13 @@ func (x *RouteDelta) GetNextStart() uint64 {
 		return x.NextStart
 	}
 	return 0
+}
+
+func (x *RouteDelta) GetManagerAddresses() []string {
+	if x != nil {
+		return x.ManagerAddresses
+	}
+	return nil
 }
 
 // PartitionIdentity is the context in the descriptor of a partition's group.
@@ -607,12 +624,13 @@ const file_route_proto_rawDesc = "" +
 	"\breplicas\x18\x05 \x03(\v2\x14.rangefs.GroupMemberR\breplicas\x12*\n" +
 	"\x11leader_replica_id\x18\x06 \x01(\x04R\x0fleaderReplicaId\x12\x1f\n" +
 	"\vleader_term\x18\a \x01(\x04R\n" +
-	"leaderTerm\"z\n" +
+	"leaderTerm\"\xa7\x01\n" +
 	"\fRouteRequest\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12#\n" +
 	"\rsince_version\x18\x02 \x01(\x04R\fsinceVersion\x12\x1f\n" +
 	"\vfirst_start\x18\x03 \x01(\x04R\n" +
-	"firstStart\"\xbf\x01\n" +
+	"firstStart\x12+\n" +
+	"\x11requests_managers\x18\x14 \x01(\bR\x10requestsManagers\"\xec\x01\n" +
 	"\n" +
 	"RouteDelta\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12#\n" +
@@ -620,7 +638,8 @@ const file_route_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12-\n" +
 	"\aentries\x18\x04 \x03(\v2\x13.rangefs.RouteEntryR\aentries\x12\x1d\n" +
 	"\n" +
-	"next_start\x18\x05 \x01(\x04R\tnextStart\"c\n" +
+	"next_start\x18\x05 \x01(\x04R\tnextStart\x12+\n" +
+	"\x11manager_addresses\x18\x14 \x03(\tR\x10managerAddresses\"c\n" +
 	"\x11PartitionIdentity\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12(\n" +
 	"\x10file_system_name\x18\x02 \x01(\tR\x0efileSystemName\"\x90\x03\n" +

@@ -56,6 +56,7 @@ func (m *RouteRequest) CloneVT() *RouteRequest {
 	r.FileSystemId = m.FileSystemId
 	r.SinceVersion = m.SinceVersion
 	r.FirstStart = m.FirstStart
+	r.RequestsManagers = m.RequestsManagers
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -82,6 +83,11 @@ func (m *RouteDelta) CloneVT() *RouteDelta {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Entries = tmpContainer
+	}
+	if rhs := m.ManagerAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ManagerAddresses = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -228,6 +234,9 @@ func (this *RouteRequest) EqualVT(that *RouteRequest) bool {
 	if this.FirstStart != that.FirstStart {
 		return false
 	}
+	if this.RequestsManagers != that.RequestsManagers {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -272,6 +281,15 @@ func (this *RouteDelta) EqualVT(that *RouteDelta) bool {
 	}
 	if this.NextStart != that.NextStart {
 		return false
+	}
+	if len(this.ManagerAddresses) != len(that.ManagerAddresses) {
+		return false
+	}
+	for i, vx := range this.ManagerAddresses {
+		vy := that.ManagerAddresses[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -496,6 +514,18 @@ func (m *RouteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequestsManagers {
+		i--
+		if m.RequestsManagers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.FirstStart != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstStart))
 		i--
@@ -543,6 +573,17 @@ func (m *RouteDelta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ManagerAddresses) > 0 {
+		for iNdEx := len(m.ManagerAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ManagerAddresses[iNdEx])
+			copy(dAtA[i:], m.ManagerAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ManagerAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if m.NextStart != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextStart))
@@ -834,6 +875,9 @@ func (m *RouteRequest) SizeVT() (n int) {
 	if m.FirstStart != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstStart))
 	}
+	if m.RequestsManagers {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -861,6 +905,12 @@ func (m *RouteDelta) SizeVT() (n int) {
 	}
 	if m.NextStart != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextStart))
+	}
+	if len(m.ManagerAddresses) > 0 {
+		for _, s := range m.ManagerAddresses {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1258,6 +1308,26 @@ func (m *RouteRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsManagers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequestsManagers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1427,6 +1497,38 @@ func (m *RouteDelta) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ManagerAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ManagerAddresses = append(m.ManagerAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -262,5 +262,8 @@ func (a *Agent) getRoute(_ context.Context, peer *rpc.Peer, request *pb.RouteReq
 	if !peer.CanAccessFileSystem(*name) {
 		return nil, fmt.Errorf("the certificate does not cover file system %d", request.FileSystemId)
 	}
+	if request.RequestsManagers {
+		return &pb.RouteDelta{ManagerAddresses: a.Node.ListStoredManagers()}, nil
+	}
 	return f.GetRoute().GetPage(request), nil
 }

@@ -1,0 +1,44 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/clock"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// managerDiscoveryInterval is how long a call waits for the managers before each request to the servers for their addresses.
+const managerDiscoveryInterval = 2 * time.Second
+
+// startManagerDiscovery runs discoverManagers in the background until ctx, that of a call to the managers, ends.
+func (c *Client) startManagerDiscovery(ctx context.Context) {
+	c.startTask(c.timeout, func(context.Context) {
+		for clock.Sleep(ctx, managerDiscoveryInterval) == nil {
+			c.discoverManagers(ctx)
+		}
+	})
+}
+
+// discoverManagers learns the managers' addresses from a server, since all the configured ones may have been replaced.
+func (c *Client) discoverManagers(ctx context.Context) {
+	c.mutex.Lock()
+	states := slices.Collect(maps.Values(c.fileSystems))
+	c.mutex.Unlock()
+	for _, state := range states {
+		if state.route.Load().Version() == 0 {
+			continue
+		}
+		for _, address := range state.chooseRouteServers("") {
+			var reply pb.RouteDelta
+			err := c.pool.Call(ctx, address, rpc.Method(pb.Method_METHOD_GET_ROUTE), &pb.RouteRequest{FileSystemId: state.id, RequestsManagers: true}, &reply)
+			if err == nil && len(reply.ManagerAddresses) > 0 {
+				c.managers.LearnManagers(reply.ManagerAddresses)
+				return
+			}
+		}
+	}
+}
