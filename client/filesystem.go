@@ -98,6 +98,9 @@ type operation struct {
 	lastParent resolvedParent
 	// failures holds the partitions on which the call has given up, so that a batch waits for each only once.
 	failures map[uint64]error
+	// hasAbandonedDeferred is set once a leader has deferred a request for the whole timeout. The later requests of a
+	// batch are still sent, but not repeated if they are deferred too.
+	hasAbandonedDeferred bool
 }
 
 func (o *operation) getSilenceTimeout() time.Duration {

@@ -88,13 +88,8 @@ func unlinkBatchWithLostParticipant(t *testing.T, isPaused bool) {
 		require.NoError(t, u.RenameAt(f.ctx, lost, names[0], healthy, names[0], client.RenameOptions{}))
 		f.requireCreated(u.CreateBatch(f.ctx, healthy, getCreateRequests(names[1:])))
 		time.Sleep(time.Second)
-		killMajority()
-		for _, server := range f.Servers() {
-			if isPaused && !server.IsRunning() {
-				server.Start()
-				f.Network.Pause(server.Name)
-				defer f.Network.Resume(server.Name)
-			}
+		if killMajority(); isPaused {
+			f.restartServersPaused()
 		}
 		results := u.UnlinkBatch(f.ctx, healthy, names)
 		require.ErrorContains(t, results[0], fmt.Sprintf("partition %d:", f.getPartition(lost).Id))

@@ -121,6 +121,7 @@ func (p *pipeline) completeConcurrently(requests []pipelinedRequest) []error {
 	}
 	group.Wait()
 	for offset := range operations {
+		p.operation.hasAbandonedDeferred = p.operation.hasAbandonedDeferred || operations[offset].hasAbandonedDeferred
 		for partitionID, cause := range operations[offset].failures {
 			p.operation.recordFailure(partitionID, cause)
 		}

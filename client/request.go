@@ -87,6 +87,7 @@ func (o *operation) send(x *exchange, isQueued bool) error {
 	}
 	x.entry, x.leader = entry, c.caller.GetLeader(entry)
 	x.request.FileSystemId, x.request.RouteVersion, x.request.Credentials = o.id, routeVersion, o.credentials
+	x.request.SkipsSlowParticipant = o.hasAbandonedDeferred
 	x.condition.ObservedIndex = x.conditionIndexes[entry.PartitionId]
 	now := c.clock.Now()
 	if !x.isMutation() {
@@ -137,6 +138,9 @@ func (o *operation) waitForResult(x *exchange) error {
 			return cause
 		} else {
 			x.response.Status = pb.Status_STATUS_NOT_LEADER // stands for every failed pass
+		}
+		if x.isDeferred && o.hasAbandonedDeferred {
+			timeout = 0
 		}
 		for isSent := false; !isSent; {
 			age := c.clock.Now() - startedAt
@@ -245,7 +249,9 @@ func (o *operation) prepareRetry(x *exchange, responder string, cause error, age
 }
 
 func (o *operation) abandon(x *exchange, cause, interruption error) error {
-	if !x.isDeferred {
+	if x.isDeferred {
+		o.hasAbandonedDeferred = true
+	} else {
 		o.recordFailure(x.entry.PartitionId, cause)
 	}
 	return newAbandonedError(x.mayApply, cause, interruption)

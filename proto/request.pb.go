@@ -129,6 +129,8 @@ type Request struct {
 	// For METHOD_MUTATE, instead of mutation: up to 512 encoded Mutations of one kind, each after its length as a
 	// varint. They have consecutive sequences, from that of session on. Returns results.
 	Mutations []byte `protobuf:"bytes,11,opt,name=mutations,proto3" json:"mutations,omitempty"`
+	// With mutation: asks for STATUS_RETRY at once if the last prepare at the partition of its inode has timed out.
+	SkipsSlowParticipant bool `protobuf:"varint,12,opt,name=skips_slow_participant,json=skipsSlowParticipant,proto3" json:"skips_slow_participant,omitempty"`
 	// For METHOD_TRANSACTION.
 	Transaction *TransactionRequest `protobuf:"bytes,9,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// For METHOD_FREEZE.
@@ -230,6 +232,13 @@ func (x *Request) GetMutations() []byte {
 		return x.Mutations
 	}
 	return nil
+}
+
+func (x *Request) GetSkipsSlowParticipant() bool {
+	if x != nil {
+		return x.SkipsSlowParticipant
+	}
+	return false
 }
 
 func (x *Request) GetTransaction() *TransactionRequest {
@@ -469,7 +478,7 @@ var File_request_proto protoreflect.FileDescriptor
 const file_request_proto_rawDesc = "" +
 	"\n" +
 	"\rrequest.proto\x12\arangefs\x1a\tcut.proto\x1a\n" +
-	"dump.proto\x1a\vlease.proto\x1a\x0fnamespace.proto\x1a\x11transaction.proto\"\xfc\x03\n" +
+	"dump.proto\x1a\vlease.proto\x1a\x0fnamespace.proto\x1a\x11transaction.proto\"\xb2\x04\n" +
 	"\aRequest\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12#\n" +
@@ -480,7 +489,8 @@ const file_request_proto_rawDesc = "" +
 	"\x04read\x18\x06 \x01(\v2\r.rangefs.ReadR\x04read\x12*\n" +
 	"\asession\x18\a \x01(\v2\x10.rangefs.SessionR\asession\x12-\n" +
 	"\bmutation\x18\b \x01(\v2\x11.rangefs.MutationR\bmutation\x12\x1c\n" +
-	"\tmutations\x18\v \x01(\fR\tmutations\x12=\n" +
+	"\tmutations\x18\v \x01(\fR\tmutations\x124\n" +
+	"\x16skips_slow_participant\x18\f \x01(\bR\x14skipsSlowParticipant\x12=\n" +
 	"\vtransaction\x18\t \x01(\v2\x1b.rangefs.TransactionRequestR\vtransaction\x12'\n" +
 	"\x06freeze\x18\n" +
 	" \x01(\v2\x0f.rangefs.FreezeR\x06freeze\x12&\n" +

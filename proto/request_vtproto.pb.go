@@ -32,6 +32,7 @@ func (m *Request) CloneVT() *Request {
 	r.Read = m.Read.CloneVT()
 	r.Session = m.Session.CloneVT()
 	r.Mutation = m.Mutation.CloneVT()
+	r.SkipsSlowParticipant = m.SkipsSlowParticipant
 	r.Transaction = m.Transaction.CloneVT()
 	r.Freeze = m.Freeze.CloneVT()
 	r.Load = m.Load.CloneVT()
@@ -167,6 +168,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if string(this.Mutations) != string(that.Mutations) {
+		return false
+	}
+	if this.SkipsSlowParticipant != that.SkipsSlowParticipant {
 		return false
 	}
 	if !this.Load.EqualVT(that.Load) {
@@ -372,6 +376,16 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.SkipsSlowParticipant {
+		i--
+		if m.SkipsSlowParticipant {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if len(m.Mutations) > 0 {
 		i -= len(m.Mutations)
@@ -718,6 +732,9 @@ func (m *Request) SizeVT() (n int) {
 	l = len(m.Mutations)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SkipsSlowParticipant {
+		n += 2
 	}
 	if m.Load != nil {
 		l = m.Load.SizeVT()
@@ -1185,6 +1202,26 @@ func (m *Request) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Mutations = []byte{}
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipsSlowParticipant", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkipsSlowParticipant = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)

@@ -82,6 +82,12 @@ func (s *server) handleMutation(conn *rpc.ServerConn, requestID uint64, payload 
 		e.reply()
 		return
 	}
+	if e.request.SkipsSlowParticipant {
+		if err := e.replica.driver.CheckParticipant(&e.mutation); err != nil {
+			e.fail(err)
+			return
+		}
+	}
 	if e.replica.getMutationDelay(&e.mutation) > 0 {
 		e.executeWithDriver()
 		return

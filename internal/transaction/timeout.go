@@ -52,3 +52,12 @@ func (d *Driver) callPrepare(ctx context.Context, partitionID uint64, request *p
 	}
 	return response, err
 }
+
+// CheckParticipant fails if the last prepare at the partition of the inode that mutation changes has timed out.
+func (d *Driver) CheckParticipant(mutation *pb.Mutation) error {
+	partitionID := d.peers.FindOwner(d.findConflictKey(mutation).inode)
+	if _, isSlow := d.slowParticipants.Load(partitionID); isSlow {
+		return fmt.Errorf("%w: partition %d: the last prepare timed out", ErrRetry, partitionID)
+	}
+	return nil
+}
