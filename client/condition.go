@@ -18,9 +18,10 @@ func (s *fileSystemState) getIndexSnapshot() indexSnapshot {
 	return nil
 }
 
-// advanceIndexSnapshot records the index of a partition that has refused a condition. It requires s.mutex.
-func (s *fileSystemState) advanceIndexSnapshot(partitionID, index uint64) {
-	if current := s.getIndexSnapshot(); index > current[partitionID] {
+// updateIndexSnapshot records the index of a partition that has refused a condition. It is lower after a
+// recovery, and a lower index is always safe. It requires s.mutex.
+func (s *fileSystemState) updateIndexSnapshot(partitionID uint64, response *pb.Response) {
+	if current, index := s.getIndexSnapshot(), response.AppliedIndex; response.Status == pb.Status_STATUS_INDIRECT && index != current[partitionID] {
 		next := make(indexSnapshot, len(current)+1)
 		maps.Copy(next, current)
 		next[partitionID] = index

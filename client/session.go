@@ -133,9 +133,7 @@ func (s *fileSystemState) observeResponse(partitionID uint64, address string, re
 	if response.Status == pb.Status_STATUS_OK || response.Status == pb.Status_STATUS_SESSION_EXPIRED {
 		current.observedIndexExpiry = max(current.observedIndexExpiry, sentAt+observedIndexLifetime)
 	}
-	if response.Status == pb.Status_STATUS_INDIRECT {
-		s.advanceIndexSnapshot(partitionID, response.AppliedIndex)
-	}
+	s.updateIndexSnapshot(partitionID, response)
 	if response.RouteVersion != 0 && response.RouteVersion >= s.announcedVersion.Load() {
 		s.refresh.announcer = address
 		s.announcedVersion.Store(response.RouteVersion)

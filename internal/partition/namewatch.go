@@ -87,12 +87,15 @@ func (p *Partition) checkMutationCondition(entry Entry, mutation *pb.Mutation) b
 		return true
 	}
 	p.mutationWatches.lastRemovalIndex = cmp.Or(p.mutationWatches.lastRemovalIndex, entry.Index)
-	return p.mutationWatches.checkCondition(mutation.Condition, mutation.Inode)
+	return p.isIndexApplied(mutation.Condition) && p.mutationWatches.checkCondition(mutation.Condition, mutation.Inode)
 }
 
 func (p *Partition) checkReadCondition(read *pb.Read) bool {
 	if read.Condition == nil {
 		return true
+	}
+	if !p.isIndexApplied(read.Condition) {
+		return false
 	}
 	p.readWatchMutex.Lock()
 	defer p.readWatchMutex.Unlock()
@@ -100,4 +103,9 @@ func (p *Partition) checkReadCondition(read *pb.Read) bool {
 		return p.readWatches.checkCondition(read.Condition, read.Inodes...)
 	}
 	return p.readWatches.checkCondition(read.Condition, read.Inode)
+}
+
+// isIndexApplied is false for an index of a log that a recovery has shortened. The refusal gives the client a valid one.
+func (p *Partition) isIndexApplied(condition *pb.NameCondition) bool {
+	return condition.ObservedIndex <= p.appliedIndex
 }
