@@ -65,14 +65,22 @@ func (m *passMonitor) recordPass() {
 // countMissed returns the count of consecutive calls that have found no new pass.
 func (m *passMonitor) countMissed() int {
 	m.missedCount++
-	// Close-to-open storage reports the current time only after an open.
-	if file, err := os.Open(m.path); err == nil {
-		defer file.Close()
-		if info, err := file.Stat(); err == nil && !info.ModTime().Equal(m.lastPass) {
-			m.lastPass, m.missedCount = info.ModTime(), 0
-		}
+	if lastPass, err := readModifyTime(m.path); err == nil && !lastPass.Equal(m.lastPass) {
+		m.lastPass, m.missedCount = lastPass, 0
 	}
 	return m.missedCount
+}
+
+// readModifyTime opens the file, because close-to-open storage reports the current time only then.
+func readModifyTime(path string) (time.Time, error) {
+	file, err := openFile(path, os.O_RDONLY)
+	if err != nil {
+		return time.Time{}, err
+	}
+	defer file.Close()
+	var status syscall.Stat_t
+	err = syscall.Fstat(file.descriptor, &status)
+	return time.Unix(status.Mtim.Unix()), err
 }
 
 // reclaimDeleted makes one pass. It continues after a failure, and returns one of them.
@@ -82,7 +90,7 @@ func (s *Store) reclaimDeleted(ctx context.Context, fileSystem *client.FileSyste
 	for deleted, err := range fileSystem.ListDeleted(ctx) {
 		if err != nil {
 			failure = err
-		} else if layout := string(deleted.Layout); layout == Layout || layout == UnstoredLayout {
+		} else if string(deleted.Layout) == Layout || !decodeImportTime(deleted.Layout).IsZero() {
 			group.Go(func() error {
 				if isPinned, _ := s.isInodeLocked(pinLockName, deleted.Inode); isPinned {
 					return nil

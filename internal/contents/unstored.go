@@ -1,19 +1,46 @@
 package contents
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
+	"errors"
+	"os"
+	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
 )
 
-// UnstoredLayout marks an imported inode, whose contents no data layer has. A content file with its number is a
-// leftover. A truncation to size 0 replaces it with Layout.
-const UnstoredLayout = "unstored/1"
+// unstoredPrefix starts the layout of an imported inode, whose contents no data layer has. A truncation to size 0
+// replaces that layout with Layout.
+const unstoredPrefix = "unstored/1"
 
-// IsUnstored reports whether an inode has UnstoredLayout.
-func IsUnstored(ctx context.Context, fileSystem *client.FileSystem, number uint64) (bool, error) {
+// EncodeUnstoredLayout returns the layout of the files of an import that started at importTime.
+func EncodeUnstoredLayout(importTime time.Time) []byte {
+	return binary.BigEndian.AppendUint64([]byte(unstoredPrefix), uint64(importTime.UnixNano()))
+}
+
+// decodeImportTime returns the zero time for any other layout.
+func decodeImportTime(layout []byte) time.Time {
+	if encoded, found := bytes.CutPrefix(layout, []byte(unstoredPrefix)); found && len(encoded) == 8 {
+		return time.Unix(0, int64(binary.BigEndian.Uint64(encoded)))
+	}
+	return time.Time{}
+}
+
+// IsUnstored reports whether an inode was imported and has no contents. A content file from before the import is a
+// leftover. A later one is the work of a mount of the first release, which keeps the layout.
+func (s *Store) IsUnstored(ctx context.Context, fileSystem *client.FileSystem, number uint64) (bool, error) {
 	layout, err := fileSystem.GetLayoutAt(ctx, number, "")
-	return string(layout) == UnstoredLayout, err
+	importTime := decodeImportTime(layout)
+	if importTime.IsZero() {
+		return false, err
+	}
+	modifyTime, err := readModifyTime(s.getPath(number))
+	if errors.Is(err, os.ErrNotExist) {
+		return true, nil
+	}
+	return err == nil && modifyTime.Before(importTime), err
 }
 
 // SetLayout gives Layout to an inode whose content file exists.
@@ -24,7 +51,7 @@ func SetLayout(ctx context.Context, fileSystem *client.FileSystem, number uint64
 
 // replaceUnstoredLayout follows the creation of an empty content file.
 func replaceUnstoredLayout(ctx context.Context, fileSystem *client.FileSystem, number uint64) error {
-	if isUnstored, err := IsUnstored(ctx, fileSystem, number); !isUnstored {
+	if layout, err := fileSystem.GetLayoutAt(ctx, number, ""); decodeImportTime(layout).IsZero() {
 		return err
 	}
 	return SetLayout(ctx, fileSystem, number)

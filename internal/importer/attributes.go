@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/contents"
 )
 
 const permissionBits = 0o7777
@@ -46,10 +45,6 @@ func buildNode(status *unix.Stat_t, credentials client.Credentials) client.Node 
 	case unix.S_IFREG:
 		node.Initial.Fields |= client.FieldSize | client.FieldOpenForWrite
 		node.Initial.Size = uint64(status.Size)
-		if status.Size > 0 {
-			node.Initial.Fields |= client.FieldLayout
-			node.Initial.Layout = []byte(contents.UnstoredLayout)
-		}
 	case unix.S_IFLNK:
 		node.Initial.Fields &^= client.FieldMode
 	case unix.S_IFCHR, unix.S_IFBLK:

@@ -11,11 +11,13 @@ import (
 	"os"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/contents"
 	"github.com/mulberry-render-works/rangefs/internal/forkjoin"
 	"github.com/mulberry-render-works/rangefs/internal/treewalk"
 )
@@ -78,6 +80,8 @@ type importer struct {
 	destinationInode uint64
 	links            linkTable
 	pendingCreates   *semaphore.Weighted
+	// layout is that of each non-empty file.
+	layout []byte
 }
 
 // directory is a source directory and its copy.
@@ -111,7 +115,7 @@ func Import(ctx context.Context, config Config, statistics *Statistics) error {
 		return treewalk.ReplacePath("stat", config.Source, err)
 	}
 	i := &importer{Config: config, statistics: statistics, sourceDevice: status.Dev,
-		pendingCreates: semaphore.NewWeighted(maxPendingCreates)}
+		pendingCreates: semaphore.NewWeighted(maxPendingCreates), layout: contents.EncodeUnstoredLayout(time.Now())}
 	root := &directory{file: file}
 	created, err := i.createDestination(ctx, &status)
 	if err != nil {
@@ -241,6 +245,10 @@ func (i *importer) readNode(d *directory, entry *sourceEntry) (client.Node, erro
 		return client.Node{}, err
 	}
 	node := buildNode(&entry.status, i.FileSystem.Credentials())
+	if node.Initial.Size > 0 {
+		node.Initial.Fields |= client.FieldLayout
+		node.Initial.Layout = i.layout
+	}
 	if entry.status.Mode&unix.S_IFMT == unix.S_IFLNK {
 		var target [unix.PathMax]byte
 		length, err := unix.Readlinkat(descriptor, entry.name, target[:])

@@ -5,15 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
-
-	"github.com/mulberry-render-works/rangefs/internal/contents"
 )
 
 // requireStored fails with errContentsMissing if a locked file was imported and has not been truncated to size 0 since.
 func (f *fileSystem) requireStored(ctx context.Context, file *openFile) error {
 	// The layout is read again after the range, because another mount may complete the truncation in between.
 	for isRangeRead := false; ; isRangeRead = true {
-		if isUnstored, err := contents.IsUnstored(ctx, f.root, file.number); !isUnstored {
+		if isUnstored, err := f.store.IsUnstored(ctx, f.root, file.number); !isUnstored {
 			return ignoreStale(err) // The kernel's retry may open a file that has just been replaced.
 		}
 		if isRangeRead {

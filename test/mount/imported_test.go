@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,12 +22,20 @@ func TestImportedContentsFailUntilReplaced(t *testing.T) {
 	for _, name := range names {
 		writeFile(t, filepath.Join(source, name), "pixels")
 	}
+	writeFile(t, source+"/first_release", "pixels")
 	writeFile(t, source+"/empty", "")
 	f.RequireSuccess("import", source, fileSystemName+":/")
-	number := getStatus(t, a.Path("leftover")).Ino
-	leftoverPath := fmt.Sprintf("%s/%s/%02x/%x", f.dataDirectory, listNames(t, f.dataDirectory)[0], number&0xff, number)
-	require.NoError(t, os.Mkdir(filepath.Dir(leftoverPath), 0o700))
-	writeFile(t, leftoverPath, "secret")
+	storeContents := func(name, text string, modifyTime time.Time) {
+		number := getStatus(t, a.Path(name)).Ino
+		path := fmt.Sprintf("%s/%s/%02x/%x", f.dataDirectory, listNames(t, f.dataDirectory)[0], number&0xff, number)
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		writeFile(t, path, text)
+		require.NoError(t, os.Chtimes(path, modifyTime, modifyTime))
+	}
+	storeContents("leftover", "secret", time.Now().Add(-time.Hour))
+	// A mount of the first release replaces the contents but not the layout.
+	storeContents("first_release", "newest", time.Now())
+	requireText(t, "newest", a.Path("first_release"))
 	for _, name := range names {
 		_, err := os.ReadFile(a.Path(name))
 		require.ErrorIs(t, err, syscall.EIO, name)
