@@ -7,7 +7,10 @@ import (
 	"syscall"
 )
 
-const closingLockName = "closing.lock"
+const (
+	closingLockName = "closing.lock"
+	waitingLockName = "waiting.lock"
+)
 
 // LockClosing makes IsClosing true for an inode until the result is closed.
 func (s *Store) LockClosing(ctx context.Context, number uint64) (*File, error) {
@@ -18,6 +21,17 @@ func (s *Store) LockClosing(ctx context.Context, number uint64) (*File, error) {
 func (s *Store) IsClosing(number uint64) bool {
 	isClosing, _ := s.isInodeLocked(closingLockName, number)
 	return isClosing
+}
+
+// LockWaiting makes HasWaitingWriter true for an inode until the result is closed.
+func (s *Store) LockWaiting(ctx context.Context, number uint64) (*File, error) {
+	return s.lockInode(ctx, waitingLockName, number, syscall.F_RDLCK)
+}
+
+// HasWaitingWriter reports whether a program on any mount has long waited for an exclusive lock on an inode.
+func (s *Store) HasWaitingWriter(number uint64) bool {
+	isWaiting, _ := s.isInodeLocked(waitingLockName, number)
+	return isWaiting
 }
 
 // CreateForLocks gives a read-only store the content file of an inode without a layout. The file remains, empty, if

@@ -19,6 +19,10 @@ import (
 // maxLockPollInterval bounds the delay between the attempts of a blocking lock request.
 const maxLockPollInterval = 50 * time.Millisecond
 
+// Once an exclusive request has waited for starvationTimeout, each blocking shared request for that file first waits for
+// readerDelay. It cannot wait for the writer, which may itself wait for another lock of that reader.
+const starvationTimeout, readerDelay = time.Second, 250 * time.Millisecond
+
 // lockOwner is a process for fcntl(2), or an open file description for flock(2) and F_OFD_SETLK.
 type lockOwner struct {
 	id                     uint64
@@ -158,9 +162,22 @@ func setStoredLock(content *contents.File, request lockRecord) error {
 // SetLkw implements fuse.RawFileSystem. Any signal interrupts it, as on a local file system.
 func (f *fileSystem) SetLkw(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	defer f.locks.removeWaiter(in)
+	var waitingLock *contents.File
+	defer func() {
+		if waitingLock != nil {
+			waitingLock.Close()
+		}
+	}()
+	number, start := in.NodeId&^aliasMask, time.Now()
 	for delay := time.Millisecond; ; delay = min(2*delay, maxLockPollInterval) {
-		if status := f.attemptLock(interrupt, in, true); status != fuse.EAGAIN {
-			return status
+		isYielding := in.Lk.Typ == syscall.F_RDLCK && f.store != nil && time.Since(start) < readerDelay && f.store.HasWaitingWriter(number)
+		if !isYielding {
+			if status := f.attemptLock(interrupt, in, true); status != fuse.EAGAIN {
+				return status
+			}
+		}
+		if in.Lk.Typ == syscall.F_WRLCK && waitingLock == nil && time.Since(start) > starvationTimeout {
+			waitingLock, _ = f.store.LockWaiting(context.Background(), number) // The next attempt repeats a failure.
 		}
 		select {
 		case <-interrupt:

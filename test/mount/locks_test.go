@@ -7,6 +7,8 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -224,4 +226,31 @@ func TestReadOnlyMountLocksUnwrittenFile(t *testing.T) {
 	writer := openFile(t, f.mount().Path("lock"), os.O_CREATE|os.O_RDWR)
 	require.NoError(t, tryFlock(openFile(t, f.mount("-o", "ro").Path("lock"), os.O_RDONLY), unix.LOCK_SH))
 	require.ErrorIs(t, tryFlock(writer, unix.LOCK_EX), syscall.EAGAIN)
+}
+
+func TestReadersDoNotStarveWriter(t *testing.T) {
+	f := startFixture(t)
+	m, writer := f.mount(), openFile(t, f.mount().Path("lock"), os.O_CREATE|os.O_RDWR)
+	var group sync.WaitGroup
+	var isDone atomic.Bool
+	var readCount atomic.Int64
+	defer group.Wait()
+	defer isDone.Store(true)
+	for index := range 8 {
+		reader := openFile(t, m.Path("lock"), os.O_RDONLY)
+		group.Go(func() {
+			for !isDone.Load() {
+				if unix.Flock(int(reader.Fd()), unix.LOCK_SH) == nil {
+					readCount.Add(1)
+					time.Sleep(time.Duration(40+3*index) * time.Millisecond)
+					_ = tryFlock(reader, unix.LOCK_UN) // A failure blocks the writer.
+				}
+			}
+		})
+	}
+	harness.WaitUntil(t, "the readers overlap", func() bool { return readCount.Load() > 50 })
+	result := make(chan error, 1)
+	group.Go(func() { result <- runLocked(writer, func() error { return nil }) })
+	harness.WaitUntil(t, "the writer has had the lock", func() bool { return len(result) > 0 })
+	require.NoError(t, <-result)
 }
