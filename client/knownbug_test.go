@@ -1,12 +1,21 @@
 package client_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/knownbug"
+	"github.com/mulberry-render-works/rangefs/internal/server"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 )
 
@@ -34,4 +43,116 @@ func TestKnownBugFailoverDelaysDirectoryChange(t *testing.T) {
 		f.GetNode(f.getPartition(client.RootInode).LeaderName).Kill()
 		knownbug.ExpectFailure(t, "failover-delays-directory-changes", u.Chmod(f.ctx, "/", 0o700))
 	})
+}
+
+func TestKnownBugFailoverDelaysCreateUnderNameFilter(t *testing.T) {
+	runWithDefaults(t, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{Timeout: 2 * time.Second})
+		time.Sleep(time.Minute)
+		for _, name := range generateNames("absent", 64) {
+			require.ErrorIs(t, getError(u.Stat(f.ctx, name)), syscall.ENOENT)
+		}
+		time.Sleep(time.Second)
+		f.GetNode(f.getPartition(client.RootInode).LeaderName).Kill()
+		knownbug.ExpectFailure(t, "failover-delays-directory-changes", getError(u.Create(f.ctx, "file", 0o644)))
+	})
+}
+
+func TestKnownBugLostPartitionFailsPathsThroughIt(t *testing.T) {
+	runWithTwoPartitions(t, func(t *testing.T, f *fixture, healthy, lost uint64, killMajority func()) {
+		u := f.open(client.Config{Timeout: 5 * time.Second})
+		for entry, err := range u.List(f.ctx, "/", client.ListOptions{}) {
+			if require.NoError(t, err); entry.Inode == healthy {
+				require.NoError(t, u.RenameAt(f.ctx, client.RootInode, entry.Name(), lost, "healthy", client.RenameOptions{}))
+			}
+		}
+		f.check(u.CreateAt(f.ctx, lost, "healthy/before", 0o644))
+		killMajority()
+		time.Sleep(2 * leaseDuration)
+		f.check(u.CreateAt(f.ctx, healthy, "by-number", 0o644))
+		knownbug.ExpectFailure(t, "lost-partition-fails-paths", getError(u.CreateAt(f.ctx, lost, "healthy/after", 0o644)))
+	})
+}
+
+func TestKnownBugUnissuedInodeNumberTimesOut(t *testing.T) {
+	runWithDefaults(t, func(t *testing.T, f *fixture) {
+		_, violation := f.open(client.Config{}).StatAt(f.ctx, 1<<60, "")
+		if require.Error(t, violation); errors.Is(violation, syscall.ESTALE) {
+			violation = nil
+		}
+		knownbug.ExpectFailure(t, "unissued-number-times-out", violation)
+	})
+}
+
+func TestKnownBugChurnAddsGroups(t *testing.T) {
+	runWithCluster(t, testcluster.Config{}, client.FileSystemOptions{OpenPartitions: 2, PartitionThreshold: 50, RangeSize: 100}, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		var groupCounts [2]int
+		for round := range groupCounts {
+			names := generateNames("frame", 500)
+			for _, name := range names {
+				f.check(u.Create(f.ctx, name, 0o644))
+			}
+			require.NoError(t, errors.Join(u.UnlinkBatch(f.ctx, client.RootInode, names)...))
+			groupCounts[round] = len(f.listPartitions())
+		}
+		var violation error
+		if groupCounts[1] > groupCounts[0] {
+			violation = fmt.Errorf("an empty file system grew from %d to %d groups", groupCounts[0], groupCounts[1])
+		}
+		knownbug.ExpectFailure(t, "churn-adds-groups", violation)
+	})
+}
+
+func TestKnownBugRenameGrowsAtTheMemoryLimit(t *testing.T) {
+	const memoryLimit = 1 << 30
+	runWithCluster(t, testcluster.Config{Server: server.Config{MemoryLimit: memoryLimit}}, client.FileSystemOptions{}, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		f.check(u.Create(f.ctx, "a", 0o644))
+		for _, node := range f.Servers() {
+			node.MemoryUsage.Store(memoryLimit)
+		}
+		time.Sleep(time.Second)
+		var violation error
+		if u.Rename(f.ctx, "a", strings.Repeat("a", 255)) == nil {
+			violation = errors.New("a name grew by 254 bytes at 100% of the memory limit")
+		}
+		knownbug.ExpectFailure(t, "unbounded-metadata", violation)
+	})
+}
+
+// Virtual time has no cost of processing, so this test runs in real time.
+func TestKnownBugBatchesDelayOtherClients(t *testing.T) {
+	f := &fixture{Cluster: testcluster.Start(t, testcluster.Config{}), t: t, ctx: t.Context()}
+	config := client.Config{Timeout: 5 * time.Minute}
+	creator, _ := f.Dial(config)
+	runaway, err := creator.CreateFileSystem(f.ctx, fileSystemName, client.FileSystemOptions{OpenPartitions: 1})
+	require.NoError(t, err)
+	u := f.open(config)
+	measureMedianCreate := func(prefix string) time.Duration {
+		var latencies []time.Duration
+		for _, name := range generateNames(prefix, 15) {
+			latencies = append(latencies, measure(func() { f.check(u.Create(f.ctx, name, 0o644)) }))
+		}
+		slices.Sort(latencies)
+		return latencies[len(latencies)/2]
+	}
+	idleLatency := measureMedianCreate("idle")
+	ctx, cancel := context.WithCancel(f.ctx)
+	var batches sync.WaitGroup
+	defer batches.Wait()
+	defer cancel()
+	for worker := range 8 {
+		batches.Go(func() {
+			for index := 0; index < 1000 && ctx.Err() == nil; index++ {
+				runaway.CreateBatch(ctx, client.RootInode, getCreateRequests(generateNames(fmt.Sprint(worker, "-", index), 512)))
+			}
+		})
+	}
+	testcluster.WaitUntil(t, config.Timeout, "the batches run", func() bool { return creator.Statistics().RequestCount > 16 })
+	var violation error
+	if latency := measureMedianCreate("busy"); latency > 2*idleLatency {
+		violation = fmt.Errorf("the median create took %s instead of %s", latency, idleLatency)
+	}
+	knownbug.ExpectFailure(t, "batches-delay-other-clients", violation)
 }

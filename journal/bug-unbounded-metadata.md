@@ -1,4 +1,4 @@
-# Some metadata and requests have no bound
+# A server can still pass its memory limit
 
 ## Found by
 
@@ -6,17 +6,18 @@ An independent tester of the Go API, and a review of the records, both models.
 
 ## Symptom
 
-Extended attributes bypass the quota, and can exhaust the servers of other file systems. `setxattr` on an inode with many values
-delayed a create by 12.6 s. Renames to longer names, stored results of ever new clients, small connections, snapshots and dumps
-can pass the memory limit. Moving a directory to depth 7,290 times out.
+Renames to longer names, small connections, the snapshot of a lagging voter and changes during a dump can pass the memory limit. A
+file system with an inode quota can store 1 MiB of extended attributes per inode, and so exhaust the servers of others. Managers
+have no limit.
 
 ## Cause
 
-The quota counts only inodes, and the memory bounds do not count these. A move reads each ancestor within one attempt of 700 ms.
+The quota counts only inodes, and the memory bounds exempt these.
 
 ## Open
 
-No fix was tried, for lack of time.
+Parts are fixed: `bug-xattrs-unbounded.md`, `bug-stored-results-unbounded.md` and `bug-deep-move-times-out.md`. No fix of the rest
+was tried. Renames are promised to continue at the limit, and a voter that refuses its snapshot can cost its group the majority.
 
 ## Cost
 
@@ -24,4 +25,4 @@ None.
 
 ## Test
 
-`TestKnownBugXattrsBypassQuota` shows the first case. The others have no test.
+`TestKnownBugRenameGrowsAtTheMemoryLimit` and `TestKnownBugVoterTakesSnapshotWithoutMemory`. The other cases have no test.
