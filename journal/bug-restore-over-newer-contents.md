@@ -15,10 +15,22 @@ The data layer overwrites contents in place, and a dump holds only metadata.
 
 ## Fix
 
-None. The former bytes no longer exist, so only a snapshot of the data directory restores them. An error would need a version of the
-contents in both the inode and the content file. The times cannot serve: `utimensat`, `chmod` and a copy of the directory change one
-without the other. This was not implemented.
+`load` records the interval from the dump to the load in the root's attribute `trusted.rangefs.restores`, and the first mount extends
+it to its own start. A content file whose modification time is in such an interval gives `EIO`. Before it is emptied or deleted, or a
+new file takes its number, which used to empty it, its bytes go to `displaced/` in the store.
+
+A scan at the first mount would take hours for a large file system. The inode's own times cannot serve, since `chmod` and `utimensat`
+change them without the contents.
+
+## Cost
+
+One commit per load, which changes the root's `ctime`. One `stat` per first open after a restore, and per reclaimed file. A first write
+waits for the copy of the contents that it displaces. Displaced contents take space until an operator deletes them.
 
 ## Test
 
-`TestKnownBugRestoreOverNewerContents`.
+`TestRestoreNeitherShowsNorDestroysNewerContents`, `TestRestoreOverCopyWithoutTimesNeedsAdoption`.
+
+## What remains
+
+A write is misjudged if it is closer to the dump than the offset between the clocks of the storage and of the `dump` command.

@@ -2,10 +2,14 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/contents"
 	"github.com/mulberry-render-works/rangefs/internal/cut"
 	"github.com/mulberry-render-works/rangefs/internal/dump"
 )
@@ -34,6 +38,12 @@ A truncated or damaged dump is refused and leaves nothing behind.`,
 				return newUsageError("a dump is binary: with FILE -, standard input must not be a terminal")
 			}
 			transferOptions, finish := startTransfer(options, "loaded")
+			transferOptions.OnLoaded = func(dumpTime time.Time) error {
+				if err := recordRestore(ctx, options, name, dumpTime); err != nil {
+					return fmt.Errorf("file system %q was loaded without the time of its dump, which mounts need; delete it and load again: %w", name, err)
+				}
+				return nil
+			}
 			summary, err := dump.Load(ctx, cluster, name, input, transferOptions)
 			if result := finish(summary); err == nil {
 				return options.printResult(summary, "Loaded %s: %s.", name, result)
@@ -41,4 +51,19 @@ A truncated or damaged dump is refused and leaves nothing behind.`,
 			return err
 		}),
 	}
+}
+
+func recordRestore(ctx context.Context, options *globalOptions, name string, dumpTime time.Time) error {
+	config := options.getClientConfig()
+	config.Credentials, config.DisablePathCache = &client.Credentials{}, true
+	connection, err := client.Dial(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	fileSystem, err := connection.OpenFileSystem(ctx, name)
+	if err != nil {
+		return err
+	}
+	return contents.RecordRestore(ctx, connection, fileSystem, dumpTime)
 }

@@ -1,6 +1,7 @@
 package contents
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,7 @@ func (s *Store) Claim(ctx context.Context, cluster *client.Client, fileSystem *c
 		return err
 	}
 	// The record is read later, because another mount changes the two in the opposite order.
-	published, err := fetchClaim(ctx, fileSystem)
+	published, err := fetchRootRecord[claim](ctx, fileSystem, ClaimXattr)
 	if err != nil {
 		return err
 	}
@@ -30,8 +31,12 @@ func (s *Store) Claim(ctx context.Context, cluster *client.Client, fileSystem *c
 		if err != nil {
 			return err
 		}
+		if s.restores, err = fetchRootRecord[[]restore](ctx, fileSystem, RestoresXattr); err != nil {
+			return err
+		}
 		isCopy := current.Inode != record.Fingerprint.Inode && current.ChangeTime != record.Fingerprint.ChangeTime
 		conflict, err := s.findConflict(ctx, cluster, published, *record, isCopy)
+		conflict = cmp.Or(conflict, s.findRestoreConflict(published, *record))
 		switch {
 		case err != nil:
 			return err
@@ -39,11 +44,14 @@ func (s *Store) Claim(ctx context.Context, cluster *client.Client, fileSystem *c
 			return fmt.Errorf("data directory %q cannot serve file system %q: %s. If this directory is the right one, and no other "+
 				"file system needs it, mount once with --adopt-data-dir %s", filepath.Dir(s.directory), fileSystem.Name(), conflict, record.formatToken())
 		case s.isReadOnly:
-			return nil
+			return s.completeRestore(ctx, fileSystem, published, *record)
 		case conflict != "":
 			if err := s.mountLock.SetFileLock(syscall.LOCK_EX); err != nil {
 				return fmt.Errorf("cannot adopt data directory %q while other mounts use it", filepath.Dir(s.directory))
 			}
+		}
+		if err := s.completeRestore(ctx, fileSystem, published, *record); err != nil {
+			return err
 		}
 		*record = ownerRecord{claim{s.owner, max(record.Generation, published.Generation)}, current, true}
 		return s.mountLock.SetFileLock(syscall.LOCK_SH)
@@ -97,7 +105,7 @@ func (s *Store) advanceGeneration(ctx context.Context, fileSystem *client.FileSy
 	}
 	record.Generation++
 	if err = errors.Join(s.writeOwnerRecord(record), lock.Close()); err == nil {
-		err = publishClaim(ctx, fileSystem, record.claim)
+		err = publishRootRecord(ctx, fileSystem, ClaimXattr, record.claim)
 	}
 	// Full storage or a full server must not prevent the mount through which files are deleted.
 	if !isTakeover && isFull(err) {

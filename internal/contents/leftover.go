@@ -12,19 +12,22 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/clock"
 )
 
-const leftoverLockPollInterval = 5 * time.Millisecond
+const (
+	leftoverLockName         = "leftover.lock"
+	leftoverLockPollInterval = 5 * time.Millisecond
+)
 
 // Initialize opens the content file of an inode that had no layout when the caller last looked. The caller sets
 // the layout before it writes.
 //
 // A file that has bytes while its inode has no layout is a leftover, as in a data directory that is newer than a
-// restored dump, and is emptied. O_TRUNC would also discard the writes of a mount that has just set the layout.
+// restored dump, and is displaced. O_TRUNC would also discard the writes of a mount that has just set the layout.
 func (s *Store) Initialize(ctx context.Context, fileSystem *client.FileSystem, number uint64) (*File, error) {
 	file, err := s.create(number)
 	if err != nil {
 		return nil, err
 	}
-	isLeftover, err := file.isLeftover(ctx, fileSystem, number)
+	isLeftover, err := s.isLeftover(ctx, fileSystem, number, file)
 	if isLeftover {
 		err = s.discardLeftover(ctx, fileSystem, number)
 	}
@@ -35,9 +38,9 @@ func (s *Store) Initialize(ctx context.Context, fileSystem *client.FileSystem, n
 }
 
 // isLeftover reads the size before the layout, because a writer changes them in the opposite order.
-func (f *File) isLeftover(ctx context.Context, fileSystem *client.FileSystem, number uint64) (bool, error) {
-	stored, err := f.file.Stat()
-	if err != nil || stored.Size() == 0 {
+func (s *Store) isLeftover(ctx context.Context, fileSystem *client.FileSystem, number uint64, content *File) (bool, error) {
+	stored, err := content.file.Stat()
+	if err != nil || stored.Size() == 0 && !s.isNewerThanDump(stored) {
 		return false, err
 	}
 	info, err := fileSystem.LstatAt(ctx, number, "")
@@ -46,7 +49,7 @@ func (f *File) isLeftover(ctx context.Context, fileSystem *client.FileSystem, nu
 
 // acquireLock waits for the lock that orders the removal of leftovers among all mounts. Closing the result releases it.
 func (s *Store) acquireLock(ctx context.Context) (*File, error) {
-	lock, err := openFile(filepath.Join(s.directory, "leftover.lock"), os.O_RDWR|os.O_CREATE)
+	lock, err := openFile(filepath.Join(s.directory, leftoverLockName), os.O_RDWR|os.O_CREATE)
 	if err != nil {
 		return nil, err
 	}
@@ -74,8 +77,12 @@ func (s *Store) discardLeftover(ctx context.Context, fileSystem *client.FileSyst
 		return err
 	}
 	defer file.Close()
-	if isLeftover, err := file.isLeftover(ctx, fileSystem, number); !isLeftover {
+	if isLeftover, err := s.isLeftover(ctx, fileSystem, number, file); !isLeftover {
 		return err
 	}
-	return errors.Join(file.file.Truncate(0), file.file.Sync())
+	stored, err := file.file.Stat()
+	if err != nil {
+		return err
+	}
+	return s.displaceContents(file, stored)
 }

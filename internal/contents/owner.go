@@ -87,23 +87,24 @@ func (s *Store) writeOwnerRecord(record ownerRecord) error {
 	return syncDirectory(s.directory)
 }
 
-func fetchClaim(ctx context.Context, fileSystem *client.FileSystem) (published claim, err error) {
-	data, err := fileSystem.GetXattr(ctx, "/", ClaimXattr)
+// fetchRootRecord decodes the root's extended attribute name. It returns the zero value if there is none.
+func fetchRootRecord[Record any](ctx context.Context, fileSystem *client.FileSystem, name string) (published Record, err error) {
+	data, err := fileSystem.GetXattr(ctx, "/", name)
 	if errors.Is(err, syscall.ENODATA) {
 		return published, nil
 	}
 	if err == nil {
 		if err = json.Unmarshal(data, &published); err != nil {
-			err = fmt.Errorf("parse extended attribute %s of the root: %w", ClaimXattr, err)
+			err = fmt.Errorf("parse extended attribute %s of the root: %w", name, err)
 		}
 	}
 	return published, err
 }
 
-func publishClaim(ctx context.Context, fileSystem *client.FileSystem, published claim) error {
+func publishRootRecord(ctx context.Context, fileSystem *client.FileSystem, name string, published any) error {
 	data, err := json.Marshal(published)
 	if err != nil {
 		return err
 	}
-	return fileSystem.SetXattr(ctx, "/", ClaimXattr, data, 0)
+	return fileSystem.SetXattr(ctx, "/", name, data, 0)
 }

@@ -45,6 +45,9 @@ func (s *Store) RunReclaimer(ctx context.Context, fileSystem *client.FileSystem,
 			passes.recordPass()
 			err = s.reclaimDeleted(ctx, fileSystem)
 		}
+		if errors.Is(err, syscall.ESTALE) && lock != nil {
+			_ = lock.SetFileLock(syscall.LOCK_UN) // A restored file system may own the store now.
+		}
 		if err != nil && ctx.Err() == nil {
 			logger.Warn("cannot reclaim the contents of deleted files; retrying", "error", err)
 		}

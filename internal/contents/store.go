@@ -49,9 +49,10 @@ var storeIDPattern = regexp.MustCompile(`^[A-Z2-7]{26,64}$`)
 type Store struct {
 	directory  string
 	isReadOnly bool
-	// owner and mountLock are set by Claim. Each writable mount holds mountLock in shared mode.
+	// owner, mountLock and restores are set by Claim. Each writable mount holds mountLock in shared mode.
 	owner     ownerID
 	mountLock *File
+	restores  []restore
 	// pins holds the locks of Pin.
 	pins *File
 }
@@ -146,7 +147,12 @@ func (s *Store) Shrink(number, size uint64) error {
 		return err
 	}
 	info, err := file.file.Stat()
-	if err == nil && uint64(info.Size()) > size {
+	switch {
+	case err != nil:
+	case s.isNewerThanDump(info) && size == 0:
+		err = s.displaceContents(file, info)
+	case s.isNewerThanDump(info): // It stays unreadable, and a truncation would hide that.
+	case uint64(info.Size()) > size:
 		err = errors.Join(file.file.Truncate(int64(size)), file.file.Sync())
 	}
 	return errors.Join(err, file.Close())
@@ -154,6 +160,13 @@ func (s *Store) Shrink(number, size uint64) error {
 
 // Remove deletes the content file of an inode, if it exists. It fails if the storage is not mounted.
 func (s *Store) Remove(number uint64) error {
+	if stored, err := os.Stat(s.getPath(number)); err == nil && s.isNewerThanDump(stored) {
+		path, err := s.prepareDisplacedPath(stored)
+		if err != nil {
+			return err
+		}
+		return os.Rename(s.getPath(number), path)
+	}
 	directory, err := openFile(s.directory, os.O_RDONLY)
 	if err != nil {
 		return err

@@ -55,6 +55,8 @@ func Load(ctx context.Context, cluster cut.Cluster, name string, input io.Reader
 		abortContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
 		defer cancel()
 		_, _ = l.sendAction(abortContext, pb.LoadAction_LOAD_ACTION_ABORT, nil)
+	} else if options.OnLoaded != nil {
+		err = options.OnLoaded(time.Unix(0, decoder.header.Time))
 	}
 	return decoder.summary, err
 }

@@ -21,6 +21,8 @@ const rangeParallelism = 16
 type Options struct {
 	// OnProgress, if set, is called after each chunk.
 	OnProgress func(Summary)
+	// OnLoaded, if set, is called with the time of the dump once the file system is visible. Load returns its error.
+	OnLoaded func(dumpTime time.Time) error
 	// Timeout bounds the retries of each request. The default is 30 s.
 	Timeout time.Duration
 }
@@ -47,7 +49,7 @@ func Write(ctx context.Context, cluster cut.Cluster, name string, output io.Writ
 		return Summary{}, err
 	}
 	defer taken.Close()
-	header := &pb.DumpHeader{FileSystemName: name, Settings: info.Settings, Time: cluster.Clock.WallTime().UnixNano()}
+	header := &pb.DumpHeader{FileSystemName: name, Settings: info.Settings, Time: cluster.Clock.WallTime().Add(-taken.Pause).UnixNano()}
 	if header.RangeLimits, err = listRangeLimits(ctx, cluster, name, taken.Parts, options); err != nil {
 		return Summary{}, err
 	}

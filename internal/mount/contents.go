@@ -50,7 +50,7 @@ func (f *fileSystem) prepareContents(ctx context.Context, file *openFile, attrib
 		}
 	}
 	// Each read and write reports a content file that is missing, so O_TRUNC can still replace it.
-	if errors.Is(err, errContentsMissing) || errors.Is(err, syscall.ENOENT) {
+	if errors.Is(err, errContentsMissing) || errors.Is(err, contents.ErrNewerThanDump) || errors.Is(err, syscall.ENOENT) {
 		return nil
 	}
 	return err
@@ -76,7 +76,7 @@ func (f *fileSystem) openContentFile(ctx context.Context, file *openFile) (*cont
 		return nil, err
 	}
 	number := file.number
-	content, err := f.store.Open(number)
+	content, err := f.store.OpenCurrent(number)
 	if errors.Is(err, syscall.ENOENT) {
 		// The inode is stale if its contents were reclaimed.
 		if _, err = f.root.LstatAt(ctx, number, ""); err == nil {

@@ -27,15 +27,6 @@ func compareText(t *testing.T, expected, path string) error {
 	return nil
 }
 
-func TestKnownBugRestoreOverNewerContents(t *testing.T) {
-	f := startFixture(t)
-	original, dumpPath := f.dumpFrame(t)
-	writeFile(t, original.Path("frame"), "written after the dump")
-	f.RequireSuccess("fs", "delete", fileSystemName, "--yes")
-	f.RequireSuccess("load", fileSystemName, dumpPath)
-	knownbug.ExpectFailure(t, "restore-over-newer-contents", compareText(t, "original", f.mount().Path("frame")))
-}
-
 func TestKnownBugRolledBackDataDirectory(t *testing.T) {
 	f := startFixture(t)
 	m := f.mount()

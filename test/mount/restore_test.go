@@ -4,8 +4,10 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -97,4 +99,75 @@ func TestStaleDataDirectoryIsRefused(t *testing.T) {
 	alias := filepath.Join(t.TempDir(), "alias")
 	require.NoError(t, os.Symlink(moved.dataDirectory, alias))
 	requireText(t, "new", f.StartMount(fileSystemName, "--data-dir", alias).Path("frame"))
+}
+
+// waitForStorageClock returns once new modification times, which have the resolution of a timer tick, are after now.
+func waitForStorageClock(t *testing.T) {
+	start, path := time.Now(), filepath.Join(t.TempDir(), "clock")
+	harness.WaitUntil(t, "the storage's clock advances", func() bool {
+		writeFile(t, path, "text")
+		status := getStatus(t, path)
+		return status.Mtim.Nano() > start.UnixNano()
+	})
+}
+
+func TestRestoreNeitherShowsNorDestroysNewerContents(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	m := f.mount()
+	for _, name := range []string{"replaced", "removed", "emptied", "accepted"} {
+		writeFile(t, m.Path(name), "before")
+	}
+	_, dumpPath := f.dumpFrame(t)
+	waitForStorageClock(t)
+	for _, name := range []string{"replaced", "removed", "created"} {
+		writeFile(t, m.Path(name), name)
+	}
+	number := getStatus(t, m.Path("created")).Ino
+	writeFile(t, m.Path("emptied"), "")
+	f.RequireSuccess("load", "copy", dumpPath)
+	writeFile(t, m.Path("accepted"), "latest")
+	f.RequireSuccess("fs", "delete", fileSystemName, "--yes")
+	waitForStorageClock(t)
+
+	for _, option := range []string{"ro", "rw", "rw"} {
+		m = f.StartMount("copy", "--data-dir", f.dataDirectory, "-o", option)
+		requireText(t, "original", m.Path("frame"))
+		for _, name := range []string{"replaced", "removed", "emptied", "accepted"} {
+			_, err := os.ReadFile(m.Path(name))
+			require.ErrorIs(t, err, syscall.EIO, name)
+		}
+	}
+	require.ErrorIs(t, writeDurably(m.Path("replaced"), os.O_APPEND, "text"), syscall.EIO)
+	require.ErrorIs(t, os.Truncate(m.Path("replaced"), 1), syscall.EIO)
+	for _, name := range []string{"replaced", "emptied", "new"} {
+		writeFile(t, m.Path(name), "restored")
+		requireText(t, "restored", m.Path(name))
+	}
+	require.Equal(t, number, getStatus(t, m.Path("new")).Ino)
+	require.NoError(t, os.Remove(m.Path("removed")))
+	harness.WaitUntil(t, "the later contents are displaced", func() bool {
+		paths, _ := filepath.Glob(f.dataDirectory + "/*/displaced/*")
+		var texts []string
+		for _, path := range paths {
+			data, _ := os.ReadFile(path)
+			texts = append(texts, string(data))
+		}
+		return strings.Join(texts, " ") == "replaced removed created"
+	})
+
+	require.NoError(t, syscall.Removexattr(m.Path(""), "trusted.rangefs.restores"))
+	requireText(t, "latest", f.StartMount("copy", "--data-dir", f.dataDirectory).Path("accepted"))
+}
+
+func TestRestoreOverCopyWithoutTimesNeedsAdoption(t *testing.T) {
+	f := startFixture(t)
+	_, dumpPath := f.dumpFrame(t)
+	waitForStorageClock(t)
+	copied := fixture{f.Cluster, t.TempDir()}
+	runScript(t, `cp -r "$1/." "$2"`, f.dataDirectory, copied.dataDirectory)
+	f.RequireSuccess("load", "copy", dumpPath)
+	token := copied.requireMountRefusal("without its modification times", "copy")
+	requireText(t, "original", f.StartMount("copy", "--data-dir", copied.dataDirectory, "--adopt-data-dir", token).Path("frame"))
+	requireText(t, "original", f.StartMount("copy", "--data-dir", copied.dataDirectory).Path("frame"))
 }

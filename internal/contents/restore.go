@@ -1,0 +1,120 @@
+package contents
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/client"
+)
+
+// RestoresXattr is the extended attribute of the root directory that lists the restores in the file system's history.
+// See journal/bug-restore-over-newer-contents.md.
+const RestoresXattr = "trusted.rangefs.restores"
+
+// ErrNewerThanDump means that a content file does not belong to the restored state of its inode.
+var ErrNewerThanDump = errors.New("its content file was modified after the restored dump was taken. Replace the file; or, to read " +
+	"the later contents of all such files, remove the extended attribute " + RestoresXattr + " of the root and mount again")
+
+// restore is the interval, in Unix nanoseconds, whose changes the load of a dump as Owner has undone in the metadata.
+type restore struct {
+	Owner ownerID `json:"owner"`
+	Start int64   `json:"start"`
+	End   int64   `json:"end"`
+}
+
+// RecordRestore follows the load of fileSystem from a dump of dumpTime. fileSystem must have the credentials of root.
+func RecordRestore(ctx context.Context, cluster *client.Client, fileSystem *client.FileSystem, dumpTime time.Time) error {
+	if _, err := fileSystem.GetXattr(ctx, "/", StoreIDXattr); errors.Is(err, syscall.ENODATA) {
+		return nil
+	}
+	owner, ownerError := fetchOwnerID(ctx, cluster, fileSystem)
+	published, claimError := fetchRootRecord[claim](ctx, fileSystem, ClaimXattr)
+	restores, err := fetchRootRecord[[]restore](ctx, fileSystem, RestoresXattr)
+	if err := errors.Join(ownerError, claimError, err); err != nil {
+		return err
+	}
+	added := restore{owner, dumpTime.UnixNano(), time.Now().UnixNano()}
+	if last := len(restores) - 1; last >= 0 && published.Generation > 0 && published.Owner != restores[last].Owner {
+		// The dump is of a restored file system that was never mounted.
+		added.Start, restores = restores[last].Start, restores[:last]
+	}
+	return publishRootRecord(ctx, fileSystem, RestoresXattr, append(restores, added))
+}
+
+// findOwnRestore returns the restore that created this file system, or nil.
+func (s *Store) findOwnRestore() *restore {
+	if last := len(s.restores) - 1; last >= 0 && s.restores[last].Owner == s.owner {
+		return &s.restores[last]
+	}
+	return nil
+}
+
+// findRestoreConflict is findConflict for a store in which later contents could not be recognized.
+func (s *Store) findRestoreConflict(published claim, record ownerRecord) string {
+	own := s.findOwnRestore()
+	if !s.hasOtherOwner(record) || published.Owner == s.owner {
+		return ""
+	} else if own == nil {
+		return "the load did not record the time of its dump, so later contents cannot be recognized"
+	}
+	info, err := os.Stat(s.getMountLockPath())
+	if err == nil && info.ModTime().UnixNano() > max(own.Start, record.Fingerprint.ChangeTime) {
+		return "it was copied after the dump without its modification times, so later contents cannot be recognized"
+	}
+	return ""
+}
+
+// completeRestore precedes the first claim of a restored file system. The former owner may have written until now.
+func (s *Store) completeRestore(ctx context.Context, fileSystem *client.FileSystem, published claim, record ownerRecord) error {
+	own := s.findOwnRestore()
+	switch {
+	case own == nil || !s.hasOtherOwner(record) || published.Owner == s.owner:
+		return nil
+	case s.findRestoreConflict(published, record) != "":
+		own.End = own.Start // The operator has adopted the contents.
+	case s.isReadOnly:
+		own.End = time.Now().UnixNano()
+	default:
+		// Later writes get their times from the storage's clock.
+		var status unix.Stat_t
+		path := filepath.Join(s.directory, leftoverLockName)
+		if err := errors.Join(unix.Utimes(path, nil), unix.Stat(path, &status)); err != nil {
+			return fmt.Errorf("read the storage's time from %q: %w", path, err)
+		}
+		own.End = status.Mtim.Nano()
+	}
+	if s.isReadOnly {
+		return nil
+	}
+	return publishRootRecord(ctx, fileSystem, RestoresXattr, s.restores)
+}
+
+// isNewerThanDump reports whether a restore has undone the last modification of a content file.
+func (s *Store) isNewerThanDump(stored os.FileInfo) bool {
+	modifyTime := stored.ModTime().UnixNano()
+	return slices.ContainsFunc(s.restores, func(r restore) bool { return r.Start < modifyTime && modifyTime < r.End })
+}
+
+// OpenCurrent is Open, but fails with ErrNewerThanDump for such a file.
+func (s *Store) OpenCurrent(number uint64) (*File, error) {
+	file, err := s.Open(number)
+	if err != nil || len(s.restores) == 0 {
+		return file, err
+	}
+	stored, err := file.file.Stat()
+	if err == nil && s.isNewerThanDump(stored) {
+		err = fmt.Errorf("inode %d, stored in %q: %w", number, s.getPath(number), ErrNewerThanDump)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
