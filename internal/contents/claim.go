@@ -153,9 +153,9 @@ func (s *Store) findOriginal(ctx context.Context, cluster *client.Client) (strin
 		if info.Id >= s.owner.FileSystemID {
 			continue
 		}
-		id, err := fetchStoreID(ctx, cluster, info.Name)
+		id, err := s.fetchUnclaimedStoreID(ctx, cluster, info.Name)
 		if string(id) == filepath.Base(s.directory) {
-			return fmt.Sprintf("it belongs to file system %q", info.Name), nil
+			return fmt.Sprintf("it belongs to file system %q, unless it is a copy, which a first mount of that file system would show", info.Name), nil
 		}
 		if err != nil && !errors.Is(err, syscall.ENODATA) && !errors.Is(err, syscall.ENOENT) {
 			return fmt.Sprintf("it may belong to file system %q (%v)", info.Name, err), nil
@@ -164,12 +164,17 @@ func (s *Store) findOriginal(ctx context.Context, cluster *client.Client) (strin
 	return "", err
 }
 
-// fetchStoreID has its own timeout, so that an unavailable file system leaves time for an adoption.
-func fetchStoreID(ctx context.Context, cluster *client.Client, name string) ([]byte, error) {
+// fetchUnclaimedStoreID returns nil for a file system whose store has an owner record. It has its own timeout, so that an
+// unavailable file system leaves time for an adoption.
+func (s *Store) fetchUnclaimedStoreID(ctx context.Context, cluster *client.Client, name string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	fileSystem, err := cluster.OpenFileSystem(ctx, name)
 	if err != nil {
+		return nil, err
+	}
+	published, err := fetchRootRecord[claim](ctx, fileSystem, ClaimXattr)
+	if err != nil || published.Owner == (ownerID{s.owner.ClusterID, fileSystem.ID()}) {
 		return nil, err
 	}
 	return fileSystem.GetXattr(ctx, "/", StoreIDXattr)

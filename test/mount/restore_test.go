@@ -171,3 +171,12 @@ func TestRestoreOverCopyWithoutTimesNeedsAdoption(t *testing.T) {
 	requireText(t, "original", f.StartMount("copy", "--data-dir", copied.dataDirectory, "--adopt-data-dir", token).Path("frame"))
 	requireText(t, "original", f.StartMount("copy", "--data-dir", copied.dataDirectory).Path("frame"))
 }
+
+func TestRestoredCopyClaimsCopyOfFirstRelease(t *testing.T) {
+	f := startFixture(t)
+	_, dumpPath := f.dumpFrame(t)
+	copied := f.copyDataDirectory(t)
+	runScript(t, `rm "$1"/*/owner.json "$1"/*/mounts.lock`, copied.dataDirectory)
+	f.RequireSuccess("load", "copy", dumpPath)
+	requireText(t, "original", f.StartMount("copy", "--data-dir", copied.dataDirectory).Path("frame"))
+}
