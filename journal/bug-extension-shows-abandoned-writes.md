@@ -15,8 +15,8 @@ Bytes past the size were in no discarded range, and could not be told from the u
 
 ## Fix
 
-A writer sets a mode bit on the content file and holds a byte of `dirty.lock` until its commit. A write or truncation that finds the
-bit without the lock fences any commit in flight, and shrinks the content file to the size. The lock alone would not do, since a mount
+A writer is counted in the mode of the content file and holds a byte of `dirty.lock` until its commit. A write or truncation that finds a
+count without the lock fences any commit in flight, and shrinks the content file to the size. The lock alone would not do, since a mount
 of the first release takes none.
 
 ## Cost

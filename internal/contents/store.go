@@ -7,10 +7,12 @@
 //	DATA_DIRECTORY/STORE_ID/leftover.lock
 //	DATA_DIRECTORY/STORE_ID/size.lock
 //	DATA_DIRECTORY/STORE_ID/dirty.lock
+//	DATA_DIRECTORY/STORE_ID/mode.lock
 //	DATA_DIRECTORY/STORE_ID/open.lock
 //	DATA_DIRECTORY/STORE_ID/mapping.lock
 //	DATA_DIRECTORY/STORE_ID/closing.lock
 //	DATA_DIRECTORY/STORE_ID/waiting.lock
+//	DATA_DIRECTORY/STORE_ID/displaced/INODE-TIME
 //	DATA_DIRECTORY/STORE_ID/XX/INODE       both in hexadecimal; XX is the low byte of INODE
 //
 // The size in the inode is authoritative. A content file may be shorter, and the rest reads as zeros.

@@ -3,6 +3,8 @@ package contents
 import (
 	"context"
 	"errors"
+	"os"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -10,38 +12,70 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 )
 
-// A content file has dirtyModeBit while it may have uncommitted bytes past the size, and their writers hold the inode's
-// lock in dirtyLockName. A mode bit survives a crash and needs no space. Each method here needs the size lock.
+// The mode of a content file counts the mounts that may have uncommitted bytes past the size, and those that still run
+// hold the inode's lock in dirtyLockName. A mode survives a crash and needs no space. Each method here needs the size lock.
 const (
-	dirtyModeBit  = 0o100
 	dirtyLockName = "dirty.lock"
+	// modeLockName orders the changes of the count.
+	modeLockName = "mode.lock"
+	// maxWriterCount also stands for any higher count.
+	maxWriterCount = len(modeByWriterCount) - 1
 )
+
+// modeByWriterCount uses only the execute bits, which give no access.
+var modeByWriterCount = [...]os.FileMode{fileMode, 0o700, 0o610, 0o710, 0o601, 0o701, 0o611, 0o711}
+
+func (f *File) getWriterCount() (int, error) {
+	var status unix.Statx_t
+	err := unix.Statx(f.descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_FORCE_SYNC, unix.STATX_MODE, &status)
+	return max(0, slices.Index(modeByWriterCount[:], os.FileMode(status.Mode).Perm())), err
+}
+
+func (s *Store) updateWriterCount(ctx context.Context, number uint64, content *File, update func(count int) int) error {
+	lock, err := s.lockInode(ctx, modeLockName, number, syscall.F_WRLCK)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	count, err := content.getWriterCount()
+	if err == nil {
+		_ = content.file.Chmod(modeByWriterCount[update(count)]) // Storage without modes keeps the bytes of a crashed mount.
+	}
+	return err
+}
 
 // BeginWrites precedes the writes to content. The caller passes the result to EndWrites after their commit, or closes it.
 func (s *Store) BeginWrites(ctx context.Context, number uint64, content *File) (*File, error) {
 	lock, err := s.lockInode(ctx, dirtyLockName, number, syscall.F_RDLCK)
-	if err == nil {
-		_ = content.file.Chmod(fileMode | dirtyModeBit) // Storage without modes keeps the bytes of a crashed mount.
+	if err != nil {
+		return nil, err
 	}
-	return lock, err
+	if err := s.updateWriterCount(ctx, number, content, func(count int) int { return min(count+1, maxWriterCount) }); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
 }
 
-// EndWrites closes lock, and marks content as clean if no other mount has uncommitted bytes in it.
-func (s *Store) EndWrites(number uint64, content, lock *File, committedSize uint64) {
+// EndWrites closes lock. Bytes past committedSize do not show a crash: a mount of the first release is not counted.
+func (s *Store) EndWrites(ctx context.Context, number uint64, content, lock *File, committedSize uint64) {
 	defer lock.Close()
-	if lock.SetRangeLock(getInodeLock(number, syscall.F_WRLCK)) != nil {
-		return
-	}
-	if size, err := content.GetSize(); err == nil && size <= committedSize {
-		_ = content.file.Chmod(fileMode) // A bit that remains causes an erasure of nothing.
-	}
+	// After a failure, the next writer erases what is past the size.
+	_ = s.updateWriterCount(ctx, number, content, func(count int) int {
+		if count > 1 && lock.SetRangeLock(getInodeLock(number, syscall.F_WRLCK)) == nil {
+			if size, err := content.GetSize(); err == nil && size <= committedSize {
+				return 0
+			}
+		}
+		if count == maxWriterCount {
+			return count
+		}
+		return max(0, count-1)
+	})
 }
 
 // HasAbandonedWrites reports whether content may have bytes that no running mount will commit.
 func (s *Store) HasAbandonedWrites(number uint64, content *File) (bool, error) {
-	var status unix.Statx_t
-	err := unix.Statx(content.descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_FORCE_SYNC, unix.STATX_MODE, &status)
-	if err != nil || status.Mode&0o777 != fileMode|dirtyModeBit {
+	if count, err := content.getWriterCount(); err != nil || count == 0 {
 		return false, err
 	}
 	isLocked, err := s.isInodeLocked(dirtyLockName, number)

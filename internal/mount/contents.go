@@ -102,6 +102,13 @@ func (f *fileSystem) ensureContents(ctx context.Context, file *openFile) (*conte
 		}
 		return nil, err
 	}
+	if known := file.pageVersion.changeTime.Load(); known != 0 {
+		// The pages were read as zeros, which is right while the content file is empty.
+		info, statError := f.root.LstatAt(ctx, file.number, "")
+		if size, err := content.GetSize(); errors.Join(statError, err) == nil && size == 0 {
+			file.pageVersion.recordOwnChange(known, info.Attributes.ChangeTime)
+		}
+	}
 	file.hasLayout = true
 	f.store.Pin(file.number)
 	file.contents.Store(content)
@@ -114,7 +121,7 @@ func (f *fileSystem) modifyContents(c call, number uint64, lockType int16, chang
 	if f.store == nil {
 		return f.refuseContents()
 	}
-	return f.lockFile(c.ctx, number, func(file *openFile) error {
+	return f.lockFileForChange(c.ctx, number, lockType, func(file *openFile) error {
 		if f.shutdown.hasBegun.Load() && !c.isWriteback {
 			return errShuttingDown
 		}
@@ -130,7 +137,7 @@ func (f *fileSystem) modifyContents(c call, number uint64, lockType int16, chang
 			}
 			file.hasPrivileges = false
 		}
-		return f.lockSize(c.ctx, file, lockType, func() error {
+		return f.tryLockSize(c.ctx, file, lockType, func() error {
 			if discarded, err := f.root.GetDiscarded(c.ctx, number); err != nil || !discarded.IsEmpty() {
 				return cmp.Or(err, errDiscardPending)
 			}
@@ -180,6 +187,8 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 			}
 			if !isDirectWrite(in) {
 				file.cleanPages.discard(in.Offset, in.Offset+uint64(in.Size))
+			} else {
+				file.cleanPages.recordOverwrite(content, offset, offset+uint64(in.Size))
 			}
 			// As on a local disk, a partial write is a success with a short count.
 			if writtenCount, err = content.WriteAt(data, offset); writtenCount == 0 {
@@ -248,7 +257,7 @@ func (f *fileSystem) readContents(ctx context.Context, in *fuse.ReadIn, buffer [
 	file := f.files.find(in.NodeId)
 	content := file.contents.Load()
 	if !isDirectRead(in) {
-		file.hasCachedPages.Store(true)
+		f.recordPageRead(ctx, file)
 	}
 	// The kernel itself limits a buffered read to the size. It takes a short reply for a new size.
 	if content == nil || in.Flags&syscall.O_DIRECT != 0 || isDirectRead(in) && in.Offset+uint64(in.Size) > file.getReadableSize() {

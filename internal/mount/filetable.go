@@ -43,6 +43,7 @@ type openFile struct {
 	// wasWritable is set once a handle could be mapped for writing. From then on, reads into the page cache fill cleanPages.
 	wasWritable  atomic.Bool
 	cleanPages   cleanPages
+	pageVersion  pageVersion
 	refresh      refreshState
 	reportedSize reportedSize
 	// pendingUnlocks run at the end of commitFile.
@@ -263,9 +264,9 @@ func (f *fileSystem) commitWrittenEnd(ctx context.Context, file *openFile, conte
 		change := client.AttributeChange{Fields: client.FieldSize | client.FieldGrowOnly | client.FieldOpenForWrite | client.FieldRequireNoDiscarded}
 		if end := min(file.writtenEnd, storedSize); end > info.Attributes.Size {
 			change.Size = end
-			if attemptCount++; attemptCount <= maxConditionalAttempts {
-				change.ExpectedChangeTime = info.Attributes.ChangeTime
-			}
+		}
+		if attemptCount++; attemptCount <= maxConditionalAttempts && (change.Size > 0 || file.hasCachedPages.Load()) {
+			change.ExpectedChangeTime = info.Attributes.ChangeTime
 		}
 		info, err = file.writer.LsetAttrAt(ctx, file.number, "", change)
 		if errors.Is(err, syscall.EINVAL) { // A server of the first release refuses the condition.
@@ -275,8 +276,11 @@ func (f *fileSystem) commitWrittenEnd(ctx context.Context, file *openFile, conte
 		if attributes = info.Attributes; errors.Is(err, syscall.EUCLEAN) {
 			return errDiscardPending
 		}
+		if err == nil && change.ExpectedChangeTime != 0 {
+			file.pageVersion.recordOwnChange(change.ExpectedChangeTime, attributes.ChangeTime)
+		}
 		if err == nil && file.dirtyLock != nil {
-			f.store.EndWrites(file.number, content, file.dirtyLock, attributes.Size)
+			f.store.EndWrites(ctx, file.number, content, file.dirtyLock, attributes.Size)
 			file.dirtyLock = nil
 		}
 		return err

@@ -67,6 +67,9 @@ func (f *fileSystem) openInode(c call, number uint64, name string, flags uint32,
 		// The kernel's size may be out of date. Its cache would put an append there, and pad a read with zeros up to it.
 		out.OpenFlags = fuse.FOPEN_DIRECT_IO
 	}
+	if f.dropStalePages(c.ctx, number, f.files.find(number), attributes.ChangeTime) {
+		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
+	}
 	if f.store == nil {
 		// Nothing awaits a close. Direct I/O refuses a shared mapping, whose writes could only be discarded.
 		out.OpenFlags = fuse.FOPEN_NOFLUSH | fuse.FOPEN_DIRECT_IO

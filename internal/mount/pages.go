@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -16,6 +17,9 @@ import (
 
 // maxCleanPageBytes bounds the copies of clean pages of all files. Further pages have only a hash.
 const maxCleanPageBytes = 256 << 20
+
+// maxOverwrittenPageCount bounds cleanPages.overwritten.
+const maxOverwrittenPageCount = 1024
 
 var pageSize = uint64(os.Getpagesize())
 
@@ -38,6 +42,9 @@ type cleanPages struct {
 	byOffset map[uint64]cleanPage
 	// totalCount counts the pages of all files.
 	totalCount *atomic.Int64
+	// overwritten holds the former states of the pages of this mount's latest direct writes, for pages that have only a hash.
+	overwritten    []cleanPage
+	hasHashedPages bool
 }
 
 // record copies the pages of data, which starts at a page boundary. Like the kernel, it pads the last one with zeros.
@@ -55,8 +62,28 @@ func (p *cleanPages) record(data []byte, offset uint64) {
 		}
 		clear(page.data[copy(page.data, data[start:]):])
 		page.hash = hashPage(data[start:])
+		p.hasHashedPages = p.hasHashedPages || page.data == nil
 		p.byOffset[offset+start] = page
 	}
+}
+
+// recordOverwrite precedes a direct write from start to end. The kernel drops those pages first, but a fault may read
+// them again before the write.
+func (p *cleanPages) recordOverwrite(content *contents.File, start, end uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for start -= start % pageSize; p.hasHashedPages && start < end; start += pageSize {
+		data := make([]byte, pageSize)
+		if _, err := content.ReadAt(data, start); err == nil {
+			p.addOverwritten(data)
+		}
+	}
+}
+
+func (p *cleanPages) addOverwritten(data []byte) {
+	page := cleanPage{make([]byte, pageSize), hashPage(data)}
+	copy(page.data, data)
+	p.overwritten = append(p.overwritten[max(0, len(p.overwritten)+1-maxOverwrittenPageCount):], page)
 }
 
 // discard removes the pages that overlap the bytes from start to end, which the kernel changes or drops without a READ.
@@ -95,7 +122,12 @@ func (p *cleanPages) mergeChanges(stored, data []byte, offset uint64) error {
 			continue
 		}
 		if clean.data == nil {
-			return errPageConflict
+			index := slices.IndexFunc(p.overwritten, func(page cleanPage) bool { return page.hash == clean.hash })
+			if index < 0 {
+				return errPageConflict
+			}
+			clean = p.overwritten[index]
+			p.addOverwritten(data[start:]) // The kernel's page still differs from the stored one.
 		}
 		for index, value := range data[start:][:len(target)] {
 			if value != clean.data[index] {

@@ -29,6 +29,6 @@ func (f *fileSystem) refreshKernel(ctx context.Context, nodeID uint64, file *ope
 		file.refresh.changeTime = attributes.ChangeTime
 		f.loop.invalidateInode(nodeID, false) // An earlier reply must not lower the size again.
 		f.loop.raiseSize(nodeID, attributes.Size)
-		f.loop.invalidateInode(nodeID, true)
+		f.loop.invalidateInode(nodeID, err != nil || !f.dropStalePages(ctx, nodeID, file, attributes.ChangeTime))
 	}
 }

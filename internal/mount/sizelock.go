@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
+	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/contents"
@@ -12,7 +13,11 @@ import (
 
 // Every change of a content file or of a size is made under the inode's size lock. See journal/size-protocol.md.
 
+// maxLockedWait bounds the time for which a change that waits for the size lock delays the other calls on its file.
+const maxLockedWait = 250 * time.Millisecond
+
 var (
+	errSizeLockBusy    = errors.New("the size lock was not free within maxLockedWait")
 	errSizeLockTimeout = fmt.Errorf("another mount holds the size lock of the file: %w", client.ErrUnavailable)
 	// errDiscardPending means that the inode has a discarded range or abandoned writes, which must be erased first, or has
 	// changed since a commit read it.
@@ -49,6 +54,12 @@ func (f *fileSystem) lockSize(ctx context.Context, file *openFile, lockType int1
 }
 
 func (f *fileSystem) acquireSizeLock(ctx context.Context, file *openFile, lockType int16) (err error) {
+	file.sizeLockType = lockType
+	file.sizeLock, err = f.waitForSizeLock(ctx, file.number, lockType)
+	return err
+}
+
+func (f *fileSystem) waitForSizeLock(ctx context.Context, number uint64, lockType int16) (*contents.File, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(f.shutdown.aborted, cancel)()
@@ -56,9 +67,33 @@ func (f *fileSystem) acquireSizeLock(ctx context.Context, file *openFile, lockTy
 		ctx, cancel = context.WithTimeoutCause(ctx, f.timeout, errSizeLockTimeout)
 		defer cancel()
 	}
-	file.sizeLockType = lockType
-	file.sizeLock, err = f.store.LockSize(ctx, file.number, lockType)
-	return err
+	return f.store.LockSize(ctx, number, lockType)
+}
+
+// tryLockSize is lockSize, but fails with errSizeLockBusy after maxLockedWait. It is for the action of lockFileForChange.
+func (f *fileSystem) tryLockSize(ctx context.Context, file *openFile, lockType int16, action func() error) error {
+	if file.sizeLock == nil {
+		waitContext, cancel := context.WithTimeoutCause(ctx, maxLockedWait, errSizeLockBusy)
+		defer cancel()
+		if err := f.acquireSizeLock(waitContext, file, lockType); err != nil {
+			return err
+		}
+	}
+	return f.lockSize(ctx, file, lockType, action)
+}
+
+// lockFileForChange is lockFile. After errSizeLockBusy it waits for the size lock with the file unlocked, and repeats action.
+func (f *fileSystem) lockFileForChange(ctx context.Context, number uint64, lockType int16, action func(file *openFile) error) error {
+	for {
+		if err := f.lockFile(ctx, number, action); !errors.Is(err, errSizeLockBusy) {
+			return err
+		}
+		lock, err := f.waitForSizeLock(ctx, number, lockType)
+		if err != nil {
+			return err
+		}
+		lock.Close() // A commit may have locked the file, and wait for the size lock.
+	}
 }
 
 func (file *openFile) releaseSizeLock() {

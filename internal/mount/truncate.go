@@ -35,8 +35,8 @@ func (f *fileSystem) truncateFile(c call, number uint64, change client.Attribute
 	var committed client.Attributes
 	result := make(chan error, 1)
 	go func() {
-		result <- f.lockFile(c.ctx, number, func(file *openFile) error {
-			return f.lockSize(c.ctx, file, syscall.F_WRLCK, func() (err error) {
+		result <- f.lockFileForChange(c.ctx, number, syscall.F_WRLCK, func(file *openFile) error {
+			return f.tryLockSize(c.ctx, file, syscall.F_WRLCK, func() (err error) {
 				committed, err = f.commitSize(context.WithoutCancel(c.ctx), c.caller, number, change)
 				return err
 			})

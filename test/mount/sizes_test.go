@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -260,4 +261,39 @@ func TestSizePauseKeepsLargeAppendWhole(t *testing.T) {
 	data, err := os.ReadFile(b.Path("log"))
 	require.NoError(t, err)
 	require.Equal(t, headSize+1, bytes.IndexByte(data, 'b'))
+}
+
+// A mount of the first release stores its writes with no lock and no mode bit.
+func TestSizeCommitKeepsWritesOfFirstRelease(t *testing.T) {
+	f := startFixture(t)
+	files := []*os.File{openFile(t, f.mount().Path("file"), os.O_CREATE|os.O_WRONLY), openFile(t, f.mount().Path("file"), os.O_WRONLY)}
+	writeAt(t, files[0], "a", 0)
+	contentPath := f.listContentFiles()[0]
+	writeAt(t, openFile(t, contentPath, os.O_WRONLY), "released", 2)
+	for range 2 {
+		writeAt(t, files[0], "a", 0)
+		writeAt(t, files[1], "b", 1)
+		require.NoError(t, errors.Join(files[0].Sync(), files[1].Sync()))
+	}
+	requireText(t, "abreleased", contentPath)
+}
+
+func TestSizeLockWaiterDoesNotBlockReaders(t *testing.T) {
+	f := startSerialFixture(t)
+	m := f.mount()
+	writeFile(t, m.Path("log"), "a")
+	lock, result := f.holdSizeLock(getStatus(t, m.Path("log")).Ino), make(chan error, 1)
+	timer := time.AfterFunc(20*time.Second, func() { lock.Close() })
+	go func() { result <- writeDurably(m.Path("log"), os.O_APPEND, "b") }()
+	lockPath := filepath.Join(f.dataDirectory, listNames(t, f.dataDirectory)[0], "size.lock")
+	waiter := regexp.MustCompile(fmt.Sprintf(`->.*:%d `, getStatus(t, lockPath).Ino))
+	harness.WaitUntil(t, "the append waits for the size lock", func() bool {
+		locks, _ := os.ReadFile("/proc/locks")
+		return waiter.Match(locks)
+	})
+	_, err := openFile(t, m.Path("log"), os.O_RDONLY).Read(make([]byte, 1))
+	require.NoError(t, err)
+	require.True(t, timer.Stop(), "the read waited for the size lock")
+	require.NoError(t, errors.Join(lock.Close(), <-result))
+	requireText(t, "ab", m.Path("log"))
 }

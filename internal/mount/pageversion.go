@@ -1,0 +1,58 @@
+package mount
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+)
+
+// A direct read pins its buffer, which may be a mapping of another file. If the kernel drops a pinned page, the bytes
+// never reach that file. So pages are dropped only if they may be stale. See journal/bug-read-into-mapping.md.
+
+// pageVersion describes the kernel's pages of a file that may be mapped for writing.
+type pageVersion struct {
+	firstRead sync.Once
+	// mutex is held while the pages are dropped.
+	mutex sync.Mutex
+	// changeTime is that of the inode while only this mount has changed it since the pages were dropped. It is zero before
+	// the first read of a page.
+	changeTime atomic.Int64
+}
+
+// recordPageRead precedes each read into the page cache.
+func (f *fileSystem) recordPageRead(ctx context.Context, file *openFile) {
+	file.pageVersion.firstRead.Do(func() {
+		if file.wasWritable.Load() && f.loop.canMapDirectHandles.Load() {
+			info, _ := f.root.LstatAt(ctx, file.number, "") // After a failure, every open drops the pages.
+			file.pageVersion.changeTime.Store(info.Attributes.ChangeTime)
+		}
+	})
+	file.hasCachedPages.Store(true)
+}
+
+// recordOwnChange follows a change of the inode by this mount.
+func (v *pageVersion) recordOwnChange(previousChangeTime, changeTime int64) {
+	v.changeTime.CompareAndSwap(previousChangeTime, changeTime)
+}
+
+// dropStalePages drops the pages of a file unless they are as new as changeTime. It returns false, and does nothing, if
+// their version is unknown.
+func (f *fileSystem) dropStalePages(ctx context.Context, nodeID uint64, file *openFile, changeTime int64) bool {
+	version := &file.pageVersion
+	version.mutex.Lock()
+	defer version.mutex.Unlock()
+	if known := version.changeTime.Load(); known == 0 || known == changeTime {
+		return known != 0
+	}
+	// A commit of this mount may have caused the difference. The lock of the file excludes another.
+	isStale := true
+	_ = f.lockFile(ctx, file.number, func(*openFile) error {
+		info, err := f.root.LstatAt(ctx, file.number, "")
+		isStale = err != nil || version.changeTime.Swap(info.Attributes.ChangeTime) != info.Attributes.ChangeTime
+		return err
+	})
+	if isStale {
+		f.loop.invalidateInode(nodeID, true)
+	}
+	return true
+}
