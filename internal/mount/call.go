@@ -16,6 +16,10 @@ import (
 // interruptInterval is the age at which a call becomes interruptible, and the period of the later checks.
 const interruptInterval = 100 * time.Millisecond
 
+// exitTimeout bounds each FLUSH of a process that exits because of a signal, since the kernel discards even SIGKILL for
+// it. It outlasts a failover. The commit follows later.
+const exitTimeout = 3 * time.Second
+
 // The opcodes of fuse(4), which go-fuse does not export.
 const (
 	opcodeLookup      = 1
@@ -67,6 +71,7 @@ type interruptWatcher struct {
 type watchedRequest struct {
 	interrupt <-chan struct{}
 	threadID  uint32
+	isFlush   bool
 }
 
 // mayWait predicts whether a request waits for a server or for the data layer. A wrong result costs only time.
@@ -91,7 +96,7 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, ope
 		w.ctx, w.cancel = context.WithCancel(context.Background())
 		w.timer = time.AfterFunc(interruptInterval, w.watchRequest)
 	}
-	w.request <- watchedRequest{interrupt, header.Pid}
+	w.request <- watchedRequest{interrupt, header.Pid, header.Opcode == opcodeFlush}
 	c := call{ctx: w.ctx, caller: f.callers.getCaller(f.root, header.Caller), threadID: header.Pid, nodeID: header.NodeId &^ reservedNameAlias, thread: &w.thread, systemCalls: &f.systemCalls}
 	f.loadThread(c, header.Opcode)
 	header.NodeId = f.nodes.getNumber(c.nodeID)
@@ -147,6 +152,9 @@ func (c call) mayStartIn(number uint64) bool {
 
 func (w *interruptWatcher) watchRequest() {
 	request := <-w.request
+	if request.isFlush && isExitingAfterSignal(request.threadID) {
+		defer time.AfterFunc(exitTimeout, w.cancel).Stop()
+	}
 	select {
 	case <-request.interrupt:
 	case <-w.ctx.Done():

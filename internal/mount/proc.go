@@ -54,11 +54,29 @@ func hasTerminationSignal(threadID uint32) bool {
 // readThreadActivity returns whether a thread runs or waits for a processor, and the clock ticks that it has used.
 func readThreadActivity(threadID uint32) (isRunnable bool, ticks string) {
 	const userTimeIndex = 11
-	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%d/stat", threadID, threadID))
-	// The fields follow the name of the program, which can contain any character.
-	fields := strings.Fields(string(text[bytes.LastIndexByte(text, ')')+1:]))
+	fields := readStatFields(threadID)
 	if len(fields) < userTimeIndex+2 {
 		return false, ""
 	}
 	return fields[0] == "R", fields[userTimeIndex] + " " + fields[userTimeIndex+1]
+}
+
+// readStatFields returns the fields of /proc/ID/stat after the name of the program, which can contain any character.
+func readStatFields(threadID uint32) []string {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%d/stat", threadID, threadID))
+	return strings.Fields(string(text[bytes.LastIndexByte(text, ')')+1:]))
+}
+
+// isExitingAfterSignal reports whether a thread is ending by one of terminationSignals, or with the exit code 128 plus
+// such a signal.
+func isExitingAfterSignal(threadID uint32) bool {
+	const exitStatusIndex, signalExitBase = 49, 128
+	fields := readStatFields(threadID)
+	if len(fields) <= exitStatusIndex {
+		return false
+	}
+	value, _ := strconv.ParseUint(fields[exitStatusIndex], 10, 32)
+	status := syscall.WaitStatus(value)
+	signal := max(int(status.Signal()), status.ExitStatus()-signalExitBase)
+	return signal > 0 && uint64(terminationSignals)>>(signal-1)&1 != 0
 }
