@@ -23,6 +23,8 @@ mount of the first release had written over the file. So the layout holds the ti
 later is served. That compares the clocks of the importer and of the storage, and takes a leftover for contents if the data directory
 is copied without its times after the import.
 
+A lock needs a content file, so it creates an empty one that is dated before the import.
+
 Files that the first release imported cannot be told from sparse ones. Plain `rsync -a` still skips an imported file, which then keeps failing.
 
 ## Cost

@@ -129,13 +129,18 @@ func (s *Store) create(number uint64) (*File, error) {
 	if !errors.Is(err, syscall.ENOENT) {
 		return file, err
 	}
-	if err := os.Mkdir(filepath.Dir(path), directoryMode); err != nil && !errors.Is(err, syscall.EEXIST) {
-		return nil, err
-	}
-	if err := syncDirectory(s.directory); err != nil {
+	if err := s.createSubdirectory(path); err != nil {
 		return nil, err
 	}
 	return openFile(path, os.O_RDWR|os.O_CREATE)
+}
+
+// createSubdirectory durably creates the parent of the content file path.
+func (s *Store) createSubdirectory(path string) error {
+	if err := os.Mkdir(filepath.Dir(path), directoryMode); err != nil && !errors.Is(err, syscall.EEXIST) {
+		return err
+	}
+	return syncDirectory(s.directory)
 }
 
 // Shrink durably discards the contents of an inode from size on. If size is 0, it recreates a content file that was lost.

@@ -43,6 +43,29 @@ func (s *Store) IsUnstored(ctx context.Context, fileSystem *client.FileSystem, n
 	return err == nil && modifyTime.Before(importTime), err
 }
 
+// OpenPlaceholder opens the content file of an imported inode, for locks. It creates one that is older than the import.
+func (s *Store) OpenPlaceholder(number uint64) (*File, error) {
+	if file, err := s.Open(number); !errors.Is(err, os.ErrNotExist) {
+		return file, err
+	}
+	path := s.getPath(number)
+	if err := s.createSubdirectory(path); err != nil {
+		return nil, err
+	}
+	temporary, err := os.CreateTemp(s.directory, "placeholder")
+	if err != nil {
+		return nil, err
+	}
+	defer os.Remove(temporary.Name())
+	if err := errors.Join(os.Chtimes(temporary.Name(), time.Time{}, time.Unix(1, 0)), temporary.Sync(), temporary.Close()); err != nil {
+		return nil, err
+	}
+	if err := os.Link(temporary.Name(), path); err != nil && !errors.Is(err, os.ErrExist) {
+		return nil, err
+	}
+	return s.Open(number)
+}
+
 // SetLayout gives Layout to an inode whose content file exists.
 func SetLayout(ctx context.Context, fileSystem *client.FileSystem, number uint64) error {
 	_, err := fileSystem.LsetAttrAt(ctx, number, "", client.AttributeChange{Fields: client.FieldLayout, Layout: []byte(Layout)})

@@ -73,6 +73,8 @@ func (f *fileSystem) applyToLocks(ctx context.Context, request lockRecord, actio
 func (f *fileSystem) openForLocks(ctx context.Context, file *openFile) (*contents.File, error) {
 	if _, err := f.ensureContents(ctx, file); errors.Is(err, syscall.EROFS) && !file.hasLayout {
 		return f.store.CreateForLocks(file.number)
+	} else if errors.Is(err, errUnstored) {
+		return f.store.OpenPlaceholder(file.number)
 	} else if err != nil {
 		return nil, err
 	}

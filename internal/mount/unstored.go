@@ -7,7 +7,9 @@ import (
 	"syscall"
 )
 
-// requireStored fails with errContentsMissing if a locked file was imported and has not been truncated to size 0 since.
+var errUnstored = fmt.Errorf("the file was imported without its contents: %w", errContentsMissing)
+
+// requireStored fails with errUnstored if a locked file was imported and has not been truncated to size 0 since.
 func (f *fileSystem) requireStored(ctx context.Context, file *openFile) error {
 	// The layout is read again after the range, because another mount may complete the truncation in between.
 	for isRangeRead := false; ; isRangeRead = true {
@@ -15,7 +17,7 @@ func (f *fileSystem) requireStored(ctx context.Context, file *openFile) error {
 			return ignoreStale(err) // The kernel's retry may open a file that has just been replaced.
 		}
 		if isRangeRead {
-			return fmt.Errorf("inode %d was imported without its contents: %w", file.number, errContentsMissing)
+			return fmt.Errorf("inode %d: %w", file.number, errUnstored)
 		}
 		discarded, err := f.root.GetDiscarded(ctx, file.number)
 		if !discarded.IsEmpty() && discarded.Start == 0 {

@@ -36,7 +36,11 @@ func TestImportedContentsFailUntilReplaced(t *testing.T) {
 	// A mount of the first release replaces the contents but not the layout.
 	storeContents("first_release", "newest", time.Now())
 	requireText(t, "newest", a.Path("first_release"))
+	_, err := os.ReadFile(a.Path("replaced"))
+	require.ErrorIs(t, err, syscall.EIO)
 	for _, name := range names {
+		require.NoError(t, tryFlock(openFile(t, a.Path(name), os.O_RDONLY), syscall.LOCK_EX), name)
+		require.ErrorIs(t, tryFlock(openFile(t, b.Path(name), os.O_RDONLY), syscall.LOCK_SH), syscall.EAGAIN, name)
 		_, err := os.ReadFile(a.Path(name))
 		require.ErrorIs(t, err, syscall.EIO, name)
 		_, err = openFile(t, a.Path(name), os.O_WRONLY|os.O_APPEND).WriteString("more")
