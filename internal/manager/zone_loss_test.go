@@ -25,6 +25,7 @@ func TestZoneLossDuringAMoveLeavesEveryMajority(t *testing.T) {
 				fileSystem := c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 60})
 				inodes := makeDirectories(t, fileSystem, "a", 60)
 				c.waitUntilSettled(time.Minute)
+				c.waitForCurrentVersion()
 				c.Network.SetDelay(time.Millisecond, 5*time.Millisecond)
 				require.NoError(t, c.Admin.DrainServer(t.Context(), "server-0"))
 				for deadline := time.Now().Add(time.Minute); !slices.ContainsFunc(c.listPartitions("show"), hasEvenVoterCount); {

@@ -3,6 +3,7 @@ package harness
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"os"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/localcluster"
+	"github.com/mulberry-render-works/rangefs/internal/schema"
 )
 
 // logTailSize bounds what a failed test prints of each node's log.
@@ -33,7 +35,8 @@ func StartCluster(t testing.TB, config localcluster.Config) *Cluster {
 	if config.Directory == "" {
 		config.Directory = t.TempDir()
 	}
-	if !localcluster.HasCluster(config.Directory) {
+	isNew := !localcluster.HasCluster(config.Directory)
+	if isNew {
 		config.ServerCount, config.ManagerCount = cmp.Or(config.ServerCount, 3), cmp.Or(config.ManagerCount, 1)
 	}
 	if config.OnExit == nil {
@@ -53,10 +56,26 @@ func StartCluster(t testing.TB, config localcluster.Config) *Cluster {
 			t.Logf("end of the log of %s:\n%s", node.Name, log[max(0, len(log)-logTailSize):])
 		}
 	})
-	return &Cluster{cluster, CLI{t, []string{
+	c := &Cluster{cluster, CLI{t, []string{
 		"RANGEFS_MANAGERS=" + strings.Join(cluster.Managers(), ","),
 		"RANGEFS_TLS_DIR=" + cluster.AdminTLSDirectory(),
 	}}}
+	if isNew {
+		c.waitForVersionRaise()
+	}
+	return c
+}
+
+// waitForVersionRaise waits until a new cluster has left version 1, which it keeps until every daemon has sent a heartbeat.
+// A server learns the version before it gets a replica of a file system that is created later.
+func (c *Cluster) waitForVersionRaise() {
+	c.T.Helper()
+	WaitUntil(c.T, "the cluster version is raised", func() bool {
+		var status struct {
+			ClusterVersion schema.Version `json:"cluster_version"`
+		}
+		return json.Unmarshal([]byte(c.Run("status", "--json").Stdout), &status) == nil && status.ClusterVersion != schema.Version1
+	})
 }
 
 // ForTest returns a view of the cluster that reports failures to t, a subtest.
