@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -115,6 +116,10 @@ func TestStickyDirectoryProtectionsAreEnforced(t *testing.T) {
 	skipUnlessRoot(t)
 	f := startFixture(t)
 	directory, local := f.mount().Directory, t.TempDir()
+	// If every setting is off, no probe is refused. Without this option the kernel clears the sticky bit, and applies none.
+	mounts, err := os.ReadFile("/proc/self/mounts")
+	require.NoError(t, err)
+	require.Regexp(t, regexp.QuoteMeta(directory)+" .*,default_permissions", string(mounts))
 	for _, root := range []string{directory, local} {
 		runScript(t, `cd "$1"; mkdir shared target; touch target/file shared/file; mkfifo shared/fifo; ln -s ../target shared/link
 			chown -h 60001 shared/*; ln -s ../target shared/own; ln -s shared/link/file indirect`, root)
