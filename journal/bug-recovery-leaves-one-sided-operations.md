@@ -21,14 +21,20 @@ dentry without raising a link count, or link a directory.
 its change time is that of the cut, so two repairs cannot add the same name twice. Orphans are not deleted automatically: the lost side
 may be the destination of a rename, whose data is intact.
 
-Open: if the lost side is the source of a rename, the inode has two names and one link, and removing either deletes it. A directory's
+If the lost side is the source of a rename, the inode has two names and one link, and removing either deletes it. `fsck` could not tell
+such a name from one without an inode, which is repaired by its removal; it now reads the target's partition again. The same repair
+raises the link count of a file, under the same condition. A directory loses the name that its parent pointer contradicts, in a
+transaction that checks the other name.
+
+Open: a removal between the recovery and the repair still deletes such an inode. A directory's
 wrong parent pointer is corrected only by moving it. `fsck` reports both. A mount cannot remove a name without an inode, since the
 kernel looks the inode up first.
 
 ## Cost
 
-Two fields of `Mutation`, at cluster version 2; 3 bytes in the log per unlink or rmdir.
+Three fields of `Mutation`, at cluster version 2; 3 bytes in the log per unlink or rmdir.
 
 ## Test
 
-`TestOneSidedOperationsAreRepairable`; `TestKnownBugRecoveryDuplicatesName` for what is open.
+`TestOneSidedOperationsAreRepairable`, `TestDuplicateNamesAreRepairable`, `TestSurplusNameRepairChecksItsConditions`;
+`TestKnownBugRecoveryDuplicatesName` for what is open.

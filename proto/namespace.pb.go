@@ -382,8 +382,12 @@ type Mutation struct {
 	// For a link, unless zero: target_inode has fewer dentries than links, and keeps its link count. EAGAIN unless this
 	// is its change time. The leader refuses it below cluster version 2.
 	OrphanChangeTime int64 `protobuf:"varint,51,opt,name=orphan_change_time,json=orphanChangeTime,proto3" json:"orphan_change_time,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// name refers to target_inode, which has more dentries than links. A link only raises the link count of that file,
+	// if it has orphan_change_time. An rmdir only removes the dentry, if the directory also has target_name in its
+	// parent. Otherwise EAGAIN. The leader refuses it below cluster version 2.
+	RepairsSurplusName bool `protobuf:"varint,52,opt,name=repairs_surplus_name,json=repairsSurplusName,proto3" json:"repairs_surplus_name,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -547,6 +551,13 @@ func (x *Mutation) GetOrphanChangeTime() int64 {
 		return x.OrphanChangeTime
 	}
 	return 0
+}
+
+func (x *Mutation) GetRepairsSurplusName() bool {
+	if x != nil {
+		return x.RepairsSurplusName
+	}
+	return false
 }
 
 // NameCondition makes a request by inode number atomic with the lookup that returned the number. The status is
@@ -869,7 +880,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\vCredentials\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xbc\x05\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xee\x05\n" +
 	"\bMutation\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.rangefs.MutationKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -892,7 +903,8 @@ const file_namespace_proto_rawDesc = "" +
 	"\vtarget_name\x18\x19 \x01(\fR\n" +
 	"targetName\x122\n" +
 	"\x15removes_dangling_name\x182 \x01(\bR\x13removesDanglingName\x12,\n" +
-	"\x12orphan_change_time\x183 \x01(\x03R\x10orphanChangeTime\"W\n" +
+	"\x12orphan_change_time\x183 \x01(\x03R\x10orphanChangeTime\x120\n" +
+	"\x14repairs_surplus_name\x184 \x01(\bR\x12repairsSurplusName\"W\n" +
 	"\rNameCondition\x12%\n" +
 	"\x0eobserved_index\x18\x01 \x01(\x04R\robservedIndex\x12\x1f\n" +
 	"\vname_hashes\x18\x02 \x03(\aR\n" +

@@ -63,6 +63,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.TargetParent = m.TargetParent
 	r.RemovesDanglingName = m.RemovesDanglingName
 	r.OrphanChangeTime = m.OrphanChangeTime
+	r.RepairsSurplusName = m.RepairsSurplusName
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -290,6 +291,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 		return false
 	}
 	if this.OrphanChangeTime != that.OrphanChangeTime {
+		return false
+	}
+	if this.RepairsSurplusName != that.RepairsSurplusName {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -530,6 +534,18 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RepairsSurplusName {
+		i--
+		if m.RepairsSurplusName {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.OrphanChangeTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OrphanChangeTime))
@@ -1026,6 +1042,9 @@ func (m *Mutation) SizeVT() (n int) {
 	}
 	if m.OrphanChangeTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OrphanChangeTime))
+	}
+	if m.RepairsSurplusName {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1803,6 +1822,26 @@ func (m *Mutation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepairsSurplusName", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RepairsSurplusName = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

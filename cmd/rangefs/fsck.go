@@ -30,7 +30,8 @@ milliseconds and never for more than a second. The exit code is 1 if the cut has
 A file system that is unavailable is reported, with exit code 75 and in "errors" of --json, and the others are checked.
 
 Nothing is changed without --link-orphans. With it, each inode that lacks a name, as after
-'partition recover', gets one in /lost+found. Run fsck again to see what remains.`,
+'partition recover', gets one in /lost+found. A file with more names than links gets another
+link, and a directory with two names loses one. Run fsck again to see what remains.`,
 		Example: `  rangefs fsck
   rangefs fsck show1 --json`,
 		Args: cobra.MaximumNArgs(1),
@@ -48,23 +49,23 @@ Nothing is changed without --link-orphans. With it, each inode that lacks a name
 			if report != nil {
 				options.reportError(printFsckReport(options.console, report))
 				if linksOrphans {
-					options.reportError(linkOrphans(ctx, options, report.Orphans))
+					options.reportError(linkOrphans(ctx, options, report))
 				}
 			}
 			return err
 		}),
 	}
-	command.Flags().BoolVar(&linksOrphans, "link-orphans", false, "give each inode that lacks a name one in "+fsck.OrphanDirectory)
+	command.Flags().BoolVar(&linksOrphans, "link-orphans", false, "give each inode that lacks a name one in "+fsck.OrphanDirectory+", and repair those with a surplus name")
 	return command
 }
 
-func linkOrphans(ctx context.Context, options *globalOptions, orphans []fsck.Orphan) error {
+func linkOrphans(ctx context.Context, options *globalOptions, report *fsck.Report) error {
 	connection, err := client.Dial(ctx, options.getClientConfig())
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
-	for _, orphan := range orphans {
+	for _, orphan := range report.Orphans {
 		switch path, err := fsck.LinkOrphan(ctx, connection, orphan); {
 		case errors.Is(err, syscall.EAGAIN):
 			options.printNotice("Skipped inode %d of %s, which has changed since the check.", orphan.Inode, orphan.FileSystem)
@@ -72,6 +73,18 @@ func linkOrphans(ctx context.Context, options *globalOptions, orphans []fsck.Orp
 			return fmt.Errorf("link inode %d of file system %q: %w", orphan.Inode, orphan.FileSystem, err)
 		default:
 			options.printNotice("Linked inode %d as %s:%s.", orphan.Inode, orphan.FileSystem, path)
+		}
+	}
+	for _, surplus := range report.SurplusNames {
+		switch name, err := fsck.RepairSurplusName(ctx, connection, surplus); {
+		case errors.Is(err, syscall.EAGAIN), errors.Is(err, syscall.ENOENT):
+			options.printNotice("Skipped inode %d of %s, which has changed since the check or has another problem.", surplus.Inode, surplus.FileSystem)
+		case err != nil:
+			return fmt.Errorf("repair inode %d of file system %q: %w", surplus.Inode, surplus.FileSystem, err)
+		case surplus.KeptParent != 0:
+			options.printNotice("Removed the second name %q of directory %d of %s from directory %d.", name, surplus.Inode, surplus.FileSystem, surplus.Parent)
+		default:
+			options.printNotice("Raised the link count of inode %d of %s, which keeps all of its names.", surplus.Inode, surplus.FileSystem)
 		}
 	}
 	return nil

@@ -148,7 +148,7 @@ A partition whose servers have all been removed or have new disks restarts empty
 			}
 			outcome := "Nothing was changed. Add --accept-data-loss to recover the partition."
 			if recovery.IsExecuted {
-				outcome = "The partition is recovered. Run 'rangefs fsck' to find what the lost mutations left inconsistent."
+				outcome = "The partition is recovered. Run 'rangefs fsck --link-orphans' before anything is removed, to repair what the lost mutations left inconsistent."
 			}
 			survivor := fmt.Sprintf("%s, at log index %d. Later mutations may be lost.", escapeMessage(recovery.SurvivorName), recovery.AppliedIndex)
 			if recovery.SurvivorName == "" {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -60,6 +61,8 @@ type Report struct {
 	DentryCount     uint64   `json:"dentry_count"`
 	// Orphans are the arguments for LinkOrphan.
 	Orphans []Orphan `json:"-"`
+	// SurplusNames are the arguments for RepairSurplusName.
+	SurplusNames []SurplusName `json:"-"`
 }
 
 // Options select what Check does.
@@ -162,6 +165,7 @@ func checkFileSystem(ctx context.Context, cluster cut.Cluster, id uint64, findin
 	defer taken.Close()
 	checkRanges(taken.Parts, findings)
 	checker := newNamespaceChecker(findings)
+	parentContext := ctx
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(partitionParallelism)
 	for _, part := range taken.Parts {
@@ -189,7 +193,31 @@ func checkFileSystem(ctx context.Context, cluster cut.Cluster, id uint64, findin
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	if err := rereadUnmatchedTargets(parentContext, taken, checker); err != nil {
+		return err
+	}
 	checker.finish()
+	return nil
+}
+
+// rereadUnmatchedTargets distinguishes a dentry without an inode from a surplus one, whose removal would delete a file.
+// It reads nothing of a consistent file system.
+func rereadUnmatchedTargets(ctx context.Context, taken *cut.Cut, checker *namespaceChecker) error {
+	numbers := checker.listUnmatchedTargets()
+	for _, part := range taken.Parts {
+		isOwned := func(number uint64) bool {
+			return number >= part.Entry.Start && (part.Entry.End == 0 || number < part.Entry.End)
+		}
+		if !slices.ContainsFunc(numbers, isOwned) {
+			continue
+		}
+		content, err := taken.Read(ctx, part)
+		if err != nil {
+			return err
+		}
+		checker.reopenInodes(content, numbers)
+		content.Tables.Free()
+	}
 	return nil
 }
 

@@ -29,6 +29,8 @@ type openInode struct {
 	// missingLinks is the link count less the dentries seen so far. A directory has one dentry.
 	missingLinks int
 	changeTime   int64
+	// surplusParent has a dentry of the inode. For a directory it differs from the parent pointer if any dentry's does.
+	surplusParent uint64
 }
 
 type link struct {
@@ -126,12 +128,34 @@ func (c *namespaceChecker) addDirectory(number uint64, attributes *inode.Attribu
 
 func (c *namespaceChecker) matchLink(dentry link, target *openInode, exists bool) {
 	if !exists {
-		c.findings.addProblem(KindDentry, "a dentry of directory %d refers to inode %d, which is absent or has no link left", dentry.parent, dentry.target.Number)
+		c.findings.addProblem(KindDentry, "a dentry of directory %d refers to inode %d, which is absent", dentry.parent, dentry.target.Number)
 		return
 	}
+	target.surplusParent = cmp.Or(target.surplusParent, dentry.parent)
 	if target.missingLinks--; target.inodeType != dentry.target.Type {
 		c.findings.addProblem(KindDentry, "a dentry of directory %d gives inode %d type %d, but it has type %d",
 			dentry.parent, dentry.target.Number, dentry.target.Type, target.inodeType)
+	}
+}
+
+// listUnmatchedTargets returns the targets of openLinks that are absent, or whose own partition has a dentry
+// for each link.
+func (c *namespaceChecker) listUnmatchedTargets() (numbers []uint64) {
+	for _, dentry := range c.openLinks {
+		if _, isOpen := c.openInodes[dentry.target.Number]; !isOpen {
+			numbers = append(numbers, dentry.target.Number)
+		}
+	}
+	return numbers
+}
+
+// reopenInodes adds those of the unmatched targets numbers that exist in content to openInodes.
+func (c *namespaceChecker) reopenInodes(content *cut.Content, numbers []uint64) {
+	var attributes inode.Attributes
+	for _, number := range numbers {
+		if attributes.Decode(content.Tables.GetEncodedInode(number)) == nil {
+			c.openInodes[number] = openInode{inodeType: attributes.Type(), changeTime: attributes.ChangeTime}
+		}
 	}
 }
 
@@ -140,11 +164,12 @@ func (c *namespaceChecker) finish() {
 	for _, dentry := range c.openLinks {
 		number := dentry.target.Number
 		target, exists := c.openInodes[number]
-		if c.matchLink(dentry, &target, exists); exists {
-			c.openInodes[number] = target
-		}
 		if parent, isDirectory := c.parents[number]; isDirectory && parent != dentry.parent {
 			c.findings.addProblem(KindDentry, "directory %d has parent %d, but its dentry is in directory %d", number, parent, dentry.parent)
+			target.surplusParent = dentry.parent
+		}
+		if c.matchLink(dentry, &target, exists); exists {
+			c.openInodes[number] = target
 		}
 	}
 	for _, number := range slices.Sorted(maps.Keys(c.openInodes)) {
@@ -155,6 +180,10 @@ func (c *namespaceChecker) finish() {
 			})
 		} else if missing < 0 {
 			c.findings.addProblem(KindLinkCount, "inode %d has %d more dentries than links", number, -missing)
+			c.findings.update(func(report *Report) {
+				open := c.openInodes[number]
+				report.SurplusNames = append(report.SurplusNames, SurplusName{c.findings.fileSystem, c.findings.fileSystemID, number, open.changeTime, open.surplusParent, c.parents[number]})
+			})
 		}
 	}
 	c.checkReachability()

@@ -24,14 +24,10 @@ type Orphan struct {
 // LinkOrphan creates one missing dentry of orphan in OrphanDirectory, and returns its path. It fails with EAGAIN if
 // the inode has changed since the cut.
 func LinkOrphan(ctx context.Context, connection *client.Client, orphan Orphan) (string, error) {
-	fileSystem, err := connection.OpenFileSystem(ctx, orphan.FileSystem)
+	fileSystem, err := openAsRoot(ctx, connection, orphan.FileSystem, orphan.FileSystemID)
 	if err != nil {
 		return "", err
 	}
-	if fileSystem.ID() != orphan.FileSystemID {
-		return "", fmt.Errorf("file system %q was replaced: %w", orphan.FileSystem, syscall.ESTALE)
-	}
-	fileSystem = fileSystem.WithCredentials(client.Credentials{})
 	directory, err := fileSystem.Lstat(ctx, OrphanDirectory)
 	if errors.Is(err, syscall.ENOENT) {
 		directory, err = fileSystem.Mkdir(ctx, OrphanDirectory, 0o700)
@@ -44,4 +40,16 @@ func LinkOrphan(ctx context.Context, connection *client.Client, orphan Orphan) (
 	}
 	name := fmt.Sprintf("%d-%d", orphan.Inode, orphan.MissingLinkCount)
 	return OrphanDirectory + "/" + name, fileSystem.LinkOrphan(ctx, orphan.Inode, orphan.ChangeTime, directory.Inode, name)
+}
+
+// openAsRoot fails with ESTALE unless the file system name has expectedID.
+func openAsRoot(ctx context.Context, connection *client.Client, name string, expectedID uint64) (*client.FileSystem, error) {
+	fileSystem, err := connection.OpenFileSystem(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	if fileSystem.ID() != expectedID {
+		return nil, fmt.Errorf("file system %q was replaced: %w", name, syscall.ESTALE)
+	}
+	return fileSystem.WithCredentials(client.Credentials{}), nil
 }

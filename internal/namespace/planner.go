@@ -84,6 +84,10 @@ func ChangesEntries(kind pb.MutationKind) bool {
 // PlanEntryChange plans a mutation for which ChangesEntries holds.
 func (p *Planner) PlanEntryChange(view View, operation Operation) {
 	p.begin(view, operation)
+	if operation.RepairsSurplusName {
+		p.finish(p.planSurplusNameRepair())
+		return
+	}
 	switch operation.Kind {
 	case pb.MutationKind_MUTATION_KIND_CREATE:
 		p.finish(p.planCreate())

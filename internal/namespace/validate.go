@@ -20,6 +20,10 @@ func ValidateMutation(mutation *pb.Mutation) syscall.Errno {
 	if mutation.Change.GetSize() > math.MaxInt64 {
 		return syscall.EINVAL
 	}
+	if mutation.RepairsSurplusName && mutation.Kind != pb.MutationKind_MUTATION_KIND_LINK &&
+		(mutation.Kind != pb.MutationKind_MUTATION_KIND_RMDIR || validateName(mutation.TargetName) != 0) {
+		return syscall.EINVAL
+	}
 	switch mutation.Kind {
 	case pb.MutationKind_MUTATION_KIND_CREATE:
 		return getFirstErrno(validateNewInode(mutation), validateName(mutation.Name))

@@ -98,6 +98,28 @@ func TestOneSidedOperationsAreRepairable(t *testing.T) {
 	})
 }
 
+func TestDuplicateNamesAreRepairable(t *testing.T) {
+	t.Parallel()
+	f := startRecoveryFixture(t)
+	f.makeDirectoryInPartition("s:/lost/local-directory", true)
+	f.makeDirectoryInPartition("s:/remote-directory", false)
+	f.RequireSuccess("touch", "s:/lost/local-file", "s:/remote-file", "s:/lost/local-directory/frame", "s:/remote-directory/frame")
+	f.RequireSuccess("mv", "s:/remote-file", "s:/remote-directory", "s:/lost")
+	f.RequireSuccess("du", "s:/") // Waits until every intent is resolved.
+	f.loseMutations(func() {
+		f.RequireSuccess("mv", "s:/lost/local-file", "s:/lost/remote-file", "s:/lost/local-directory", "s:/lost/remote-directory", "s:/")
+		f.RequireSuccess("du", "s:/")
+	})
+	report := f.RequireFailure(1, "problems", "fsck", "s", "--link-orphans").Stdout
+	require.Equal(t, 4, strings.Count(report, "1 more dentries than links"), report)
+	harness.WaitUntil(t, "fsck finds no problem", func() bool { return f.Run("fsck", "s").ExitCode == 0 })
+	f.RequireSuccess("rm", "s:/lost/local-file", "s:/remote-file")
+	f.RequireSuccess("stat", "s:/local-file", "s:/lost/remote-file", "s:/lost/local-directory/frame", "s:/remote-directory/frame")
+	f.RequireFailure(1, "ENOENT", "stat", "s:/local-directory")
+	f.RequireFailure(1, "ENOENT", "stat", "s:/lost/remote-directory")
+}
+
+// The removal precedes the repair.
 func TestKnownBugRecoveryDuplicatesName(t *testing.T) {
 	t.Parallel()
 	f := startRecoveryFixture(t)

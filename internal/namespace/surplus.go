@@ -1,0 +1,44 @@
+package namespace
+
+import (
+	"bytes"
+	"syscall"
+
+	"github.com/mulberry-render-works/rangefs/internal/inode"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// planSurplusNameRepair implements Mutation.RepairsSurplusName. It never lowers the link count of the target, nor
+// removes its last name.
+func (p *Planner) planSurplusNameRepair() syscall.Errno {
+	operation := &p.operation
+	surplus, errno := p.findEntry(operation.Inode, operation.Name)
+	if errno = getFirstErrno(errnoUnless(isRoot(operation.Caller), syscall.EPERM), errno,
+		errnoUnless(surplus.exists() && surplus.target.Number == operation.TargetInode, syscall.EAGAIN),
+		errnoUnless(surplus.isDirectory() == (operation.Kind == pb.MutationKind_MUTATION_KIND_RMDIR), syscall.EINVAL)); errno != 0 {
+		return errno
+	}
+	target, found := p.view.GetInode(operation.TargetInode)
+	switch {
+	case !found || target.LinkCount == 0:
+		return syscall.ENOENT
+	case surplus.isDirectory():
+		return p.removeSurplusName(&surplus, target.Parent)
+	case target.ChangeTime != operation.OrphanChangeTime:
+		return syscall.EAGAIN
+	}
+	p.addStep(pb.StepKind_STEP_KIND_RELINK_INODE, operation.TargetInode).LinkDelta = 1
+	return errnoUnless(target.LinkCount < inode.MaxLinkCount, syscall.EMLINK)
+}
+
+// removeSurplusName requires that the directory has another name in keptParent, which does not lie below it.
+func (p *Planner) removeSurplusName(surplus *entry, keptParent uint64) syscall.Errno {
+	keptName := p.operation.TargetName
+	if keptParent == surplus.parentNumber && bytes.Equal(keptName, surplus.name) ||
+		p.view.GetDentry(keptParent, keptName) != surplus.target || p.isAncestor(surplus, keptParent) {
+		return syscall.EAGAIN
+	}
+	p.setDentry(surplus.parentNumber, surplus.name, inode.Reference{})
+	p.touchDirectory(surplus.parentNumber, -1)
+	return 0
+}

@@ -1,0 +1,59 @@
+package namespace
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/internal/inode"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+func TestSurplusNameRepairChecksItsConditions(t *testing.T) {
+	const file, directory, cyclic, child, changeTime = 2, 3, 4, 5, 100
+	tables := NewTables()
+	defer tables.Free()
+	tables.CreateRoot(0, 0, changeTime)
+	tables.putInode(file, &inode.Attributes{Mode: syscall.S_IFREG, LinkCount: 1, ChangeTime: changeTime})
+	tables.setDentry(inode.Root, []byte("file"), inode.Reference{Number: file, Type: inode.TypeFile})
+	addDirectoryName := func(parent uint64, name string, number uint64) {
+		tables.putInode(number, &inode.Attributes{Mode: syscall.S_IFDIR, LinkCount: emptyDirectoryLinkCount, Parent: parent})
+		tables.setDentry(parent, []byte(name), inode.Reference{Number: number, Type: inode.TypeDirectory})
+	}
+	addDirectoryName(inode.Root, "first", directory)
+	addDirectoryName(inode.Root, "second", directory)
+	addDirectoryName(inode.Root, "cyclic", cyclic)
+	addDirectoryName(cyclic, "child", child)
+	addDirectoryName(child, "inner", cyclic)
+
+	const link, rmdir = pb.MutationKind_MUTATION_KIND_LINK, pb.MutationKind_MUTATION_KIND_RMDIR
+	for _, step := range []struct {
+		description    string
+		kind           pb.MutationKind
+		uid            uint32
+		target         uint64
+		name, keptName string
+		expected       syscall.Errno
+	}{
+		{"caller is not root", link, 1000, file, "file", "", syscall.EPERM},
+		{"name has another target", link, 0, file, "first", "", syscall.EAGAIN},
+		{"link of a directory", link, 0, directory, "first", "", syscall.EINVAL},
+		{"file", link, 0, file, "file", "", 0},
+		{"repeated repair of the file", link, 0, file, "file", "", syscall.EAGAIN},
+		{"both names are equal", rmdir, 0, directory, "first", "first", syscall.EAGAIN},
+		{"directory", rmdir, 0, directory, "first", "second", 0},
+		{"last name", rmdir, 0, directory, "second", "first", syscall.EAGAIN},
+		{"last reachable name", rmdir, 0, cyclic, "cyclic", "inner", syscall.EAGAIN},
+	} {
+		var planner Planner
+		planner.PlanEntryChange(tables, Operation{Caller: &pb.Credentials{Uid: step.uid}, Mutation: &pb.Mutation{Kind: step.kind, RepairsSurplusName: true,
+			Inode: inode.Root, Name: []byte(step.name), TargetInode: step.target, TargetName: []byte(step.keptName), OrphanChangeTime: changeTime}})
+		require.Equal(t, step.expected, planner.Result.Errno, step.description)
+		for _, effect := range planner.Steps {
+			tables.Apply(effect, changeTime)
+		}
+	}
+	attributes, _ := tables.GetInode(file)
+	require.EqualValues(t, 2, attributes.LinkCount)
+}
