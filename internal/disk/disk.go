@@ -63,7 +63,10 @@ type Counter interface {
 	Remove() error
 }
 
+// IsFull reports whether err was caused by a lack of disk space or quota.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
 // IsExhausted reports whether err was caused by a lack of disk space, quota or file descriptors.
 func IsExhausted(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+	return IsFull(err) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }

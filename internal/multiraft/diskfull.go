@@ -1,16 +1,16 @@
 package multiraft
 
 import (
-	"errors"
-	"syscall"
 	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/disk"
 )
 
 // diskFullPeriod is how long a disk counts as full after it had no space for a snapshot.
 const diskFullPeriod = time.Minute
 
 func (h *Host) observeSnapshotWriteError(err error) {
-	if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+	if !disk.IsFull(err) {
 		return
 	}
 	if !h.IsDiskFull() {

@@ -57,12 +57,12 @@ func (s *Store) removeUnusedFiles() {
 }
 
 // cleanSegments releases the oldest segments while the WAL is longer than 1.5 times its live data, plus
-// slack. So at most two bytes are copied for each byte that is freed.
+// slack. So at most two bytes are copied for each byte that is freed. A full disk also gives up the slack.
 func (s *Store) cleanSegments() error {
+	slackBytes, needsSegment := slackSegments*s.config.SegmentBytes, s.needsSegment.Swap(false)
 	for activeSegment := s.log.DurableEnd().Segment(); ; {
 		segment, size := s.log.GetExtent()
-		size -= slackSegments * s.config.SegmentBytes
-		if segment >= activeSegment || size <= 0 {
+		if segment >= activeSegment || size <= slackBytes && !needsSegment {
 			return nil
 		}
 		replicas := s.listReplicas()
@@ -70,7 +70,7 @@ func (s *Store) cleanSegments() error {
 		for _, r := range replicas {
 			liveBytes += r.getUsage().liveBytes
 		}
-		if size <= liveBytes*3/2 {
+		if size-slackBytes <= liveBytes*3/2 && (!needsSegment || !s.canEvacuateOnFullDisk(segment, replicas)) {
 			return nil
 		}
 		for _, r := range replicas {
@@ -83,6 +83,25 @@ func (s *Store) cleanSegments() error {
 			return err
 		}
 	}
+}
+
+// canEvacuateOnFullDisk reports whether the copies from segment take at most half of the space that
+// wal.Config.OnDiskFull leaves.
+func (s *Store) canEvacuateOnFullDisk(segment uint32, replicas []*Replica) bool {
+	copyBytes := s.getTableBytes()
+	for _, r := range replicas {
+		r.mutex.Lock()
+		if !r.isDeleted {
+			copyBytes += int64(r.stateBytes)
+			for _, reference := range r.log.getReferencesAfter(r.getKeptOffsetLocked()) {
+				if reference.position.Segment() <= segment {
+					copyBytes += int64(reference.size) + entryOverhead
+				}
+			}
+		}
+		r.mutex.Unlock()
+	}
+	return copyBytes <= s.config.SegmentBytes/4
 }
 
 func (s *Store) getTableBytes() int64 {

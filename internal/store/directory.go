@@ -73,6 +73,7 @@ func (s *Store) getWALConfig(storePath string) wal.Config {
 		Logger:       s.config.Logger,
 		OnSync:       s.handleSync,
 		OnComplete:   s.runCompletionHook,
+		OnDiskFull:   s.handleDiskFull,
 	}
 }
 

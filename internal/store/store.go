@@ -102,6 +102,8 @@ type Store struct {
 	syncedSegment    uint32 // of the last announced frame; owned by the WAL's writer
 	wakeUpCleaner    chan struct{}
 	wakeUpCheckpoint chan struct{}
+	// needsSegment makes the next pass of the cleaner keep no slack.
+	needsSegment atomic.Bool
 
 	mutex      sync.Mutex
 	replicas   map[uint64]*Replica // by group id
@@ -171,6 +173,11 @@ func (s *Store) handleSync(frameSequence uint64) {
 		signal(s.wakeUpCleaner)
 		signal(s.wakeUpCheckpoint)
 	}
+}
+
+func (s *Store) handleDiskFull() {
+	s.needsSegment.Store(true)
+	signal(s.wakeUpCleaner)
 }
 
 func (s *Store) runCompletionHook() {

@@ -115,7 +115,9 @@ func (s *segmentSet) updateFiles() error {
 			addsNext = false
 			err = s.config.FileSystem.RemoveAll(s.getPath(first))
 		case needsNext:
-			err = s.createFile(next)
+			if err = s.createFile(next); disk.IsFull(err) && s.config.OnDiskFull != nil {
+				s.config.OnDiskFull()
+			}
 		default:
 			return nil
 		}

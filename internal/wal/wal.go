@@ -54,6 +54,9 @@ type Config struct {
 	OnSync func(sequence uint64)
 	// OnComplete runs after the callbacks of each frame that has any.
 	OnComplete func()
+	// OnDiskFull, unless nil, runs after each attempt that finds no space for the next segment. The first attempt leaves
+	// up to half a segment for the records that release old ones.
+	OnDiskFull func()
 }
 
 // Log is an open write-ahead log. It is safe for concurrent use.

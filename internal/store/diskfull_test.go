@@ -1,0 +1,33 @@
+package store
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
+)
+
+func TestFullDiskReusesSegmentsThatACheckpointCovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		device := memorydisk.New(1)
+		s := openStore(t, newTestConfig(device))
+		r := createReplica(t, s, 1)
+		var checkpointIndex, lastIndex uint64
+		for s.log.DurableEnd().Segment() < slackSegments {
+			checkpointIndex = appendEntries(t, r, 1)
+		}
+		commitCheckpoint(t, r, checkpointIndex, "state")
+		synctest.Wait()
+		device.SetCapacity(device.UsedBytes())
+		for s.log.DurableEnd().Segment() < slackSegments+2 {
+			lastIndex = queueEntries(r, 1, nil)
+			time.Sleep(time.Second)
+			require.Zero(t, s.GetSyncStall(), "the WAL is stalled in segment %d", s.log.DurableEnd().Segment())
+		}
+		require.NoError(t, s.Close())
+		requireEntries(t, openStore(t, newTestConfig(device)).GetReplica(1), checkpointIndex+1, lastIndex)
+	})
+}
