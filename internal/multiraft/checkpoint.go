@@ -22,13 +22,16 @@ type limitedWriter struct {
 	group   *Group
 	limiter *rate.Limiter
 	output  io.Writer
+	// isCheckpoint suspends the limit while checkpoints are overdue, since the bound of the WAL takes precedence.
+	isCheckpoint bool
 }
 
 func (w limitedWriter) Write(data []byte) (int, error) {
 	written := 0
 	for written < len(data) {
 		chunk := data[written:min(written+chunkSize, len(data))]
-		if w.group.isStopped.Load() || w.limiter.WaitN(w.group.host.ctx, len(chunk)) != nil {
+		isLimited := !w.isCheckpoint || !w.group.host.store.AreCheckpointsOverdue()
+		if w.group.isStopped.Load() || isLimited && w.limiter.WaitN(w.group.host.ctx, len(chunk)) != nil {
 			return written, ErrClosed
 		}
 		count, err := w.output.Write(chunk)
@@ -78,7 +81,7 @@ func (g *Group) writeCheckpoint(limiter *rate.Limiter) error {
 		return err
 	}
 	file, err := g.replica.WriteCheckpoint(checkpoint, func(output io.Writer) error {
-		_, err := snapshot.WriteTo(limitedWriter{g, limiter, output})
+		_, err := snapshot.WriteTo(limitedWriter{group: g, limiter: limiter, output: output, isCheckpoint: true})
 		return err
 	})
 	snapshot.Release()

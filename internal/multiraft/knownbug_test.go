@@ -2,8 +2,11 @@ package multiraft
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
 	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 )
 
@@ -24,16 +27,12 @@ func TestKnownBugStoppedClockExtendsLeaderLease(t *testing.T) {
 
 func TestKnownBugSlowCheckpointsDoNotBoundTheLog(t *testing.T) {
 	runCluster(t, 1, func(t *testing.T, c *testCluster) {
-		n := c.nodes[0]
-		n.snapshotPadding.Store(8 * chunkSize)
-		c.createGroups(1, n)
-		for range 1000 {
-			<-c.startProposal(n.group(), 8<<10)
-		}
-		var violation error
-		if size := n.store.GetDiskBytes(); size > 16*c.tuning.MaxLiveLogBytes {
-			violation = fmt.Errorf("the store has %d bytes with a MaxLiveLogBytes of %d", size, c.tuning.MaxLiveLogBytes)
-		}
-		knownbug.ExpectFailure(t, "slow-checkpoints-unbounded-wal", violation)
-	}, checkpointOften, func(c *testCluster) { c.config.CheckpointBytesPerSecond = 64 << 10 })
+		c.nodes[0].disk.SetFault(func(operation memorydisk.Operation, path string) error {
+			if operation == memorydisk.OperationSync && strings.Contains(path, "checkpoint") {
+				time.Sleep(time.Minute)
+			}
+			return nil
+		})
+		knownbug.ExpectFailure(t, "slow-checkpoints-unbounded-wal", checkLogBound(c))
+	}, checkpointOften)
 }

@@ -115,7 +115,7 @@ func (j snapshotJob) send() error {
 	if err := chunks.readReply(snapshotIdleTimeout); err != nil {
 		return err
 	}
-	output := bufio.NewWriterSize(limitedWriter{g, h.snapshotLimiter, chunks}, chunkSize)
+	output := bufio.NewWriterSize(limitedWriter{group: g, limiter: h.snapshotLimiter, output: chunks}, chunkSize)
 	if _, err := snapshot.WriteTo(output); err != nil {
 		return err
 	}

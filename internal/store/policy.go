@@ -48,6 +48,26 @@ func (r *Replica) getCheckpointThresholdLocked() int64 {
 	return max(tuning.CheckpointLogBytes, min(int64(r.checkpoint.FileSize), tuning.MaxLiveLogBytes/2))
 }
 
+// AreCheckpointsOverdue reports whether a restart would replay more than twice MaxLiveLogBytes.
+func (s *Store) AreCheckpointsOverdue() bool {
+	limit := 2 * s.config.MaxLiveLogBytes
+	if _, size := s.log.GetExtent(); size <= limit { // This avoids the scan of the replicas.
+		return false
+	}
+	return sumReplayBytes(s.listReplicas()) > limit
+}
+
+func sumReplayBytes(replicas []*Replica) (totalBytes int64) {
+	for _, r := range replicas {
+		r.mutex.Lock()
+		if !r.isDeleted {
+			totalBytes += r.replayBytes
+		}
+		r.mutex.Unlock()
+	}
+	return totalBytes
+}
+
 // NextCheckpoint waits until a replica is due for a checkpoint. One goroutine calls it in a loop. A
 // replica that gets no checkpoint is offered again later. It fails when ctx ends or the store fails.
 func (s *Store) NextCheckpoint(ctx context.Context) (*Replica, error) {
@@ -77,10 +97,7 @@ func (s *Store) NextCheckpoint(ctx context.Context) (*Replica, error) {
 // While the total exceeds MaxLiveLogBytes, every replica is due.
 func (s *Store) chooseCheckpoint() (chosen *Replica, hasDeferred bool) {
 	replicas := s.listReplicas()
-	var totalBytes int64
-	for _, r := range replicas {
-		totalBytes += r.getUsage().replayBytes
-	}
+	totalBytes := sumReplayBytes(replicas)
 	now, bestBenefit := time.Now(), 0.0
 	for _, r := range replicas {
 		usage := r.getUsage()
