@@ -155,12 +155,29 @@ func (c *controller) processHeartbeat(conn connection, heartbeat *pb.ServerHeart
 	result.UpdateIntervalNanoseconds = int64(c.liveServerCount) * int64(updateIntervalPerServer)
 	c.collectMovedStores(result, heartbeat.AddressVersion)
 	for _, storeID := range heartbeat.QuarantinedStoreIds {
-		if old := c.servers[storeID]; old != nil && len(old.Partitions) == 0 && c.isInformed && c.areAllWhole(s) {
+		if old := c.servers[storeID]; old != nil && c.isInformed && c.canReleaseStore(old, s) {
 			result.ReleasedStoreIds = append(result.ReleasedStoreIds, storeID)
 		}
 	}
 	s.requested = urgencyNone
 	return result
+}
+
+// canReleaseStore reports whether successor may delete the quarantined files of old. On a full disk they would block
+// the repair that releases them, so it suffices that each partition has a leader and lacks only this replica.
+func (c *controller) canReleaseStore(old, successor *server) bool {
+	if !successor.isDiskFull {
+		return len(old.Partitions) == 0 && c.areAllWhole(successor)
+	}
+	for _, s := range []*server{old, successor} {
+		for id := range s.Partitions {
+			p := c.partitions[id]
+			if liveCount, _ := p.countVoters(0, c.canReplicaCommit); !p.hasLeader() || liveCount+1 < c.placement.GetReplicationFactor(p.record.IsRoot) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func (c *controller) areAllWhole(s *server) bool {

@@ -3,12 +3,15 @@ package manager_test
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
 	"github.com/mulberry-render-works/rangefs/internal/health"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 )
@@ -35,5 +38,35 @@ func TestStatusNamesNodesWithQuarantinedStores(t *testing.T) {
 			require.NoError(t, node.Disk.RemoveAll("/data/quarantine"))
 		}
 		c.waitUntil(time.Minute, "no problem is listed", func() bool { return len(listProblems()) == 0 })
+	})
+}
+
+// With three servers, the quarantining one is the only target of the repair.
+func TestQuarantinedFilesDoNotBlockTheRepair(t *testing.T) {
+	runCluster(t, testcluster.Config{ServerCount: 3}, func(t *testing.T, c cluster) {
+		fileSystem, node := c.createFileSystem("show", client.FileSystemOptions{}), c.Servers()[0]
+		inodes := makeDirectories(t, fileSystem, "a", 50)
+		c.waitUntilSettled(time.Minute)
+		node.Kill()
+		require.NoError(t, node.Disk.RemoveAll("/data/store/wal"))
+		var isReleased atomic.Bool
+		var refusedWriteCount atomic.Int64
+		node.Disk.SetFault(func(operation memorydisk.Operation, path string) error {
+			if operation == memorydisk.OperationRemove && strings.HasPrefix(path, "/data/quarantine/") {
+				isReleased.Store(true)
+			}
+			if operation == memorydisk.OperationWrite && strings.Contains(path, "checkpoint") && !isReleased.Load() {
+				refusedWriteCount.Add(1)
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		node.Start()
+		c.waitUntil(time.Minute, "a snapshot finds no space", func() bool { return refusedWriteCount.Load() > 0 })
+		c.waitUntil(5*time.Minute, "no problem is listed", func() bool {
+			_, problems := health.Diagnose(c.getStatus(), c.listServers().Servers, nil)
+			return len(problems) == 0
+		})
+		requireInodes(t, fileSystem, inodes)
 	})
 }
