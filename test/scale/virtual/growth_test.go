@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/manager"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
@@ -85,32 +86,47 @@ func waitForCreations(t *testing.T, cluster *testcluster.Cluster) {
 	}
 }
 
-// Forty new file systems need paths between most copyset peers, and the network sets up 200 per second,
-// or more for more than 400 servers.
+// createWithSlowPathSetup creates forty file systems, which need paths between most copyset peers.
+func createWithSlowPathSetup(t *testing.T, count, pathsPerSecond int) (abandonedCount uint64, slowest time.Duration) {
+	const fileSystemCount = 40
+	paths := &pathQueue{setupTime: time.Second / time.Duration(pathsPerSecond), readyTimes: map[[2]string]time.Time{}}
+	m := newMeter()
+	m.delayDial = paths.getDelay
+	cluster := startCluster(t, m, testcluster.Config{ServerCount: count})
+	startTime := time.Now()
+	slowest = createFileSystems(t, cluster, fileSystemCount, client.FileSystemOptions{OpenPartitions: *openPartitions})
+	waitForCreations(t, cluster)
+	elapsed := time.Since(startTime)
+	var partitionCount, highestID uint64
+	for index := range fileSystemCount {
+		list, err := cluster.Admin.ListPartitions(t.Context(), fmt.Sprint("show-", index))
+		require.NoError(t, err)
+		for _, partition := range list.Partitions {
+			partitionCount, highestID = partitionCount+1, max(highestID, partition.Id)
+		}
+	}
+	t.Logf("%d partitions after %v, %d abandoned; slowest file system %v; %s",
+		partitionCount, elapsed, highestID-partitionCount, slowest, paths.describePaths())
+	return highestID - partitionCount, slowest
+}
+
+// The network sets up 200 paths per second, or more for more than 400 servers.
 func TestCreationOnANetworkWithSlowPathSetup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const fileSystemCount = 40
 		count := max(*serverCount, 160)
-		paths := &pathQueue{setupTime: 2 * time.Second / time.Duration(max(count, 400)), readyTimes: map[[2]string]time.Time{}}
-		m := newMeter()
-		m.delayDial = paths.getDelay
-		cluster := startCluster(t, m, testcluster.Config{ServerCount: count})
-		startTime := time.Now()
-		slowest := createFileSystems(t, cluster, fileSystemCount, client.FileSystemOptions{OpenPartitions: *openPartitions})
-		waitForCreations(t, cluster)
-		elapsed := time.Since(startTime)
-		var partitionCount, highestID uint64
-		for index := range fileSystemCount {
-			list, err := cluster.Admin.ListPartitions(t.Context(), fmt.Sprint("show-", index))
-			require.NoError(t, err)
-			for _, partition := range list.Partitions {
-				partitionCount, highestID = partitionCount+1, max(highestID, partition.Id)
-			}
-		}
-		t.Logf("%d partitions after %v, %d abandoned; slowest file system %v; %s",
-			partitionCount, elapsed, highestID-partitionCount, slowest, paths.describePaths())
-		require.Equal(t, partitionCount, highestID, "groups were abandoned")
+		abandonedCount, slowest := createWithSlowPathSetup(t, count, max(count, 400)/2)
+		require.Zero(t, abandonedCount, "groups were abandoned")
 		require.Less(t, slowest, 10*time.Second)
+	})
+}
+
+func TestKnownBugSlowPathSetupAbandonsGroups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var violation error
+		if abandonedCount, slowest := createWithSlowPathSetup(t, 96, 48); abandonedCount > 0 {
+			violation = fmt.Errorf("%d groups were abandoned, and the slowest file system took %v", abandonedCount, slowest)
+		}
+		knownbug.ExpectFailure(t, "slow-path-setup-abandons-groups", violation)
 	})
 }
 

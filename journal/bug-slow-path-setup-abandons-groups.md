@@ -1,0 +1,26 @@
+# Creations are abandoned on a network that sets up paths slowly
+
+## Found by
+
+A developer, a model, while measuring the [pacing of creations](creation-pacing.md).
+
+## Symptom
+
+Forty file systems are created at once on 96 servers, whose network sets up 48 paths per second. About 60 groups are abandoned and
+created again, and one `fs create` takes 13 s. No call fails and nothing is lost.
+
+## Cause
+
+The roots are exempt from the window of creations, and the smallest window is 64. Together they queue paths for 8 s.
+
+## Open
+
+No fix was tried. A smaller window would slow a growth storm on a cluster that is only short of CPU.
+
+## Cost
+
+None.
+
+## Test
+
+`TestKnownBugSlowPathSetupAbandonsGroups`.
