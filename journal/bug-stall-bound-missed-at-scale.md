@@ -22,4 +22,5 @@ None.
 
 ## Test
 
-None. In virtual time the bound holds, and 100 processes on one machine would measure its scheduler.
+`TestKnownBugStallBoundIsMissedAtScale` models the symptom in virtual time, with round trips of up to 160 ms: the stall was 2.3 to
+3.1 s in four runs. That need not be the cause. With the measured round trips, up to 24 ms, it was 0.9 to 1.1 s in three.
