@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"path"
 	"syscall"
 
@@ -35,20 +36,24 @@ func (f *FileSystem) LstatAt(ctx context.Context, directory uint64, path string)
 
 // LookupAt is [FileSystem.LstatAt], except that the result for a directory may lack attributes. It sends
 // no request for a cached directory.
+//
+// If the name has lost its inode, the error is ESTALE, and the result has the number and the type.
 func (f *FileSystem) LookupAt(ctx context.Context, directory uint64, relativePath string) (DirEntry, error) {
 	o := f.newOperation(ctx)
 	var result DirEntry
 	err := o.applyToInode(directory, relativePath, keepSymlink, func(entry resolvedInode) (err error) {
 		if result = entry.DirEntry; !entry.IsDir() {
-			result, err = o.ensureAttributes(entry)
+			if result, err = o.ensureAttributes(entry); err != nil {
+				result = entry.DirEntry
+			}
 		}
 		return err
 	})
-	if err != nil {
+	if err != nil && (result.Inode == 0 || !errors.Is(err, syscall.ESTALE)) {
 		return DirEntry{}, wrapPathError("lookup", relativePath, err)
 	}
 	result.name = path.Base(relativePath)
-	return result, nil
+	return result, wrapPathError("lookup", relativePath, err)
 }
 
 func (o *operation) stat(directory uint64, path string, policy symlinkPolicy) (result DirEntry, err error) {

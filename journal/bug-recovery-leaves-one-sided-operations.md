@@ -27,8 +27,10 @@ raises the link count of a file, under the same condition. A directory loses the
 transaction that checks the other name.
 
 Open: a removal between the recovery and the repair still deletes such an inode. A directory's
-wrong parent pointer is corrected only by moving it. `fsck` reports both. A mount cannot remove a name without an inode, since the
-kernel looks the inode up first.
+wrong parent pointer is corrected only by moving it. `fsck` reports both.
+
+In a mount, the kernel looks the inode up first. Its second lookup for `unlink` or `rmdir` gets substitute attributes, if the mount can
+read the caller's system call.
 
 ## Cost
 

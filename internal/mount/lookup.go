@@ -26,6 +26,9 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 		if errors.Is(err, syscall.ESTALE) && lookup.attributes.LinkCount > 0 {
 			err = nil // Other clients keep replacing the inode, but the last result was current during the call.
 		}
+		if errors.Is(err, syscall.ESTALE) && lookup.number != 0 && lookup.isRetry && lookup.systemCall.isRemoval() {
+			err = c.resolveDanglingName(&lookup)
+		}
 		var attributes client.Attributes
 		switch {
 		case err == nil:
@@ -157,6 +160,19 @@ func (f *fileSystem) resolveName(c call, lookup *lastLookup) error {
 		lookup.attributes = attributes
 	}
 	return convertStale(err)
+}
+
+// resolveDanglingName gives lookup substitute attributes, so that the kernel removes a name whose inode a recovery has lost.
+func (c call) resolveDanglingName(lookup *lastLookup) error {
+	entry, err := c.caller.LookupAt(c.ctx, lookup.parent, lookup.name)
+	if entry.Inode != lookup.number {
+		return cmp.Or(err, error(syscall.ESTALE))
+	}
+	lookup.attributes = client.Attributes{Mode: syscall.S_IFREG, LinkCount: 1}
+	if entry.IsDir() {
+		lookup.attributes.Mode = syscall.S_IFDIR
+	}
+	return nil
 }
 
 // isPathRetry reports whether the request belongs to the kernel's retry of a call on a path, so that ESTALE

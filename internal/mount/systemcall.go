@@ -174,6 +174,10 @@ func (s *systemCall) classify() callKind {
 	return callOther
 }
 
+func (s *systemCall) isRemoval() bool {
+	return s.kind == callUnlink || runtime.GOARCH == "amd64" && s.number == amd64Rmdir
+}
+
 // readRename returns nil unless the system call is a rename.
 func (s *systemCall) readRename(threadID uint32) *renameCall {
 	if s.kind != callRename {

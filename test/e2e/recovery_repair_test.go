@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -72,12 +73,20 @@ func TestOneSidedOperationsAreRepairable(t *testing.T) {
 	f.loseMutations(func() {
 		f.makeDirectoryInPartition("s:/dangling/directory1", true)
 		f.makeDirectoryInPartition("s:/dangling/directory2", true)
-		f.RequireSuccess("touch", "s:/lost/file1", "s:/lost/file2")
-		f.RequireSuccess("mv", "s:/lost/file1", "s:/lost/file2", "s:/dangling")
+		f.makeDirectoryInPartition("s:/dangling/directory3", true)
+		f.RequireSuccess("touch", "s:/lost/file1", "s:/lost/file2", "s:/lost/file3")
+		f.RequireSuccess("mv", "s:/lost/file1", "s:/lost/file2", "s:/lost/file3", "s:/dangling")
 		f.RequireSuccess("mv", "s:/shot", "s:/file", "s:/lost")
 		f.RequireSuccess("du", "s:/") // Waits until every intent is resolved.
 	})
 
+	t.Run("name without inode in a mount", func(t *testing.T) {
+		harness.SkipWithoutFUSE(t)
+		m := f.StartMount("s")
+		require.ErrorIs(t, syscall.Access(m.Path("dangling/file3"), 0), syscall.ESTALE)
+		require.NoError(t, syscall.Unlink(m.Path("dangling/file3")))
+		require.NoError(t, syscall.Rmdir(m.Path("dangling/directory3")))
+	})
 	t.Run("name without inode", func(t *testing.T) {
 		c := f.ForTest(t)
 		c.RequireFailure(1, "ESTALE", "du", "s:/dangling")
