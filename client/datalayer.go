@@ -43,8 +43,24 @@ func (f *FileSystem) GetDiscarded(ctx context.Context, number uint64) (ByteRange
 }
 
 // AcknowledgeDiscarded deletes the result of [FileSystem.GetDiscarded] once the data layer has erased it. It
-// fails with ENODATA if the range has changed.
+// fails with ENODATA if the range may have changed.
 func (f *FileSystem) AcknowledgeDiscarded(ctx context.Context, number uint64, erased ByteRange) error {
-	err := f.mutateXattr(ctx, pb.MutationKind_MUTATION_KIND_REMOVE_XATTR, number, "", inode.DiscardedXattr, erased.Encode(), 0)
+	// The request may outlive this call, and must not delete the equal range of a later truncation.
+	info, err := f.LstatAt(ctx, number, "")
+	if err != nil {
+		return err
+	}
+	if err = f.removeDiscarded(ctx, number, erased, info.Attributes.ModifyTime); errors.Is(err, syscall.EINVAL) {
+		err = f.removeDiscarded(ctx, number, erased, 0) // A server of the first release refuses the condition.
+	}
 	return wrapPathError("acknowledge", formatInode(number), err)
+}
+
+func (f *FileSystem) removeDiscarded(ctx context.Context, number uint64, erased ByteRange, expectedModifyTime int64) error {
+	o := f.newOperation(ctx)
+	x := o.client.acquireExchange()
+	defer o.client.releaseExchange(x)
+	mutation := x.setMutation(pb.MutationKind_MUTATION_KIND_REMOVE_XATTR, number, inode.DiscardedXattr)
+	mutation.Value, mutation.Change, x.change.ExpectedModifyTime = erased.Encode(), &x.change, expectedModifyTime
+	return o.execute(x)
 }

@@ -91,7 +91,7 @@ func (x *exchange) isMutation() bool { return x.method == pb.Method_METHOD_MUTAT
 func (x *exchange) setChange(change *AttributeChange) error {
 	fields, encoded := change.Fields, &x.change
 	encoded.Fields, encoded.Mode, encoded.Uid, encoded.Gid = encodeFields(fields), change.Mode, change.UID, change.GID
-	encoded.Size, encoded.ExpectedChangeTime = change.Size, change.ExpectedChangeTime
+	encoded.Size, encoded.ExpectedChangeTime, encoded.ExpectedModifyTime = change.Size, change.ExpectedChangeTime, change.ExpectedModifyTime
 	if fields&FieldAccessTime != 0 {
 		encoded.AccessTime = toNanoseconds(change.AccessTime)
 	}

@@ -33,3 +33,18 @@ func TestUnlinkThatArrivesAfterReleaseRetainsNothing(t *testing.T) {
 		require.Zero(t, u.countRequests(func() { time.Sleep(time.Minute) }))
 	})
 }
+
+func TestLateAcknowledgmentKeepsEqualRangeOfLaterTruncation(t *testing.T) {
+	runWithTwoPartitions(t, func(t *testing.T, f *fixture, _, _ uint64, _ func()) {
+		u, late := f.open(client.Config{}), f.open(client.Config{})
+		initial := client.AttributeChange{Fields: client.FieldLayout | client.FieldSize, Layout: []byte("extent"), Size: 100}
+		number, discarded := f.check(u.Mknod(f.ctx, "file", client.Node{Mode: 0o644, Initial: initial})).Inode, client.ByteRange{End: 100}
+		f.check(late.SetAttr(f.ctx, "file", client.AttributeChange{Fields: client.FieldSize}))
+		result := f.startDelayedCall(late, func() error { return late.AcknowledgeDiscarded(f.ctx, number, discarded) })
+		time.Sleep(requestDelay * 3 / 2)
+		require.NoError(t, u.AcknowledgeDiscarded(f.ctx, number, discarded))
+		f.check(u.SetAttr(f.ctx, "file", initial))
+		f.check(u.SetAttr(f.ctx, "file", client.AttributeChange{Fields: client.FieldSize}))
+		require.ErrorIs(t, <-result, syscall.ENODATA)
+	})
+}

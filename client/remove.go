@@ -21,12 +21,19 @@ func (f *FileSystem) UnlinkAt(ctx context.Context, directory uint64, path string
 // of the inode number, that inode stays usable by number until [FileSystem.ReleaseInode], or until about
 // a minute after the client is gone.
 func (f *FileSystem) UnlinkAndRetain(ctx context.Context, directory uint64, path string, number uint64) error {
+	return f.UnlinkExpected(ctx, directory, path, 0, number)
+}
+
+// UnlinkExpected is [FileSystem.UnlinkAndRetain] of retainedNumber, but fails with EUCLEAN if the name refers to an inode
+// other than expectedNumber. That is ignored if it is zero, and before cluster version 2.
+func (f *FileSystem) UnlinkExpected(ctx context.Context, directory uint64, path string, expectedNumber, retainedNumber uint64) error {
 	o := f.newOperation(ctx)
 	x := o.client.acquireExchange()
 	defer o.client.releaseExchange(x)
 	err := o.prepareUnlink(x, directory, path)
 	if err == nil {
-		err = o.executeRetaining(x, number)
+		x.mutation.ExpectedRemovedInode = expectedNumber
+		err = o.executeRetaining(x, retainedNumber)
 	}
 	return wrapPathError("unlink", path, err)
 }

@@ -116,6 +116,8 @@ type AttributeChange struct {
 	// ExpectedChangeTime, unless it is zero, makes the change fail with EUCLEAN if Attributes.ChangeTime differs. A data
 	// layer fences its delayed requests with it. It is ignored in a creation, and before cluster version 2.
 	ExpectedChangeTime int64
+	// ExpectedModifyTime is the same for Attributes.ModifyTime, which fewer calls change.
+	ExpectedModifyTime int64
 }
 
 // Node describes an inode to create.
@@ -139,6 +141,8 @@ type RenameOptions struct {
 	// RetainInode, if it is the inode that the rename replaces, is retained as by
 	// [FileSystem.UnlinkAndRetain].
 	RetainInode uint64
+	// ExpectedInode is expectedNumber of [FileSystem.UnlinkExpected], for the inode that the rename replaces.
+	ExpectedInode uint64
 }
 
 // XattrFlags modify [FileSystem.SetXattr]. The values are those of setxattr(2).

@@ -15,9 +15,17 @@ The request names the inode to retain, which is that of the kernel's earlier loo
 
 ## Fix
 
-None, and none was tried. The unlink or rename would have to be conditional on that inode, which needs a new field in the log and in
-the Go API.
+An unlink or rename of a mount is conditional on the inode of its lookup, and is repeated with a new lookup.
+
+## Cost
+
+`Mutation.expected_removed_inode`, at cluster version 2, and one read and one commit per conflict.
 
 ## Test
 
-`TestKnownBugUnlinkRetainsWrongInode`.
+`TestUnlinkRetainsInodeThatReplacedItsLookup`.
+
+## What remains
+
+So that a call cannot starve, the condition is dropped after 16 conflicts over inodes that are not open here, or after one while no file
+is open.

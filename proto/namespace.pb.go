@@ -369,6 +369,8 @@ type Mutation struct {
 	// If the mutation removes the last link of this inode, the inode lives until the client releases it or
 	// stops renewing it.
 	RetainInode uint64 `protobuf:"varint,12,opt,name=retain_inode,json=retainInode,proto3" json:"retain_inode,omitempty"`
+	// Unless it is zero, EUCLEAN if the mutation would remove a link of another inode that is no directory. Cluster version 2.
+	ExpectedRemovedInode uint64 `protobuf:"varint,60,opt,name=expected_removed_inode,json=expectedRemovedInode,proto3" json:"expected_removed_inode,omitempty"`
 	// For a rename: the path of name, or of new_name, ends in a slash.
 	NameHasTrailingSlash    bool `protobuf:"varint,21,opt,name=name_has_trailing_slash,json=nameHasTrailingSlash,proto3" json:"name_has_trailing_slash,omitempty"`
 	NewNameHasTrailingSlash bool `protobuf:"varint,22,opt,name=new_name_has_trailing_slash,json=newNameHasTrailingSlash,proto3" json:"new_name_has_trailing_slash,omitempty"`
@@ -504,6 +506,13 @@ func (x *Mutation) GetRetainInode() uint64 {
 	return 0
 }
 
+func (x *Mutation) GetExpectedRemovedInode() uint64 {
+	if x != nil {
+		return x.ExpectedRemovedInode
+	}
+	return 0
+}
+
 func (x *Mutation) GetNameHasTrailingSlash() bool {
 	if x != nil {
 		return x.NameHasTrailingSlash
@@ -629,6 +638,8 @@ type AttributeChange struct {
 	Layout     []byte `protobuf:"bytes,8,opt,name=layout,proto3" json:"layout,omitempty"`
 	// Unless it is zero, the change fails with EUCLEAN if the inode has another change time. Cluster version 2.
 	ExpectedChangeTime int64 `protobuf:"fixed64,9,opt,name=expected_change_time,json=expectedChangeTime,proto3" json:"expected_change_time,omitempty"`
+	// The same for the modification time. The removal of an extended attribute uses it too, and fails with ENODATA.
+	ExpectedModifyTime int64 `protobuf:"fixed64,10,opt,name=expected_modify_time,json=expectedModifyTime,proto3" json:"expected_modify_time,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -722,6 +733,13 @@ func (x *AttributeChange) GetLayout() []byte {
 func (x *AttributeChange) GetExpectedChangeTime() int64 {
 	if x != nil {
 		return x.ExpectedChangeTime
+	}
+	return 0
+}
+
+func (x *AttributeChange) GetExpectedModifyTime() int64 {
+	if x != nil {
+		return x.ExpectedModifyTime
 	}
 	return 0
 }
@@ -880,7 +898,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\vCredentials\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xee\x05\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xa4\x06\n" +
 	"\bMutation\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.rangefs.MutationKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -895,7 +913,8 @@ const file_namespace_proto_rawDesc = "" +
 	"\x06device\x18\n" +
 	" \x01(\x04R\x06device\x12\x14\n" +
 	"\x05value\x18\v \x01(\fR\x05value\x12!\n" +
-	"\fretain_inode\x18\f \x01(\x04R\vretainInode\x125\n" +
+	"\fretain_inode\x18\f \x01(\x04R\vretainInode\x124\n" +
+	"\x16expected_removed_inode\x18< \x01(\x04R\x14expectedRemovedInode\x125\n" +
 	"\x17name_has_trailing_slash\x18\x15 \x01(\bR\x14nameHasTrailingSlash\x12<\n" +
 	"\x1bnew_name_has_trailing_slash\x18\x16 \x01(\bR\x17newNameHasTrailingSlash\x124\n" +
 	"\tcondition\x18\x17 \x01(\v2\x16.rangefs.NameConditionR\tcondition\x12#\n" +
@@ -908,7 +927,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\rNameCondition\x12%\n" +
 	"\x0eobserved_index\x18\x01 \x01(\x04R\robservedIndex\x12\x1f\n" +
 	"\vname_hashes\x18\x02 \x03(\aR\n" +
-	"nameHashes\"\x81\x02\n" +
+	"nameHashes\"\xb3\x02\n" +
 	"\x0fAttributeChange\x12\x16\n" +
 	"\x06fields\x18\x01 \x01(\rR\x06fields\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -920,7 +939,9 @@ const file_namespace_proto_rawDesc = "" +
 	"\vmodify_time\x18\a \x01(\x10R\n" +
 	"modifyTime\x12\x16\n" +
 	"\x06layout\x18\b \x01(\fR\x06layout\x120\n" +
-	"\x14expected_change_time\x18\t \x01(\x10R\x12expectedChangeTime\"\xe2\x01\n" +
+	"\x14expected_change_time\x18\t \x01(\x10R\x12expectedChangeTime\x120\n" +
+	"\x14expected_modify_time\x18\n" +
+	" \x01(\x10R\x12expectedModifyTime\"\xe2\x01\n" +
 	"\x04Read\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.rangefs.ReadKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +

@@ -57,6 +57,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.TargetInode = m.TargetInode
 	r.Device = m.Device
 	r.RetainInode = m.RetainInode
+	r.ExpectedRemovedInode = m.ExpectedRemovedInode
 	r.NameHasTrailingSlash = m.NameHasTrailingSlash
 	r.NewNameHasTrailingSlash = m.NewNameHasTrailingSlash
 	r.Condition = m.Condition.CloneVT()
@@ -130,6 +131,7 @@ func (m *AttributeChange) CloneVT() *AttributeChange {
 	r.AccessTime = m.AccessTime
 	r.ModifyTime = m.ModifyTime
 	r.ExpectedChangeTime = m.ExpectedChangeTime
+	r.ExpectedModifyTime = m.ExpectedModifyTime
 	if rhs := m.Layout; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -296,6 +298,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 	if this.RepairsSurplusName != that.RepairsSurplusName {
 		return false
 	}
+	if this.ExpectedRemovedInode != that.ExpectedRemovedInode {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -365,6 +370,9 @@ func (this *AttributeChange) EqualVT(that *AttributeChange) bool {
 		return false
 	}
 	if this.ExpectedChangeTime != that.ExpectedChangeTime {
+		return false
+	}
+	if this.ExpectedModifyTime != that.ExpectedModifyTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -534,6 +542,13 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpectedRemovedInode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedRemovedInode))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.RepairsSurplusName {
 		i--
@@ -768,6 +783,12 @@ func (m *AttributeChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpectedModifyTime != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExpectedModifyTime))
+		i--
+		dAtA[i] = 0x51
 	}
 	if m.ExpectedChangeTime != 0 {
 		i -= 8
@@ -1046,6 +1067,9 @@ func (m *Mutation) SizeVT() (n int) {
 	if m.RepairsSurplusName {
 		n += 3
 	}
+	if m.ExpectedRemovedInode != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpectedRemovedInode))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1098,6 +1122,9 @@ func (m *AttributeChange) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ExpectedChangeTime != 0 {
+		n += 9
+	}
+	if m.ExpectedModifyTime != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -1842,6 +1869,25 @@ func (m *Mutation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.RepairsSurplusName = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedRemovedInode", wireType)
+			}
+			m.ExpectedRemovedInode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpectedRemovedInode |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2189,6 +2235,16 @@ func (m *AttributeChange) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ExpectedChangeTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedModifyTime", wireType)
+			}
+			m.ExpectedModifyTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpectedModifyTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

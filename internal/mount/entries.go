@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"syscall"
 	"time"
@@ -105,8 +106,8 @@ func (f *fileSystem) Rmdir(interrupt <-chan struct{}, header *fuse.InHeader, nam
 // Unlink implements fuse.RawFileSystem.
 func (f *fileSystem) Unlink(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	return f.serve(interrupt, header, func(c call) error {
-		return f.removeName(c, header.NodeId, name, func(retainedNumber uint64) error {
-			return c.caller.UnlinkAndRetain(c.ctx, header.NodeId, name, retainedNumber)
+		return f.removeName(c, header.NodeId, name, func(expectedNumber, retainedNumber uint64) error {
+			return c.caller.UnlinkExpected(c.ctx, header.NodeId, name, expectedNumber, retainedNumber)
 		})
 	})
 }
@@ -120,9 +121,10 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 		newParent := f.nodes.getNumber(in.Newdir)
 		source, target := f.threads.findNode(c, c.nodeID, oldName), f.threads.findNode(c, in.Newdir, newName)
 		c.caller = f.inferGroups(c, newParent, f.nodes.getNumber(source), f.nodes.getNumber(target))
-		rename := func(retainedNumber uint64) error {
+		rename := func(expectedNumber, retainedNumber uint64) error {
 			err := c.caller.RenameAt(c.ctx, in.NodeId, oldName, newParent, newName, client.RenameOptions{
-				NoReplace: in.Flags&unix.RENAME_NOREPLACE != 0, Exchange: in.Flags&unix.RENAME_EXCHANGE != 0, RetainInode: retainedNumber,
+				NoReplace: in.Flags&unix.RENAME_NOREPLACE != 0, Exchange: in.Flags&unix.RENAME_EXCHANGE != 0,
+				ExpectedInode: expectedNumber, RetainInode: retainedNumber,
 			})
 			if err == nil {
 				f.nodes.recordRename(source, in.Newdir, newName)
@@ -135,21 +137,52 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 			return err
 		}
 		if in.Flags != 0 {
-			return rename(0)
+			return rename(0, 0)
 		}
 		return f.removeName(c, newParent, newName, rename)
 	})
 }
 
-// removeName runs a mutation that removes a name, and passes it the inode of that name if it is open here.
-// It holds the lock of that inode, so a concurrent open either is seen or finds the inode deleted.
-func (f *fileSystem) removeName(c call, parent uint64, name string, mutate func(retainedNumber uint64) error) error {
+// removalFunc removes a name. Its parameters are those of client.FileSystem.UnlinkExpected.
+type removalFunc func(expectedNumber, retainedNumber uint64) error
+
+// removeName calls mutate until the name still has the inode of its lookup. Clients that keep replacing the name could
+// starve it, so it drops that condition once no file is open here, or maxConflictCount of those inodes were not.
+func (f *fileSystem) removeName(c call, parent uint64, name string, mutate removalFunc) error {
+	const maxConflictCount = 16
+	conflictCount := 0
 	// The kernel has just looked the name up, and holds the lock of the parent.
-	lookup := &c.thread.lookup
-	if lookup.parent != parent || lookup.name != name {
-		entry, _ := c.caller.LookupAt(c.ctx, parent, name) // The mutation reports any failure.
-		lookup = &lastLookup{parent: parent, name: name, number: entry.Inode, attributes: entry.Attributes}
+	for lookup := &c.thread.lookup; ; lookup = (&lastLookup{}) {
+		if lookup.parent != parent || lookup.name != name {
+			entry, _ := c.caller.LookupAt(c.ctx, parent, name) // The mutation reports any failure.
+			lookup = &lastLookup{parent: parent, name: name, number: entry.Inode, attributes: entry.Attributes}
+		}
+		err := f.removeLink(c, lookup, func(retainedNumber uint64) error {
+			// The root has no name, so it stands for an absent one.
+			expectedNumber := cmp.Or(lookup.number, client.RootInode)
+			if conflictCount == maxConflictCount {
+				expectedNumber = 0
+			} else if retainedNumber == 0 {
+				conflictCount++
+			}
+			err := mutate(expectedNumber, retainedNumber)
+			if errors.Is(err, syscall.EINVAL) { // A server of the first release refuses the condition.
+				return mutate(0, retainedNumber)
+			}
+			return err
+		})
+		if !errors.Is(err, syscall.EUCLEAN) {
+			return err
+		}
+		if f.files.isEmpty() {
+			conflictCount = maxConflictCount
+		}
 	}
+}
+
+// removeLink passes mutate the inode of lookup if it is open here. It holds the lock of that inode, so a concurrent open
+// either is seen or finds the inode deleted.
+func (f *fileSystem) removeLink(c call, lookup *lastLookup, mutate func(retainedNumber uint64) error) error {
 	if lookup.number == 0 {
 		return mutate(0)
 	}

@@ -123,6 +123,12 @@ func (t *fileTable) find(number uint64) *openFile {
 	return t.byNumber[number]
 }
 
+func (t *fileTable) isEmpty() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.byNumber) == 0
+}
+
 func (t *fileTable) isDirty(number uint64) bool {
 	file := t.find(number)
 	return file != nil && file.isDirty.Load()
@@ -248,8 +254,9 @@ func (f *fileSystem) commitFile(ctx context.Context, file *openFile) (attributes
 
 // commitWrittenEnd raises the size of a locked file. The request is conditional, since it may outlive the size lock and
 // must not undo a truncation. After a conflict the lock is exclusive, so only calls such as chmod(2) can cause another.
+// The condition is then the modification time, which those keep.
 func (f *fileSystem) commitWrittenEnd(ctx context.Context, file *openFile, content *contents.File) (attributes client.Attributes, err error) {
-	const maxConditionalAttempts = 16
+	const maxChangeTimeAttempts = 2
 	attemptCount := 0
 	err = f.lockSize(ctx, file, syscall.F_RDLCK, func() error {
 		info, err := f.root.LstatAt(ctx, file.number, "")
@@ -265,12 +272,16 @@ func (f *fileSystem) commitWrittenEnd(ctx context.Context, file *openFile, conte
 		if end := min(file.writtenEnd, storedSize); end > info.Attributes.Size {
 			change.Size = end
 		}
-		if attemptCount++; attemptCount <= maxConditionalAttempts && (change.Size > 0 || file.hasCachedPages.Load()) {
+		attemptCount++
+		switch {
+		case attemptCount <= maxChangeTimeAttempts && (change.Size > 0 || file.hasCachedPages.Load()), change.Size > 0 && info.Attributes.ModifyTime == 0:
 			change.ExpectedChangeTime = info.Attributes.ChangeTime
+		case change.Size > 0:
+			change.ExpectedModifyTime = info.Attributes.ModifyTime
 		}
 		info, err = file.writer.LsetAttrAt(ctx, file.number, "", change)
 		if errors.Is(err, syscall.EINVAL) { // A server of the first release refuses the condition.
-			change.ExpectedChangeTime = 0
+			change.ExpectedChangeTime, change.ExpectedModifyTime = 0, 0
 			info, err = file.writer.LsetAttrAt(ctx, file.number, "", change)
 		}
 		if attributes = info.Attributes; errors.Is(err, syscall.EUCLEAN) {

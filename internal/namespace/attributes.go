@@ -22,6 +22,11 @@ func hasField(change *pb.AttributeChange, fields pb.AttributeField) bool {
 	return change.GetFields()&uint32(fields) != 0
 }
 
+func hasExpectedTimes(attributes *inode.Attributes, change *pb.AttributeChange) bool {
+	changeTime, modifyTime := change.GetExpectedChangeTime(), change.GetExpectedModifyTime()
+	return (changeTime == 0 || changeTime == attributes.ChangeTime) && (modifyTime == 0 || modifyTime == attributes.ModifyTime)
+}
+
 func (p *Planner) planSetAttributes(view LocalView) syscall.Errno {
 	operation := &p.operation
 	number := operation.Inode
@@ -39,7 +44,7 @@ func (p *Planner) planSetAttributes(view LocalView) syscall.Errno {
 	if !found {
 		return syscall.ESTALE
 	}
-	if expected := operation.Change.GetExpectedChangeTime(); expected != 0 && expected != attributes.ChangeTime {
+	if !hasExpectedTimes(&attributes, operation.Change) {
 		return syscall.EUCLEAN
 	}
 	previousSize := attributes.Size

@@ -70,6 +70,9 @@ func (p *Planner) dropLink(removed *entry) syscall.Errno {
 	if removed.isDirectory() && !p.view.IsEmpty(removed.target.Number) {
 		return syscall.ENOTEMPTY
 	}
+	if expected := p.operation.ExpectedRemovedInode; expected != 0 && expected != removed.target.Number && !removed.isDirectory() {
+		return syscall.EUCLEAN
+	}
 	step := p.addStep(pb.StepKind_STEP_KIND_RELINK_INODE, removed.target.Number)
 	step.Name, step.LinkDelta = removed.name, -1
 	if removed.isDirectory() {

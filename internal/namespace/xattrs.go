@@ -57,6 +57,7 @@ func (p *Planner) planXattrChange(view LocalView) syscall.Errno {
 	usage := view.GetXattrUsage(operation.Inode, operation.Name)
 	exists, growth := usage.Exists, len(operation.Value)-usage.ValueSize
 	if operation.Kind == pb.MutationKind_MUTATION_KIND_REMOVE_XATTR {
+		exists = exists && hasExpectedTimes(&attributes, operation.Change)
 		p.addStep(pb.StepKind_STEP_KIND_REMOVE_XATTR, operation.Inode).Name = operation.Name
 		return errnoUnless(exists && (len(operation.Value) == 0 || bytes.Equal(operation.Value, view.GetXattr(operation.Inode, operation.Name))), syscall.ENODATA)
 	}

@@ -14,8 +14,9 @@ func (s *server) setVersionedFields(command *pb.PartitionCommand) {
 		if mutation := command.Mutation; mutation != nil {
 			mutation.Condition, mutation.TargetParent, mutation.TargetName = nil, 0, nil
 			mutation.RemovesDanglingName = false
+			mutation.ExpectedRemovedInode = 0
 			if mutation.Change != nil {
-				mutation.Change.ExpectedChangeTime = 0
+				mutation.Change.ExpectedChangeTime, mutation.Change.ExpectedModifyTime = 0, 0
 			}
 		}
 		return

@@ -2,7 +2,6 @@ package mount
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -81,25 +80,4 @@ func TestKnownBugSendfileOfLogGetsZeros(t *testing.T) {
 		err = fmt.Errorf("%d of %d bytes are zeros", zeroCount, len(data))
 	}
 	knownbug.ExpectFailure(t, "reader-gets-zeros", err)
-}
-
-// TestKnownBugUnlinkRetainsWrongInode unlinks a name while another mount exchanges the two files that are open here.
-func TestKnownBugUnlinkRetainsWrongInode(t *testing.T) {
-	f := startFixture(t)
-	a, b := f.mount(), f.mount()
-	defer startLoops(t, func() error {
-		return ignoreErrnos(unix.Renameat2(unix.AT_FDCWD, b.Path("x"), unix.AT_FDCWD, b.Path("y"), unix.RENAME_EXCHANGE), syscall.ENOENT)
-	})()
-	var violation error
-	for range 60 {
-		files := []*os.File{openFile(t, a.Path("x"), os.O_CREATE|os.O_RDWR), nil}
-		require.NoError(t, os.WriteFile(a.Path("z"), nil, 0o666))
-		files[1] = openFile(t, a.Path("z"), os.O_RDWR)
-		require.NoError(t, errors.Join(unix.Rename(a.Path("z"), a.Path("y")), unix.Unlink(a.Path("x"))))
-		for _, file := range files {
-			_, err := file.WriteString("text")
-			violation = cmp.Or(violation, errors.Join(err, file.Close()))
-		}
-	}
-	knownbug.ExpectFailure(t, "unlink-retains-wrong-inode", violation)
 }

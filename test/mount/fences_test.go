@@ -1,0 +1,62 @@
+package mount
+
+import (
+	"errors"
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/test/harness"
+)
+
+func (f fixture) waitForClusterVersion2() {
+	fileSystem := f.openFileSystem()
+	harness.WaitUntil(f.T, "the servers have cluster version 2", func() bool {
+		_, err := fileSystem.SetAttr(f.T.Context(), "/", client.AttributeChange{Fields: client.FieldOpenForWrite, ExpectedChangeTime: 1})
+		return errors.Is(err, syscall.EUCLEAN)
+	})
+}
+
+// TestUnlinkRetainsInodeThatReplacedItsLookup unlinks a name while another mount exchanges the two files that are open here.
+func TestUnlinkRetainsInodeThatReplacedItsLookup(t *testing.T) {
+	f := startFixture(t)
+	f.waitForClusterVersion2()
+	a, b := f.mount(), f.mount()
+	defer startLoops(t, func() error {
+		return ignoreErrnos(unix.Renameat2(unix.AT_FDCWD, b.Path("x"), unix.AT_FDCWD, b.Path("y"), unix.RENAME_EXCHANGE), syscall.ENOENT)
+	})()
+	for range 60 {
+		files := []*os.File{openFile(t, a.Path("x"), os.O_CREATE|os.O_RDWR), nil}
+		require.NoError(t, os.WriteFile(a.Path("z"), nil, 0o666))
+		files[1] = openFile(t, a.Path("z"), os.O_RDWR)
+		require.NoError(t, errors.Join(unix.Rename(a.Path("z"), a.Path("y")), unix.Unlink(a.Path("x"))))
+		for _, file := range files {
+			_, err := file.WriteString("text")
+			require.NoError(t, errors.Join(err, file.Close()))
+		}
+	}
+}
+
+func TestSizeCommitStaysFencedBesideAttributeChanges(t *testing.T) {
+	f := startFixture(t)
+	f.waitForClusterVersion2()
+	path, fileSystem := f.mount().Path("file"), f.openFileSystem()
+	writeFile(t, path, "")
+	chmod := func() error {
+		_, err := fileSystem.SetAttr(t.Context(), "/file", client.AttributeChange{Fields: client.FieldMode, Mode: 0o644})
+		return err
+	}
+	defer startLoops(t, chmod, chmod, chmod, chmod)()
+	require.NoError(t, writeDurably(path, os.O_APPEND, "former"))
+	info, err := fileSystem.Stat(t.Context(), "/file")
+	require.NoError(t, errors.Join(err, os.Truncate(path, 1)))
+	_, err = fileSystem.SetAttr(t.Context(), "/file", client.AttributeChange{
+		Fields: client.FieldSize | client.FieldGrowOnly, Size: 100, ExpectedModifyTime: info.Attributes.ModifyTime,
+	})
+	require.ErrorIs(t, err, syscall.EUCLEAN)
+	requireText(t, "f", path)
+}
