@@ -19,23 +19,27 @@ The only check was the store id, which both a dump and a copy of the directory k
 mount raises. The root's attribute `trusted.rangefs.claim` follows, so a store with a lower generation is stale. The record also holds
 the inode number and change time of `mounts.lock`, which tell a copy from the directory itself, and whether a mount was running.
 
+Every 3 s, a mount that has written raises the generation, and each mount compares it with the highest that it knows. After a
+decrease, its reads and writes fail with `EIO`, and it publishes nothing, so later mounts are refused.
+
 A restored file system takes over a copy, or a store whose owner the managers report as deleted. Silence of another cluster does not
 show that its file system is gone, so that case needs `--adopt-data-dir` with a token for one generation. A store of the first release
 belongs to the oldest file system of the cluster with its id.
 
 ## Cost
 
-One commit and two syncs when a writable mount starts or ends, which also changes the root's `ctime`. One confirmation for a restore
+One commit and two syncs when a writable mount starts or ends, and every 3 s while it writes. One confirmation for a restore
 into another cluster.
 
 ## Test
 
 `TestRestoredCopyCannotShareContentsWithOriginal`, `TestRestoredCopyCannotClaimStoreOfFirstRelease`,
-`TestRestoredCopyInAnotherClusterAdoptsContents`, `TestStaleDataDirectoryIsRefused`.
+`TestRestoredCopyInAnotherClusterAdoptsContents`, `TestStaleDataDirectoryIsRefused`, `TestRollbackOfDataDirectoryIsDetected`.
 
 ## What remains
 
-A snapshot that keeps inode numbers is not recognized as stale until a writable mount has started or ended after it. Mounts of the
+A rollback in place is not recognized if it undoes only writes whose mount had not yet raised the generation. A version in each inode
+would close that gap, but would also make a whole file unreadable when the storage loses one unsynced write. Mounts of the
 first release make no check, and a store that no newer mount has opened is not protected from another cluster, or from a mount whose
 certificate does not cover the original.
 `TestKnownBugRolledBackDataDirectory` shows the first.

@@ -58,6 +58,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.Device = m.Device
 	r.RetainInode = m.RetainInode
 	r.ExpectedRemovedInode = m.ExpectedRemovedInode
+	r.KeepsChangeTime = m.KeepsChangeTime
 	r.NameHasTrailingSlash = m.NameHasTrailingSlash
 	r.NewNameHasTrailingSlash = m.NewNameHasTrailingSlash
 	r.Condition = m.Condition.CloneVT()
@@ -301,6 +302,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 	if this.ExpectedRemovedInode != that.ExpectedRemovedInode {
 		return false
 	}
+	if this.KeepsChangeTime != that.KeepsChangeTime {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -542,6 +546,18 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepsChangeTime {
+		i--
+		if m.KeepsChangeTime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.ExpectedRemovedInode != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedRemovedInode))
@@ -1069,6 +1085,9 @@ func (m *Mutation) SizeVT() (n int) {
 	}
 	if m.ExpectedRemovedInode != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpectedRemovedInode))
+	}
+	if m.KeepsChangeTime {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1888,6 +1907,26 @@ func (m *Mutation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsChangeTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsChangeTime = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

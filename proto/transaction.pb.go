@@ -113,18 +113,20 @@ type Step struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  StepKind               `protobuf:"varint,1,opt,name=kind,proto3,enum=rangefs.StepKind" json:"kind,omitempty"`
 	// Zero in STEP_KIND_CREATE_INODE until the number is allocated.
-	Inode         uint64 `protobuf:"varint,2,opt,name=inode,proto3" json:"inode,omitempty"`
-	Name          []byte `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Child         uint64 `protobuf:"varint,4,opt,name=child,proto3" json:"child,omitempty"`
-	Type          uint32 `protobuf:"varint,5,opt,name=type,proto3" json:"type,omitempty"`
-	LinkDelta     int32  `protobuf:"zigzag32,8,opt,name=link_delta,json=linkDelta,proto3" json:"link_delta,omitempty"`
-	Attributes    []byte `protobuf:"bytes,9,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	Value         []byte `protobuf:"bytes,10,opt,name=value,proto3" json:"value,omitempty"`
-	Layout        []byte `protobuf:"bytes,11,opt,name=layout,proto3" json:"layout,omitempty"`
-	HasLayout     bool   `protobuf:"varint,12,opt,name=has_layout,json=hasLayout,proto3" json:"has_layout,omitempty"`
-	Retainer      uint64 `protobuf:"varint,13,opt,name=retainer,proto3" json:"retainer,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Inode      uint64 `protobuf:"varint,2,opt,name=inode,proto3" json:"inode,omitempty"`
+	Name       []byte `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Child      uint64 `protobuf:"varint,4,opt,name=child,proto3" json:"child,omitempty"`
+	Type       uint32 `protobuf:"varint,5,opt,name=type,proto3" json:"type,omitempty"`
+	LinkDelta  int32  `protobuf:"zigzag32,8,opt,name=link_delta,json=linkDelta,proto3" json:"link_delta,omitempty"`
+	Attributes []byte `protobuf:"bytes,9,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Value      []byte `protobuf:"bytes,10,opt,name=value,proto3" json:"value,omitempty"`
+	Layout     []byte `protobuf:"bytes,11,opt,name=layout,proto3" json:"layout,omitempty"`
+	HasLayout  bool   `protobuf:"varint,12,opt,name=has_layout,json=hasLayout,proto3" json:"has_layout,omitempty"`
+	Retainer   uint64 `protobuf:"varint,13,opt,name=retainer,proto3" json:"retainer,omitempty"`
+	// Mutation.keeps_change_time. No transaction has such a step.
+	KeepsChangeTime bool `protobuf:"varint,30,opt,name=keeps_change_time,json=keepsChangeTime,proto3" json:"keeps_change_time,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
@@ -232,6 +234,13 @@ func (x *Step) GetRetainer() uint64 {
 		return x.Retainer
 	}
 	return 0
+}
+
+func (x *Step) GetKeepsChangeTime() bool {
+	if x != nil {
+		return x.KeepsChangeTime
+	}
+	return false
 }
 
 type TransactionID struct {
@@ -991,7 +1000,7 @@ var File_transaction_proto protoreflect.FileDescriptor
 
 const file_transaction_proto_rawDesc = "" +
 	"\n" +
-	"\x11transaction.proto\x12\arangefs\x1a\vlease.proto\"\xa9\x02\n" +
+	"\x11transaction.proto\x12\arangefs\x1a\vlease.proto\"\xd5\x02\n" +
 	"\x04Step\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.rangefs.StepKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1008,7 +1017,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\x06layout\x18\v \x01(\fR\x06layout\x12\x1d\n" +
 	"\n" +
 	"has_layout\x18\f \x01(\bR\thasLayout\x12\x1a\n" +
-	"\bretainer\x18\r \x01(\x04R\bretainer\"_\n" +
+	"\bretainer\x18\r \x01(\x04R\bretainer\x12*\n" +
+	"\x11keeps_change_time\x18\x1e \x01(\bR\x0fkeepsChangeTime\"_\n" +
 	"\rTransactionID\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\x04R\vcoordinator\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +

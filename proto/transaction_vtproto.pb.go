@@ -32,6 +32,7 @@ func (m *Step) CloneVT() *Step {
 	r.LinkDelta = m.LinkDelta
 	r.HasLayout = m.HasLayout
 	r.Retainer = m.Retainer
+	r.KeepsChangeTime = m.KeepsChangeTime
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -361,6 +362,9 @@ func (this *Step) EqualVT(that *Step) bool {
 		return false
 	}
 	if this.Retainer != that.Retainer {
+		return false
+	}
+	if this.KeepsChangeTime != that.KeepsChangeTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -785,6 +789,18 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepsChangeTime {
+		i--
+		if m.KeepsChangeTime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Retainer != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Retainer))
@@ -1597,6 +1613,9 @@ func (m *Step) SizeVT() (n int) {
 	if m.Retainer != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Retainer))
 	}
+	if m.KeepsChangeTime {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2174,6 +2193,26 @@ func (m *Step) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsChangeTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsChangeTime = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

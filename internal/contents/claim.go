@@ -78,10 +78,7 @@ func (s *Store) Release(ctx context.Context, fileSystem *client.FileSystem) erro
 		return nil
 	}
 	defer s.mountLock.Close()
-	return s.advanceGeneration(ctx, fileSystem, func(record *ownerRecord) error {
-		if record.Owner != s.owner {
-			return errOtherOwner
-		}
+	return s.renewClaim(ctx, fileSystem, func(record *ownerRecord) error {
 		record.IsMounted = s.mountLock.SetFileLock(syscall.LOCK_EX) != nil
 		return s.mountLock.SetFileLock(syscall.LOCK_UN)
 	})
@@ -91,7 +88,17 @@ var errOtherOwner = errors.New("owner.json in the data directory does not name t
 
 // advanceGeneration applies update to the owner record, and stores the result with the next generation.
 func (s *Store) advanceGeneration(ctx context.Context, fileSystem *client.FileSystem, update func(*ownerRecord) error) error {
-	lock, err := s.acquireLock(ctx)
+	lockContext, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	lock, err := s.acquireLock(lockContext)
+	if err != nil {
+		// A stopped mount may hold the lock. Another one can start and end beside it with no change of the record.
+		if record, _ := s.readOwnerRecord(); record.Owner == s.owner && record.IsMounted {
+			s.hasChanges.Store(true)
+			return update(&record)
+		}
+		lock, err = s.acquireLock(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -105,6 +112,7 @@ func (s *Store) advanceGeneration(ctx context.Context, fileSystem *client.FileSy
 	}
 	record.Generation++
 	if err = errors.Join(s.writeOwnerRecord(record), lock.Close()); err == nil {
+		s.minGeneration.Store(record.Generation)
 		err = publishRootRecord(ctx, fileSystem, ClaimXattr, record.claim)
 	}
 	// Full storage or a full server must not prevent the mount through which files are deleted.

@@ -20,6 +20,10 @@ func getInodeLock(number uint64, lockType int16) syscall.Flock_t {
 // LockSize waits for the size lock of an inode, which orders the changes of its size and of its content file among all
 // mounts. lockType is F_RDLCK or F_WRLCK. Closing the result releases the lock. See journal/size-protocol.md.
 func (s *Store) LockSize(ctx context.Context, number uint64, lockType int16) (*File, error) {
+	if err := s.CheckRollback(); err != nil {
+		return nil, err
+	}
+	s.hasChanges.Store(true)
 	return s.lockInode(ctx, "size.lock", number, lockType)
 }
 

@@ -10,10 +10,11 @@ import (
 	"syscall"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/inode"
 )
 
 // ClaimXattr is the extended attribute of the root directory that holds the file system's last claim.
-const ClaimXattr = "trusted.rangefs.claim"
+const ClaimXattr = inode.ClaimXattr
 
 // ownerID identifies a file system. Unlike the store id, it is not in a dump.
 type ownerID struct {
@@ -24,7 +25,7 @@ type ownerID struct {
 // claim is written to the store and then to ClaimXattr, so a store with a lower generation is out of date.
 type claim struct {
 	Owner ownerID `json:"owner"`
-	// Generation increases when a writable mount starts or ends.
+	// Generation increases when a writable mount starts or ends, and after its writes.
 	Generation uint64 `json:"generation"`
 }
 

@@ -105,6 +105,9 @@ func (s *Store) isNewerThanDump(stored os.FileInfo) bool {
 
 // OpenCurrent is Open, but fails with ErrNewerThanDump for such a file.
 func (s *Store) OpenCurrent(number uint64) (*File, error) {
+	if err := s.CheckRollback(); err != nil {
+		return nil, err
+	}
 	file, err := s.Open(number)
 	if err != nil || len(s.restores) == 0 {
 		return file, err

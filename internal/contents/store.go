@@ -28,6 +28,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/mulberry-render-works/rangefs/client"
@@ -55,6 +56,10 @@ type Store struct {
 	owner     ownerID
 	mountLock *File
 	restores  []restore
+	// minGeneration is a generation that the store has had.
+	minGeneration atomic.Uint64
+	// hasChanges is set if this mount has taken a size lock since it last raised the generation.
+	hasChanges, isRolledBack atomic.Bool
 	// pins holds the locks of Pin.
 	pins *File
 }

@@ -6,6 +6,9 @@ import "encoding/binary"
 // truncation has discarded and that its data layer still stores.
 const DiscardedXattr = "trusted.rangefs.discarded"
 
+// ClaimXattr is the extended attribute of the root directory in which mounts publish the state of their data directory.
+const ClaimXattr = "trusted.rangefs.claim"
+
 // ByteRange is the offsets from Start up to End, exclusive.
 type ByteRange struct{ Start, End uint64 }
 

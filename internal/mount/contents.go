@@ -287,6 +287,9 @@ func (f *fileSystem) readContents(ctx context.Context, in *fuse.ReadIn, buffer [
 // readToEnd fills buffer from offset, up to the size of the file. Bytes that are discarded or not stored are either a hole or
 // past an end that the kernel does not know. They are a hole only if the inode is the same before and after the read.
 func (f *fileSystem) readToEnd(ctx context.Context, file *openFile, content *contents.File, buffer []byte, offset uint64) ([]byte, error) {
+	if err := f.store.CheckRollback(); err != nil {
+		return nil, err
+	}
 	var previous client.Attributes
 	for {
 		discarded, err := f.getDiscarded(ctx, file)

@@ -169,14 +169,14 @@ func (m *Mount) openFileSystem(ctx context.Context, config Config, timeout time.
 	return connection.OpenFileSystem(ctx, config.FileSystemName)
 }
 
-// openStore also starts the reclaimer, which has its own client because it needs a short timeout.
+// openStore also starts the reclaimer and the monitor, which have their own client because they need a short timeout.
 func (m *Mount) openStore(ctx context.Context, config Config) error {
 	isReadOnly := m.fileSystem.hasStartedReadOnly
 	store, err := contents.OpenStore(ctx, m.fileSystem.root, config.DataDirectory, isReadOnly)
 	if err == nil {
 		err = store.Claim(ctx, m.clients[0], m.fileSystem.root, config.AdoptionToken)
 	}
-	if m.fileSystem.store = store; err != nil || isReadOnly {
+	if m.fileSystem.store = store; err != nil {
 		return err
 	}
 	config.Client.DisablePathCache = true
@@ -185,7 +185,10 @@ func (m *Mount) openStore(ctx context.Context, config Config) error {
 		return err
 	}
 	ctx, m.stopReclaimer = context.WithCancel(context.Background())
-	m.reclaimer.Go(func() { store.RunReclaimer(ctx, fileSystem, config.Logger) })
+	m.reclaimer.Go(func() { store.MonitorGeneration(ctx, fileSystem, config.Logger) })
+	if !isReadOnly {
+		m.reclaimer.Go(func() { store.RunReclaimer(ctx, fileSystem, config.Logger) })
+	}
 	return nil
 }
 

@@ -108,7 +108,9 @@ func (t *Tables) updateInode(step *pb.Step, now int64) {
 	if !found {
 		return
 	}
-	advanceChangeTime(&attributes, now)
+	if !step.KeepsChangeTime {
+		advanceChangeTime(&attributes, now)
+	}
 	attributes.LinkCount += uint32(step.LinkDelta)
 	switch step.Kind {
 	case pb.StepKind_STEP_KIND_TOUCH_DIRECTORY:

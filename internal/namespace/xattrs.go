@@ -62,7 +62,7 @@ func (p *Planner) planXattrChange(view LocalView) syscall.Errno {
 		return errnoUnless(exists && (len(operation.Value) == 0 || bytes.Equal(operation.Value, view.GetXattr(operation.Inode, operation.Name))), syscall.ENODATA)
 	}
 	step := p.addStep(pb.StepKind_STEP_KIND_SET_XATTR, operation.Inode)
-	step.Name, step.Value = operation.Name, operation.Value
+	step.Name, step.Value, step.KeepsChangeTime = operation.Name, operation.Value, operation.KeepsChangeTime
 	return getFirstErrno(
 		errnoUnless(!exists || operation.Flags&unix.XATTR_CREATE == 0, syscall.EEXIST),
 		errnoUnless(exists || operation.Flags&unix.XATTR_REPLACE == 0, syscall.ENODATA),

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"github.com/mulberry-render-works/rangefs/internal/inode"
 	"github.com/mulberry-render-works/rangefs/internal/schema"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -14,7 +15,7 @@ func (s *server) setVersionedFields(command *pb.PartitionCommand) {
 		if mutation := command.Mutation; mutation != nil {
 			mutation.Condition, mutation.TargetParent, mutation.TargetName = nil, 0, nil
 			mutation.RemovesDanglingName = false
-			mutation.ExpectedRemovedInode = 0
+			mutation.ExpectedRemovedInode, mutation.KeepsChangeTime = 0, false
 			if mutation.Change != nil {
 				mutation.Change.ExpectedChangeTime, mutation.Change.ExpectedModifyTime = 0, 0
 			}
@@ -27,6 +28,7 @@ func (s *server) setVersionedFields(command *pb.PartitionCommand) {
 	command.RenewsFullSession = command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_RENEW_RETAINED
 	if command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_SET_XATTR {
 		command.MaxXattrBytes = maxXattrBytes
+		command.Mutation.KeepsChangeTime = string(command.Mutation.Name) == inode.ClaimXattr
 	}
 	command.KeepsLaterTimes = command.Decision != nil || command.Resolve != nil
 }

@@ -33,6 +33,8 @@ func TestKnownBugRolledBackDataDirectory(t *testing.T) {
 	snapshot := f.copyDataDirectory(t)
 	writeFile(t, m.Path("frame"), "new")
 	m.Stop(syscall.SIGKILL)
+	// On a slow machine the mount may have raised the generation. This case is a crash before that.
+	runScript(t, `rm "$1"/*/owner.json`, snapshot.dataDirectory)
 	runScript(t, `cp -a "$1/." "$2"`, snapshot.dataDirectory, f.dataDirectory)
 	knownbug.ExpectFailure(t, "restored-copy-shares-contents", compareText(t, "new", f.mount().Path("frame")))
 }

@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/localcluster"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
@@ -179,4 +182,38 @@ func TestRestoredCopyClaimsCopyOfFirstRelease(t *testing.T) {
 	runScript(t, `rm "$1"/*/owner.json "$1"/*/mounts.lock`, copied.dataDirectory)
 	f.RequireSuccess("load", "copy", dumpPath)
 	requireText(t, "original", f.StartMount("copy", "--data-dir", copied.dataDirectory).Path("frame"))
+}
+
+func TestRollbackOfDataDirectoryIsDetected(t *testing.T) {
+	f := startFixture(t)
+	f.waitForClusterVersion2()
+	m, fileSystem := f.mount(), f.openFileSystem().WithCredentials(client.Credentials{})
+	getClaim := func() string {
+		value, err := fileSystem.GetXattr(t.Context(), "/", "trusted.rangefs.claim")
+		require.NoError(t, err)
+		return string(value)
+	}
+	writeFile(t, m.Path("frame"), "old")
+	m.SendSignal(syscall.SIGSTOP)
+	snapshot := f.copyDataDirectory(t)
+	m.SendSignal(syscall.SIGCONT)
+	record, err := os.ReadFile(filepath.Join(snapshot.dataDirectory, listNames(t, f.dataDirectory)[0], "owner.json"))
+	require.NoError(t, err)
+	parseGeneration := func(text string) int {
+		var parsed struct{ Generation int }
+		require.NoError(t, json.Unmarshal([]byte(text), &parsed))
+		return parsed.Generation
+	}
+	changeTime := getStatus(t, m.Directory).Ctim
+	writeFile(t, m.Path("frame"), "new")
+	harness.WaitUntil(t, "the generation increases", func() bool { return parseGeneration(getClaim()) > parseGeneration(string(record)) })
+	require.Equal(t, changeTime, getStatus(t, m.Directory).Ctim)
+	harness.WaitUntil(t, "the running mount refuses the former contents", func() bool {
+		runScript(t, `cp -a "$1/." "$2"`, snapshot.dataDirectory, f.dataDirectory)
+		_, err := os.ReadFile(m.Path("frame"))
+		return errors.Is(err, syscall.EIO)
+	})
+	m.Stop(syscall.SIGTERM)
+	token := f.requireMountRefusal("is a stale copy", fileSystemName)
+	requireText(t, "old", f.mount("--adopt-data-dir", token).Path("frame"))
 }
