@@ -17,6 +17,10 @@ Each mount appended at its own end. SQLite shares its index through a mapping, w
 Appends hold the size lock exclusively. See [size-protocol.md](size-protocol.md). Each SQLite connection in WAL mode first locks byte 128 of
 its `-shm` file. That lock now claims the file for the mount until its last close there, so a connection on a second mount fails.
 
+A WRITE request does not carry `RWF_APPEND`. If the mount cannot read the caller's system call, a write at the kernel's size may be
+either kind. If it would overwrite another mount's bytes, the mount raises that size and returns `EINTR`. The repeated call has the
+right offset in both cases. A program that does not repeat it, such as one that uses stdio, reports the error.
+
 ## Cost
 
 A storage lock and a server read per write, two reads per append, and a second commit per shrinking truncation. A stopped mount that holds the lock
@@ -24,9 +28,9 @@ blocks changes of that file.
 
 ## Test
 
-`TestSizeKeepsConcurrentAppends`, `TestSQLiteIndexIsLockedByOneMount`.
+`TestSizeKeepsConcurrentAppends`, `TestSQLiteIndexIsLockedByOneMount`, `TestAppendFlagOfInvisibleCallerKeepsOtherAppends`.
 
 ## What remains
 
-A WRITE request does not carry `RWF_APPEND`. If the mount cannot read the caller's system call, it cannot tell such an append from
-a `pwrite` at the kernel's size, which overwrites another mount's append. `TestKnownBugAppendFlagOfInvisibleCaller` shows it.
+For such a caller the mount only estimates the kernel's size. It misses an append that races with a `stat` or an `open` on the same mount,
+or that follows a truncation by another client.

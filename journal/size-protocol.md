@@ -22,5 +22,5 @@ A test then found split records, which ended once only the last RELEASE did so: 
 ## What remains
 
 - A commit is [fenced](bug-close-undoes-truncation.md) only at cluster version 2.
-- `RWF_APPEND` needs the caller's system call from `/proc`. Without it, another mount can also append within a split append.
+- `RWF_APPEND` is [exact](bug-concurrent-appends.md) only with the caller's system call from `/proc`. Without it, another mount can also append within a split append.
 - Mounts of the first release take no lock. NFS was not tested, and the cost in speed was not measured.

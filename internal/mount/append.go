@@ -49,3 +49,27 @@ func (f *fileSystem) publishAppend(ctx context.Context, file *openFile, data []b
 	_, _, err := f.commitFile(ctx, file)
 	return err
 }
+
+// mayBeAppend reports whether a write starts at the kernel's size, as one with RWF_APPEND does.
+func (file *openFile) mayBeAppend(in *fuse.WriteIn) bool {
+	r := &file.reportedSize
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return in.Offset == max(r.latest.size, r.extendedSize.Load())
+}
+
+// checkAmbiguousWrite precedes such a write by an unknown system call, with the size lock exclusive. If it would overwrite
+// bytes of another mount, the kernel learns their end and the caller gets EINTR. The offset of the repeated call is then
+// right for both kinds of write.
+func (f *fileSystem) checkAmbiguousWrite(c call, file *openFile, content *contents.File, in *fuse.WriteIn) error {
+	storedSize, err := content.GetSize()
+	if err != nil {
+		return err
+	}
+	if isZero, err := content.IsZero(client.ByteRange{Start: in.Offset, End: min(storedSize, in.Offset+uint64(in.Size))}); err != nil || isZero {
+		return err
+	}
+	file.reportedSize.extendedSize.Store(storedSize)
+	f.raiseKernelSize(c.nodeID, storedSize)
+	return syscall.EINTR
+}

@@ -167,9 +167,10 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 			defer f.shutdown.progressCount.Add(1)
 			return f.writePages(c, in, data)
 		}
-		current, _ := c.readSystemCall()
+		current, callError := c.readSystemCall()
 		offset, lockType, isAppend := in.Offset, int16(syscall.F_RDLCK), isAppend(in, current)
-		if isAppend {
+		isAmbiguous := callError != nil && !isAppend && f.store != nil && f.files.find(in.NodeId).mayBeAppend(in)
+		if isAppend || isAmbiguous {
 			lockType = syscall.F_WRLCK
 		}
 		err := f.modifyContents(c, in.NodeId, lockType, func(file *openFile, content *contents.File) (err error) {
@@ -184,6 +185,10 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 				if offset, err = f.findEnd(c.ctx, file, content); err != nil {
 					return err
 				}
+			} else if isAmbiguous {
+				if err := f.checkAmbiguousWrite(c, file, content, in); err != nil {
+					return err
+				}
 			}
 			if !isDirectWrite(in) {
 				file.cleanPages.discard(in.Offset, in.Offset+uint64(in.Size))
@@ -195,11 +200,15 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 				return err
 			}
 			file.writtenEnd = max(file.writtenEnd, offset+uint64(writtenCount))
+			extendedSize := &file.reportedSize.extendedSize
+			extendedSize.Store(max(extendedSize.Load(), in.Offset+uint64(writtenCount)))
 			// The kernel sends no FSYNC after a direct write. O_SYNC includes O_DSYNC.
 			if in.Flags&syscall.O_DSYNC != 0 {
 				return f.syncFile(c.ctx, file, in.Fh)
 			}
-			if !isAppend {
+			if isAmbiguous {
+				return f.recordWritebackError(file, content.Flush())
+			} else if !isAppend {
 				return nil
 			}
 			return f.publishAppend(c.ctx, file, data[:writtenCount])

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
@@ -25,6 +26,8 @@ type reportedSize struct {
 	latest, raised sizeVersion
 	// changeCount counts the changes of latest.
 	changeCount uint64
+	// extendedSize is the size to which writes and checkAmbiguousWrite have raised the kernel's since the last truncation here.
+	extendedSize atomic.Uint64
 }
 
 func (r *reportedSize) recordReply(attributes *client.Attributes) {
@@ -58,15 +61,19 @@ func (f *fileSystem) getStatAttributes(c call, number uint64) (client.Attributes
 	isLatest := r.changeCount == changeCount || r.changeCount == changeCount+1 && r.latest == version
 	if err == nil && isLatest && r.raised != version {
 		r.raised = version
-		raised := make(chan struct{})
-		go func() {
-			defer close(raised)
-			f.loop.raiseSize(c.nodeID, version.size)
-		}()
-		select {
-		case <-raised:
-		case <-time.After(raiseTimeout):
-		}
+		f.raiseKernelSize(c.nodeID, version.size)
 	}
 	return attributes, err
+}
+
+func (f *fileSystem) raiseKernelSize(nodeID, size uint64) {
+	raised := make(chan struct{})
+	go func() {
+		defer close(raised)
+		f.loop.raiseSize(nodeID, size)
+	}()
+	select {
+	case <-raised:
+	case <-time.After(raiseTimeout):
+	}
 }

@@ -2,7 +2,6 @@ package mount
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -37,16 +36,6 @@ func TestKnownBugRolledBackDataDirectory(t *testing.T) {
 	runScript(t, `rm "$1"/*/owner.json`, snapshot.dataDirectory)
 	runScript(t, `cp -a "$1/." "$2"`, snapshot.dataDirectory, f.dataDirectory)
 	knownbug.ExpectFailure(t, "restored-copy-shares-contents", compareText(t, "new", f.mount().Path("frame")))
-}
-
-func TestKnownBugAppendFlagOfInvisibleCaller(t *testing.T) {
-	skipUnlessRoot(t)
-	f := startFixture(t)
-	file, otherPath := openFile(t, f.mountInPIDNamespace().Path("log"), os.O_CREATE|os.O_WRONLY), f.mount().Path("log")
-	require.NoError(t, writeDurably(otherPath, os.O_APPEND, "first\n"))
-	_, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("second\n")}, -1, unix.RWF_APPEND)
-	require.NoError(t, errors.Join(err, file.Close()))
-	knownbug.ExpectFailure(t, "concurrent-appends", compareText(t, "first\nsecond\n", otherPath))
 }
 
 func TestKnownBugOffsetAfterAppend(t *testing.T) {

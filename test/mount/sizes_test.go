@@ -297,3 +297,22 @@ func TestSizeLockWaiterDoesNotBlockReaders(t *testing.T) {
 	require.NoError(t, errors.Join(lock.Close(), <-result))
 	requireText(t, "ab", m.Path("log"))
 }
+
+func TestAppendFlagOfInvisibleCallerKeepsOtherAppends(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	file, otherPath := openFile(t, f.mountInPIDNamespace().Path("log"), os.O_CREATE|os.O_WRONLY), f.mount().Path("log")
+	for range 2 {
+		require.NoError(t, writeDurably(otherPath, os.O_APPEND, "first\n"))
+		err := error(syscall.EINTR)
+		for errors.Is(err, syscall.EINTR) {
+			_, err = unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("second\n")}, -1, unix.RWF_APPEND)
+		}
+		require.NoError(t, err)
+	}
+	expected := strings.Repeat("first\nsecond\n", 2)
+	require.NoError(t, writeDurably(otherPath, os.O_APPEND, "old"))
+	writeAt(t, file, "new", int64(len(expected)))
+	require.NoError(t, file.Close())
+	requireText(t, expected+"new", otherPath)
+}
