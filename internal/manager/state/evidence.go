@@ -76,26 +76,41 @@ func newUnknownServer(member *pb.GroupMember) *pb.ServerRecord {
 
 // checkCompleteness fails if a silent server that is not in LostServers may have data that the rebuilt state lacks.
 func (r *rebuilder) checkCompleteness(rebuilt *State) error {
-	silent := r.ListSilentServers()
+	var silent, replaced []*pb.ServerRecord
+	if !r.IsComplete {
+		silent = r.ListSilentServers()
+	}
+	for _, record := range r.Catalog.GetServers() {
+		if record.State == pb.ServerState_SERVER_STATE_REPLACED {
+			replaced = append(replaced, record)
+		}
+	}
+	for _, expected := range r.Catalog.GetFileSystems() {
+		if expected.RouteVersion != 0 && rebuilt.FileSystems[expected.Id] == nil {
+			if err := r.requireLost(slices.Concat(silent, replaced), fmt.Sprintf("no server that answered has file system %q", expected.Name)); err != nil {
+				return err
+			}
+		}
+	}
+	if len(silent) > ReplicaCount/2 {
+		return r.requireLost(silent, fmt.Sprintf("%d servers did not answer, and may have the majority of a partition that the others do not know", len(silent)))
+	}
+	return nil
+}
+
+// requireLost fails with problem unless LostServers names each of servers.
+func (r *rebuilder) requireLost(servers []*pb.ServerRecord, problem string) error {
 	var required []string
-	for _, record := range silent {
+	for _, record := range servers {
 		if !slices.Contains(r.LostServers, record.Name) && !slices.Contains(r.LostServers, record.Address) {
 			required = append(required, fmt.Sprintf("%q at %s", record.Name, record.Address))
 		}
 	}
-	if r.IsComplete || len(required) == 0 {
+	if len(required) == 0 {
 		return nil
 	}
-	remedy := fmt.Sprintf("start the servers %s with their data directories, or name those that are permanently lost in --lost-servers", strings.Join(required, ", "))
-	for _, expected := range r.Catalog.GetFileSystems() {
-		if expected.RouteVersion != 0 && rebuilt.FileSystems[expected.Id] == nil {
-			return fmt.Errorf("%w: no server that answered has file system %q; %s", ErrInvalid, expected.Name, remedy)
-		}
-	}
-	if len(silent) > ReplicaCount/2 {
-		return fmt.Errorf("%w: %d servers did not answer, and may have the majority of a partition that the others do not know; %s", ErrInvalid, len(silent), remedy)
-	}
-	return nil
+	return fmt.Errorf("%w: %s; start the servers %s with their data directories, or name those that are permanently lost in --lost-servers",
+		ErrInvalid, problem, strings.Join(required, ", "))
 }
 
 // addCatalog adds the settings of the file systems, the states of the servers, and the servers that did not answer.

@@ -234,3 +234,16 @@ func TestResetSupersedesAnUnreportedRecovery(t *testing.T) {
 	forced.ConfigurationVersion += 3
 	require.ErrorIs(t, s.updateConfiguration(&pb.ConfigurationUpdate{Group: forced}), ErrObsolete)
 }
+
+func TestRebuildRefusesWhileServersRunOnEmptyDirectories(t *testing.T) {
+	s := newTestState(t)
+	replaced, temporary := s.Servers[1].Record.CloneVT(), s.Servers[1].Record.CloneVT()
+	replaced.State, temporary.StoreId = pb.ServerState_SERVER_STATE_REPLACED, 9
+	evidence := Evidence{IsComplete: true, Inventories: []*pb.ServerInventory{{Server: temporary}},
+		Catalog: &pb.ManagerCheckpoint{Servers: []*pb.ServerRecord{replaced, temporary}, FileSystems: []*pb.FileSystemRecord{s.FileSystems[1].Record}}}
+	_, err := Rebuild(evidence)
+	require.ErrorContains(t, err, `no server that answered has file system "show"`)
+	evidence.LostServers = []string{replaced.Name}
+	_, err = Rebuild(evidence)
+	require.NoError(t, err)
+}
