@@ -1352,9 +1352,11 @@ type InventoryReplica struct {
 	// Absent until the replica has applied one.
 	Assignment *PartitionAssignment `protobuf:"bytes,2,opt,name=assignment,proto3" json:"assignment,omitempty"`
 	// The replica has not applied the end of the load of its range from a dump.
-	AwaitsLoad    bool `protobuf:"varint,3,opt,name=awaits_load,json=awaitsLoad,proto3" json:"awaits_load,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AwaitsLoad bool `protobuf:"varint,3,opt,name=awaits_load,json=awaitsLoad,proto3" json:"awaits_load,omitempty"`
+	// The log has further entries, which may be committed, so the other fields may be out of date.
+	HasUnappliedEntries bool `protobuf:"varint,4,opt,name=has_unapplied_entries,json=hasUnappliedEntries,proto3" json:"has_unapplied_entries,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *InventoryReplica) Reset() {
@@ -1404,6 +1406,13 @@ func (x *InventoryReplica) GetAssignment() *PartitionAssignment {
 func (x *InventoryReplica) GetAwaitsLoad() bool {
 	if x != nil {
 		return x.AwaitsLoad
+	}
+	return false
+}
+
+func (x *InventoryReplica) GetHasUnappliedEntries() bool {
+	if x != nil {
+		return x.HasUnappliedEntries
 	}
 	return false
 }
@@ -1840,14 +1849,15 @@ const file_control_proto_rawDesc = "" +
 	"\x0fReplicaRecovery\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1b\n" +
-	"\tlast_term\x18\x03 \x01(\x04R\blastTermJ\x04\b\x01\x10\x02\"\xa1\x01\n" +
+	"\tlast_term\x18\x03 \x01(\x04R\blastTermJ\x04\b\x01\x10\x02\"\xd5\x01\n" +
 	"\x10InventoryReplica\x12.\n" +
 	"\x05group\x18\x01 \x01(\v2\x18.rangefs.GroupDescriptorR\x05group\x12<\n" +
 	"\n" +
 	"assignment\x18\x02 \x01(\v2\x1c.rangefs.PartitionAssignmentR\n" +
 	"assignment\x12\x1f\n" +
 	"\vawaits_load\x18\x03 \x01(\bR\n" +
-	"awaitsLoad\"\xcc\x02\n" +
+	"awaitsLoad\x122\n" +
+	"\x15has_unapplied_entries\x18\x04 \x01(\bR\x13hasUnappliedEntries\"\xcc\x02\n" +
 	"\x0fServerInventory\x12-\n" +
 	"\x06server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordR\x06server\x12\x1d\n" +
 	"\n" +

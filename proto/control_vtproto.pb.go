@@ -423,6 +423,7 @@ func (m *InventoryReplica) CloneVT() *InventoryReplica {
 	r.Group = m.Group.CloneVT()
 	r.Assignment = m.Assignment.CloneVT()
 	r.AwaitsLoad = m.AwaitsLoad
+	r.HasUnappliedEntries = m.HasUnappliedEntries
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1203,6 +1204,9 @@ func (this *InventoryReplica) EqualVT(that *InventoryReplica) bool {
 		return false
 	}
 	if this.AwaitsLoad != that.AwaitsLoad {
+		return false
+	}
+	if this.HasUnappliedEntries != that.HasUnappliedEntries {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2644,6 +2648,16 @@ func (m *InventoryReplica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasUnappliedEntries {
+		i--
+		if m.HasUnappliedEntries {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.AwaitsLoad {
 		i--
 		if m.AwaitsLoad {
@@ -3433,6 +3447,9 @@ func (m *InventoryReplica) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AwaitsLoad {
+		n += 2
+	}
+	if m.HasUnappliedEntries {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6852,6 +6869,26 @@ func (m *InventoryReplica) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.AwaitsLoad = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnappliedEntries", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnappliedEntries = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

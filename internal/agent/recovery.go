@@ -55,7 +55,9 @@ func (a *Agent) getInventory(ctx context.Context, _ *rpc.Peer, request *pb.PageR
 		groups, inventory.NextId = groups[:maxReports], groups[maxReports].ID()
 	}
 	for _, group := range groups {
-		replica := &pb.InventoryReplica{Group: group.Status().Descriptor, Assignment: a.Partitions.GetAssignment(group.ID())}
+		progress := group.GetProgress()
+		replica := &pb.InventoryReplica{HasUnappliedEntries: progress.CommitIndex < progress.LastIndex,
+			Group: group.Status().Descriptor, Assignment: a.Partitions.GetAssignment(group.ID())}
 		report := a.Partitions.GetReport(group.ID())
 		replica.AwaitsLoad = report.GetAssignmentVersion() != 0 && report.State == pb.PartitionState_PARTITION_STATE_CREATING
 		inventory.Replicas = append(inventory.Replicas, replica)

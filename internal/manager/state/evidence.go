@@ -95,6 +95,16 @@ func (r *rebuilder) checkCompleteness(rebuilt *State) error {
 	if len(silent) > ReplicaCount/2 {
 		return r.requireLost(silent, fmt.Sprintf("%d servers did not answer, and may have the majority of a partition that the others do not know", len(silent)))
 	}
+	for _, id := range r.unappliedIDs {
+		if r.partitions[id].Start != 0 {
+			continue
+		}
+		problem := fmt.Sprintf("the range of partition %d is unknown until it has elected a leader", id)
+		if len(silent) == 0 && len(r.LostServers) == 0 {
+			return fmt.Errorf("%w: %s; repeat the command, and name any server with a new disk in --lost-servers", ErrInvalid, problem)
+		}
+		return r.requireLost(silent, problem)
+	}
 	return nil
 }
 

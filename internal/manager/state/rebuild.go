@@ -49,6 +49,8 @@ type rebuilder struct {
 	assignments    map[uint64]*pb.PartitionAssignment
 	// awaitingLoadCounts maps a partition id to the count of its replicas that await a load.
 	awaitingLoadCounts map[uint64]int
+	// unappliedIDs holds the partitions of the replicas with unapplied entries.
+	unappliedIDs []uint64
 }
 
 // Rebuild returns the command that loads the state which the evidence implies. It omits partitions
@@ -120,7 +122,9 @@ func (r *rebuilder) addInventory(inventory *pb.ServerInventory) error {
 			cmp.Or(cmp.Compare(group.ConfigurationVersion, old.ConfigurationVersion), len(old.Members)-len(group.Members)) > 0 {
 			r.partitions[group.GroupId] = &pb.PartitionRecord{Id: group.GroupId, FileSystemId: identity.FileSystemId, Group: group.CloneVT()}
 		}
-		if replica.AwaitsLoad {
+		if replica.HasUnappliedEntries {
+			r.unappliedIDs = append(r.unappliedIDs, group.GroupId)
+		} else if replica.AwaitsLoad {
 			r.awaitingLoadCounts[group.GroupId]++
 		}
 		if replica.Assignment.GetVersion() > r.assignments[group.GroupId].GetVersion() {

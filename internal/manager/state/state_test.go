@@ -247,3 +247,22 @@ func TestRebuildRefusesWhileServersRunOnEmptyDirectories(t *testing.T) {
 	_, err = Rebuild(evidence)
 	require.NoError(t, err)
 }
+
+func TestRebuildConcludesNothingFromAReplicaWithUnappliedEntries(t *testing.T) {
+	s := newTestState(t)
+	replica := &pb.InventoryReplica{Group: s.Partitions[1].Group, HasUnappliedEntries: true}
+	evidence := Evidence{Catalog: &pb.ManagerCheckpoint{}}
+	for _, storeID := range []uint64{1, 2} {
+		evidence.Inventories = append(evidence.Inventories, &pb.ServerInventory{Server: s.Servers[storeID].Record, Replicas: []*pb.InventoryReplica{replica}})
+	}
+	_, err := Rebuild(evidence)
+	require.ErrorContains(t, err, "the range of partition 1 is unknown")
+
+	replica.Assignment, replica.AwaitsLoad = s.GetAssignment(s.Partitions[1]), true
+	command, err := Rebuild(evidence)
+	require.NoError(t, err)
+	rebuilt := New()
+	_, err = rebuilt.Apply(command)
+	require.NoError(t, err)
+	require.Len(t, rebuilt.FileSystems, 1)
+}
