@@ -424,6 +424,7 @@ func (m *InventoryReplica) CloneVT() *InventoryReplica {
 	r.Assignment = m.Assignment.CloneVT()
 	r.AwaitsLoad = m.AwaitsLoad
 	r.HasUnappliedEntries = m.HasUnappliedEntries
+	r.MayBeDiscarded = m.MayBeDiscarded
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1207,6 +1208,9 @@ func (this *InventoryReplica) EqualVT(that *InventoryReplica) bool {
 		return false
 	}
 	if this.HasUnappliedEntries != that.HasUnappliedEntries {
+		return false
+	}
+	if this.MayBeDiscarded != that.MayBeDiscarded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2648,6 +2652,16 @@ func (m *InventoryReplica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayBeDiscarded {
+		i--
+		if m.MayBeDiscarded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.HasUnappliedEntries {
 		i--
 		if m.HasUnappliedEntries {
@@ -3450,6 +3464,9 @@ func (m *InventoryReplica) SizeVT() (n int) {
 		n += 2
 	}
 	if m.HasUnappliedEntries {
+		n += 2
+	}
+	if m.MayBeDiscarded {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6889,6 +6906,26 @@ func (m *InventoryReplica) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasUnappliedEntries = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeDiscarded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeDiscarded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -56,7 +56,7 @@ func (a *Agent) getInventory(ctx context.Context, _ *rpc.Peer, request *pb.PageR
 	}
 	for _, group := range groups {
 		progress := group.GetProgress()
-		replica := &pb.InventoryReplica{HasUnappliedEntries: progress.CommitIndex < progress.LastIndex,
+		replica := &pb.InventoryReplica{HasUnappliedEntries: progress.CommitIndex < progress.LastIndex, MayBeDiscarded: group.MayBeDiscarded(),
 			Group: group.Status().Descriptor, Assignment: a.Partitions.GetAssignment(group.ID())}
 		report := a.Partitions.GetReport(group.ID())
 		replica.AwaitsLoad = report.GetAssignmentVersion() != 0 && report.State == pb.PartitionState_PARTITION_STATE_CREATING

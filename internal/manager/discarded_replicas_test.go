@@ -74,3 +74,21 @@ func (c cluster) recoverRootAndLoseManagers(loseServer func(*testcluster.Node)) 
 	c.loseManagers()
 	return stale, survivor, discarded
 }
+
+func TestRebuildRefusesWithoutTheSurvivorOfARecovery(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
+		time.Sleep(2 * time.Second)
+		id, survivor, discarded := c.listPartitions("show")[0].Id, c.Servers()[0], c.Servers()[1:]
+		for _, server := range discarded {
+			server.Kill()
+		}
+		time.Sleep(5 * time.Second)
+		_, err := c.Admin.RecoverPartition(t.Context(), "show", id, true)
+		require.NoError(t, err)
+		c.loseManagers()
+		survivor.Kill()
+		restartNodes(discarded)
+		require.ErrorContains(t, c.rebuildManager(discarded[0]), `start the servers "server-0"`)
+	})
+}

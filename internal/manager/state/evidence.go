@@ -105,6 +105,11 @@ func (r *rebuilder) checkCompleteness(rebuilt *State) error {
 		}
 		return r.requireLost(silent, problem)
 	}
+	for _, inventory := range r.Inventories {
+		if slices.ContainsFunc(inventory.Replicas, (*pb.InventoryReplica).GetMayBeDiscarded) {
+			return r.requireLost(silent, fmt.Sprintf("a server that did not answer may have recovered a partition without %q", inventory.Server.Name))
+		}
+	}
 	return nil
 }
 
