@@ -213,6 +213,9 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 			}
 			return f.publishAppend(c.ctx, file, data[:writtenCount])
 		})
+		if err == nil && isDirectWrite(in) {
+			f.waitForPaddedReads(c, f.files.find(in.NodeId), offset < in.Offset)
+		}
 		if offset != in.Offset && !isDirectWrite(in) {
 			// The kernel has cached data at in.Offset, in a page that it may keep locked until the reply.
 			go f.loop.invalidateInode(c.nodeID, true)
@@ -248,11 +251,16 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 		if f.shutdown.hasBegun.Load() && !isDirectRead(in) {
 			return errShuttingDown
 		}
+		file := f.files.find(in.NodeId)
+		writeCount := file.writeCount.Load()
 		data, err := f.readContents(c.ctx, in, buffer[:in.Size])
+		if err == nil && !isDirectRead(in) && len(data) < int(in.Size) {
+			data, err = file.completePaddedRead(c, data, buffer[:in.Size], in.Offset, writeCount)
+		}
 		if err != nil {
 			return err
 		}
-		if file := f.files.find(in.NodeId); !isDirectRead(in) && file.wasWritable.Load() {
+		if !isDirectRead(in) && file.wasWritable.Load() {
 			file.cleanPages.discard(in.Offset+uint64(len(data)), in.Offset+uint64(in.Size))
 			file.cleanPages.record(data, in.Offset)
 		}

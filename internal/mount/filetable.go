@@ -46,6 +46,11 @@ type openFile struct {
 	pageVersion  pageVersion
 	refresh      refreshState
 	reportedSize reportedSize
+	// padding guards the changes of writeCount, which counts the direct writes, and the next two fields.
+	padding          sync.Mutex
+	writeCount       atomic.Uint64
+	paddedReads      map[uint32]paddedRead
+	excessSizeSeenAt time.Time
 	// pendingUnlocks run at the end of commitFile.
 	pendingUnlocks unlockQueue
 

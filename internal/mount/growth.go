@@ -54,6 +54,9 @@ func (f *fileSystem) getStatAttributes(c call, number uint64) (client.Attributes
 	r := &file.reportedSize
 	changeCount := r.getChangeCount()
 	attributes, err := f.getNodeAttributes(c, number)
+	if file.hasPaddingBelow(attributes.Size) {
+		f.waitForPaddedReads(c, file, false)
+	}
 	version := sizeVersion{attributes.Size, attributes.ChangeTime}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -171,14 +171,21 @@ func (l *requestLoop) waitUntilNeeded() bool {
 // invalidateInode makes the kernel drop the attributes of a node, and with dropsPages its contents. It ignores a
 // failure, which means that the kernel has no such node.
 func (l *requestLoop) invalidateInode(nodeID uint64, dropsPages bool) {
+	if dropsPages {
+		l.invalidateRange(nodeID, 0, 0)
+	} else {
+		l.invalidateRange(nodeID, -1, 0)
+	}
+}
+
+// invalidateRange is invalidateInode for the pages of length bytes from offset. A length of zero means all later pages.
+func (l *requestLoop) invalidateRange(nodeID uint64, offset, length int64) {
 	var message struct {
 		fuse.OutHeader
 		fuse.NotifyInvalInodeOut
 	}
 	message.OutHeader = fuse.OutHeader{Length: uint32(unsafe.Sizeof(message)), Status: -fuse.NOTIFY_INVAL_INODE}
-	if message.Ino = nodeID; !dropsPages {
-		message.Off = -1
-	}
+	message.Ino, message.Off, message.NotifyInvalInodeOut.Length = nodeID, offset, length
 	l.sendNotification(unsafe.Slice((*byte)(unsafe.Pointer(&message)), unsafe.Sizeof(message)))
 }
 

@@ -69,13 +69,17 @@ func (r *resize) waitForThread(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	isRunnable, firstTicks := readThreadActivity(r.threadID)
-	for ticks := firstTicks; isRunnable && ticks == firstTicks; isRunnable, ticks = readThreadActivity(r.threadID) {
+	waitUntilScheduled(r.threadID, r.expired)
+	return nil
+}
+
+func waitUntilScheduled(threadID uint32, expired <-chan struct{}) {
+	isRunnable, firstTicks := readThreadActivity(threadID)
+	for ticks := firstTicks; isRunnable && ticks == firstTicks; isRunnable, ticks = readThreadActivity(threadID) {
 		select {
-		case <-r.expired:
-			return nil
+		case <-expired:
+			return
 		case <-time.After(time.Millisecond):
 		}
 	}
-	return nil
 }

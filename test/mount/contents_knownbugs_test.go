@@ -1,16 +1,13 @@
 package mount
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"os"
-	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 )
@@ -50,25 +47,4 @@ func TestKnownBugOffsetAfterAppend(t *testing.T) {
 		err = fmt.Errorf("the offset is %d; expected 2", offset)
 	}
 	knownbug.ExpectFailure(t, "kernel-keeps-stale-size", err)
-}
-
-func TestKnownBugSendfileOfLogGetsZeros(t *testing.T) {
-	f := startFixture(t)
-	a, b := f.mount(), f.mount()
-	log, output := openFile(t, a.Path("log"), os.O_CREATE|os.O_RDWR|os.O_APPEND), openFile(t, t.TempDir()+"/output", os.O_CREATE|os.O_WRONLY)
-	defer startLoops(t, func() error {
-		_, err := log.WriteString(strings.Repeat("x", 50))
-		return err
-	})()
-	for range 100 {
-		require.NoError(t, os.Truncate(b.Path("log"), 0))
-		_, err := unix.Sendfile(int(output.Fd()), int(log.Fd()), new(int64), 1<<20)
-		require.NoError(t, ignoreErrnos(err, syscall.EINTR))
-	}
-	data, err := os.ReadFile(output.Name())
-	require.NoError(t, err)
-	if zeroCount := bytes.Count(data, []byte{0}); zeroCount > 0 {
-		err = fmt.Errorf("%d of %d bytes are zeros", zeroCount, len(data))
-	}
-	knownbug.ExpectFailure(t, "reader-gets-zeros", err)
 }

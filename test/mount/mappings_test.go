@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"os"
 	"strconv"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -51,4 +52,47 @@ func TestHashedPageKeepsWritesOfItsOwnMount(t *testing.T) {
 	stop()
 	require.NoError(t, small.Sync())
 	requireText(t, string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, storeCount), writeCount)), small.Name())
+}
+
+// readWithSendfile returns the text that one sendfile(2) gets from the start of file.
+func readWithSendfile(t *testing.T, file *os.File) (string, error) {
+	descriptor, err := unix.MemfdCreate("output", unix.MFD_CLOEXEC)
+	require.NoError(t, err)
+	defer unix.Close(descriptor)
+	data := make([]byte, 4096)
+	if _, err := unix.Sendfile(descriptor, int(file.Fd()), new(int64), len(data)); err != nil {
+		return "", err
+	}
+	count, err := unix.Pread(descriptor, data, 0)
+	return string(data[:count]), err
+}
+
+func TestSendfileAfterStatGetsNoPadding(t *testing.T) {
+	f := startFixture(t)
+	a, b := f.mount(), f.mount()
+	writeFile(t, a.Path("log"), "")
+	log := openFile(t, b.Path("log"), os.O_RDONLY)
+	for _, expected := range []string{"x", "xx", "xxx"} {
+		require.NoError(t, writeDurably(a.Path("log"), os.O_APPEND, "x"))
+		getOpenStatus(t, log)
+		text, err := readWithSendfile(t, log)
+		require.NoError(t, err)
+		require.Equal(t, expected, text)
+	}
+}
+
+func TestSendfileOfTruncatedLogGetsNoPadding(t *testing.T) {
+	f := startFixture(t)
+	a, b := f.mount(), f.mount()
+	log := openFile(t, a.Path("log"), os.O_CREATE|os.O_RDWR|os.O_APPEND)
+	defer startLoops(t, func() error {
+		_, err := log.WriteString("record")
+		return err
+	})()
+	for range 100 {
+		require.NoError(t, os.Truncate(b.Path("log"), 0))
+		text, err := readWithSendfile(t, log)
+		require.NoError(t, ignoreErrnos(err, syscall.EINTR, syscall.ESTALE))
+		require.NotContains(t, text, "\x00")
+	}
 }
