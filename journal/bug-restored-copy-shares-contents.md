@@ -24,7 +24,8 @@ decrease, its reads and writes fail with `EIO`, and it publishes nothing, so lat
 
 A restored file system takes over a copy, or a store whose owner the managers report as deleted. Silence of another cluster does not
 show that its file system is gone, so that case needs `--adopt-data-dir` with a token for one generation. A store of the first release
-belongs to the oldest file system of the cluster with its id.
+belongs to the oldest file system of the cluster with its id. `load` records that one, since a mount's certificate may not cover it.
+An adoption is refused while `reclaim.lock` shows a running mount of the first release.
 
 ## Cost
 
@@ -34,12 +35,12 @@ into another cluster.
 ## Test
 
 `TestRestoredCopyCannotShareContentsWithOriginal`, `TestRestoredCopyCannotClaimStoreOfFirstRelease`,
-`TestRestoredCopyInAnotherClusterAdoptsContents`, `TestStaleDataDirectoryIsRefused`, `TestRollbackOfDataDirectoryIsDetected`.
+`TestRestoredCopyInAnotherClusterAdoptsContents`, `TestStaleDataDirectoryIsRefused`, `TestRollbackOfDataDirectoryIsDetected`,
+`TestStoreOfFirstReleaseIsProtectedFromLimitedCertificate`.
 
 ## What remains
 
 A rollback in place is not recognized if it undoes only writes whose mount had not yet raised the generation. A version in each inode
 would close that gap, but would also make a whole file unreadable when the storage loses one unsynced write. Mounts of the
-first release make no check, and a store that no newer mount has opened is not protected from another cluster, or from a mount whose
-certificate does not cover the original.
+first release make no check, and a store that no newer mount has opened is not protected from another cluster.
 `TestKnownBugRolledBackDataDirectory` shows the first.

@@ -46,7 +46,7 @@ func (s *Store) Claim(ctx context.Context, cluster *client.Client, fileSystem *c
 		case s.isReadOnly:
 			return s.completeRestore(ctx, fileSystem, published, *record)
 		case conflict != "":
-			if err := s.mountLock.SetFileLock(syscall.LOCK_EX); err != nil {
+			if s.mountLock.SetFileLock(syscall.LOCK_EX) != nil || s.hasReclaimer() {
 				return fmt.Errorf("cannot adopt data directory %q while other mounts use it", filepath.Dir(s.directory))
 			}
 		}
@@ -142,13 +142,18 @@ func (s *Store) findConflict(ctx context.Context, cluster *client.Client, publis
 	case record.Owner.ClusterID != s.owner.ClusterID:
 		return fmt.Sprintf("it belongs to a file system of cluster %x, which may still exist", record.Owner.ClusterID), nil
 	}
-	_, err := cluster.Admin().GetRoute(ctx, record.Owner.FileSystemID, 0)
+	return findExistingOwner(ctx, cluster, record.Owner.FileSystemID)
+}
+
+// findExistingOwner is findConflict for a store of the file system id, which the certificate need not cover.
+func findExistingOwner(ctx context.Context, cluster *client.Client, id uint64) (string, error) {
+	_, err := cluster.Admin().GetRoute(ctx, id, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return "", nil
 	} else if errors.Is(err, fs.ErrPermission) {
 		err = nil
 	}
-	return fmt.Sprintf("it belongs to the file system with id %d, which still exists", record.Owner.FileSystemID), err
+	return fmt.Sprintf("it belongs to the file system with id %d, which still exists", id), err
 }
 
 // findOriginal is findConflict for a store without an owner record. It belongs to the oldest file system with its id.
@@ -156,6 +161,17 @@ func (s *Store) findOriginal(ctx context.Context, cluster *client.Client) (strin
 	if subdirectories, err := fs.Glob(os.DirFS(s.directory), "??"); err != nil || len(subdirectories) == 0 {
 		return "", err // A new store has no contents to protect.
 	}
+	_, conflict, err := s.searchOriginal(ctx, cluster)
+	if own := s.findOwnRestore(); err == nil && conflict == "" && own != nil && own.OriginalID != 0 {
+		if _, err := cluster.Admin().GetRoute(ctx, own.OriginalID, 0); errors.Is(err, fs.ErrPermission) {
+			return findExistingOwner(ctx, cluster, own.OriginalID)
+		}
+	}
+	return conflict, err
+}
+
+// searchOriginal searches the file systems that the certificate covers.
+func (s *Store) searchOriginal(ctx context.Context, cluster *client.Client) (fileSystemID uint64, conflict string, _ error) {
 	infos, err := cluster.Admin().ListFileSystems(ctx)
 	for _, info := range infos {
 		if info.Id >= s.owner.FileSystemID {
@@ -163,13 +179,13 @@ func (s *Store) findOriginal(ctx context.Context, cluster *client.Client) (strin
 		}
 		id, err := s.fetchUnclaimedStoreID(ctx, cluster, info.Name)
 		if string(id) == filepath.Base(s.directory) {
-			return fmt.Sprintf("it belongs to file system %q, unless it is a copy, which a first mount of that file system would show", info.Name), nil
+			return info.Id, fmt.Sprintf("it belongs to file system %q, unless it is a copy, which a first mount of that file system would show", info.Name), nil
 		}
 		if err != nil && !errors.Is(err, syscall.ENODATA) && !errors.Is(err, syscall.ENOENT) {
-			return fmt.Sprintf("it may belong to file system %q (%v)", info.Name, err), nil
+			return info.Id, fmt.Sprintf("it may belong to file system %q (%v)", info.Name, err), nil
 		}
 	}
-	return "", err
+	return 0, "", err
 }
 
 // fetchUnclaimedStoreID returns nil for a file system whose store has an owner record. It has its own timeout, so that an

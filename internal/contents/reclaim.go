@@ -15,6 +15,7 @@ import (
 )
 
 const (
+	reclaimLockName = "reclaim.lock"
 	// reclaimInterval is the delay between two passes over the queue of deleted inodes.
 	reclaimInterval    = 2 * time.Second
 	reclaimConcurrency = 16
@@ -26,7 +27,7 @@ const (
 // all the processes that share the store only the one that holds its lock file does the work, unless it has stopped.
 func (s *Store) RunReclaimer(ctx context.Context, fileSystem *client.FileSystem, logger *slog.Logger) {
 	var lock *File
-	passes := passMonitor{path: filepath.Join(s.directory, "reclaim.lock")}
+	passes := passMonitor{path: filepath.Join(s.directory, reclaimLockName)}
 	for {
 		select {
 		case <-ctx.Done():
@@ -106,4 +107,14 @@ func (s *Store) reclaimDeleted(ctx context.Context, fileSystem *client.FileSyste
 		}
 	}
 	return errors.Join(failure, group.Wait())
+}
+
+// hasReclaimer reports whether a writable mount of any release has run for at least reclaimInterval.
+func (s *Store) hasReclaimer() bool {
+	lock, err := openFile(filepath.Join(s.directory, reclaimLockName), os.O_RDWR)
+	if err != nil {
+		return false
+	}
+	defer lock.Close()
+	return errors.Is(lock.SetFileLock(syscall.LOCK_EX), syscall.EAGAIN)
 }

@@ -28,20 +28,26 @@ type restore struct {
 	Owner ownerID `json:"owner"`
 	Start int64   `json:"start"`
 	End   int64   `json:"end"`
+	// OriginalID is the result of searchOriginal with the certificate of the load.
+	OriginalID uint64 `json:"original_id,omitempty"`
 }
 
 // RecordRestore follows the load of fileSystem from a dump of dumpTime. fileSystem must have the credentials of root.
 func RecordRestore(ctx context.Context, cluster *client.Client, fileSystem *client.FileSystem, dumpTime time.Time) error {
-	if _, err := fileSystem.GetXattr(ctx, "/", StoreIDXattr); errors.Is(err, syscall.ENODATA) {
+	id, idError := fileSystem.GetXattr(ctx, "/", StoreIDXattr)
+	if errors.Is(idError, syscall.ENODATA) {
 		return nil
 	}
 	owner, ownerError := fetchOwnerID(ctx, cluster, fileSystem)
 	published, claimError := fetchRootRecord[claim](ctx, fileSystem, ClaimXattr)
 	restores, err := fetchRootRecord[[]restore](ctx, fileSystem, RestoresXattr)
-	if err := errors.Join(ownerError, claimError, err); err != nil {
+	if err := errors.Join(idError, ownerError, claimError, err); err != nil {
 		return err
 	}
-	added := restore{owner, dumpTime.UnixNano(), time.Now().UnixNano()}
+	added := restore{Owner: owner, Start: dumpTime.UnixNano(), End: time.Now().UnixNano()}
+	if added.OriginalID, _, err = (&Store{directory: string(id), owner: owner}).searchOriginal(ctx, cluster); err != nil {
+		return err
+	}
 	if last := len(restores) - 1; last >= 0 && published.Generation > 0 && published.Owner != restores[last].Owner {
 		// The dump is of a restored file system that was never mounted.
 		added.Start, restores = restores[last].Start, restores[:last]

@@ -217,3 +217,23 @@ func TestRollbackOfDataDirectoryIsDetected(t *testing.T) {
 	token := f.requireMountRefusal("is a stale copy", fileSystemName)
 	requireText(t, "old", f.mount("--adopt-data-dir", token).Path("frame"))
 }
+
+func TestStoreOfFirstReleaseIsProtectedFromLimitedCertificate(t *testing.T) {
+	harness.SkipWithoutFUSE(t)
+	t.Parallel()
+	f := fixture{harness.StartCluster(t, localcluster.Config{TLS: true}), t.TempDir()}
+	f.RequireSuccess("fs", "create", fileSystemName)
+	original, dumpPath := f.dumpFrame(t)
+	require.Zero(t, original.Stop(syscall.SIGTERM))
+	runScript(t, `rm "$1"/*/owner.json "$1"/*/mounts.lock`, f.dataDirectory)
+	f.RequireSuccess("load", "unclaimed", dumpPath)
+	f.RequireSuccess("load", "copy", dumpPath)
+	certificate := filepath.Join(t.TempDir(), "tls")
+	f.RequireSuccess("cert", "issue", "--ca", f.AuthorityDirectory(), "--role", "client", "--fs", "copy", certificate)
+	token := f.requireMountRefusal("still exists", "copy", "--tls-dir", certificate)
+
+	// A running mount of the first release holds only this lock.
+	lock := openFile(t, filepath.Join(f.dataDirectory, listNames(t, f.dataDirectory)[0], "reclaim.lock"), os.O_CREATE|os.O_RDWR)
+	require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
+	f.requireMountRefusal("while other mounts use it", "copy", "--adopt-data-dir", token)
+}
