@@ -34,3 +34,7 @@ readers that lock without a pause starve a writer more easily.
 
 The kernel computes the offset after an append from its own size. Without a lock, `lseek(SEEK_CUR)` then misses other mounts' appends.
 `TestKnownBugOffsetAfterAppend` shows it.
+
+A reply to a WRITE has no offset, and `lseek(SEEK_CUR)` sends no request. One attempt raised the kernel's size and returned `EINTR`, so
+that the call would be repeated with the right offset. stdio does not repeat it: of two `seq` commands that appended 300 lines each, one
+failed and 300 lines were missing. It was discarded.
