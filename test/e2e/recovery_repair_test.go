@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/localcluster"
 	"github.com/mulberry-render-works/rangefs/test/harness"
@@ -99,6 +100,10 @@ func TestOneSidedOperationsAreRepairable(t *testing.T) {
 		c := f.ForTest(t)
 		require.Contains(t, c.RequireFailure(1, "problems", "fsck", "s").Stdout, fmt.Sprintf("inode %d lacks 1", directory))
 		c.RequireFailure(1, "problems", "fsck", "s", "--link-orphans")
+		// Only uid 0 may enter the directory, and the commands run as the user of the test.
+		fileSystem, err := c.Dial(client.Config{}).OpenFileSystem(t.Context(), "s")
+		require.NoError(t, err)
+		require.NoError(t, fileSystem.WithCredentials(client.Credentials{}).Chmod(t.Context(), "/lost+found", 0o777))
 		c.RequireSuccess("mv", fmt.Sprint("s:/lost+found/", directory, "-1"), "s:/shot")
 		c.RequireSuccess("stat", "s:/shot/frame")
 		c.RequireSuccess("rm", fmt.Sprint("s:/lost+found/", file, "-1"))
