@@ -35,9 +35,9 @@ func (m *manager) registerHandlers(ctx context.Context) {
 	handleMutation(m, pb.ManagerMethod_MANAGER_METHOD_REMOVE_MANAGER, (*pb.ManagerRemovalRequest).GetRequestId, m.removeManager)
 	handleMutation(m, pb.ManagerMethod_MANAGER_METHOD_RECOVER_PARTITION, (*pb.PartitionRecoveryRequest).GetRequestId, m.recoverPartition)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_LIST_STRAY_REPLICAS, administrators, m.listStrayReplicas)
-	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_MANAGER_HEARTBEAT, managers, m.handleManagerHeartbeat)
 
 	server := m.node.Server
+	rpc.HandleCall(server, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_MANAGER_HEARTBEAT), managers, m.serveManagerHeartbeat)
 	rpc.HandleCall(server, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_PROBE), observers, m.answerProbe)
 	rpc.HandleCall(server, rpc.Method(pb.Method_METHOD_GET_ROUTE), everyone, m.getRoute)
 	server.Handle(rpc.Method(pb.ManagerMethod_MANAGER_METHOD_SERVER_HEARTBEAT), []rpc.Role{rpc.RoleServer},

@@ -2,13 +2,10 @@ package manager_test
 
 import (
 	"errors"
-	"slices"
 	"testing"
-	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
-	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
 func TestKnownBugIsolatedDiscardedReplicasServe(t *testing.T) {
@@ -24,19 +21,5 @@ func TestKnownBugIsolatedDiscardedReplicasServe(t *testing.T) {
 			violation = errors.New("the discarded replicas acknowledged a create")
 		}
 		knownbug.ExpectFailure(t, "discarded-replicas-serve", violation)
-	})
-}
-
-func TestKnownBugDeadManagerCountsAsLive(t *testing.T) {
-	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
-		c.waitForCurrentVersion()
-		index := slices.IndexFunc(c.getStatus().Managers, func(info *pb.ManagerInfo) bool { return !info.IsLeader })
-		c.GetNode(c.getStatus().Managers[index].Name).Kill()
-		time.Sleep(time.Second)
-		var violation error
-		if c.getStatus().Managers[index].IsLive {
-			violation = errors.New("a manager is live 1 s after it was killed")
-		}
-		knownbug.ExpectFailure(t, "healthy-with-dead-manager", violation)
 	})
 }

@@ -27,6 +27,8 @@ const (
 type managerReport struct {
 	time       time.Duration
 	hasReplica bool
+	// disconnected is closed when the connection of the heartbeat has ended.
+	disconnected <-chan struct{}
 	// hasFailed means that the replica is out of service.
 	hasFailed bool
 	// isLagging means that the replica is a voter that cannot acknowledge a new entry, as with a stalled disk.
@@ -58,6 +60,16 @@ func (m *manager) listManagers() []*pb.ManagerRecord {
 }
 
 func (c *controller) isManagerLive(storeID uint64) bool {
+	select {
+	case <-c.managerReports[storeID].disconnected:
+		return false
+	default:
+		return c.mayManagerBeLive(storeID)
+	}
+}
+
+// mayManagerBeLive is also true for a manager whose connection has ended within serverTimeout, since it may reconnect.
+func (c *controller) mayManagerBeLive(storeID uint64) bool {
 	report := c.managerReports[storeID]
 	return !report.hasFailed && !report.isLagging && c.clock.Now()-max(report.time, c.startTime) < serverTimeout
 }
@@ -89,7 +101,7 @@ func (m *manager) planManagerRegistration(c *controller, sender *pb.ManagerRecor
 	if old == nil && record.ReplicaId == 0 {
 		managers := m.listManagers()
 		for _, other := range managers {
-			if other.Address == record.Address || (other.Name == record.Name && !c.isManagerLive(other.StoreId)) {
+			if other.Address == record.Address || (other.Name == record.Name && !c.mayManagerBeLive(other.StoreId)) {
 				commands = append(commands, newRemoveManagerCommand(other))
 			} else if other.Name == record.Name {
 				return nil, admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY, "the name %q is in use by the manager at %s", record.Name, other.Address)
@@ -102,7 +114,13 @@ func (m *manager) planManagerRegistration(c *controller, sender *pb.ManagerRecor
 	return append(commands, newPutManagerCommand(record)), nil
 }
 
-func (m *manager) handleManagerHeartbeat(ctx context.Context, peer *rpc.Peer, heartbeat *pb.ManagerHeartbeat) (*pb.ManagerHeartbeatResult, error) {
+func (m *manager) serveManagerHeartbeat(connectionContext context.Context, peer *rpc.Peer, heartbeat *pb.ManagerHeartbeat) (*pb.ManagerReply, error) {
+	return m.serveOnLeader(connectionContext, func(ctx context.Context) (rpc.Message, error) {
+		return m.handleManagerHeartbeat(ctx, peer, heartbeat, connectionContext.Done())
+	}), nil
+}
+
+func (m *manager) handleManagerHeartbeat(ctx context.Context, peer *rpc.Peer, heartbeat *pb.ManagerHeartbeat, disconnected <-chan struct{}) (*pb.ManagerHeartbeatResult, error) {
 	sender := heartbeat.Manager
 	if err := state.ValidateServer(&pb.ServerRecord{StoreId: sender.GetStoreId(), Name: sender.GetName(), Address: sender.GetAddress()}); err != nil {
 		return nil, err
@@ -135,7 +153,7 @@ func (m *manager) handleManagerHeartbeat(ctx context.Context, peer *rpc.Peer, he
 	return result, m.withController(func(c *controller) error {
 		record := m.state.Managers[sender.StoreId]
 		report := managerReport{time: c.clock.Now(), hasReplica: sender.ReplicaId == record.GetReplicaId(), hasQuarantinedStore: heartbeat.HasQuarantinedStore,
-			hasFailed: heartbeat.FailureCount > 0, isLagging: isLagging, unstableUntil: c.managerReports[sender.StoreId].unstableUntil}
+			hasFailed: heartbeat.FailureCount > 0, isLagging: isLagging, disconnected: disconnected, unstableUntil: c.managerReports[sender.StoreId].unstableUntil}
 		if report.hasFailed {
 			report.unstableUntil = report.time + managerRecoveryDuration
 		}

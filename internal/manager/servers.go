@@ -21,19 +21,35 @@ func (c *controller) checkReportsComplete() error {
 	return nil
 }
 
-func (m *manager) describeManagers(c *controller) (managers []*pb.ManagerInfo) {
+// listCaughtUpManagers returns the store ids of the members that have acknowledged this leader's log. The caller must
+// not hold m.mutex.
+func (m *manager) listCaughtUpManagers() (storeIDs []uint64) {
+	if group := m.host.GetGroup(GroupID); group != nil {
+		for _, progress := range group.GetProgress().Members {
+			if progress.IsCaughtUp {
+				storeIDs = append(storeIDs, progress.Member.StoreId)
+			}
+		}
+	}
+	return storeIDs
+}
+
+// describeManagers reports a manager without a heartbeat in this term as live only if it is in caughtUpIDs.
+func (m *manager) describeManagers(c *controller, caughtUpIDs []uint64) (managers []*pb.ManagerInfo) {
 	for _, record := range m.listManagers() {
+		_, hasReported := c.managerReports[record.StoreId]
+		isLive := c.isManagerLive(record.StoreId) && (hasReported || slices.Contains(caughtUpIDs, record.StoreId))
 		managers = append(managers, &pb.ManagerInfo{Name: record.Name, StoreId: record.StoreId, Address: record.Address,
-			IsLeader: record.StoreId == m.node.Store.StoreID(), IsLive: c.isManagerLive(record.StoreId), IsVoter: m.isVoter(record.StoreId),
+			IsLeader: record.StoreId == m.node.Store.StoreID(), IsLive: isLive, IsVoter: m.isVoter(record.StoreId),
 			HasQuarantinedStore: c.managerReports[record.StoreId].hasQuarantinedStore})
 	}
 	return managers
 }
 
 func (m *manager) listServers(context.Context, *rpc.Peer, *pb.Empty) (*pb.ServerList, error) {
-	list := new(pb.ServerList)
+	list, caughtUpIDs := new(pb.ServerList), m.listCaughtUpManagers()
 	err := m.withController(func(c *controller) error {
-		list.Managers = m.describeManagers(c)
+		list.Managers = m.describeManagers(c, caughtUpIDs)
 		for _, stored := range c.state.ServersByName {
 			record, s := stored.Record, c.servers[stored.Record.StoreId]
 			info := &pb.ServerInfo{Name: record.Name, StoreId: record.StoreId, Address: record.Address, Zone: record.Zone, Host: record.Host,
@@ -52,12 +68,12 @@ func (m *manager) listServers(context.Context, *rpc.Peer, *pb.Empty) (*pb.Server
 }
 
 func (m *manager) getStatus(context.Context, *rpc.Peer, *pb.Empty) (*pb.ClusterStatus, error) {
-	status := &pb.ClusterStatus{ClusterId: m.node.Store.ClusterID()}
+	status, caughtUpIDs := &pb.ClusterStatus{ClusterId: m.node.Store.ClusterID()}, m.listCaughtUpManagers()
 	return status, m.withController(func(c *controller) error {
 		if err := c.checkReportsComplete(); err != nil {
 			return err
 		}
-		status.Managers, status.ClusterVersion = m.describeManagers(c), c.state.Counters.ClusterVersion
+		status.Managers, status.ClusterVersion = m.describeManagers(c, caughtUpIDs), c.state.Counters.ClusterVersion
 		status.ServerCount, status.FileSystemCount = uint64(len(c.state.ServersByName)), uint64(len(c.fileSystems))
 		for _, stored := range c.state.ServersByName {
 			if c.servers[stored.Record.StoreId].isLive {

@@ -59,3 +59,31 @@ func TestVoterThatHasNotCaughtUpDoesNotCount(t *testing.T) {
 		c.waitUntilSettled(10 * time.Second)
 	})
 }
+
+func TestKilledFollowingManagerIsNotLive(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		time.Sleep(2 * time.Second)
+		leader := c.getManagerLeader()
+		followers := slices.DeleteFunc(slices.Clone(c.Managers()), func(node *testcluster.Node) bool { return node == leader })
+		followers[0].Kill()
+		time.Sleep(10 * time.Millisecond)
+		for _, info := range c.getStatus().Managers {
+			require.Equal(t, info.Name != followers[0].Name, info.IsLive, info.Name)
+		}
+		require.ErrorContains(t, c.Admin.RemoveManager(t.Context(), followers[1].Name), "no majority")
+	})
+}
+
+func TestKilledLeadingManagerIsNotLive(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		time.Sleep(2 * time.Second)
+		leader := c.getManagerLeader()
+		leader.Kill()
+		for range 40 {
+			for _, info := range c.getStatus().Managers {
+				require.Equal(t, info.Name != leader.Name, info.IsLive, info.Name)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}
