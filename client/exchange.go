@@ -38,6 +38,8 @@ type exchange struct {
 	entry  *pb.RouteEntry
 	leader string
 	pass   router.Pass
+	// firstSentAt is the clock's time at the first attempt, or zero before it.
+	firstSentAt time.Duration
 	// mayApply is set once an attempt of the mutation has ended without a definite answer.
 	mayApply bool
 	// furtherSequenceCount is the number of sequences after that of session that a batch uses.

@@ -74,16 +74,6 @@ func TestKnownBugLostPartitionFailsPathsThroughIt(t *testing.T) {
 	})
 }
 
-func TestKnownBugUnissuedInodeNumberTimesOut(t *testing.T) {
-	runWithDefaults(t, func(t *testing.T, f *fixture) {
-		_, violation := f.open(client.Config{}).StatAt(f.ctx, 1<<60, "")
-		if require.Error(t, violation); errors.Is(violation, syscall.ESTALE) {
-			violation = nil
-		}
-		knownbug.ExpectFailure(t, "unissued-number-times-out", violation)
-	})
-}
-
 func TestKnownBugChurnAddsGroups(t *testing.T) {
 	runWithCluster(t, testcluster.Config{}, client.FileSystemOptions{OpenPartitions: 2, PartitionThreshold: 50, RangeSize: 100}, func(t *testing.T, f *fixture) {
 		u := f.open(client.Config{})

@@ -90,6 +90,9 @@ func (o *operation) send(x *exchange, isQueued bool) error {
 	x.request.SkipsSlowParticipant = o.hasAbandonedDeferred
 	x.condition.ObservedIndex = x.conditionIndexes[entry.PartitionId]
 	now := c.clock.Now()
+	if x.firstSentAt == 0 {
+		x.firstSentAt = now
+	}
 	if !x.isMutation() {
 		x.request.RenewLease = c.cache != nil && c.cache.NeedsRenewal(x.leader, now)
 	} else if x.session.Sequence == 0 && x.mutation.Kind == pb.MutationKind_MUTATION_KIND_RENEW_RETAINED {
@@ -123,6 +126,7 @@ func (o *operation) complete(x *exchange) error {
 // waitForResult is complete without the end of the sequence.
 func (o *operation) waitForResult(x *exchange) error {
 	c := o.client
+	defer func() { x.firstSentAt = 0 }() // The caller may reuse x for another inode number.
 	startedAt, timeout := x.pass.StartedAt(), c.timeout
 	if o.failures[x.entry.PartitionId] != nil {
 		timeout = 0
@@ -132,6 +136,9 @@ func (o *operation) waitForResult(x *exchange) error {
 		if cause == nil {
 			if isFinal, err := o.getResult(x); isFinal {
 				return err
+			}
+			if x.response.Status == pb.Status_STATUS_REDIRECT && o.isUnissued(x) {
+				return syscall.ESTALE
 			}
 			cause = fmt.Errorf("partition %d at %s: %s", x.entry.PartitionId, outcome.Address, describeRefusal(&x.response))
 		} else if outcome.Address == "" && !x.mayApply && rpc.IsConfigurationError(cause) {

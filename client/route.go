@@ -34,6 +34,8 @@ type refreshState struct {
 	nextRefreshAt   time.Duration
 	nextManagerAt   time.Duration
 	managerInterval time.Duration
+	// confirmedAt is the start of the last successful request to the managers. The route has every earlier change.
+	confirmedAt time.Duration
 }
 
 // refreshReason is the evidence that a route is stale.
@@ -124,13 +126,17 @@ func (s *fileSystemState) endRefresh(isFresh bool, reason refreshReason) (asksMa
 // askManagers runs beside the calls that need the route, so that managers that are down delay no retry.
 func (s *fileSystemState) askManagers(ctx context.Context) {
 	s.client.startManagerDiscovery(ctx)
-	staleVersion := s.route.Load().Version()
-	if err := s.fetchRouteFromManagers(ctx); errors.Is(err, syscall.ENOENT) {
+	staleVersion, startedAt := s.route.Load().Version(), s.client.clock.Now()
+	err := s.fetchRouteFromManagers(ctx)
+	if errors.Is(err, syscall.ENOENT) {
 		s.isDeleted.Store(true)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	state := &s.refresh
+	if err == nil {
+		state.confirmedAt = max(state.confirmedAt, startedAt)
+	}
 	if s.route.Load().Version() > staleVersion {
 		state.managerInterval = 0
 	}

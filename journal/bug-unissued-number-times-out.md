@@ -1,4 +1,4 @@
-# A call on an inode number beyond every range times out
+# A call on an inode number beyond every range timed out
 
 ## Found by
 
@@ -6,21 +6,23 @@ A reading of the client, by a model.
 
 ## Symptom
 
-It gives `ErrUnavailable` after 30 s instead of `ESTALE`.
+It gave `ErrUnavailable` after 30 s instead of `ESTALE`.
 
 ## Cause
 
-The tail redirects the request, and the client waits for a newer route. It cannot rule one out, since the managers cap the tail
+The tail redirects the request, and the client waited for a newer route. It cannot rule one out, since the managers cap the tail
 without asking it.
 
-## Open
+## Fix
 
-No fix was tried. It needs a confirmation of the route by the managers after the redirect.
+A redirected client already asked the managers for the route. It now records when it did. A redirect gives `ESTALE` if the
+managers' leader has confirmed that partition as the tail after the first attempt. A mutation also needs a redirected read, since
+only a read passes a barrier. Without the managers the result is still `ErrUnavailable`, since the number may exist.
 
 ## Cost
 
-None.
+Such a call waits for the client's next request to the managers, up to 3 s if it is repeated.
 
 ## Test
 
-`TestKnownBugUnissuedInodeNumberTimesOut`.
+`TestUnissuedInodeNumberIsStale`.
