@@ -38,6 +38,9 @@ func (v *pageVersion) recordOwnChange(previousChangeTime, changeTime int64) {
 // dropStalePages drops the pages of a file unless they are as new as changeTime. It returns false, and does nothing, if
 // their version is unknown.
 func (f *fileSystem) dropStalePages(ctx context.Context, nodeID uint64, file *openFile, changeTime int64) bool {
+	if f.mayMissAbandonedWrites(file) {
+		return false
+	}
 	version := &file.pageVersion
 	version.mutex.Lock()
 	defer version.mutex.Unlock()
@@ -55,4 +58,14 @@ func (f *fileSystem) dropStalePages(ctx context.Context, nodeID uint64, file *op
 		f.loop.invalidateInode(nodeID, true)
 	}
 	return true
+}
+
+// mayMissAbandonedWrites reports whether cached pages may lack the writes of a crashed mount, which kept the change time.
+func (f *fileSystem) mayMissAbandonedWrites(file *openFile) bool {
+	content := file.contents.Load()
+	if content == nil || !file.hasCachedPages.Load() {
+		return false
+	}
+	isAbandoned, err := f.store.HasAbandonedWrites(file.number, content)
+	return isAbandoned || err != nil
 }

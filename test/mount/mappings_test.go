@@ -96,3 +96,24 @@ func TestSendfileOfTruncatedLogGetsNoPadding(t *testing.T) {
 		require.NotContains(t, text, "\x00")
 	}
 }
+
+func TestMappingSeesWritesOfKilledMount(t *testing.T) {
+	f := startSerialFixture(t)
+	survivor := f.mount()
+	for name, refresh := range map[string]func(*os.File) error{
+		"lock": func(file *os.File) error { return syscall.Flock(int(file.Fd()), syscall.LOCK_EX) },
+		"open": func(file *os.File) error { return tryOpen(file.Name(), os.O_RDONLY) },
+	} {
+		victim := f.mount()
+		writeFile(t, survivor.Path(name), "old")
+		file := openFile(t, survivor.Path(name), os.O_RDWR)
+		require.NoError(t, refresh(file))
+		require.NoError(t, syscall.Flock(int(file.Fd()), syscall.LOCK_UN))
+		mapping := mapFile(t, file, 3)
+		require.Equal(t, "old", string(mapping))
+		writeAt(t, openFile(t, victim.Path(name), os.O_WRONLY), "new", 0)
+		victim.Stop(syscall.SIGKILL)
+		require.NoError(t, refresh(file))
+		require.Equal(t, "new", string(mapping), name)
+	}
+}
