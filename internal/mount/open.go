@@ -61,14 +61,18 @@ func (f *fileSystem) openInode(c call, number uint64, name string, flags uint32,
 	if mayBeSQLiteIndex(name) {
 		f.files.find(number).isSQLiteIndex.Store(true)
 	}
-	if flags&syscall.O_ACCMODE == syscall.O_RDWR {
-		f.files.find(number).wasWritable.Store(true)
+	file := f.files.find(number)
+	if flags&syscall.O_ACCMODE == syscall.O_RDWR && !file.wasWritable.Load() {
+		f.loop.invalidateInode(number, true) // An earlier entry of the inode may have left pages.
+		file.wasWritable.Store(true)
 	}
 	if flags&syscall.O_APPEND != 0 || f.loop.canMapDirectHandles.Load() {
 		// The kernel's size may be out of date. Its cache would put an append there, and pad a read with zeros up to it.
 		out.OpenFlags = fuse.FOPEN_DIRECT_IO
 	}
-	if f.dropStalePages(c.ctx, number, f.files.find(number), attributes.ChangeTime) {
+	// The kernel would drop the pages only when the caller wakes, which may be after the first fault.
+	hasNoPages := file.wasWritable.Load() && f.loop.canMapDirectHandles.Load() && !file.hasCachedPages.Load()
+	if hasNoPages || f.dropStalePages(c.ctx, number, file, attributes.ChangeTime) {
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
 	}
 	if f.store == nil {

@@ -38,7 +38,7 @@ func (v *pageVersion) recordOwnChange(previousChangeTime, changeTime int64) {
 // dropStalePages drops the pages of a file unless they are as new as changeTime. It returns false, and does nothing, if
 // their version is unknown.
 func (f *fileSystem) dropStalePages(ctx context.Context, nodeID uint64, file *openFile, changeTime int64) bool {
-	if f.mayMissAbandonedWrites(file) {
+	if f.mayMissAbandonedWrites(ctx, file) {
 		return false
 	}
 	version := &file.pageVersion
@@ -61,11 +61,17 @@ func (f *fileSystem) dropStalePages(ctx context.Context, nodeID uint64, file *op
 }
 
 // mayMissAbandonedWrites reports whether cached pages may lack the writes of a crashed mount, which kept the change time.
-func (f *fileSystem) mayMissAbandonedWrites(file *openFile) bool {
+func (f *fileSystem) mayMissAbandonedWrites(ctx context.Context, file *openFile) bool {
 	content := file.contents.Load()
 	if content == nil || !file.hasCachedPages.Load() {
 		return false
 	}
 	isAbandoned, err := f.store.HasAbandonedWrites(file.number, content)
+	if isAbandoned { // A concurrent commit of this mount can look the same.
+		err = f.lockFile(ctx, file.number, func(*openFile) (err error) {
+			isAbandoned, err = f.store.HasAbandonedWrites(file.number, content)
+			return err
+		})
+	}
 	return isAbandoned || err != nil
 }

@@ -25,7 +25,7 @@ func (f *fileSystem) refreshKernel(ctx context.Context, nodeID uint64, file *ope
 	}
 	file.refresh.mutex.Lock()
 	defer file.refresh.mutex.Unlock()
-	if err != nil || attributes.ChangeTime != file.refresh.changeTime || f.mayMissAbandonedWrites(file) {
+	if err != nil || attributes.ChangeTime != file.refresh.changeTime || f.mayMissAbandonedWrites(ctx, file) {
 		file.refresh.changeTime = attributes.ChangeTime
 		f.loop.invalidateInode(nodeID, false) // An earlier reply must not lower the size again.
 		f.loop.raiseSize(nodeID, attributes.Size)
