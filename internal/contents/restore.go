@@ -28,6 +28,8 @@ type restore struct {
 	Owner ownerID `json:"owner"`
 	Start int64   `json:"start"`
 	End   int64   `json:"end"`
+	// LoadTime is the value of End before the first claim.
+	LoadTime int64 `json:"load_time"`
 	// OriginalID is the result of searchOriginal with the certificate of the load.
 	OriginalID uint64 `json:"original_id,omitempty"`
 }
@@ -45,6 +47,7 @@ func RecordRestore(ctx context.Context, cluster *client.Client, fileSystem *clie
 		return err
 	}
 	added := restore{Owner: owner, Start: dumpTime.UnixNano(), End: time.Now().UnixNano()}
+	added.LoadTime = added.End
 	if added.OriginalID, _, err = (&Store{directory: string(id), owner: owner}).searchOriginal(ctx, cluster); err != nil {
 		return err
 	}
@@ -66,23 +69,34 @@ func (s *Store) findOwnRestore() *restore {
 // findRestoreConflict is findConflict for a store in which later contents could not be recognized.
 func (s *Store) findRestoreConflict(published claim, record ownerRecord) string {
 	own := s.findOwnRestore()
-	if !s.hasOtherOwner(record) || published.Owner == s.owner {
-		return ""
-	} else if own == nil {
+	switch {
+	case record.Owner == s.owner || published.Owner == s.owner:
+	case own == nil && s.hasOtherOwner(record):
 		return "the load did not record the time of its dump, so later contents cannot be recognized"
-	}
-	info, err := os.Stat(s.getMountLockPath())
-	if err == nil && info.ModTime().UnixNano() > max(own.Start, record.Fingerprint.ChangeTime) {
+	case own != nil && s.hasLostTimes(record, own.Start):
 		return "it was copied after the dump without its modification times, so later contents cannot be recognized"
 	}
 	return ""
+}
+
+// hasLostTimes reports whether mounts.lock has a new time, or in a store without an owner record, every entry has.
+func (s *Store) hasLostTimes(record ownerRecord, dumpTime int64) bool {
+	if s.hasOtherOwner(record) {
+		info, err := os.Stat(s.getMountLockPath())
+		return err == nil && info.ModTime().UnixNano() > max(dumpTime, record.Fingerprint.ChangeTime)
+	}
+	entries, _ := os.ReadDir(s.directory) // The mount reports storage that is unreadable.
+	return slices.ContainsFunc(entries, os.DirEntry.IsDir) && !slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
+		info, err := entry.Info()
+		return err == nil && info.ModTime().UnixNano() <= dumpTime
+	})
 }
 
 // completeRestore precedes the first claim of a restored file system. The former owner may have written until now.
 func (s *Store) completeRestore(ctx context.Context, fileSystem *client.FileSystem, published claim, record ownerRecord) error {
 	own := s.findOwnRestore()
 	switch {
-	case own == nil || !s.hasOtherOwner(record) || published.Owner == s.owner:
+	case own == nil || record.Owner == s.owner || published.Owner == s.owner:
 		return nil
 	case s.findRestoreConflict(published, record) != "":
 		own.End = own.Start // The operator has adopted the contents.
@@ -110,7 +124,7 @@ func (s *Store) isNewerThanDump(stored os.FileInfo) bool {
 }
 
 // OpenCurrent is Open, but fails with ErrNewerThanDump for such a file.
-func (s *Store) OpenCurrent(number uint64) (*File, error) {
+func (s *Store) OpenCurrent(ctx context.Context, fileSystem *client.FileSystem, number uint64) (*File, error) {
 	if err := s.CheckRollback(); err != nil {
 		return nil, err
 	}
@@ -120,10 +134,29 @@ func (s *Store) OpenCurrent(number uint64) (*File, error) {
 	}
 	stored, err := file.file.Stat()
 	if err == nil && s.isNewerThanDump(stored) {
-		err = fmt.Errorf("inode %d, stored in %q: %w", number, s.getPath(number), ErrNewerThanDump)
+		err = s.acceptUnclaimedWrite(ctx, fileSystem, number, stored)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
+}
+
+// acceptUnclaimedWrite fails with ErrNewerThanDump unless both the content file and its inode changed between a load and the
+// first claim. A mount of the first release has then written it, and its new time ends the refusal.
+func (s *Store) acceptUnclaimedWrite(ctx context.Context, fileSystem *client.FileSystem, number uint64, stored os.FileInfo) error {
+	info, err := fileSystem.LstatAt(ctx, number, "")
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(s.restores, func(r restore) bool {
+		isUnclaimed := func(instant int64) bool { return r.LoadTime < instant && instant < r.End }
+		return isUnclaimed(stored.ModTime().UnixNano()) && (isUnclaimed(info.Attributes.ModifyTime) || isUnclaimed(info.Attributes.ChangeTime))
+	}) {
+		return fmt.Errorf("inode %d, stored in %q: %w", number, s.getPath(number), ErrNewerThanDump)
+	}
+	if s.isReadOnly {
+		return nil
+	}
+	return unix.Utimes(s.getPath(number), nil)
 }

@@ -76,7 +76,7 @@ func (f *fileSystem) openContentFile(ctx context.Context, file *openFile) (*cont
 		return nil, err
 	}
 	number := file.number
-	content, err := f.store.OpenCurrent(number)
+	content, err := f.store.OpenCurrent(ctx, f.root, number)
 	if errors.Is(err, syscall.ENOENT) {
 		// The inode is stale if its contents were reclaimed.
 		if _, err = f.root.LstatAt(ctx, number, ""); err == nil {

@@ -66,7 +66,7 @@ func TestRestoredCopyCannotClaimStoreOfFirstRelease(t *testing.T) {
 	f := startFixture(t)
 	original, dumpPath := f.dumpFrame(t)
 	require.Zero(t, original.Stop(syscall.SIGTERM))
-	runScript(t, `rm "$1"/*/owner.json "$1"/*/mounts.lock`, f.dataDirectory)
+	f.removeOwnerRecord(t)
 	require.NoError(t, f.openFileSystem().RemoveXattr(t.Context(), "/", "trusted.rangefs.claim"))
 	f.RequireSuccess("load", "copy", dumpPath)
 	f.requireMountRefusal(`belongs to file system "show"`, "copy")
@@ -179,7 +179,7 @@ func TestRestoredCopyClaimsCopyOfFirstRelease(t *testing.T) {
 	f := startFixture(t)
 	_, dumpPath := f.dumpFrame(t)
 	copied := f.copyDataDirectory(t)
-	runScript(t, `rm "$1"/*/owner.json "$1"/*/mounts.lock`, copied.dataDirectory)
+	copied.removeOwnerRecord(t)
 	f.RequireSuccess("load", "copy", dumpPath)
 	requireText(t, "original", f.StartMount("copy", "--data-dir", copied.dataDirectory).Path("frame"))
 }
@@ -225,7 +225,7 @@ func TestStoreOfFirstReleaseIsProtectedFromLimitedCertificate(t *testing.T) {
 	f.RequireSuccess("fs", "create", fileSystemName)
 	original, dumpPath := f.dumpFrame(t)
 	require.Zero(t, original.Stop(syscall.SIGTERM))
-	runScript(t, `rm "$1"/*/owner.json "$1"/*/mounts.lock`, f.dataDirectory)
+	f.removeOwnerRecord(t)
 	f.RequireSuccess("load", "unclaimed", dumpPath)
 	f.RequireSuccess("load", "copy", dumpPath)
 	certificate := filepath.Join(t.TempDir(), "tls")
@@ -236,4 +236,37 @@ func TestStoreOfFirstReleaseIsProtectedFromLimitedCertificate(t *testing.T) {
 	lock := openFile(t, filepath.Join(f.dataDirectory, listNames(t, f.dataDirectory)[0], "reclaim.lock"), os.O_CREATE|os.O_RDWR)
 	require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
 	f.requireMountRefusal("while other mounts use it", "copy", "--adopt-data-dir", token)
+}
+
+// removeOwnerRecord makes the store one of the first release.
+func (f fixture) removeOwnerRecord(t *testing.T) {
+	runScript(t, `rm "$1"/*/owner.json "$1"/*/mounts.lock`, f.dataDirectory)
+}
+
+func TestRestoreOverStoreOfFirstRelease(t *testing.T) {
+	f := startFixture(t)
+	original, dumpPath := f.dumpFrame(t)
+	framePath := f.listContentFiles()[0]
+	writeFile(t, original.Path("later"), "before")
+	f.RequireSuccess("dump", fileSystemName, dumpPath)
+	f.RequireSuccess("load", "copy", dumpPath)
+	waitForStorageClock(t)
+	writeFile(t, original.Path("later"), "after")
+	require.Zero(t, original.Stop(syscall.SIGTERM))
+	f.RequireSuccess("fs", "delete", fileSystemName, "--yes")
+	f.removeOwnerRecord(t)
+	// A mount of the first release writes to the restored file system with no claim.
+	writeFile(t, framePath, "restored")
+	f.RequireSuccess("touch", "copy:/frame")
+	waitForStorageClock(t)
+
+	copied := fixture{f.Cluster, t.TempDir()}
+	runScript(t, `cp -r "$1/." "$2"`, f.dataDirectory, copied.dataDirectory)
+	copied.requireMountRefusal("without its modification times", "copy")
+	m := f.StartMount("copy", "--data-dir", f.dataDirectory)
+	requireText(t, "restored", m.Path("frame"))
+	later := openFile(t, m.Path("later"), os.O_RDWR)
+	require.NoError(t, syscall.Flock(int(later.Fd()), syscall.LOCK_EX))
+	_, err := os.ReadFile(later.Name())
+	require.ErrorIs(t, err, syscall.EIO)
 }
