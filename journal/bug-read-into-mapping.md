@@ -31,3 +31,4 @@ One server read at the first fault of such a file.
 
 The kernel still drops pages during such a read if the target is mapped again, or is opened or locked after a change by another client
 or of its attributes.
+`TestKnownBugReadIntoMappingBesideOtherMappings` runs the first case.

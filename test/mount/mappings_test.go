@@ -3,6 +3,8 @@ package mount
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"os"
 	"strconv"
 	"syscall"
@@ -10,9 +12,27 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 )
 
 func TestReadIntoMappingSurvivesOpens(t *testing.T) {
+	require.NoError(t, readIntoMappings(t, func(path string) error { return tryOpen(path, os.O_RDONLY) }))
+}
+
+func TestKnownBugReadIntoMappingBesideOtherMappings(t *testing.T) {
+	knownbug.ExpectFailure(t, "read-into-mapping", readIntoMappings(t, func(path string) error {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		mapping, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ, unix.MAP_SHARED)
+		return errors.Join(err, unix.Munmap(mapping), file.Close())
+	}))
+}
+
+// readIntoMappings returns an error if a read into a mapping loses bytes while observe is called with its path.
+func readIntoMappings(t *testing.T, observe func(path string) error) error {
 	const size = 4 << 20
 	m := startSerialFixture(t).mount()
 	require.NoError(t, os.WriteFile(m.Path("source"), bytes.Repeat([]byte("x"), size), 0o666))
@@ -20,7 +40,7 @@ func TestReadIntoMappingSurvivesOpens(t *testing.T) {
 	for index := range 10 {
 		target := openFile(t, m.Path(strconv.Itoa(index)), os.O_CREATE|os.O_RDWR)
 		require.NoError(t, target.Truncate(size))
-		open := func() error { return tryOpen(target.Name(), os.O_RDONLY) }
+		open := func() error { return observe(target.Name()) }
 		stop := startLoops(t, open, open, open, open)
 		_, err := source.ReadAt(mapFile(t, target, size), 0)
 		stop()
@@ -28,8 +48,11 @@ func TestReadIntoMappingSurvivesOpens(t *testing.T) {
 		require.NoError(t, target.Sync())
 		data, err := os.ReadFile(target.Name())
 		require.NoError(t, err)
-		require.Equal(t, size, bytes.Count(data, []byte("x")))
+		if count := bytes.Count(data, []byte("x")); count != size {
+			return fmt.Errorf("%d of %d bytes were stored", count, size)
+		}
 	}
+	return nil
 }
 
 func TestHashedPageKeepsWritesOfItsOwnMount(t *testing.T) {

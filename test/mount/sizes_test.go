@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
@@ -279,11 +280,25 @@ func TestSizeCommitKeepsWritesOfFirstRelease(t *testing.T) {
 }
 
 func TestSizeLockWaiterDoesNotBlockReaders(t *testing.T) {
+	require.NoError(t, callBesideBlockedAppend(t, 20*time.Second, func(path string) error {
+		_, err := openFile(t, path, os.O_RDONLY).Read(make([]byte, 1))
+		return err
+	}))
+}
+
+func TestKnownBugSizeLockWaiterBlocksRename(t *testing.T) {
+	knownbug.ExpectFailure(t, "size-lock-waiter-blocks-readers", callBesideBlockedAppend(t, 2*time.Second, func(path string) error {
+		return errors.Join(os.Rename(path, path+".1"), os.Rename(path+".1", path))
+	}))
+}
+
+// callBesideBlockedAppend returns an error if call takes longer than timeout while an append waits for the size lock.
+func callBesideBlockedAppend(t *testing.T, timeout time.Duration, call func(path string) error) error {
 	f := startSerialFixture(t)
 	m := f.mount()
 	writeFile(t, m.Path("log"), "a")
 	lock, result := f.holdSizeLock(getStatus(t, m.Path("log")).Ino), make(chan error, 1)
-	timer := time.AfterFunc(20*time.Second, func() { lock.Close() })
+	timer := time.AfterFunc(timeout, func() { lock.Close() })
 	go func() { result <- writeDurably(m.Path("log"), os.O_APPEND, "b") }()
 	lockPath := filepath.Join(f.dataDirectory, listNames(t, f.dataDirectory)[0], "size.lock")
 	waiter := regexp.MustCompile(fmt.Sprintf(`->.*:%d `, getStatus(t, lockPath).Ino))
@@ -291,11 +306,14 @@ func TestSizeLockWaiterDoesNotBlockReaders(t *testing.T) {
 		locks, _ := os.ReadFile("/proc/locks")
 		return waiter.Match(locks)
 	})
-	_, err := openFile(t, m.Path("log"), os.O_RDONLY).Read(make([]byte, 1))
-	require.NoError(t, err)
-	require.True(t, timer.Stop(), "the read waited for the size lock")
-	require.NoError(t, errors.Join(lock.Close(), <-result))
-	requireText(t, "ab", m.Path("log"))
+	require.NoError(t, call(m.Path("log")))
+	hasWaited := !timer.Stop()
+	lock.Close()
+	require.NoError(t, <-result)
+	if requireText(t, "ab", m.Path("log")); hasWaited {
+		return errors.New("the call waited for the size lock")
+	}
+	return nil
 }
 
 func TestAppendFlagOfInvisibleCallerKeepsOtherAppends(t *testing.T) {
