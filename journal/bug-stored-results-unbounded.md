@@ -1,4 +1,4 @@
-# Stored results could take a server to its memory limit
+# Stored results can take a server to its memory limit
 
 ## Found by
 
@@ -6,22 +6,22 @@ A review of the project's records, by a model.
 
 ## Symptom
 
-Mutations under ever new client ids each left a result for 60 to 90 s. Nothing bounded them until the server had reached the
+Mutations under ever new client ids each leave a result for 60 to 90 s. Nothing bounds them until the server has reached the
 limit, where creates fail for every file system on it.
 
 ## Cause
 
-The bound per partition applied only at the memory limit.
+The bound per partition applies only at the memory limit.
 
-## Fix
+## Open
 
-It also applies once the leader's server holds one result per 2 KiB of its limit. It is still per partition, so that a flood
-refuses no client of another one. A flood of many partitions can keep 131,072 results in each.
+Two fixes were tried and undone, since both refused ordinary jobs: see `bug-finished-batches-block-creates.md`. A fix needs the
+real size of the results, and a client that acknowledges its last ones.
 
 ## Cost
 
-Beyond the bound, new clients and batches of that partition retry until results expire.
+None.
 
 ## Test
 
-`TestStoredResultsAreBoundedBelowTheMemoryLimit`.
+`TestKnownBugStoredResultsGrowUpToTheMemoryLimit`.

@@ -16,7 +16,7 @@ The quota counts only inodes, and the memory bounds exempt these.
 
 ## Open
 
-Parts are fixed: `bug-xattrs-unbounded.md`, `bug-stored-results-unbounded.md` and `bug-deep-move-times-out.md`. No fix of the rest
+Parts are fixed: `bug-xattrs-unbounded.md` and `bug-deep-move-times-out.md`. No fix of the rest
 was tried. Renames are promised to continue at the limit, and a voter that refuses its snapshot can cost its group the majority.
 
 ## Cost

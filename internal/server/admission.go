@@ -23,9 +23,6 @@ const (
 	// limit. A replica also grows by what other leaders admit, and they learn of its state up to three checks
 	// late, so the average replica gains up to nine budgets after it has reached exhaustedMemoryPercent.
 	growthBudgetDivisor = 256
-
-	// memoryPerStoredResult keeps the stored results, each of 100 to 400 bytes with its session, below a fifth of the limit.
-	memoryPerStoredResult = 2 << 10
 )
 
 // admission keeps what a server takes on before it can react within the memory above exhaustedMemoryPercent.
@@ -34,10 +31,8 @@ type admission struct {
 	// Above fairProposalCount or fairWaiterCount, a connection gets no more than rpc.FairShare requests.
 	fairProposalCount, fairWaiterCount int64
 	maxLargeBytes, maxRetainedBytes    int64
-	growthBudget, maxResultCount       int64
+	growthBudget                       int64
 
-	// resultCount is the number of stored results in all replicas.
-	resultCount               atomic.Int64
 	proposalCount, largeBytes atomic.Int64
 	// admittedBytes is the size of the mutations since the last check of the memory.
 	admittedBytes atomic.Int64
@@ -50,7 +45,7 @@ func newAdmission(memoryLimit uint64) *admission {
 	return &admission{
 		fairProposalCount: scale(multiraft.MaxQueuedProposals / 2), fairWaiterCount: scale(maxWaitingRequests / 2),
 		maxLargeBytes: scale(maxLargeRequestBytes), maxRetainedBytes: scale(rpc.MaxRetainedSize),
-		growthBudget: memory / growthBudgetDivisor, maxResultCount: memory / memoryPerStoredResult,
+		growthBudget: memory / growthBudgetDivisor,
 	}
 }
 

@@ -62,7 +62,7 @@ func (s *server) checkMemory() {
 // stop the growth of sessions, because it is a stored result too. The mutations that continue at the
 // memory limit have twice the bound, so that refused ones cannot block them.
 func (r *replica) exceedsSessionMemory(session *pb.Session, mutation *pb.Mutation) bool {
-	if a := r.server.admission; !r.group.IsMemoryExhausted() && a.resultCount.Load() < a.maxResultCount {
+	if !r.group.IsMemoryExhausted() {
 		return false
 	}
 	limit := 2 * maxResultsWhenExhausted

@@ -38,8 +38,6 @@ type replica struct {
 	// mutex guards state.
 	mutex sync.RWMutex
 	state *partition.Partition
-	// publishedResultCount is the share of state in admission.resultCount.
-	publishedResultCount int
 
 	// These mirror the state for readers that take no lock.
 	appliedIndex    atomic.Uint64
@@ -123,10 +121,6 @@ func (r *replica) publishState() (hasCapacityChanged bool) {
 	r.hasTransactions.Store(r.state.HasTransactions())
 	r.hasSessions.Store(r.state.HasSessions())
 	r.servedTime.Store(int64(r.state.GetServedTime()))
-	if delta := r.state.StoredResultCount() - r.publishedResultCount; delta != 0 {
-		r.publishedResultCount += delta
-		r.server.admission.resultCount.Add(int64(delta))
-	}
 	r.publishNameFilters()
 	r.sessionWatermark.Store(r.state.GetSessionWatermark())
 	r.inodeCount.Store(r.state.InodeCount())

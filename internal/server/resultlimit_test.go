@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"syscall"
 	"testing"
@@ -11,25 +12,48 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/server"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 )
 
-func TestStoredResultsAreBoundedBelowTheMemoryLimit(t *testing.T) {
+const resultTestMemoryLimit = 256 << 20
+
+// storeResults leaves results of new clients in the root partition, until it has 140,000 or a mutation is refused.
+func storeResults(t *testing.T, cluster *testcluster.Cluster) (storedCount int, err error) {
+	// Each mutation fails with EEXIST, and each client leaves the results of its only batch.
+	requests := slices.Repeat([]client.CreateRequest{{Path: "0"}}, 512)
+	for err = syscall.EEXIST; errors.Is(err, syscall.EEXIST) && storedCount < 140_000; storedCount += len(requests) {
+		connection, _ := cluster.Dial(client.Config{Timeout: 2 * time.Second})
+		fileSystem, openError := connection.OpenFileSystem(t.Context(), "show")
+		require.NoError(t, openError)
+		err = fileSystem.CreateBatch(t.Context(), client.RootInode, requests)[0].Err
+	}
+	return storedCount, err
+}
+
+func TestKnownBugStoredResultsGrowUpToTheMemoryLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster, existing := startWithDirectories(t, testcluster.Config{Server: server.Config{MemoryLimit: 256 << 20}}, client.FileSystemOptions{}, 1)
-		// Each mutation fails with EEXIST, and each client leaves the results of its only batch.
-		requests := slices.Repeat([]client.CreateRequest{{Path: "0"}}, 512)
-		storedCount, err := 0, error(syscall.EEXIST)
-		for ; errors.Is(err, syscall.EEXIST); storedCount += len(requests) {
-			require.Less(t, storedCount, 140_000)
-			connection, _ := cluster.Dial(client.Config{Timeout: 2 * time.Second})
-			fileSystem, openError := connection.OpenFileSystem(t.Context(), "show")
-			require.NoError(t, openError)
-			err = fileSystem.CreateBatch(t.Context(), client.RootInode, requests)[0].Err
+		cluster, existing := startWithDirectories(t, testcluster.Config{Server: server.Config{MemoryLimit: resultTestMemoryLimit}}, client.FileSystemOptions{}, 1)
+		for _, node := range cluster.Servers() {
+			node.MemoryUsage.Store(resultTestMemoryLimit * 89 / 100)
 		}
-		require.ErrorIs(t, err, client.ErrUnavailable)
-		require.Greater(t, storedCount, 130_000)
+		time.Sleep(time.Second)
+		storedCount, err := storeResults(t, cluster)
 		require.NoError(t, getError(existing.Create(t.Context(), "file", 0o644)))
+		var violation error
+		if !errors.Is(err, client.ErrUnavailable) {
+			require.ErrorIs(t, err, syscall.EEXIST)
+			violation = fmt.Errorf("%d results were stored at 89%% of the memory limit", storedCount)
+		}
+		knownbug.ExpectFailure(t, "stored-results-unbounded", violation)
+	})
+}
+
+func TestStoredResultsRefuseNoMutationWhileMemoryIsFree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, _ := startWithDirectories(t, testcluster.Config{Server: server.Config{MemoryLimit: resultTestMemoryLimit}}, client.FileSystemOptions{}, 1)
+		_, err := storeResults(t, cluster)
+		require.ErrorIs(t, err, syscall.EEXIST)
 	})
 }
