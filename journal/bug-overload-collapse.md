@@ -29,7 +29,7 @@ in virtual time. It needs a bound on the concurrency of callers, which would als
 ## Cost
 
 For 10 s after a slow response, the first probe for a new leader can wait for up to 1.05 s instead of 0.25 s, or longer if every
-replica was slow. A dead connection to a server that was slow is noticed 6 s later.
+replica is still slow. A dead connection to a server that was slow is noticed 6 s later.
 
 ## Test
 

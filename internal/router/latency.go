@@ -17,7 +17,11 @@ const (
 	latencyMemory = 10 * time.Second
 )
 
-type latencySample struct{ latency, expiresAt time.Duration }
+type latencySample struct {
+	latency, expiresAt time.Duration
+	// isLastResponseFast means that the server's latest response took less than half of SilenceTimeout.
+	isLastResponseFast bool
+}
 
 // getDecayedLatency returns the latency of s, which falls to half over latencyMemory and is zero afterwards.
 func (s latencySample) getDecayedLatency(now time.Duration) time.Duration {
@@ -39,12 +43,16 @@ type latencyTable struct {
 
 // getLatency returns zero unless the server at address is slow.
 func (t *latencyTable) getLatency(address string, now time.Duration) time.Duration {
+	return t.getSample(address).getDecayedLatency(now)
+}
+
+func (t *latencyTable) getSample(address string) latencySample {
 	if !t.hasSamples.Load() {
-		return 0
+		return latencySample{}
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.samples[address].getDecayedLatency(now)
+	return t.samples[address]
 }
 
 func (t *latencyTable) recordLatency(address string, latency, now time.Duration) {
@@ -54,7 +62,10 @@ func (t *latencyTable) recordLatency(address string, latency, now time.Duration)
 		t.samples = map[string]latencySample{}
 	}
 	if latency >= max(SilenceTimeout, t.samples[address].getDecayedLatency(now)) {
-		t.samples[address] = latencySample{min(latency, maxLatency), now + latencyMemory}
+		t.samples[address] = latencySample{latency: min(latency, maxLatency), expiresAt: now + latencyMemory}
+	} else if sample, exists := t.samples[address]; exists {
+		sample.isLastResponseFast = latency < SilenceTimeout/2
+		t.samples[address] = sample
 	}
 	// Each call examines an arbitrary sample, which removes those of servers that are no longer used.
 	for other, sample := range t.samples {
@@ -67,12 +78,17 @@ func (t *latencyTable) recordLatency(address string, latency, now time.Duration)
 }
 
 // limitLatency returns the part of a leader's latency by which probes are delayed. It exceeds maxProbeLatency only as
-// far as every replica is slow, since a successor would then answer no sooner.
+// far as every replica is still slow, since a successor would then answer no sooner.
 func (t *latencyTable) limitLatency(latency time.Duration, entry *pb.RouteEntry, now time.Duration) time.Duration {
 	for _, replica := range entry.Replicas {
-		if latency > maxProbeLatency {
-			latency = min(latency, max(t.getLatency(replica.Address, now), maxProbeLatency))
+		if latency <= maxProbeLatency {
+			break
 		}
+		sample := t.getSample(replica.Address)
+		if sample.isLastResponseFast {
+			return maxProbeLatency
+		}
+		latency = min(latency, max(sample.getDecayedLatency(now), maxProbeLatency))
 	}
 	return latency
 }

@@ -208,6 +208,28 @@ func TestServerThatWasSlowIsNotProbedWithinItsLatency(t *testing.T) {
 	})
 }
 
+func TestEarlierStallOfAllReplicasDoesNotDelayFailover(t *testing.T) {
+	runWithGroup(t, func(t *testing.T, g *group) {
+		callLeader := func(delay time.Duration) {
+			g.update(func() { g.leaderDelay = delay })
+			_, err := g.call(t.Context(), 10*time.Second)
+			require.NoError(t, err)
+		}
+		for _, leader := range []string{"b:1", "c:1", "a:1"} {
+			g.electAfter(0, leader)
+			time.Sleep(time.Millisecond)
+			callLeader(2 * time.Second)
+		}
+		callLeader(0)
+
+		g.network.Pause("a")
+		g.electAfter(1100*time.Millisecond, "b:1")
+		start := time.Now()
+		callLeader(0)
+		require.Less(t, time.Since(start), 1500*time.Millisecond)
+	})
+}
+
 func TestPassEndsWhenEveryReplicaIsSilent(t *testing.T) {
 	runWithGroup(t, func(t *testing.T, g *group) {
 		g.network.Isolate("client")
