@@ -30,12 +30,12 @@ func (s *fileSystemState) updateIndexSnapshot(partitionID uint64, response *pb.R
 }
 
 // addNameCondition makes a request by inode number fail with errIndirect if the inode has lost name since its lookup,
-// which indexes must precede. It is called once for each inode of the request.
-func (x *exchange) addNameCondition(indexes indexSnapshot, name string) {
+// which indexes must precede. It is called once for each inode of the request. parent is the directory of name, or zero for any.
+func (x *exchange) addNameCondition(indexes indexSnapshot, parent uint64, name string) {
 	if (lastComponent{name: name}).isSpecial() {
 		return
 	}
-	x.conditionIndexes, x.condition.NameHashes = indexes, append(x.condition.NameHashes, uint32(inode.HashName([]byte(name))))
+	x.conditionIndexes, x.condition.NameHashes = indexes, append(x.condition.NameHashes, uint32(inode.HashName([]byte(name)))^inode.HashParent(parent))
 	x.read.Condition, x.mutation.Condition = &x.condition, &x.condition
 }
 
@@ -44,6 +44,8 @@ type resolvedInode struct {
 	DirEntry
 	// indexes precedes that lookup.
 	indexes indexSnapshot
+	// parent is the directory of that component, or zero.
+	parent uint64
 }
 
 func newNumberedInode(number uint64) resolvedInode {
@@ -52,12 +54,12 @@ func newNumberedInode(number uint64) resolvedInode {
 
 // setInodeRead is setRead on the condition that target still has its name.
 func (x *exchange) setInodeRead(kind pb.ReadKind, target resolvedInode, path string) *pb.Read {
-	x.addNameCondition(target.indexes, target.name)
+	x.addNameCondition(target.indexes, target.parent, target.name)
 	return x.setRead(kind, target.Inode, path)
 }
 
 // setInodeMutation is setMutation on the condition that target still has its name.
 func (x *exchange) setInodeMutation(kind pb.MutationKind, target resolvedInode, name string) *pb.Mutation {
-	x.addNameCondition(target.indexes, target.name)
+	x.addNameCondition(target.indexes, target.parent, target.name)
 	return x.setMutation(kind, target.Inode, name)
 }

@@ -92,6 +92,10 @@ type operation struct {
 	// symlinkCount counts the symbolic links followed in the current path.
 	symlinkCount int
 	bypassCache  bool
+	// needsEntryParent makes walk look up the last component by itself, and set entryParent to its directory.
+	// entryParent is zero otherwise, and for a cached entry.
+	needsEntryParent bool
+	entryParent      uint64
 	// hasMetSilentServer shortens the wait for each further one.
 	hasMetSilentServer bool
 	// lastParent is reused for the next path with the same parent, in a rename or a batch.

@@ -31,17 +31,20 @@ func (o *operation) applyToInode(directory uint64, path string, policy symlinkPo
 	if path == "" {
 		return apply(newNumberedInode(directory))
 	}
-	defer func() { o.bypassCache = false }()
+	defer func() { o.bypassCache, o.needsEntryParent = false, false }()
 	var deadline time.Duration
-	for staleCount := 0; ; {
+	for staleCount, refusalCount := 0, 0; ; {
 		o.symlinkCount = 0
 		indexes := o.getIndexSnapshot()
 		entry, err := o.resolve(directory, path, policy)
 		if err != nil {
 			return err
 		}
-		switch err = apply(resolvedInode{entry, indexes}); {
+		switch err = apply(resolvedInode{entry, indexes, o.entryParent}); {
 		case errors.Is(err, errIndirect):
+			// The first refusal starts a watch. Another may come from a link of the same name in another directory.
+			refusalCount++
+			o.needsEntryParent = refusalCount > 1
 			now := o.client.clock.Now()
 			if deadline = cmp.Or(deadline, now+o.client.timeout); now >= deadline {
 				return newAbandonedError(false, errNameUnstable, nil)
@@ -80,7 +83,7 @@ func (o *operation) walk(directory uint64, components string, policy symlinkPoli
 	for {
 		prefix := o.resolveCached(directory, components)
 		_, name := splitLast(components)
-		directory, components = prefix.Directory, prefix.Rest
+		directory, components, o.entryParent = prefix.Directory, prefix.Rest, 0
 		if prefix.IsDenied {
 			return DirEntry{}, syscall.EACCES
 		}
@@ -89,6 +92,17 @@ func (o *operation) walk(directory uint64, components string, policy symlinkPoli
 		}
 		if components == "" {
 			return DirEntry{Inode: directory, Attributes: Attributes{Mode: syscall.S_IFDIR}, name: name}, nil
+		}
+		if o.needsEntryParent {
+			if parent, _ := splitLast(components); parent != "" {
+				o.needsEntryParent = false
+				entry, err := o.walkToDirectory(directory, parent)
+				if o.needsEntryParent = true; err != nil {
+					return DirEntry{}, err
+				}
+				directory, components = entry.Inode, name
+			}
+			o.entryParent = directory
 		}
 		step, err := o.lookup(directory, components)
 		if err != nil {

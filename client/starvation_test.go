@@ -3,6 +3,7 @@ package client_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -73,4 +74,51 @@ func TestWritesDoNotStarveLink(t *testing.T) {
 			})
 		})
 	}
+}
+
+// startLinkers creates "source/texture", and keeps adding and removing links named "texture" in other directories.
+func (f *fixture) startLinkers(u user, linkerCount int) (number uint64, stop func()) {
+	f.check(u.Mkdir(f.ctx, "source", 0o755))
+	number = f.check(u.Create(f.ctx, "source/texture", 0o644)).Inode
+	for index := range linkerCount {
+		f.check(u.Mkdir(f.ctx, fmt.Sprint(index), 0o755))
+	}
+	return number, f.startWriters(linkerCount, func(writer user, name string) error {
+		directory, _, _ := strings.Cut(name, "-")
+		path := directory + "/texture"
+		return errors.Join(getError(writer.LinkAt(f.ctx, number, "", client.RootInode, path)), writer.Unlink(f.ctx, path))
+	})
+}
+
+func TestLinksOfTheSameNameDoNotStarveMutationByPath(t *testing.T) {
+	runWithCluster(t, testcluster.Config{}, client.FileSystemOptions{OpenPartitions: 1}, func(t *testing.T, f *fixture) {
+		_, stop := f.startLinkers(f.open(client.Config{}), 2)
+		defer stop()
+		for _, isCacheDisabled := range []bool{false, true} {
+			delayed := f.open(client.Config{DisablePathCache: isCacheDisabled, Timeout: 2 * time.Second})
+			require.NoError(t, <-f.startDelayedCall(delayed, func() error { return delayed.SetXattr(f.ctx, "source/texture", "user.a", nil, 0) }))
+		}
+	})
+}
+
+// The rename is placed after each request of the call in turn.
+func TestMutationBesideLinksDoesNotChangeRenamedFile(t *testing.T) {
+	runWithCluster(t, testcluster.Config{}, client.FileSystemOptions{OpenPartitions: 1}, func(t *testing.T, f *fixture) {
+		u, delayed := f.open(client.Config{}), f.open(client.Config{DisablePathCache: true})
+		number, stop := f.startLinkers(u, 2)
+		defer stop()
+		var err error
+		for index := range 32 {
+			name, requestCount := fmt.Sprint("user.", index), time.Duration(index/2)
+			result := f.startDelayedCall(delayed, func() error { return delayed.SetXattr(f.ctx, "source/texture", name, nil, 0) })
+			time.Sleep(requestCount*requestDelay + requestDelay/2)
+			require.NoError(t, u.Rename(f.ctx, "source/texture", "texture"))
+			_, errorAfterRename := u.GetXattrAt(f.ctx, number, "", name)
+			if err = <-result; errorAfterRename != nil {
+				require.ErrorIs(t, err, syscall.ENOENT, "rename after request %d", requestCount)
+			}
+			require.NoError(t, u.Rename(f.ctx, "texture", "source/texture"))
+		}
+		require.NoError(t, err, "the last call precedes the rename")
+	})
 }

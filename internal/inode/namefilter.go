@@ -32,6 +32,14 @@ func NewNameFilter(hashes []uint64) NameFilter {
 // HashName returns the hash under which a NameFilter holds name.
 func HashName(name []byte) uint64 { return xxhash.Sum64(name) }
 
+// HashParent returns the value that restricts a name hash of a pb.NameCondition to one directory. It is zero only for zero.
+func HashParent(number uint64) uint32 {
+	if number == 0 {
+		return 0
+	}
+	return uint32(number*0x9e3779b97f4a7c15>>32) | 1
+}
+
 // Excludes reports whether name is certainly not in the filter. The empty string excludes nothing.
 func (f NameFilter) Excludes(name string) bool {
 	hash := xxhash.Sum64String(name)

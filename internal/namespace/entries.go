@@ -74,7 +74,7 @@ func (p *Planner) dropLink(removed *entry) syscall.Errno {
 		return syscall.EUCLEAN
 	}
 	step := p.addStep(pb.StepKind_STEP_KIND_RELINK_INODE, removed.target.Number)
-	step.Name, step.LinkDelta = removed.name, -1
+	step.Name, step.Type, step.LinkDelta = removed.name, inode.HashParent(removed.parentNumber), -1
 	if removed.isDirectory() {
 		step.LinkDelta = -emptyDirectoryLinkCount
 	} else if p.operation.RetainInode == removed.target.Number {

@@ -57,7 +57,7 @@ func (p *Planner) planRename() syscall.Errno {
 func (p *Planner) moveInode(source, destination *entry) {
 	p.setDentry(destination.parentNumber, destination.name, source.target)
 	step := p.addStep(pb.StepKind_STEP_KIND_RELINK_INODE, source.target.Number)
-	step.Name = source.name
+	step.Name, step.Type = source.name, inode.HashParent(source.parentNumber)
 	if source.isDirectory() {
 		step.Child = destination.parentNumber
 	}

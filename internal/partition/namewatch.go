@@ -32,7 +32,9 @@ func (t *nameWatchTable) recordRemoval(step *pb.Step, index uint64) {
 	if len(step.Name) == 0 {
 		t.removalIndexes = nil
 	} else if len(t.removalIndexes) > 0 {
-		deleteFromMap(&t.removalIndexes, nameWatchKey{step.Inode, uint32(inode.HashName(step.Name))})
+		nameHash := uint32(inode.HashName(step.Name))
+		deleteFromMap(&t.removalIndexes, nameWatchKey{step.Inode, nameHash})
+		deleteFromMap(&t.removalIndexes, nameWatchKey{step.Inode, nameHash ^ step.Type}) // Type is inode.HashParent here.
 	}
 }
 
