@@ -584,7 +584,8 @@ type NameCondition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An applied_index of the inode's partition that the client saw before it began the lookup, or zero.
 	ObservedIndex uint64 `protobuf:"varint,1,opt,name=observed_index,json=observedIndex,proto3" json:"observed_index,omitempty"`
-	// The low half of the XXH64 of the name of each inode of the request.
+	// The low half of the XXH64 of the name of each inode of the request. It stands for that name in any directory,
+	// or, XORed with inode.HashParent of a directory, in that one.
 	NameHashes    []uint32 `protobuf:"fixed32,2,rep,packed,name=name_hashes,json=nameHashes,proto3" json:"name_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

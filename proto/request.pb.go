@@ -129,7 +129,7 @@ type Request struct {
 	// For METHOD_MUTATE, instead of mutation: up to 512 encoded Mutations of one kind, each after its length as a
 	// varint. They have consecutive sequences, from that of session on. Returns results.
 	Mutations []byte `protobuf:"bytes,11,opt,name=mutations,proto3" json:"mutations,omitempty"`
-	// With mutation: asks for STATUS_RETRY at once if the last prepare at the partition of its inode has timed out.
+	// With mutation: asks for STATUS_RETRY at once if the last prepare at the partition of its inode has just timed out.
 	SkipsSlowParticipant bool `protobuf:"varint,12,opt,name=skips_slow_participant,json=skipsSlowParticipant,proto3" json:"skips_slow_participant,omitempty"`
 	// For METHOD_TRANSACTION.
 	Transaction *TransactionRequest `protobuf:"bytes,9,opt,name=transaction,proto3" json:"transaction,omitempty"`

@@ -41,7 +41,7 @@ const (
 	StepKind_STEP_KIND_TOUCH_DIRECTORY StepKind = 8
 	// Adds link_delta to the link count, sets the parent of a directory to child unless that is zero, and
 	// updates the change time. An inode without links is deleted, or retained for the client in retainer.
-	// Unless link_delta is positive, name is the name that the inode loses.
+	// Unless link_delta is positive, name is the name that the inode loses, and type is inode.HashParent of its directory.
 	StepKind_STEP_KIND_RELINK_INODE StepKind = 9
 	// Replaces the attributes, and the layout if has_layout is set.
 	StepKind_STEP_KIND_SET_ATTRIBUTES StepKind = 10

@@ -46,17 +46,21 @@ func (d *Driver) callPrepare(ctx context.Context, partitionID uint64, request *p
 	}
 	response, err := d.call(callContext, partitionID, request)
 	if ctx.Err() != nil {
-		d.slowParticipants.Store(partitionID, nil)
+		d.slowParticipants.Store(partitionID, time.Now())
 	} else if err == nil {
 		d.slowParticipants.Delete(partitionID)
 	}
 	return response, err
 }
 
-// CheckParticipant fails if the last prepare at the partition of the inode that mutation changes has timed out.
+// participantSkipDuration exceeds slowPrepareTimeout, the interval of the timeouts while a lost participant is retried.
+const participantSkipDuration = slowPrepareTimeout + time.Second
+
+// CheckParticipant fails if the last prepare at the partition of the inode that mutation changes has timed out
+// within participantSkipDuration.
 func (d *Driver) CheckParticipant(mutation *pb.Mutation) error {
 	partitionID := d.peers.FindOwner(d.findConflictKey(mutation).inode)
-	if _, isSlow := d.slowParticipants.Load(partitionID); isSlow {
+	if timedOutAt, isSlow := d.slowParticipants.Load(partitionID); isSlow && time.Since(timedOutAt.(time.Time)) < participantSkipDuration {
 		return fmt.Errorf("%w: partition %d: the last prepare timed out", ErrRetry, partitionID)
 	}
 	return nil

@@ -89,7 +89,7 @@ type Driver struct {
 	now       func() time.Time
 	batches   batchTable
 	keyQueues keyQueueTable
-	// slowParticipants is the set of partition ids for which callPrepare extends the timeout.
+	// slowParticipants maps the partition ids for which callPrepare extends the timeout to the time.Time of their last timeout.
 	slowParticipants sync.Map
 
 	mutex       sync.Mutex
