@@ -14,7 +14,8 @@ Each partition may use all that remained at the last heartbeat.
 
 ## Open
 
-No fix was tried, for lack of time. The managers would have to grant shares.
+Dividing the remainder by the number of partitions was tried and dropped: creates then got `EDQUOT` below the quota
+(`TestBurstWithoutManagersUsesTheRemainderOncePerPartition`). The managers would have to grant shares and reclaim unused ones.
 
 ## Cost
 

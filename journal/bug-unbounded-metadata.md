@@ -16,8 +16,9 @@ The quota counts only inodes, and the memory bounds exempt these.
 
 ## Open
 
-Parts are fixed: `bug-xattrs-unbounded.md` and `bug-deep-move-times-out.md`. No fix of the rest
-was tried. Renames are promised to continue at the limit, and a voter that refuses its snapshot can cost its group the majority.
+Parts are fixed: `bug-xattrs-unbounded.md` and `bug-deep-move-times-out.md`. Refusing renames to longer names at the limit was tried
+and dropped: renames are promised to continue there (`TestFollowerNearItsMemoryLimitStopsGrowth`). No fix of the rest was tried.
+A voter that refuses its snapshot can cost its group the majority.
 
 ## Cost
 

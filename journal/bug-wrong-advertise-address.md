@@ -19,7 +19,9 @@ Before it commits a new or changed record of a server, the leader connects to th
 store answers, it refuses, and the server exits after 10 s with that cause.
 
 Still open: an address that drops packets is accepted, since a timeout also occurs on a slow network, where a refusal would stop
-healthy servers. An address that only clients cannot reach is accepted too.
+healthy servers. An address that only clients cannot reach is accepted too. Asking the server to retry after a timeout was tried and
+dropped: one with a round trip of 300 ms then never registered (`TestServerRegistersOverASlowLink`). A check that continues across
+heartbeats is left to try.
 
 ## Cost
 

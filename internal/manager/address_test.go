@@ -58,3 +58,15 @@ func TestKnownBugSilentAdvertiseAddressIsAccepted(t *testing.T) {
 		knownbug.ExpectFailure(t, "wrong-advertise-address", violation)
 	})
 }
+
+func TestServerRegistersOverASlowLink(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		c.Network.Host("distant")
+		for _, manager := range c.Managers() {
+			c.Network.SetLinkDelay(manager.Name, "distant", 150*time.Millisecond, 150*time.Millisecond)
+			c.Network.SetLinkDelay("distant", manager.Name, 150*time.Millisecond, 150*time.Millisecond)
+		}
+		require.NoError(t, c.runMisconfiguredServer("distant", "distant", "distant:7000", memorydisk.New(7)))
+		require.Len(t, c.listServers().Servers, 4)
+	})
+}
