@@ -185,6 +185,12 @@ func (f *fileSystem) dropHandle(number, handle uint64) {
 			file.unmarkClosing(handle)
 		})
 		_, _, err := f.commitFile(ctx, file)
+		if file.handleCount == 1 && isTemporaryCommitError(err) && f.shutdown.aborted.Err() == nil {
+			// The retry of the commit needs contents and dirtyLock, which close with the last handle.
+			f.files.acquire(number)
+			time.AfterFunc(commitDelay, func() { f.dropHandle(number, 0) })
+			return err
+		}
 		if file.handleCount--; file.handleCount > 0 {
 			return err
 		}

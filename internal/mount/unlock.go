@@ -27,9 +27,13 @@ func (q *unlockQueue) enqueue(unlock func()) {
 	q.unlocks = append(q.unlocks, unlock)
 }
 
+func isTemporaryCommitError(err error) bool {
+	return errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrUnknownOutcome) || errors.Is(err, context.Canceled)
+}
+
 // runAfterCommit runs the unlocks of a locked file, unless commitError leaves them to the retry of the commit.
 func (q *unlockQueue) runAfterCommit(commitError error) {
-	if errors.Is(commitError, client.ErrUnavailable) || errors.Is(commitError, client.ErrUnknownOutcome) || errors.Is(commitError, context.Canceled) {
+	if isTemporaryCommitError(commitError) {
 		return
 	}
 	q.mutex.Lock()

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/internal/knownbug"
@@ -52,4 +54,22 @@ func TestKnownBugExitingJobSurvivesKill(t *testing.T) {
 		}
 		knownbug.ExpectFailure(t, "exiting-job-survives-sigkill", violation)
 	})
+}
+
+func TestCommitIsRetriedAfterLastClose(t *testing.T) {
+	f := startSerialFixture(t)
+	m, observer := f.mount("--timeout", "3s"), f.mount()
+	log, contender := openFile(t, m.Path("log"), os.O_CREATE|os.O_WRONLY), openFile(t, observer.Path("log"), os.O_RDONLY)
+	number := getOpenStatus(t, log).Ino
+	require.NoError(t, tryFlock(log, syscall.LOCK_EX))
+	writeAt(t, log, "result", 0)
+	sizeLock := f.holdSizeLock(number)
+	if err := log.Close(); err != nil { // Otherwise the commit timer was first.
+		require.ErrorIs(t, err, syscall.ETIMEDOUT)
+		harness.WaitUntil(t, "the commit of RELEASE times out", func() bool { return strings.Contains(m.ReadLog(), "cannot close a file") })
+		assert.ErrorIs(t, tryFlock(contender, syscall.LOCK_EX), syscall.EAGAIN)
+	}
+	sizeLock.Close()
+	harness.WaitUntil(t, "the lock has ended", func() bool { return tryFlock(contender, syscall.LOCK_EX) == nil })
+	requireText(t, "result", observer.Path("log"))
 }
