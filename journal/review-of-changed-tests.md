@@ -23,6 +23,30 @@ bug was committed.
 
 The other changes are additions, or follow a changed signature.
 
+## Verdicts by file
+
+A second independent reviewer, also a model, read `git diff d5f92b9 -- FILE` for each file. These verdicts rest on reading; it planted no bugs.
+
+| File | Change | Verdict |
+|---|---|---|
+| `.ci/run` | One comment. | As strict. |
+| `internal/dashboard/browser_test.go` | `openPage` is extracted. Two new tests. | Stricter: CI fails without chromium instead of skipping. Timeouts and assertions are unchanged. |
+| `internal/dashboard/dashboard_test.go` | `runDashboard` is extracted. The fake's servers can be down. | As strict. Only the new test sets `areServersDown`. |
+| `internal/history/check_test.go`, `search_test.go` | `TestLateMutationExplainsOnlyACorrectHistory` moves to the latter, and uses absolute paths. | Stricter: the same three cases within 2,000 steps, and the lost create must be refuted among 60 concurrent lookups. |
+| `internal/history/call.go`, `check.go`, `model.go`, `search.go`, `workload.go` | The history checker, above: 10,000,000 steps per subtree replace one minute and its retries. | As strict. Intervals, model rules and the workload are unchanged, and an undecided history still fails. |
+| `internal/history/history_test.go`, `mount_linux_test.go`, `test/faultrunner/round.go`, `test/faults/world_test.go`, `test/mount/history_test.go`, `test/simulation/simulation_test.go` | `history.Check` has no timeout parameter. | As strict. No seed, fault, duration or assertion changes. |
+| `internal/mount/systemcall_test.go` | The expected value has six arguments, `callWalk` and no `openFlags`. | As strict. It still compares the whole struct, which lost that field. The fuzz seeds are unchanged. |
+| `internal/multiraft/cluster_test.go` | The option `mayHaveOldDisk`, and a call of `MarkVerified`. | As strict: both do nothing by default. Only `catchup_test.go` sets the option, so the random faults omit the catch-up that real servers have. |
+| `internal/multiraft/membership_test.go`, `snapshot_test.go` | `MemberChange` literals name their fields. One new test. | As strict. |
+| `internal/multiraft/simulation_test.go` | 20 seeds instead of 12, as above. | Stricter. Only seeds 12 to 19 use joint configurations. |
+| `internal/router/router_test.go` | One assertion is inverted, as above. One new test. | As strict. The former probe is still required, after 10 s. The failover limit stays 1.5 s. |
+| `test/harness/cluster.go` | A new cluster must leave version 1 before its test begins. | **Slightly narrower.** No limit or assertion changes, but its tests no longer meet version 1 by chance (3 of 150 starts, below). |
+| `test/harness/mount.go` | The wait for the mount is extracted. Two new ways to start one. | Stricter: CI fails without FUSE. The new `StartMountInPIDNamespace` can still skip in CI. |
+| `test/mount/coherence_test.go` | `TestEachDirectoryOfAPathAddsTwoServerRequests` replaces `TestDepthAddsNoServerRequest`. | **Looser**, as above: the limit on additional requests rises from 150 to 4,350. |
+| `test/mount/isolation_test.go` | The FIFO and sticky directory tests, above. Two new tests. | **Weaker** for sticky directories where the `fs.protected_*` settings are off. Otherwise as strict, though the permitted FIFO reader now opens through `/proc/self/fd`, not by name. CI fails without `fusermount3`. |
+| `test/mount/metadata_test.go` | `TestPermissions` runs on one mount, not two. | As strict. All four subtests remain, and the other mode no longer exists. |
+| `test/scale/virtual/growth_test.go` | `createWithSlowPathSetup` is extracted. One new expected failure. | As strict: 40 file systems, at least 160 servers, 200 paths per second, no abandoned group, under 10 s. An odd `-server-count` above 400 rounds the rate down, which is harder. |
+
 ## Defects in the new tests
 
 - 3 of 150 new clusters of real processes still had cluster version 1 when their test began. `TestOneSidedOperationsAreRepairable` fails at that
