@@ -1,0 +1,25 @@
+# `import` fails without `/proc`
+
+## Found by
+
+An independent tester, a model.
+
+## Symptom
+
+In a chroot it copies nothing, and exits with 1.
+
+## Cause
+
+The [fix for ACLs](bug-import-grants-acl-mask.md) reads them through `/proc/self/fd`.
+
+## Fix
+
+Open; none was tried.
+
+## Cost
+
+None of its own.
+
+## Test
+
+None.
