@@ -7,8 +7,11 @@ import (
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
+// logPosition is an applied index that a response has shown, with its pb.Response.RecoveryCount.
+type logPosition struct{ index, recoveryCount uint64 }
+
 // indexSnapshot is an immutable map from partition ids to applied indexes that responses have shown.
-type indexSnapshot map[uint64]uint64
+type indexSnapshot map[uint64]logPosition
 
 // getIndexSnapshot must precede the lookups whose names a condition covers.
 func (s *fileSystemState) getIndexSnapshot() indexSnapshot {
@@ -21,10 +24,11 @@ func (s *fileSystemState) getIndexSnapshot() indexSnapshot {
 // updateIndexSnapshot records the index of a partition that has refused a condition. It is lower after a
 // recovery, and a lower index is always safe. It requires s.mutex.
 func (s *fileSystemState) updateIndexSnapshot(partitionID uint64, response *pb.Response) {
-	if current, index := s.getIndexSnapshot(), response.AppliedIndex; response.Status == pb.Status_STATUS_INDIRECT && index != current[partitionID] {
+	position := logPosition{response.AppliedIndex, response.RecoveryCount}
+	if current := s.getIndexSnapshot(); response.Status == pb.Status_STATUS_INDIRECT && position != current[partitionID] {
 		next := make(indexSnapshot, len(current)+1)
 		maps.Copy(next, current)
-		next[partitionID] = index
+		next[partitionID] = position
 		s.indexSnapshot.Store(&next)
 	}
 }

@@ -88,7 +88,8 @@ func (o *operation) send(x *exchange, isQueued bool) error {
 	x.entry, x.leader = entry, c.caller.GetLeader(entry)
 	x.request.FileSystemId, x.request.RouteVersion, x.request.Credentials = o.id, routeVersion, o.credentials
 	x.request.SkipsSlowParticipant = o.hasAbandonedDeferred
-	x.condition.ObservedIndex = x.conditionIndexes[entry.PartitionId]
+	observed := x.conditionIndexes[entry.PartitionId]
+	x.condition.ObservedIndex, x.request.ObservedRecoveryCount = observed.index, observed.recoveryCount
 	now := c.clock.Now()
 	if x.firstSentAt == 0 {
 		x.firstSentAt = now

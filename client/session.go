@@ -22,8 +22,8 @@ type session struct {
 	unfinished []uint64
 	// windowMoved, unless it is nil, is closed when the lowest unfinished sequence ends.
 	windowMoved chan struct{}
-	// observedIndex is the highest applied index that a response has shown.
-	observedIndex uint64
+	// observedIndex is the highest applied index that a response with recoveryCount has shown.
+	observedIndex, recoveryCount uint64
 	// observedIndexExpiry is a time of the client's clock.
 	observedIndexExpiry time.Duration
 }
@@ -129,6 +129,10 @@ func (s *fileSystemState) observeResponse(partitionID uint64, address string, re
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	current := s.getSession(partitionID)
+	if response.RecoveryCount != current.recoveryCount {
+		// An index of a lost log could exceed the watermark of an expired session, and a retry would then apply again.
+		current.observedIndex, current.recoveryCount = 0, response.RecoveryCount
+	}
 	current.observedIndex = max(current.observedIndex, response.AppliedIndex)
 	if response.Status == pb.Status_STATUS_OK || response.Status == pb.Status_STATUS_SESSION_EXPIRED {
 		current.observedIndexExpiry = max(current.observedIndexExpiry, sentAt+observedIndexLifetime)

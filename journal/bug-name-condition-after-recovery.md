@@ -15,14 +15,18 @@ The client never lowered the index, and the partition accepted any high one.
 
 ## Fix
 
-The partition refuses an index that it has not applied, and the client adopts that of the refusal. One case remains: the first
-such call of a client after the recovery, if the rename happens and the new log passes the old index between its lookup and its
-request.
+Each response has the partition's count of recoveries, and a condition carries the count that came with its index. The leader
+takes an index with another count as zero. The client also drops the index of its session when the count changes, since a high one
+would hide the expiry of that session from a retry.
+
+The first fix only refused an index that the partition had not applied. It missed a new log that passed the old index between the
+lookup and the request.
 
 ## Cost
 
-None.
+Two optional fields in the protocol, and none in the log.
 
 ## Test
 
-`TestConditionWithAnIndexOfALostLogIsRefused`. The scenario was not run with a real recovery.
+`TestMutationByPathAfterRecoveryDoesNotChangeRenamedFile`, `TestSessionDropsTheIndexOfALostLog`,
+`TestConditionWithAnIndexOfALostLogIsRefused`.

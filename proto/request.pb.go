@@ -131,6 +131,8 @@ type Request struct {
 	Mutations []byte `protobuf:"bytes,11,opt,name=mutations,proto3" json:"mutations,omitempty"`
 	// With mutation: asks for STATUS_RETRY at once if the last prepare at the partition of its inode has just timed out.
 	SkipsSlowParticipant bool `protobuf:"varint,12,opt,name=skips_slow_participant,json=skipsSlowParticipant,proto3" json:"skips_slow_participant,omitempty"`
+	// With a NameCondition: the recovery_count of the response that showed its observed_index.
+	ObservedRecoveryCount uint64 `protobuf:"varint,13,opt,name=observed_recovery_count,json=observedRecoveryCount,proto3" json:"observed_recovery_count,omitempty"`
 	// For METHOD_TRANSACTION.
 	Transaction *TransactionRequest `protobuf:"bytes,9,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// For METHOD_FREEZE.
@@ -241,6 +243,13 @@ func (x *Request) GetSkipsSlowParticipant() bool {
 	return false
 }
 
+func (x *Request) GetObservedRecoveryCount() uint64 {
+	if x != nil {
+		return x.ObservedRecoveryCount
+	}
+	return 0
+}
+
 func (x *Request) GetTransaction() *TransactionRequest {
 	if x != nil {
 		return x.Transaction
@@ -291,7 +300,9 @@ type Response struct {
 	Results []*Result `protobuf:"bytes,20,rep,name=results,proto3" json:"results,omitempty"`
 	// Bit i%8 of byte i/8 is set if this attempt did not execute mutation i, which must be sent by itself with
 	// the same sequence.
-	Deferred      []byte `protobuf:"bytes,21,opt,name=deferred,proto3" json:"deferred,omitempty"`
+	Deferred []byte `protobuf:"bytes,21,opt,name=deferred,proto3" json:"deferred,omitempty"`
+	// The count of recoveries of the partition. Each can shorten the log, so only indexes with equal counts are comparable.
+	RecoveryCount uint64 `protobuf:"varint,22,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -473,12 +484,19 @@ func (x *Response) GetDeferred() []byte {
 	return nil
 }
 
+func (x *Response) GetRecoveryCount() uint64 {
+	if x != nil {
+		return x.RecoveryCount
+	}
+	return 0
+}
+
 var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
 	"\n" +
 	"\rrequest.proto\x12\arangefs\x1a\tcut.proto\x1a\n" +
-	"dump.proto\x1a\vlease.proto\x1a\x0fnamespace.proto\x1a\x11transaction.proto\"\xb2\x04\n" +
+	"dump.proto\x1a\vlease.proto\x1a\x0fnamespace.proto\x1a\x11transaction.proto\"\xea\x04\n" +
 	"\aRequest\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12#\n" +
@@ -490,11 +508,12 @@ const file_request_proto_rawDesc = "" +
 	"\asession\x18\a \x01(\v2\x10.rangefs.SessionR\asession\x12-\n" +
 	"\bmutation\x18\b \x01(\v2\x11.rangefs.MutationR\bmutation\x12\x1c\n" +
 	"\tmutations\x18\v \x01(\fR\tmutations\x124\n" +
-	"\x16skips_slow_participant\x18\f \x01(\bR\x14skipsSlowParticipant\x12=\n" +
+	"\x16skips_slow_participant\x18\f \x01(\bR\x14skipsSlowParticipant\x126\n" +
+	"\x17observed_recovery_count\x18\r \x01(\x04R\x15observedRecoveryCount\x12=\n" +
 	"\vtransaction\x18\t \x01(\v2\x1b.rangefs.TransactionRequestR\vtransaction\x12'\n" +
 	"\x06freeze\x18\n" +
 	" \x01(\v2\x0f.rangefs.FreezeR\x06freeze\x12&\n" +
-	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\xf1\x05\n" +
+	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\x98\x06\n" +
 	"\bResponse\x12'\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x0f.rangefs.StatusR\x06status\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12#\n" +
@@ -520,7 +539,8 @@ const file_request_proto_rawDesc = "" +
 	"\fparticipants\x18\x12 \x03(\v2\x14.rangefs.ParticipantR\fparticipants\x12*\n" +
 	"\afetched\x18\x13 \x03(\v2\x10.rangefs.FetchedR\afetched\x12)\n" +
 	"\aresults\x18\x14 \x03(\v2\x0f.rangefs.ResultR\aresults\x12\x1a\n" +
-	"\bdeferred\x18\x15 \x01(\fR\bdeferred*\x8e\x02\n" +
+	"\bdeferred\x18\x15 \x01(\fR\bdeferred\x12%\n" +
+	"\x0erecovery_count\x18\x16 \x01(\x04R\rrecoveryCount*\x8e\x02\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x01\x12\x15\n" +

@@ -33,6 +33,7 @@ func (m *Request) CloneVT() *Request {
 	r.Session = m.Session.CloneVT()
 	r.Mutation = m.Mutation.CloneVT()
 	r.SkipsSlowParticipant = m.SkipsSlowParticipant
+	r.ObservedRecoveryCount = m.ObservedRecoveryCount
 	r.Transaction = m.Transaction.CloneVT()
 	r.Freeze = m.Freeze.CloneVT()
 	r.Load = m.Load.CloneVT()
@@ -70,6 +71,7 @@ func (m *Response) CloneVT() *Response {
 	r.LeaderTerm = m.LeaderTerm
 	r.Message = m.Message
 	r.IntentIndex = m.IntentIndex
+	r.RecoveryCount = m.RecoveryCount
 	if rhs := m.Attributes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -171,6 +173,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.SkipsSlowParticipant != that.SkipsSlowParticipant {
+		return false
+	}
+	if this.ObservedRecoveryCount != that.ObservedRecoveryCount {
 		return false
 	}
 	if !this.Load.EqualVT(that.Load) {
@@ -325,6 +330,9 @@ func (this *Response) EqualVT(that *Response) bool {
 	if string(this.Deferred) != string(that.Deferred) {
 		return false
 	}
+	if this.RecoveryCount != that.RecoveryCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -376,6 +384,11 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.ObservedRecoveryCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObservedRecoveryCount))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.SkipsSlowParticipant {
 		i--
@@ -511,6 +524,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecoveryCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.Deferred) > 0 {
 		i -= len(m.Deferred)
@@ -736,6 +756,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.SkipsSlowParticipant {
 		n += 2
 	}
+	if m.ObservedRecoveryCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ObservedRecoveryCount))
+	}
 	if m.Load != nil {
 		l = m.Load.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -833,6 +856,9 @@ func (m *Response) SizeVT() (n int) {
 	l = len(m.Deferred)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RecoveryCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1222,6 +1248,25 @@ func (m *Request) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.SkipsSlowParticipant = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedRecoveryCount", wireType)
+			}
+			m.ObservedRecoveryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ObservedRecoveryCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)
@@ -1880,6 +1925,25 @@ func (m *Response) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Deferred = []byte{}
 			}
 			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryCount", wireType)
+			}
+			m.RecoveryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

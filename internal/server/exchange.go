@@ -96,7 +96,21 @@ func (s *server) acceptFromClient(conn *rpc.ServerConn, requestID uint64, payloa
 		e.refuseOverloaded()
 		return nil
 	}
+	e.resetLostIndexes()
 	return e
+}
+
+// resetLostIndexes sets the index of a name condition to zero, which is always safe, if a recovery followed its observation.
+func (e *exchange) resetLostIndexes() {
+	for _, condition := range [...]*pb.NameCondition{e.read.Condition, e.mutation.Condition} {
+		if condition != nil && e.request.ObservedRecoveryCount != e.replica.countRecoveries() {
+			condition.ObservedIndex = 0
+		}
+	}
+}
+
+func (r *replica) countRecoveries() uint64 {
+	return multiraft.CountRecoveries(r.group.Status().Descriptor)
 }
 
 // hasForeignField reports whether an encoded request is malformed or has a transaction or a load, which can take a
@@ -135,7 +149,7 @@ func (e *exchange) reply() {
 // queueReply is reply without the write.
 func (e *exchange) queueReply() {
 	if e.replica != nil {
-		e.response.AppliedIndex = e.replica.appliedIndex.Load()
+		e.response.AppliedIndex, e.response.RecoveryCount = e.replica.appliedIndex.Load(), e.replica.countRecoveries()
 		if version := e.replica.fileSystem.routes.GetRoute().Version(); version > e.request.RouteVersion {
 			e.response.RouteVersion = version
 		}
