@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-None of its own.
+`TestImportedContentsFailUntilReplaced` locks four imported files from two mounts.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-None of its own. The tester's script passes.
+`TestRestoreOverStoreOfFirstRelease` locks such a file, and `TestTruncationByAPIReplacesRestoredContents` does so from two mounts.

@@ -33,4 +33,4 @@ waits for the copy of the contents that it displaces. Displaced contents take sp
 
 ## What remains
 
-A write is misjudged if it is closer to the dump than the offset between the clocks of the storage and of the `dump` command.
+See [bug-restore-depends-on-clocks.md](bug-restore-depends-on-clocks.md).

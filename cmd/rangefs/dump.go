@@ -15,6 +15,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/contents"
 	"github.com/mulberry-render-works/rangefs/internal/cut"
 	"github.com/mulberry-render-works/rangefs/internal/disk"
 	"github.com/mulberry-render-works/rangefs/internal/dump"
@@ -44,9 +46,16 @@ when it is complete and synced. The contents of files are not part of a dump.`,
 			}
 			transferOptions, finish := startTransfer(options, "dumped")
 			var summary dump.Summary
-			write := func(output io.Writer) (err error) {
-				summary, err = dump.Write(ctx, cluster, name, output, transferOptions)
-				return err
+			write := func(output io.Writer) error {
+				return options.runAsRoot(ctx, name, func(connection *client.Client, fileSystem *client.FileSystem) error {
+					dumpClock, err := contents.StartDumpClock(ctx, connection, fileSystem, cluster.Clock)
+					if err != nil {
+						return err
+					}
+					transferOptions.RecordCut = dumpClock.RecordCut
+					summary, err = dump.Write(ctx, cluster, name, output, transferOptions)
+					return err
+				})
 			}
 			if path == standardStream {
 				err := write(options.stdout)

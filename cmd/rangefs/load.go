@@ -54,7 +54,14 @@ A truncated or damaged dump is refused and leaves nothing behind.`,
 }
 
 func recordRestore(ctx context.Context, options *globalOptions, name string, dumpTime time.Time) error {
-	config := options.getClientConfig()
+	return options.runAsRoot(ctx, name, func(connection *client.Client, fileSystem *client.FileSystem) error {
+		return contents.RecordRestore(ctx, connection, fileSystem, dumpTime)
+	})
+}
+
+// runAsRoot calls run with the file system called name and the credentials that the data layer's attributes require.
+func (o *globalOptions) runAsRoot(ctx context.Context, name string, run func(*client.Client, *client.FileSystem) error) error {
+	config := o.getClientConfig()
 	config.Credentials, config.DisablePathCache = &client.Credentials{}, true
 	connection, err := client.Dial(ctx, config)
 	if err != nil {
@@ -65,5 +72,5 @@ func recordRestore(ctx context.Context, options *globalOptions, name string, dum
 	if err != nil {
 		return err
 	}
-	return contents.RecordRestore(ctx, connection, fileSystem, dumpTime)
+	return run(connection, fileSystem)
 }

@@ -31,7 +31,7 @@ func (s *Store) Claim(ctx context.Context, cluster *client.Client, fileSystem *c
 		if err != nil {
 			return err
 		}
-		if s.restores, err = fetchRootRecord[[]restore](ctx, fileSystem, RestoresXattr); err != nil {
+		if err = s.loadRestores(ctx, fileSystem); err != nil {
 			return err
 		}
 		isCopy := current.Inode != record.Fingerprint.Inode && current.ChangeTime != record.Fingerprint.ChangeTime
@@ -113,7 +113,7 @@ func (s *Store) advanceGeneration(ctx context.Context, fileSystem *client.FileSy
 	record.Generation++
 	if err = errors.Join(s.writeOwnerRecord(record), lock.Close()); err == nil {
 		s.minGeneration.Store(record.Generation)
-		err = publishRootRecord(ctx, fileSystem, ClaimXattr, record.claim)
+		err = s.publishClaim(ctx, fileSystem, record)
 	}
 	// Full storage or a full server must not prevent the mount through which files are deleted.
 	if !isTakeover && isFull(err) {

@@ -29,6 +29,22 @@ type claim struct {
 	Generation uint64 `json:"generation"`
 }
 
+// publishedClaim is the value of ClaimXattr.
+type publishedClaim struct {
+	claim
+	// IsMounted and StorageTime are the field and the modification time of the owner record.
+	IsMounted   bool  `json:"is_mounted"`
+	StorageTime int64 `json:"storage_time"`
+}
+
+func (s *Store) publishClaim(ctx context.Context, fileSystem *client.FileSystem, record ownerRecord) error {
+	published := publishedClaim{claim: record.claim, IsMounted: record.IsMounted}
+	if modifyTime, err := readModifyTime(s.getOwnerPath()); err == nil {
+		published.StorageTime = modifyTime.UnixNano()
+	}
+	return publishRootRecord(ctx, fileSystem, ClaimXattr, published)
+}
+
 // formatToken returns the value of --adopt-data-dir, which is valid for one generation.
 func (c claim) formatToken() string {
 	return fmt.Sprintf("%x-%d-%d", c.Owner.ClusterID, c.Owner.FileSystemID, c.Generation)

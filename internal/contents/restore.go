@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
-	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -23,13 +23,14 @@ const RestoresXattr = "trusted.rangefs.restores"
 var ErrNewerThanDump = errors.New("its content file was modified after the restored dump was taken. Replace the file; or, to read " +
 	"the later contents of all such files, remove the extended attribute " + RestoresXattr + " of the root and mount again")
 
-// restore is the interval, in Unix nanoseconds, whose changes the load of a dump as Owner has undone in the metadata.
+// restore is the interval, in Unix nanoseconds of the storage's clock, whose changes the load of a dump as Owner has undone in the metadata.
 type restore struct {
 	Owner ownerID `json:"owner"`
 	Start int64   `json:"start"`
 	End   int64   `json:"end"`
-	// LoadTime is the value of End before the first claim.
-	LoadTime int64 `json:"load_time"`
+	// LoadTime and ClaimTime are the times of the load and of the first claim, each by the clock of its own machine.
+	LoadTime  int64 `json:"load_time"`
+	ClaimTime int64 `json:"claim_time,omitempty"`
 	// OriginalID is the result of searchOriginal with the certificate of the load.
 	OriginalID uint64 `json:"original_id,omitempty"`
 }
@@ -56,6 +57,14 @@ func RecordRestore(ctx context.Context, cluster *client.Client, fileSystem *clie
 		added.Start, restores = restores[last].Start, restores[:last]
 	}
 	return publishRootRecord(ctx, fileSystem, RestoresXattr, append(restores, added))
+}
+
+func (s *Store) loadRestores(ctx context.Context, fileSystem *client.FileSystem) (err error) {
+	s.restores, err = fetchRootRecord[[]restore](ctx, fileSystem, RestoresXattr)
+	if own := s.findOwnRestore(); err == nil && own != nil && own.ClaimTime == 0 {
+		own.Start, err = s.applyDumpBounds(own.Start)
+	}
+	return err
 }
 
 // findOwnRestore returns the restore that created this file system, or nil.
@@ -101,16 +110,14 @@ func (s *Store) completeRestore(ctx context.Context, fileSystem *client.FileSyst
 	case s.findRestoreConflict(published, record) != "":
 		own.End = own.Start // The operator has adopted the contents.
 	case s.isReadOnly:
-		own.End = time.Now().UnixNano()
+		own.End = math.MaxInt64 // This mount cannot read the storage's clock.
 	default:
-		// Later writes get their times from the storage's clock.
-		var status unix.Stat_t
-		path := filepath.Join(s.directory, leftoverLockName)
-		if err := errors.Join(unix.Utimes(path, nil), unix.Stat(path, &status)); err != nil {
-			return fmt.Errorf("read the storage's time from %q: %w", path, err)
+		var err error
+		if own.End, err = s.waitForNextSecond(ctx); err != nil {
+			return err
 		}
-		own.End = status.Mtim.Nano()
 	}
+	own.ClaimTime = time.Now().UnixNano()
 	if s.isReadOnly {
 		return nil
 	}
@@ -119,8 +126,16 @@ func (s *Store) completeRestore(ctx context.Context, fileSystem *client.FileSyst
 
 // isNewerThanDump reports whether a restore has undone the last modification of a content file.
 func (s *Store) isNewerThanDump(stored os.FileInfo) bool {
-	modifyTime := stored.ModTime().UnixNano()
-	return slices.ContainsFunc(s.restores, func(r restore) bool { return r.Start < modifyTime && modifyTime < r.End })
+	return slices.ContainsFunc(s.restores, func(r restore) bool { return r.containsTime(stored.ModTime()) })
+}
+
+// containsTime takes a whole second, as tar(1) and some storage keep it, for any instant in that second.
+func (r restore) containsTime(modifyTime time.Time) bool {
+	earliest, latest := modifyTime.UnixNano(), modifyTime.UnixNano()
+	if modifyTime.Nanosecond() == 0 {
+		latest += int64(time.Second) - 1
+	}
+	return r.Start < r.End && r.Start < latest && earliest < r.End
 }
 
 // OpenCurrent is Open, but fails with ErrNewerThanDump for such a file.
@@ -145,12 +160,19 @@ func (s *Store) OpenCurrent(ctx context.Context, fileSystem *client.FileSystem, 
 // acceptUnclaimedWrite fails with ErrNewerThanDump unless both the content file and its inode changed between a load and the
 // first claim. A mount of the first release has then written it, and its new time ends the refusal.
 func (s *Store) acceptUnclaimedWrite(ctx context.Context, fileSystem *client.FileSystem, number uint64, stored os.FileInfo) error {
+	if own := s.findOwnRestore(); own != nil && own.End == math.MaxInt64 {
+		// A writable mount may have made the first claim since this read-only one started.
+		current, err := fetchRootRecord[[]restore](ctx, fileSystem, RestoresXattr)
+		if last := len(current) - 1; err != nil || last >= 0 && current[last].ClaimTime != 0 && stored.ModTime().UnixNano() >= current[last].End {
+			return err
+		}
+	}
 	info, err := fileSystem.LstatAt(ctx, number, "")
 	if err != nil {
 		return err
 	}
 	if !slices.ContainsFunc(s.restores, func(r restore) bool {
-		isUnclaimed := func(instant int64) bool { return r.LoadTime < instant && instant < r.End }
+		isUnclaimed := func(instant int64) bool { return r.LoadTime < instant && instant < r.ClaimTime }
 		return isUnclaimed(stored.ModTime().UnixNano()) && (isUnclaimed(info.Attributes.ModifyTime) || isUnclaimed(info.Attributes.ChangeTime))
 	}) {
 		return fmt.Errorf("inode %d, stored in %q: %w", number, s.getPath(number), ErrNewerThanDump)

@@ -13,6 +13,7 @@
 //	DATA_DIRECTORY/STORE_ID/closing.lock
 //	DATA_DIRECTORY/STORE_ID/waiting.lock
 //	DATA_DIRECTORY/STORE_ID/displaced/INODE-TIME
+//	DATA_DIRECTORY/STORE_ID/dumps/ESTIMATE-BOUND
 //	DATA_DIRECTORY/STORE_ID/XX/INODE       both in hexadecimal; XX is the low byte of INODE
 //
 // The size in the inode is authoritative. A content file may be shorter, and the rest reads as zeros.

@@ -66,6 +66,8 @@ type Part struct {
 type Cut struct {
 	// Parts are in the order of their ranges.
 	Parts []*Part
+	// StartTime precedes the first freeze.
+	StartTime time.Time
 	// Pause is the time from the first freeze to the end of the last. No partition was frozen for longer.
 	Pause time.Duration
 
@@ -178,7 +180,7 @@ func (t *taker) freezeAndThaw(ctx context.Context, taken *Cut) (err error) {
 		}
 		return err
 	})
-	taken.Pause = time.Since(start)
+	taken.StartTime, taken.Pause = start, time.Since(start)
 	slices.SortFunc(taken.Parts, func(a, b *Part) int { return cmp.Compare(a.Entry.Start, b.Entry.Start) })
 	return cmp.Or(err, thawError)
 }

@@ -21,6 +21,8 @@ const rangeParallelism = 16
 type Options struct {
 	// OnProgress, if set, is called after each chunk.
 	OnProgress func(Summary)
+	// RecordCut, if set, returns the time of the dump, whose cut began age ago. The default is the wall clock's.
+	RecordCut func(ctx context.Context, age time.Duration) (time.Time, error)
 	// OnLoaded, if set, is called with the time of the dump once the file system is visible. Load returns its error.
 	OnLoaded func(dumpTime time.Time) error
 	// Timeout bounds the retries of each request. The default is 30 s.
@@ -49,7 +51,13 @@ func Write(ctx context.Context, cluster cut.Cluster, name string, output io.Writ
 		return Summary{}, err
 	}
 	defer taken.Close()
-	header := &pb.DumpHeader{FileSystemName: name, Settings: info.Settings, Time: cluster.Clock.WallTime().Add(-taken.Pause).UnixNano()}
+	dumpTime := cluster.Clock.WallTime().Add(-time.Since(taken.StartTime))
+	if options.RecordCut != nil {
+		if dumpTime, err = options.RecordCut(ctx, time.Since(taken.StartTime)); err != nil {
+			return Summary{}, err
+		}
+	}
+	header := &pb.DumpHeader{FileSystemName: name, Settings: info.Settings, Time: dumpTime.UnixNano()}
 	if header.RangeLimits, err = listRangeLimits(ctx, cluster, name, taken.Parts, options); err != nil {
 		return Summary{}, err
 	}

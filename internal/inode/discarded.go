@@ -9,6 +9,9 @@ const DiscardedXattr = "trusted.rangefs.discarded"
 // ClaimXattr is the extended attribute of the root directory in which mounts publish the state of their data directory.
 const ClaimXattr = "trusted.rangefs.claim"
 
+// ClockXattr is the extended attribute of the root directory through which a dump reads the clock of the data directory.
+const ClockXattr = "trusted.rangefs.clock"
+
 // ByteRange is the offsets from Start up to End, exclusive.
 type ByteRange struct{ Start, End uint64 }
 

@@ -77,6 +77,11 @@ func (f *fileSystem) openContentFile(ctx context.Context, file *openFile) (*cont
 	}
 	number := file.number
 	content, err := f.store.OpenCurrent(ctx, f.root, number)
+	if errors.Is(err, syscall.ENOENT) || errors.Is(err, contents.ErrNewerThanDump) {
+		if err = f.completeTruncationToZero(ctx, file); err == nil {
+			content, err = f.store.OpenCurrent(ctx, f.root, number)
+		}
+	}
 	if errors.Is(err, syscall.ENOENT) {
 		// The inode is stale if its contents were reclaimed.
 		if _, err = f.root.LstatAt(ctx, number, ""); err == nil {

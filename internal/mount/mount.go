@@ -184,9 +184,13 @@ func (m *Mount) openStore(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	if !isReadOnly {
+		store.AnswerClockRequest(ctx, fileSystem, config.Logger)
+	}
 	ctx, m.stopReclaimer = context.WithCancel(context.Background())
 	m.reclaimer.Go(func() { store.MonitorGeneration(ctx, fileSystem, config.Logger) })
 	if !isReadOnly {
+		m.reclaimer.Go(func() { store.ServeClockRequests(ctx, fileSystem, config.Logger) })
 		m.reclaimer.Go(func() { store.RunReclaimer(ctx, fileSystem, config.Logger) })
 	}
 	return nil

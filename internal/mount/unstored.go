@@ -19,12 +19,20 @@ func (f *fileSystem) requireStored(ctx context.Context, file *openFile) error {
 		if isRangeRead {
 			return fmt.Errorf("inode %d: %w", file.number, errUnstored)
 		}
-		discarded, err := f.root.GetDiscarded(ctx, file.number)
-		if !discarded.IsEmpty() && discarded.Start == 0 {
-			err = f.lockSize(ctx, file, syscall.F_WRLCK, func() error { return f.store.EraseDiscarded(ctx, f.root, file.number) })
-		}
-		if err != nil && !errors.Is(err, syscall.EROFS) {
+		if err := f.completeTruncationToZero(ctx, file); err != nil {
 			return err
 		}
 	}
+}
+
+// completeTruncationToZero replaces the content file of a locked file if the API has discarded all of it.
+func (f *fileSystem) completeTruncationToZero(ctx context.Context, file *openFile) error {
+	discarded, err := f.root.GetDiscarded(ctx, file.number)
+	if !discarded.IsEmpty() && discarded.Start == 0 {
+		err = f.lockSize(ctx, file, syscall.F_WRLCK, func() error { return f.store.EraseDiscarded(ctx, f.root, file.number) })
+	}
+	if errors.Is(err, syscall.EROFS) {
+		return nil
+	}
+	return err
 }

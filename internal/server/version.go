@@ -28,7 +28,7 @@ func (s *server) setVersionedFields(command *pb.PartitionCommand) {
 	command.RenewsFullSession = command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_RENEW_RETAINED
 	if command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_SET_XATTR {
 		command.MaxXattrBytes = maxXattrBytes
-		command.Mutation.KeepsChangeTime = string(command.Mutation.Name) == inode.ClaimXattr
+		command.Mutation.KeepsChangeTime = string(command.Mutation.Name) == inode.ClaimXattr || string(command.Mutation.Name) == inode.ClockXattr
 	}
 	command.KeepsLaterTimes = command.Decision != nil || command.Resolve != nil
 }

@@ -18,10 +18,13 @@ import (
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
-// dumpFrame writes the file "frame" through a mount that stays running, and dumps the file system.
+// dumpFrame writes the file "frame", and dumps the file system beside a mount that stays running. That mount has not
+// written, so it does not replace the owner record, and with it the adoption token, during the caller's next steps.
 func (f fixture) dumpFrame(t *testing.T) (original *harness.Mount, dumpPath string) {
+	writer := f.mount()
 	original, dumpPath = f.mount(), filepath.Join(t.TempDir(), "dump")
-	writeFile(t, original.Path("frame"), "original")
+	writeFile(t, writer.Path("frame"), "original")
+	require.Zero(t, writer.Stop(syscall.SIGTERM))
 	f.RequireSuccess("dump", fileSystemName, dumpPath)
 	return original, dumpPath
 }
