@@ -21,14 +21,21 @@ so the majority that a rebooted server asks could know nothing.
 The leader passes the servers' sequences to the other managers every second, so any majority detects such a disk. In the first run
 after a reboot, a replica that is created for a partition with a range compares logs like a stored one.
 
-A window remains for a copy from the last two seconds before the server lost the managers, if the leader is lost too:
-a voter was both removed and erased after it, or the daemon restarts again before a recreated replica has caught up.
+That misses a copy from the last two seconds before the loss of the managers' leader. So a rebooted server also asks the managers which
+replicas it has, and who their voters are:
+
+- Its store stays suspect, across restarts, until each of those replicas exists and has caught up.
+- A replica that joins its group meanwhile compares logs too, since it may have been promoted before the rollback.
+- Enough of the recorded voters must answer, without one that a move is about to remove. Until the managers have replied, a replica
+  votes only if the answers of its peers rule out such a change of members.
 
 ## Cost
 
-About 18 bytes per server in each heartbeat result of a manager, and one sync per second on the following managers.
+About 18 bytes per server in each heartbeat result of a manager, and one sync per second on the following managers. After a reboot,
+about 15 bytes per replica each second until the store has caught up. A rebooted replica beside an erased voter, a voter of the first
+release, or one with a later configuration waits for a heartbeat result.
 
 ## Test
 
-`TestRolledBackDiskDoesNotRecreateAVotingReplica`.
-`TestKnownBugRecreatedReplicaVotesAfterASecondRestart` shows the remainder.
+`TestRolledBackDiskDoesNotRecreateAVotingReplica`, `TestRecreatedReplicaDoesNotVoteAfterASecondRestart`,
+`TestRolledBackDiskAwaitsTheRecordedVoters` and `TestRolledBackDiskDoesNotVoteWithARejoinedReplica`.

@@ -302,9 +302,11 @@ type ServerHeartbeat struct {
 	// The server has yet to load some of the replicas that it had at its start.
 	IsLoading bool `protobuf:"varint,70,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
 	// The disk has recently had no space for a snapshot.
-	IsDiskFull    bool `protobuf:"varint,71,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDiskFull bool `protobuf:"varint,71,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	// The disk may have been rolled back, so the result must have recorded_replicas.
+	NeedsRecordedReplicas bool `protobuf:"varint,75,opt,name=needs_recorded_replicas,json=needsRecordedReplicas,proto3" json:"needs_recorded_replicas,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ServerHeartbeat) Reset() {
@@ -456,6 +458,75 @@ func (x *ServerHeartbeat) GetIsDiskFull() bool {
 	return false
 }
 
+func (x *ServerHeartbeat) GetNeedsRecordedReplicas() bool {
+	if x != nil {
+		return x.NeedsRecordedReplicas
+	}
+	return false
+}
+
+// RecordedReplica is a replica that the managers' state places on a store.
+type RecordedReplica struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId uint64                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	ReplicaId   uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	// The voters of the group, without one whose removal is the next step of a move.
+	VoterIds      []uint64 `protobuf:"varint,3,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordedReplica) Reset() {
+	*x = RecordedReplica{}
+	mi := &file_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordedReplica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordedReplica) ProtoMessage() {}
+
+func (x *RecordedReplica) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordedReplica.ProtoReflect.Descriptor instead.
+func (*RecordedReplica) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RecordedReplica) GetPartitionId() uint64 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+func (x *RecordedReplica) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *RecordedReplica) GetVoterIds() []uint64 {
+	if x != nil {
+		return x.VoterIds
+	}
+	return nil
+}
+
 // Instruction is idempotent. The manager repeats it in every reply until a report shows its effect.
 type Instruction struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -475,7 +546,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_control_proto_msgTypes[3]
+	mi := &file_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +558,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[3]
+	mi := &file_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +571,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{3}
+	return file_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Instruction) GetKind() InstructionKind {
@@ -572,7 +643,7 @@ type OpenPartitionList struct {
 
 func (x *OpenPartitionList) Reset() {
 	*x = OpenPartitionList{}
-	mi := &file_control_proto_msgTypes[4]
+	mi := &file_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +655,7 @@ func (x *OpenPartitionList) String() string {
 func (*OpenPartitionList) ProtoMessage() {}
 
 func (x *OpenPartitionList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[4]
+	mi := &file_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +668,7 @@ func (x *OpenPartitionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenPartitionList.ProtoReflect.Descriptor instead.
 func (*OpenPartitionList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{4}
+	return file_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OpenPartitionList) GetVersion() uint64 {
@@ -632,7 +703,7 @@ type QuotaState struct {
 
 func (x *QuotaState) Reset() {
 	*x = QuotaState{}
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +715,7 @@ func (x *QuotaState) String() string {
 func (*QuotaState) ProtoMessage() {}
 
 func (x *QuotaState) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +728,7 @@ func (x *QuotaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaState.ProtoReflect.Descriptor instead.
 func (*QuotaState) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{5}
+	return file_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *QuotaState) GetInodeQuota() uint64 {
@@ -690,7 +761,7 @@ type FileSystemUpdate struct {
 
 func (x *FileSystemUpdate) Reset() {
 	*x = FileSystemUpdate{}
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +773,7 @@ func (x *FileSystemUpdate) String() string {
 func (*FileSystemUpdate) ProtoMessage() {}
 
 func (x *FileSystemUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +786,7 @@ func (x *FileSystemUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileSystemUpdate.ProtoReflect.Descriptor instead.
 func (*FileSystemUpdate) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{6}
+	return file_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FileSystemUpdate) GetFileSystemId() uint64 {
@@ -774,13 +845,15 @@ type ServerHeartbeatResult struct {
 	Catalog *ClusterCatalog `protobuf:"bytes,40,opt,name=catalog,proto3" json:"catalog,omitempty"`
 	// ManagerCounters.cluster_version.
 	ClusterVersion uint32 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// See ServerHeartbeat.needs_recorded_replicas.
+	RecordedReplicas []*RecordedReplica `protobuf:"bytes,75,rep,name=recorded_replicas,json=recordedReplicas,proto3" json:"recorded_replicas,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ServerHeartbeatResult) Reset() {
 	*x = ServerHeartbeatResult{}
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +865,7 @@ func (x *ServerHeartbeatResult) String() string {
 func (*ServerHeartbeatResult) ProtoMessage() {}
 
 func (x *ServerHeartbeatResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +878,7 @@ func (x *ServerHeartbeatResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerHeartbeatResult.ProtoReflect.Descriptor instead.
 func (*ServerHeartbeatResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7}
+	return file_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ServerHeartbeatResult) GetClusterId() uint64 {
@@ -892,6 +965,13 @@ func (x *ServerHeartbeatResult) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *ServerHeartbeatResult) GetRecordedReplicas() []*RecordedReplica {
+	if x != nil {
+		return x.RecordedReplicas
+	}
+	return nil
+}
+
 // HeartbeatRequest is pushed to a server that should send a heartbeat before it is due.
 type HeartbeatRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -903,7 +983,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +995,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1008,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
+	return file_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HeartbeatRequest) GetIsUrgent() bool {
@@ -951,7 +1031,7 @@ type ManagerBootstrap struct {
 
 func (x *ManagerBootstrap) Reset() {
 	*x = ManagerBootstrap{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1043,7 @@ func (x *ManagerBootstrap) String() string {
 func (*ManagerBootstrap) ProtoMessage() {}
 
 func (x *ManagerBootstrap) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1056,7 @@ func (x *ManagerBootstrap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerBootstrap.ProtoReflect.Descriptor instead.
 func (*ManagerBootstrap) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ManagerBootstrap) GetClusterId() uint64 {
@@ -1014,7 +1094,7 @@ type ManagerProbe struct {
 
 func (x *ManagerProbe) Reset() {
 	*x = ManagerProbe{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1106,7 @@ func (x *ManagerProbe) String() string {
 func (*ManagerProbe) ProtoMessage() {}
 
 func (x *ManagerProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1119,7 @@ func (x *ManagerProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerProbe.ProtoReflect.Descriptor instead.
 func (*ManagerProbe) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ManagerProbe) GetStoreId() uint64 {
@@ -1087,7 +1167,7 @@ type ManagerHeartbeat struct {
 
 func (x *ManagerHeartbeat) Reset() {
 	*x = ManagerHeartbeat{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1179,7 @@ func (x *ManagerHeartbeat) String() string {
 func (*ManagerHeartbeat) ProtoMessage() {}
 
 func (x *ManagerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1192,7 @@ func (x *ManagerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerHeartbeat.ProtoReflect.Descriptor instead.
 func (*ManagerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ManagerHeartbeat) GetManager() *ManagerRecord {
@@ -1168,7 +1248,7 @@ type ManagerHeartbeatResult struct {
 
 func (x *ManagerHeartbeatResult) Reset() {
 	*x = ManagerHeartbeatResult{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1260,7 @@ func (x *ManagerHeartbeatResult) String() string {
 func (*ManagerHeartbeatResult) ProtoMessage() {}
 
 func (x *ManagerHeartbeatResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1273,7 @@ func (x *ManagerHeartbeatResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerHeartbeatResult.ProtoReflect.Descriptor instead.
 func (*ManagerHeartbeatResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ManagerHeartbeatResult) GetGroup() *GroupDescriptor {
@@ -1243,7 +1323,7 @@ type ReplicaRecoveryRequest struct {
 
 func (x *ReplicaRecoveryRequest) Reset() {
 	*x = ReplicaRecoveryRequest{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1335,7 @@ func (x *ReplicaRecoveryRequest) String() string {
 func (*ReplicaRecoveryRequest) ProtoMessage() {}
 
 func (x *ReplicaRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1348,7 @@ func (x *ReplicaRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicaRecoveryRequest) GetPartitionId() uint64 {
@@ -1303,7 +1383,7 @@ type ReplicaRecovery struct {
 
 func (x *ReplicaRecovery) Reset() {
 	*x = ReplicaRecovery{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1395,7 @@ func (x *ReplicaRecovery) String() string {
 func (*ReplicaRecovery) ProtoMessage() {}
 
 func (x *ReplicaRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1408,7 @@ func (x *ReplicaRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecovery.ProtoReflect.Descriptor instead.
 func (*ReplicaRecovery) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplicaRecovery) GetLastIndex() uint64 {
@@ -1363,7 +1443,7 @@ type InventoryReplica struct {
 
 func (x *InventoryReplica) Reset() {
 	*x = InventoryReplica{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1455,7 @@ func (x *InventoryReplica) String() string {
 func (*InventoryReplica) ProtoMessage() {}
 
 func (x *InventoryReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1468,7 @@ func (x *InventoryReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReplica.ProtoReflect.Descriptor instead.
 func (*InventoryReplica) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *InventoryReplica) GetGroup() *GroupDescriptor {
@@ -1446,7 +1526,7 @@ type ServerInventory struct {
 
 func (x *ServerInventory) Reset() {
 	*x = ServerInventory{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1538,7 @@ func (x *ServerInventory) String() string {
 func (*ServerInventory) ProtoMessage() {}
 
 func (x *ServerInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1551,7 @@ func (x *ServerInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerInventory.ProtoReflect.Descriptor instead.
 func (*ServerInventory) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ServerInventory) GetServer() *ServerRecord {
@@ -1543,7 +1623,7 @@ type ClusterCatalog struct {
 
 func (x *ClusterCatalog) Reset() {
 	*x = ClusterCatalog{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1635,7 @@ func (x *ClusterCatalog) String() string {
 func (*ClusterCatalog) ProtoMessage() {}
 
 func (x *ClusterCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1648,7 @@ func (x *ClusterCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterCatalog.ProtoReflect.Descriptor instead.
 func (*ClusterCatalog) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClusterCatalog) GetVersion() uint64 {
@@ -1597,7 +1677,7 @@ type StoredControlState struct {
 
 func (x *StoredControlState) Reset() {
 	*x = StoredControlState{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1689,7 @@ func (x *StoredControlState) String() string {
 func (*StoredControlState) ProtoMessage() {}
 
 func (x *StoredControlState) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1702,7 @@ func (x *StoredControlState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredControlState.ProtoReflect.Descriptor instead.
 func (*StoredControlState) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StoredControlState) GetTerm() uint64 {
@@ -1656,7 +1736,7 @@ type StoredRoutes struct {
 
 func (x *StoredRoutes) Reset() {
 	*x = StoredRoutes{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1748,7 @@ func (x *StoredRoutes) String() string {
 func (*StoredRoutes) ProtoMessage() {}
 
 func (x *StoredRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1761,7 @@ func (x *StoredRoutes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRoutes.ProtoReflect.Descriptor instead.
 func (*StoredRoutes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StoredRoutes) GetRoutes() []*RouteDelta {
@@ -1701,7 +1781,7 @@ type RecoveredGroupList struct {
 
 func (x *RecoveredGroupList) Reset() {
 	*x = RecoveredGroupList{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1793,7 @@ func (x *RecoveredGroupList) String() string {
 func (*RecoveredGroupList) ProtoMessage() {}
 
 func (x *RecoveredGroupList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1806,7 @@ func (x *RecoveredGroupList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredGroupList.ProtoReflect.Descriptor instead.
 func (*RecoveredGroupList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecoveredGroupList) GetGroups() []*GroupDescriptor {
@@ -1755,7 +1835,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11RouteSubscription\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12!\n" +
-	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\xcc\x05\n" +
+	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\x84\x06\n" +
 	"\x0fServerHeartbeat\x12-\n" +
 	"\x06server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordR\x06server\x12!\n" +
 	"\fwal_sequence\x18\x02 \x01(\x04R\vwalSequence\x12\x15\n" +
@@ -1776,7 +1856,13 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"is_loading\x18F \x01(\bR\tisLoading\x12 \n" +
 	"\fis_disk_full\x18G \x01(\bR\n" +
-	"isDiskFull\"\xfc\x02\n" +
+	"isDiskFull\x126\n" +
+	"\x17needs_recorded_replicas\x18K \x01(\bR\x15needsRecordedReplicas\"p\n" +
+	"\x0fRecordedReplica\x12!\n" +
+	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x1b\n" +
+	"\tvoter_ids\x18\x03 \x03(\x04R\bvoterIds\"\xfc\x02\n" +
 	"\vInstruction\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.rangefs.InstructionKindR\x04kind\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12.\n" +
@@ -1803,7 +1889,7 @@ const file_control_proto_rawDesc = "" +
 	"\x10is_route_omitted\x18\x03 \x01(\bR\x0eisRouteOmitted\x12.\n" +
 	"\x04open\x18\x04 \x01(\v2\x1a.rangefs.OpenPartitionListR\x04open\x12)\n" +
 	"\x05quota\x18\n" +
-	" \x01(\v2\x13.rangefs.QuotaStateR\x05quota\"\xbc\x04\n" +
+	" \x01(\v2\x13.rangefs.QuotaStateR\x05quota\"\x83\x05\n" +
 	"\x15ServerHeartbeatResult\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x12\n" +
@@ -1819,7 +1905,8 @@ const file_control_proto_rawDesc = "" +
 	"\x12released_store_ids\x18\n" +
 	" \x03(\x04R\x10releasedStoreIds\x121\n" +
 	"\acatalog\x18( \x01(\v2\x17.rangefs.ClusterCatalogR\acatalog\x12'\n" +
-	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\"/\n" +
+	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12E\n" +
+	"\x11recorded_replicas\x18K \x03(\v2\x18.rangefs.RecordedReplicaR\x10recordedReplicas\"/\n" +
 	"\x10HeartbeatRequest\x12\x1b\n" +
 	"\tis_urgent\x18\x01 \x01(\bR\bisUrgent\"\x80\x01\n" +
 	"\x10ManagerBootstrap\x12\x1d\n" +
@@ -1915,80 +2002,82 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_control_proto_goTypes = []any{
 	(InstructionKind)(0),           // 0: rangefs.InstructionKind
 	(*ReplicaReport)(nil),          // 1: rangefs.ReplicaReport
 	(*RouteSubscription)(nil),      // 2: rangefs.RouteSubscription
 	(*ServerHeartbeat)(nil),        // 3: rangefs.ServerHeartbeat
-	(*Instruction)(nil),            // 4: rangefs.Instruction
-	(*OpenPartitionList)(nil),      // 5: rangefs.OpenPartitionList
-	(*QuotaState)(nil),             // 6: rangefs.QuotaState
-	(*FileSystemUpdate)(nil),       // 7: rangefs.FileSystemUpdate
-	(*ServerHeartbeatResult)(nil),  // 8: rangefs.ServerHeartbeatResult
-	(*HeartbeatRequest)(nil),       // 9: rangefs.HeartbeatRequest
-	(*ManagerBootstrap)(nil),       // 10: rangefs.ManagerBootstrap
-	(*ManagerProbe)(nil),           // 11: rangefs.ManagerProbe
-	(*ManagerHeartbeat)(nil),       // 12: rangefs.ManagerHeartbeat
-	(*ManagerHeartbeatResult)(nil), // 13: rangefs.ManagerHeartbeatResult
-	(*ReplicaRecoveryRequest)(nil), // 14: rangefs.ReplicaRecoveryRequest
-	(*ReplicaRecovery)(nil),        // 15: rangefs.ReplicaRecovery
-	(*InventoryReplica)(nil),       // 16: rangefs.InventoryReplica
-	(*ServerInventory)(nil),        // 17: rangefs.ServerInventory
-	(*ClusterCatalog)(nil),         // 18: rangefs.ClusterCatalog
-	(*StoredControlState)(nil),     // 19: rangefs.StoredControlState
-	(*StoredRoutes)(nil),           // 20: rangefs.StoredRoutes
-	(*RecoveredGroupList)(nil),     // 21: rangefs.RecoveredGroupList
-	nil,                            // 22: rangefs.ManagerHeartbeatResult.ServerSequencesEntry
-	(*GroupDescriptor)(nil),        // 23: rangefs.GroupDescriptor
-	(*PartitionReport)(nil),        // 24: rangefs.PartitionReport
-	(*ServerRecord)(nil),           // 25: rangefs.ServerRecord
-	(*ReplicaDeletion)(nil),        // 26: rangefs.ReplicaDeletion
-	(MemoryState)(0),               // 27: rangefs.MemoryState
-	(*GroupMember)(nil),            // 28: rangefs.GroupMember
-	(*PartitionAssignment)(nil),    // 29: rangefs.PartitionAssignment
-	(*RouteDelta)(nil),             // 30: rangefs.RouteDelta
-	(*ManagerRecord)(nil),          // 31: rangefs.ManagerRecord
+	(*RecordedReplica)(nil),        // 4: rangefs.RecordedReplica
+	(*Instruction)(nil),            // 5: rangefs.Instruction
+	(*OpenPartitionList)(nil),      // 6: rangefs.OpenPartitionList
+	(*QuotaState)(nil),             // 7: rangefs.QuotaState
+	(*FileSystemUpdate)(nil),       // 8: rangefs.FileSystemUpdate
+	(*ServerHeartbeatResult)(nil),  // 9: rangefs.ServerHeartbeatResult
+	(*HeartbeatRequest)(nil),       // 10: rangefs.HeartbeatRequest
+	(*ManagerBootstrap)(nil),       // 11: rangefs.ManagerBootstrap
+	(*ManagerProbe)(nil),           // 12: rangefs.ManagerProbe
+	(*ManagerHeartbeat)(nil),       // 13: rangefs.ManagerHeartbeat
+	(*ManagerHeartbeatResult)(nil), // 14: rangefs.ManagerHeartbeatResult
+	(*ReplicaRecoveryRequest)(nil), // 15: rangefs.ReplicaRecoveryRequest
+	(*ReplicaRecovery)(nil),        // 16: rangefs.ReplicaRecovery
+	(*InventoryReplica)(nil),       // 17: rangefs.InventoryReplica
+	(*ServerInventory)(nil),        // 18: rangefs.ServerInventory
+	(*ClusterCatalog)(nil),         // 19: rangefs.ClusterCatalog
+	(*StoredControlState)(nil),     // 20: rangefs.StoredControlState
+	(*StoredRoutes)(nil),           // 21: rangefs.StoredRoutes
+	(*RecoveredGroupList)(nil),     // 22: rangefs.RecoveredGroupList
+	nil,                            // 23: rangefs.ManagerHeartbeatResult.ServerSequencesEntry
+	(*GroupDescriptor)(nil),        // 24: rangefs.GroupDescriptor
+	(*PartitionReport)(nil),        // 25: rangefs.PartitionReport
+	(*ServerRecord)(nil),           // 26: rangefs.ServerRecord
+	(*ReplicaDeletion)(nil),        // 27: rangefs.ReplicaDeletion
+	(MemoryState)(0),               // 28: rangefs.MemoryState
+	(*GroupMember)(nil),            // 29: rangefs.GroupMember
+	(*PartitionAssignment)(nil),    // 30: rangefs.PartitionAssignment
+	(*RouteDelta)(nil),             // 31: rangefs.RouteDelta
+	(*ManagerRecord)(nil),          // 32: rangefs.ManagerRecord
 }
 var file_control_proto_depIdxs = []int32{
-	23, // 0: rangefs.ReplicaReport.group:type_name -> rangefs.GroupDescriptor
-	24, // 1: rangefs.ReplicaReport.partition:type_name -> rangefs.PartitionReport
-	25, // 2: rangefs.ServerHeartbeat.server:type_name -> rangefs.ServerRecord
+	24, // 0: rangefs.ReplicaReport.group:type_name -> rangefs.GroupDescriptor
+	25, // 1: rangefs.ReplicaReport.partition:type_name -> rangefs.PartitionReport
+	26, // 2: rangefs.ServerHeartbeat.server:type_name -> rangefs.ServerRecord
 	1,  // 3: rangefs.ServerHeartbeat.reports:type_name -> rangefs.ReplicaReport
 	2,  // 4: rangefs.ServerHeartbeat.subscriptions:type_name -> rangefs.RouteSubscription
-	26, // 5: rangefs.ServerHeartbeat.completed_deletions:type_name -> rangefs.ReplicaDeletion
-	27, // 6: rangefs.ServerHeartbeat.memory_state:type_name -> rangefs.MemoryState
+	27, // 5: rangefs.ServerHeartbeat.completed_deletions:type_name -> rangefs.ReplicaDeletion
+	28, // 6: rangefs.ServerHeartbeat.memory_state:type_name -> rangefs.MemoryState
 	0,  // 7: rangefs.Instruction.kind:type_name -> rangefs.InstructionKind
-	23, // 8: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
-	28, // 9: rangefs.Instruction.member:type_name -> rangefs.GroupMember
-	29, // 10: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
-	30, // 11: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
-	5,  // 12: rangefs.FileSystemUpdate.open:type_name -> rangefs.OpenPartitionList
-	6,  // 13: rangefs.FileSystemUpdate.quota:type_name -> rangefs.QuotaState
-	4,  // 14: rangefs.ServerHeartbeatResult.instructions:type_name -> rangefs.Instruction
-	7,  // 15: rangefs.ServerHeartbeatResult.file_systems:type_name -> rangefs.FileSystemUpdate
-	28, // 16: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
-	18, // 17: rangefs.ServerHeartbeatResult.catalog:type_name -> rangefs.ClusterCatalog
-	23, // 18: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
-	10, // 19: rangefs.ManagerProbe.bootstrap:type_name -> rangefs.ManagerBootstrap
-	31, // 20: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
-	23, // 21: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
-	28, // 22: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
-	22, // 23: rangefs.ManagerHeartbeatResult.server_sequences:type_name -> rangefs.ManagerHeartbeatResult.ServerSequencesEntry
-	29, // 24: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
-	23, // 25: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
-	29, // 26: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
-	25, // 27: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
-	16, // 28: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
-	18, // 29: rangefs.ServerInventory.catalog:type_name -> rangefs.ClusterCatalog
-	28, // 30: rangefs.StoredControlState.moved_stores:type_name -> rangefs.GroupMember
-	30, // 31: rangefs.StoredRoutes.routes:type_name -> rangefs.RouteDelta
-	23, // 32: rangefs.RecoveredGroupList.groups:type_name -> rangefs.GroupDescriptor
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	24, // 8: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
+	29, // 9: rangefs.Instruction.member:type_name -> rangefs.GroupMember
+	30, // 10: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
+	31, // 11: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
+	6,  // 12: rangefs.FileSystemUpdate.open:type_name -> rangefs.OpenPartitionList
+	7,  // 13: rangefs.FileSystemUpdate.quota:type_name -> rangefs.QuotaState
+	5,  // 14: rangefs.ServerHeartbeatResult.instructions:type_name -> rangefs.Instruction
+	8,  // 15: rangefs.ServerHeartbeatResult.file_systems:type_name -> rangefs.FileSystemUpdate
+	29, // 16: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
+	19, // 17: rangefs.ServerHeartbeatResult.catalog:type_name -> rangefs.ClusterCatalog
+	4,  // 18: rangefs.ServerHeartbeatResult.recorded_replicas:type_name -> rangefs.RecordedReplica
+	24, // 19: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
+	11, // 20: rangefs.ManagerProbe.bootstrap:type_name -> rangefs.ManagerBootstrap
+	32, // 21: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
+	24, // 22: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
+	29, // 23: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
+	23, // 24: rangefs.ManagerHeartbeatResult.server_sequences:type_name -> rangefs.ManagerHeartbeatResult.ServerSequencesEntry
+	30, // 25: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
+	24, // 26: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
+	30, // 27: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
+	26, // 28: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
+	17, // 29: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
+	19, // 30: rangefs.ServerInventory.catalog:type_name -> rangefs.ClusterCatalog
+	29, // 31: rangefs.StoredControlState.moved_stores:type_name -> rangefs.GroupMember
+	31, // 32: rangefs.StoredRoutes.routes:type_name -> rangefs.RouteDelta
+	24, // 33: rangefs.RecoveredGroupList.groups:type_name -> rangefs.GroupDescriptor
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -2006,7 +2095,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -119,6 +119,7 @@ func (l *heartbeatLoop) sendIfDue(ctx context.Context, isNotified bool) error {
 		return nil
 	}
 	l.sendTime, l.dueTime = now, l.periodicTime
+	heartbeat.NeedsRecordedReplicas = l.Node.Store.NeedsCatchUp() && (isPeriodic || !l.isRegistered)
 	result, err := l.sendHeartbeat(ctx, heartbeat)
 	if err != nil {
 		return l.handleFailure(ctx, err)
@@ -126,7 +127,7 @@ func (l *heartbeatLoop) sendIfDue(ctx context.Context, isNotified bool) error {
 	if heartbeat.HasMore {
 		l.dueTime = now
 	}
-	return l.applyResult(ctx, result)
+	return l.applyResult(ctx, heartbeat, result)
 }
 
 func (a *Agent) describeServer() *pb.ServerRecord {
@@ -174,7 +175,7 @@ func (l *heartbeatLoop) handleFailure(ctx context.Context, err error) error {
 	return nil
 }
 
-func (l *heartbeatLoop) applyResult(ctx context.Context, result *pb.ServerHeartbeatResult) error {
+func (l *heartbeatLoop) applyResult(ctx context.Context, heartbeat *pb.ServerHeartbeat, result *pb.ServerHeartbeatResult) error {
 	l.conflictTime, l.logTime = 0, 0
 	if l.Node.Store.ClusterID() != result.ClusterId {
 		if err := l.Node.SetClusterID(result.ClusterId); err != nil {
@@ -207,6 +208,9 @@ func (l *heartbeatLoop) applyResult(ctx context.Context, result *pb.ServerHeartb
 		l.GetFileSystem(update.FileSystemId).applyUpdate(update)
 	}
 	l.reporter.applyQuotas(result.FileSystems)
+	if heartbeat.NeedsRecordedReplicas {
+		l.Host.SetRecordedReplicas(result.RecordedReplicas)
+	}
 	l.startInstructions(ctx, result.Instructions)
 	if !slices.ContainsFunc(result.Instructions, isDeletion) { // Every discarded replica has been deleted.
 		l.confirmMemberships(func(*pb.GroupMember) bool { return false })

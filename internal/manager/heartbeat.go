@@ -151,6 +151,9 @@ func (c *controller) processHeartbeat(conn connection, heartbeat *pb.ServerHeart
 		}
 	}
 	result.Instructions = c.collectInstructions(s)
+	if heartbeat.NeedsRecordedReplicas {
+		result.RecordedReplicas = c.listRecordedReplicas(s)
+	}
 	result.FileSystems = c.collectUpdates(s, heartbeat.Subscriptions)
 	result.UpdateIntervalNanoseconds = int64(c.liveServerCount) * int64(updateIntervalPerServer)
 	c.collectMovedStores(result, heartbeat.AddressVersion)

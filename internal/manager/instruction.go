@@ -128,6 +128,25 @@ func (p *partition) canCreateReplica(member *pb.GroupMember) bool {
 	return initial != nil && state.FindReplica(initial, member.ReplicaId) != nil
 }
 
+// listRecordedReplicas lets a server whose disk may be old find the replicas and the voters that the disk lacks.
+func (c *controller) listRecordedReplicas(s *server) (replicas []*pb.RecordedReplica) {
+	for id := range s.Partitions {
+		record := c.partitions[id].record
+		member := state.FindStore(record.Group, s.getID())
+		if member == nil {
+			continue
+		}
+		replica, voters := &pb.RecordedReplica{PartitionId: id, ReplicaId: member.ReplicaId}, state.ListVoters(record.Group)
+		for _, voter := range voters {
+			if voter.ReplicaId != record.OutgoingReplicaId || len(voters)%2 == 1 {
+				replica.VoterIds = append(replica.VoterIds, voter.ReplicaId)
+			}
+		}
+		replicas = append(replicas, replica)
+	}
+	return replicas
+}
+
 // getInstruction returns the next step that the server has to take for p, or nil.
 func (c *controller) getInstruction(p *partition, s *server) *pb.Instruction {
 	record := p.record

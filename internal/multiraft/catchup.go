@@ -45,6 +45,9 @@ func (m *member) isLogEndAwaited() bool {
 // hasSilentQuorum reports whether the voters that have not answered could have committed an entry, or elected a
 // leader, together with this replica.
 func (g *Group) hasSilentQuorum() bool {
+	if g.mayHaveLaterSilentQuorum() {
+		return true
+	}
 	return slices.ContainsFunc(g.members, (*member).isLogEndAwaited) && IsQuorum(g.descriptor, func(voter *pb.GroupMember) bool {
 		m := g.getMember(voter.ReplicaId)
 		return m == nil || m.isLogEndAwaited() // nil is this replica.
@@ -99,7 +102,7 @@ func (g *Group) queryLogEnds(b *burst) {
 
 func (g *Group) stepLogEnd(b *burst, sender *member, m *message) {
 	if m.flags&flagLogEnd != 0 {
-		sender.logEnd = &logPosition{m.logTerm, m.index}
+		sender.logEnd, sender.reportedVersion = &logPosition{m.logTerm, m.index}, m.configurationVersion
 		g.advance(b)
 		if g.needsCatchUp.Load() && m.term > g.term {
 			// Any response of a later term makes the library a follower in that term.
@@ -109,33 +112,33 @@ func (g *Group) stepLogEnd(b *burst, sender *member, m *message) {
 		return
 	}
 	g.advance(b)
-	reportLogEnd(b, m, g.getLogEnd(), g.term)
+	reportLogEnd(b, m, g.getLogEnd(), g.term, g.descriptor)
 }
 
 // reportStoredLogEnd answers request for a replica that is absent or has failed. g is the local replica of the group, or
 // nil. Unless it is damaged, a failed replica may be loaded again, and may hold the only copy of a committed entry.
 func reportStoredLogEnd(b *burst, request *message, g *Group) {
 	if g == nil || g.replicaID != request.to || g.isDamaged.Load() {
-		reportLogEnd(b, request, logPosition{}, 0)
+		reportLogEnd(b, request, logPosition{}, 0, nil)
 		return
 	}
 	hardState, _, _ := g.replica.InitialState()
 	lastIndex, _ := g.replica.LastIndex()
 	// Term fails only if a reload or a deletion has changed the log since. The sender repeats request.
 	if lastTerm, err := g.replica.Term(lastIndex); err == nil {
-		reportLogEnd(b, request, logPosition{lastTerm, lastIndex}, hardState.GetTerm())
+		reportLogEnd(b, request, logPosition{lastTerm, lastIndex}, hardState.GetTerm(), g.replica.Descriptor())
 	}
 }
 
-func reportLogEnd(b *burst, request *message, logEnd logPosition, term uint64) {
-	request.sender.queueMessage(envelope{groupID: request.groupID, flags: flagLogEnd},
+func reportLogEnd(b *burst, request *message, logEnd logPosition, term uint64, descriptor *pb.GroupDescriptor) {
+	request.sender.queueMessage(envelope{groupID: request.groupID, flags: flagLogEnd, configurationVersion: descriptor.GetConfigurationVersion()},
 		&raftpb.Message{Type: kindQuery.Enum(), To: &request.from, From: &request.to, Term: &term, LogTerm: &logEnd.term, Index: &logEnd.index})
 	b.markForFlush(request.sender)
 }
 
 // reviewCatchUp tells the store when every replica has caught up, so that a restart in this boot need not ask again.
 func (h *Host) reviewCatchUp() {
-	if h.store.NeedsCatchUp() && !slices.ContainsFunc(h.Groups(), func(g *Group) bool { return g.needsCatchUp.Load() }) {
+	if h.store.NeedsCatchUp() && h.hasRecordedReplicas() && !slices.ContainsFunc(h.Groups(), func(g *Group) bool { return g.needsCatchUp.Load() }) {
 		h.store.MarkCaughtUp()
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
+	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
 func (n *testNode) rebootWithDisk(device *memorydisk.Disk) {
@@ -118,4 +119,81 @@ func TestRebootedReplicaVotesBesideAFailedReplicaWithoutLaterEntries(t *testing.
 		require.Equal(t, count+1, c.mustIncrement(c.waitForLeader(c.nodes[:2]...), 1))
 		require.NotZero(t, failed.group().GetFailureCount())
 	}, checkpointOften)
+}
+
+func awaitManagers(c *testCluster) { c.config.AwaitsMembershipConfirmation = true }
+
+// The replaced voter answers, or its address has another store. Its successor, which is down, has the last entries.
+func TestRolledBackDiskAwaitsTheRecordedVoters(t *testing.T) {
+	for _, variant := range []string{"erased", "not deleted", "backup after the promotion"} {
+		t.Run(variant, func(t *testing.T) {
+			runCluster(t, 4, func(t *testing.T, c *testCluster) {
+				lagging, removed, restored, added := c.nodes[0], c.nodes[1], c.nodes[2], c.nodes[3]
+				c.createGroups(1, c.nodes[:3]...)
+				c.waitForQuiescence(c.nodes...)
+				backup := restored.disk.Clone()
+				c.addVoter(lagging, added, 4)
+				c.waitForCount(c.mustIncrement(lagging, 20), c.nodes...)
+				if variant == "backup after the promotion" {
+					backup = restored.disk.Clone()
+				}
+				require.NoError(t, c.changeMembers(lagging, RemoveMember, removed.describe(2)))
+				require.NoError(t, lagging.group().TransferLeadership(t.Context(), 4, nil))
+				c.waitForCount(c.mustIncrement(c.waitForLeader(added), 1), restored, lagging)
+				lagging.crash()
+				acknowledgedCount := c.mustIncrement(added, 10)
+				added.crash()
+				if variant == "erased" {
+					removed.rebootWithDisk(memorydisk.New(9))
+				}
+				restored.rebootWithUnwitnessedDisk(backup)
+				lagging.start()
+				lagging.group().ConfirmMembership()
+				time.Sleep(10 * time.Second)
+				require.Zero(t, countElections(lagging, restored), "before SetRecordedReplicas")
+				restored.host.Load().SetRecordedReplicas([]*pb.RecordedReplica{{PartitionId: testGroupID, ReplicaId: 3, VoterIds: []uint64{1, 3, 4}}})
+				time.Sleep(10 * time.Second)
+				require.Zero(t, countElections(lagging, restored))
+				added.start()
+				c.waitForCount(acknowledgedCount, lagging, restored)
+				c.waitUntil("the store has caught up", func() bool { return !restored.store.NeedsCatchUp() })
+			}, awaitManagers)
+		})
+	}
+}
+
+// rebootWithUnwitnessedDisk advances the sequence of device past what the peers have witnessed, so that they accept it.
+func (n *testNode) rebootWithUnwitnessedDisk(device *memorydisk.Disk) {
+	witnessedSequence := n.store.SyncedSequence()
+	n.cluster.network.Isolate(n.name)
+	n.rebootWithDisk(device)
+	for n.store.SyncedSequence() <= 2*witnessedSequence {
+		require.NoError(n.cluster.t, n.store.PutMetadata("padding", []byte(time.Now().String())))
+	}
+	n.rebootWithDisk(n.disk.Clone())
+	n.cluster.network.Rejoin(n.name)
+}
+
+// The backup precedes the replica, which the managers then order to join again.
+func TestRolledBackDiskDoesNotVoteWithARejoinedReplica(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		leader, lagging, restored := c.nodes[0], c.nodes[1], c.nodes[2]
+		c.createGroups(1, leader, lagging)
+		backup := restored.disk.Clone()
+		c.addLearner(leader, restored, 3)
+		descriptor := leader.group().Status().Descriptor
+		c.waitUntil("the learner is promoted", func() bool { return c.changeMembers(leader, PromoteLearner, restored.describe(3)) == nil })
+		c.waitForCount(c.mustIncrement(leader, 20), c.nodes...)
+		lagging.crash()
+		acknowledgedCount := c.mustIncrement(leader, 10)
+		leader.crash()
+		restored.rebootWithUnwitnessedDisk(backup)
+		require.NoError(t, restored.host.Load().JoinGroup(descriptor))
+		lagging.start()
+		lagging.group().ConfirmMembership()
+		time.Sleep(10 * time.Second)
+		require.Zero(t, countElections(lagging))
+		leader.start()
+		c.waitForCount(acknowledgedCount, c.nodes...)
+	}, awaitManagers)
 }

@@ -35,7 +35,8 @@ type Config struct {
 	// costs a round trip to a majority. Turn it on where CLOCK_BOOTTIME can stop while peers run.
 	// See journal/leader-leases-against-readindex.md.
 	DisableLeaderLeases bool
-	// AwaitsMembershipConfirmation starts each stored replica in the state of Group.MayBeDiscarded.
+	// AwaitsMembershipConfirmation starts each stored replica in the state of Group.MayBeDiscarded, and makes the
+	// catch-up after a reboot await SetRecordedReplicas.
 	AwaitsMembershipConfirmation bool
 	// SnapshotBytesPerSecond limits the sum of all outgoing snapshots.
 	SnapshotBytesPerSecond int
@@ -52,6 +53,8 @@ const (
 type Host struct {
 	// mayHaveOldDisk is the value of Store.NeedsCatchUp at Start.
 	mayHaveOldDisk bool
+	// recordedReplicas holds the argument of SetRecordedReplicas by group id. It is nil while that call is awaited.
+	recordedReplicas atomic.Pointer[map[uint64]*pb.RecordedReplica]
 
 	config     Config
 	store      *store.Store
@@ -133,6 +136,9 @@ func NewHost(config Config) *Host {
 	}
 	if h.clock == nil {
 		h.clock = clock.System{}
+	}
+	if !config.AwaitsMembershipConfirmation {
+		h.SetRecordedReplicas(nil)
 	}
 	h.SetAvailableMemory(math.MaxInt64)
 	h.raftLogger = newRaftLogger(h.logger)

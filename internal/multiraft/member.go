@@ -25,6 +25,8 @@ type member struct {
 	connectionCount, restartCount uint32
 	// logEnd is the last answer to queryLogEnds, or nil.
 	logEnd *logPosition
+	// reportedVersion is the configuration version in that answer.
+	reportedVersion uint64
 	followerState
 }
 

@@ -99,7 +99,11 @@ func (h *Host) CreateGroups(descriptors []*pb.GroupDescriptor, activeIDs ...uint
 // JoinGroup creates an empty replica of an existing group, which waits for the leader's snapshot.
 // The descriptor must list this store. An older replica of the group is deleted. It is idempotent.
 func (h *Host) JoinGroup(descriptor *pb.GroupDescriptor) error {
-	return h.createReplicas([]*pb.GroupDescriptor{descriptor}, 0, 0, nil)
+	var catchUpIDs []uint64
+	if h.store.NeedsCatchUp() { // An old disk may have lost this replica after its promotion.
+		catchUpIDs = []uint64{descriptor.GetGroupId()}
+	}
+	return h.createReplicas([]*pb.GroupDescriptor{descriptor}, 0, 0, catchUpIDs)
 }
 
 func (h *Host) createReplicas(descriptors []*pb.GroupDescriptor, index, term uint64, catchUpIDs []uint64) error {

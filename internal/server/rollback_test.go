@@ -1,7 +1,6 @@
 package server_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/disk"
-	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -168,7 +166,7 @@ func rollBackBeforeCreation(t *testing.T, delay time.Duration) (*testcluster.Clu
 	return cluster, fileSystem
 }
 
-func TestKnownBugRecreatedReplicaVotesAfterASecondRestart(t *testing.T) {
+func TestRecreatedReplicaDoesNotVoteAfterASecondRestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, fileSystem := rollBackBeforeCreation(t, 0)
 		faulty, absent := cluster.Servers()[0], cluster.Servers()[2]
@@ -177,10 +175,8 @@ func TestKnownBugRecreatedReplicaVotesAfterASecondRestart(t *testing.T) {
 		faulty.Kill()
 		faulty.Start()
 		absent.Start()
-		violation := getError(fileSystem.Stat(t.Context(), "/acknowledged"))
-		if errors.Is(violation, client.ErrUnavailable) {
-			violation = nil
-		}
-		knownbug.ExpectFailure(t, "rolled-back-disk-has-old-membership", violation)
+		require.ErrorIs(t, getError(fileSystem.Stat(t.Context(), "/acknowledged")), client.ErrUnavailable)
+		cluster.Servers()[1].Start()
+		require.NoError(t, getError(fileSystem.Stat(t.Context(), "/acknowledged")))
 	})
 }

@@ -1,0 +1,64 @@
+package multiraft
+
+import (
+	"slices"
+
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// An old disk may lack whole replicas, and changes of their members. The catch-up learns both from the managers.
+
+// SetRecordedReplicas states the replicas that the managers place on this store. Call it while Store.NeedsCatchUp is true.
+func (h *Host) SetRecordedReplicas(replicas []*pb.RecordedReplica) {
+	byGroupID := make(map[uint64]*pb.RecordedReplica, len(replicas))
+	for _, replica := range replicas {
+		byGroupID[replica.PartitionId] = replica
+	}
+	h.recordedReplicas.Store(&byGroupID)
+	h.postToGroups(slices.DeleteFunc(h.Groups(), func(g *Group) bool { return !g.needsCatchUp.Load() }), eventPeerChange)
+}
+
+// hasRecordedReplicas reports whether each recorded replica exists or was deleted.
+func (h *Host) hasRecordedReplicas() bool {
+	recorded := h.recordedReplicas.Load()
+	if recorded == nil {
+		return false
+	}
+	for groupID, replica := range *recorded {
+		if g := h.GetGroup(groupID); (g == nil || g.replicaID < replica.ReplicaId) && !h.store.IsReplicaDeleted(groupID, replica.ReplicaId) {
+			return false
+		}
+	}
+	return true
+}
+
+// mayHaveLaterSilentQuorum is hasSilentQuorum for a configuration that this replica has not applied.
+func (g *Group) mayHaveLaterSilentQuorum() bool {
+	recorded := g.host.recordedReplicas.Load()
+	if recorded == nil {
+		return g.mayLackMemberChange()
+	}
+	voterIDs := (*recorded)[g.id].GetVoterIds()
+	silentCount := 0 // It includes this replica, and the voters that it does not know.
+	for _, id := range voterIDs {
+		if m := g.getMember(id); m == nil || !m.isVoter() || m.isLogEndAwaited() {
+			silentCount++
+		}
+	}
+	return silentCount > max(len(voterIDs)/2, 1)
+}
+
+// mayLackMemberChange reports whether a voter has applied a later configuration, or the removal of one voter would
+// make a quorum of this replica and those that have not answered.
+func (g *Group) mayLackMemberChange() bool {
+	silentCount := 1
+	for _, m := range g.members {
+		if m.reportedVersion > g.descriptor.ConfigurationVersion {
+			return true
+		}
+		if m.isVoter() && m.logEnd == nil {
+			silentCount++
+		}
+	}
+	return silentCount > 1 && 2*silentCount >= countVoters(g.descriptor)
+}
