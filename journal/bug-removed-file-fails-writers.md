@@ -12,9 +12,10 @@ Writes fail, and so do reads if the size had changed unseen.
 
 The servers retain an inode only for the client that removes it.
 
-## Open
+## Not a bug
 
-Only reads at an unchanged size are fixed. See [bug-replaced-file-is-stale.md](bug-replaced-file-is-stale.md).
+The first release documented it: "If another client removes it, its descriptors fail with `ESTALE`, as on NFS." Its test requires that error, from
+which a writer learns that its output is gone. [Readers](bug-replaced-file-is-stale.md) now get more than that promise.
 
 ## Cost
 
@@ -22,4 +23,4 @@ None.
 
 ## Test
 
-None.
+`TestUnlinkedOpenFileLivesUntilClose`.

@@ -26,7 +26,7 @@ func isAppend(in *fuse.WriteIn, current systemCall) bool {
 // uncommitted writes, possibly of a crashed mount whose commit is still in flight. Only zeros there are not: version 1
 // erased a discarded range in place.
 func (f *fileSystem) findEnd(ctx context.Context, file *openFile, content *contents.File) (uint64, error) {
-	info, err := f.root.LstatAt(ctx, file.number, "")
+	info, err := f.statLocked(ctx, file)
 	if err != nil {
 		return 0, err
 	}

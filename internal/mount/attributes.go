@@ -108,7 +108,7 @@ func (f *fileSystem) fetchAttributes(ctx context.Context, number uint64) (client
 	if attributes, isCommitted, err := f.commitInode(ctx, number); isCommitted || err != nil {
 		return attributes, err
 	}
-	info, err := f.root.LstatAt(ctx, number, "")
+	info, err := f.statInode(ctx, number)
 	if file := f.files.find(number); file != nil && err == nil {
 		file.recordAttributes(info.Attributes)
 	}
@@ -234,7 +234,7 @@ func (f *fileSystem) setAttributes(c call, number uint64, change client.Attribut
 	if change.Fields&client.FieldSize != 0 {
 		return f.truncateFile(c, number, change)
 	}
-	info, err := c.caller.LsetAttrAt(c.ctx, number, "", change)
+	info, err := f.changeInode(c, number, change)
 	return info.Attributes, err
 }
 

@@ -87,10 +87,14 @@ func (f *fileSystem) inferGroups(c call, numbers ...uint64) *caller {
 	return c.caller
 }
 
+func (c *caller) encodeCredentials() *pb.Credentials {
+	credentials := c.Credentials()
+	return &pb.Credentials{Uid: credentials.UID, Gid: credentials.GID, Groups: credentials.Groups}
+}
+
 // checkPermission fails with EACCES unless the attributes give the caller every right in required.
 func (c *caller) checkPermission(attributes *client.Attributes, required inode.Permission) error {
-	credentials := c.Credentials()
-	if !attributes.Permits(&pb.Credentials{Uid: credentials.UID, Gid: credentials.GID, Groups: credentials.Groups}, required) {
+	if !attributes.Permits(c.encodeCredentials(), required) {
 		return syscall.EACCES
 	}
 	return nil

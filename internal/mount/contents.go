@@ -143,7 +143,8 @@ func (f *fileSystem) modifyContents(c call, number uint64, lockType int16, chang
 			file.hasPrivileges = false
 		}
 		return f.tryLockSize(c.ctx, file, lockType, func() error {
-			if discarded, err := f.root.GetDiscarded(c.ctx, number); err != nil || !discarded.IsEmpty() {
+			discarded, err := f.root.GetDiscarded(c.ctx, number)
+			if err = f.ignoreExpiry(c.ctx, file, err); err != nil || !discarded.IsEmpty() {
 				return cmp.Or(err, errDiscardPending)
 			}
 			if err := f.beginWrites(c.ctx, file, content); err != nil {

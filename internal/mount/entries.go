@@ -192,7 +192,17 @@ func (f *fileSystem) removeLink(c call, lookup *lastLookup, mutate func(retained
 		if file.handleCount == 0 {
 			return mutate(0)
 		}
+		hadCopy := file.inodeCopy != nil
+		if !hadCopy && lookup.attributes.LinkCount == 1 {
+			if err := f.copyInode(c.ctx, file); err != nil {
+				return err
+			}
+		}
 		file.isRetained.Store(true)
-		return mutate(file.number)
+		err := mutate(file.number)
+		if err != nil && !hadCopy {
+			file.inodeCopy = nil
+		}
+		return err
 	})
 }

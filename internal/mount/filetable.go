@@ -32,6 +32,8 @@ type openFile struct {
 	contents atomic.Pointer[contents.File]
 	// isRetained is set if the servers may keep the inode for this client. It changes under the lock.
 	isRetained atomic.Bool
+	// hadWriter is set once a handle was opened for writing.
+	hadWriter atomic.Bool
 	// pendingDiscardChecks counts the reads of the attributes since a read last found no discarded range.
 	pendingDiscardChecks atomic.Uint64
 	// intactAttributes is the value of lastAttributes at that time.
@@ -57,6 +59,8 @@ type openFile struct {
 	// lock guards the fields below. It is a channel so that a wait for it can be interrupted.
 	lock        chan struct{}
 	handleCount int
+	// inodeCopy is nil unless this mount has removed the last name, and contents is open.
+	inodeCopy *inodeCopy
 	// hasLayout is set once the inode is known to have a layout.
 	hasLayout bool
 	// hasPrivileges is set if the inode had a set-user-ID or set-group-ID bit when it was last opened.
@@ -203,6 +207,7 @@ func (f *fileSystem) dropHandle(number, handle uint64) {
 		}
 		file.dirtyLock, file.mappingLock = nil, nil
 		file.cleanPages.discard(0, math.MaxInt64)
+		file.inodeCopy = nil
 		if content := file.contents.Swap(nil); content != nil {
 			err = errors.Join(err, content.Close())
 			f.store.Unpin(number)
@@ -270,7 +275,7 @@ func (f *fileSystem) commitWrittenEnd(ctx context.Context, file *openFile, conte
 	const maxChangeTimeAttempts = 2
 	attemptCount := 0
 	err = f.lockSize(ctx, file, syscall.F_RDLCK, func() error {
-		info, err := f.root.LstatAt(ctx, file.number, "")
+		info, err := f.statLocked(ctx, file)
 		if err != nil {
 			return err
 		}
@@ -290,10 +295,10 @@ func (f *fileSystem) commitWrittenEnd(ctx context.Context, file *openFile, conte
 		case change.Size > 0:
 			change.ExpectedModifyTime = info.Attributes.ModifyTime
 		}
-		info, err = file.writer.LsetAttrAt(ctx, file.number, "", change)
+		info, err = f.changeLocked(ctx, file.writer, file, change)
 		if errors.Is(err, syscall.EINVAL) { // A server of the first release refuses the condition.
 			change.ExpectedChangeTime, change.ExpectedModifyTime = 0, 0
-			info, err = file.writer.LsetAttrAt(ctx, file.number, "", change)
+			info, err = f.changeLocked(ctx, file.writer, file, change)
 		}
 		if attributes = info.Attributes; errors.Is(err, syscall.EUCLEAN) {
 			return errDiscardPending

@@ -57,6 +57,7 @@ func (f *fileSystem) openInode(c call, number uint64, name string, flags uint32,
 	out.Fh = f.files.handleSequence.Add(1)
 	if flags&syscall.O_ACCMODE != syscall.O_RDONLY {
 		out.Fh |= writableHandleBit
+		f.files.find(number).hadWriter.Store(true)
 	}
 	if mayBeSQLiteIndex(name) {
 		f.files.find(number).isSQLiteIndex.Store(true)

@@ -23,7 +23,7 @@ type pageVersion struct {
 func (f *fileSystem) recordPageRead(ctx context.Context, file *openFile) {
 	file.pageVersion.firstRead.Do(func() {
 		if file.wasWritable.Load() && f.loop.canMapDirectHandles.Load() {
-			info, _ := f.root.LstatAt(ctx, file.number, "") // After a failure, every open drops the pages.
+			info, _ := f.statInode(ctx, file.number) // After a failure, every open drops the pages.
 			file.pageVersion.changeTime.Store(info.Attributes.ChangeTime)
 		}
 	})
@@ -50,7 +50,7 @@ func (f *fileSystem) dropStalePages(ctx context.Context, nodeID uint64, file *op
 	// A commit of this mount may have caused the difference. The lock of the file excludes another.
 	isStale := true
 	_ = f.lockFile(ctx, file.number, func(*openFile) error {
-		info, err := f.root.LstatAt(ctx, file.number, "")
+		info, err := f.statLocked(ctx, file)
 		isStale = err != nil || version.changeTime.Swap(info.Attributes.ChangeTime) != info.Attributes.ChangeTime
 		return err
 	})

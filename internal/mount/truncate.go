@@ -38,7 +38,7 @@ func (f *fileSystem) truncateFile(c call, number uint64, change client.Attribute
 		result <- f.lockFileForChange(c.ctx, number, syscall.F_WRLCK, func(file *openFile) error {
 			return f.tryLockSize(c.ctx, file, syscall.F_WRLCK, func() (err error) {
 				file.reportedSize.extendedSize.Store(change.Size)
-				committed, err = f.commitSize(context.WithoutCancel(c.ctx), c.caller, number, change)
+				committed, err = f.commitSize(context.WithoutCancel(c.ctx), c.caller, file, change)
 				return err
 			})
 		})
@@ -53,11 +53,12 @@ func (f *fileSystem) truncateFile(c call, number uint64, change client.Attribute
 
 // commitSize truncates a file whose size lock is exclusive. The commit records the discarded range, so after any later
 // failure readers mask that range and the next writer erases it.
-func (f *fileSystem) commitSize(ctx context.Context, caller *caller, number uint64, change client.AttributeChange) (client.Attributes, error) {
+func (f *fileSystem) commitSize(ctx context.Context, caller *caller, file *openFile, change client.AttributeChange) (client.Attributes, error) {
+	number := file.number
 	if err := f.store.EraseAbandoned(ctx, f.root, number); err != nil {
 		return client.Attributes{}, err
 	}
-	info, err := caller.LsetAttrAt(ctx, number, "", change)
+	info, err := f.changeLocked(ctx, caller, file, change)
 	if err != nil || !info.Attributes.HasLayout {
 		return info.Attributes, err
 	}

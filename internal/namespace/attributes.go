@@ -48,9 +48,7 @@ func (p *Planner) planSetAttributes(view LocalView) syscall.Errno {
 		return syscall.EUCLEAN
 	}
 	previousSize := attributes.Size
-	advanceChangeTime(&attributes, operation.Time)
-	isOpenForWrite := hasField(operation.Change, pb.AttributeField_ATTRIBUTE_FIELD_OPEN_FOR_WRITE)
-	if errno := changeAttributes(&attributes, operation.Change, operation.Caller, attributes.ChangeTime, isOpenForWrite); errno != 0 {
+	if errno := ApplyAttributeChange(&attributes, operation.Change, operation.Caller, operation.Time); errno != 0 {
 		return errno
 	}
 	if errno := p.planDiscard(view, number, &attributes, previousSize); errno != 0 {
@@ -59,6 +57,12 @@ func (p *Planner) planSetAttributes(view LocalView) syscall.Errno {
 	p.Result, p.ConcernsDirectory = Result{Inode: number, Attributes: attributes}, attributes.IsDirectory()
 	p.addInodeStep(pb.StepKind_STEP_KIND_SET_ATTRIBUTES, number)
 	return 0
+}
+
+// ApplyAttributeChange changes attributes at the time now, if caller may. After a failure they are invalid.
+func ApplyAttributeChange(attributes *inode.Attributes, change *pb.AttributeChange, caller *pb.Credentials, now int64) syscall.Errno {
+	advanceChangeTime(attributes, now)
+	return changeAttributes(attributes, change, caller, attributes.ChangeTime, hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_OPEN_FOR_WRITE))
 }
 
 // planDiscard widens the range that the data layer must erase, so that a later extension reads as zeros.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -104,6 +105,7 @@ func (c CLI) startMountProcess(directory, fileSystem string, flags []string, clo
 	require.NoError(c.T, err)
 	defer log.Close()
 	m.command = c.NewCommand(append([]string{"mount", fileSystem, directory}, flags...)...)
+	m.command.Cancel = nil // A mount may run for longer than Timeout.
 	m.command.SysProcAttr.Cloneflags = cloneFlags
 	// SIGKILL would leave the mount point unusable if the test process dies.
 	m.command.Stderr, m.command.SysProcAttr.Pdeathsig = log, syscall.SIGTERM
@@ -153,8 +155,9 @@ func (m *Mount) Stop(signal syscall.Signal) int {
 	return m.Wait()
 }
 
-// Wait returns the exit code of the process.
+// Wait returns the exit code of the process, which it kills after Timeout.
 func (m *Mount) Wait() int {
+	defer time.AfterFunc(Timeout, func() { _ = m.command.Process.Kill() }).Stop()
 	<-m.exited
 	return m.command.ProcessState.ExitCode()
 }

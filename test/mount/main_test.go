@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -130,6 +131,23 @@ func skipUnlessRoot(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("the test needs root to act as other users")
 	}
+}
+
+// runInChildProcess runs the test alone in a new process, after the command line in prefix. It returns false in that process.
+func runInChildProcess(t *testing.T, prefix ...string) bool {
+	const variable = "RANGEFS_TEST_CHILD"
+	if os.Getenv(variable) != "" {
+		return false
+	}
+	harness.SkipWithoutFUSE(t)
+	t.Parallel()
+	arguments := slices.Concat(prefix, []string{os.Args[0], "-test.v", "-test.timeout=10m", "-test.run=^" + t.Name() + "$"})
+	command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
+	command.Env = append(os.Environ(), variable+"=1", "RANGEFS_TEST_BINARY="+harness.GetBinary(t))
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "--- PASS: "+t.Name())
+	return true
 }
 
 // runAs calls action on a thread with other file system credentials.
