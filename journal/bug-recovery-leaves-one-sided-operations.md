@@ -26,8 +26,8 @@ such a name from one without an inode, which is repaired by its removal; it now 
 raises the link count of a file, under the same condition. A directory loses the name that its parent pointer contradicts, in a
 transaction that checks the other name.
 
-Open: a removal between the recovery and the repair still deletes such an inode. A directory's
-wrong parent pointer is corrected only by moving it. `fsck` reports both.
+[Removals wait for that repair](bug-recovery-duplicates-name.md). A directory's wrong parent pointer, which `fsck` reports, is
+corrected only by moving it.
 
 In a mount, the kernel looks the inode up first. Its second lookup for `unlink` or `rmdir` gets substitute attributes, if the mount can
 read the caller's system call.
@@ -38,5 +38,4 @@ Three fields of `Mutation`, at cluster version 2; 3 bytes in the log per unlink 
 
 ## Test
 
-`TestOneSidedOperationsAreRepairable`, `TestDuplicateNamesAreRepairable`, `TestSurplusNameRepairChecksItsConditions`;
-`TestKnownBugRecoveryDuplicatesName` for what is open.
+`TestOneSidedOperationsAreRepairable`, `TestDuplicateNamesAreRepairable`, `TestSurplusNameRepairChecksItsConditions`.

@@ -1541,8 +1541,10 @@ type ClusterStatus struct {
 	RequestsPerSecond    float64 `protobuf:"fixed64,15,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
 	// ManagerCounters.cluster_version.
 	ClusterVersion uint32 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Partitions with a PartitionAssignment.unchecked_recovery_version.
+	UncheckedPartitionCount uint64 `protobuf:"varint,70,opt,name=unchecked_partition_count,json=uncheckedPartitionCount,proto3" json:"unchecked_partition_count,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -1687,6 +1689,13 @@ func (x *ClusterStatus) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *ClusterStatus) GetUncheckedPartitionCount() uint64 {
+	if x != nil {
+		return x.UncheckedPartitionCount
+	}
+	return 0
+}
+
 type ServerStateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1809,9 +1818,13 @@ type PartitionRecoveryRequest struct {
 	// Without it the manager only describes the recovery.
 	AcceptDataLoss bool `protobuf:"varint,3,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
 	// Random. The same in every attempt. Zero without accept_data_loss.
-	RequestId     uint64 `protobuf:"fixed64,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestId uint64 `protobuf:"fixed64,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// With accept_data_loss: removals in the partition wait until a request has checked_recovery_version.
+	NeedsCheck bool `protobuf:"varint,5,opt,name=needs_check,json=needsCheck,proto3" json:"needs_check,omitempty"`
+	// Recovers nothing, but clears PartitionAssignment.unchecked_recovery_version if that has this value.
+	CheckedRecoveryVersion uint64 `protobuf:"varint,6,opt,name=checked_recovery_version,json=checkedRecoveryVersion,proto3" json:"checked_recovery_version,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *PartitionRecoveryRequest) Reset() {
@@ -1868,6 +1881,20 @@ func (x *PartitionRecoveryRequest) GetAcceptDataLoss() bool {
 func (x *PartitionRecoveryRequest) GetRequestId() uint64 {
 	if x != nil {
 		return x.RequestId
+	}
+	return 0
+}
+
+func (x *PartitionRecoveryRequest) GetNeedsCheck() bool {
+	if x != nil {
+		return x.NeedsCheck
+	}
+	return false
+}
+
+func (x *PartitionRecoveryRequest) GetCheckedRecoveryVersion() uint64 {
+	if x != nil {
+		return x.CheckedRecoveryVersion
 	}
 	return 0
 }
@@ -2177,7 +2204,7 @@ const file_manager_proto_rawDesc = "" +
 	"\n" +
 	"ServerList\x12-\n" +
 	"\aservers\x18\x01 \x03(\v2\x13.rangefs.ServerInfoR\aservers\x120\n" +
-	"\bmanagers\x18\x02 \x03(\v2\x14.rangefs.ManagerInfoR\bmanagers\"\x80\x06\n" +
+	"\bmanagers\x18\x02 \x03(\v2\x14.rangefs.ManagerInfoR\bmanagers\"\xbc\x06\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x120\n" +
@@ -2198,7 +2225,8 @@ const file_manager_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x0e \x01(\x04R\tsizeBytes\x12.\n" +
 	"\x13requests_per_second\x18\x0f \x01(\x01R\x11requestsPerSecond\x12'\n" +
-	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\"s\n" +
+	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12:\n" +
+	"\x19unchecked_partition_count\x18F \x01(\x04R\x17uncheckedPartitionCount\"s\n" +
 	"\x12ServerStateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.rangefs.ServerStateR\x05state\x12\x1d\n" +
@@ -2207,13 +2235,16 @@ const file_manager_proto_rawDesc = "" +
 	"\x15ManagerRemovalRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\a \x01(\x06R\trequestIdJ\x04\b\x02\x10\a\"\xb0\x01\n" +
+	"request_id\x18\a \x01(\x06R\trequestIdJ\x04\b\x02\x10\a\"\x8b\x02\n" +
 	"\x18PartitionRecoveryRequest\x12(\n" +
 	"\x10file_system_name\x18\x01 \x01(\tR\x0efileSystemName\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12(\n" +
 	"\x10accept_data_loss\x18\x03 \x01(\bR\x0eacceptDataLoss\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\x06R\trequestId\"\xd2\x01\n" +
+	"request_id\x18\x04 \x01(\x06R\trequestId\x12\x1f\n" +
+	"\vneeds_check\x18\x05 \x01(\bR\n" +
+	"needsCheck\x128\n" +
+	"\x18checked_recovery_version\x18\x06 \x01(\x04R\x16checkedRecoveryVersion\"\xd2\x01\n" +
 	"\x11PartitionRecovery\x12#\n" +
 	"\rsurvivor_name\x18\x01 \x01(\tR\fsurvivorName\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12'\n" +

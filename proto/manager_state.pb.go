@@ -311,9 +311,11 @@ type PartitionRecord struct {
 	// Members that have left the configuration. They are deleted once that configuration is durable.
 	Retired []*GroupMember `protobuf:"bytes,14,rep,name=retired,proto3" json:"retired,omitempty"`
 	// The first configuration, if a member lacked its replica at activation and any first member remains.
-	InitialGroup  *GroupDescriptor `protobuf:"bytes,15,opt,name=initial_group,json=initialGroup,proto3" json:"initial_group,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	InitialGroup *GroupDescriptor `protobuf:"bytes,15,opt,name=initial_group,json=initialGroup,proto3" json:"initial_group,omitempty"`
+	// See PartitionAssignment.
+	UncheckedRecoveryVersion uint64 `protobuf:"varint,70,opt,name=unchecked_recovery_version,json=uncheckedRecoveryVersion,proto3" json:"unchecked_recovery_version,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *PartitionRecord) Reset() {
@@ -449,6 +451,13 @@ func (x *PartitionRecord) GetInitialGroup() *GroupDescriptor {
 		return x.InitialGroup
 	}
 	return nil
+}
+
+func (x *PartitionRecord) GetUncheckedRecoveryVersion() uint64 {
+	if x != nil {
+		return x.UncheckedRecoveryVersion
+	}
+	return 0
 }
 
 // ReplicaDeletion is the committed decision that a store deletes its replicas of a partition up to replica_id.
@@ -1151,9 +1160,12 @@ type ManagerCommand struct {
 	//	*ManagerCommand_StoreReply
 	//	*ManagerCommand_RaiseClusterVersion
 	//	*ManagerCommand_ResetPartition
+	//	*ManagerCommand_FinishRecovery
 	Operation isManagerCommand_Operation `protobuf_oneof:"operation"`
 	// The administrator's request, if any, behind a put_manager, a skip_granted_range or a reset_partition.
-	RequestId     uint64 `protobuf:"fixed64,16,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId uint64 `protobuf:"fixed64,16,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// With skip_granted_range: sets PartitionRecord.unchecked_recovery_version.
+	NeedsCheck    bool `protobuf:"varint,71,opt,name=needs_check,json=needsCheck,proto3" json:"needs_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1366,11 +1378,27 @@ func (x *ManagerCommand) GetResetPartition() *ReplicaMove {
 	return nil
 }
 
+func (x *ManagerCommand) GetFinishRecovery() *RecoveryCheck {
+	if x != nil {
+		if x, ok := x.Operation.(*ManagerCommand_FinishRecovery); ok {
+			return x.FinishRecovery
+		}
+	}
+	return nil
+}
+
 func (x *ManagerCommand) GetRequestId() uint64 {
 	if x != nil {
 		return x.RequestId
 	}
 	return 0
+}
+
+func (x *ManagerCommand) GetNeedsCheck() bool {
+	if x != nil {
+		return x.NeedsCheck
+	}
+	return false
 }
 
 type isManagerCommand_Operation interface {
@@ -1459,6 +1487,10 @@ type ManagerCommand_ResetPartition struct {
 	ResetPartition *ReplicaMove `protobuf:"bytes,61,opt,name=reset_partition,json=resetPartition,proto3,oneof"`
 }
 
+type ManagerCommand_FinishRecovery struct {
+	FinishRecovery *RecoveryCheck `protobuf:"bytes,70,opt,name=finish_recovery,json=finishRecovery,proto3,oneof"`
+}
+
 func (*ManagerCommand_RegisterServer) isManagerCommand_Operation() {}
 
 func (*ManagerCommand_SetServerState) isManagerCommand_Operation() {}
@@ -1497,6 +1529,61 @@ func (*ManagerCommand_RaiseClusterVersion) isManagerCommand_Operation() {}
 
 func (*ManagerCommand_ResetPartition) isManagerCommand_Operation() {}
 
+func (*ManagerCommand_FinishRecovery) isManagerCommand_Operation() {}
+
+// RecoveryCheck clears PartitionRecord.unchecked_recovery_version if that equals recovery_version.
+type RecoveryCheck struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId     uint64                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	RecoveryVersion uint64                 `protobuf:"varint,2,opt,name=recovery_version,json=recoveryVersion,proto3" json:"recovery_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RecoveryCheck) Reset() {
+	*x = RecoveryCheck{}
+	mi := &file_manager_state_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryCheck) ProtoMessage() {}
+
+func (x *RecoveryCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_manager_state_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryCheck.ProtoReflect.Descriptor instead.
+func (*RecoveryCheck) Descriptor() ([]byte, []int) {
+	return file_manager_state_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RecoveryCheck) GetPartitionId() uint64 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+func (x *RecoveryCheck) GetRecoveryVersion() uint64 {
+	if x != nil {
+		return x.RecoveryVersion
+	}
+	return 0
+}
+
 var File_manager_state_proto protoreflect.FileDescriptor
 
 const file_manager_state_proto_rawDesc = "" +
@@ -1528,7 +1615,7 @@ const file_manager_state_proto_rawDesc = "" +
 	" \x03(\x04R\n" +
 	"loadLimits\x12\x1d\n" +
 	"\n" +
-	"tail_limit\x18\v \x01(\x04R\ttailLimit\"\xdb\x04\n" +
+	"tail_limit\x18\v \x01(\x04R\ttailLimit\"\x99\x05\n" +
 	"\x0fPartitionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x0efile_system_id\x18\x02 \x01(\x04R\ffileSystemId\x12.\n" +
@@ -1545,7 +1632,8 @@ const file_manager_state_proto_rawDesc = "" +
 	"\bincoming\x18\f \x01(\v2\x14.rangefs.GroupMemberR\bincoming\x12.\n" +
 	"\x13outgoing_replica_id\x18\r \x01(\x04R\x11outgoingReplicaId\x12.\n" +
 	"\aretired\x18\x0e \x03(\v2\x14.rangefs.GroupMemberR\aretired\x12=\n" +
-	"\rinitial_group\x18\x0f \x01(\v2\x18.rangefs.GroupDescriptorR\finitialGroup\"n\n" +
+	"\rinitial_group\x18\x0f \x01(\v2\x18.rangefs.GroupDescriptorR\finitialGroup\x12<\n" +
+	"\x1aunchecked_recovery_version\x18F \x01(\x04R\x18uncheckedRecoveryVersion\"n\n" +
 	"\x0fReplicaDeletion\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12\x1d\n" +
@@ -1601,7 +1689,7 @@ const file_manager_state_proto_rawDesc = "" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.rangefs.ServerStateR\x05state\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\x06R\trequestId\"\x80\n" +
+	"request_id\x18\x03 \x01(\x06R\trequestId\"\xe4\n" +
 	"\n" +
 	"\x0eManagerCommand\x12@\n" +
 	"\x0fregister_server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordH\x00R\x0eregisterServer\x12F\n" +
@@ -1626,10 +1714,16 @@ const file_manager_state_proto_rawDesc = "" +
 	"\vstore_reply\x18\x15 \x01(\v2\x14.rangefs.StoredReplyH\x00R\n" +
 	"storeReply\x124\n" +
 	"\x15raise_cluster_version\x18< \x01(\rH\x00R\x13raiseClusterVersion\x12?\n" +
-	"\x0freset_partition\x18= \x01(\v2\x14.rangefs.ReplicaMoveH\x00R\x0eresetPartition\x12\x1d\n" +
+	"\x0freset_partition\x18= \x01(\v2\x14.rangefs.ReplicaMoveH\x00R\x0eresetPartition\x12A\n" +
+	"\x0ffinish_recovery\x18F \x01(\v2\x16.rangefs.RecoveryCheckH\x00R\x0efinishRecovery\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x10 \x01(\x06R\trequestIdB\v\n" +
-	"\toperationB0Z.github.com/mulberry-render-works/rangefs/protob\x06proto3"
+	"request_id\x18\x10 \x01(\x06R\trequestId\x12\x1f\n" +
+	"\vneeds_check\x18G \x01(\bR\n" +
+	"needsCheckB\v\n" +
+	"\toperation\"]\n" +
+	"\rRecoveryCheck\x12!\n" +
+	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12)\n" +
+	"\x10recovery_version\x18\x02 \x01(\x04R\x0frecoveryVersionB0Z.github.com/mulberry-render-works/rangefs/protob\x06proto3"
 
 var (
 	file_manager_state_proto_rawDescOnce sync.Once
@@ -1643,7 +1737,7 @@ func file_manager_state_proto_rawDescGZIP() []byte {
 	return file_manager_state_proto_rawDescData
 }
 
-var file_manager_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_manager_state_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_manager_state_proto_goTypes = []any{
 	(*ServerRecord)(nil),        // 0: rangefs.ServerRecord
 	(*ManagerRecord)(nil),       // 1: rangefs.ManagerRecord
@@ -1660,21 +1754,22 @@ var file_manager_state_proto_goTypes = []any{
 	(*ReplicaMove)(nil),         // 12: rangefs.ReplicaMove
 	(*ServerStateChange)(nil),   // 13: rangefs.ServerStateChange
 	(*ManagerCommand)(nil),      // 14: rangefs.ManagerCommand
-	(ServerState)(0),            // 15: rangefs.ServerState
-	(*FileSystemSettings)(nil),  // 16: rangefs.FileSystemSettings
-	(*GroupDescriptor)(nil),     // 17: rangefs.GroupDescriptor
-	(*GroupMember)(nil),         // 18: rangefs.GroupMember
-	(*ManagerReply)(nil),        // 19: rangefs.ManagerReply
-	(*FileSystemRequest)(nil),   // 20: rangefs.FileSystemRequest
-	(*LoadRequest)(nil),         // 21: rangefs.LoadRequest
+	(*RecoveryCheck)(nil),       // 15: rangefs.RecoveryCheck
+	(ServerState)(0),            // 16: rangefs.ServerState
+	(*FileSystemSettings)(nil),  // 17: rangefs.FileSystemSettings
+	(*GroupDescriptor)(nil),     // 18: rangefs.GroupDescriptor
+	(*GroupMember)(nil),         // 19: rangefs.GroupMember
+	(*ManagerReply)(nil),        // 20: rangefs.ManagerReply
+	(*FileSystemRequest)(nil),   // 21: rangefs.FileSystemRequest
+	(*LoadRequest)(nil),         // 22: rangefs.LoadRequest
 }
 var file_manager_state_proto_depIdxs = []int32{
-	15, // 0: rangefs.ServerRecord.state:type_name -> rangefs.ServerState
-	16, // 1: rangefs.FileSystemRecord.settings:type_name -> rangefs.FileSystemSettings
-	17, // 2: rangefs.PartitionRecord.group:type_name -> rangefs.GroupDescriptor
-	18, // 3: rangefs.PartitionRecord.incoming:type_name -> rangefs.GroupMember
-	18, // 4: rangefs.PartitionRecord.retired:type_name -> rangefs.GroupMember
-	17, // 5: rangefs.PartitionRecord.initial_group:type_name -> rangefs.GroupDescriptor
+	16, // 0: rangefs.ServerRecord.state:type_name -> rangefs.ServerState
+	17, // 1: rangefs.FileSystemRecord.settings:type_name -> rangefs.FileSystemSettings
+	18, // 2: rangefs.PartitionRecord.group:type_name -> rangefs.GroupDescriptor
+	19, // 3: rangefs.PartitionRecord.incoming:type_name -> rangefs.GroupMember
+	19, // 4: rangefs.PartitionRecord.retired:type_name -> rangefs.GroupMember
+	18, // 5: rangefs.PartitionRecord.initial_group:type_name -> rangefs.GroupDescriptor
 	5,  // 6: rangefs.ManagerCheckpoint.counters:type_name -> rangefs.ManagerCounters
 	0,  // 7: rangefs.ManagerCheckpoint.servers:type_name -> rangefs.ServerRecord
 	1,  // 8: rangefs.ManagerCheckpoint.managers:type_name -> rangefs.ManagerRecord
@@ -1682,29 +1777,30 @@ var file_manager_state_proto_depIdxs = []int32{
 	3,  // 10: rangefs.ManagerCheckpoint.partitions:type_name -> rangefs.PartitionRecord
 	4,  // 11: rangefs.ManagerCheckpoint.deletions:type_name -> rangefs.ReplicaDeletion
 	7,  // 12: rangefs.ManagerCheckpoint.replies:type_name -> rangefs.StoredReply
-	19, // 13: rangefs.StoredReply.reply:type_name -> rangefs.ManagerReply
-	17, // 14: rangefs.ConfigurationUpdate.group:type_name -> rangefs.GroupDescriptor
-	15, // 15: rangefs.ServerStateChange.state:type_name -> rangefs.ServerState
+	20, // 13: rangefs.StoredReply.reply:type_name -> rangefs.ManagerReply
+	18, // 14: rangefs.ConfigurationUpdate.group:type_name -> rangefs.GroupDescriptor
+	16, // 15: rangefs.ServerStateChange.state:type_name -> rangefs.ServerState
 	0,  // 16: rangefs.ManagerCommand.register_server:type_name -> rangefs.ServerRecord
 	13, // 17: rangefs.ManagerCommand.set_server_state:type_name -> rangefs.ServerStateChange
 	1,  // 18: rangefs.ManagerCommand.put_manager:type_name -> rangefs.ManagerRecord
-	20, // 19: rangefs.ManagerCommand.create_file_system:type_name -> rangefs.FileSystemRequest
-	20, // 20: rangefs.ManagerCommand.set_file_system:type_name -> rangefs.FileSystemRequest
-	20, // 21: rangefs.ManagerCommand.delete_file_system:type_name -> rangefs.FileSystemRequest
+	21, // 19: rangefs.ManagerCommand.create_file_system:type_name -> rangefs.FileSystemRequest
+	21, // 20: rangefs.ManagerCommand.set_file_system:type_name -> rangefs.FileSystemRequest
+	21, // 21: rangefs.ManagerCommand.delete_file_system:type_name -> rangefs.FileSystemRequest
 	8,  // 22: rangefs.ManagerCommand.create_partition:type_name -> rangefs.PartitionCreation
 	9,  // 23: rangefs.ManagerCommand.activate_partitions:type_name -> rangefs.PartitionActivation
 	10, // 24: rangefs.ManagerCommand.raise_limit:type_name -> rangefs.LimitRaise
 	11, // 25: rangefs.ManagerCommand.update_configuration:type_name -> rangefs.ConfigurationUpdate
 	12, // 26: rangefs.ManagerCommand.move_replica:type_name -> rangefs.ReplicaMove
 	4,  // 27: rangefs.ManagerCommand.confirm_deletion:type_name -> rangefs.ReplicaDeletion
-	21, // 28: rangefs.ManagerCommand.control_load:type_name -> rangefs.LoadRequest
+	22, // 28: rangefs.ManagerCommand.control_load:type_name -> rangefs.LoadRequest
 	7,  // 29: rangefs.ManagerCommand.store_reply:type_name -> rangefs.StoredReply
 	12, // 30: rangefs.ManagerCommand.reset_partition:type_name -> rangefs.ReplicaMove
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	15, // 31: rangefs.ManagerCommand.finish_recovery:type_name -> rangefs.RecoveryCheck
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_manager_state_proto_init() }
@@ -1734,6 +1830,7 @@ func file_manager_state_proto_init() {
 		(*ManagerCommand_StoreReply)(nil),
 		(*ManagerCommand_RaiseClusterVersion)(nil),
 		(*ManagerCommand_ResetPartition)(nil),
+		(*ManagerCommand_FinishRecovery)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1741,7 +1838,7 @@ func file_manager_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_manager_state_proto_rawDesc), len(file_manager_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -110,6 +110,7 @@ func (m *PartitionRecord) CloneVT() *PartitionRecord {
 	r.Incoming = m.Incoming.CloneVT()
 	r.OutgoingReplicaId = m.OutgoingReplicaId
 	r.InitialGroup = m.InitialGroup.CloneVT()
+	r.UncheckedRecoveryVersion = m.UncheckedRecoveryVersion
 	if rhs := m.Retired; rhs != nil {
 		tmpContainer := make([]*GroupMember, len(rhs))
 		for k, v := range rhs {
@@ -388,6 +389,7 @@ func (m *ManagerCommand) CloneVT() *ManagerCommand {
 	}
 	r := new(ManagerCommand)
 	r.RequestId = m.RequestId
+	r.NeedsCheck = m.NeedsCheck
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface {
 			CloneVT() isManagerCommand_Operation
@@ -579,6 +581,33 @@ func (m *ManagerCommand_ResetPartition) CloneVT() isManagerCommand_Operation {
 	return r
 }
 
+func (m *ManagerCommand_FinishRecovery) CloneVT() isManagerCommand_Operation {
+	if m == nil {
+		return (*ManagerCommand_FinishRecovery)(nil)
+	}
+	r := new(ManagerCommand_FinishRecovery)
+	r.FinishRecovery = m.FinishRecovery.CloneVT()
+	return r
+}
+
+func (m *RecoveryCheck) CloneVT() *RecoveryCheck {
+	if m == nil {
+		return (*RecoveryCheck)(nil)
+	}
+	r := new(RecoveryCheck)
+	r.PartitionId = m.PartitionId
+	r.RecoveryVersion = m.RecoveryVersion
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *RecoveryCheck) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (this *ServerRecord) EqualVT(that *ServerRecord) bool {
 	if this == that {
 		return true
@@ -753,6 +782,9 @@ func (this *PartitionRecord) EqualVT(that *PartitionRecord) bool {
 		}
 	}
 	if !this.InitialGroup.EqualVT(that.InitialGroup) {
+		return false
+	}
+	if this.UncheckedRecoveryVersion != that.UncheckedRecoveryVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1172,6 +1204,9 @@ func (this *ManagerCommand) EqualVT(that *ManagerCommand) bool {
 		}
 	}
 	if this.RequestId != that.RequestId {
+		return false
+	}
+	if this.NeedsCheck != that.NeedsCheck {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1627,6 +1662,53 @@ func (this *ManagerCommand_ResetPartition) EqualVT(thatIface isManagerCommand_Op
 	return true
 }
 
+func (this *ManagerCommand_FinishRecovery) EqualVT(thatIface isManagerCommand_Operation) bool {
+	that, ok := thatIface.(*ManagerCommand_FinishRecovery)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.FinishRecovery, that.FinishRecovery; p != q {
+		if p == nil {
+			p = &RecoveryCheck{}
+		}
+		if q == nil {
+			q = &RecoveryCheck{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *RecoveryCheck) EqualVT(that *RecoveryCheck) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.PartitionId != that.PartitionId {
+		return false
+	}
+	if this.RecoveryVersion != that.RecoveryVersion {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *RecoveryCheck) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RecoveryCheck)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (m *ServerRecord) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1890,6 +1972,13 @@ func (m *PartitionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UncheckedRecoveryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncheckedRecoveryVersion))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.InitialGroup != nil {
 		size, err := m.InitialGroup.MarshalToSizedBufferVT(dAtA[:i])
@@ -2692,6 +2781,18 @@ func (m *ManagerCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.NeedsCheck {
+		i--
+		if m.NeedsCheck {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.RequestId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RequestId))
@@ -3112,6 +3213,76 @@ func (m *ManagerCommand_ResetPartition) MarshalToSizedBufferVT(dAtA []byte) (int
 	}
 	return len(dAtA) - i, nil
 }
+func (m *ManagerCommand_FinishRecovery) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ManagerCommand_FinishRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.FinishRecovery != nil {
+		size, err := m.FinishRecovery.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *RecoveryCheck) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RecoveryCheck) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RecoveryCheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecoveryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryVersion))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.PartitionId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartitionId))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *ServerRecord) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3267,6 +3438,9 @@ func (m *PartitionRecord) SizeVT() (n int) {
 	if m.InitialGroup != nil {
 		l = m.InitialGroup.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UncheckedRecoveryVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncheckedRecoveryVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3535,6 +3709,9 @@ func (m *ManagerCommand) SizeVT() (n int) {
 	if m.RequestId != 0 {
 		n += 10
 	}
+	if m.NeedsCheck {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3786,6 +3963,36 @@ func (m *ManagerCommand_ResetPartition) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *ManagerCommand_FinishRecovery) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.FinishRecovery != nil {
+		l = m.FinishRecovery.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *RecoveryCheck) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PartitionId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartitionId))
+	}
+	if m.RecoveryVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryVersion))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *ServerRecord) UnmarshalVT(dAtA []byte) error {
 	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
@@ -4870,6 +5077,25 @@ func (m *PartitionRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncheckedRecoveryVersion", wireType)
+			}
+			m.UncheckedRecoveryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncheckedRecoveryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7345,6 +7571,164 @@ func (m *ManagerCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Operation = &ManagerCommand_ResetPartition{ResetPartition: v}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinishRecovery", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*ManagerCommand_FinishRecovery); ok {
+				if err := oneof.FinishRecovery.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+					return err
+				}
+			} else {
+				v := &RecoveryCheck{}
+				if err := v.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+					return err
+				}
+				m.Operation = &ManagerCommand_FinishRecovery{FinishRecovery: v}
+			}
+			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsCheck", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsCheck = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RecoveryCheck) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *RecoveryCheck) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RecoveryCheck: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RecoveryCheck: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartitionId", wireType)
+			}
+			m.PartitionId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartitionId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryVersion", wireType)
+			}
+			m.RecoveryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -381,6 +381,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.SizeBytes = m.SizeBytes
 	r.RequestsPerSecond = m.RequestsPerSecond
 	r.ClusterVersion = m.ClusterVersion
+	r.UncheckedPartitionCount = m.UncheckedPartitionCount
 	if rhs := m.Managers; rhs != nil {
 		tmpContainer := make([]*ManagerInfo, len(rhs))
 		for k, v := range rhs {
@@ -445,6 +446,8 @@ func (m *PartitionRecoveryRequest) CloneVT() *PartitionRecoveryRequest {
 	r.PartitionId = m.PartitionId
 	r.AcceptDataLoss = m.AcceptDataLoss
 	r.RequestId = m.RequestId
+	r.NeedsCheck = m.NeedsCheck
+	r.CheckedRecoveryVersion = m.CheckedRecoveryVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1117,6 +1120,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 	if this.ClusterVersion != that.ClusterVersion {
 		return false
 	}
+	if this.UncheckedPartitionCount != that.UncheckedPartitionCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1190,6 +1196,12 @@ func (this *PartitionRecoveryRequest) EqualVT(that *PartitionRecoveryRequest) bo
 		return false
 	}
 	if this.RequestId != that.RequestId {
+		return false
+	}
+	if this.NeedsCheck != that.NeedsCheck {
+		return false
+	}
+	if this.CheckedRecoveryVersion != that.CheckedRecoveryVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2329,6 +2341,13 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UncheckedPartitionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncheckedPartitionCount))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.ClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
 		i--
@@ -2548,6 +2567,21 @@ func (m *PartitionRecoveryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CheckedRecoveryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckedRecoveryVersion))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.NeedsCheck {
+		i--
+		if m.NeedsCheck {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.RequestId != 0 {
 		i -= 8
@@ -3210,6 +3244,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	if m.ClusterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
+	if m.UncheckedPartitionCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncheckedPartitionCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3269,6 +3306,12 @@ func (m *PartitionRecoveryRequest) SizeVT() (n int) {
 	}
 	if m.RequestId != 0 {
 		n += 9
+	}
+	if m.NeedsCheck {
+		n += 2
+	}
+	if m.CheckedRecoveryVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CheckedRecoveryVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6332,6 +6375,25 @@ func (m *ClusterStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncheckedPartitionCount", wireType)
+			}
+			m.UncheckedPartitionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncheckedPartitionCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6693,6 +6755,45 @@ func (m *PartitionRecoveryRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) erro
 			}
 			m.RequestId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsCheck", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsCheck = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckedRecoveryVersion", wireType)
+			}
+			m.CheckedRecoveryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheckedRecoveryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -404,8 +404,11 @@ type PartitionAssignment struct {
 	InodeQuota uint64 `protobuf:"varint,10,opt,name=inode_quota,json=inodeQuota,proto3" json:"inode_quota,omitempty"`
 	// The multiple of threshold_inodes at which the partition is full. Zero means 4, as for threshold_bytes.
 	OverflowFactor uint64 `protobuf:"varint,11,opt,name=overflow_factor,json=overflowFactor,proto3" json:"overflow_factor,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The version of the assignment of a recovery whose link counts have not been checked yet, or zero. Until then the
+	// leader takes no mutation that removes a name. From cluster version 2.
+	UncheckedRecoveryVersion uint64 `protobuf:"varint,70,opt,name=unchecked_recovery_version,json=uncheckedRecoveryVersion,proto3" json:"unchecked_recovery_version,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *PartitionAssignment) Reset() {
@@ -511,6 +514,13 @@ func (x *PartitionAssignment) GetInodeQuota() uint64 {
 func (x *PartitionAssignment) GetOverflowFactor() uint64 {
 	if x != nil {
 		return x.OverflowFactor
+	}
+	return 0
+}
+
+func (x *PartitionAssignment) GetUncheckedRecoveryVersion() uint64 {
+	if x != nil {
+		return x.UncheckedRecoveryVersion
 	}
 	return 0
 }
@@ -642,7 +652,7 @@ const file_route_proto_rawDesc = "" +
 	"\x11manager_addresses\x18\x14 \x03(\tR\x10managerAddresses\"c\n" +
 	"\x11PartitionIdentity\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12(\n" +
-	"\x10file_system_name\x18\x02 \x01(\tR\x0efileSystemName\"\x90\x03\n" +
+	"\x10file_system_name\x18\x02 \x01(\tR\x0efileSystemName\"\xce\x03\n" +
 	"\x13PartitionAssignment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12)\n" +
@@ -657,7 +667,8 @@ const file_route_proto_rawDesc = "" +
 	"\vinode_quota\x18\n" +
 	" \x01(\x04R\n" +
 	"inodeQuota\x12'\n" +
-	"\x0foverflow_factor\x18\v \x01(\x04R\x0eoverflowFactor\"\x96\x02\n" +
+	"\x0foverflow_factor\x18\v \x01(\x04R\x0eoverflowFactor\x12<\n" +
+	"\x1aunchecked_recovery_version\x18F \x01(\x04R\x18uncheckedRecoveryVersion\"\x96\x02\n" +
 	"\x0fPartitionReport\x12-\n" +
 	"\x12assignment_version\x18\x01 \x01(\x04R\x11assignmentVersion\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.rangefs.PartitionStateR\x05state\x12\x1f\n" +

@@ -134,6 +134,7 @@ func (m *PartitionAssignment) CloneVT() *PartitionAssignment {
 	r.AwaitsLoad = m.AwaitsLoad
 	r.InodeQuota = m.InodeQuota
 	r.OverflowFactor = m.OverflowFactor
+	r.UncheckedRecoveryVersion = m.UncheckedRecoveryVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -360,6 +361,9 @@ func (this *PartitionAssignment) EqualVT(that *PartitionAssignment) bool {
 		return false
 	}
 	if this.OverflowFactor != that.OverflowFactor {
+		return false
+	}
+	if this.UncheckedRecoveryVersion != that.UncheckedRecoveryVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -695,6 +699,13 @@ func (m *PartitionAssignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UncheckedRecoveryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncheckedRecoveryVersion))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.OverflowFactor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverflowFactor))
 		i--
@@ -971,6 +982,9 @@ func (m *PartitionAssignment) SizeVT() (n int) {
 	}
 	if m.OverflowFactor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OverflowFactor))
+	}
+	if m.UncheckedRecoveryVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncheckedRecoveryVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1904,6 +1918,25 @@ func (m *PartitionAssignment) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OverflowFactor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncheckedRecoveryVersion", wireType)
+			}
+			m.UncheckedRecoveryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncheckedRecoveryVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -36,20 +36,15 @@ link, and a directory with two names loses one. Run fsck again to see what remai
   rangefs fsck show1 --json`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: options.runWithCluster(func(ctx context.Context, cluster cut.Cluster, arguments []string) error {
-			var inodeCount atomic.Uint64
-			checkOptions := fsck.Options{OnProgress: inodeCount.Store, Timeout: options.timeout}
+			fileSystemName := ""
 			if len(arguments) > 0 {
-				checkOptions.FileSystem = arguments[0]
+				fileSystemName = arguments[0]
 			}
-			stopProgress := options.startProgress(func(elapsed time.Duration) string {
-				return "checked " + formatRate(inodeCount.Load(), elapsed)
-			})
-			report, err := fsck.Check(ctx, cluster, checkOptions)
-			stopProgress()
+			report, err := checkWithProgress(ctx, options, cluster, fileSystemName)
 			if report != nil {
 				options.reportError(printFsckReport(options.console, report))
 				if linksOrphans {
-					options.reportError(linkOrphans(ctx, options, report))
+					options.reportError(linkOrphans(ctx, options, cluster, report))
 				}
 			}
 			return err
@@ -59,12 +54,29 @@ link, and a directory with two names loses one. Run fsck again to see what remai
 	return command
 }
 
-func linkOrphans(ctx context.Context, options *globalOptions, report *fsck.Report) error {
+func checkWithProgress(ctx context.Context, options *globalOptions, cluster cut.Cluster, fileSystemName string) (*fsck.Report, error) {
+	var inodeCount atomic.Uint64
+	stopProgress := options.startProgress(func(elapsed time.Duration) string {
+		return "checked " + formatRate(inodeCount.Load(), elapsed)
+	})
+	defer stopProgress()
+	return fsck.Check(ctx, cluster, fsck.Options{FileSystem: fileSystemName, OnProgress: inodeCount.Store, Timeout: options.timeout})
+}
+
+func linkOrphans(ctx context.Context, options *globalOptions, cluster cut.Cluster, report *fsck.Report) error {
 	connection, err := client.Dial(ctx, options.getClientConfig())
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
+	if _, _, err := repairSurplusNames(ctx, options, connection, report.SurplusNames); err != nil {
+		return err
+	}
+	for index, recovery := range report.UncheckedRecoveries {
+		if index == 0 || recovery.FileSystem != report.UncheckedRecoveries[index-1].FileSystem {
+			options.reportError(finishRecoveries(ctx, options, cluster, connection, recovery.FileSystem))
+		}
+	}
 	for _, orphan := range report.Orphans {
 		switch path, err := fsck.LinkOrphan(ctx, connection, orphan); {
 		case errors.Is(err, syscall.EAGAIN):
@@ -75,19 +87,29 @@ func linkOrphans(ctx context.Context, options *globalOptions, report *fsck.Repor
 			options.printNotice("Linked inode %d as %s:%s.", orphan.Inode, orphan.FileSystem, path)
 		}
 	}
-	for _, surplus := range report.SurplusNames {
+	return nil
+}
+
+// repairSurplusNames also returns a file that it skipped because the file has changed since the check, or zero.
+func repairSurplusNames(ctx context.Context, options *globalOptions, connection *client.Client, names []fsck.SurplusName) (repairedCount int, changedFile uint64, err error) {
+	for _, surplus := range names {
 		switch name, err := fsck.RepairSurplusName(ctx, connection, surplus); {
 		case errors.Is(err, syscall.EAGAIN), errors.Is(err, syscall.ENOENT):
 			options.printNotice("Skipped inode %d of %s, which has changed since the check or has another problem.", surplus.Inode, surplus.FileSystem)
+			if errors.Is(err, syscall.EAGAIN) && surplus.KeptParent == 0 {
+				changedFile = surplus.Inode
+			}
+			continue
 		case err != nil:
-			return fmt.Errorf("repair inode %d of file system %q: %w", surplus.Inode, surplus.FileSystem, err)
+			return 0, 0, fmt.Errorf("repair inode %d of file system %q: %w", surplus.Inode, surplus.FileSystem, err)
 		case surplus.KeptParent != 0:
 			options.printNotice("Removed the second name %q of directory %d of %s from directory %d.", name, surplus.Inode, surplus.FileSystem, surplus.Parent)
 		default:
 			options.printNotice("Raised the link count of inode %d of %s, which keeps all of its names.", surplus.Inode, surplus.FileSystem)
 		}
+		repairedCount++
 	}
-	return nil
+	return repairedCount, changedFile, nil
 }
 
 func printFsckReport(console *console, report *fsck.Report) error {

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mulberry-render-works/rangefs/internal/admin"
+	"github.com/mulberry-render-works/rangefs/internal/cut"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -129,6 +130,9 @@ replicas are permanently lost. If those servers can return, restart them instead
 Acknowledged mutations that the survivor has not received are lost. Inode numbers are still never
 reused. Without --accept-data-loss, the command only describes the recovery.
 
+The command then reads the whole file system, and repairs each inode that has more names than links.
+Removals and renames in the partition wait until that is done.
+
 A partition whose servers have all been removed or have new disks restarts empty.`,
 		Example: `  rangefs partition recover show1 42
   rangefs partition recover show1 42 --accept-data-loss`,
@@ -148,7 +152,7 @@ A partition whose servers have all been removed or have new disks restarts empty
 			}
 			outcome := "Nothing was changed. Add --accept-data-loss to recover the partition."
 			if recovery.IsExecuted {
-				outcome = "The partition is recovered. Run 'rangefs fsck --link-orphans' before anything is removed, to repair what the lost mutations left inconsistent."
+				outcome = "The partition is recovered. Run 'rangefs fsck --link-orphans' to repair what the lost mutations left inconsistent."
 			}
 			survivor := fmt.Sprintf("%s, at log index %d. Later mutations may be lost.", escapeMessage(recovery.SurvivorName), recovery.AppliedIndex)
 			if recovery.SurvivorName == "" {
@@ -158,6 +162,19 @@ A partition whose servers have all been removed or have new disks restarts empty
 				survivor, escapeMessage(strings.Join(recovery.DiscardedNames, " ")), recovery.AllocationFloor, outcome)
 			return err
 		}),
+	}
+	recoverPartition, checkFileSystem := command.RunE, options.runWithCluster(func(ctx context.Context, cluster cut.Cluster, arguments []string) error {
+		return checkAfterRecovery(ctx, options, cluster, arguments[0])
+	})
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := recoverPartition(command, arguments); err != nil || !acceptsDataLoss {
+			return err
+		}
+		// The error is not wrapped, since the exit code must not ask for a repetition of the recovery.
+		if err := checkFileSystem(command, arguments); err != nil {
+			return fmt.Errorf("the partition is recovered, but removes no name until 'rangefs fsck %s --link-orphans' has run: %s", arguments[0], err.Error())
+		}
+		return nil
 	}
 	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, "execute the recovery")
 	return command

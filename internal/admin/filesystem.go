@@ -106,7 +106,15 @@ func (c *Client) ListPartitions(ctx context.Context, fileSystemName string) (*pb
 func (c *Client) RecoverPartition(ctx context.Context, fileSystemName string, partitionID uint64, acceptDataLoss bool) (*pb.PartitionRecovery, error) {
 	request := &pb.PartitionRecoveryRequest{FileSystemName: fileSystemName, PartitionId: partitionID}
 	if acceptDataLoss {
-		request.AcceptDataLoss, request.RequestId = true, NewRequestID()
+		request.AcceptDataLoss, request.NeedsCheck, request.RequestId = true, true, NewRequestID()
 	}
 	return fetchResult[pb.PartitionRecovery](ctx, c, pb.ManagerMethod_MANAGER_METHOD_RECOVER_PARTITION, request)
+}
+
+// FinishRecovery lets a recovered partition remove names again. recoveryVersion is the UncheckedRecoveryVersion of its
+// assignment in a cut in which no file had more dentries than links.
+func (c *Client) FinishRecovery(ctx context.Context, fileSystemName string, partitionID, recoveryVersion uint64) error {
+	request := &pb.PartitionRecoveryRequest{FileSystemName: fileSystemName, PartitionId: partitionID, CheckedRecoveryVersion: recoveryVersion}
+	_, err := fetchResult[pb.PartitionRecovery](ctx, c, pb.ManagerMethod_MANAGER_METHOD_RECOVER_PARTITION, request)
+	return err
 }

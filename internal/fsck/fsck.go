@@ -63,6 +63,8 @@ type Report struct {
 	Orphans []Orphan `json:"-"`
 	// SurplusNames are the arguments for RepairSurplusName.
 	SurplusNames []SurplusName `json:"-"`
+	// UncheckedRecoveries are the arguments for admin.Client.FinishRecovery.
+	UncheckedRecoveries []UncheckedRecovery `json:"-"`
 }
 
 // Options select what Check does.
@@ -181,6 +183,9 @@ func checkFileSystem(ctx context.Context, cluster cut.Cluster, id uint64, findin
 			checker.checkPartition(part.Entry, content)
 			findings.update(func(report *Report) {
 				report.PartitionCount++
+				if version := content.Assignment.GetUncheckedRecoveryVersion(); version != 0 {
+					report.UncheckedRecoveries = append(report.UncheckedRecoveries, UncheckedRecovery{findings.fileSystem, part.Entry.PartitionId, version})
+				}
 				report.InodeCount += content.Tables.InodeCount()
 				report.DentryCount += content.Tables.DentryCount()
 				if options.OnProgress != nil {

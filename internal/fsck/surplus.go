@@ -18,6 +18,12 @@ type SurplusName struct {
 	KeptParent uint64
 }
 
+// UncheckedRecovery is a recovered partition that removes no name until the surplus names of its file system are repaired.
+type UncheckedRecovery struct {
+	FileSystem           string
+	PartitionID, Version uint64
+}
+
 // RepairSurplusName adds a link to a file, or removes the dentry of a directory, and returns the name of the dentry.
 // It fails with EAGAIN if the inode has changed since the cut, or a directory has no other reachable name in KeptParent.
 func RepairSurplusName(ctx context.Context, connection *client.Client, surplus SurplusName) (string, error) {

@@ -48,6 +48,10 @@ func Diagnose(status *pb.ClusterStatus, servers []*pb.ServerInfo, unavailableFil
 			"If their disks are permanently lost, see 'rangefs partition recover --help'.",
 			"Partitions without a leader: %d%s. Operations on their directories fail with a retryable error.", count, formatAllNames(unavailableFileSystems))
 	}
+	if count := status.UncheckedPartitionCount; count != 0 {
+		addProblem(LevelUnavailable, "Recover every lost partition of their file systems. If this problem remains, run 'rangefs fsck --link-orphans'.",
+			"Recovered partitions whose link counts are unchecked: %d. Removals and renames in them fail with a retryable error.", count)
+	}
 	if status.ServerCount == 0 {
 		addProblem(LevelUnavailable, "Start at least three with 'rangefs server run'.", "No server has registered.")
 	}

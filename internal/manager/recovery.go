@@ -22,9 +22,13 @@ const leaderlessTimeout = 10 * time.Second
 
 // recoverPartition discards all replicas but the most advanced live one, and then makes that the only voter.
 func (m *manager) recoverPartition(ctx context.Context, peer *rpc.Peer, request *pb.PartitionRecoveryRequest) (*pb.PartitionRecovery, error) {
+	if request.CheckedRecoveryVersion != 0 {
+		return new(pb.PartitionRecovery), m.finishRecovery(ctx, peer, request)
+	}
 	var info *pb.PartitionInfo
 	err := m.withRecoveredPartition(peer, request, func(c *controller, p *partition) error {
 		info = c.describePartition(p)
+		request.NeedsCheck = request.NeedsCheck && c.state.GetClusterVersion() >= schema.Version2
 		err := c.checkMajorityLost(p)
 		if errors.Is(err, state.ErrInvalid) && c.state.HasRecoveryBegun(request.RequestId) {
 			return fmt.Errorf("%w: an interrupted attempt of this request may have recovered partition %d, which has a majority now: run fsck",
@@ -53,7 +57,8 @@ func (m *manager) recoverPartition(ctx context.Context, peer *rpc.Peer, request 
 		return recovery, nil
 	}
 
-	commands := []*pb.ManagerCommand{{Operation: &pb.ManagerCommand_SkipGrantedRange{SkipGrantedRange: info.Id}, RequestId: request.RequestId}}
+	commands := []*pb.ManagerCommand{{Operation: &pb.ManagerCommand_SkipGrantedRange{SkipGrantedRange: info.Id},
+		RequestId: request.RequestId, NeedsCheck: request.NeedsCheck}}
 	if len(info.Replicas) > 1 {
 		commands = append(commands, newDiscardCommand(info, survivor.Member))
 	}
@@ -73,6 +78,14 @@ func (m *manager) recoverPartition(ctx context.Context, peer *rpc.Peer, request 
 	recovery.AllocationFloor = assignment.AllocationFloor
 	m.node.Logger.Warn("recovered a partition from one replica", "file_system", request.FileSystemName, "partition_id", info.Id, "survivor", survivor.ServerName)
 	return recovery, nil
+}
+
+func (m *manager) finishRecovery(ctx context.Context, peer *rpc.Peer, request *pb.PartitionRecoveryRequest) error {
+	if err := m.withRecoveredPartition(peer, request, func(*controller, *partition) error { return nil }); err != nil {
+		return err
+	}
+	check := &pb.RecoveryCheck{PartitionId: request.PartitionId, RecoveryVersion: request.CheckedRecoveryVersion}
+	return m.commitCommands(ctx, &pb.ManagerCommand{Operation: &pb.ManagerCommand_FinishRecovery{FinishRecovery: check}})
 }
 
 // newDiscardCommand records survivor as the only member, so that the others are deleted even if it never reports.

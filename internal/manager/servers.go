@@ -107,6 +107,9 @@ func (c *controller) countPartition(status *pb.ClusterStatus, p *partition) {
 	} else if !p.isServing() { // Its leader has yet to apply the range, so it has no inode.
 		status.CreatingPartitionCount++
 	}
+	if p.record.UncheckedRecoveryVersion != 0 {
+		status.UncheckedPartitionCount++
+	}
 	if !c.isWhole(p) {
 		status.UnderReplicatedPartitionCount++
 	}

@@ -87,7 +87,8 @@ func (e *exchange) proposeBatch() {
 		start := len(batch.commands)
 		e.initializeCommand(&command)
 		if isRefused := target.attachLimits(&command); (isRefused || !e.needsPlan()) && start < maxBatchCommandBytes &&
-			e.session.Sequence != 0 && e.validateMutation() == 0 && !target.exceedsSessionMemory(&e.session, &e.mutation) {
+			e.session.Sequence != 0 && e.validateMutation() == 0 && !target.exceedsSessionMemory(&e.session, &e.mutation) &&
+			!target.defersRemoval(&e.mutation) {
 			size := command.SizeVT()
 			batch.commands = slices.Grow(batch.commands, size)[:start+size]
 			_, _ = command.MarshalToSizedBufferVT(batch.commands[start:]) // It has no error for a buffer of that size.

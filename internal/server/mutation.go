@@ -82,6 +82,10 @@ func (s *server) handleMutation(conn *rpc.ServerConn, requestID uint64, payload 
 		e.reply()
 		return
 	}
+	if e.replica.defersRemoval(&e.mutation) {
+		e.refuse(pb.Status_STATUS_RETRY, uncheckedRecoveryMessage)
+		return
+	}
 	if e.request.SkipsSlowParticipant {
 		if err := e.replica.driver.CheckParticipant(&e.mutation); err != nil {
 			e.fail(err)

@@ -50,6 +50,7 @@ type replica struct {
 	inodeQuota      atomic.Uint64
 	// inheritedInodeCount is inodeCount when the replica began to serve.
 	inheritedInodeCount atomic.Uint64
+	isRecoveryUnchecked atomic.Bool
 	sessionTimer        atomic.Pointer[sessionTimer]
 	sessionWatermark    atomic.Uint64
 	requestCount        atomic.Uint64
@@ -124,6 +125,7 @@ func (r *replica) publishState() (hasCapacityChanged bool) {
 	r.publishNameFilters()
 	r.sessionWatermark.Store(r.state.GetSessionWatermark())
 	r.inodeCount.Store(r.state.InodeCount())
+	r.isRecoveryUnchecked.Store(r.state.GetAssignment().GetUncheckedRecoveryVersion() != 0)
 	r.inodeQuota.Store(r.state.GetAssignment().GetInodeQuota())
 	capacity := int32(r.state.GetState())
 	return r.capacity.Swap(capacity) != capacity

@@ -1,15 +1,17 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/localcluster"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
@@ -49,6 +51,19 @@ func (f recoveryFixture) makeDirectoryInPartition(path string, isLostPartition b
 
 // loseMutations recovers the partition from a replica that has everything before mutate, and nothing of mutate.
 func (f recoveryFixture) loseMutations(mutate func()) {
+	f.loseMajorityAfter(mutate)
+	harness.WaitUntil(f.T, "the partition is recovered", func() bool {
+		return f.Run("partition", "recover", "s", fmt.Sprint(f.partitionID), "--accept-data-loss").ExitCode == 0
+	})
+	f.RestartNodes("server-2", "server-3")
+	// The other partition lacked its majority too, so the command could not check the file system.
+	harness.WaitUntil(f.T, "the unchecked recovery is the only problem", func() bool {
+		problems := harness.RunJSON[status](f.CLI, "status").Problems
+		return len(problems) == 1 && strings.Contains(problems[0].Summary, "link counts are unchecked: 1.")
+	})
+}
+
+func (f recoveryFixture) loseMajorityAfter(mutate func()) {
 	harness.WaitUntil(f.T, "fsck compares every replica", func() bool {
 		return strings.Contains(f.Run("fsck", "--json").Stdout, `"warnings": []`)
 	})
@@ -57,11 +72,6 @@ func (f recoveryFixture) loseMutations(mutate func()) {
 	require.NoError(f.T, f.Kill("server-2"))
 	require.NoError(f.T, f.Kill("server-3"))
 	f.RestartNodes("server-1")
-	harness.WaitUntil(f.T, "the partition is recovered", func() bool {
-		return f.Run("partition", "recover", "s", fmt.Sprint(f.partitionID), "--accept-data-loss").ExitCode == 0
-	})
-	f.RestartNodes("server-2", "server-3")
-	waitForHealth(f.CLI, "healthy")
 }
 
 func TestOneSidedOperationsAreRepairable(t *testing.T) {
@@ -80,6 +90,8 @@ func TestOneSidedOperationsAreRepairable(t *testing.T) {
 		f.RequireSuccess("mv", "s:/shot", "s:/file", "s:/lost")
 		f.RequireSuccess("du", "s:/") // Waits until every intent is resolved.
 	})
+	require.Contains(t, f.RequireFailure(1, "problems", "fsck", "s").Stdout, fmt.Sprintf("inode %d lacks 1", directory))
+	f.RequireFailure(1, "problems", "fsck", "s", "--link-orphans")
 
 	t.Run("name without inode in a mount", func(t *testing.T) {
 		harness.SkipWithoutFUSE(t)
@@ -98,8 +110,6 @@ func TestOneSidedOperationsAreRepairable(t *testing.T) {
 	})
 	t.Run("inode without name", func(t *testing.T) {
 		c := f.ForTest(t)
-		require.Contains(t, c.RequireFailure(1, "problems", "fsck", "s").Stdout, fmt.Sprintf("inode %d lacks 1", directory))
-		c.RequireFailure(1, "problems", "fsck", "s", "--link-orphans")
 		// Only uid 0 may enter the directory, and the commands run as the user of the test.
 		fileSystem, err := c.Dial(client.Config{}).OpenFileSystem(t.Context(), "s")
 		require.NoError(t, err)
@@ -133,19 +143,47 @@ func TestDuplicateNamesAreRepairable(t *testing.T) {
 	f.RequireFailure(1, "ENOENT", "stat", "s:/lost/remote-directory")
 }
 
-// The removal precedes the repair.
-func TestKnownBugRecoveryDuplicatesName(t *testing.T) {
+// Each removal would delete a file that has another name.
+func TestRemovalsWaitForTheCheckAfterARecovery(t *testing.T) {
 	t.Parallel()
 	f := startRecoveryFixture(t)
-	f.RequireSuccess("touch", "s:/lost/file")
+	f.RequireSuccess("touch", "s:/lost/unlinked", "s:/lost/batched", "s:/lost/replaced", "s:/lost/moved", "s:/lost/linked", "s:/remote", "s:/other")
+	f.RequireSuccess("mv", "s:/remote", "s:/lost")
+	f.RequireSuccess("du", "s:/") // Waits until every intent is resolved.
 	f.loseMutations(func() {
-		f.RequireSuccess("mv", "s:/lost/file", "s:/file")
-		f.RequireSuccess("stat", "s:/file")
+		f.RequireSuccess("mv", "s:/lost/unlinked", "s:/lost/batched", "s:/lost/replaced", "s:/lost/moved", "s:/lost/remote", "s:/")
+		f.RequireSuccess("ln", "s:/lost/linked", "s:/linked")
+		f.RequireSuccess("du", "s:/")
 	})
-	f.RequireSuccess("rm", "s:/lost/file")
-	var violation error
-	if result := f.Run("stat", "s:/file"); result.ExitCode != 0 {
-		violation = fmt.Errorf("removing the old name deleted the file: %s", result.Stderr)
+	fileSystem, err := f.Dial(client.Config{Timeout: 5 * time.Minute}).OpenFileSystem(t.Context(), "s")
+	require.NoError(t, err)
+	ctx, directory := t.Context(), statEntry(f.CLI, "s:/lost").Inode
+	var removals errgroup.Group
+	for _, path := range []string{"/lost/unlinked", "/lost/remote", "/linked"} {
+		removals.Go(func() error { return fileSystem.Unlink(ctx, path) })
 	}
-	knownbug.ExpectFailure(t, "recovery-leaves-one-sided-operations", violation)
+	removals.Go(func() error { return fileSystem.UnlinkBatch(ctx, directory, []string{"batched", "absent"})[0] })
+	removals.Go(func() error { return fileSystem.Rename(ctx, "/other", "/lost/replaced") })
+	removals.Go(func() error {
+		return errors.Join(fileSystem.Rename(ctx, "/lost/moved", "/second"), fileSystem.Unlink(ctx, "/second"))
+	})
+	f.RequireSuccess("touch", "s:/lost/new")
+	f.RequireFailure(1, "problems", "fsck", "s", "--link-orphans")
+	require.NoError(t, removals.Wait())
+	f.RequireSuccess("stat", "s:/unlinked", "s:/batched", "s:/replaced", "s:/moved", "s:/remote", "s:/lost/linked")
+	waitForHealth(f.CLI, "healthy")
+	harness.WaitUntil(t, "fsck finds no problem", func() bool { return f.Run("fsck", "s").ExitCode == 0 })
+}
+
+func TestLastRecoveryChecksTheFileSystem(t *testing.T) {
+	t.Parallel()
+	f := startRecoveryFixture(t)
+	f.RequireSuccess("touch", "s:/lost/file", "s:/file")
+	f.loseMajorityAfter(func() {})
+	for _, partition := range harness.RunJSON[partitionList](f.CLI, "partition", "list", "s").Partitions {
+		harness.WaitUntil(t, "the partition is recovered", func() bool {
+			return f.Run("partition", "recover", "s", fmt.Sprint(partition.ID), "--accept-data-loss").ExitCode == 0
+		})
+	}
+	f.RequireSuccess("rm", "s:/lost/file", "s:/file")
 }

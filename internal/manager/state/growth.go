@@ -99,7 +99,7 @@ func (s *State) raiseLimit(raise *pb.LimitRaise) error {
 }
 
 // skipGrantedRange forbids every number that a partition may have issued in entries that are lost.
-func (s *State) skipGrantedRange(id uint64) error {
+func (s *State) skipGrantedRange(id uint64, needsCheck bool) error {
 	old := s.Partitions[id]
 	if old == nil || old.Start == 0 {
 		return fmt.Errorf("partition %d %w", id, ErrNotFound)
@@ -107,8 +107,27 @@ func (s *State) skipGrantedRange(id uint64) error {
 	record := old.CloneVT()
 	record.AllocationFloor, record.InitialGroup = record.AllocationLimit, nil
 	record.AssignmentVersion++
+	if needsCheck || record.UncheckedRecoveryVersion != 0 {
+		record.UncheckedRecoveryVersion = record.AssignmentVersion
+	}
 	s.cancelMove(record)
 	s.putPartition(id, record)
+	return nil
+}
+
+// finishRecovery lets a recovered partition remove names again, unless it was recovered again after the check.
+func (s *State) finishRecovery(check *pb.RecoveryCheck) error {
+	old := s.Partitions[check.PartitionId]
+	if old.GetUncheckedRecoveryVersion() == 0 {
+		return nil
+	}
+	if old.UncheckedRecoveryVersion != check.RecoveryVersion {
+		return fmt.Errorf("%w: partition %d was recovered again after the check", ErrInvalid, old.Id)
+	}
+	record := old.CloneVT()
+	record.UncheckedRecoveryVersion = 0
+	record.AssignmentVersion++
+	s.putPartition(record.Id, record)
 	return nil
 }
 
@@ -121,7 +140,7 @@ func (s *State) resetPartition(reset *pb.ReplicaMove) error {
 	if _, hasReplica := target.Partitions[old.Id]; hasReplica || target.Record.State != pb.ServerState_SERVER_STATE_ACTIVE {
 		return ErrObsolete
 	}
-	if err := s.skipGrantedRange(old.Id); err != nil {
+	if err := s.skipGrantedRange(old.Id, false); err != nil {
 		return err
 	}
 	for _, member := range listReplicas(old) {
@@ -159,5 +178,7 @@ func (s *State) GetAssignment(record *pb.PartitionRecord) *pb.PartitionAssignmen
 		RootGid:         settings.RootGid,
 		InodeQuota:      settings.GetInodeQuota(),
 		AwaitsLoad:      s.FileSystems[record.FileSystemId].IsLoading(),
+
+		UncheckedRecoveryVersion: record.UncheckedRecoveryVersion,
 	}
 }

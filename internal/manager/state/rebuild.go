@@ -139,6 +139,7 @@ func (r *rebuilder) addRoutes() []*pb.PartitionRecord {
 	for id, assignment := range r.assignments {
 		record := r.partitions[id]
 		record.Start, record.AllocationLimit, record.AllocationFloor = assignment.Start, assignment.AllocationLimit, assignment.AllocationFloor
+		record.UncheckedRecoveryVersion = assignment.UncheckedRecoveryVersion
 	}
 	for fileSystemID, table := range r.Routes {
 		for _, entry := range table.Entries() {

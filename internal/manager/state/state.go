@@ -125,7 +125,9 @@ func (s *State) executeCommand(command *pb.ManagerCommand) error {
 	case *pb.ManagerCommand_ResetPartition:
 		return s.recordRecovery(command.RequestId, s.resetPartition(operation.ResetPartition))
 	case *pb.ManagerCommand_SkipGrantedRange:
-		return s.recordRecovery(command.RequestId, s.skipGrantedRange(operation.SkipGrantedRange))
+		return s.recordRecovery(command.RequestId, s.skipGrantedRange(operation.SkipGrantedRange, command.NeedsCheck))
+	case *pb.ManagerCommand_FinishRecovery:
+		return s.finishRecovery(operation.FinishRecovery)
 	case *pb.ManagerCommand_LoadRebuiltState:
 		return s.loadRebuiltState(operation.LoadRebuiltState)
 	case *pb.ManagerCommand_ControlLoad:
