@@ -18,16 +18,15 @@ The managers registered whatever address a heartbeat stated, and assumed that an
 Before it commits a new or changed record of a server, the leader connects to that address. If the connection fails or another
 store answers, it refuses, and the server exits after 10 s with that cause.
 
-Still open: an address that drops packets is accepted, since a timeout also occurs on a slow network, where a refusal would stop
-healthy servers. An address that only clients cannot reach is accepted too. Asking the server to retry after a timeout was tried and
-dropped: one with a round trip of 300 ms then never registered (`TestServerRegistersOverASlowLink`). A check that continues across
-heartbeats is left to try.
+An address that drops packets gives a timeout, which also occurs on a slow network. The server is then not registered, logs the
+cause and tries again. With the check inside the heartbeat's own timeout, a server with a round trip of 300 ms never registered, so
+the check and the commit now outlast the heartbeat. The managers cannot detect an address that only clients fail to reach.
 
 ## Cost
 
-One handshake, of at most 0.5 s, per registration.
+One handshake, of at most 1.9 s, per registration. A server cannot register while the managers' leader cannot connect to it.
 
 ## Test
 
-`TestServerWithAWrongAdvertiseAddressExits`, `TestClonedConfigurationDoesNotEvictTheServer`;
-`TestKnownBugSilentAdvertiseAddressIsAccepted` shows the remainder.
+`TestServerWithAWrongAdvertiseAddressExits`, `TestClonedConfigurationDoesNotEvictTheServer`,
+`TestSilentAdvertiseAddressIsNotRegistered` and `TestServerRegistersOverASlowLink`.

@@ -2,29 +2,44 @@ package manager
 
 import (
 	"context"
+	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/admin"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
-// addressCheckTimeout leaves time for the registration within requestTimeout.
-const addressCheckTimeout = requestTimeout / 3
+// addressCheckTimeout is below the transport's own timeout of a dial, whose error looks like any other failure.
+const addressCheckTimeout = 1900 * time.Millisecond
+
+// registerServer commits the record of sender. It can outlast the heartbeat that asks for it, so that a slow handshake
+// only delays the registration to the next one.
+func (m *manager) registerServer(runContext context.Context, sender *pb.ServerRecord) error {
+	if err := m.checkAdvertiseAddress(runContext, sender); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(runContext, requestTimeout)
+	defer cancel()
+	return m.commitCommands(ctx, &pb.ManagerCommand{Operation: &pb.ManagerCommand_RegisterServer{RegisterServer: sender}})
+}
 
 // checkAdvertiseAddress refuses a registration if a connection to the sender's address fails or reaches another store.
-// A server exits after it has received MANAGER_CODE_EXISTS for several seconds. A timeout proves nothing, since a burst
-// of handshakes causes one too. See journal/bug-wrong-advertise-address.md.
+// A server exits after it has received MANAGER_CODE_EXISTS for several seconds. After a timeout it tries again, since a
+// burst of handshakes causes one too. See journal/bug-wrong-advertise-address.md.
 func (m *manager) checkAdvertiseAddress(ctx context.Context, sender *pb.ServerRecord) error {
 	ctx, cancel := context.WithTimeout(ctx, addressCheckTimeout)
 	defer cancel()
 	pool := m.node.Transport.NewPool(rpc.PoolConfig{}) // A shared connection may belong to a process that has ended.
 	defer pool.Close()
 	peer, err := pool.GetPeer(ctx, sender.Address)
-	if err != nil && ctx.Err() == nil {
-		return admin.NewError(pb.ManagerCode_MANAGER_CODE_EXISTS, "the managers cannot connect to the advertise address %s of server %q: %v",
-			sender.Address, sender.Name, err)
+	if err != nil {
+		code := pb.ManagerCode_MANAGER_CODE_EXISTS
+		if ctx.Err() != nil {
+			code = pb.ManagerCode_MANAGER_CODE_RETRY
+		}
+		return admin.NewError(code, "the managers cannot connect to the advertise address %s of server %q: %v", sender.Address, sender.Name, err)
 	}
-	if err == nil && peer.StoreID != sender.StoreId {
+	if peer.StoreID != sender.StoreId {
 		return admin.NewError(pb.ManagerCode_MANAGER_CODE_EXISTS, "another process answers at the advertise address %s of server %q", sender.Address, sender.Name)
 	}
 	return nil

@@ -2,7 +2,6 @@ package manager_test
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
-	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/node"
 	"github.com/mulberry-render-works/rangefs/internal/server"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
@@ -44,18 +42,14 @@ func TestClonedConfigurationDoesNotEvictTheServer(t *testing.T) {
 	})
 }
 
-func TestKnownBugSilentAdvertiseAddressIsAccepted(t *testing.T) {
+func TestSilentAdvertiseAddressIsNotRegistered(t *testing.T) {
 	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
 		first := c.Servers()[0]
 		first.Kill()
 		c.Network.Host("silent")
 		c.Network.Isolate("silent")
-		_ = c.runMisconfiguredServer(first.Name, first.Name, "silent:7000", first.Disk) // The record shows the outcome.
-		var violation error
-		if address := c.listServers().Servers[0].Address; address != first.Address {
-			violation = fmt.Errorf("the unreachable address %s was registered", address)
-		}
-		knownbug.ExpectFailure(t, "wrong-advertise-address", violation)
+		require.NoError(t, c.runMisconfiguredServer(first.Name, first.Name, "silent:7000", first.Disk))
+		require.Equal(t, first.Address, c.listServers().Servers[0].Address)
 	})
 }
 

@@ -36,7 +36,7 @@ func (m *manager) startHeartbeat(ctx context.Context, conn *rpc.ServerConn, requ
 	}
 	go func() {
 		defer func() { <-m.heartbeats }()
-		conn.Reply(requestID, m.serveOnLeader(ctx, func(ctx context.Context) (rpc.Message, error) {
+		conn.Reply(requestID, m.serveOnLeader(ctx, func(context.Context) (rpc.Message, error) {
 			return m.handleServerHeartbeat(ctx, conn, heartbeat)
 		}))
 	}()
@@ -85,10 +85,7 @@ func (m *manager) handleServerHeartbeat(ctx context.Context, conn *rpc.ServerCon
 		if err != nil || result != nil {
 			return result, err
 		}
-		if err := m.checkAdvertiseAddress(ctx, heartbeat.Server); err != nil {
-			return nil, err
-		}
-		if err := m.commitCommands(ctx, &pb.ManagerCommand{Operation: &pb.ManagerCommand_RegisterServer{RegisterServer: heartbeat.Server}}); err != nil {
+		if err := m.registerServer(ctx, heartbeat.Server); err != nil {
 			return nil, err
 		}
 		m.node.Logger.Info("server registered", "server", heartbeat.Server.Name, "address", heartbeat.Server.Address, "store_id", heartbeat.Server.StoreId)
