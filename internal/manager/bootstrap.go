@@ -46,6 +46,9 @@ func (m *manager) answerProbe(context.Context, *rpc.Peer, *pb.Empty) (*pb.Manage
 	if probe.Bootstrap != nil {
 		return probe, nil
 	}
+	if len(m.config.RebuildFrom) > 0 { // An answer would let the other empty managers create a new cluster.
+		return nil, errors.New("this manager is starting a rebuild")
+	}
 	quarantined, err := m.node.Store.ListQuarantined()
 	probe.HasQuarantinedStore = len(quarantined) > 0
 	return probe, err

@@ -333,3 +333,18 @@ func TestServersStoreTheTermOfARebuildWithoutAHeartbeat(t *testing.T) {
 		require.EqualValues(t, 1, state.GetGeneration(inventory.Term))
 	})
 }
+
+func TestEmptyManagersCreateNoClusterBesideARebuild(t *testing.T) {
+	runCluster(t, testcluster.Config{ManagerCount: 3}, func(t *testing.T, c cluster) {
+		c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 2})
+		c.waitUntilSettled(20 * time.Second)
+		c.loseManagers()
+		restartNodes(c.Managers()[1:])
+		c.Network.SetLinkDelay(c.Managers()[0].Name, c.Servers()[0].Name, 50*time.Millisecond, 50*time.Millisecond)
+		require.NoError(t, c.rebuildManager(c.Servers()[0]))
+		for _, address := range c.ManagerAddresses {
+			_, err := admin.New(c.NewPool("admin", rpc.RoleAdmin), []string{address}).GetFileSystem(t.Context(), "show")
+			require.NoError(t, err, address)
+		}
+	})
+}
