@@ -187,3 +187,17 @@ func TestLastRecoveryChecksTheFileSystem(t *testing.T) {
 	}
 	f.RequireSuccess("rm", "s:/lost/file", "s:/file")
 }
+
+func TestSurplusNameBesideADanglingNameIsRepaired(t *testing.T) {
+	t.Parallel()
+	f := startRecoveryFixture(t)
+	f.RequireSuccess("touch", "s:/lost/old")
+	f.loseMutations(func() {
+		f.RequireSuccess("touch", "s:/lost/new")
+		f.RequireSuccess("mv", "s:/lost/new", "s:/lost/old", "s:/")
+		f.RequireSuccess("du", "s:/") // Waits until every intent is resolved.
+	})
+	f.RequireFailure(1, "Raised the link count", "fsck", "s", "--link-orphans")
+	f.RequireSuccess("rm", "s:/lost/old")
+	f.RequireSuccess("stat", "s:/old")
+}
