@@ -19,6 +19,12 @@ func (f *FileSystem) RemoveSurplusName(ctx context.Context, number, directory ui
 	return wrapPathError("rmdir", name, f.repairSurplusName(ctx, pb.MutationKind_MUTATION_KIND_RMDIR, number, 0, directory, name, keptName))
 }
 
+// RepairParent is CountSurplusName for the directory number, whose ".." it points at directory. The error is EAGAIN
+// unless directory has name for it, and does not lie below it.
+func (f *FileSystem) RepairParent(ctx context.Context, number, directory uint64, name string) error {
+	return f.CountSurplusName(ctx, number, 0, directory, name)
+}
+
 func (f *FileSystem) repairSurplusName(ctx context.Context, kind pb.MutationKind, number uint64, changeTime int64, directory uint64, name, keptName string) error {
 	o := f.newOperation(ctx)
 	x := o.client.acquireExchange()

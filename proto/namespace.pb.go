@@ -388,7 +388,8 @@ type Mutation struct {
 	OrphanChangeTime int64 `protobuf:"varint,51,opt,name=orphan_change_time,json=orphanChangeTime,proto3" json:"orphan_change_time,omitempty"`
 	// name refers to target_inode, which has more dentries than links. A link only raises the link count of that file,
 	// if it has orphan_change_time. An rmdir only removes the dentry, if the directory also has target_name in its
-	// parent. Otherwise EAGAIN. The leader refuses it below cluster version 2.
+	// parent. A link of a directory only sets its parent pointer, if that gives no cycle.
+	// Otherwise EAGAIN. The leader refuses it below cluster version 2.
 	RepairsSurplusName bool `protobuf:"varint,52,opt,name=repairs_surplus_name,json=repairsSurplusName,proto3" json:"repairs_surplus_name,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

@@ -31,7 +31,8 @@ A file system that is unavailable is reported, with exit code 75 and in "errors"
 
 Nothing is changed without --link-orphans. With it, each inode that lacks a name, as after
 'partition recover', gets one in /lost+found. A file with more names than links gets another
-link, and a directory with two names loses one. Run fsck again to see what remains.`,
+link, a directory with two names loses one, and a wrong ".." is corrected.
+Run fsck again to see what remains.`,
 		Example: `  rangefs fsck
   rangefs fsck show1 --json`,
 		Args: cobra.MaximumNArgs(1),
@@ -102,6 +103,8 @@ func repairSurplusNames(ctx context.Context, options *globalOptions, connection 
 			continue
 		case err != nil:
 			return 0, 0, fmt.Errorf("repair inode %d of file system %q: %w", surplus.Inode, surplus.FileSystem, err)
+		case surplus.HasWrongParent:
+			options.printNotice("Set the parent of directory %d of %s to directory %d, which has its name %q.", surplus.Inode, surplus.FileSystem, surplus.Parent, name)
 		case surplus.KeptParent != 0:
 			options.printNotice("Removed the second name %q of directory %d of %s from directory %d.", name, surplus.Inode, surplus.FileSystem, surplus.Parent)
 		default:

@@ -31,6 +31,8 @@ type openInode struct {
 	changeTime   int64
 	// surplusParent has a dentry of the inode. For a directory it differs from the parent pointer if any dentry's does.
 	surplusParent uint64
+	// isParentConfirmed means that a dentry of the directory matches its parent pointer.
+	isParentConfirmed bool
 }
 
 type link struct {
@@ -167,26 +169,39 @@ func (c *namespaceChecker) finish() {
 		if parent, isDirectory := c.parents[number]; isDirectory && parent != dentry.parent {
 			c.findings.addProblem(KindDentry, "directory %d has parent %d, but its dentry is in directory %d", number, parent, dentry.parent)
 			target.surplusParent = dentry.parent
+		} else {
+			target.isParentConfirmed = true
 		}
 		if c.matchLink(dentry, &target, exists); exists {
 			c.openInodes[number] = target
 		}
 	}
 	for _, number := range slices.Sorted(maps.Keys(c.openInodes)) {
-		if missing := c.openInodes[number].missingLinks; missing > 0 {
-			c.findings.addProblem(KindOrphan, "inode %d lacks %d of its dentries", number, missing)
+		open := c.openInodes[number]
+		if open.missingLinks > 0 {
+			c.findings.addProblem(KindOrphan, "inode %d lacks %d of its dentries", number, open.missingLinks)
+			c.addOrphan(number, open.missingLinks)
+		} else if open.missingLinks < 0 {
+			c.findings.addProblem(KindLinkCount, "inode %d has %d more dentries than links", number, -open.missingLinks)
+		}
+		hasWrongParent := open.inodeType == inode.TypeDirectory && open.surplusParent != 0 && !open.isParentConfirmed
+		if open.missingLinks < 0 || hasWrongParent {
 			c.findings.update(func(report *Report) {
-				report.Orphans = append(report.Orphans, Orphan{c.findings.fileSystem, c.findings.fileSystemID, number, c.openInodes[number].changeTime, missing})
+				report.SurplusNames = append(report.SurplusNames,
+					SurplusName{c.findings.fileSystem, c.findings.fileSystemID, number, open.changeTime, open.surplusParent, c.parents[number], hasWrongParent})
 			})
-		} else if missing < 0 {
-			c.findings.addProblem(KindLinkCount, "inode %d has %d more dentries than links", number, -missing)
-			c.findings.update(func(report *Report) {
-				open := c.openInodes[number]
-				report.SurplusNames = append(report.SurplusNames, SurplusName{c.findings.fileSystem, c.findings.fileSystemID, number, open.changeTime, open.surplusParent, c.parents[number]})
-			})
+		}
+		if hasWrongParent { // Paths follow the dentry.
+			c.parents[number] = open.surplusParent
 		}
 	}
 	c.checkReachability()
+}
+
+func (c *namespaceChecker) addOrphan(number uint64, missingLinkCount int) {
+	c.findings.update(func(report *Report) {
+		report.Orphans = append(report.Orphans, Orphan{c.findings.fileSystem, c.findings.fileSystemID, number, c.openInodes[number].changeTime, missingLinkCount})
+	})
 }
 
 func (c *namespaceChecker) checkReachability() {
@@ -200,6 +215,9 @@ func (c *namespaceChecker) checkReachability() {
 			if walk, isVisited := visitedBy[number]; isVisited {
 				if walk == start {
 					c.findings.addProblem(KindUnreachable, "directory %d is its own ancestor", number)
+					if c.openInodes[number].missingLinks <= 0 {
+						c.addOrphan(number, 1) // The dentry that closes the cycle then is a surplus name.
+					}
 				}
 				break
 			}

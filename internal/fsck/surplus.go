@@ -7,7 +7,8 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 )
 
-// SurplusName is a dentry in Parent of an inode that had more dentries than links in a cut.
+// SurplusName is a dentry in Parent of an inode that had more dentries than links in a cut, or of a directory whose
+// parent pointer matched no dentry.
 type SurplusName struct {
 	FileSystem   string
 	FileSystemID uint64
@@ -16,6 +17,8 @@ type SurplusName struct {
 	Parent       uint64
 	// KeptParent is the parent pointer of a directory, and 0 for a file.
 	KeptParent uint64
+	// HasWrongParent means that KeptParent had no dentry of the directory.
+	HasWrongParent bool
 }
 
 // UncheckedRecovery is a recovered partition that removes no name until the surplus names of its file system are repaired.
@@ -24,7 +27,8 @@ type UncheckedRecovery struct {
 	PartitionID, Version uint64
 }
 
-// RepairSurplusName adds a link to a file, or removes the dentry of a directory, and returns the name of the dentry.
+// RepairSurplusName adds a link to a file, or removes the dentry of a directory or corrects its parent pointer, and
+// returns the name of the dentry.
 // It fails with EAGAIN if the inode has changed since the cut, or a directory has no other reachable name in KeptParent.
 func RepairSurplusName(ctx context.Context, connection *client.Client, surplus SurplusName) (string, error) {
 	fileSystem, err := openAsRoot(ctx, connection, surplus.FileSystem, surplus.FileSystemID)
@@ -34,6 +38,9 @@ func RepairSurplusName(ctx context.Context, connection *client.Client, surplus S
 	name, err := findName(ctx, fileSystem, surplus.Parent, surplus.Inode, "")
 	if err != nil {
 		return "", err
+	}
+	if surplus.HasWrongParent {
+		return name, fileSystem.RepairParent(ctx, surplus.Inode, surplus.Parent, name)
 	}
 	if surplus.KeptParent == 0 {
 		return name, fileSystem.CountSurplusName(ctx, surplus.Inode, surplus.ChangeTime, surplus.Parent, name)

@@ -83,15 +83,17 @@ func (p *Planner) checkAncestry(source, destination *entry, isExchange bool) sys
 
 // isAncestor reports whether the entry is the given directory or one of its ancestors.
 func (p *Planner) isAncestor(candidate *entry, directory uint64) bool {
-	if !candidate.isDirectory() {
-		return false
-	}
+	// The candidate's own parent has no ancestor that is the candidate.
+	return candidate.isDirectory() && p.isAncestorBelow(candidate.target.Number, directory, candidate.parentNumber)
+}
+
+// isAncestorBelow follows the parent pointers from directory, and reports whether they reach candidate before limit.
+func (p *Planner) isAncestorBelow(candidate, directory, limit uint64) bool {
 	// Reads from several partitions may be inconsistent and form a cycle. Their checks then fail, so the
 	// walk only has to end.
 	visited := map[uint64]bool{}
-	// The candidate's own parent has no ancestor that is the candidate.
-	for directory != inode.Root && directory != candidate.parentNumber && !visited[directory] {
-		if directory == candidate.target.Number {
+	for directory != inode.Root && directory != limit && !visited[directory] {
+		if directory == candidate {
 			return true
 		}
 		visited[directory] = true

@@ -38,13 +38,14 @@ func TestSurplusNameRepairChecksItsConditions(t *testing.T) {
 	}{
 		{"caller is not root", link, 1000, file, "file", "", syscall.EPERM},
 		{"name has another target", link, 0, file, "first", "", syscall.EAGAIN},
-		{"link of a directory", link, 0, directory, "first", "", syscall.EINVAL},
+		{"rmdir of a file", rmdir, 0, file, "file", "file", syscall.EINVAL},
 		{"file", link, 0, file, "file", "", 0},
 		{"repeated repair of the file", link, 0, file, "file", "", syscall.EAGAIN},
 		{"both names are equal", rmdir, 0, directory, "first", "first", syscall.EAGAIN},
 		{"directory", rmdir, 0, directory, "first", "second", 0},
 		{"last name", rmdir, 0, directory, "second", "first", syscall.EAGAIN},
 		{"last reachable name", rmdir, 0, cyclic, "cyclic", "inner", syscall.EAGAIN},
+		{"parent pointer", link, 0, cyclic, "cyclic", "", 0},
 	} {
 		var planner Planner
 		planner.PlanEntryChange(tables, Operation{Caller: &pb.Credentials{Uid: step.uid}, Mutation: &pb.Mutation{Kind: step.kind, RepairsSurplusName: true,
@@ -56,4 +57,7 @@ func TestSurplusNameRepairChecksItsConditions(t *testing.T) {
 	}
 	attributes, _ := tables.GetInode(file)
 	require.EqualValues(t, 2, attributes.LinkCount)
+	attributes, _ = tables.GetInode(cyclic)
+	require.EqualValues(t, inode.Root, attributes.Parent)
+	require.EqualValues(t, emptyDirectoryLinkCount, attributes.LinkCount)
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/localcluster"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
@@ -200,4 +201,41 @@ func TestSurplusNameBesideADanglingNameIsRepaired(t *testing.T) {
 	f.RequireFailure(1, "Raised the link count", "fsck", "s", "--link-orphans")
 	f.RequireSuccess("rm", "s:/lost/old")
 	f.RequireSuccess("stat", "s:/old")
+}
+
+// loseParentChange moves /first/shot to /second/shot, and loses the change of its parent pointer.
+func (f recoveryFixture) loseParentChange() {
+	f.makeDirectoryInPartition("s:/first", false)
+	f.makeDirectoryInPartition("s:/second", false)
+	f.makeDirectoryInPartition("s:/first/shot", true)
+	f.makeDirectoryInPartition("s:/first/shot/inner", false)
+	f.RequireSuccess("touch", "s:/first/file", "s:/second/file")
+	f.RequireSuccess("du", "s:/") // Waits until every intent is resolved.
+	f.loseMutations(func() {
+		f.RequireSuccess("mv", "s:/first/shot", "s:/second")
+		f.RequireSuccess("du", "s:/")
+	})
+}
+
+func TestWrongParentIsRepaired(t *testing.T) {
+	t.Parallel()
+	f := startRecoveryFixture(t)
+	f.loseParentChange()
+	f.RequireFailure(1, "problems", "fsck", "s", "--link-orphans")
+	require.Equal(t, statEntry(f.CLI, "s:/second/file").Inode, statEntry(f.CLI, "s:/second/shot/../file").Inode)
+	f.RequireFailure(1, "EINVAL", "mv", "s:/second", "s:/second/shot/inner")
+	harness.WaitUntil(t, "fsck finds no problem", func() bool { return f.Run("fsck", "s").ExitCode == 0 })
+}
+
+// The move precedes the check. The tree that it detaches must be repairable.
+func TestKnownBugUncheckedRecoveryKeepsFormerParent(t *testing.T) {
+	t.Parallel()
+	f := startRecoveryFixture(t)
+	f.loseParentChange()
+	var violation error
+	if f.Run("mv", "s:/second", "s:/second/shot/inner").ExitCode == 0 {
+		violation = errors.New("a directory was moved below itself")
+	}
+	knownbug.ExpectFailure(t, "recovery-keeps-wrong-parent", violation)
+	harness.WaitUntil(t, "fsck finds no problem", func() bool { return f.Run("fsck", "s", "--link-orphans").ExitCode == 0 })
 }
