@@ -98,3 +98,40 @@ func unlinkBatchWithLostParticipant(t *testing.T, isPaused bool) {
 		}
 	})
 }
+
+func TestRenamesThatNeedALostPartitionDoNotStarveTheirTargetName(t *testing.T) {
+	for _, isPaused := range []bool{false, true} {
+		t.Run(fmt.Sprint("isPaused=", isPaused), func(t *testing.T) {
+			runWithTwoPartitions(t, func(t *testing.T, f *fixture, healthy, lost uint64, killMajority func()) {
+				stalled := f.open(client.Config{Timeout: time.Hour})
+				for f.getPartition(f.check(stalled.MkdirAt(f.ctx, healthy, "latest", 0o755)).Inode).Id != f.getPartition(healthy).Id {
+					require.NoError(t, stalled.RmdirAt(f.ctx, healthy, "latest"))
+				}
+				names := generateNames("remote", 100)
+				f.requireCreated(stalled.CreateBatch(f.ctx, lost, getCreateRequests(names)))
+				for _, name := range names {
+					require.NoError(t, stalled.RenameAt(f.ctx, lost, name, healthy, name, client.RenameOptions{}))
+				}
+				time.Sleep(time.Second)
+				if killMajority(); isPaused {
+					f.restartServersPaused()
+				}
+				time.Sleep(2 * leaseDuration)
+				u := f.open(client.Config{Timeout: time.Second})
+				require.NoError(t, u.RenameAt(f.ctx, healthy, "latest", healthy, "directory", client.RenameOptions{}))
+				ctx, cancel := context.WithCancel(f.ctx)
+				var renames sync.WaitGroup
+				defer renames.Wait()
+				defer cancel()
+				for _, name := range names {
+					renames.Go(func() { _ = stalled.RenameAt(ctx, healthy, name, healthy, "latest", client.RenameOptions{}) })
+				}
+				time.Sleep(3 * time.Second)
+				for range 5 {
+					require.NoError(t, u.RenameAt(f.ctx, healthy, "directory", healthy, "latest", client.RenameOptions{}))
+					require.NoError(t, u.RenameAt(f.ctx, healthy, "latest", healthy, "directory", client.RenameOptions{}))
+				}
+			})
+		})
+	}
+}

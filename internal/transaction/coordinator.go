@@ -38,7 +38,11 @@ func (d *Driver) Execute(ctx context.Context, command *pb.PartitionCommand) (par
 	if outcome, isAnswered := d.findAnswer(command); isAnswered {
 		return outcome, nil
 	}
-	releaseKey, err := d.keyQueues.acquireKey(ctx, d.findConflictKey(command.Mutation))
+	key := d.findConflictKey(command.Mutation)
+	if key.inode != 0 && d.needsUnreachablePartition(command.Mutation) {
+		key = conflictKey{} // It would hold the key for maxKeyHold without a commit.
+	}
+	releaseKey, err := d.keyQueues.acquireKey(ctx, key)
 	if err != nil {
 		return partition.Outcome{}, err
 	}

@@ -54,6 +54,21 @@ func (d *Driver) findConflictKey(mutation *pb.Mutation) (key conflictKey) {
 	return key
 }
 
+// needsUnreachablePartition reports whether a partition of an inode that mutation names left its last call unanswered.
+func (d *Driver) needsUnreachablePartition(mutation *pb.Mutation) bool {
+	var source uint64
+	d.inspect(func(state *partition.Partition) {
+		view := state.NewView()
+		source = view.GetDentry(mutation.Inode, mutation.Name).Number
+	})
+	for _, number := range [...]uint64{source, mutation.NewParent, mutation.TargetInode, mutation.TargetParent} {
+		if _, isUnreachable := d.unreachablePartitions.Load(d.peers.FindOwner(number)); isUnreachable {
+			return true
+		}
+	}
+	return false
+}
+
 // adjustUserCount returns the queue of key, which exists while it has users.
 func (t *keyQueueTable) adjustUserCount(key conflictKey, delta int) *keyQueue {
 	t.mutex.Lock()

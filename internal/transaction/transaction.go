@@ -91,6 +91,8 @@ type Driver struct {
 	keyQueues keyQueueTable
 	// slowParticipants maps the partition ids for which callPrepare extends the timeout to the time.Time of their last timeout.
 	slowParticipants sync.Map
+	// unreachablePartitions has the ids of the partitions whose last call got no response.
+	unreachablePartitions sync.Map
 
 	mutex       sync.Mutex
 	lastCounter uint64

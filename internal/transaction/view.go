@@ -150,8 +150,10 @@ func (d *Driver) findRemoteOwner(number uint64) (uint64, error) {
 func (d *Driver) call(ctx context.Context, partitionID uint64, request *pb.TransactionRequest) (*pb.Response, error) {
 	response, err := d.peers.Call(ctx, partitionID, request)
 	if err != nil {
+		d.unreachablePartitions.Store(partitionID, struct{}{})
 		return nil, fmt.Errorf("%w: partition %d: %s", ErrRetry, partitionID, err.Error())
 	}
+	d.unreachablePartitions.Delete(partitionID)
 	switch response.Status {
 	case pb.Status_STATUS_OK:
 		return response, nil
