@@ -65,9 +65,7 @@ func TestStalledMutationKeepsRetainedInodes(t *testing.T) {
 				for index := 0; index < 4200 && err == nil; index++ {
 					_, err = u.SetAttrAt(ctx, retained, "", client.AttributeChange{Fields: client.FieldSize, Size: uint64(index)})
 				}
-				if !mayApply {
-					require.NoError(t, err)
-				}
+				require.NoError(t, err)
 				<-ctx.Done()
 				f.check(u.StatAt(f.ctx, retained, ""))
 			})

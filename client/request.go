@@ -135,6 +135,7 @@ func (o *operation) waitForResult(x *exchange) error {
 	for {
 		outcome, cause := o.waitForPass(x, startedAt+timeout)
 		if cause == nil {
+			o.handleCancellation(x)
 			if isFinal, err := o.getResult(x); isFinal {
 				return err
 			}
@@ -227,8 +228,12 @@ func (o *operation) prepareRetry(x *exchange, responder string, cause error, age
 	status, staleVersion := x.response.Status, x.request.RouteVersion
 	if x.session.Sequence != 0 {
 		laterCount := o.updateHeader(x.entry.PartitionId, &x.session)
-		if status == pb.Status_STATUS_RETRY && !x.mayApply && laterCount >= sessionWindow/2 {
+		switch {
+		case status != pb.Status_STATUS_RETRY || laterCount < sessionWindow/2:
+		case !x.mayApply:
 			o.endMutation(x) // No attempt can apply, so the next takes a new sequence and the window advances.
+		case x.furtherSequenceCount == 0:
+			o.cancelSequence(x)
 		}
 	}
 	switch {

@@ -12,15 +12,16 @@ The client blocks there after 4,095 further mutations, until the stalled one end
 
 A mutation with an unanswered attempt must keep its sequence, which holds back the session's window.
 
-## Open
+## Fix
 
-A fix needs a change of the checkpoint format, and was not tried. See
-[bug-stalled-mutation-deletes-retained-inode.md](bug-stalled-mutation-deletes-retained-inode.md).
+Once it holds back half of the window, the client sends a cancellation with the same sequence. Whichever of the two applies first
+is the stored result. After `ECANCELED` no earlier attempt can apply, so the mutation takes a new sequence. This needs cluster
+version 2, but no change of the checkpoint format.
 
 ## Cost
 
-None.
+A new kind of mutation, and one commit.
 
 ## Test
 
-None.
+`TestStalledMutationWithALostReplyDoesNotBlockItsClient`, `TestFirstOfMutationAndCancellationDecides`.

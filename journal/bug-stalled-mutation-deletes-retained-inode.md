@@ -19,9 +19,7 @@ expired.
 A renewal ignores the window, and from cluster version 2 it keeps a full session alive. A deferred mutation of which no attempt
 can apply takes a new sequence once it holds back half of the window.
 
-Still open: if an attempt of the stalled mutation went unanswered, it must keep its sequence. The client then still blocks in that
-partition after 4,095 mutations, until the stalled one ends, but loses nothing. Ending that needs gaps in the stored sessions, a
-change of the checkpoint format, which was not tried.
+[bug-stalled-mutation-blocks-client.md](bug-stalled-mutation-blocks-client.md) covers one with an unanswered attempt.
 
 ## Cost
 

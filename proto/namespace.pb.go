@@ -49,6 +49,8 @@ const (
 	MutationKind_MUTATION_KIND_RELEASE_RETAINED MutationKind = 10
 	// inode. Removes it from the queue of deleted inodes.
 	MutationKind_MUTATION_KIND_ACKNOWLEDGE_DELETED MutationKind = 11
+	// inode. Stores ECANCELED as the result of its sequence, unless there is one. Requires cluster version 2.
+	MutationKind_MUTATION_KIND_CANCEL MutationKind = 12
 )
 
 // Enum value maps for MutationKind.
@@ -66,6 +68,7 @@ var (
 		9:  "MUTATION_KIND_RENEW_RETAINED",
 		10: "MUTATION_KIND_RELEASE_RETAINED",
 		11: "MUTATION_KIND_ACKNOWLEDGE_DELETED",
+		12: "MUTATION_KIND_CANCEL",
 	}
 	MutationKind_value = map[string]int32{
 		"MUTATION_KIND_UNSPECIFIED":         0,
@@ -80,6 +83,7 @@ var (
 		"MUTATION_KIND_RENEW_RETAINED":      9,
 		"MUTATION_KIND_RELEASE_RETAINED":    10,
 		"MUTATION_KIND_ACKNOWLEDGE_DELETED": 11,
+		"MUTATION_KIND_CANCEL":              12,
 	}
 )
 
@@ -964,7 +968,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\tcondition\x18\a \x01(\v2\x16.rangefs.NameConditionR\tcondition\"<\n" +
 	"\fDeletedInode\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x16\n" +
-	"\x06layout\x18\x02 \x01(\fR\x06layout*\xf8\x02\n" +
+	"\x06layout\x18\x02 \x01(\fR\x06layout*\x92\x03\n" +
 	"\fMutationKind\x12\x1d\n" +
 	"\x19MUTATION_KIND_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14MUTATION_KIND_CREATE\x10\x01\x12\x18\n" +
@@ -978,7 +982,8 @@ const file_namespace_proto_rawDesc = "" +
 	"\x1cMUTATION_KIND_RENEW_RETAINED\x10\t\x12\"\n" +
 	"\x1eMUTATION_KIND_RELEASE_RETAINED\x10\n" +
 	"\x12%\n" +
-	"!MUTATION_KIND_ACKNOWLEDGE_DELETED\x10\v*\xd1\x03\n" +
+	"!MUTATION_KIND_ACKNOWLEDGE_DELETED\x10\v\x12\x18\n" +
+	"\x14MUTATION_KIND_CANCEL\x10\f*\xd1\x03\n" +
 	"\x0eAttributeField\x12\x18\n" +
 	"\x14ATTRIBUTE_FIELD_NONE\x10\x00\x12\x18\n" +
 	"\x14ATTRIBUTE_FIELD_MODE\x10\x01\x12\x17\n" +

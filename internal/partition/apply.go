@@ -156,6 +156,8 @@ func (a *Applier) executeMutation(p *Partition, entry Entry) Outcome {
 		return Outcome{Result: namespace.Result{Errno: errno}}
 	}
 	switch a.mutation.Kind {
+	case pb.MutationKind_MUTATION_KIND_CANCEL:
+		return Outcome{Result: namespace.Result{Errno: syscall.ECANCELED}}
 	case pb.MutationKind_MUTATION_KIND_RENEW_RETAINED:
 		return Outcome{}
 	case pb.MutationKind_MUTATION_KIND_RELEASE_RETAINED, pb.MutationKind_MUTATION_KIND_ACKNOWLEDGE_DELETED:

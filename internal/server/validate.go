@@ -25,7 +25,8 @@ func (e *exchange) validateMutation() syscall.Errno {
 	if e.mutation.Change.GetFields()&^knownAttributeFields != 0 {
 		return syscall.EINVAL
 	}
-	if (e.mutation.OrphanChangeTime != 0 || e.mutation.RepairsSurplusName) && e.server.node.GetClusterVersion() < schema.Version2 {
+	needsVersion2 := e.mutation.OrphanChangeTime != 0 || e.mutation.RepairsSurplusName || e.mutation.Kind == pb.MutationKind_MUTATION_KIND_CANCEL
+	if needsVersion2 && e.server.node.GetClusterVersion() < schema.Version2 {
 		return syscall.EOPNOTSUPP
 	}
 	return 0
