@@ -46,10 +46,11 @@ func getPeakRSSMebibytes(t *testing.T, nodes []localcluster.Node) (peak int) {
 }
 
 // Virtual time has no CPU to exhaust, so this test uses processes. They share one CPU, which lets the clients
-// offer several times the capacity. Throughput is compared per second of their CPU time, which other load on
-// the machine does not change.
+// offer several times the capacity. Throughput is compared per second of their CPU time. It falls by half if the
+// clients lack CPU time, since the batches then shrink, so no other package may run meanwhile.
 func TestThreeTimesTheCapacityCausesNoCollapse(t *testing.T) {
 	const maxRSSMebibytes = 256
+	harness.RunExclusively(t)
 	cluster := harness.StartCluster(t, localcluster.Config{ServerCount: 3, ManagerCount: 1, CPUs: []int{getLastAllowedCPU(t)}, MaxProcs: 1,
 		ManagerFlags: []string{"--disable-balancing"}})
 	runFrames := func(name string, rate float64, duration time.Duration) *bench.Report {

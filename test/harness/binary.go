@@ -36,6 +36,9 @@ func runTests(m *testing.M) (exitCode int, err error) {
 	if err := os.Setenv("GORACE", "atexit_sleep_ms=0 halt_on_error=1 "+os.Getenv("GORACE")); err != nil {
 		return 1, err
 	}
+	if err := acquireRunLock(); err != nil {
+		return 1, err
+	}
 	if binaryPath = os.Getenv("RANGEFS_TEST_BINARY"); binaryPath != "" {
 		return m.Run(), nil
 	}
