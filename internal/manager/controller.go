@@ -235,7 +235,8 @@ func (c *controller) mirrorServer(id uint64) {
 // updatePlacement treats a server without a host name as a host of its own.
 func (c *controller) updatePlacement(s *server) {
 	description := placement.Server{ID: s.getID(), Zone: s.Record.Zone, Host: cmp.Or(s.Record.Host, "/"+s.Record.Name), IsActive: s.isActive(), IsLive: s.isLive && !s.isDead,
-		IsDead: s.isDead, IsFull: s.isMemoryHigh() || s.isDiskFull, IsDraining: !s.isActive() && c.state.CanJoinNewPartition(s.Server)}
+		IsDead: s.isDead, IsFull: s.isMemoryHigh() || s.isDiskFull, IsDraining: !s.isActive() && c.state.CanJoinNewPartition(s.Server),
+		LacksOnlyDiskSpace: s.isDiskFull && !s.isMemoryHigh()}
 	if c.placement.PutServer(description) {
 		c.examineServer(s)
 	}

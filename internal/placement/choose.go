@@ -77,7 +77,10 @@ func (c *Cluster) ChooseReplicaSet(size int, openLeaders map[uint64]int, exclude
 	if leader == nil || size == 0 {
 		return nil
 	}
-	chosen := c.buildSet(leader, size, limit)
+	chosen := c.buildSet(leader, size, limit, func(m *member) bool { return !m.IsFull })
+	if chosen == nil {
+		chosen = c.buildSet(leader, size, limit, func(m *member) bool { return !m.IsFull || m.LacksOnlyDiskSpace && !slices.Contains(excludedIDs, m.ID) })
+	}
 	if chosen == nil {
 		return nil
 	}
@@ -87,13 +90,14 @@ func (c *Cluster) ChooseReplicaSet(size int, openLeaders map[uint64]int, exclude
 	return listIDs(chosen)
 }
 
-// buildSet greedily extends leader to a set with a live majority, without regard to existing copysets.
-func (c *Cluster) buildSet(leader *member, size, limit int) []*member {
+// buildSet greedily extends leader to a set with a live majority, without regard to existing copysets. A full
+// server that isAllowed accepts counts as down.
+func (c *Cluster) buildSet(leader *member, size, limit int, isAllowed func(*member) bool) []*member {
 	chosen, allowedDownCount := []*member{leader}, (size-1)/2
 	for len(chosen) < size {
 		next := findBest(c.ordered, func(m *member) (score, bool) {
 			isEligible := m.IsActive || m.IsDraining && len(chosen) >= c.GetActiveCount()
-			if !isEligible || m.IsFull || (!m.IsLive && allowedDownCount == 0) || slices.Contains(chosen, m) {
+			if !isEligible || !isAllowed(m) || ((!m.IsLive || m.IsFull) && allowedDownCount == 0) || slices.Contains(chosen, m) {
 				return score{}, false
 			}
 			hostCount, zoneCount := countSharedDomains(m, chosen)
@@ -103,7 +107,7 @@ func (c *Cluster) buildSet(leader *member, size, limit int) []*member {
 		if next == nil {
 			return nil
 		}
-		chosen, allowedDownCount = append(chosen, next), allowedDownCount-countTrue(!next.IsLive)
+		chosen, allowedDownCount = append(chosen, next), allowedDownCount-countTrue(!next.IsLive || next.IsFull)
 	}
 	return chosen
 }

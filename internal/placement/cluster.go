@@ -34,6 +34,8 @@ type Server struct {
 	// IsFull is true for a server that has no memory for another replica. Unlike one that is not active,
 	// it counts toward the replication factor.
 	IsFull bool
+	// LacksOnlyDiskSpace lets a full server be a minority of a new partition that has no other choice.
+	LacksOnlyDiskSpace bool
 }
 
 type member struct {
