@@ -6,21 +6,27 @@ import (
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
-// cancelSequence makes one attempt to store ECANCELED as the result of the mutation of x. That has no effect if an
-// attempt of x has applied. The next attempt of x gets the stored result in both cases.
-func (o *operation) cancelSequence(x *exchange) {
+// cancelSequence makes one attempt to store ECANCELED as the result of the mutation of x, and reports whether it is
+// stored. It has no effect if an attempt of x has applied. The next attempt of x gets the stored result in both cases.
+func (o *operation) cancelSequence(x *exchange) bool {
 	cancellation := o.client.acquireExchange()
 	defer o.client.releaseExchange(cancellation)
 	cancellation.setMutation(pb.MutationKind_MUTATION_KIND_CANCEL, x.owner, "")
 	cancellation.session.Sequence, cancellation.request.Session = x.session.Sequence, &x.session
-	if o.send(cancellation, false) == nil {
-		_, _ = o.waitForPass(cancellation, cancellation.pass.StartedAt()+routeSuspicionDelay)
+	if o.send(cancellation, false) != nil {
+		return false
 	}
+	_, err := o.waitForPass(cancellation, cancellation.pass.StartedAt()+routeSuspicionDelay)
+	return err == nil && isCancelled(&cancellation.response)
+}
+
+func isCancelled(response *pb.Response) bool {
+	return response.Status == pb.Status_STATUS_OK && response.Errno == uint32(syscall.ECANCELED)
 }
 
 // handleCancellation turns the result of a cancelled sequence into a refusal, and makes the next attempt take a new sequence.
 func (o *operation) handleCancellation(x *exchange) {
-	if x.response.Status == pb.Status_STATUS_OK && x.response.Errno == uint32(syscall.ECANCELED) {
+	if isCancelled(&x.response) {
 		x.response.Status, x.mayApply = pb.Status_STATUS_RETRY, false
 		o.endMutation(x)
 	}

@@ -139,8 +139,8 @@ func (o *operation) waitForResult(x *exchange) error {
 			if isFinal, err := o.getResult(x); isFinal {
 				return err
 			}
-			if x.response.Status == pb.Status_STATUS_REDIRECT && o.isUnissued(x) {
-				return syscall.ESTALE
+			if x.response.Status == pb.Status_STATUS_REDIRECT && o.isUnissued(x) || o.hasUnissuedOperand(x) {
+				return errUnissued
 			}
 			cause = fmt.Errorf("partition %d at %s: %s", x.entry.PartitionId, outcome.Address, describeRefusal(&x.response))
 		} else if outcome.Address == "" && !x.mayApply && rpc.IsConfigurationError(cause) {

@@ -49,7 +49,7 @@ func (o *operation) applyToInode(directory uint64, path string, policy symlinkPo
 			if deadline = cmp.Or(deadline, now+o.client.timeout); now >= deadline {
 				return newAbandonedError(false, errNameUnstable, nil)
 			}
-		case errors.Is(err, syscall.ESTALE) && staleCount < maxStaleCount:
+		case errors.Is(err, syscall.ESTALE) && !errors.Is(err, errUnissued) && staleCount < maxStaleCount:
 			staleCount++
 			o.bypassCache = true
 		default:

@@ -1,11 +1,15 @@
 package client
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"syscall"
 
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
+
+var errUnissued = fmt.Errorf("the inode number has not been issued: %w", syscall.ESTALE)
 
 // isUnissued reports whether the redirect of x proves that no partition had issued x.owner at x.firstSentAt. The
 // partition's limit only grows, so it suffices that the managers have confirmed it as the tail since then.
@@ -27,4 +31,14 @@ func (o *operation) isUnissued(x *exchange) bool {
 	probe.setRead(pb.ReadKind_READ_KIND_GET_INDEX, x.owner, "")
 	probe.firstSentAt = x.firstSentAt
 	return errors.Is(o.execute(probe), syscall.ESTALE)
+}
+
+// hasUnissuedOperand reports whether the coordinator has deferred a rename or a link because its second inode number has not
+// been issued, and no attempt of x can apply.
+func (o *operation) hasUnissuedOperand(x *exchange) bool {
+	number := cmp.Or(x.mutation.NewParent, x.mutation.TargetInode)
+	if number == 0 || x.response.Status != pb.Status_STATUS_RETRY || x.response.Errno != uint32(syscall.ESTALE) {
+		return false
+	}
+	return errors.Is(o.fetchIndex(number), errUnissued) && (!x.mayApply || o.cancelSequence(x))
 }

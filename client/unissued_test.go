@@ -31,3 +31,23 @@ func TestUnissuedInodeNumberIsStale(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrUnavailable)
 	})
 }
+
+func TestUnissuedOperandOfRenameOrLinkIsStale(t *testing.T) {
+	const unissuedNumber, root = 1 << 59, client.RootInode
+	for name, call := range map[string]func(f *fixture, u user) error{
+		"rename": func(f *fixture, u user) error {
+			return u.RenameAt(f.ctx, root, "file", unissuedNumber, "new", client.RenameOptions{})
+		},
+		"link source": func(f *fixture, u user) error { return getError(u.LinkAt(f.ctx, unissuedNumber, "", root, "new")) },
+		"link parent": func(f *fixture, u user) error { return getError(u.LinkAt(f.ctx, root, "file", unissuedNumber, "new")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithDefaults(t, func(t *testing.T, f *fixture) {
+				u := f.open(client.Config{})
+				f.check(u.Create(f.ctx, "file", 0o644))
+				f.Network.SetDelay(0, 30*time.Millisecond)
+				require.Less(t, measure(func() { require.ErrorIs(t, call(f, u), syscall.ESTALE) }), 15*time.Second)
+			})
+		})
+	}
+}

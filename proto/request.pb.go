@@ -275,6 +275,7 @@ type Response struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status Status                 `protobuf:"varint,1,opt,name=status,proto3,enum=rangefs.Status" json:"status,omitempty"`
 	// A Linux errno. An inode number that no longer exists gives ESTALE, or ENOENT when used as a parent.
+	// With STATUS_RETRY, ESTALE means that no partition of the server's route owns a number that the mutation needs.
 	Errno        uint32 `protobuf:"varint,2,opt,name=errno,proto3" json:"errno,omitempty"`
 	AppliedIndex uint64 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// The server's route version of the file system, if it is above that of the request.

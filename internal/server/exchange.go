@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"fmt"
+	"syscall"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/partition"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
 	"github.com/mulberry-render-works/rangefs/internal/telemetry"
+	"github.com/mulberry-render-works/rangefs/internal/transaction"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -209,6 +211,10 @@ func (e *exchange) fail(err error) {
 		e.reply()
 	case errors.Is(err, multiraft.ErrOverloaded):
 		e.refuse(pb.Status_STATUS_OVERLOADED, err.Error())
+	case transaction.IsStaleRoute(err):
+		e.resetResponse()
+		e.response.Status, e.response.Errno, e.response.Message = pb.Status_STATUS_RETRY, uint32(syscall.ESTALE), err.Error()
+		e.reply()
 	default:
 		e.refuse(pb.Status_STATUS_RETRY, err.Error())
 	}

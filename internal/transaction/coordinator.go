@@ -49,7 +49,7 @@ func (d *Driver) Execute(ctx context.Context, command *pb.PartitionCommand) (par
 	defer releaseKey()
 	guard := &leaseGuard{replica: d.replica}
 	defer guard.close()
-	for backoff, lockCount := minConflictBackoff, 0; ; {
+	for backoff, lockCount, hasRefreshedRoute := minConflictBackoff, 0, false; ; {
 		appliedIndex := d.replica.GetAppliedIndex()
 		outcome, err := d.attempt(ctx, command, guard)
 		if errors.Is(err, errLongPlan) {
@@ -83,7 +83,8 @@ func (d *Driver) Execute(ctx context.Context, command *pb.PartitionCommand) (par
 				continue
 			}
 			_ = d.replica.WaitForUnlock(ctx, command.Mutation.Inode, d.replica.GetAppliedIndex())
-		case errors.Is(err, errStaleRoute):
+		case errors.Is(err, errStaleRoute) && !hasRefreshedRoute:
+			hasRefreshedRoute = true
 			d.peers.RefreshRoute(ctx)
 		case !errors.Is(err, errConflict):
 			return outcome, err

@@ -19,6 +19,9 @@ var (
 	errStaleRoute = fmt.Errorf("%w: the server's route is out of date", ErrRetry)
 )
 
+// IsStaleRoute reports whether err means that no partition of the server's route owns an inode number.
+func IsStaleRoute(err error) bool { return errors.Is(err, errStaleRoute) }
+
 // recordingView is a namespace.View of the whole file system. It records each read as a check.
 type recordingView struct {
 	ctx    context.Context
