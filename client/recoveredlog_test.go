@@ -23,7 +23,12 @@ func (f *fixture) recoverWithoutMutations(mutate func()) {
 	time.Sleep(5 * time.Second)
 	for _, partition := range f.listPartitions() {
 		require.NoError(f.t, getError(f.Admin.RecoverPartition(f.ctx, fileSystemName, partition.Id, true)))
+		// Only a cut shows the assignment version of the recovery.
+		for version := uint64(1); f.Admin.FinishRecovery(f.ctx, fileSystemName, partition.Id, version) != nil; version++ {
+			require.Less(f.t, version, uint64(20))
+		}
 	}
+	time.Sleep(3 * time.Second)
 }
 
 // The recovered log passes the client's index of the lost one between the lookup and the mutation.
