@@ -19,16 +19,21 @@ to pages that were never written back.
 For a file that may be mapped for writing, the mount follows the inode's `ctime` through its own commits. An `open` or a lock drops the
 pages only after another change.
 
+The kernel also drops them in each `mmap` of a direct handle (`fuse_file_mmap`), with no request. So before it replies to a read whose
+buffer is a shared mapping of this mount, the mount stores each page in that buffer with `process_vm_writev`, and reads it back. That
+faults in any page that was dropped. Cached handles would avoid the pinning, but bring back the zeros.
+
 ## Cost
 
-One server read at the first fault of such a file.
+One server read at the first fault of such a file. While the mount has cached pages of a file that is open for reading and writing,
+each read inspects its caller with four system calls. A read into a mapping is copied three times; before Linux 6.11, every such read is.
+As during an invalidation, a mount that is killed during that fault can wait for its own reply, until `umount -f`.
 
 ## Test
 
-`TestReadIntoMappingSurvivesOpens`.
+`TestReadIntoMappingSurvivesOpens`, `TestReadIntoMappingSurvivesOtherMappings`.
 
 ## What remains
 
-The kernel still drops pages during such a read if the target is mapped again, or is opened or locked after a change by another client
-or of its attributes.
-`TestKnownBugReadIntoMappingBesideOtherMappings` runs the first case.
+A READ request has no address. The mount cannot find the buffer of an asynchronous read, or of a caller that it may not trace, and does
+not look for mappings of other mounts. `TestKnownBugInvisibleReadIntoMappingLosesPages` runs the second case.

@@ -262,6 +262,8 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 		data, err := f.readContents(c.ctx, in, buffer[:in.Size])
 		if err == nil && !isDirectRead(in) && len(data) < int(in.Size) {
 			data, err = file.completePaddedRead(c, data, buffer[:in.Size], in.Offset, writeCount)
+		} else if err == nil && isDirectRead(in) {
+			err = f.fillMappedBuffer(c, in, data)
 		}
 		if err != nil {
 			return err

@@ -143,7 +143,8 @@ func (m *Mount) start(ctx context.Context, config Config) (err error) {
 		DisableReadDirPlus: true,
 		ExtraCapabilities:  capabilities,
 		// Contents are revalidated by open(2). AUTO_INVAL_DATA would add a server request to each read(2).
-		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA,
+		// ASYNC_DIO would make fillMappedBuffer unsafe.
+		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA | fuse.CAP_ASYNC_DIO,
 	})
 	if f.loop.device, err = attachMount(config.FileSystemName, m.mountPoint, config.KernelOptions); err != nil {
 		return fmt.Errorf("mount on %q (needs /dev/fuse, and root or fusermount3): %w", m.mountPoint, err)

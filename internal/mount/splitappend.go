@@ -2,7 +2,6 @@ package mount
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"time"
 
@@ -26,14 +25,10 @@ type splitAppend struct {
 
 // readWriteLength returns the byte count of a system call of the write(2) family, or zero.
 func (s *systemCall) readWriteLength(threadID uint32) (length uint64) {
-	const vectorSize, lengthOffset, maxVectorCount = 16, 8, 1024
 	switch s.number {
-	case unix.SYS_WRITE, unix.SYS_PWRITE64:
-		return s.arguments[2]
-	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
-		vectors := readMemory(threadID, s.arguments[1], vectorSize*int(max(1, min(s.arguments[2], maxVectorCount))))
-		for ; len(vectors) >= vectorSize; vectors = vectors[vectorSize:] {
-			length += binary.NativeEndian.Uint64(vectors[lengthOffset:])
+	case unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
+		for _, buffer := range s.readBuffers(threadID) {
+			length += uint64(buffer.Len)
 		}
 	}
 	return length

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -199,6 +200,20 @@ func (s *systemCall) getRenameFlags() uint64 {
 		return s.arguments[4]
 	}
 	return 0
+}
+
+// readBuffers returns the buffers of a system call of the read(2) or write(2) family.
+func (s *systemCall) readBuffers(threadID uint32) (buffers []unix.RemoteIovec) {
+	const vectorSize, lengthOffset, maxVectorCount = 16, 8, 1024
+	switch s.number {
+	case unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_WRITE, unix.SYS_PWRITE64:
+		return []unix.RemoteIovec{{Base: uintptr(s.arguments[1]), Len: int(s.arguments[2])}}
+	}
+	vectors := readMemory(threadID, s.arguments[1], vectorSize*int(max(1, min(s.arguments[2], maxVectorCount))))
+	for ; len(vectors) >= vectorSize; vectors = vectors[vectorSize:] {
+		buffers = append(buffers, unix.RemoteIovec{Base: uintptr(binary.NativeEndian.Uint64(vectors)), Len: int(binary.NativeEndian.Uint64(vectors[lengthOffset:]))})
+	}
+	return buffers
 }
 
 // readPath returns the string at address, which is empty if the address is invalid.

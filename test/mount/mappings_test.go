@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strconv"
 	"syscall"
@@ -14,42 +15,59 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/internal/knownbug"
+	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
 func TestReadIntoMappingSurvivesOpens(t *testing.T) {
-	require.NoError(t, readIntoMappings(t, func(path string) error { return tryOpen(path, os.O_RDONLY) }))
+	require.NoError(t, readIntoMappings(t, startSerialFixture(t).mount(), 4<<20, func(path string) error { return tryOpen(path, os.O_RDONLY) }))
 }
 
-func TestKnownBugReadIntoMappingBesideOtherMappings(t *testing.T) {
-	knownbug.ExpectFailure(t, "read-into-mapping", readIntoMappings(t, func(path string) error {
-		file, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		mapping, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ, unix.MAP_SHARED)
-		return errors.Join(err, unix.Munmap(mapping), file.Close())
-	}))
+func TestReadIntoMappingSurvivesOtherMappings(t *testing.T) {
+	require.NoError(t, readIntoMappings(t, startSerialFixture(t).mount(), 512<<10, tryMap))
+}
+
+func TestKnownBugInvisibleReadIntoMappingLosesPages(t *testing.T) {
+	skipUnlessRoot(t)
+	knownbug.ExpectFailure(t, "read-into-mapping", readIntoMappings(t, startSerialFixture(t).mountInPIDNamespace(), 4<<20, tryMap))
+}
+
+func tryMap(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	mapping, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ, unix.MAP_SHARED)
+	return errors.Join(err, unix.Munmap(mapping), file.Close())
 }
 
 // readIntoMappings returns an error if a read into a mapping loses bytes while observe is called with its path.
-func readIntoMappings(t *testing.T, observe func(path string) error) error {
-	const size = 4 << 20
-	m := startSerialFixture(t).mount()
-	require.NoError(t, os.WriteFile(m.Path("source"), bytes.Repeat([]byte("x"), size), 0o666))
+func readIntoMappings(t *testing.T, m *harness.Mount, size int, observe func(path string) error) error {
+	expected := bytes.Repeat([]byte("1234567"), size/7+1)[:size]
+	require.NoError(t, os.WriteFile(m.Path("source"), append([]byte("header"), expected...), 0o666))
 	source := openFile(t, m.Path("source"), os.O_RDONLY)
 	for index := range 10 {
 		target := openFile(t, m.Path(strconv.Itoa(index)), os.O_CREATE|os.O_RDWR)
-		require.NoError(t, target.Truncate(size))
+		require.NoError(t, target.Truncate(int64(size)))
 		open := func() error { return observe(target.Name()) }
 		stop := startLoops(t, open, open, open, open)
-		_, err := source.ReadAt(mapFile(t, target, size), 0)
+		mapping := mapFile(t, target, size)
+		offset, err := source.Seek(int64(len("header")), io.SeekStart)
+		require.NoError(t, err)
+		switch index % 3 {
+		case 0:
+			_, err = source.ReadAt(mapping, offset)
+		case 1:
+			_, err = source.Read(mapping)
+		default:
+			_, err = unix.Readv(int(source.Fd()), [][]byte{mapping[:5000], mapping[5000:]})
+		}
 		stop()
 		require.NoError(t, err)
 		require.NoError(t, target.Sync())
 		data, err := os.ReadFile(target.Name())
 		require.NoError(t, err)
-		if count := bytes.Count(data, []byte("x")); count != size {
-			return fmt.Errorf("%d of %d bytes were stored", count, size)
+		if !bytes.Equal(data, expected) {
+			return fmt.Errorf("copy %d differs from its source, and has %d zeros", index, bytes.Count(data, []byte{0}))
 		}
 	}
 	return nil
