@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"os/signal"
 	"runtime"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -29,7 +31,7 @@ func newMountCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "mount FS DIR",
 		Short: "Mount a file system with FUSE",
-		Long: `Mount the file system FS on the directory DIR, until umount, SIGINT or SIGTERM.
+		Long: `Mount the file system FS on the directory DIR, until umount, SIGHUP, SIGINT or SIGTERM.
 
 The contents of files are stored in --data-dir, which must be the same shared storage for every mount
 of FS. Without it, writes fail with EOPNOTSUPP.
@@ -124,6 +126,11 @@ func runMount(ctx context.Context, options *globalOptions, mounting mountOptions
 	}
 	if config.Logger, err = newLogger(output, "info", "text"); err != nil {
 		return err
+	}
+	if !signal.Ignored(syscall.SIGHUP) { // A closed terminal sends it, often twice.
+		var stop context.CancelFunc
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer stop()
 	}
 	startContext, cancel := context.WithTimeout(ctx, options.timeout)
 	defer cancel()

@@ -107,6 +107,7 @@ func (c CLI) startMountProcess(directory, fileSystem string, flags []string, clo
 	m.command = c.NewCommand(append([]string{"mount", fileSystem, directory}, flags...)...)
 	m.command.Cancel = nil // A mount may run for longer than Timeout.
 	m.command.SysProcAttr.Cloneflags = cloneFlags
+	m.command.SysProcAttr.Setpgid = true // A stopped process receives SIGHUP if its group is orphaned, as that of a detached test can be.
 	// SIGKILL would leave the mount point unusable if the test process dies.
 	m.command.Stderr, m.command.SysProcAttr.Pdeathsig = log, syscall.SIGTERM
 	require.NoError(c.T, m.command.Start())
@@ -119,7 +120,7 @@ func (c CLI) startMountProcess(directory, fileSystem string, flags []string, clo
 			assert.Zero(c.T, m.Stop(syscall.SIGTERM), "exit code of rangefs mount")
 		}
 		if c.T.Failed() {
-			c.T.Logf("log of the mount on %s:\n%s", directory, m.ReadLog())
+			c.T.Logf("log of the mount on %s (%s):\n%s", directory, m.command.ProcessState, m.ReadLog())
 		}
 	})
 	return m

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -140,6 +141,18 @@ func TestUnmount(t *testing.T) {
 	require.ErrorIs(t, os.Remove(m.Path("open")), syscall.EROFS)
 	runScript(t, `umount -l "$1" || fusermount3 -u -z "$1"`, m.Directory)
 	require.Zero(t, m.Wait())
+}
+
+func TestHangupCommitsOpenFiles(t *testing.T) {
+	if signal.Ignored(syscall.SIGHUP) { // The mount would inherit that from nohup(1).
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
+	}
+	f := startFixture(t)
+	m := f.mount()
+	writeAt(t, openFile(t, m.Path("open"), os.O_CREATE|os.O_WRONLY), "data", 0)
+	require.Zero(t, m.Stop(syscall.SIGHUP))
+	require.False(t, harness.IsMounted(t, m.Directory))
+	requireText(t, "data", f.mount().Path("open"))
 }
 
 func TestMountErrors(t *testing.T) {
