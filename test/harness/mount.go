@@ -22,13 +22,29 @@ type Mount struct {
 	exited    chan struct{}
 }
 
-// SkipWithoutFUSE skips the test unless this process can open /dev/fuse. If the variable CI is set, the test fails instead.
+// SkipOutsideCI skips a test that this machine cannot run. If the variable CI is set, the test fails instead.
+func SkipOutsideCI(t testing.TB, format string, arguments ...any) {
+	t.Helper()
+	if os.Getenv("CI") != "" {
+		t.Fatalf("CI must run this test: "+format, arguments...)
+	}
+	t.Skipf(format, arguments...)
+}
+
+// SkipWithoutNamespace calls SkipOutsideCI unless unshare(1) can create a namespace with flag, such as --mount.
+func SkipWithoutNamespace(t testing.TB, flag string) {
+	t.Helper()
+	if output, err := exec.Command("unshare", flag, "--fork", "true").CombinedOutput(); err != nil {
+		SkipOutsideCI(t, "the test needs unshare %s: %v: %s", flag, err, output)
+	}
+}
+
+// SkipWithoutFUSE calls SkipOutsideCI unless this process can open /dev/fuse.
 func SkipWithoutFUSE(t testing.TB) {
 	t.Helper()
 	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
 	if err != nil {
-		require.Empty(t, os.Getenv("CI"), "CI must run the mount tests, which need FUSE: %v", err)
-		t.Skipf("mount tests need FUSE: %v", err)
+		SkipOutsideCI(t, "mount tests need FUSE: %v", err)
 	}
 	device.Close()
 }
@@ -71,9 +87,7 @@ func (c CLI) StartMountOn(directory, fileSystem string, flags ...string) *Mount 
 // StartMountInPIDNamespace is StartMount for a process to which the kernel reports no thread id of the test.
 func (c CLI) StartMountInPIDNamespace(fileSystem string, flags ...string) *Mount {
 	c.T.Helper()
-	if output, err := exec.Command("unshare", "--pid", "--fork", "true").CombinedOutput(); err != nil {
-		c.T.Skipf("the test needs a PID namespace: %v: %s", err, output)
-	}
+	SkipWithoutNamespace(c.T, "--pid")
 	return c.startMountProcess(CreateMountPoint(c.T), fileSystem, flags, syscall.CLONE_NEWPID).waitUntilMounted()
 }
 

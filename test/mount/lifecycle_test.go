@@ -175,9 +175,7 @@ func TestMountErrors(t *testing.T) {
 // TestFstab runs mount(8) in a mount namespace in which /sbin holds the helper.
 func TestFstab(t *testing.T) {
 	skipUnlessRoot(t)
-	if output, err := exec.Command("unshare", "--mount", "true").CombinedOutput(); err != nil {
-		t.Skipf("the test needs a mount namespace: %v: %s", err, output)
-	}
+	harness.SkipWithoutNamespace(t, "--mount")
 	f := startFixture(t)
 	observer, directory, helpers := f.mount(), harness.CreateMountPoint(t), t.TempDir()
 	for _, fileSystemType := range []string{"rangefs", "fuse.rangefs"} {

@@ -129,7 +129,7 @@ func tryOpen(path string, flags int) error {
 
 func skipUnlessRoot(t *testing.T) {
 	if os.Geteuid() != 0 {
-		t.Skip("the test needs root to act as other users")
+		harness.SkipOutsideCI(t, "the test needs root to act as other users")
 	}
 }
 

@@ -21,9 +21,7 @@ func TestRootHasNoPhantomName(t *testing.T) {
 }
 
 func TestFileHandlesAreRefused(t *testing.T) {
-	if runScript(t, `{ uname -r; echo 6.9; } | sort -V | head -n 1`) != "6.9\n" {
-		t.Skip("a FUSE file system can refuse file handles since Linux 6.9")
-	}
+	skipBeforeLinux(t, 6, 9)
 	_, _, err := unix.NameToHandleAt(unix.AT_FDCWD, startFixture(t).mount().Directory, 0)
 	require.ErrorIs(t, err, syscall.EOPNOTSUPP)
 }

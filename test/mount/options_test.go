@@ -3,7 +3,6 @@ package mount
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,9 +27,7 @@ func TestMountRefusesToHideItsOwnFilesOrAnotherMount(t *testing.T) {
 
 func TestMountCommandAppliesOptionsAndRemounts(t *testing.T) {
 	skipUnlessRoot(t)
-	if output, err := exec.Command("unshare", "--mount", "true").CombinedOutput(); err != nil {
-		t.Skipf("the test needs a mount namespace: %v: %s", err, output)
-	}
+	harness.SkipWithoutNamespace(t, "--mount")
 	f := startFixture(t)
 	directory, helpers := harness.CreateMountPoint(t), t.TempDir()
 	for _, name := range []string{"/mount.rangefs", "/mount.fuse.rangefs"} {

@@ -23,7 +23,7 @@ func skipBeforeLinux(t *testing.T, major, minor int) {
 	_, err := fmt.Sscanf(unix.ByteSliceToString(name.Release[:]), "%d.%d", &actualMajor, &actualMinor)
 	require.NoError(t, err)
 	if actualMajor < major || actualMajor == major && actualMinor < minor {
-		t.Skipf("the test needs Linux %d.%d", major, minor)
+		harness.SkipOutsideCI(t, "the test needs Linux %d.%d", major, minor)
 	}
 }
 
