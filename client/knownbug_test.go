@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -34,27 +33,6 @@ func TestKnownBugQuotaIsExceeded(t *testing.T) {
 			violation = fmt.Errorf("%d files were created under a quota of 100", createdCount)
 		}
 		knownbug.ExpectFailure(t, "quota-exceeded", violation)
-	})
-}
-
-func TestKnownBugFailoverDelaysDirectoryChange(t *testing.T) {
-	runWithDefaults(t, func(t *testing.T, f *fixture) {
-		u := f.open(client.Config{DisablePathCache: true, Timeout: 2 * time.Second})
-		f.GetNode(f.getPartition(client.RootInode).LeaderName).Kill()
-		knownbug.ExpectFailure(t, "failover-delays-directory-changes", u.Chmod(f.ctx, "/", 0o700))
-	})
-}
-
-func TestKnownBugFailoverDelaysCreateUnderNameFilter(t *testing.T) {
-	runWithDefaults(t, func(t *testing.T, f *fixture) {
-		u := f.open(client.Config{Timeout: 2 * time.Second})
-		time.Sleep(time.Minute)
-		for _, name := range generateNames("absent", 64) {
-			require.ErrorIs(t, getError(u.Stat(f.ctx, name)), syscall.ENOENT)
-		}
-		time.Sleep(time.Second)
-		f.GetNode(f.getPartition(client.RootInode).LeaderName).Kill()
-		knownbug.ExpectFailure(t, "failover-delays-directory-changes", getError(u.Create(f.ctx, "file", 0o644)))
 	})
 }
 

@@ -59,8 +59,12 @@ type PartitionCommand struct {
 	ServedNanoseconds int64 `protobuf:"varint,42,opt,name=served_nanoseconds,json=servedNanoseconds,proto3" json:"served_nanoseconds,omitempty"`
 	// With mutation: unless zero, bounds the sum of the extended attribute values of the inode. Requires cluster version 2.
 	MaxXattrBytes uint32 `protobuf:"varint,43,opt,name=max_xattr_bytes,json=maxXattrBytes,proto3" json:"max_xattr_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Keeps every leader from granting the keys of `revoked` until they change. Requires cluster version 2.
+	WithholdKeys bool `protobuf:"varint,50,opt,name=withhold_keys,json=withholdKeys,proto3" json:"withhold_keys,omitempty"`
+	// Ends that for the keys that were withheld up to this index.
+	ExpireWithheldIndex uint64 `protobuf:"varint,51,opt,name=expire_withheld_index,json=expireWithheldIndex,proto3" json:"expire_withheld_index,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *PartitionCommand) Reset() {
@@ -236,6 +240,20 @@ func (x *PartitionCommand) GetServedNanoseconds() int64 {
 func (x *PartitionCommand) GetMaxXattrBytes() uint32 {
 	if x != nil {
 		return x.MaxXattrBytes
+	}
+	return 0
+}
+
+func (x *PartitionCommand) GetWithholdKeys() bool {
+	if x != nil {
+		return x.WithholdKeys
+	}
+	return false
+}
+
+func (x *PartitionCommand) GetExpireWithheldIndex() uint64 {
+	if x != nil {
+		return x.ExpireWithheldIndex
 	}
 	return 0
 }
@@ -482,6 +500,67 @@ func (x *StoredNameFilter) GetFilter() []byte {
 	return nil
 }
 
+// StoredWithheldKey is a LeaseKey that no leader has granted after the entry with this index.
+type StoredWithheldKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Parent        uint64                 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredWithheldKey) Reset() {
+	*x = StoredWithheldKey{}
+	mi := &file_partition_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredWithheldKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredWithheldKey) ProtoMessage() {}
+
+func (x *StoredWithheldKey) ProtoReflect() protoreflect.Message {
+	mi := &file_partition_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredWithheldKey.ProtoReflect.Descriptor instead.
+func (*StoredWithheldKey) Descriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StoredWithheldKey) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *StoredWithheldKey) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *StoredWithheldKey) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // StoredNameWatch states that an inode has not lost a name with this hash after removal_index.
 type StoredNameWatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -494,7 +573,7 @@ type StoredNameWatch struct {
 
 func (x *StoredNameWatch) Reset() {
 	*x = StoredNameWatch{}
-	mi := &file_partition_proto_msgTypes[5]
+	mi := &file_partition_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +585,7 @@ func (x *StoredNameWatch) String() string {
 func (*StoredNameWatch) ProtoMessage() {}
 
 func (x *StoredNameWatch) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[5]
+	mi := &file_partition_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +598,7 @@ func (x *StoredNameWatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredNameWatch.ProtoReflect.Descriptor instead.
 func (*StoredNameWatch) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{5}
+	return file_partition_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoredNameWatch) GetInode() uint64 {
@@ -565,8 +644,9 @@ type PartitionCheckpoint struct {
 	// The lowest inode count of this partition that would exceed the quota of the file system. Zero if unknown.
 	QuotaThreshold uint64 `protobuf:"varint,14,opt,name=quota_threshold,json=quotaThreshold,proto3" json:"quota_threshold,omitempty"`
 	// No inode has lost a name after this index. Zero until the first mutation with a condition.
-	LastNameRemovalIndex uint64             `protobuf:"varint,40,opt,name=last_name_removal_index,json=lastNameRemovalIndex,proto3" json:"last_name_removal_index,omitempty"`
-	NameWatches          []*StoredNameWatch `protobuf:"bytes,41,rep,name=name_watches,json=nameWatches,proto3" json:"name_watches,omitempty"`
+	LastNameRemovalIndex uint64               `protobuf:"varint,40,opt,name=last_name_removal_index,json=lastNameRemovalIndex,proto3" json:"last_name_removal_index,omitempty"`
+	NameWatches          []*StoredNameWatch   `protobuf:"bytes,41,rep,name=name_watches,json=nameWatches,proto3" json:"name_watches,omitempty"`
+	WithheldKeys         []*StoredWithheldKey `protobuf:"bytes,50,rep,name=withheld_keys,json=withheldKeys,proto3" json:"withheld_keys,omitempty"`
 	// A lower bound of the serving time of the current session epoch.
 	ServedNanoseconds int64 `protobuf:"varint,42,opt,name=served_nanoseconds,json=servedNanoseconds,proto3" json:"served_nanoseconds,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -575,7 +655,7 @@ type PartitionCheckpoint struct {
 
 func (x *PartitionCheckpoint) Reset() {
 	*x = PartitionCheckpoint{}
-	mi := &file_partition_proto_msgTypes[6]
+	mi := &file_partition_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +667,7 @@ func (x *PartitionCheckpoint) String() string {
 func (*PartitionCheckpoint) ProtoMessage() {}
 
 func (x *PartitionCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_partition_proto_msgTypes[6]
+	mi := &file_partition_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +680,7 @@ func (x *PartitionCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionCheckpoint.ProtoReflect.Descriptor instead.
 func (*PartitionCheckpoint) Descriptor() ([]byte, []int) {
-	return file_partition_proto_rawDescGZIP(), []int{6}
+	return file_partition_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PartitionCheckpoint) GetAssignment() *PartitionAssignment {
@@ -722,6 +802,13 @@ func (x *PartitionCheckpoint) GetNameWatches() []*StoredNameWatch {
 	return nil
 }
 
+func (x *PartitionCheckpoint) GetWithheldKeys() []*StoredWithheldKey {
+	if x != nil {
+		return x.WithheldKeys
+	}
+	return nil
+}
+
 func (x *PartitionCheckpoint) GetServedNanoseconds() int64 {
 	if x != nil {
 		return x.ServedNanoseconds
@@ -734,7 +821,7 @@ var File_partition_proto protoreflect.FileDescriptor
 const file_partition_proto_rawDesc = "" +
 	"\n" +
 	"\x0fpartition.proto\x12\arangefs\x1a\tcut.proto\x1a\n" +
-	"dump.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\xc6\a\n" +
+	"dump.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\x9f\b\n" +
 	"\x10PartitionCommand\x12-\n" +
 	"\bmutation\x18\x01 \x01(\v2\x11.rangefs.MutationR\bmutation\x126\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x14.rangefs.CredentialsR\vcredentials\x12*\n" +
@@ -759,7 +846,9 @@ const file_partition_proto_rawDesc = "" +
 	"\x13renews_full_session\x18( \x01(\bR\x11renewsFullSession\x12*\n" +
 	"\x11keeps_later_times\x18) \x01(\bR\x0fkeepsLaterTimes\x12-\n" +
 	"\x12served_nanoseconds\x18* \x01(\x03R\x11servedNanoseconds\x12&\n" +
-	"\x0fmax_xattr_bytes\x18+ \x01(\rR\rmaxXattrBytes\"J\n" +
+	"\x0fmax_xattr_bytes\x18+ \x01(\rR\rmaxXattrBytes\x12#\n" +
+	"\rwithhold_keys\x182 \x01(\bR\fwithholdKeys\x122\n" +
+	"\x15expire_withheld_index\x183 \x01(\x04R\x13expireWithheldIndex\"J\n" +
 	"\x06Intent\x12*\n" +
 	"\aprepare\x18\x01 \x01(\v2\x10.rangefs.PrepareR\aprepare\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"S\n" +
@@ -777,11 +866,15 @@ const file_partition_proto_rawDesc = "" +
 	"\aresults\x18\x06 \x03(\v2\x15.rangefs.StoredResultR\aresults\"H\n" +
 	"\x10StoredNameFilter\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x16\n" +
-	"\x06filter\x18\x02 \x01(\fR\x06filter\"i\n" +
+	"\x06filter\x18\x02 \x01(\fR\x06filter\"U\n" +
+	"\x11StoredWithheldKey\x12\x16\n" +
+	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"i\n" +
 	"\x0fStoredNameWatch\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x1b\n" +
 	"\tname_hash\x18\x02 \x01(\aR\bnameHash\x12#\n" +
-	"\rremoval_index\x18\x03 \x01(\x04R\fremovalIndex\"\xa8\x06\n" +
+	"\rremoval_index\x18\x03 \x01(\x04R\fremovalIndex\"\xe9\x06\n" +
 	"\x13PartitionCheckpoint\x12<\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1c.rangefs.PartitionAssignmentR\n" +
@@ -806,7 +899,8 @@ const file_partition_proto_rawDesc = "" +
 	"\fname_filters\x18\x1e \x03(\v2\x19.rangefs.StoredNameFilterR\vnameFilters\x12'\n" +
 	"\x0fquota_threshold\x18\x0e \x01(\x04R\x0equotaThreshold\x125\n" +
 	"\x17last_name_removal_index\x18( \x01(\x04R\x14lastNameRemovalIndex\x12;\n" +
-	"\fname_watches\x18) \x03(\v2\x18.rangefs.StoredNameWatchR\vnameWatches\x12-\n" +
+	"\fname_watches\x18) \x03(\v2\x18.rangefs.StoredNameWatchR\vnameWatches\x12?\n" +
+	"\rwithheld_keys\x182 \x03(\v2\x1a.rangefs.StoredWithheldKeyR\fwithheldKeys\x12-\n" +
 	"\x12served_nanoseconds\x18* \x01(\x03R\x11servedNanosecondsB0Z.github.com/mulberry-render-works/rangefs/protob\x06proto3"
 
 var (
@@ -821,55 +915,57 @@ func file_partition_proto_rawDescGZIP() []byte {
 	return file_partition_proto_rawDescData
 }
 
-var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_partition_proto_goTypes = []any{
 	(*PartitionCommand)(nil),    // 0: rangefs.PartitionCommand
 	(*Intent)(nil),              // 1: rangefs.Intent
 	(*StoredResult)(nil),        // 2: rangefs.StoredResult
 	(*StoredSession)(nil),       // 3: rangefs.StoredSession
 	(*StoredNameFilter)(nil),    // 4: rangefs.StoredNameFilter
-	(*StoredNameWatch)(nil),     // 5: rangefs.StoredNameWatch
-	(*PartitionCheckpoint)(nil), // 6: rangefs.PartitionCheckpoint
-	(*Mutation)(nil),            // 7: rangefs.Mutation
-	(*Credentials)(nil),         // 8: rangefs.Credentials
-	(*Session)(nil),             // 9: rangefs.Session
-	(*Revoked)(nil),             // 10: rangefs.Revoked
-	(*Decision)(nil),            // 11: rangefs.Decision
-	(*Prepare)(nil),             // 12: rangefs.Prepare
-	(*Resolve)(nil),             // 13: rangefs.Resolve
-	(*TransactionID)(nil),       // 14: rangefs.TransactionID
-	(*PartitionAssignment)(nil), // 15: rangefs.PartitionAssignment
-	(*Freeze)(nil),              // 16: rangefs.Freeze
-	(*DumpChunk)(nil),           // 17: rangefs.DumpChunk
-	(*Result)(nil),              // 18: rangefs.Result
+	(*StoredWithheldKey)(nil),   // 5: rangefs.StoredWithheldKey
+	(*StoredNameWatch)(nil),     // 6: rangefs.StoredNameWatch
+	(*PartitionCheckpoint)(nil), // 7: rangefs.PartitionCheckpoint
+	(*Mutation)(nil),            // 8: rangefs.Mutation
+	(*Credentials)(nil),         // 9: rangefs.Credentials
+	(*Session)(nil),             // 10: rangefs.Session
+	(*Revoked)(nil),             // 11: rangefs.Revoked
+	(*Decision)(nil),            // 12: rangefs.Decision
+	(*Prepare)(nil),             // 13: rangefs.Prepare
+	(*Resolve)(nil),             // 14: rangefs.Resolve
+	(*TransactionID)(nil),       // 15: rangefs.TransactionID
+	(*PartitionAssignment)(nil), // 16: rangefs.PartitionAssignment
+	(*Freeze)(nil),              // 17: rangefs.Freeze
+	(*DumpChunk)(nil),           // 18: rangefs.DumpChunk
+	(*Result)(nil),              // 19: rangefs.Result
 }
 var file_partition_proto_depIdxs = []int32{
-	7,  // 0: rangefs.PartitionCommand.mutation:type_name -> rangefs.Mutation
-	8,  // 1: rangefs.PartitionCommand.credentials:type_name -> rangefs.Credentials
-	9,  // 2: rangefs.PartitionCommand.session:type_name -> rangefs.Session
-	10, // 3: rangefs.PartitionCommand.revoked:type_name -> rangefs.Revoked
-	11, // 4: rangefs.PartitionCommand.decision:type_name -> rangefs.Decision
-	12, // 5: rangefs.PartitionCommand.prepare:type_name -> rangefs.Prepare
-	13, // 6: rangefs.PartitionCommand.resolve:type_name -> rangefs.Resolve
-	14, // 7: rangefs.PartitionCommand.forget:type_name -> rangefs.TransactionID
-	15, // 8: rangefs.PartitionCommand.assignment:type_name -> rangefs.PartitionAssignment
-	16, // 9: rangefs.PartitionCommand.freeze:type_name -> rangefs.Freeze
-	17, // 10: rangefs.PartitionCommand.load:type_name -> rangefs.DumpChunk
-	12, // 11: rangefs.Intent.prepare:type_name -> rangefs.Prepare
-	18, // 12: rangefs.StoredResult.result:type_name -> rangefs.Result
+	8,  // 0: rangefs.PartitionCommand.mutation:type_name -> rangefs.Mutation
+	9,  // 1: rangefs.PartitionCommand.credentials:type_name -> rangefs.Credentials
+	10, // 2: rangefs.PartitionCommand.session:type_name -> rangefs.Session
+	11, // 3: rangefs.PartitionCommand.revoked:type_name -> rangefs.Revoked
+	12, // 4: rangefs.PartitionCommand.decision:type_name -> rangefs.Decision
+	13, // 5: rangefs.PartitionCommand.prepare:type_name -> rangefs.Prepare
+	14, // 6: rangefs.PartitionCommand.resolve:type_name -> rangefs.Resolve
+	15, // 7: rangefs.PartitionCommand.forget:type_name -> rangefs.TransactionID
+	16, // 8: rangefs.PartitionCommand.assignment:type_name -> rangefs.PartitionAssignment
+	17, // 9: rangefs.PartitionCommand.freeze:type_name -> rangefs.Freeze
+	18, // 10: rangefs.PartitionCommand.load:type_name -> rangefs.DumpChunk
+	13, // 11: rangefs.Intent.prepare:type_name -> rangefs.Prepare
+	19, // 12: rangefs.StoredResult.result:type_name -> rangefs.Result
 	2,  // 13: rangefs.StoredSession.results:type_name -> rangefs.StoredResult
-	15, // 14: rangefs.PartitionCheckpoint.assignment:type_name -> rangefs.PartitionAssignment
+	16, // 14: rangefs.PartitionCheckpoint.assignment:type_name -> rangefs.PartitionAssignment
 	3,  // 15: rangefs.PartitionCheckpoint.sessions:type_name -> rangefs.StoredSession
 	1,  // 16: rangefs.PartitionCheckpoint.intents:type_name -> rangefs.Intent
-	11, // 17: rangefs.PartitionCheckpoint.decisions:type_name -> rangefs.Decision
-	16, // 18: rangefs.PartitionCheckpoint.freeze:type_name -> rangefs.Freeze
+	12, // 17: rangefs.PartitionCheckpoint.decisions:type_name -> rangefs.Decision
+	17, // 18: rangefs.PartitionCheckpoint.freeze:type_name -> rangefs.Freeze
 	4,  // 19: rangefs.PartitionCheckpoint.name_filters:type_name -> rangefs.StoredNameFilter
-	5,  // 20: rangefs.PartitionCheckpoint.name_watches:type_name -> rangefs.StoredNameWatch
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	6,  // 20: rangefs.PartitionCheckpoint.name_watches:type_name -> rangefs.StoredNameWatch
+	5,  // 21: rangefs.PartitionCheckpoint.withheld_keys:type_name -> rangefs.StoredWithheldKey
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -888,7 +984,7 @@ func file_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_partition_proto_rawDesc), len(file_partition_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,6 +45,8 @@ func (m *PartitionCommand) CloneVT() *PartitionCommand {
 	r.KeepsLaterTimes = m.KeepsLaterTimes
 	r.ServedNanoseconds = m.ServedNanoseconds
 	r.MaxXattrBytes = m.MaxXattrBytes
+	r.WithholdKeys = m.WithholdKeys
+	r.ExpireWithheldIndex = m.ExpireWithheldIndex
 	if rhs := m.Forget; rhs != nil {
 		tmpContainer := make([]*TransactionID, len(rhs))
 		for k, v := range rhs {
@@ -149,6 +151,29 @@ func (m *StoredNameFilter) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *StoredWithheldKey) CloneVT() *StoredWithheldKey {
+	if m == nil {
+		return (*StoredWithheldKey)(nil)
+	}
+	r := new(StoredWithheldKey)
+	r.Parent = m.Parent
+	r.Index = m.Index
+	if rhs := m.Name; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Name = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *StoredWithheldKey) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *StoredNameWatch) CloneVT() *StoredNameWatch {
 	if m == nil {
 		return (*StoredNameWatch)(nil)
@@ -220,6 +245,13 @@ func (m *PartitionCheckpoint) CloneVT() *PartitionCheckpoint {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.NameWatches = tmpContainer
+	}
+	if rhs := m.WithheldKeys; rhs != nil {
+		tmpContainer := make([]*StoredWithheldKey, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.WithheldKeys = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -313,6 +345,12 @@ func (this *PartitionCommand) EqualVT(that *PartitionCommand) bool {
 		return false
 	}
 	if this.MaxXattrBytes != that.MaxXattrBytes {
+		return false
+	}
+	if this.WithholdKeys != that.WithholdKeys {
+		return false
+	}
+	if this.ExpireWithheldIndex != that.ExpireWithheldIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -434,6 +472,31 @@ func (this *StoredNameFilter) EqualVT(that *StoredNameFilter) bool {
 
 func (this *StoredNameFilter) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*StoredNameFilter)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *StoredWithheldKey) EqualVT(that *StoredWithheldKey) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Parent != that.Parent {
+		return false
+	}
+	if string(this.Name) != string(that.Name) {
+		return false
+	}
+	if this.Index != that.Index {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *StoredWithheldKey) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*StoredWithheldKey)
 	if !ok {
 		return false
 	}
@@ -594,6 +657,23 @@ func (this *PartitionCheckpoint) EqualVT(that *PartitionCheckpoint) bool {
 	if this.ServedNanoseconds != that.ServedNanoseconds {
 		return false
 	}
+	if len(this.WithheldKeys) != len(that.WithheldKeys) {
+		return false
+	}
+	for i, vx := range this.WithheldKeys {
+		vy := that.WithheldKeys[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &StoredWithheldKey{}
+			}
+			if q == nil {
+				q = &StoredWithheldKey{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -633,6 +713,25 @@ func (m *PartitionCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpireWithheldIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpireWithheldIndex))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.WithholdKeys {
+		i--
+		if m.WithholdKeys {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.MaxXattrBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxXattrBytes))
@@ -1059,6 +1158,56 @@ func (m *StoredNameFilter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *StoredWithheldKey) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *StoredWithheldKey) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *StoredWithheldKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Index != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.Name) > 0 {
+		i -= len(m.Name)
+		copy(dAtA[i:], m.Name)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Name)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.Parent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Parent))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *StoredNameWatch) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1137,6 +1286,20 @@ func (m *PartitionCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.WithheldKeys) > 0 {
+		for iNdEx := len(m.WithheldKeys) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.WithheldKeys[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0x92
+		}
 	}
 	if m.ServedNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServedNanoseconds))
@@ -1377,6 +1540,12 @@ func (m *PartitionCommand) SizeVT() (n int) {
 	if m.MaxXattrBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxXattrBytes))
 	}
+	if m.WithholdKeys {
+		n += 3
+	}
+	if m.ExpireWithheldIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpireWithheldIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1458,6 +1627,26 @@ func (m *StoredNameFilter) SizeVT() (n int) {
 	l = len(m.Filter)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *StoredWithheldKey) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Parent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Parent))
+	}
+	l = len(m.Name)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Index != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1558,6 +1747,12 @@ func (m *PartitionCheckpoint) SizeVT() (n int) {
 	}
 	if m.ServedNanoseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ServedNanoseconds))
+	}
+	if len(m.WithheldKeys) > 0 {
+		for _, e := range m.WithheldKeys {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2190,6 +2385,45 @@ func (m *PartitionCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithholdKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithholdKeys = bool(v != 0)
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpireWithheldIndex", wireType)
+			}
+			m.ExpireWithheldIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpireWithheldIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2709,6 +2943,137 @@ func (m *StoredNameFilter) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Filter = []byte{}
 			}
 			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *StoredWithheldKey) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *StoredWithheldKey) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: StoredWithheldKey: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: StoredWithheldKey: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Parent", wireType)
+			}
+			m.Parent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Parent |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Name", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Name = append(m.Name[:0], dAtA[iNdEx:postIndex]...)
+			if m.Name == nil {
+				m.Name = []byte{}
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Index", wireType)
+			}
+			m.Index = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Index |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3319,6 +3684,40 @@ func (m *PartitionCheckpoint) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithheldKeys", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WithheldKeys = append(m.WithheldKeys, &StoredWithheldKey{})
+			if err := m.WithheldKeys[len(m.WithheldKeys)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -99,11 +99,7 @@ func (g *Grantor) Grant(holder *Holder, table *Table, names [][]byte, renew bool
 			notices = append(notices, table.revokeAll(holder, now))
 		}
 		response.Grants = slices.DeleteFunc(response.Grants, func(grant *pb.LeaseGrant) bool {
-			name := names[grant.ComponentIndex]
-			if len(grant.NameFilter) > 0 {
-				name = []byte(inode.NameFilterKey)
-			}
-			return !table.recordGrant(holder, g.hashKey(grant.Parent, nil), g.hashKey(grant.Parent, name))
+			return !table.recordGrant(holder, g.hashKey(grant.Parent, nil), g.hashKey(grant.Parent, GetGrantName(grant, names)))
 		})
 	} else {
 		response.Grants = nil
@@ -112,6 +108,14 @@ func (g *Grantor) Grant(holder *Holder, table *Table, names [][]byte, renew bool
 		response.Lease = g.getStatus(holder, renew, now)
 	}
 	return notices
+}
+
+// GetGrantName returns the name in the lease key of grant. names are the components of its lookup.
+func GetGrantName(grant *pb.LeaseGrant, names [][]byte) []byte {
+	if len(grant.NameFilter) > 0 {
+		return []byte(inode.NameFilterKey)
+	}
+	return names[grant.ComponentIndex]
 }
 
 // FindUnconfirmed returns the tables of the holder's grants that need a read barrier before a renewal.

@@ -181,6 +181,14 @@ func (b *Block) notify() {
 	}
 }
 
+// HasInheritedWait reports whether a client may still use a grant of an earlier leader.
+func (b *Block) HasInheritedWait(now time.Duration) bool { return now < b.inheritedUntil }
+
+// LimitInheritedWait states that no earlier leader's grant of the block's keys lasts beyond deadline.
+func (b *Block) LimitInheritedWait(deadline time.Duration) {
+	b.inheritedUntil = min(b.inheritedUntil, deadline)
+}
+
 // GetRemainingWait returns how long a client may still use a revoked grant. Zero means that none can.
 func (b *Block) GetRemainingWait(now time.Duration) time.Duration {
 	b.table.grantor.mutex.Lock()

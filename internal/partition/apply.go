@@ -111,7 +111,12 @@ func (a *Applier) Apply(p *Partition, entry Entry, encoded []byte) (outcome Outc
 	case command.DropNameFilters:
 		if command.Revoked.GetTerm() == entry.Term {
 			p.dropNameFilters(command.Revoked.GetKeys())
+			p.releaseWithheldKeys(command.Revoked.GetKeys())
 		}
+	case command.WithholdKeys:
+		p.withholdKeys(entry, command.Revoked)
+	case command.ExpireWithheldIndex != 0:
+		p.expireWithheldKeys(command.ExpireWithheldIndex)
 	case command.ServedNanoseconds != 0:
 		p.sessions.servedTime += time.Duration(command.ServedNanoseconds)
 	case command.AgeSessions:
@@ -251,6 +256,7 @@ func (p *Partition) checkRevocation(entry Entry, steps []*pb.Step, revoked *pb.R
 		}
 	}
 	p.dropNameFilters(keys)
+	p.releaseWithheldKeys(keys)
 	return Outcome{}
 }
 

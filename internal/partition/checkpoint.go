@@ -47,7 +47,7 @@ func (p *Partition) Snapshot() *Snapshot {
 			FirstTerm: p.firstTerm, SessionEpoch: p.sessions.epoch, SessionWatermark: p.sessions.watermark,
 			NameFilters: p.encodeNameFilters(), Freeze: p.freeze, FreezeTime: p.freezeTime, IsLoading: p.isLoading, QuotaThreshold: p.quotaThreshold,
 			LastNameRemovalIndex: p.mutationWatches.lastRemovalIndex, NameWatches: p.mutationWatches.encodeWatches(),
-			ServedNanoseconds: int64(p.sessions.servedTime),
+			ServedNanoseconds: int64(p.sessions.servedTime), WithheldKeys: p.encodeWithheldKeys(),
 		},
 		sessions: make([]sessionCopy, 0, len(p.sessions.byClient)),
 	}
@@ -135,6 +135,7 @@ func Read(reader io.Reader) (*Partition, error) {
 	}
 	p.sessions.servedTime = time.Duration(state.ServedNanoseconds)
 	p.restoreNameWatches(state)
+	p.restoreWithheldKeys(state.WithheldKeys)
 	p.restoreNameFilters(state.NameFilters)
 	for _, intent := range state.Intents {
 		p.addIntent(intent)

@@ -32,6 +32,7 @@ type Partition struct {
 	locks        lockTable
 	decisions    map[TransactionKey][]*pb.Participant
 	nameFilters  map[uint64]inode.NameFilter // by directory
+	withheldKeys map[dentryKey]uint64        // with the index of the entry
 	// freeze is nil unless the partition is frozen.
 	freeze     *pb.Freeze
 	freezeTime int64

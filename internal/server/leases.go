@@ -22,6 +22,9 @@ var errLeasesOutstanding = fmt.Errorf("%w: waiting for the path-cache leases of 
 func (r *replica) RevokeLeases(ctx context.Context, keys []*pb.LeaseKey) (term uint64, release func(), err error) {
 	block, notices := r.leases.Revoke(keys, r.server.clock.Now())
 	lease.PushNotices(notices)
+	if block.Term != 0 && block.HasInheritedWait(r.server.clock.Now()) {
+		r.withholdKeys(ctx, block, keys)
+	}
 	if block.Term == 0 {
 		err = multiraft.ErrNotLeader
 	} else if r.server.waitForBlock(ctx, block) > 0 {

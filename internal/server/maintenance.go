@@ -37,7 +37,7 @@ func (s *server) runMaintenance(ctx context.Context) {
 		btree.ReservePages()
 		s.mutex.Lock()
 		for leader := range s.leaders {
-			if leader.hasTransactions.Load() || leader.hasSessions.Load() || leader.hasNameFilters() {
+			if leader.hasTransactions.Load() || leader.hasSessions.Load() || leader.hasNameFilters() || leader.withholding.hasKeys.Load() {
 				due = append(due, leader)
 			}
 		}
@@ -52,6 +52,9 @@ func (s *server) runMaintenance(ctx context.Context) {
 
 func (r *replica) maintain(now time.Duration) {
 	r.expireNameFilters(now)
+	if r.withholding.hasKeys.Load() {
+		r.expireWithheldKeys(now)
+	}
 	if r.hasTransactions.Load() {
 		r.driver.Recover()
 	}

@@ -90,7 +90,9 @@ func (e *exchange) executeRead(holder *lease.Holder, confirmation lease.Confirma
 		e.releaseValueBuffer()
 	}
 	if disposition == partition.Done && len(e.response.Grants) > 0 {
-		notices = e.grantLeases(holder, bytes.Split(e.read.Path, []byte("/")), confirmation)
+		names := bytes.Split(e.read.Path, []byte("/"))
+		r.dropWithheldGrants(&e.response, names)
+		notices = e.grantLeases(holder, names, confirmation)
 	}
 	r.mutex.RUnlock()
 	if disposition == partition.Done && e.view.Miss.Directory != 0 {

@@ -34,6 +34,7 @@ type replica struct {
 	contention   contention
 	reservations reservationTable
 	nameFilters  nameFilterState
+	withholding  withholdingState
 
 	// mutex guards state.
 	mutex sync.RWMutex
@@ -123,6 +124,7 @@ func (r *replica) publishState() (hasCapacityChanged bool) {
 	r.hasSessions.Store(r.state.HasSessions())
 	r.servedTime.Store(int64(r.state.GetServedTime()))
 	r.publishNameFilters()
+	r.publishWithheldKeys()
 	r.sessionWatermark.Store(r.state.GetSessionWatermark())
 	r.inodeCount.Store(r.state.InodeCount())
 	r.isRecoveryUnchecked.Store(r.state.GetAssignment().GetUncheckedRecoveryVersion() != 0)
@@ -174,6 +176,9 @@ func (r *replica) ObserveStatus(status multiraft.Status) {
 	}
 	if term == r.servingTerm.Load() {
 		return
+	}
+	if term != 0 {
+		r.observeRecoveryCount(multiraft.CountRecoveries(status.Descriptor))
 	}
 	s, now := r.server, r.server.clock.Now()
 	if notices := r.leases.SetTerm(term, now+r.getInheritedLeaseWait(status), now); len(notices) > 0 {

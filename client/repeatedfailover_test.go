@@ -1,0 +1,82 @@
+package client_test
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+)
+
+// runDuringFailovers pauses the leader of the root partition every 3 s until call returns. It calls observe in each term.
+func (f *fixture) runDuringFailovers(call func() error, observe func()) error {
+	result := make(chan error, 1)
+	for round := 0; ; round++ {
+		leader := f.getPartition(client.RootInode).LeaderName
+		if f.Network.Pause(leader); round == 0 {
+			go func() { result <- call() }()
+		}
+		time.Sleep(1500 * time.Millisecond)
+		f.Network.Resume(leader)
+		time.Sleep(1500 * time.Millisecond)
+		if len(result) > 0 {
+			return <-result
+		}
+		observe()
+	}
+}
+
+func TestRepeatedFailoversDoNotStarveChangeOfLeasedData(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		change func(f *fixture, u user) error
+		// A lookup of path gives expected after the change.
+		path     string
+		expected error
+	}{
+		"chmod":  {func(f *fixture, u user) error { return u.Chmod(f.ctx, "/", 0o700) }, "directory", syscall.EACCES},
+		"rename": {func(f *fixture, u user) error { return u.Rename(f.ctx, "directory", "new") }, "directory", syscall.ENOENT},
+		"rmdir":  {func(f *fixture, u user) error { return u.Rmdir(f.ctx, "directory") }, "directory", syscall.ENOENT},
+		"create": {func(f *fixture, u user) error { return getError(u.Create(f.ctx, "file", 0o644)) }, "file", nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithDefaults(t, func(t *testing.T, f *fixture) {
+				u, observer := f.open(client.Config{}), f.open(client.Config{Credentials: &client.Credentials{UID: 4242, GID: 4242}})
+				f.check(u.Mkdir(f.ctx, "directory", 0o755))
+				time.Sleep(time.Minute + time.Second)
+				for _, name := range generateNames("absent", 64) { // These give the root a name filter.
+					require.ErrorIs(t, getError(u.Stat(f.ctx, name)), syscall.ENOENT)
+				}
+				time.Sleep(time.Second)
+				lookUpPath := func() error { return getError(observer.LookupAt(f.ctx, client.RootInode, scenario.path)) }
+				require.NotErrorIs(t, lookUpPath(), scenario.expected)
+				var duration time.Duration
+				var observed error
+				require.NoError(t, f.runDuringFailovers(func() (err error) {
+					duration = measure(func() { err = scenario.change(f, u) })
+					observed = lookUpPath()
+					return err
+				}, func() { _ = lookUpPath() }))
+				require.ErrorIs(t, observed, scenario.expected)
+				require.Greater(t, duration, leaseDuration)
+				require.Less(t, duration, 2*leaseDuration)
+			})
+		})
+	}
+}
+
+func TestAbandonedDirectoryChangeLetsClientsCacheAgain(t *testing.T) {
+	runWithDefaults(t, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{Timeout: 2 * time.Second})
+		f.check(u.Mkdir(f.ctx, "directory", 0o755))
+		f.GetNode(f.getPartition(client.RootInode).LeaderName).Kill()
+		require.Error(t, u.Chmod(f.ctx, "/", 0o700))
+		lookUpPath := func() { require.NoError(t, getError(u.LookupAt(f.ctx, client.RootInode, "directory"))) }
+		for _, isCached := range []bool{false, true} {
+			lookUpPath()
+			require.Equal(t, isCached, u.countRequests(lookUpPath) == 0)
+			time.Sleep(3 * leaseDuration)
+		}
+	})
+}

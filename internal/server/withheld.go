@@ -1,0 +1,103 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/lease"
+	"github.com/mulberry-render-works/rangefs/internal/partition"
+	"github.com/mulberry-render-works/rangefs/internal/schema"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// withholdingLeaseCount is the number of lease durations after which the key of an abandoned mutation is granted again.
+// A mutation may wait for one in its coordinator, and then for one in a participant.
+const withholdingLeaseCount = 3
+
+// withholdingState is a replica's timing of the withheld keys of its partition.
+type withholdingState struct {
+	hasKeys, isExpiring atomic.Bool
+	// startTimes maps each withholding index to a time of the server's clock after its commit. It and recoveryCount
+	// require the replica's mutex.
+	startTimes    map[uint64]time.Duration
+	recoveryCount uint64
+}
+
+// publishWithheldKeys updates startTimes. The caller holds r.mutex.
+func (r *replica) publishWithheldKeys() {
+	state := &r.withholding
+	if !r.state.HasWithheldKeys() {
+		state.startTimes = nil
+		state.hasKeys.Store(false)
+		return
+	}
+	startTimes, now := map[uint64]time.Duration{}, r.server.clock.Now()
+	for index := range r.state.WithholdingIndexes() {
+		startTimes[index] = now
+		if startTime, isKnown := state.startTimes[index]; isKnown {
+			startTimes[index] = startTime
+		}
+	}
+	state.startTimes = startTimes
+	state.hasKeys.Store(true)
+}
+
+// observeRecoveryCount restarts the times after a recovery, since the lost log may have released the keys.
+func (r *replica) observeRecoveryCount(recoveryCount uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if state := &r.withholding; state.recoveryCount != recoveryCount {
+		state.startTimes, state.recoveryCount = nil, recoveryCount
+		r.publishWithheldKeys()
+	}
+}
+
+// withholdKeys shortens the inherited wait of block if its keys are withheld, and otherwise withholds them for the next leader.
+func (r *replica) withholdKeys(ctx context.Context, block *lease.Block, keys []*pb.LeaseKey) {
+	var startTime time.Duration
+	isWithheld, canWithhold := true, false
+	r.Inspect(func(state *partition.Partition) {
+		for _, key := range keys {
+			keyStartTime, isKnown := r.withholding.startTimes[state.GetWithholdingIndex(key.Parent, key.Name)]
+			startTime, isWithheld = max(startTime, keyStartTime), isWithheld && isKnown
+		}
+		canWithhold = slices.ContainsFunc(keys, state.CanWithholdKey)
+	})
+	if isWithheld {
+		block.LimitInheritedWait(startTime + r.server.grantor.GetFullWait())
+	} else if canWithhold && ctx.Err() == nil && r.server.node.GetClusterVersion() >= schema.Version2 {
+		_, _ = r.Commit(&pb.PartitionCommand{WithholdKeys: true, Revoked: &pb.Revoked{Term: block.Term, Keys: keys}}) // The next attempt repeats a failure.
+	}
+}
+
+// dropWithheldGrants removes the grants of withheld keys from response. The caller holds r.mutex.
+func (r *replica) dropWithheldGrants(response *pb.Response, names [][]byte) {
+	if !r.state.HasWithheldKeys() {
+		return
+	}
+	response.Grants = slices.DeleteFunc(response.Grants, func(grant *pb.LeaseGrant) bool {
+		name := lease.GetGrantName(grant, names)
+		return r.state.GetWithholdingIndex(grant.Parent, nil) != 0 || r.state.GetWithholdingIndex(grant.Parent, name) != 0
+	})
+}
+
+// expireWithheldKeys releases the keys that no mutation has changed in time. It does not block.
+func (r *replica) expireWithheldKeys(now time.Duration) {
+	var maxIndex uint64
+	r.mutex.RLock()
+	for index, startTime := range r.withholding.startTimes {
+		if now-startTime >= withholdingLeaseCount*r.server.grantor.GetFullWait() {
+			maxIndex = max(maxIndex, index)
+		}
+	}
+	r.mutex.RUnlock()
+	if maxIndex == 0 || r.withholding.isExpiring.Swap(true) {
+		return
+	}
+	r.server.tasks.spawn(func(context.Context) {
+		defer r.withholding.isExpiring.Store(false)
+		_, _ = r.Commit(&pb.PartitionCommand{ExpireWithheldIndex: maxIndex}) // The next tick repeats a failure.
+	})
+}
