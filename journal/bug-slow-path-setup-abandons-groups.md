@@ -13,14 +13,16 @@ created again, and one `fs create` takes 13 s. No call fails and nothing is lost
 
 The roots are exempt from the window of creations, and the smallest window is 64. Together they queue paths for 8 s.
 
-## Open
+## Fix
 
-No fix was tried. A smaller window would slow a growth storm on a cluster that is only short of CPU.
+A replacement only queues behind the same paths. So a creation may take four times as long as the slowest one that succeeded in the
+last 5 s. In 60 runs no group was abandoned, and the slowest `fs create` takes the 9 s that the network needs. With a factor of three,
+one run of 20 abandoned four groups. A smaller window would slow a growth storm on a cluster that is only short of CPU.
 
 ## Cost
 
-None.
+While creations take over 1.25 s, one that is stuck is replaced later.
 
 ## Test
 
-`TestKnownBugSlowPathSetupAbandonsGroups`.
+`TestSlowPathSetupAbandonsNoGroup`.

@@ -13,6 +13,8 @@ const (
 	// system, up to maxCreationBackoffs times.
 	creationTimeout     = 5 * time.Second
 	maxCreationBackoffs = 4
+	// slowCreationFactor is how many times as long as a recent successful creation another may take.
+	slowCreationFactor = 4
 	// lateReplicaTimeout is how long a ready group waits for a live member that lacks its replica.
 	lateReplicaTimeout = 300 * time.Millisecond
 
@@ -38,7 +40,7 @@ func (c *controller) reconcileCreation(p *partition) {
 			liveCount++
 		}
 	}
-	isLate := p.stepTime != 0 && now-p.stepTime > creationTimeout<<min(f.abandonCount, maxCreationBackoffs)
+	isLate := p.stepTime != 0 && now-p.stepTime > c.getCreationTimeout(f)
 	if !c.isInformed || (!isLate && liveCount > len(p.record.Group.Members)/2) {
 		return
 	}
@@ -47,6 +49,15 @@ func (c *controller) reconcileCreation(p *partition) {
 	}
 	c.logger.Warn("abandoning a half-built partition", "file_system", f.Record.Name, "partition_id", p.record.Id, "live_server_count", liveCount)
 	c.addCommand(&pb.ManagerCommand{Operation: &pb.ManagerCommand_AbandonPartition{AbandonPartition: p.record.Id}})
+}
+
+// getCreationTimeout grows while other creations succeed slowly, since a replacement would only queue behind them.
+func (c *controller) getCreationTimeout(f *fileSystem) time.Duration {
+	timeout := creationTimeout << min(f.abandonCount, maxCreationBackoffs)
+	if c.clock.Now()-c.window.successTime < creationTimeout {
+		timeout = max(timeout, slowCreationFactor*c.window.successDuration)
+	}
+	return min(timeout, creationTimeout<<maxCreationBackoffs)
 }
 
 func (c *controller) isReady(p *partition) bool {

@@ -25,6 +25,8 @@ type creationWindow struct {
 	size int
 	// decreaseTime is that of the last decrease. The creations that were dispatched before it cause no other.
 	decreaseTime time.Duration
+	// successTime and successDuration are those of the slowest creation that got a leader within creationTimeout.
+	successTime, successDuration time.Duration
 	// blocked holds the file systems that wait for a slot in the window.
 	blocked map[uint64]*fileSystem
 }
@@ -37,6 +39,9 @@ func (c *controller) getCreationWindow() int {
 // tick before.
 func (c *controller) observeCreation(p *partition) {
 	now := c.clock.Now()
+	if p.hasLeader() && p.stepTime != 0 && (now-p.stepTime > c.window.successDuration || now-c.window.successTime >= creationTimeout) {
+		c.window.successTime, c.window.successDuration = now, now-p.stepTime
+	}
 	switch {
 	case p.stepTime <= c.window.decreaseTime:
 	case now-p.stepTime > slowCreationThreshold:

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/manager"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
@@ -120,13 +119,10 @@ func TestCreationOnANetworkWithSlowPathSetup(t *testing.T) {
 	})
 }
 
-func TestKnownBugSlowPathSetupAbandonsGroups(t *testing.T) {
+func TestSlowPathSetupAbandonsNoGroup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var violation error
-		if abandonedCount, slowest := createWithSlowPathSetup(t, 96, 48); abandonedCount > 0 {
-			violation = fmt.Errorf("%d groups were abandoned, and the slowest file system took %v", abandonedCount, slowest)
-		}
-		knownbug.ExpectFailure(t, "slow-path-setup-abandons-groups", violation)
+		abandonedCount, _ := createWithSlowPathSetup(t, 96, 48)
+		require.Zero(t, abandonedCount)
 	})
 }
 
