@@ -130,7 +130,12 @@ func (p *Partition) applyAssignment(entry Entry, assignment *pb.PartitionAssignm
 	}
 	p.assignment = assignment.CloneVT()
 	p.assignment.AllocationLimit = min(max(assignment.AllocationLimit, current.GetAllocationLimit()), inode.MaxNumber)
-	if current == nil {
+	// The survivor of a recovery never receives the rest of a load, and its inodes may lack their values.
+	isLoadLost := p.isLoading && assignment.UncheckedRecoveryVersion != 0
+	if isLoadLost {
+		p.tables.Free()
+	}
+	if current == nil || isLoadLost {
 		p.firstTerm, p.nextInode, p.isLoading = entry.Term, assignment.Start, assignment.AwaitsLoad
 		if assignment.Start == inode.Root && !p.isLoading {
 			p.tables.CreateRoot(assignment.RootUid, assignment.RootGid, entry.Time)
