@@ -67,14 +67,16 @@ type Store struct {
 
 // OpenStore opens the store of fileSystem in dataDirectory, and creates it if the file system has none.
 // fileSystem must have the credentials of root. The caller must call Claim next.
-func OpenStore(ctx context.Context, fileSystem *client.FileSystem, dataDirectory string, isReadOnly bool) (*Store, error) {
+func OpenStore(ctx context.Context, cluster *client.Client, fileSystem *client.FileSystem, dataDirectory string, isReadOnly bool) (*Store, error) {
 	dataDirectory, err := filepath.Abs(dataDirectory)
 	if err != nil {
 		return nil, err
 	}
 	id, err := fileSystem.GetXattr(ctx, "/", StoreIDXattr)
 	if errors.Is(err, syscall.ENODATA) {
-		id, err = createStore(ctx, fileSystem, dataDirectory)
+		if id, err = recoverStoreID(ctx, cluster, fileSystem, dataDirectory); id == nil && err == nil {
+			id, err = createStore(ctx, fileSystem, dataDirectory)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -91,6 +93,36 @@ func OpenStore(ctx context.Context, fileSystem *client.FileSystem, dataDirectory
 	return store, nil
 }
 
+// recoverStoreID registers the store whose owner record names fileSystem, or returns nil. A recovery of the root's
+// partition can lose StoreIDXattr, while files in other partitions keep their contents.
+func recoverStoreID(ctx context.Context, cluster *client.Client, fileSystem *client.FileSystem, dataDirectory string) ([]byte, error) {
+	owner, err := fetchOwnerID(ctx, cluster, fileSystem)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(dataDirectory)
+	if err != nil && !errors.Is(err, syscall.ENOENT) {
+		return nil, err
+	}
+	for _, entry := range entries {
+		// The stores of other users are unreadable.
+		record, _ := (&Store{directory: filepath.Join(dataDirectory, entry.Name())}).readOwnerRecord()
+		if id := []byte(entry.Name()); record.Owner == owner && storeIDPattern.Match(id) {
+			return registerStoreID(ctx, fileSystem, id)
+		}
+	}
+	return nil, nil
+}
+
+// registerStoreID returns id, or the one that another mount registered first.
+func registerStoreID(ctx context.Context, fileSystem *client.FileSystem, id []byte) ([]byte, error) {
+	err := fileSystem.SetXattr(ctx, "/", StoreIDXattr, id, client.XattrCreate)
+	if errors.Is(err, syscall.EEXIST) {
+		return fileSystem.GetXattr(ctx, "/", StoreIDXattr)
+	}
+	return id, err
+}
+
 // createStore returns the id of a new store, or of the one that another mount registered first.
 func createStore(ctx context.Context, fileSystem *client.FileSystem, dataDirectory string) ([]byte, error) {
 	id := rand.Text()
@@ -101,12 +133,11 @@ func createStore(ctx context.Context, fileSystem *client.FileSystem, dataDirecto
 	if err := syncDirectory(dataDirectory); err != nil {
 		return nil, err
 	}
-	err := fileSystem.SetXattr(ctx, "/", StoreIDXattr, []byte(id), client.XattrCreate)
-	if errors.Is(err, syscall.EEXIST) {
+	registered, err := registerStoreID(ctx, fileSystem, []byte(id))
+	if err == nil && string(registered) != id {
 		_ = os.Remove(directory) // An empty directory that remains is harmless.
-		return fileSystem.GetXattr(ctx, "/", StoreIDXattr)
 	}
-	return []byte(id), err
+	return registered, err
 }
 
 func (s *Store) getPath(number uint64) string {

@@ -173,7 +173,7 @@ func (m *Mount) openFileSystem(ctx context.Context, config Config, timeout time.
 // openStore also starts the reclaimer and the monitor, which have their own client because they need a short timeout.
 func (m *Mount) openStore(ctx context.Context, config Config) error {
 	isReadOnly := m.fileSystem.hasStartedReadOnly
-	store, err := contents.OpenStore(ctx, m.fileSystem.root, config.DataDirectory, isReadOnly)
+	store, err := contents.OpenStore(ctx, m.clients[0], m.fileSystem.root, config.DataDirectory, isReadOnly)
 	if err == nil {
 		err = store.Claim(ctx, m.clients[0], m.fileSystem.root, config.AdoptionToken)
 	}

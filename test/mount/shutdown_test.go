@@ -58,7 +58,7 @@ func TestTerminationKeepsMappedWrites(t *testing.T) {
 
 // holdSizeLock makes every write and commit of an inode wait until the result is closed.
 func (f fixture) holdSizeLock(number uint64) *contents.File {
-	store, err := contents.OpenStore(f.T.Context(), f.openFileSystem().WithCredentials(client.Credentials{}), f.dataDirectory, false)
+	store, err := contents.OpenStore(f.T.Context(), f.Dial(client.Config{}), f.openFileSystem().WithCredentials(client.Credentials{}), f.dataDirectory, false)
 	require.NoError(f.T, err)
 	lock, err := store.LockSize(f.T.Context(), number, syscall.F_WRLCK)
 	require.NoError(f.T, err)
