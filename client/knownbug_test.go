@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/knownbug"
-	"github.com/mulberry-render-works/rangefs/internal/server"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 )
 
@@ -69,23 +67,6 @@ func TestKnownBugChurnAddsGroups(t *testing.T) {
 			violation = fmt.Errorf("an empty file system grew from %d to %d groups", groupCounts[0], groupCounts[1])
 		}
 		knownbug.ExpectFailure(t, "churn-adds-groups", violation)
-	})
-}
-
-func TestKnownBugRenameGrowsAtTheMemoryLimit(t *testing.T) {
-	const memoryLimit = 1 << 30
-	runWithCluster(t, testcluster.Config{Server: server.Config{MemoryLimit: memoryLimit}}, client.FileSystemOptions{}, func(t *testing.T, f *fixture) {
-		u := f.open(client.Config{})
-		f.check(u.Create(f.ctx, "a", 0o644))
-		for _, node := range f.Servers() {
-			node.MemoryUsage.Store(memoryLimit)
-		}
-		time.Sleep(time.Second)
-		var violation error
-		if u.Rename(f.ctx, "a", strings.Repeat("a", 255)) == nil {
-			violation = errors.New("a name grew by 254 bytes at 100% of the memory limit")
-		}
-		knownbug.ExpectFailure(t, "unbounded-metadata", violation)
 	})
 }
 

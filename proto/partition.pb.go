@@ -63,8 +63,12 @@ type PartitionCommand struct {
 	WithholdKeys bool `protobuf:"varint,50,opt,name=withhold_keys,json=withholdKeys,proto3" json:"withhold_keys,omitempty"`
 	// Ends that for the keys that were withheld up to this index.
 	ExpireWithheldIndex uint64 `protobuf:"varint,51,opt,name=expire_withheld_index,json=expireWithheldIndex,proto3" json:"expire_withheld_index,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Like is_memory_exhausted, for dentries: they may grow up to PartitionCheckpoint.max_size_bytes. Requires cluster version 2.
+	BoundsDentryGrowth bool `protobuf:"varint,52,opt,name=bounds_dentry_growth,json=boundsDentryGrowth,proto3" json:"bounds_dentry_growth,omitempty"`
+	// With mutation: stores ENOSPC as its result, because its transaction has met that bound.
+	LacksDentrySpace bool `protobuf:"varint,53,opt,name=lacks_dentry_space,json=lacksDentrySpace,proto3" json:"lacks_dentry_space,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PartitionCommand) Reset() {
@@ -256,6 +260,20 @@ func (x *PartitionCommand) GetExpireWithheldIndex() uint64 {
 		return x.ExpireWithheldIndex
 	}
 	return 0
+}
+
+func (x *PartitionCommand) GetBoundsDentryGrowth() bool {
+	if x != nil {
+		return x.BoundsDentryGrowth
+	}
+	return false
+}
+
+func (x *PartitionCommand) GetLacksDentrySpace() bool {
+	if x != nil {
+		return x.LacksDentrySpace
+	}
+	return false
 }
 
 // Intent is a prepared transaction on a participant.
@@ -647,6 +665,8 @@ type PartitionCheckpoint struct {
 	LastNameRemovalIndex uint64               `protobuf:"varint,40,opt,name=last_name_removal_index,json=lastNameRemovalIndex,proto3" json:"last_name_removal_index,omitempty"`
 	NameWatches          []*StoredNameWatch   `protobuf:"bytes,41,rep,name=name_watches,json=nameWatches,proto3" json:"name_watches,omitempty"`
 	WithheldKeys         []*StoredWithheldKey `protobuf:"bytes,50,rep,name=withheld_keys,json=withheldKeys,proto3" json:"withheld_keys,omitempty"`
+	// The size from which dentries must not grow. Zero unless the last mutation had bounds_dentry_growth.
+	MaxSizeBytes uint64 `protobuf:"varint,51,opt,name=max_size_bytes,json=maxSizeBytes,proto3" json:"max_size_bytes,omitempty"`
 	// A lower bound of the serving time of the current session epoch.
 	ServedNanoseconds int64 `protobuf:"varint,42,opt,name=served_nanoseconds,json=servedNanoseconds,proto3" json:"served_nanoseconds,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -809,6 +829,13 @@ func (x *PartitionCheckpoint) GetWithheldKeys() []*StoredWithheldKey {
 	return nil
 }
 
+func (x *PartitionCheckpoint) GetMaxSizeBytes() uint64 {
+	if x != nil {
+		return x.MaxSizeBytes
+	}
+	return 0
+}
+
 func (x *PartitionCheckpoint) GetServedNanoseconds() int64 {
 	if x != nil {
 		return x.ServedNanoseconds
@@ -821,7 +848,7 @@ var File_partition_proto protoreflect.FileDescriptor
 const file_partition_proto_rawDesc = "" +
 	"\n" +
 	"\x0fpartition.proto\x12\arangefs\x1a\tcut.proto\x1a\n" +
-	"dump.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\x9f\b\n" +
+	"dump.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\xff\b\n" +
 	"\x10PartitionCommand\x12-\n" +
 	"\bmutation\x18\x01 \x01(\v2\x11.rangefs.MutationR\bmutation\x126\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x14.rangefs.CredentialsR\vcredentials\x12*\n" +
@@ -848,7 +875,9 @@ const file_partition_proto_rawDesc = "" +
 	"\x12served_nanoseconds\x18* \x01(\x03R\x11servedNanoseconds\x12&\n" +
 	"\x0fmax_xattr_bytes\x18+ \x01(\rR\rmaxXattrBytes\x12#\n" +
 	"\rwithhold_keys\x182 \x01(\bR\fwithholdKeys\x122\n" +
-	"\x15expire_withheld_index\x183 \x01(\x04R\x13expireWithheldIndex\"J\n" +
+	"\x15expire_withheld_index\x183 \x01(\x04R\x13expireWithheldIndex\x120\n" +
+	"\x14bounds_dentry_growth\x184 \x01(\bR\x12boundsDentryGrowth\x12,\n" +
+	"\x12lacks_dentry_space\x185 \x01(\bR\x10lacksDentrySpace\"J\n" +
 	"\x06Intent\x12*\n" +
 	"\aprepare\x18\x01 \x01(\v2\x10.rangefs.PrepareR\aprepare\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"S\n" +
@@ -874,7 +903,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x0fStoredNameWatch\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x1b\n" +
 	"\tname_hash\x18\x02 \x01(\aR\bnameHash\x12#\n" +
-	"\rremoval_index\x18\x03 \x01(\x04R\fremovalIndex\"\xe9\x06\n" +
+	"\rremoval_index\x18\x03 \x01(\x04R\fremovalIndex\"\x8f\a\n" +
 	"\x13PartitionCheckpoint\x12<\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1c.rangefs.PartitionAssignmentR\n" +
@@ -900,7 +929,8 @@ const file_partition_proto_rawDesc = "" +
 	"\x0fquota_threshold\x18\x0e \x01(\x04R\x0equotaThreshold\x125\n" +
 	"\x17last_name_removal_index\x18( \x01(\x04R\x14lastNameRemovalIndex\x12;\n" +
 	"\fname_watches\x18) \x03(\v2\x18.rangefs.StoredNameWatchR\vnameWatches\x12?\n" +
-	"\rwithheld_keys\x182 \x03(\v2\x1a.rangefs.StoredWithheldKeyR\fwithheldKeys\x12-\n" +
+	"\rwithheld_keys\x182 \x03(\v2\x1a.rangefs.StoredWithheldKeyR\fwithheldKeys\x12$\n" +
+	"\x0emax_size_bytes\x183 \x01(\x04R\fmaxSizeBytes\x12-\n" +
 	"\x12served_nanoseconds\x18* \x01(\x03R\x11servedNanosecondsB0Z.github.com/mulberry-render-works/rangefs/protob\x06proto3"
 
 var (

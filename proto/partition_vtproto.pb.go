@@ -47,6 +47,8 @@ func (m *PartitionCommand) CloneVT() *PartitionCommand {
 	r.MaxXattrBytes = m.MaxXattrBytes
 	r.WithholdKeys = m.WithholdKeys
 	r.ExpireWithheldIndex = m.ExpireWithheldIndex
+	r.BoundsDentryGrowth = m.BoundsDentryGrowth
+	r.LacksDentrySpace = m.LacksDentrySpace
 	if rhs := m.Forget; rhs != nil {
 		tmpContainer := make([]*TransactionID, len(rhs))
 		for k, v := range rhs {
@@ -210,6 +212,7 @@ func (m *PartitionCheckpoint) CloneVT() *PartitionCheckpoint {
 	r.IsLoading = m.IsLoading
 	r.QuotaThreshold = m.QuotaThreshold
 	r.LastNameRemovalIndex = m.LastNameRemovalIndex
+	r.MaxSizeBytes = m.MaxSizeBytes
 	r.ServedNanoseconds = m.ServedNanoseconds
 	if rhs := m.Sessions; rhs != nil {
 		tmpContainer := make([]*StoredSession, len(rhs))
@@ -351,6 +354,12 @@ func (this *PartitionCommand) EqualVT(that *PartitionCommand) bool {
 		return false
 	}
 	if this.ExpireWithheldIndex != that.ExpireWithheldIndex {
+		return false
+	}
+	if this.BoundsDentryGrowth != that.BoundsDentryGrowth {
+		return false
+	}
+	if this.LacksDentrySpace != that.LacksDentrySpace {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -674,6 +683,9 @@ func (this *PartitionCheckpoint) EqualVT(that *PartitionCheckpoint) bool {
 			}
 		}
 	}
+	if this.MaxSizeBytes != that.MaxSizeBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -713,6 +725,30 @@ func (m *PartitionCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LacksDentrySpace {
+		i--
+		if m.LacksDentrySpace {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.BoundsDentryGrowth {
+		i--
+		if m.BoundsDentryGrowth {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.ExpireWithheldIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpireWithheldIndex))
@@ -1287,6 +1323,13 @@ func (m *PartitionCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxSizeBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxSizeBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
 	if len(m.WithheldKeys) > 0 {
 		for iNdEx := len(m.WithheldKeys) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.WithheldKeys[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1546,6 +1589,12 @@ func (m *PartitionCommand) SizeVT() (n int) {
 	if m.ExpireWithheldIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpireWithheldIndex))
 	}
+	if m.BoundsDentryGrowth {
+		n += 3
+	}
+	if m.LacksDentrySpace {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1753,6 +1802,9 @@ func (m *PartitionCheckpoint) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MaxSizeBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxSizeBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2424,6 +2476,46 @@ func (m *PartitionCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BoundsDentryGrowth", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BoundsDentryGrowth = bool(v != 0)
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksDentrySpace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksDentrySpace = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3718,6 +3810,25 @@ func (m *PartitionCheckpoint) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxSizeBytes", wireType)
+			}
+			m.MaxSizeBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxSizeBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

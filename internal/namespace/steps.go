@@ -82,6 +82,20 @@ func (t *Tables) GetLeaseKey(step *pb.Step) *pb.LeaseKey {
 	return nil
 }
 
+// GetDentryGrowth returns the bytes that the dentries of steps would add to SizeBytes.
+func (t *Tables) GetDentryGrowth(steps []*pb.Step) (growth int) {
+	for _, step := range steps {
+		switch {
+		case step.Kind != pb.StepKind_STEP_KIND_SET_DENTRY:
+		case step.Child == 0:
+			growth -= nominalDentrySize + len(step.Name)
+		case t.GetDentry(step.Inode, step.Name).Number == 0:
+			growth += nominalDentrySize + len(step.Name)
+		}
+	}
+	return growth
+}
+
 // Apply executes the effect of a step at time now. A precondition has none.
 func (t *Tables) Apply(step *pb.Step, now int64) {
 	switch step.Kind {

@@ -28,7 +28,7 @@ const (
 	NeedsTransaction
 	// NeedsRevocation means that the command changes the leasable data in Outcome.LeaseKeys.
 	NeedsRevocation
-	// NotOpen means that the partition takes no new inode from another partition.
+	// NotOpen means that the partition takes no new inode from another partition, or no dentry of a transaction.
 	NotOpen
 	// SessionExpired means that the stored result of an earlier attempt may have expired.
 	SessionExpired
@@ -160,6 +160,9 @@ func (a *Applier) executeMutation(p *Partition, entry Entry) Outcome {
 	if errno := namespace.ValidateMutation(&a.mutation); errno != 0 {
 		return Outcome{Result: namespace.Result{Errno: errno}}
 	}
+	if a.command.LacksDentrySpace {
+		return Outcome{Result: namespace.Result{Errno: syscall.ENOSPC}}
+	}
 	switch a.mutation.Kind {
 	case pb.MutationKind_MUTATION_KIND_CANCEL:
 		return Outcome{Result: namespace.Result{Errno: syscall.ECANCELED}}
@@ -210,6 +213,9 @@ func (a *Applier) executeMutation(p *Partition, entry Entry) Outcome {
 	}
 	if errno := p.checkGrowth(&a.command, planner.Steps); errno != 0 {
 		return Outcome{Result: namespace.Result{Errno: errno}}
+	}
+	if !p.admitDentries(&a.command, planner.Steps) {
+		return Outcome{Result: namespace.Result{Errno: syscall.ENOSPC}}
 	}
 	if namespace.FindCreation(planner.Steps) != nil {
 		if !p.HasNumbers() || p.GetState() == pb.PartitionState_PARTITION_STATE_FULL && !a.command.ExceedSizeLimit {

@@ -47,7 +47,7 @@ func (p *Partition) Snapshot() *Snapshot {
 			FirstTerm: p.firstTerm, SessionEpoch: p.sessions.epoch, SessionWatermark: p.sessions.watermark,
 			NameFilters: p.encodeNameFilters(), Freeze: p.freeze, FreezeTime: p.freezeTime, IsLoading: p.isLoading, QuotaThreshold: p.quotaThreshold,
 			LastNameRemovalIndex: p.mutationWatches.lastRemovalIndex, NameWatches: p.mutationWatches.encodeWatches(),
-			ServedNanoseconds: int64(p.sessions.servedTime), WithheldKeys: p.encodeWithheldKeys(),
+			ServedNanoseconds: int64(p.sessions.servedTime), WithheldKeys: p.encodeWithheldKeys(), MaxSizeBytes: p.maxSizeBytes,
 		},
 		sessions: make([]sessionCopy, 0, len(p.sessions.byClient)),
 	}
@@ -116,6 +116,7 @@ func Read(reader io.Reader) (*Partition, error) {
 		assignment: state.Assignment, nextInode: state.NextInode, isSealed: state.IsSealed, appliedIndex: state.AppliedIndex,
 		firstTerm: state.FirstTerm, sessions: sessionTable{epoch: state.SessionEpoch, watermark: state.SessionWatermark},
 		freeze: state.Freeze, freezeTime: state.FreezeTime, isLoading: state.IsLoading, quotaThreshold: state.QuotaThreshold,
+		maxSizeBytes: state.MaxSizeBytes,
 	}
 	for _, stored := range state.Sessions {
 		record := &session{

@@ -1,11 +1,16 @@
 package partition
 
 import (
+	"cmp"
 	"syscall"
 
 	"github.com/mulberry-render-works/rangefs/internal/namespace"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
+
+// At the memory limit, dentries may add dentryReserveBytes and 1/dentryReserveDivisor of the partition's size. Both are
+// part of the log's semantics.
+const dentryReserveBytes, dentryReserveDivisor = 16 << 10, 64
 
 // IsOverQuota reports whether the file system's inode quota forbids another inode in this partition.
 func (p *Partition) IsOverQuota() bool {
@@ -30,4 +35,15 @@ func (p *Partition) checkGrowth(command *pb.PartitionCommand, steps []*pb.Step) 
 		}
 	}
 	return 0
+}
+
+// admitDentries updates maxSizeBytes for a command, and reports whether it allows the dentries of steps.
+func (p *Partition) admitDentries(command *pb.PartitionCommand, steps []*pb.Step) bool {
+	if !command.BoundsDentryGrowth {
+		p.maxSizeBytes = 0
+		return true
+	}
+	size := p.tables.SizeBytes()
+	p.maxSizeBytes = cmp.Or(p.maxSizeBytes, size+size/dentryReserveDivisor+dentryReserveBytes)
+	return size < p.maxSizeBytes || p.tables.GetDentryGrowth(steps) <= 0
 }

@@ -40,6 +40,8 @@ type Partition struct {
 	isLoading bool
 	// quotaThreshold is the lowest inode count that would exceed the quota of the file system, or zero.
 	quotaThreshold uint64
+	// maxSizeBytes is the size from which dentries must not grow, or zero.
+	maxSizeBytes uint64
 	// mutationWatches is replicated. readWatches is local to the replica, and concurrent readers hold readWatchMutex.
 	mutationWatches, readWatches nameWatchTable
 	readWatchMutex               sync.Mutex

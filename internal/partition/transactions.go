@@ -65,7 +65,7 @@ func (p *Partition) applyPrepare(entry Entry, command *pb.PartitionCommand) Outc
 		if outcome := p.checkSteps(entry, prepare.Steps, command.Revoked); outcome.Disposition != Done {
 			return outcome
 		}
-		if namespace.FindCreation(prepare.Steps) != nil && p.checkGrowth(command, prepare.Steps) != 0 {
+		if namespace.FindCreation(prepare.Steps) != nil && p.checkGrowth(command, prepare.Steps) != 0 || !p.admitDentries(command, prepare.Steps) {
 			return Outcome{Disposition: NotOpen}
 		}
 		if disposition := p.allocateInodes(prepare); disposition != Done {
@@ -142,6 +142,9 @@ func (p *Partition) applyDecision(entry Entry, command *pb.PartitionCommand) (Ou
 	}
 	if outcome := p.checkSteps(entry, decision.Steps, command.Revoked); outcome.Disposition != Done {
 		return outcome, nil
+	}
+	if !p.admitDentries(command, decision.Steps) {
+		return Outcome{Disposition: NotOpen}, nil
 	}
 	p.applySteps(entry, decision.Steps, decision.Time, command.KeepsLaterTimes)
 	p.sessions.storeResult(command.Session, entry.Index, &result)

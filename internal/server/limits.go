@@ -2,6 +2,7 @@ package server
 
 import (
 	"github.com/mulberry-render-works/rangefs/internal/inode"
+	"github.com/mulberry-render-works/rangefs/internal/schema"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -82,6 +83,7 @@ func (r *replica) attachLimits(command *pb.PartitionCommand) (isRefused bool) {
 	// A change of attributes without a layout adds at most the discarded range, which is one small value per file.
 	isExempt := command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_SET_ATTRIBUTES && len(command.Mutation.Change.GetLayout()) == 0
 	command.IsMemoryExhausted = r.group.IsMemoryExhausted() && !isExempt
+	command.BoundsDentryGrowth = r.group.IsMemoryExhausted() && r.server.node.GetClusterVersion() >= schema.Version2
 	isCreation := command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_CREATE
 	// A new directory may go to another partition, which costs this one only a dentry.
 	isRefused = command.IsMemoryExhausted && (command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_LINK ||

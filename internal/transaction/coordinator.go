@@ -28,6 +28,8 @@ const (
 
 var (
 	errNotServing = fmt.Errorf("%w: the replica does not serve as the leader", ErrRetry)
+	// errNoDentrySpace matches errConflict, so that the members of a batch are repeated one by one.
+	errNoDentrySpace = fmt.Errorf("%w: a participant at the memory limit takes no further dentry", errConflict)
 	// errRefused means that the chosen partition did not take the new inode, and another may.
 	errRefused = fmt.Errorf("%w: the partition chosen for the new inode did not take it", ErrRetry)
 )
@@ -190,6 +192,10 @@ func (d *Driver) attempt(ctx context.Context, command *pb.PartitionCommand, guar
 	txn.members = []*transaction{txn}
 	outcome, err := d.commit(ctx, txn, guard.revoked)
 	d.resolveInBackground(txn.unresolved)
+	if outcome.Disposition == partition.NotOpen || errors.Is(err, errNoDentrySpace) {
+		// An earlier attempt may still apply, so only a stored result is final.
+		return d.replica.Commit(&pb.PartitionCommand{Mutation: command.Mutation, Session: command.Session, LacksDentrySpace: true})
+	}
 	return outcome, err
 }
 
@@ -301,6 +307,8 @@ func (d *Driver) prepare(ctx context.Context, txn *transaction, key partition.Tr
 		case allocates && (len(txn.members) == 1 || !errors.Is(remote.err, errConflict)):
 			d.peers.ReportRefusal(txn.placement, remote.response.GetStatus() != pb.Status_STATUS_NOT_OPEN)
 			err = errRefused
+		case remote.response.GetStatus() == pb.Status_STATUS_NOT_OPEN:
+			err = errNoDentrySpace
 		default:
 			err = remote.err
 		}
