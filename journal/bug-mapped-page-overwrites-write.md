@@ -24,8 +24,3 @@ Up to 256 MiB of memory, and one server read, one storage read and one flush per
 ## Test
 
 `TestMappedPageKeepsWritesOfOtherMount`.
-
-## What remains
-
-Pages beyond those 256 MiB keep only a hash, and their write-back fails with `EIO` if another mount has changed them.
-`TestMappedPagePastTheCopyLimitReportsConflict` shows that.

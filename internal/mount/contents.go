@@ -196,14 +196,12 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 					return err
 				}
 			}
-			if !isDirectWrite(in) {
-				file.cleanPages.discard(in.Offset, in.Offset+uint64(in.Size))
-			} else {
-				file.cleanPages.recordOverwrite(content, offset, offset+uint64(in.Size))
-			}
 			// As on a local disk, a partial write is a success with a short count.
 			if writtenCount, err = content.WriteAt(data, offset); writtenCount == 0 {
 				return err
+			}
+			if !isDirectWrite(in) && file.wasWritable.Load() {
+				file.cleanPages.recordCachedWrite(f.store, data[:writtenCount], in.Offset)
 			}
 			file.writtenEnd = max(file.writtenEnd, offset+uint64(writtenCount))
 			extendedSize := &file.reportedSize.extendedSize
@@ -239,14 +237,14 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 			end = 0
 		}
 		return f.modifyContents(c, in.NodeId, syscall.F_WRLCK, func(file *openFile, content *contents.File) error {
+			if err := content.Allocate(in.Mode, in.Offset, in.Length); err != nil {
+				return err
+			}
 			if in.Mode&^unix.FALLOC_FL_KEEP_SIZE != 0 {
-				file.cleanPages.discard(in.Offset, in.Offset+in.Length)
+				file.cleanPages.update(nil, in.Offset, in.Offset+in.Length)
 			}
-			err := content.Allocate(in.Mode, in.Offset, in.Length)
-			if err == nil {
-				file.writtenEnd = max(file.writtenEnd, end)
-			}
-			return err
+			file.writtenEnd = max(file.writtenEnd, end)
+			return nil
 		})
 	})
 }
@@ -269,8 +267,8 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 			return err
 		}
 		if !isDirectRead(in) && file.wasWritable.Load() {
-			file.cleanPages.discard(in.Offset+uint64(len(data)), in.Offset+uint64(in.Size))
-			file.cleanPages.record(data, in.Offset)
+			clear(buffer[len(data):in.Size]) // The kernel pads a short reply.
+			file.cleanPages.record(f.store, buffer[:in.Size], in.Offset)
 		}
 		result = fuse.ReadResultData(data)
 		return nil

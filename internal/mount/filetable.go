@@ -3,7 +3,6 @@ package mount
 import (
 	"context"
 	"errors"
-	"math"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -206,7 +205,7 @@ func (f *fileSystem) dropHandle(number, handle uint64) {
 			}
 		}
 		file.dirtyLock, file.mappingLock = nil, nil
-		file.cleanPages.discard(0, math.MaxInt64)
+		file.cleanPages.discardAll()
 		file.inodeCopy = nil
 		if content := file.contents.Swap(nil); content != nil {
 			err = errors.Join(err, content.Close())

@@ -182,19 +182,34 @@ func TestFsyncCoversFirstWriteOfOtherMount(t *testing.T) {
 	require.Greater(t, storage.syncCount.Load(), syncCount)
 }
 
-func TestMappedPagePastTheCopyLimitReportsConflict(t *testing.T) {
+func TestMappedPagePastTheCopyLimitIsMerged(t *testing.T) {
 	const copyLimit = 256 << 20
 	f := startSerialFixture(t)
 	a, b := f.mount(), f.mount()
 	large := openFile(t, a.Path("large"), os.O_CREATE|os.O_RDWR)
 	require.NoError(t, large.Truncate(copyLimit))
 	require.Equal(t, copyLimit, bytes.Count(mapFile(t, large, copyLimit), []byte{0}))
-	writeFile(t, a.Path("file"), "ab")
-	mapping := mapFile(t, openFile(t, a.Path("file"), os.O_RDWR), 2)
+	firstPage := string(make([]byte, os.Getpagesize())) // It is always in memory.
+	writeFile(t, a.Path("file"), firstPage+"ab")
+	mapping := mapFile(t, openFile(t, a.Path("file"), os.O_RDWR), len(firstPage)+2)[len(firstPage):]
 	mapping[1] = 'B'
 	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
-	require.NoError(t, writeDurably(b.Path("file"), 0, "A"))
+	require.NoError(t, writeDurably(b.Path("file"), 0, firstPage+"A"))
 	mapping[1] = 'C'
-	require.ErrorIs(t, unix.Msync(mapping, unix.MS_SYNC), syscall.EIO)
-	requireText(t, "AB", b.Path("file"))
+	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+	requireText(t, firstPage+"AC", b.Path("file"))
+}
+
+func TestMappedPageWithHoleKeepsWritesOfOtherMount(t *testing.T) {
+	f := startSerialFixture(t)
+	a, b := f.mount(), f.mount()
+	writeFile(t, a.Path("file"), "abcde")
+	file := openFile(t, a.Path("file"), os.O_RDWR)
+	mapping := mapFile(t, file, 5)
+	require.Equal(t, "abcde", string(mapping))
+	require.NoError(t, unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 1, 3))
+	require.NoError(t, writeDurably(b.Path("file"), 0, "AB"))
+	copy(mapping[3:], "dE")
+	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+	requireText(t, "AB\x00dE", b.Path("file"))
 }
