@@ -13,7 +13,7 @@ func (f *FileSystem) GetCachedDirectory(directory uint64, name string) uint64 {
 	if c.cache == nil || name == "" {
 		return 0
 	}
-	prefix := c.cache.Resolve(f.state.id, directory, name, &f.credentials, c.clock.Now())
+	prefix := c.cache.Resolve(f.state.id, directory, name, &f.credentials, c.readLeaseClock())
 	c.renewEarly(&prefix) // The cache reports an expiring timer only once.
 	if prefix.Rest == "" && len(prefix.ExpiredServers) == 0 {
 		return prefix.Directory

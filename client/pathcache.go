@@ -19,17 +19,24 @@ func (o *operation) resolveCached(directory uint64, components string) lease.Cac
 	if c.cache == nil || o.bypassCache || components == "" {
 		return lease.CachedPrefix{Directory: directory, Rest: components}
 	}
-	prefix := c.cache.Resolve(o.id, directory, components, o.credentials, c.clock.Now())
+	prefix := c.cache.Resolve(o.id, directory, components, o.credentials, c.readLeaseClock())
 	if len(prefix.ExpiredServers) > 0 {
 		c.renewEarly(&prefix)
 		o.renewLeases(prefix.ExpiredServers)
-		prefix = c.cache.Resolve(o.id, directory, components, o.credentials, c.clock.Now())
+		prefix = c.cache.Resolve(o.id, directory, components, o.credentials, c.readLeaseClock())
 	}
 	c.renewEarly(&prefix)
 	if prefix.ComponentCount > 0 {
 		c.counters.cacheHits.Add(uint64(prefix.ComponentCount))
 	}
 	return prefix
+}
+
+// readLeaseClock returns the time at which to resolve from the cache, which it first tells of a suspension.
+func (c *Client) readLeaseClock() time.Duration {
+	now := c.clock.Now()
+	c.cache.ObserveClocks(now, c.clock.WallTime())
+	return now
 }
 
 // renewal is the one request in flight for the timer of a server. All calls that need the timer share it.

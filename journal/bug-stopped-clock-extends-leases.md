@@ -13,21 +13,30 @@ Where `CLOCK_BOOTTIME` stops, as in a suspended virtual machine, a read or a pat
 
 A lease is measured only on that clock.
 
+## Fix
+
+- Leaders confirm every read, grant and renewal with a majority by default, so no answer depends on a daemon's clock running.
+- Before it uses its cache, a client compares the wall clock with `CLOCK_BOOTTIME`. A forward step, which a hypervisor or a time
+  daemon makes after a suspension, expires every timer, and the renewals in flight.
+
 ## Open
 
-No fix keeps the leases. A holder whose clocks all stopped has, when it resumes, the same memory and the same inputs as one that
-never stopped. It must answer the same in both cases, so it is stale in one unless it asks a peer before every use.
+A client whose clocks all stopped has, when it resumes, the same memory and the same inputs as one that never stopped. It must act
+the same in both cases, so it is stale in one unless it asks the owner of every component before each use. That lasts until a
+revocation arrives, the wall clock is corrected, or 4 s have passed.
 
-| Option | Verdict, by analysis |
+| Option | Verdict |
 |---|---|
-| Also check the wall clock | It stops too, and is corrected only after the process runs again. |
-| End a lease when the grantor closes the connection | A suspended machine can miss that packet. |
-| Make `--disable-leader-leases` and `DisablePathCache` the defaults | Correct, and not done. It [multiplies the requests](leader-leases-against-readindex.md) by 2.2 to 3.6, and starts every call at the root's partition. |
+| Servers wait for a silent client without a limit | One dead client would block directory changes for ever. |
+| Requests carry the lease's expiry on the server's clock | Not built. It misses the calls that the cache answers alone: directory lookups and absent names. |
+| `DisablePathCache` as the default | It [multiplies the requests](leader-leases-against-readindex.md) by 2.2 to 3.6, and starts every call at the root's partition. All creates of a file system would load one leader, which is the hotspot that partitioning exists to prevent. |
 
 ## Cost
 
-None.
+A read takes a round trip to a follower. At saturation, servers take 27 to 37% more CPU per frame. A cached path costs one more
+reading of the wall clock.
 
 ## Test
 
-`TestKnownBugStoppedClockExtendsLeaderLease` and `TestKnownBugStoppedClockExtendsPathLease`.
+`TestLeaderServesNoStaleReadAfterItsClockHasStopped` and `TestWallClockEndsPathLeaseAfterSuspension`.
+`TestKnownBugStoppedClockExtendsPathLease` shows the remainder.

@@ -24,8 +24,8 @@ per group, and the load is spread over many groups: it still cost 1.7 messages p
 read can renew the client's timer only if every other partition with its grants on that server is confirmed, so clients fall
 back to separate renewals (13.7 to 14.2 requests per frame against 12.9 to 13.2).
 
-**Leases stay the default**, with 26 to 42% less CPU at saturation. The switch remains for machines whose `CLOCK_BOOTTIME`
-can stop.
+Leases take 26 to 42% less CPU at saturation, and were the default of the first release. They are now off, because
+[a stopped clock extends them](bug-stopped-clock-extends-leases.md).
 
 ## The path cache
 

@@ -27,6 +27,9 @@ type Cache struct {
 	// shortcuts summarize chains of entries. They are discarded whenever an entry is.
 	shortcuts   map[dentryKey]shortcut
 	filterBytes int
+	// lastReading is that of the last ObserveClocks, and resumedAt the time of the last one that found a suspension.
+	lastReading clockReading
+	resumedAt   time.Duration
 }
 
 type directoryKey struct{ fileSystemID, inode uint64 }
@@ -112,7 +115,7 @@ func (c *Cache) ApplyReply(reply CacheReply, now time.Duration) {
 		c.dropServer(server)
 		server.sequence = status.RevocationSequence
 	}
-	if duration := time.Duration(status.RenewedNanoseconds); duration > 0 && reply.SentAt+duration > server.expiresAt {
+	if duration := time.Duration(status.RenewedNanoseconds); duration > 0 && reply.SentAt >= c.resumedAt && reply.SentAt+duration > server.expiresAt {
 		server.expiresAt, server.renewAt, server.suspectedUntil = reply.SentAt+duration, reply.SentAt+duration/2, 0
 		server.refreshAt = server.expiresAt - duration/4
 	}

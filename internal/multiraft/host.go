@@ -31,8 +31,8 @@ type Config struct {
 	// NewStateMachine returns the empty state of a replica. Calls for different groups run concurrently.
 	NewStateMachine func(group *Group, descriptor *pb.GroupDescriptor) StateMachine
 	// DisableLeaderLeases confirms every read with ReadIndex. It gains a failover that does not wait
-	// for a lease, and reads that do not depend on the clock's rate. It is off because a read then
-	// costs a round trip to a majority. Turn it on where CLOCK_BOOTTIME can stop while peers run.
+	// for a lease, and reads that do not depend on the clock's rate. A read then costs a round
+	// trip to a majority. It is required where CLOCK_BOOTTIME can stop while peers run.
 	// See journal/leader-leases-against-readindex.md.
 	DisableLeaderLeases bool
 	// AwaitsMembershipConfirmation starts each stored replica in the state of Group.MayBeDiscarded, and makes the

@@ -11,7 +11,6 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/inode"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
-	"github.com/mulberry-render-works/rangefs/internal/server"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -28,7 +27,18 @@ type rootPartition struct {
 const rootMemoryLimit = 16 << 30
 
 func startRootPartition(t *testing.T) *rootPartition {
-	cluster, _ := startWithDirectories(t, testcluster.Config{Server: server.Config{MemoryLimit: rootMemoryLimit}}, client.FileSystemOptions{}, 0)
+	return startRootPartitionWith(t, testcluster.Config{})
+}
+
+func startRootPartitionWithLeases(t *testing.T) *rootPartition {
+	var config testcluster.Config
+	config.Server.EnableLeaderLeases = true
+	return startRootPartitionWith(t, config)
+}
+
+func startRootPartitionWith(t *testing.T, config testcluster.Config) *rootPartition {
+	config.Server.MemoryLimit = rootMemoryLimit
+	cluster, _ := startWithDirectories(t, config, client.FileSystemOptions{}, 0)
 	time.Sleep(5 * time.Second)
 	list, err := cluster.Admin.ListPartitions(t.Context(), "show")
 	require.NoError(t, err)
@@ -96,7 +106,7 @@ func (p *rootPartition) deposeLeader(request *pb.Request) (successor string, pen
 
 func TestDeposedLeaderDoesNotListWhatItsSuccessorHasNotApplied(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := startRootPartition(t)
+		p := startRootPartitionWithLeases(t)
 		abort := p.lockName("locked")
 		successor, listings := p.deposeLeader(newRootRead(pb.ReadKind_READ_KIND_LIST_NAMES, ""))
 		p.startRequest(successor, newRootCreate("created"))
@@ -112,7 +122,7 @@ func TestDeposedLeaderDoesNotListWhatItsSuccessorHasNotApplied(t *testing.T) {
 
 func TestDeposedLeaderDoesNotAcknowledgeWhatItsSuccessorHasNotApplied(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := startRootPartition(t)
+		p := startRootPartitionWithLeases(t)
 		abort, mkdir := p.lockName("created"), newRootCreate("created")
 		mkdir.Mutation.Mode = syscall.S_IFDIR
 		successor, attempts := p.deposeLeader(mkdir)

@@ -90,7 +90,7 @@ func startWorld(t *testing.T, seed uint64, log io.Writer) *world {
 	}
 	config.Manager.StoreTuning, config.Server.StoreTuning = w.scenario.Store, w.scenario.Store
 	config.Manager.RepairDelay, config.Manager.ObserveRoute = w.scenario.RepairDelay, w.routes.observeRoute
-	config.Manager.DisableLeaderLeases, config.Server.DisableLeaderLeases = w.scenario.DisableLeaderLeases, w.scenario.DisableLeaderLeases
+	config.Manager.EnableLeaderLeases, config.Server.EnableLeaderLeases = !w.scenario.DisableLeaderLeases, !w.scenario.DisableLeaderLeases
 	config.KeepDirectoriesWithParent = w.scenario.KeepDirectoriesTogether
 	config.Server.NameFilters, config.Server.MemoryLimit = w.scenario.NameFilters, memoryLimit
 	w.cluster = testcluster.Start(t, config)

@@ -1,0 +1,93 @@
+package server_test
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/clock"
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
+	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// suspendedClock lacks the time for which its virtual machine was suspended.
+type suspendedClock struct {
+	clock.Virtual
+	lostNanoseconds atomic.Int64
+	// stoppedAt is the value of Now during a suspension, or 0.
+	stoppedAt      atomic.Int64
+	stopsWallClock bool
+}
+
+func (c *suspendedClock) Now() time.Duration {
+	if stoppedAt := c.stoppedAt.Load(); stoppedAt != 0 {
+		return time.Duration(stoppedAt)
+	}
+	return c.Virtual.Now() - time.Duration(c.lostNanoseconds.Load())
+}
+
+func (c *suspendedClock) WallTime() time.Time {
+	if c.stopsWallClock {
+		return time.Unix(0, int64(c.Now()))
+	}
+	return c.Virtual.WallTime()
+}
+
+// checkPathAfterSuspension renames a directory that a client has cached, while readerClock is stopped.
+func checkPathAfterSuspension(t *testing.T, readerClock *suspendedClock) (violation error) {
+	cluster, writer := startWithDirectories(t, testcluster.Config{}, client.FileSystemOptions{}, 0)
+	require.NoError(t, getError(writer.Mkdir(t.Context(), "/old", 0o755)))
+	require.NoError(t, getError(writer.Create(t.Context(), "/old/file", 0o644)))
+	connection, host := cluster.Dial(client.Config{Clock: readerClock})
+	reader, err := connection.OpenFileSystem(t.Context(), "show")
+	require.NoError(t, err)
+	require.NoError(t, getError(reader.Stat(t.Context(), "/old/file")))
+	require.True(t, reader.IsDirectoryCached(1, "old"))
+
+	cluster.Network.Isolate(host)
+	start := time.Now()
+	require.NoError(t, writer.Rename(t.Context(), "/old", "/new"))
+	readerClock.lostNanoseconds.Store(int64(time.Since(start)))
+	if reader.IsDirectoryCached(1, "old") {
+		return errors.New("the reader resolves /old from its cache after the rename was acknowledged")
+	}
+	return nil
+}
+
+func TestWallClockEndsPathLeaseAfterSuspension(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { require.NoError(t, checkPathAfterSuspension(t, new(suspendedClock))) })
+}
+
+func TestKnownBugStoppedClockExtendsPathLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		knownbug.ExpectFailure(t, "stopped-clock-extends-leases", checkPathAfterSuspension(t, &suspendedClock{stopsWallClock: true}))
+	})
+}
+
+func TestLeaderServesNoStaleReadAfterItsClockHasStopped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := startRootPartitionWith(t, testcluster.Config{PrepareNode: func(node *testcluster.Node) { node.Clock = &suspendedClock{stopsWallClock: true} }})
+		connection, _ := p.cluster.Dial(client.Config{})
+		writer, err := connection.OpenFileSystem(t.Context(), "show")
+		require.NoError(t, err)
+		leaderClock := p.cluster.GetNode(p.info.LeaderName).Clock.(*suspendedClock)
+		start := time.Now()
+		leaderClock.stoppedAt.Store(int64(leaderClock.Now()))
+		for _, node := range p.cluster.Nodes() {
+			if node.Name != p.info.LeaderName {
+				p.cluster.Network.Cut(p.info.LeaderName, node.Name)
+			}
+		}
+		require.NoError(t, getError(writer.Create(t.Context(), "/created", 0o644)))
+		leaderClock.lostNanoseconds.Store(int64(time.Since(start)))
+		leaderClock.stoppedAt.Store(0)
+		response := p.startRequest(p.info.LeaderAddress, newRootRead(pb.ReadKind_READ_KIND_LOOKUP, "created"))()
+		require.NotEqual(t, pb.Status_STATUS_OK, response.Status)
+	})
+}
