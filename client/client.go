@@ -201,7 +201,7 @@ func (c *Client) Close() error {
 	if wasClosed {
 		return nil
 	}
-	c.releaseLeases()
+	c.waitBeforeClose(append(c.releaseLeases(), c.startAcknowledgements()...))
 	c.endLifetime()
 	c.pool.Close()
 	c.tasks.Wait()

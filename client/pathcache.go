@@ -104,20 +104,15 @@ func (o *operation) renewLeases(addresses []string) {
 	}
 }
 
-// releaseLeases empties the cache permanently, tells the servers so, and waits briefly for their replies.
-func (c *Client) releaseLeases() {
+// releaseLeases empties the cache permanently, and starts the calls that tell the servers so.
+func (c *Client) releaseLeases() (calls []*rpc.PendingCall) {
 	if c.cache == nil {
-		return
+		return nil
 	}
-	deadline := time.Now().Add(router.SilenceTimeout)
-	var calls []*rpc.PendingCall
 	for _, address := range c.cache.Close(c.clock.Now()) {
 		calls = append(calls, c.pool.Start(address, rpc.Method(pb.Method_METHOD_RELEASE_LEASE), &pb.Empty{}, nil))
 	}
-	for _, call := range calls {
-		_ = call.Wait(c.lifetime, max(time.Until(deadline), time.Nanosecond)) // Without the release, a server waits for the timer.
-		call.Cancel()
-	}
+	return calls
 }
 
 // applyLeaseStatus gives the cache the renewal and the grants of a response.

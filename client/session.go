@@ -18,6 +18,8 @@ const observedIndexLifetime = 20 * time.Second
 // session makes the mutations of one client in one partition apply at most once.
 type session struct {
 	lastSequence uint64
+	// declaredSequence is the lowest unfinished sequence in the header of the latest mutation.
+	declaredSequence uint64
 	// unfinished is sorted.
 	unfinished []uint64
 	// windowMoved, unless it is nil, is closed when the lowest unfinished sequence ends.
@@ -82,6 +84,7 @@ func (s *fileSystemState) assignSequence(current *session, header *pb.Session, f
 	header.ClientId, header.Sequence = s.client.id, current.lastSequence
 	header.LowestUnfinishedSequence, header.ObservedIndex = current.unfinished[0], current.observedIndex
 	current.lastSequence += furtherCount
+	current.declaredSequence = header.LowestUnfinishedSequence
 }
 
 // updateHeader sets the current lowest unfinished sequence in the header of an unfinished mutation, and returns

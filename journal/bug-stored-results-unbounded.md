@@ -15,13 +15,14 @@ The bound per partition applies only at the memory limit.
 
 ## Open
 
-Two fixes were tried and undone, since both refused ordinary jobs: see `bug-finished-batches-block-creates.md`. A fix needs the
-real size of the results, and a client that acknowledges its last ones.
+`Close` now frees the results of a client that has more than 16 in a partition, so a finished batch job leaves one instead of up to 4,096.
+Clients that stay idle or exit without `Close` still leave theirs. A server cannot drop a result that a retry may need, and two
+attempts to refuse new ones earlier were undone: see `bug-finished-batches-block-creates.md`.
 
 ## Cost
 
-None.
+Such a `Close` waits for one commit, at most 250 ms.
 
 ## Test
 
-`TestKnownBugStoredResultsGrowUpToTheMemoryLimit`.
+`TestClosedClientsLeaveNoResultsOfTheirBatches`, `TestKnownBugStoredResultsGrowUpToTheMemoryLimit`.
