@@ -12,13 +12,15 @@ type unfencedMutation struct {
 	partitionID, parent uint64
 	// maxSequence is an upper bound of its sequence.
 	maxSequence uint64
+	// isRelease is set for the release of the inode in parent.
+	isRelease bool
 }
 
 func (s *fileSystemState) addUnfenced(number uint64, x *exchange) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if current, isRetained := s.retained[number]; isRetained {
-		mutation := unfencedMutation{x.entry.PartitionId, x.owner, s.getSession(x.entry.PartitionId).lastSequence}
+		mutation := unfencedMutation{x.entry.PartitionId, x.owner, s.getSession(x.entry.PartitionId).lastSequence, x.mutation.Kind == pb.MutationKind_MUTATION_KIND_RELEASE_RETAINED}
 		current.unfenced = append(slices.Clip(current.unfenced), mutation)
 		s.retained[number] = current
 	}

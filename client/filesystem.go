@@ -30,11 +30,12 @@ type fileSystemState struct {
 	announcedVersion atomic.Uint64
 	indexSnapshot    atomic.Pointer[indexSnapshot]
 
-	mutex         sync.Mutex
-	refresh       refreshState
-	sessions      map[uint64]*session  // by partition id
-	retained      map[uint64]retention // by inode number
-	retainedTimer *time.Timer          // nil while retained is empty
+	mutex          sync.Mutex
+	refresh        refreshState
+	sessions       map[uint64]*session  // by partition id
+	retained       map[uint64]retention // by inode number
+	retentionLocks sync.Map             // has the inode numbers of tryLockRetention
+	retainedTimer  *time.Timer          // nil while retained is empty
 }
 
 func newFileSystem(state *fileSystemState, credentials Credentials) *FileSystem {

@@ -21,12 +21,22 @@ func (o *operation) executeRetaining(x *exchange, number uint64) error {
 	if number == 0 {
 		return o.execute(x)
 	}
-	o.addRetained(number)
+	if err := o.lockRetention(number); err != nil {
+		return err
+	}
+	defer o.unlockRetention(number)
+	if err := o.fenceReleases(number); err != nil {
+		return err
+	}
+	wasReleasing := o.addRetained(number)
 	err := o.execute(x)
 	if errors.Is(err, ErrUnknownOutcome) {
 		o.addUnfenced(number, x)
 	} else if err != nil {
 		o.withdrawRetained(number)
+		if wasReleasing {
+			o.markReleasing(number)
+		}
 	}
 	return err
 }
@@ -35,24 +45,49 @@ func (o *operation) executeRetaining(x *exchange, number uint64) error {
 // the inode is not retained. If it gives up, the client repeats the release in the background.
 func (f *FileSystem) ReleaseInode(ctx context.Context, number uint64) error {
 	o := f.newOperation(ctx)
-	o.mutex.Lock()
-	current, isRetained := o.retained[number]
-	if isRetained {
-		current.isReleasing = true
-		o.retained[number] = current
-	}
-	o.mutex.Unlock()
-	if !isRetained {
+	if !o.markReleasing(number) {
 		return nil
 	}
-	return wrapPathError("release", formatInode(number), o.releaseRetained(number))
+	err := o.lockRetention(number)
+	if err == nil {
+		defer o.unlockRetention(number)
+		o.markReleasing(number) // The former holder of the lock may have retained the inode again.
+		err = o.releaseRetained(number)
+	}
+	return wrapPathError("release", formatInode(number), err)
 }
 
+func (s *fileSystemState) markReleasing(number uint64) (isRetained bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current, isRetained := s.retained[number]
+	if isRetained {
+		current.isReleasing = true
+		s.retained[number] = current
+	}
+	return isRetained
+}
+
+func (s *fileSystemState) getRetention(number uint64) retention {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.retained[number]
+}
+
+// releaseRetained sends the pending release of a locked inode, if it has one.
 func (o *operation) releaseRetained(number uint64) error {
-	o.mutex.Lock()
-	isFinal := len(o.retained[number].unfenced) == 0
-	o.mutex.Unlock()
-	err := o.mutateInode(pb.MutationKind_MUTATION_KIND_RELEASE_RETAINED, number)
+	current := o.getRetention(number)
+	if !current.isReleasing {
+		return nil
+	}
+	isFinal := len(current.unfenced) == 0
+	x := o.client.acquireExchange()
+	defer o.client.releaseExchange(x)
+	x.setMutation(pb.MutationKind_MUTATION_KIND_RELEASE_RETAINED, number, "")
+	err := o.execute(x)
+	if errors.Is(err, ErrUnknownOutcome) {
+		o.addUnfenced(number, x)
+	}
 	if isFinal && !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrUnknownOutcome) {
 		o.removeRetained(number)
 	}
@@ -65,22 +100,24 @@ type retention struct {
 	callCount int
 	// isReleasing: the release has not been confirmed, so each renewal repeats it.
 	isReleasing bool
-	// unfenced are the mutations that may still retain the inode after a release. The slice is immutable.
+	// unfenced are the mutations that may still retain or release the inode. The slice is immutable.
 	unfenced []unfencedMutation
 }
 
-func (s *fileSystemState) addRetained(number uint64) {
+func (s *fileSystemState) addRetained(number uint64) (wasReleasing bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.retained == nil {
 		s.retained = map[uint64]retention{}
 	}
+	wasReleasing = s.retained[number].isReleasing
 	s.retained[number] = retention{callCount: s.retained[number].callCount + 1, unfenced: s.retained[number].unfenced}
 	if s.retainedTimer == nil && !s.client.isClosed.Load() {
 		s.retainedTimer = time.AfterFunc(retainedRenewalInterval, func() {
 			s.client.startTask(retainedRenewalInterval, s.renewRetained)
 		})
 	}
+	return wasReleasing
 }
 
 // withdrawRetained undoes addRetained for a call that had no effect.
@@ -156,8 +193,9 @@ func (s *fileSystemState) renewRetained(ctx context.Context) {
 				}
 			}
 			for _, number := range numbers {
-				if retained[number].isReleasing {
+				if retained[number].isReleasing && o.tryLockRetention(number) {
 					_ = o.releaseRetained(number)
+					o.unlockRetention(number)
 				}
 			}
 		})
