@@ -1,6 +1,7 @@
 package contents
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -28,4 +29,15 @@ func (s *Store) setPin(number uint64, lockType int16) {
 	if s.pins != nil {
 		_ = s.pins.SetRangeLock(getInodeLock(number, lockType))
 	}
+}
+
+// IsUnwritten reports whether a pinned inode certainly has no stored bytes.
+func (s *Store) IsUnwritten(number uint64) bool {
+	file, err := s.Open(number)
+	if err != nil {
+		return errors.Is(err, syscall.ENOENT) && s.pins != nil
+	}
+	defer file.Close()
+	size, err := file.GetSize()
+	return err == nil && size == 0
 }

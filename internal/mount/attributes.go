@@ -111,6 +111,9 @@ func (f *fileSystem) fetchAttributes(ctx context.Context, number uint64) (client
 	info, err := f.statInode(ctx, number)
 	if file := f.files.find(number); file != nil && err == nil {
 		file.recordAttributes(info.Attributes)
+		if file.contents.Load() != nil && !file.isKnownIntact() {
+			_, _ = f.getDiscarded(ctx, file) // A deletion would hide the range. A read repeats a failure.
+		}
 	}
 	return info.Attributes, err
 }

@@ -21,6 +21,17 @@ func (file *openFile) recordAttributes(attributes client.Attributes) {
 	file.lastAttributes.Store(&attributes)
 }
 
+// recordOwnSize follows a commit of the size by this mount that leaves no discarded range. The size lock is held.
+func (file *openFile) recordOwnSize(attributes client.Attributes) {
+	file.intactAttributes.Store(&attributes)
+	file.recordAttributes(attributes)
+	if content := file.contents.Load(); content != nil {
+		if storedSize, err := content.GetSize(); err == nil && storedSize <= attributes.Size {
+			file.openedSizes.Store(&fileSizes{attributes.Size, storedSize})
+		}
+	}
+}
+
 // getReadableSize returns a size that the file has had since the last open or lock. A read below it needs no server.
 func (file *openFile) getReadableSize() uint64 {
 	if last := file.lastAttributes.Load(); last != nil {
@@ -36,7 +47,7 @@ func (f *fileSystem) recoverDeleted(number uint64, attributes client.Attributes,
 		return attributes, err
 	}
 	last := *file.lastAttributes.Load()
-	isCurrent := !last.HasLayout
+	isCurrent := !last.HasLayout && f.store != nil && f.store.IsUnwritten(number)
 	if content := file.contents.Load(); content != nil {
 		storedSize, sizeError := content.GetSize()
 		opened := file.openedSizes.Load()

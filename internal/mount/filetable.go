@@ -209,6 +209,8 @@ func (f *fileSystem) dropHandle(number, handle uint64) {
 		file.inodeCopy = nil
 		if content := file.contents.Swap(nil); content != nil {
 			err = errors.Join(err, content.Close())
+		}
+		if f.store != nil {
 			f.store.Unpin(number)
 		}
 		return errors.Join(err, f.releaseRetained(ctx, file))
@@ -259,7 +261,6 @@ func (f *fileSystem) commitFile(ctx context.Context, file *openFile) (attributes
 	if err != nil {
 		return attributes, false, err
 	}
-	file.recordAttributes(attributes)
 	f.files.recordCommit(file.number)
 	file.isDirty.Store(false)
 	file.commitTimer.Stop()
@@ -304,6 +305,9 @@ func (f *fileSystem) commitWrittenEnd(ctx context.Context, file *openFile, conte
 		}
 		if err == nil && change.ExpectedChangeTime != 0 {
 			file.pageVersion.recordOwnChange(change.ExpectedChangeTime, attributes.ChangeTime)
+		}
+		if err == nil {
+			file.recordOwnSize(attributes)
 		}
 		if err == nil && file.dirtyLock != nil {
 			f.store.EndWrites(ctx, file.number, content, file.dirtyLock, attributes.Size)

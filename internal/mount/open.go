@@ -42,6 +42,9 @@ func (f *fileSystem) openInode(c call, number uint64, name string, flags uint32,
 		return err
 	}
 	attributes, err := check()
+	if err == nil && !attributes.HasLayout && f.store != nil {
+		f.store.Pin(number) // For recoverDeleted.
+	}
 	if err == nil {
 		f.files.find(number).recordAttributes(attributes)
 		f.files.find(number).reportedSize.recordReply(&attributes)

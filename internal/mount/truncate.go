@@ -2,7 +2,6 @@ package mount
 
 import (
 	"context"
-	"errors"
 	"syscall"
 
 	"github.com/mulberry-render-works/rangefs/client"
@@ -59,15 +58,19 @@ func (f *fileSystem) commitSize(ctx context.Context, caller *caller, file *openF
 		return client.Attributes{}, err
 	}
 	info, err := f.changeLocked(ctx, caller, file, change)
-	if err != nil || !info.Attributes.HasLayout {
+	if err == nil && info.Attributes.HasLayout {
+		err = f.store.Shrink(number, change.Size) // The range omits the uncommitted writes of other mounts.
+	}
+	if err != nil {
 		return info.Attributes, err
 	}
-	// The range omits the uncommitted writes of other mounts.
-	if err := f.store.Shrink(number, change.Size); err != nil || !info.Attributes.HasXattrs {
-		return info.Attributes, err
+	if info.Attributes.HasLayout && info.Attributes.HasXattrs {
+		if err := f.store.EraseDiscarded(ctx, f.root, number); ignoreStale(err) != nil {
+			f.logger.Warn("cannot erase a discarded range; the next write erases it", "inode", number, "error", err)
+			file.recordAttributes(info.Attributes)
+			return info.Attributes, nil
+		}
 	}
-	if err := f.store.EraseDiscarded(ctx, f.root, number); err != nil && !errors.Is(err, syscall.ESTALE) {
-		f.logger.Warn("cannot erase a discarded range; the next write erases it", "inode", number, "error", err)
-	}
+	file.recordOwnSize(info.Attributes)
 	return info.Attributes, nil
 }

@@ -54,3 +54,25 @@ func TestReaderThatSawTruncationGetsNoFormerBytes(t *testing.T) {
 	count, _ := reader.ReadAt(data, 0)
 	require.Equal(t, "f\x00\x00", string(data[:count]))
 }
+
+func TestRemotelyRemovedFileHasNoFalseEnd(t *testing.T) {
+	f := startFixture(t)
+	a, b := f.mount(), f.mount()
+	create := func(name string) *os.File { return openFile(t, a.Path(name), os.O_CREATE|os.O_RDWR|os.O_SYNC) }
+	empty, written, extended, moved := create("empty"), create("written"), create("extended"), create("former")
+	writeFile(t, b.Path("written"), "unseen")
+	writeFile(t, b.Path("closed"), "text")
+	writeAt(t, extended, "abc", 0)
+	writeAt(t, moved, "data", 0)
+	require.NoError(t, errors.Join(extended.Truncate(2), extended.Truncate(4), unix.Fsetxattr(int(moved.Fd()), "user.take", nil, 0), os.Rename(b.Path("former"), b.Path("moved"))))
+	getOpenStatus(t, moved)
+	for _, name := range []string{"empty", "written", "extended", "moved", "closed"} {
+		require.NoError(t, os.Remove(b.Path(name)))
+	}
+	harness.WaitUntil(t, "the closed file is reclaimed", func() bool { return len(f.listContentFiles()) < 4 })
+	_, err := written.Read(make([]byte, 1))
+	require.ErrorIs(t, err, unix.ESTALE)
+	requireOpenText(t, "", empty)
+	requireOpenText(t, "ab\x00\x00", extended)
+	requireOpenText(t, "data", moved)
+}
