@@ -12,14 +12,16 @@ It gives `EIO` if another mount has changed the page.
 
 Such a page keeps only a hash, so the mount cannot merge the changes.
 
-## Open
+## Fix
 
-The error replaces a silent overwrite. See [bug-mapped-page-overwrites-write.md](bug-mapped-page-overwrites-write.md).
+Further copies go to an unnamed file in the data directory. The hash only verifies them. If the storage was full when the page was read,
+a write-back that must merge still fails with `EIO`.
 
 ## Cost
 
-None.
+Beyond 256 MiB, each cached page of a file that is open for reading and writing is written to the storage, and uses space there until the
+last close.
 
 ## Test
 
-`TestMappedPagePastTheCopyLimitReportsConflict` checks the error.
+`TestMappedPagePastTheCopyLimitIsMerged`.

@@ -14,11 +14,11 @@ Further pages have only a hash. A fault read the page again before the direct wr
 
 ## Fix
 
-In such a file, a direct write keeps the former states of its pages, and the write-back finds its base among the last 1,024 by hash.
+The mount keeps [a copy of every page](bug-hashed-page-write-back-fails.md).
 
 ## Cost
 
-One read per written page, and up to 4 MiB, for such a file.
+That of those copies.
 
 ## Test
 

@@ -230,6 +230,11 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 }
 
 func (f *fileSystem) setAttributes(c call, number uint64, change client.AttributeChange) (attributes client.Attributes, err error) {
+	// The kernel writes the dirty pages first, unless it has blocked them for a truncation.
+	if file := f.files.find(number); file != nil && file.wasWritable.Load() && file.hasCachedPages.Load() &&
+		change.Fields&(client.FieldModifyTime|client.FieldSize) == client.FieldModifyTime {
+		f.loop.invalidateInode(number, true)
+	}
 	// A later commit would overwrite the size and the modification time, and clear a new set-user-ID bit.
 	if _, _, err := f.commitInode(c.ctx, number); err != nil {
 		return attributes, err

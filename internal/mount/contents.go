@@ -14,8 +14,6 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/contents"
 )
 
-const privilegeBits = syscall.S_ISUID | syscall.S_ISGID
-
 // refuseContents returns the error of an operation that needs the data layer, on a mount without one.
 func (f *fileSystem) refuseContents() error {
 	f.noStoreWarning.Do(func() {
@@ -26,7 +24,6 @@ func (f *fileSystem) refuseContents() error {
 
 // prepareContents opens or revalidates the contents of a locked file that is being opened.
 func (f *fileSystem) prepareContents(ctx context.Context, file *openFile, attributes *client.Attributes) error {
-	file.hasPrivileges = attributes.Mode&privilegeBits != 0
 	if !attributes.HasLayout || f.store == nil {
 		return nil
 	}
@@ -134,18 +131,14 @@ func (f *fileSystem) modifyContents(c call, number uint64, lockType int16, chang
 		if err != nil {
 			return err
 		}
-		if file.hasPrivileges && c.caller.identity.Uid != 0 {
-			// No other mount may execute the new contents with the set-user-ID or set-group-ID bit.
-			f.markDirty(file, c.caller)
-			if _, _, err := f.commitFile(c.ctx, file); err != nil {
+		return f.tryLockSize(c.ctx, file, lockType, func() error {
+			if err := f.prepareWrite(c, file); err != nil {
 				return err
 			}
-			file.hasPrivileges = false
-		}
-		return f.tryLockSize(c.ctx, file, lockType, func() error {
-			discarded, err := f.root.GetDiscarded(c.ctx, number)
-			if err = f.ignoreExpiry(c.ctx, file, err); err != nil || !discarded.IsEmpty() {
-				return cmp.Or(err, errDiscardPending)
+			if lockType == syscall.F_WRLCK { // Such a change depends on the stored bytes.
+				if err := file.revalidateContents(); err != nil {
+					return err
+				}
 			}
 			if err := f.beginWrites(c.ctx, file, content); err != nil {
 				return err
@@ -154,6 +147,36 @@ func (f *fileSystem) modifyContents(c call, number uint64, lockType int16, chang
 			return change(file, content)
 		})
 	})
+}
+
+// prepareWrite fails with errDiscardPending if a file has a discarded range. It also clears the set-user-ID and
+// set-group-ID bits, with which no other mount may execute the new contents.
+func (f *fileSystem) prepareWrite(c call, file *openFile) error {
+	const setGroupIDBits = syscall.S_ISGID | syscall.S_IXGRP
+	info, err := f.root.LstatAt(c.ctx, file.number, "")
+	if err != nil {
+		return err
+	}
+	if info.Attributes.HasXattrs {
+		if discarded, err := f.root.GetDiscarded(c.ctx, file.number); err != nil || !discarded.IsEmpty() {
+			return cmp.Or(err, errDiscardPending)
+		}
+	}
+	if mode := info.Attributes.Mode; c.caller.identity.Uid != 0 && (mode&syscall.S_ISUID != 0 || mode&setGroupIDBits == setGroupIDBits) {
+		f.markDirty(file, c.caller)
+		_, _, err = f.commitFile(c.ctx, file)
+	}
+	return err
+}
+
+// revalidateContents makes the writes of other mounts visible.
+func (file *openFile) revalidateContents() error {
+	if content := file.contents.Load(); content != nil {
+		if err := content.Revalidate(); !errors.Is(err, syscall.ENOENT) {
+			return err
+		}
+	}
+	return nil
 }
 
 // isDirectRead reports whether a request bypasses the page cache. Only such a request names a lock owner.

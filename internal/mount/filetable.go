@@ -62,8 +62,6 @@ type openFile struct {
 	inodeCopy *inodeCopy
 	// hasLayout is set once the inode is known to have a layout.
 	hasLayout bool
-	// hasPrivileges is set if the inode had a set-user-ID or set-group-ID bit when it was last opened.
-	hasPrivileges bool
 	// writtenEnd is the end of the writes since the last commit, and writer the last user among them.
 	writtenEnd uint64
 	writer     *caller

@@ -126,6 +126,7 @@ func (f *fileSystem) attemptLock(interrupt <-chan struct{}, in *fuse.LkIn, isBlo
 			return f.setLock(content, request)
 		})
 		if err == nil {
+			err = file.revalidateContents()
 			f.refreshKernel(c.ctx, c.nodeID, file)
 		} else if errors.Is(err, syscall.EAGAIN) && isBlocking && request.isProcess && f.locks.addWaiter(in, request) {
 			return syscall.EDEADLK

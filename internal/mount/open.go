@@ -49,7 +49,7 @@ func (f *fileSystem) openInode(c call, number uint64, name string, flags uint32,
 		f.files.find(number).recordAttributes(attributes)
 		f.files.find(number).reportedSize.recordReply(&attributes)
 	}
-	if err == nil && (attributes.HasLayout || attributes.Mode&privilegeBits != 0) {
+	if err == nil && attributes.HasLayout {
 		err = f.lockFile(c.ctx, number, func(file *openFile) error { return f.prepareContents(c.ctx, file, &attributes) })
 	}
 	if err != nil {

@@ -158,3 +158,14 @@ func TestMappingSeesWritesOfKilledMount(t *testing.T) {
 		require.Equal(t, "new", string(mapping), name)
 	}
 }
+
+func TestModifyTimeOutlastsEarlierMappedWrites(t *testing.T) {
+	path := startSerialFixture(t).mount().Path("file")
+	writeFile(t, path, "old")
+	file := openFile(t, path, os.O_RDWR)
+	copy(mapFile(t, file, 3), "new")
+	require.NoError(t, unix.Futimes(int(file.Fd()), []unix.Timeval{{Sec: 1000}, {Sec: 1000}}))
+	require.NoError(t, file.Sync())
+	require.EqualValues(t, 1000, getStatus(t, path).Mtim.Sec)
+	requireText(t, "new", path)
+}

@@ -213,3 +213,14 @@ func TestMappedPageWithHoleKeepsWritesOfOtherMount(t *testing.T) {
 	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
 	requireText(t, "AB\x00dE", b.Path("file"))
 }
+
+func TestWriteClearsSetUserIDBitThatFollowedOpen(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startSerialFixture(t)
+	path, otherPath := f.mount().Path("file"), f.mount().Path("file")
+	writeFile(t, path, "old")
+	file := openFile(t, path, os.O_WRONLY)
+	require.NoError(t, unix.Chmod(otherPath, 0o4777))
+	runAs(t, 1000, 1000, nil, func() { writeAt(t, file, "new", 0) })
+	require.Zero(t, getStatus(t, otherPath).Mode&unix.S_ISUID)
+}
