@@ -42,6 +42,10 @@ const (
 	Method_METHOD_INSPECT_CUT Method = 8
 	// Request and Response.
 	Method_METHOD_LOAD Method = 20
+	// Methods 1 to 3 for a caller that cannot reach the leader. A follower passes them on, and they obtain no lease.
+	Method_METHOD_FORWARD_READ        Method = 25
+	Method_METHOD_FORWARD_MUTATE      Method = 26
+	Method_METHOD_FORWARD_TRANSACTION Method = 27
 	// Served by servers and managers.
 	// RouteRequest and RouteDelta.
 	Method_METHOD_GET_ROUTE     Method = 10
@@ -63,6 +67,9 @@ var (
 		7:  "METHOD_FREEZE",
 		8:  "METHOD_INSPECT_CUT",
 		20: "METHOD_LOAD",
+		25: "METHOD_FORWARD_READ",
+		26: "METHOD_FORWARD_MUTATE",
+		27: "METHOD_FORWARD_TRANSACTION",
 		10: "METHOD_GET_ROUTE",
 		11: "METHOD_QUERY_WITNESS",
 		12: "METHOD_GET_USAGE",
@@ -78,6 +85,9 @@ var (
 		"METHOD_FREEZE":                 7,
 		"METHOD_INSPECT_CUT":            8,
 		"METHOD_LOAD":                   20,
+		"METHOD_FORWARD_READ":           25,
+		"METHOD_FORWARD_MUTATE":         26,
+		"METHOD_FORWARD_TRANSACTION":    27,
 		"METHOD_GET_ROUTE":              10,
 		"METHOD_QUERY_WITNESS":          11,
 		"METHOD_GET_USAGE":              12,
@@ -266,7 +276,7 @@ const file_method_proto_rawDesc = "" +
 	"\x0eelection_count\x18\x06 \x01(\x04R\relectionCount\x12,\n" +
 	"\x12peer_message_count\x18\a \x01(\x04R\x10peerMessageCount\x12\x1d\n" +
 	"\n" +
-	"start_time\x18\b \x01(\x03R\tstartTime*\xb3\x02\n" +
+	"start_time\x18\b \x01(\x03R\tstartTime*\x87\x03\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vMETHOD_READ\x10\x01\x12\x11\n" +
@@ -277,7 +287,10 @@ const file_method_proto_rawDesc = "" +
 	"\x14METHOD_RELEASE_LEASE\x10\x06\x12\x11\n" +
 	"\rMETHOD_FREEZE\x10\a\x12\x16\n" +
 	"\x12METHOD_INSPECT_CUT\x10\b\x12\x0f\n" +
-	"\vMETHOD_LOAD\x10\x14\x12\x14\n" +
+	"\vMETHOD_LOAD\x10\x14\x12\x17\n" +
+	"\x13METHOD_FORWARD_READ\x10\x19\x12\x19\n" +
+	"\x15METHOD_FORWARD_MUTATE\x10\x1a\x12\x1e\n" +
+	"\x1aMETHOD_FORWARD_TRANSACTION\x10\x1b\x12\x14\n" +
 	"\x10METHOD_GET_ROUTE\x10\n" +
 	"\x12\x18\n" +
 	"\x14METHOD_QUERY_WITNESS\x10\v\x12\x14\n" +

@@ -27,6 +27,7 @@ type leaderState struct {
 	// failingSince and failedAt delimit the current outage. Both are zero without one.
 	failingSince time.Duration
 	failedAt     time.Duration
+	forwarding
 }
 
 // GetLeader returns the address of the most likely leader of entry.

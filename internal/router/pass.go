@@ -27,6 +27,8 @@ type attempt struct {
 	call    *rpc.PendingCall
 	address string
 	sentAt  time.Duration
+	// isForwarded is set if the request goes to address through a follower.
+	isForwarded bool
 }
 
 // Pass is one bounded search for the leader's response. It belongs to one goroutine.
@@ -105,7 +107,7 @@ func (p *Pass) run(ctx context.Context) error {
 		case err == nil && p.haveOtherReplicasMoved():
 			return p.getError()
 		case err != nil:
-			p.handleError(finished.address, err)
+			p.handleError(finished, err)
 			err = nil
 		}
 		if err == nil {
@@ -162,19 +164,22 @@ func (p *Pass) handleResponse(answered *attempt) bool {
 	p.observeLatency(answered)
 	switch p.response.Status {
 	case pb.Status_STATUS_NO_REPLICA:
-		p.handleError(answered.address, errNoReplica)
+		p.handleError(answered, errNoReplica)
 		return false
 	case pb.Status_STATUS_NOT_LEADER:
 		p.hasFollower = true
-		p.handleError(answered.address, errNotLeader)
+		p.handleError(answered, errNotLeader)
 		now := p.caller.clock.Now()
 		p.caller.updateState(p.entry, func(state *leaderState) {
 			state.observeHint(p.response.LeaderAddress, p.response.LeaderTerm, now)
+			if !answered.isForwarded && state.observeFollower(answered.address, p.response, now) {
+				p.caller.hasForwarders.Store(true)
+			}
 		})
 		return false
 	case pb.Status_STATUS_OK, pb.Status_STATUS_INDIRECT:
 		// Only a leader gives these statuses.
-		if p.lastError != nil {
+		if p.lastError != nil && !answered.isForwarded {
 			now := p.caller.clock.Now()
 			p.caller.updateState(p.entry, func(state *leaderState) {
 				*state = leaderState{address: answered.address, term: max(state.term, p.response.LeaderTerm), confirmedAt: now}
@@ -196,7 +201,11 @@ func (p *Pass) observeLatency(answered *attempt) {
 	}
 }
 
-func (p *Pass) handleError(address string, err error) {
+func (p *Pass) handleError(failed *attempt, err error) {
+	if failed.isForwarded && !errors.Is(err, rpc.ErrOverloaded) {
+		p.dropForwarder()
+	}
+	address := failed.address
 	p.lastError, p.lastAddress = err, address
 	p.isOverloaded = p.isOverloaded || errors.Is(err, rpc.ErrOverloaded)
 	if !slices.Contains(p.visited, address) {
@@ -314,8 +323,7 @@ func (p *Pass) waitForNextRound(ctx context.Context) error {
 
 func (p *Pass) send(address string, now time.Duration) attempt {
 	p.outcome.ExtraAttemptCount++
-	call := p.caller.pool.Start(address, rpc.Method(p.method), p.request, p.response)
-	return attempt{call: call, address: address, sentAt: now}
+	return p.startAttempt(address, now, false)
 }
 
 func (p *Pass) cancel(pending *attempt) {

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/clock"
@@ -61,6 +62,8 @@ type Caller struct {
 	clock clock.Clock
 
 	latencies latencyTable
+	// hasForwarders lets a request skip the mutex until some partition has had a forwarder.
+	hasForwarders atomic.Bool
 
 	mutex sync.RWMutex
 	// leaders holds only the partitions for which a route entry's hint has failed.
@@ -93,21 +96,21 @@ func (c *Caller) CallUntilDeadline(ctx context.Context, entry *pb.RouteEntry, me
 // of the clock. Pass.Wait must follow.
 func (c *Caller) Start(pass *Pass, now time.Duration, leader string, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) {
 	c.initializePass(pass, now, leader, entry, method, request, response)
-	pass.primary.call = c.pool.Start(leader, rpc.Method(method), request, response)
+	pass.primary = pass.startAttempt(leader, now, false)
 }
 
 // Queue is Start without the write, which happens when the pool is flushed for leader or at Pass.Wait.
 func (c *Caller) Queue(pass *Pass, now time.Duration, leader string, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) {
 	c.initializePass(pass, now, leader, entry, method, request, response)
 	pass.isQueued = true
-	pass.primary.call = c.pool.Queue(leader, rpc.Method(method), request, response)
+	pass.primary = pass.startAttempt(leader, now, true)
 }
 
 func (c *Caller) initializePass(pass *Pass, now time.Duration, leader string, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) {
 	request.PartitionId = entry.PartitionId
 	*pass = Pass{
 		caller: c, entry: entry, method: method, request: request, response: response,
-		startedAt: now, knownLeader: leader, primary: attempt{address: leader, sentAt: now},
+		startedAt: now, knownLeader: leader,
 	}
 }
 

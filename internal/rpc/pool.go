@@ -129,6 +129,15 @@ func (p *Pool) GetPeer(ctx context.Context, address string) (Peer, error) {
 	return Peer{}, wrapNotSent(conn.getError())
 }
 
+// IsUnreachable reports whether the dial to address is pending or has failed, other than by a configuration error. It
+// starts a dial if there is none, and never blocks.
+func (p *Pool) IsUnreachable(address string) bool {
+	p.mutex.Lock()
+	conn := p.getConnectionLocked(address)
+	p.mutex.Unlock()
+	return conn != nil && conn.connection.Load() == nil && !IsConfigurationError(conn.getError())
+}
+
 func (p *Pool) startCall(address string, method Method, request Message, response Decodable, shouldFlush bool) *call {
 	var c *call
 	p.sharedLoop.countCalls(1)

@@ -56,8 +56,8 @@ func (e *exchange) resetResponse() {
 	e.response = pb.Response{Attributes: e.response.Attributes[:0], Value: e.response.Value[:0]}
 }
 
-// accept decodes a request for a partition that this server leads. Otherwise it replies and returns nil.
-func (s *server) accept(conn *rpc.ServerConn, requestID uint64, payload []byte) *exchange {
+// acceptOnReplica decodes a request for a partition that this server hosts. Otherwise it replies and returns nil.
+func (s *server) acceptOnReplica(conn *rpc.ServerConn, requestID uint64, payload []byte) *exchange {
 	e := s.newExchange(conn, requestID)
 	if err := e.decode(payload); err != nil {
 		e.refuse(pb.Status_STATUS_INVALID, "malformed request: "+err.Error())
@@ -70,24 +70,42 @@ func (s *server) accept(conn *rpc.ServerConn, requestID uint64, payload []byte) 
 	case target.fileSystem.id != e.request.FileSystemId || !conn.Peer().CanAccessFileSystem(target.fileSystem.name):
 		e.refuse(pb.Status_STATUS_INVALID, fmt.Sprintf(
 			"partition %d is not part of file system %d, or the certificate does not cover it", e.request.PartitionId, e.request.FileSystemId))
-	case target.servingTerm.Load() == 0 && !target.group.Status().IsLeader:
-		e.replica = target
-		target.group.Wake()
-		e.fail(multiraft.ErrNotLeader)
 	default:
 		e.replica = target
-		target.requestCount.Add(1)
 		return e
 	}
 	return nil
 }
 
+// accept decodes a request for a partition that this server leads. Otherwise it replies and returns nil.
+func (s *server) accept(conn *rpc.ServerConn, requestID uint64, payload []byte) *exchange {
+	e := s.acceptOnReplica(conn, requestID, payload)
+	if e == nil {
+		return nil
+	}
+	if e.replica.servingTerm.Load() == 0 && !e.replica.group.Status().IsLeader {
+		e.replica.group.Wake()
+		e.fail(multiraft.ErrNotLeader)
+		return nil
+	}
+	e.replica.requestCount.Add(1)
+	return e
+}
+
+// refuseForeignField reports whether it has refused payload because of hasForeignField.
+func (s *server) refuseForeignField(conn *rpc.ServerConn, requestID uint64, payload []byte) bool {
+	if !hasForeignField(payload) {
+		return false
+	}
+	e := s.newExchange(conn, requestID)
+	_ = e.decode(nil) // This clears the previous request.
+	e.refuse(pb.Status_STATUS_INVALID, "a read or a mutation must be well formed, and have neither a transaction nor a load")
+	return true
+}
+
 // acceptFromClient is accept for a read or a mutation, whose memory it bounds.
 func (s *server) acceptFromClient(conn *rpc.ServerConn, requestID uint64, payload []byte) *exchange {
-	if hasForeignField(payload) {
-		e := s.newExchange(conn, requestID)
-		_ = e.decode(nil) // This clears the previous request.
-		e.refuse(pb.Status_STATUS_INVALID, "a read or a mutation must be well formed, and have neither a transaction nor a load")
+	if s.refuseForeignField(conn, requestID, payload) {
 		return nil
 	}
 	e := s.accept(conn, requestID, payload)

@@ -72,6 +72,9 @@ type server struct {
 	grantor *lease.Grantor
 	tasks   taskGroup
 	cuts    cutTable
+	// forwardingPool keeps forwarded requests of clients off the connections that carry transactions.
+	forwardingPool *rpc.Pool
+	forwardedCount atomic.Int64
 
 	clientWaiters, peerWaiters atomic.Int64
 	admission                  *admission
@@ -110,6 +113,8 @@ func newServer(process *node.Node, config Config) *server {
 }
 
 func (s *server) serve(ctx context.Context) error {
+	s.forwardingPool = s.node.Transport.NewPool(rpc.PoolConfig{})
+	defer s.forwardingPool.Close()
 	s.tasks.start(ctx)
 	defer func() {
 		s.tasks.cancel()
@@ -147,6 +152,9 @@ func (s *server) registerHandlers() {
 	listener.HandleStream(rpc.StreamCut, administrators, s.sendCut)
 	listener.HandleStream(rpc.StreamExport, administrators, s.sendExport)
 	listener.Handle(rpc.Method(pb.Method_METHOD_LOAD), administrators, s.handleLoad)
+	listener.Handle(rpc.Method(pb.Method_METHOD_FORWARD_READ), rpc.AllRoles(), s.newForwardingHandler(pb.Method_METHOD_READ))
+	listener.Handle(rpc.Method(pb.Method_METHOD_FORWARD_MUTATE), rpc.AllRoles(), s.newForwardingHandler(pb.Method_METHOD_MUTATE))
+	listener.Handle(rpc.Method(pb.Method_METHOD_FORWARD_TRANSACTION), []rpc.Role{rpc.RoleServer}, s.newForwardingHandler(pb.Method_METHOD_TRANSACTION))
 	listener.HandleDrain(s.flushProposals)
 	listener.HandleClose(s.closeConnection)
 	usage.Register(s.node, s.host, s.recorder.GetRequestCount)

@@ -70,6 +70,7 @@ func TestCertificateRoles(t *testing.T) {
 		require.Equal(t, []int{
 			int(pb.Method_METHOD_READ), int(pb.Method_METHOD_MUTATE), int(pb.Method_METHOD_RENEW_LEASE),
 			int(pb.Method_METHOD_ACKNOWLEDGE_REVOCATION), int(pb.Method_METHOD_RELEASE_LEASE), int(pb.Method_METHOD_GET_ROUTE),
+			int(pb.Method_METHOD_FORWARD_READ), int(pb.Method_METHOD_FORWARD_MUTATE),
 		}, listAdmittedMethods(t, clientPool, server))
 		require.Equal(t, []int{
 			int(pb.Method_METHOD_GET_ROUTE), int(pb.ManagerMethod_MANAGER_METHOD_GET_FILE_SYSTEM), int(pb.ManagerMethod_MANAGER_METHOD_LIST_FILE_SYSTEMS),
@@ -85,6 +86,7 @@ func TestCertificateRoles(t *testing.T) {
 		for _, method := range []int{
 			int(pb.Method_METHOD_TRANSACTION), int(pb.Method_METHOD_QUERY_WITNESS), int(pb.ManagerMethod_MANAGER_METHOD_SERVER_HEARTBEAT),
 			int(pb.ManagerMethod_MANAGER_METHOD_MANAGER_HEARTBEAT), int(pb.ManagerMethod_MANAGER_METHOD_RECOVER_REPLICA),
+			int(pb.Method_METHOD_FORWARD_TRANSACTION),
 		} {
 			require.NotContains(t, admitted, method)
 		}
@@ -94,6 +96,11 @@ func TestCertificateRoles(t *testing.T) {
 
 	t.Run("a client reaches no other file system", func(t *testing.T) {
 		allowed, other := partitions["allowed"], partitions["other"]
+		for _, replica := range other.Partitions[0].Replicas {
+			request, response := &pb.Request{FileSystemId: other.FileSystemId, PartitionId: other.Partitions[0].Id}, new(pb.Response)
+			require.NoError(t, clientPool.Call(ctx, replica.Member.Address, rpc.Method(pb.Method_METHOD_FORWARD_READ), request, response))
+			require.Contains(t, []pb.Status{pb.Status_STATUS_INVALID, pb.Status_STATUS_NO_REPLICA}, response.Status)
+		}
 		for index, test := range []struct {
 			fileSystem, partition *pb.PartitionList
 			expected              pb.Status
