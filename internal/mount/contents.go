@@ -153,12 +153,13 @@ func (f *fileSystem) modifyContents(c call, number uint64, lockType int16, chang
 // set-group-ID bits, with which no other mount may execute the new contents.
 func (f *fileSystem) prepareWrite(c call, file *openFile) error {
 	const setGroupIDBits = syscall.S_ISGID | syscall.S_IXGRP
-	info, err := f.root.LstatAt(c.ctx, file.number, "")
+	info, err := f.statLocked(c.ctx, file)
 	if err != nil {
 		return err
 	}
 	if info.Attributes.HasXattrs {
-		if discarded, err := f.root.GetDiscarded(c.ctx, file.number); err != nil || !discarded.IsEmpty() {
+		discarded, err := f.root.GetDiscarded(c.ctx, file.number)
+		if err = f.ignoreExpiry(c.ctx, file, err); err != nil || !discarded.IsEmpty() {
 			return cmp.Or(err, errDiscardPending)
 		}
 	}
