@@ -33,7 +33,8 @@ revocation arrives, the wall clock is corrected, or 4 s have passed.
 
 ## Cost
 
-A read takes a round trip to a follower. At saturation, servers take 27 to 37% more CPU per frame. A cached path costs one more
+A read takes two or three round trips instead of one, since it also waits for the round in flight.
+At saturation, servers take 27 to 37% more CPU per frame. A cached path costs one more
 reading of the wall clock.
 
 ## Test

@@ -51,12 +51,15 @@ func startCluster(t *testing.T, m *meter, config testcluster.Config) *testcluste
 type frameLoad struct {
 	serverCount, clientCount, framesPerClient int
 	duration, serviceTime                     time.Duration
+	usesLeaderLeases                          bool
 }
 
 // runFrames logs the requests by kind and the round trips of each call, and returns the requests per completed frame.
 func runFrames(t *testing.T, load frameLoad) (*bench.Report, float64) {
 	m := newMeter()
-	cluster := startCluster(t, m, testcluster.Config{ServerCount: load.serverCount})
+	clusterConfig := testcluster.Config{ServerCount: load.serverCount}
+	clusterConfig.Server.EnableLeaderLeases = load.usesLeaderLeases
+	cluster := startCluster(t, m, clusterConfig)
 	rate := load.framesPerClient * load.clientCount
 	config := bench.Config{
 		Settings: bench.Settings{ClientCount: load.clientCount, FileSystemCount: *fileSystemCount, Rate: float64(rate), Duration: load.duration,
@@ -94,13 +97,19 @@ func runFrames(t *testing.T, load frameLoad) (*bench.Report, float64) {
 func countRoundTrips(milliseconds float64) float64 { return milliseconds / 1000 / roundTrip.Seconds() }
 
 func TestFrames(t *testing.T) {
+	// Without a lease, a read waits for the ReadIndex round in flight, and then for its own.
+	t.Run("default", func(t *testing.T) { checkFrames(t, false, 3.2) })
+	t.Run("leader leases", func(t *testing.T) { checkFrames(t, true, 1.1) })
+}
+
+func checkFrames(t *testing.T, usesLeaderLeases bool, maxReadRoundTrips float64) {
 	synctest.Test(t, func(t *testing.T) {
-		report, requestsPerFrame := runFrames(t, frameLoad{*serverCount, *clientCount, *framesPerClient, *duration, *serviceTime})
+		report, requestsPerFrame := runFrames(t, frameLoad{*serverCount, *clientCount, *framesPerClient, *duration, *serviceTime, usesLeaderLeases})
 		if *serviceTime > 0 {
 			return
 		}
 		require.Less(t, requestsPerFrame, 14.0)
-		limits := map[string]float64{"stat": 1.1, "list": 1.1, "create": 2.5}
+		limits := map[string]float64{"stat": maxReadRoundTrips, "list": maxReadRoundTrips, "create": 2.5}
 		for _, call := range report.Operations {
 			if limit, hasLimit := limits[call.Name]; hasLimit {
 				require.Less(t, countRoundTrips(call.P50Milliseconds), limit, call.Name)
