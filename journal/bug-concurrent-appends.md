@@ -29,8 +29,3 @@ blocks changes of that file.
 ## Test
 
 `TestSizeKeepsConcurrentAppends`, `TestSQLiteIndexIsLockedByOneMount`, `TestAppendFlagOfInvisibleCallerKeepsOtherAppends`.
-
-## What remains
-
-For such a caller the mount only estimates the kernel's size. It misses an append that races with a `stat` or an `open` on the same mount,
-or that follows a truncation by another client.

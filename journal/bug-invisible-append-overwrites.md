@@ -12,15 +12,17 @@ The other append is lost, if the mount cannot read the caller's system call.
 
 A WRITE request does not carry the flag.
 
-## Open
+## Fix
 
-The mount returns `EINTR` where it detects the case. It misses an append that races with a local `stat` or `open`, or follows
-another client's truncation. See [bug-concurrent-appends.md](bug-concurrent-appends.md).
+A write at the kernel's size [fails once](bug-concurrent-appends.md) if it would overwrite. The mount had one estimate of that size, which was
+wrong beside a local `stat` or `open`, and after another client's truncation. It now also keeps each former size for 2 s, as long as the
+kernel may take to act on a reply, or until a lock, a truncation or a write past it.
 
 ## Cost
 
-A plain write can get that `EINTR` too.
+A plain write at such a size can get that `EINTR` too. Without the flag, either other result could lose data.
 
 ## Test
 
-`TestAppendFlagOfInvisibleCallerKeepsOtherAppends` for the detected case; none for the rest.
+`TestAppendFlagOfInvisibleCallerKeepsOtherAppends`, `TestAppendFlagOfInvisibleCallerFollowsSizeChanges`;
+`TestKnownBugInvisibleOverwriteIsInterrupted` for the cost.

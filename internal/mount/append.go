@@ -3,6 +3,7 @@ package mount
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -12,14 +13,40 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/contents"
 )
 
-// isAppend reports whether a write belongs at the end of the file. in.Offset is then the kernel's size, which
-// misses the changes of other mounts. The request omits the flags of pwritev2(2).
-func isAppend(in *fuse.WriteIn, current systemCall) bool {
+// classifyWrite reports whether a write belongs at the end of the file. in.Offset is then the kernel's size, which
+// misses the changes of other mounts. The request omits the RWF flags, so isKnown is false unless current shows them.
+func classifyWrite(in *fuse.WriteIn, current systemCall) (isAppend, isKnown bool) {
 	var flags uint64
-	if current.number == unix.SYS_PWRITEV2 {
-		flags = current.arguments[5]
+	switch current.number {
+	case unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
+		isKnown = true
+	case unix.SYS_PWRITEV2:
+		flags, isKnown = current.arguments[5], true
+	case unix.SYS_IO_SUBMIT:
+		flags, isKnown = current.readSubmittedFlags(in.Pid)
 	}
-	return flags&unix.RWF_APPEND != 0 || in.Flags&syscall.O_APPEND != 0 && flags&unix.RWF_NOAPPEND == 0
+	return flags&unix.RWF_APPEND != 0 || in.Flags&syscall.O_APPEND != 0 && flags&unix.RWF_NOAPPEND == 0, isKnown
+}
+
+// readSubmittedFlags returns the append flags of the requests of io_submit(2), if all have the same.
+func (s *systemCall) readSubmittedFlags(threadID uint32) (flags uint64, isKnown bool) {
+	const pointerSize, flagsOffset, flagsSize, maxRequestCount = 8, 12, 4, 128
+	pointers := readMemory(threadID, s.arguments[2], pointerSize*int(max(1, min(s.arguments[1], maxRequestCount))))
+	if uint64(len(pointers)) != pointerSize*s.arguments[1] {
+		return 0, false
+	}
+	for offset := 0; offset < len(pointers); offset += pointerSize {
+		field := readMemory(threadID, binary.NativeEndian.Uint64(pointers[offset:])+flagsOffset, flagsSize)
+		if len(field) < flagsSize {
+			return 0, false
+		}
+		requestFlags := uint64(binary.NativeEndian.Uint32(field)) & (unix.RWF_APPEND | unix.RWF_NOAPPEND)
+		if offset > 0 && requestFlags != flags {
+			return 0, false
+		}
+		flags = requestFlags
+	}
+	return flags, true
 }
 
 // findEnd returns the offset of an append to a file whose size lock is exclusive. Stored bytes past the size are
@@ -50,15 +77,7 @@ func (f *fileSystem) publishAppend(ctx context.Context, file *openFile, data []b
 	return err
 }
 
-// mayBeAppend reports whether a write starts at the kernel's size, as one with RWF_APPEND does.
-func (file *openFile) mayBeAppend(in *fuse.WriteIn) bool {
-	r := &file.reportedSize
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return in.Offset == max(r.latest.size, r.extendedSize.Load())
-}
-
-// checkAmbiguousWrite precedes such a write by an unknown system call, with the size lock exclusive. If it would overwrite
+// checkAmbiguousWrite precedes a write with unknown flags at the kernel's size, with the size lock exclusive. If it would overwrite
 // bytes of another mount, the kernel learns their end and the caller gets EINTR. The offset of the repeated call is then
 // right for both kinds of write.
 func (f *fileSystem) checkAmbiguousWrite(c call, file *openFile, content *contents.File, in *fuse.WriteIn) error {
@@ -69,7 +88,7 @@ func (f *fileSystem) checkAmbiguousWrite(c call, file *openFile, content *conten
 	if isZero, err := content.IsZero(client.ByteRange{Start: in.Offset, End: min(storedSize, in.Offset+uint64(in.Size))}); err != nil || isZero {
 		return err
 	}
-	file.reportedSize.extendedSize.Store(storedSize)
+	file.kernelSizes.confirmSize(storedSize)
 	f.raiseKernelSize(c.nodeID, storedSize)
 	return syscall.EINTR
 }

@@ -86,6 +86,10 @@ func (f *fileSystem) fillAttributes(out *fuse.Attr, nodeID uint64, attributes *c
 		f.lastSeen.put(nodeID, *attributes)
 	} else if file := f.files.find(number); file != nil {
 		file.reportedSize.recordReply(attributes)
+		file.kernelSizes.recordReply(attributes.Size)
+	}
+	if attributes.Type() == inode.TypeFile && nodeID == number {
+		f.repliedSizes.put(number, attributes.Size)
 	}
 	*out = fuse.Attr{
 		Ino: number, Size: attributes.Size, Blocks: (attributes.Size + sectorSize - 1) / sectorSize, Blksize: maxTransferSize,
@@ -184,6 +188,9 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		}
 		f.protectLinkCount(c, in, &attributes)
 		f.fillAttributes(&out.Attr, c.nodeID, &attributes)
+		if file := f.files.find(in.NodeId); file != nil {
+			file.kernelSizes.recordObserver(c.threadID)
+		}
 		return nil
 	})
 }

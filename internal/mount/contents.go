@@ -197,9 +197,13 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 			defer f.shutdown.progressCount.Add(1)
 			return f.writePages(c, in, data)
 		}
-		current, callError := c.readSystemCall()
-		offset, lockType, isAppend := in.Offset, int16(syscall.F_RDLCK), isAppend(in, current)
-		isAmbiguous := callError != nil && !isAppend && f.store != nil && f.files.find(in.NodeId).mayBeAppend(in)
+		current, _ := c.readSystemCall()
+		offset, lockType := in.Offset, int16(syscall.F_RDLCK)
+		isAppend, isKnown := classifyWrite(in, current)
+		isAmbiguous := !isKnown && !isAppend && f.files.find(in.NodeId).kernelSizes.mayBeEnd(in.Offset, in.Pid)
+		if isDirectWrite(in) { // A cached write has locked its pages, for which lowerKernelSize may wait.
+			f.files.find(in.NodeId).refresh.waitForWriteGate()
+		}
 		if isAppend || isAmbiguous {
 			lockType = syscall.F_WRLCK
 		}
@@ -228,8 +232,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 				file.cleanPages.recordCachedWrite(f.store, data[:writtenCount], in.Offset)
 			}
 			file.writtenEnd = max(file.writtenEnd, offset+uint64(writtenCount))
-			extendedSize := &file.reportedSize.extendedSize
-			extendedSize.Store(max(extendedSize.Load(), in.Offset+uint64(writtenCount)))
+			file.kernelSizes.recordWrite(in.Offset + uint64(writtenCount))
 			// The kernel sends no FSYNC after a direct write. O_SYNC includes O_DSYNC.
 			if in.Flags&syscall.O_DSYNC != 0 {
 				return f.syncFile(c.ctx, file, in.Fh)
@@ -268,6 +271,7 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 				file.cleanPages.update(nil, in.Offset, in.Offset+in.Length)
 			}
 			file.writtenEnd = max(file.writtenEnd, end)
+			file.kernelSizes.recordWrite(end)
 			return nil
 		})
 	})

@@ -47,6 +47,7 @@ type openFile struct {
 	pageVersion  pageVersion
 	refresh      refreshState
 	reportedSize reportedSize
+	kernelSizes  kernelSizes
 	// padding guards the changes of writeCount, which counts the direct writes, and the next two fields.
 	padding          sync.Mutex
 	writeCount       atomic.Uint64

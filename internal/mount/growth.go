@@ -2,7 +2,6 @@ package mount
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
@@ -26,8 +25,6 @@ type reportedSize struct {
 	latest, raised sizeVersion
 	// changeCount counts the changes of latest.
 	changeCount uint64
-	// extendedSize is the size to which writes and checkAmbiguousWrite have raised the kernel's since the last truncation here.
-	extendedSize atomic.Uint64
 }
 
 func (r *reportedSize) recordReply(attributes *client.Attributes) {

@@ -221,5 +221,6 @@ func (f *fileSystem) applyToInode(c call, number uint64, apply func(number uint6
 func (f *fileSystem) Forget(nodeID, lookupCount uint64) {
 	f.lastSeen.remove(f.nodes.forgetLookups(nodeID, lookupCount))
 	f.linkTargets.remove(nodeID &^ aliasMask)
+	f.repliedSizes.remove(nodeID)
 	f.created.remove(nodeID)
 }

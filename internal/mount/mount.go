@@ -85,14 +85,16 @@ type fileSystem struct {
 	nodes        nodeTable
 	systemCalls  systemCallReader
 	// lastSeen holds the last attributes that the kernel received for each directory and special file.
-	lastSeen    nodeMap[client.Attributes]
-	linkTargets nodeMap[string]
-	created     nodeMap[createdFile]
-	files       fileTable
-	locks       lockTable
-	directories directoryTable
-	usage       usageCache
-	shutdown    shutdownState
+	lastSeen nodeMap[client.Attributes]
+	// repliedSizes holds the last size that the kernel received for each regular file.
+	repliedSizes nodeMap[uint64]
+	linkTargets  nodeMap[string]
+	created      nodeMap[createdFile]
+	files        fileTable
+	locks        lockTable
+	directories  directoryTable
+	usage        usageCache
+	shutdown     shutdownState
 	// These limit the log to one explanation each.
 	noStoreWarning, sqliteWarning sync.Once
 }

@@ -48,6 +48,8 @@ func (f *fileSystem) openInode(c call, number uint64, name string, flags uint32,
 	if err == nil {
 		f.files.find(number).recordAttributes(attributes)
 		f.files.find(number).reportedSize.recordReply(&attributes)
+		repliedSize, _ := f.repliedSizes.get(number)
+		f.files.find(number).kernelSizes.recordOpen(repliedSize)
 	}
 	if err == nil && attributes.HasLayout {
 		err = f.lockFile(c.ctx, number, func(file *openFile) error { return f.prepareContents(c.ctx, file, &attributes) })

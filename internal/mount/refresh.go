@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"context"
 	"sync"
 )
 
@@ -14,11 +13,19 @@ type refreshState struct {
 	mutex sync.Mutex
 	// changeTime is that of the inode at the last refresh.
 	changeTime int64
+	// writeGate delays the direct writes during lowerKernelSize, since each makes the kernel discard the reply.
+	writeGate sync.RWMutex
+}
+
+func (r *refreshState) waitForWriteGate() {
+	r.writeGate.RLock()
+	defer r.writeGate.RUnlock()
 }
 
 // refreshKernel makes the new holder of a lock see the writes of the last one. It does nothing for an unchanged file,
 // so the holders of a shared lock do not make the kernel discard each other's replies.
-func (f *fileSystem) refreshKernel(ctx context.Context, nodeID uint64, file *openFile) {
+func (f *fileSystem) refreshKernel(c call, file *openFile) {
+	ctx, nodeID := c.ctx, c.nodeID
 	attributes, err := f.fetchAttributes(ctx, file.number)
 	if ignoreStale(err) != nil {
 		file.lastAttributes.Store(nil)
@@ -30,5 +37,11 @@ func (f *fileSystem) refreshKernel(ctx context.Context, nodeID uint64, file *ope
 		f.loop.invalidateInode(nodeID, false) // An earlier reply must not lower the size again.
 		f.loop.raiseSize(nodeID, attributes.Size)
 		f.loop.invalidateInode(nodeID, err != nil || !f.dropStalePages(ctx, nodeID, file, attributes.ChangeTime))
+	}
+	if err == nil {
+		file.kernelSizes.recordLock(attributes.Size)
+		if file.kernelSizes.reduceUpperBound(attributes.Size) {
+			f.lowerKernelSize(ctx, c.threadID, file)
+		}
 	}
 }

@@ -36,8 +36,10 @@ func (f *fileSystem) truncateFile(c call, number uint64, change client.Attribute
 	go func() {
 		result <- f.lockFileForChange(c.ctx, number, syscall.F_WRLCK, func(file *openFile) error {
 			return f.tryLockSize(c.ctx, file, syscall.F_WRLCK, func() (err error) {
-				file.reportedSize.extendedSize.Store(change.Size)
 				committed, err = f.commitSize(context.WithoutCancel(c.ctx), c.caller, file, change)
+				if err == nil {
+					file.kernelSizes.confirmSize(committed.Size)
+				}
 				return err
 			})
 		})

@@ -1,0 +1,131 @@
+package mount
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// kernelSizes holds the sizes that the kernel may have for an open file. It applies a reply late, or discards it.
+type kernelSizes struct {
+	mutex sync.Mutex
+	// current is the size if the kernel has applied every reply, and upperBound the size if it has applied no decrease.
+	current, upperBound uint64
+	// replacedAt holds the former values of current, with the time of their replacement.
+	replacedAt map[uint64]time.Time
+	// observerID is a thread that has received current, or zero.
+	observerID uint32
+	firstOpen  sync.Once
+}
+
+func (k *kernelSizes) recordReply(size uint64) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if size == k.current {
+		return
+	}
+	if k.replacedAt == nil {
+		k.replacedAt = map[uint64]time.Time{}
+	}
+	maps.DeleteFunc(k.replacedAt, func(_ uint64, replacedAt time.Time) bool { return time.Since(replacedAt) > maxReplyDelay })
+	k.replacedAt[k.current] = time.Now()
+	k.current, k.upperBound, k.observerID = size, max(k.upperBound, size), 0
+}
+
+// recordOpen sets the first size, which is that of the last reply before the file was opened.
+func (k *kernelSizes) recordOpen(size uint64) {
+	k.firstOpen.Do(func() { k.confirmSize(size) })
+}
+
+// recordLock follows a lock that has raised the kernel's size to size. Its holder may overwrite the bytes below.
+func (k *kernelSizes) recordLock(size uint64) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	clear(k.replacedAt)
+	k.current = max(k.current, size)
+}
+
+// recordWrite follows a write that ends at end. The kernel makes one at a time, so the next one sees at least that size.
+func (k *kernelSizes) recordWrite(end uint64) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for size, replacedAt := range k.replacedAt {
+		if size < end {
+			delete(k.replacedAt, size)
+			if end < k.current && replacedAt.After(k.replacedAt[end]) {
+				k.replacedAt[end] = replacedAt
+			}
+		}
+	}
+	k.current, k.upperBound = max(k.current, end), max(k.upperBound, end)
+}
+
+// confirmSize is recordReply for a size that the next write is sure to see.
+func (k *kernelSizes) confirmSize(size uint64) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	clear(k.replacedAt)
+	k.current, k.upperBound = size, max(k.upperBound, size)
+}
+
+func (k *kernelSizes) recordObserver(threadID uint32) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.observerID = threadID
+}
+
+// mayBeEnd reports whether offset may have been the kernel's size when a write of threadID began.
+func (k *kernelSizes) mayBeEnd(offset uint64, threadID uint32) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return offset == k.current || (threadID == 0 || threadID != k.observerID) && time.Since(k.replacedAt[offset]) < maxReplyDelay
+}
+
+// reduceUpperBound reports whether upperBound exceeded size.
+func (k *kernelSizes) reduceUpperBound(size uint64) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	previous := k.upperBound
+	k.upperBound = size
+	return previous > size
+}
+
+// lowerKernelSize repeats a stat(2) of a file until the kernel has applied the reply, since no notification lowers its size.
+// A child process makes that call: a process that is killed while it waits for its own reply never exits.
+func (f *fileSystem) lowerKernelSize(ctx context.Context, threadID uint32, file *openFile) {
+	const maxAttempts = 20
+	path := f.findDescriptorPath(threadID, file.number)
+	file.refresh.writeGate.Lock()
+	defer file.refresh.writeGate.Unlock()
+	for attempt := 0; ; attempt++ {
+		size := readCachedStatus(path).Size
+		if size <= file.getReadableSize() || attempt == maxAttempts || exec.CommandContext(ctx, "/bin/sh", "-c", `test -s "$0" || true`, path).Run() != nil {
+			file.kernelSizes.recordWrite(size)
+			return
+		}
+	}
+}
+
+// findDescriptorPath returns the path in /proc of a thread's descriptor of the inode number, or an empty string.
+func (f *fileSystem) findDescriptorPath(threadID uint32, number uint64) string {
+	directory := fmt.Sprintf("/proc/%d/fd/", threadID)
+	entries, _ := os.ReadDir(directory)
+	for _, entry := range entries {
+		if status := readCachedStatus(directory + entry.Name()); status.Ino == number && unix.Mkdev(status.Dev_major, status.Dev_minor) == f.device.Load() {
+			return directory + entry.Name()
+		}
+	}
+	return ""
+}
+
+// readCachedStatus makes no FUSE request. Its result is zero after a failure.
+func readCachedStatus(path string) (status unix.Statx_t) {
+	_ = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO|unix.STATX_SIZE, &status)
+	return status
+}

@@ -1,0 +1,110 @@
+package mount
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"syscall"
+	"testing"
+	"unsafe"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
+)
+
+// submitAppend appends text with io_submit(2) and RWF_APPEND.
+func submitAppend(t *testing.T, file *os.File, text string) {
+	var contextID uintptr
+	_, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&contextID)), 0)
+	if errno == syscall.ENOSYS {
+		t.Skip("the kernel has no io_setup")
+	}
+	require.Zero(t, errno)
+	const commandWrite = 1
+	data := []byte(text)
+	request := &[8]uint64{1: unix.RWF_APPEND << 32, 2: commandWrite | uint64(file.Fd())<<32, 4: uint64(len(data))}
+	var pinner runtime.Pinner
+	defer pinner.Unpin()
+	pinner.Pin(&data[0])
+	pinner.Pin(request)
+	request[3] = uint64(uintptr(unsafe.Pointer(&data[0])))
+	_, _, errno = unix.Syscall(unix.SYS_IO_SUBMIT, contextID, 1, uintptr(unsafe.Pointer(&request)))
+	require.Zero(t, errno)
+	_, _, errno = unix.Syscall(unix.SYS_IO_DESTROY, contextID, 0, 0) // It waits for the write.
+	require.Zero(t, errno)
+}
+
+func TestAsynchronousAppendKeepsOtherAppends(t *testing.T) {
+	f := startFixture(t)
+	file, otherPath := openFile(t, f.mount().Path("log"), os.O_CREATE|os.O_WRONLY), f.mount().Path("log")
+	require.NoError(t, writeDurably(otherPath, os.O_APPEND, "first\n"))
+	submitAppend(t, file, "second\n")
+	require.NoError(t, file.Sync())
+	requireText(t, "first\nsecond\n", otherPath)
+}
+
+func appendWithFlag(file *os.File, text string) error {
+	for {
+		if _, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte(text)}, -1, unix.RWF_APPEND); !errors.Is(err, syscall.EINTR) {
+			return err
+		}
+	}
+}
+
+func TestAppendFlagOfInvisibleCallerFollowsSizeChanges(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	file, otherPath := openFile(t, f.mountInPIDNamespace().Path("log"), os.O_CREATE|os.O_WRONLY), f.mount().Path("log")
+	require.NoError(t, errors.Join(appendWithFlag(file, "truncated"), file.Sync(), os.Truncate(otherPath, 0)))
+	getOpenStatus(t, file)
+	defer startLoops(t, func() error { return tryOpen(file.Name(), os.O_RDONLY) })()
+	expected := ""
+	for range 100 {
+		require.NoError(t, errors.Join(writeDurably(otherPath, os.O_APPEND, "a"), appendWithFlag(file, "b")))
+		expected += "ab"
+	}
+	requireText(t, expected, file.Name())
+}
+
+func TestLockLowersKernelSize(t *testing.T) {
+	f := startFixture(t)
+	require.NoError(t, lockAfterTruncations(t, f.mount().Path("spool"), f.mount().Path("spool")))
+}
+
+func TestKnownBugLockOutsideThePIDNamespaceKeepsKernelSize(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	knownbug.ExpectFailure(t, "kernel-size-misses-truncation", lockAfterTruncations(t, f.mountInPIDNamespace().Path("spool"), f.mount().Path("spool")))
+}
+
+func TestKnownBugInvisibleOverwriteIsInterrupted(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	file := openFile(t, f.mountInPIDNamespace().Path("file"), os.O_CREATE|os.O_WRONLY)
+	require.NoError(t, writeDurably(f.mount().Path("file"), 0, "old"))
+	_, err := unix.Pwrite(int(file.Fd()), []byte("new"), 0)
+	knownbug.ExpectFailure(t, "invisible-append-overwrites", err)
+}
+
+// lockAfterTruncations returns an error if the kernel's size of path misses a truncation of otherPath after a lock.
+func lockAfterTruncations(t *testing.T, path, otherPath string) error {
+	writeFile(t, path, "header")
+	file, header := openFile(t, path, os.O_RDWR), openFile(t, path, os.O_WRONLY)
+	defer startLoops(t, func() error {
+		_, err := header.WriteAt([]byte("h"), 0)
+		return errors.Join(err, unix.FcntlFlock(header.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK, Len: 1}))
+	})()
+	for range 20 {
+		writeAt(t, file, "record", int64(len("header")))
+		require.NoError(t, errors.Join(tryFlock(file, syscall.LOCK_UN), os.Truncate(otherPath, int64(len("header"))), tryFlock(file, syscall.LOCK_EX)))
+		var cached unix.Statx_t
+		require.NoError(t, unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &cached))
+		if cached.Size != uint64(len("header")) {
+			return fmt.Errorf("the kernel has the former size %d", cached.Size)
+		}
+	}
+	return nil
+}
