@@ -15,6 +15,9 @@ import (
 // ErrInvalidDelta matches every error of Table.Apply.
 var ErrInvalidDelta = errors.New("invalid route delta")
 
+// RebuildMargin is the least amount by which a rebuild of the managers raises a route version.
+const RebuildMargin = 1 << 24
+
 // Table is one version of a route. It is immutable, and so are its entries. A nil *Table is the
 // empty route, at version 0.
 type Table struct {
@@ -77,6 +80,10 @@ func (t *Table) Apply(delta *pb.RouteDelta) (*Table, error) {
 		return t, nil
 	}
 	next, err := t.mergeDelta(delta)
+	// A rebuild omits the ranges that no group has committed, and gives every entry a new version.
+	if err != nil && t != nil && delta.FileSystemId == t.fileSystemID && delta.Version/RebuildMargin > t.version/RebuildMargin {
+		next, err = (&Table{fileSystemID: t.fileSystemID, version: t.version}).mergeDelta(delta)
+	}
 	if err != nil {
 		return t, fmt.Errorf("%w: file system %d, version %d to %d: %w",
 			ErrInvalidDelta, delta.FileSystemId, t.Version(), delta.Version, err)

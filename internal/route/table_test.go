@@ -120,3 +120,17 @@ func FuzzApply(f *testing.F) {
 		require.Equal(t, table.Lookup(150).PartitionId, result.Lookup(150).PartitionId)
 	})
 }
+
+func TestRouteOfARebuildReplacesUncommittedRanges(t *testing.T) {
+	stale := appendRanges(t, nil, 3, "server")
+	newDelta := func(version uint64) *pb.RouteDelta {
+		delta := stale.GetDelta(stale.Version())
+		delta.Version, delta.Entries = version, []*pb.RouteEntry{{PartitionId: stale.Lookup(1).PartitionId, Start: 1, Version: version}}
+		return delta
+	}
+	_, err := stale.Apply(newDelta(stale.Version() + 1))
+	require.ErrorIs(t, err, ErrInvalidDelta)
+	rebuilt, err := stale.Apply(newDelta(RebuildMargin + 1))
+	require.NoError(t, err)
+	require.Len(t, rebuilt.Entries(), 1)
+}

@@ -18,7 +18,7 @@ import (
 const (
 	// rebuildMargin is added to every id and version, since the lost managers may have issued ones
 	// that no server reports.
-	rebuildMargin = 1 << 24
+	rebuildMargin = route.RebuildMargin
 	// rebuildSkippedGrants is the count of ranges by which each tail skips ahead, for the same reason.
 	rebuildSkippedGrants = 1024
 	maxRebuiltStateSize  = 1 << 30
@@ -158,7 +158,7 @@ func (r *rebuilder) addRoutes() []*pb.PartitionRecord {
 
 func (r *rebuilder) addFileSystem(id uint64, records []*pb.PartitionRecord) error {
 	fileSystem := &pb.FileSystemRecord{Id: id, Name: r.names[id], Settings: cmp.Or(r.catalogEntries[id].GetSettings(), r.deriveSettings(records)),
-		RouteVersion: r.Routes[id].Version() + rebuildMargin}
+		RouteVersion: max(r.Routes[id].Version()+rebuildMargin, r.GetTermOffset())}
 	expectedStart := uint64(1)
 	for _, record := range records {
 		// If every server has answered, numbers without an owner belong to a group that never
