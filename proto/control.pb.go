@@ -1437,8 +1437,10 @@ type InventoryReplica struct {
 	HasUnappliedEntries bool `protobuf:"varint,4,opt,name=has_unapplied_entries,json=hasUnappliedEntries,proto3" json:"has_unapplied_entries,omitempty"`
 	// The replica has restarted, and cannot rule out that a recovery has discarded it.
 	MayBeDiscarded bool `protobuf:"varint,5,opt,name=may_be_discarded,json=mayBeDiscarded,proto3" json:"may_be_discarded,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The replica is loaded, and has applied its whole log without an assignment.
+	IsEmpty       bool `protobuf:"varint,70,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InventoryReplica) Reset() {
@@ -1502,6 +1504,13 @@ func (x *InventoryReplica) GetHasUnappliedEntries() bool {
 func (x *InventoryReplica) GetMayBeDiscarded() bool {
 	if x != nil {
 		return x.MayBeDiscarded
+	}
+	return false
+}
+
+func (x *InventoryReplica) GetIsEmpty() bool {
+	if x != nil {
+		return x.IsEmpty
 	}
 	return false
 }
@@ -1945,7 +1954,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0fReplicaRecovery\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1b\n" +
-	"\tlast_term\x18\x03 \x01(\x04R\blastTermJ\x04\b\x01\x10\x02\"\xff\x01\n" +
+	"\tlast_term\x18\x03 \x01(\x04R\blastTermJ\x04\b\x01\x10\x02\"\x9a\x02\n" +
 	"\x10InventoryReplica\x12.\n" +
 	"\x05group\x18\x01 \x01(\v2\x18.rangefs.GroupDescriptorR\x05group\x12<\n" +
 	"\n" +
@@ -1954,7 +1963,8 @@ const file_control_proto_rawDesc = "" +
 	"\vawaits_load\x18\x03 \x01(\bR\n" +
 	"awaitsLoad\x122\n" +
 	"\x15has_unapplied_entries\x18\x04 \x01(\bR\x13hasUnappliedEntries\x12(\n" +
-	"\x10may_be_discarded\x18\x05 \x01(\bR\x0emayBeDiscarded\"\xcc\x02\n" +
+	"\x10may_be_discarded\x18\x05 \x01(\bR\x0emayBeDiscarded\x12\x19\n" +
+	"\bis_empty\x18F \x01(\bR\aisEmpty\"\xcc\x02\n" +
 	"\x0fServerInventory\x12-\n" +
 	"\x06server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordR\x06server\x12\x1d\n" +
 	"\n" +

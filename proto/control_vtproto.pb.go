@@ -456,6 +456,7 @@ func (m *InventoryReplica) CloneVT() *InventoryReplica {
 	r.AwaitsLoad = m.AwaitsLoad
 	r.HasUnappliedEntries = m.HasUnappliedEntries
 	r.MayBeDiscarded = m.MayBeDiscarded
+	r.IsEmpty = m.IsEmpty
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1293,6 +1294,9 @@ func (this *InventoryReplica) EqualVT(that *InventoryReplica) bool {
 		return false
 	}
 	if this.MayBeDiscarded != that.MayBeDiscarded {
+		return false
+	}
+	if this.IsEmpty != that.IsEmpty {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2823,6 +2827,18 @@ func (m *InventoryReplica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsEmpty {
+		i--
+		if m.IsEmpty {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.MayBeDiscarded {
 		i--
 		if m.MayBeDiscarded {
@@ -3671,6 +3687,9 @@ func (m *InventoryReplica) SizeVT() (n int) {
 	}
 	if m.MayBeDiscarded {
 		n += 2
+	}
+	if m.IsEmpty {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7356,6 +7375,26 @@ func (m *InventoryReplica) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.MayBeDiscarded = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsEmpty", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsEmpty = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

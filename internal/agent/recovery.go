@@ -63,6 +63,7 @@ func (a *Agent) getInventory(ctx context.Context, _ *rpc.Peer, request *pb.PageR
 			Group: group.Status().Descriptor, Assignment: a.Partitions.GetAssignment(group.ID())}
 		report := a.Partitions.GetReport(group.ID())
 		replica.AwaitsLoad = report.GetAssignmentVersion() != 0 && report.State == pb.PartitionState_PARTITION_STATE_CREATING
+		replica.IsEmpty = report != nil && replica.Assignment == nil && progress.AppliedIndex == progress.LastIndex
 		inventory.Replicas = append(inventory.Replicas, replica)
 	}
 	return inventory, nil

@@ -199,7 +199,7 @@ func (g *Group) GetProgress() Progress {
 		return progress
 	}
 	_ = g.execute(g.host.ctx, func(*burst) error {
-		progress = Progress{IsLeader: g.leadership != nil, CommitIndex: g.commitIndex,
+		progress = Progress{IsLeader: g.leadership != nil, CommitIndex: g.commitIndex, AppliedIndex: g.appliedIndex,
 			LastIndex: g.lastIndex, Descriptor: g.descriptor}
 		progress.LastTerm = g.getLogEnd().term
 		if !progress.IsLeader {

@@ -118,6 +118,7 @@ type Progress struct {
 	// IsLeader is false, and Members empty, on a replica that does not lead.
 	IsLeader                         bool
 	LastIndex, LastTerm, CommitIndex uint64
+	AppliedIndex                     uint64
 	Descriptor                       *pb.GroupDescriptor
 	Members                          []MemberProgress
 }

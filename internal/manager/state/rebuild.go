@@ -49,16 +49,19 @@ type rebuilder struct {
 	assignments    map[uint64]*pb.PartitionAssignment
 	// awaitingLoadCounts maps a partition id to the count of its replicas that await a load.
 	awaitingLoadCounts map[uint64]int
+	// answeredStoreIDs holds the stores with an inventory, and nonEmptyIDs the partitions of which one may have data.
+	answeredStoreIDs, nonEmptyIDs map[uint64]bool
 	// unappliedIDs holds the partitions of the replicas with unapplied entries.
 	unappliedIDs []uint64
 }
 
 // Rebuild returns the command that loads the state which the evidence implies. It omits partitions
-// without a known range and file systems without a known root; their replicas become strays.
+// without a known range and file systems without a known root; their replicas become strays, unless they are empty.
 func Rebuild(evidence Evidence) (*pb.ManagerCommand, error) {
 	r := &rebuilder{Evidence: evidence, checkpoint: &pb.ManagerCheckpoint{FormatVersion: formatVersion, Counters: &pb.ManagerCounters{}},
 		servers: map[uint64]*pb.ServerRecord{}, names: map[uint64]string{}, catalogEntries: map[uint64]*pb.FileSystemRecord{},
-		partitions: map[uint64]*pb.PartitionRecord{}, assignments: map[uint64]*pb.PartitionAssignment{}, awaitingLoadCounts: map[uint64]int{}}
+		partitions: map[uint64]*pb.PartitionRecord{}, assignments: map[uint64]*pb.PartitionAssignment{}, awaitingLoadCounts: map[uint64]int{},
+		answeredStoreIDs: map[uint64]bool{}, nonEmptyIDs: map[uint64]bool{}}
 	for _, inventory := range evidence.Inventories {
 		if err := r.addInventory(inventory); err != nil {
 			return nil, err
@@ -72,7 +75,7 @@ func Rebuild(evidence Evidence) (*pb.ManagerCommand, error) {
 	}
 	for _, record := range r.addRoutes() {
 		counters.FileSystemId, counters.PartitionId = max(counters.FileSystemId, record.FileSystemId), max(counters.PartitionId, record.Id)
-		if deleted[record.FileSystemId] {
+		if deleted[record.FileSystemId] || r.isHalfBuilt(record) {
 			r.addDeletions(record)
 		} else if record.Start != 0 {
 			byFileSystem[record.FileSystemId] = append(byFileSystem[record.FileSystemId], record)
@@ -108,6 +111,7 @@ func (r *rebuilder) addInventory(inventory *pb.ServerInventory) error {
 		return err
 	}
 	r.servers[inventory.Server.StoreId] = inventory.Server.CloneVT()
+	r.answeredStoreIDs[inventory.Server.StoreId] = true
 	counters := r.checkpoint.Counters
 	counters.AddressVersion = max(counters.AddressVersion, inventory.AddressVersion)
 	for _, replica := range inventory.Replicas {
@@ -122,6 +126,7 @@ func (r *rebuilder) addInventory(inventory *pb.ServerInventory) error {
 			cmp.Or(cmp.Compare(group.ConfigurationVersion, old.ConfigurationVersion), len(old.Members)-len(group.Members)) > 0 {
 			r.partitions[group.GroupId] = &pb.PartitionRecord{Id: group.GroupId, FileSystemId: identity.FileSystemId, Group: group.CloneVT()}
 		}
+		r.nonEmptyIDs[group.GroupId] = r.nonEmptyIDs[group.GroupId] || !replica.IsEmpty
 		if replica.HasUnappliedEntries {
 			r.unappliedIDs = append(r.unappliedIDs, group.GroupId)
 		} else if replica.AwaitsLoad {
@@ -132,6 +137,12 @@ func (r *rebuilder) addInventory(inventory *pb.ServerInventory) error {
 		}
 	}
 	return nil
+}
+
+// isHalfBuilt reports whether every member of a group has shown that it has no range, and so no data.
+func (r *rebuilder) isHalfBuilt(record *pb.PartitionRecord) bool {
+	return record.Start == 0 && !r.nonEmptyIDs[record.Id] &&
+		!slices.ContainsFunc(record.Group.Members, func(member *pb.GroupMember) bool { return !r.answeredStoreIDs[member.StoreId] })
 }
 
 // addRoutes fills in the ranges, and returns all partitions in the order of their ranges.

@@ -266,3 +266,24 @@ func TestRebuildConcludesNothingFromAReplicaWithUnappliedEntries(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, rebuilt.FileSystems, 1)
 }
+
+func TestRebuildDeletesOnlyGroupsThatAreKnownToBeEmpty(t *testing.T) {
+	s := newTestState(t)
+	require.NoError(t, s.createPartition(&pb.PartitionCreation{FileSystemId: 1, StoreIds: []uint64{1, 2, 3}}))
+	isDeleted := func(areEmpty ...bool) bool {
+		evidence := Evidence{IsComplete: len(areEmpty) == 3}
+		for index, isEmpty := range areEmpty {
+			evidence.Inventories = append(evidence.Inventories, &pb.ServerInventory{Server: s.Servers[uint64(index+1)].Record, Replicas: []*pb.InventoryReplica{
+				{Group: s.Partitions[1].Group, Assignment: s.GetAssignment(s.Partitions[1])}, {Group: s.Partitions[2].Group, IsEmpty: isEmpty}}})
+		}
+		command, err := Rebuild(evidence)
+		require.NoError(t, err)
+		rebuilt := New()
+		_, err = rebuilt.Apply(command)
+		require.NoError(t, err)
+		return rebuilt.Servers[1].Deletions[2] != 0
+	}
+	require.True(t, isDeleted(true, true, true))
+	require.False(t, isDeleted(true, true, false))
+	require.False(t, isDeleted(true, true))
+}
