@@ -146,7 +146,7 @@ func (c *controller) queueRepair(p *partition) {
 	unfit, fit := c.findUnfitVoters(p)
 	liveCount, voterCount := c.countLiveVoters(p, 0)
 	if minimum, maximum := c.getVoterBounds(p); len(unfit) == 0 && len(fit) >= minimum && len(fit) <= maximum {
-		if liveCount < voterCount || c.config.DisableBalancing {
+		if liveCount < voterCount {
 			return
 		}
 		if _, isBetter := c.placement.ImproveDiversity(fit); !isBetter {
@@ -223,7 +223,7 @@ func (c *controller) planRepair(p *partition) *pb.ReplicaMove {
 		return move
 	case len(fit) > maximum:
 		return c.planRemoval(p, state.FindStore(group, c.placement.ChooseRemoval(fit)))
-	case liveCount == voterCount && !c.config.DisableBalancing:
+	case liveCount == voterCount:
 		if move, isBetter := c.placement.ImproveDiversity(fit); isBetter {
 			return &pb.ReplicaMove{IncomingStoreId: move.To, OutgoingReplicaId: state.FindStore(group, move.From).ReplicaId}
 		}

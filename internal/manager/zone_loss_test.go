@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/manager"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -44,4 +45,25 @@ func TestZoneLossDuringAMoveLeavesEveryMajority(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReplicasReturnToTheirZoneWithoutBalancing(t *testing.T) {
+	config := testcluster.Config{ServerCount: 6, Manager: manager.Config{DisableBalancing: true, RepairDelay: 5 * time.Second},
+		PrepareNode: func(node *testcluster.Node) { node.Zone = fmt.Sprint(node.Name[len(node.Name)-1] % 3) }}
+	runCluster(t, config, func(t *testing.T, c cluster) {
+		c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 12})
+		c.waitUntilSettled(time.Minute)
+		killZone := func(zone string) []*testcluster.Node {
+			servers := slices.DeleteFunc(c.Servers(), func(server *testcluster.Node) bool { return server.Zone != zone })
+			for _, server := range servers {
+				server.Kill()
+			}
+			time.Sleep(time.Minute)
+			return servers
+		}
+		restartNodes(killZone("0"))
+		time.Sleep(time.Minute)
+		killZone("1")
+		require.Zero(t, c.getStatus().UnavailablePartitionCount)
+	})
 }
