@@ -36,15 +36,14 @@ Two server reads per directory of a path, where the path cache needed none. At d
 0.5 to 1.7 and an unlink from 1.7 to 3.0 (medians of three runs on 3 shared cores). Every absolute path reads from the root
 partition, and waits for the failover of any partition on it.
 
-These follow from reading Linux 6.12, and were not reproduced, except the first two:
+These follow from reading Linux 6.12, and were not reproduced, except the first three:
 
 - If the mount leaves a racing rename to the server, a caller without write permission gets the kernel's `EACCES`, where a local disk reports
   `EINVAL`, `ENOTEMPTY` or `ENOENT` first. `TestRenameHasTheResultOfOneInstant` therefore runs as root where its rename can change nothing.
 - `fchmod`, `fchown` and `futimens` are first checked against the owner that the kernel saw last, so they can be refused after another
   client's `chown` until the next `stat`. `fuse_do_setattr` calls `setattr_prepare` before any request, so the mount cannot
   prevent it (`TestKnownBugFchmodUsesFormerOwner`).
-- The first directory of a path has only one reply, so a check there can use a mode that another client has just changed. So can that of
-  a file that this mount is writing, since each write makes the kernel drop the replies in progress. Except in `access`, the mount's or the servers' check still follows.
+- A check can use a [former mode](bug-permission-check-uses-former-mode.md).
 - An invisible caller outside a file's group is refused what only others may do, if the group has a right that others lack, as in 0624.
 
 ## Test

@@ -231,6 +231,9 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 		}
 		if err == nil {
 			f.fillAttributes(&out.Attr, c.nodeID, &attributes)
+			if file := f.files.find(in.NodeId); file != nil {
+				file.permissions.recordChange(c, &attributes)
+			}
 		}
 		return err
 	})

@@ -197,6 +197,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 			defer f.shutdown.progressCount.Add(1)
 			return f.writePages(c, in, data)
 		}
+		defer f.files.find(in.NodeId).permissions.waitToWrite(c)
 		current, _ := c.readSystemCall()
 		offset, lockType := in.Offset, int16(syscall.F_RDLCK)
 		isAppend, isKnown := classifyWrite(in, current)

@@ -47,6 +47,7 @@ type openFile struct {
 	pageVersion  pageVersion
 	refresh      refreshState
 	reportedSize reportedSize
+	permissions  permissionState
 	kernelSizes  kernelSizes
 	// padding guards the changes of writeCount, which counts the direct writes, and the next two fields.
 	padding          sync.Mutex

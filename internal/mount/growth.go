@@ -48,6 +48,11 @@ func (f *fileSystem) getStatAttributes(c call, number uint64) (client.Attributes
 	if file == nil {
 		return f.getNodeAttributes(c, number)
 	}
+	if endCheck := file.permissions.continueCheck(c); endCheck != nil {
+		attributes, err := f.getNodeAttributes(c, number)
+		endCheck(&attributes, err)
+		return attributes, err
+	}
 	r := &file.reportedSize
 	changeCount := r.getChangeCount()
 	attributes, err := f.getNodeAttributes(c, number)

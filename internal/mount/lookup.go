@@ -44,6 +44,9 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 		}
 		if err = cmp.Or(f.checkRenameTarget(c, &lookup), err); err == nil {
 			f.fillEntry(out, lookup.node.id, &attributes)
+			if file := f.files.find(lookup.number); file != nil {
+				file.permissions.beginCheck(c, &attributes)
+			}
 		} else {
 			f.withdrawNode(&lookup)
 		}

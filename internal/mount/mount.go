@@ -91,6 +91,7 @@ type fileSystem struct {
 	linkTargets  nodeMap[string]
 	created      nodeMap[createdFile]
 	files        fileTable
+	replies      directoryReplyTable
 	locks        lockTable
 	directories  directoryTable
 	usage        usageCache

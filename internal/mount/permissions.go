@@ -3,6 +3,7 @@ package mount
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/inode"
@@ -14,9 +15,13 @@ import (
 
 // fetchDirectory returns the attributes of a directory for GETATTR.
 func (f *fileSystem) fetchDirectory(c call, number uint64) (client.Attributes, error) {
+	requestedAt := time.Now()
 	attributes, isPending, err := f.root.PeekDirectory(c.ctx, number)
 	if isPending && !f.isPermissionCheck(c) {
 		return f.fetchAttributes(c.ctx, number)
+	}
+	if err == nil {
+		f.replies.delayReply(c.nodeID, &attributes, requestedAt)
 	}
 	return attributes, err
 }
