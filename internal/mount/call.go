@@ -16,6 +16,10 @@ import (
 // interruptInterval is the age at which a call becomes interruptible, and the period of the later checks.
 const interruptInterval = 100 * time.Millisecond
 
+// unknownSignalDelay is the age at which any signal interrupts the call of a thread outside the PID namespace. It outlasts a
+// failover with its wait for leases.
+const unknownSignalDelay = 10 * time.Second
+
 // exitTimeout bounds each FLUSH of a process that exits because of a signal, since the kernel discards even SIGKILL for
 // it. It outlasts a failover. The commit follows later.
 const exitTimeout = 3 * time.Second
@@ -151,7 +155,7 @@ func (c call) mayStartIn(number uint64) bool {
 }
 
 func (w *interruptWatcher) watchRequest() {
-	request := <-w.request
+	request, startedAt := <-w.request, time.Now()
 	if request.isFlush && isExitingAfterSignal(request.threadID) {
 		defer time.AfterFunc(exitTimeout, w.cancel).Stop()
 	}
@@ -159,7 +163,7 @@ func (w *interruptWatcher) watchRequest() {
 	case <-request.interrupt:
 	case <-w.ctx.Done():
 	}
-	for w.ctx.Err() == nil && !hasTerminationSignal(request.threadID) {
+	for w.ctx.Err() == nil && !hasTerminationSignal(request.threadID, time.Since(startedAt) > unknownSignalDelay) {
 		time.Sleep(interruptInterval)
 	}
 	w.cancel()

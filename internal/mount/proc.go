@@ -44,11 +44,13 @@ func (s threadStatus) getGroups() (groups []uint32) {
 }
 
 // hasTerminationSignal reports whether an interrupted thread has one of terminationSignals pending. It
-// assumes so for a thread that it cannot inspect.
-func hasTerminationSignal(threadID uint32) bool {
+// returns fallback for a thread that it cannot inspect.
+func hasTerminationSignal(threadID uint32, fallback bool) bool {
 	status, err := readThreadStatus(threadID)
-	pending := (status.getMask("SigPnd") | status.getMask("ShdPnd")) &^ status.getMask("SigBlk")
-	return err != nil || pending&terminationSignals != 0
+	if err != nil {
+		return fallback
+	}
+	return (status.getMask("SigPnd")|status.getMask("ShdPnd"))&^status.getMask("SigBlk")&terminationSignals != 0
 }
 
 // readThreadActivity returns whether a thread runs or waits for a processor, and the clock ticks that it has used.

@@ -6,9 +6,12 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 )
 
 func readDescriptorPath(t *testing.T, file *os.File) string {
@@ -52,4 +55,28 @@ func TestCallOnDescriptorOutsideThePIDNamespaceNeverReachesAReplacement(t *testi
 		require.NoError(t, ignoreErrnos(unix.Truncate(path, 0), syscall.ESTALE))
 		requireText(t, "text", other.Path("file"))
 	}
+}
+
+// makeDirectoryInOutage returns the duration and the result of a mkdir(2) that receives timer signals.
+func makeDirectoryInOutage(t *testing.T, timeout string) (time.Duration, error) {
+	f := startFixture(t)
+	m := f.StartMountInPIDNamespace(fileSystemName, "--timeout", timeout)
+	for _, server := range f.listServers() {
+		require.NoError(t, f.Kill(server))
+	}
+	defer signalPeriodically(10 * time.Millisecond)()
+	startedAt := time.Now()
+	err := unix.Mkdir(m.Path("shot"), 0o755)
+	return time.Since(startedAt), err
+}
+
+func TestSignalOutsideThePIDNamespaceOutlastsFailover(t *testing.T) {
+	if duration, err := makeDirectoryInOutage(t, "5s"); duration < 10*time.Second {
+		require.ErrorIs(t, err, syscall.ETIMEDOUT)
+	}
+}
+
+func TestKnownBugAnySignalInterruptsOutsideThePIDNamespace(t *testing.T) {
+	_, err := makeDirectoryInOutage(t, "15s")
+	knownbug.ExpectFailure(t, "any-signal-interrupts-invisible-caller", ignoreErrnos(err, syscall.ETIMEDOUT))
 }
