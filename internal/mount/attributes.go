@@ -162,6 +162,7 @@ func (f *fileSystem) getNodeAttributes(c call, number uint64) (client.Attributes
 		}
 	}
 	if lookup := &c.thread.lookup; lookup.number != number || lookup.isHandled { // The call is on a descriptor.
+		attributes, err = f.recoverRemoved(c, number, attributes, err)
 		return f.recoverDeleted(number, attributes, err)
 	}
 	return attributes, err
@@ -253,6 +254,9 @@ func (f *fileSystem) setAttributes(c call, number uint64, change client.Attribut
 		return f.truncateFile(c, number, change)
 	}
 	info, err := f.changeInode(c, number, change)
+	if errors.Is(err, syscall.ESTALE) {
+		return f.changeLastSeen(c, number, change)
+	}
 	return info.Attributes, err
 }
 

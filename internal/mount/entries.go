@@ -190,7 +190,11 @@ func (f *fileSystem) removeLink(c call, lookup *lastLookup, mutate func(retained
 	defer func() { f.threads.claimName(c.threadID, lookup, true, time.Now()) }()
 	return f.lockFile(c.ctx, lookup.number, func(file *openFile) error {
 		if file.handleCount == 0 {
-			return mutate(0)
+			err := mutate(0)
+			if err == nil && !f.files.hasNewerSize(file.number, lookup.commitCount) {
+				f.recordRemoval(lookup)
+			}
+			return err
 		}
 		hadCopy := file.inodeCopy != nil
 		if !hadCopy && lookup.attributes.LinkCount == 1 {

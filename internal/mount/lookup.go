@@ -226,4 +226,5 @@ func (f *fileSystem) Forget(nodeID, lookupCount uint64) {
 	f.linkTargets.remove(nodeID &^ aliasMask)
 	f.repliedSizes.remove(nodeID)
 	f.created.remove(nodeID)
+	f.removed.remove(nodeID)
 }

@@ -88,6 +88,7 @@ type fileSystem struct {
 	lastSeen nodeMap[client.Attributes]
 	// repliedSizes holds the last size that the kernel received for each regular file.
 	repliedSizes nodeMap[uint64]
+	removed      nodeMap[client.Attributes]
 	linkTargets  nodeMap[string]
 	created      nodeMap[createdFile]
 	files        fileTable

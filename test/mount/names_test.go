@@ -25,3 +25,15 @@ func TestFileHandlesAreRefused(t *testing.T) {
 	_, _, err := unix.NameToHandleAt(unix.AT_FDCWD, startFixture(t).mount().Directory, 0)
 	require.ErrorIs(t, err, syscall.EOPNOTSUPP)
 }
+
+func TestDescriptorWithoutHandleSurvivesUnlink(t *testing.T) {
+	skipUnlessRoot(t)
+	m := startFixture(t).mount()
+	runScript(t, `cd "$1"; printf text >file; mkfifo pipe`, m.Directory)
+	file, pipe := openFile(t, m.Path("file"), unix.O_PATH), openFile(t, m.Path("pipe"), os.O_RDWR)
+	runScript(t, `cd "$1"; rm file pipe`, m.Directory)
+	require.EqualValues(t, 4, getOpenStatus(t, file).Size)
+	require.Zero(t, getOpenStatus(t, file).Nlink)
+	require.NoError(t, pipe.Chmod(0o600))
+	require.EqualValues(t, unix.S_IFIFO|0o600, getOpenStatus(t, pipe).Mode)
+}
