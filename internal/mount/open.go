@@ -65,7 +65,7 @@ func (f *fileSystem) openInode(c call, number uint64, name string, flags uint32,
 		out.Fh |= writableHandleBit
 		f.files.find(number).hadWriter.Store(true)
 	}
-	if mayBeSQLiteIndex(name) {
+	if c.mayBeSQLiteIndex(name) {
 		f.files.find(number).isSQLiteIndex.Store(true)
 	}
 	file := f.files.find(number)

@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 )
 
 // SQLite in WAL mode coordinates its connections through a shared mapping of DATABASE-shm, which two kernels cannot share.
@@ -13,7 +14,17 @@ import (
 const sqliteConnectionLock = 128
 
 // mayBeSQLiteIndex reports whether the name by which a file is opened is unknown or that of such a file.
-func mayBeSQLiteIndex(name string) bool { return name == "" || strings.HasSuffix(name, "-shm") }
+func (c call) mayBeSQLiteIndex(name string) bool {
+	if name == "" { // The file had no lookup, as through /dev/fd, or the thread's state was evicted.
+		current, _ := c.readSystemCall()
+		if current.number == unix.SYS_OPENAT || current.number == unix.SYS_OPENAT2 {
+			name = readPath(c.threadID, current.arguments[1])
+		} else if current.kind == callWalk {
+			name = readPath(c.threadID, current.arguments[0])
+		}
+	}
+	return name == "" || strings.HasSuffix(name, "-shm")
+}
 
 // claimSQLiteIndex precedes a lock request on a locked file. It fails with EAGAIN while another mount has the claim.
 func (f *fileSystem) claimSQLiteIndex(file *openFile, lock *fuse.FileLock) (err error) {

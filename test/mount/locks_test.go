@@ -254,3 +254,13 @@ func TestReadersDoNotStarveWriter(t *testing.T) {
 	harness.WaitUntil(t, "the writer has had the lock", func() bool { return len(result) > 0 })
 	require.NoError(t, <-result)
 }
+
+func TestReopenedFileIsNoSQLiteIndex(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	for range 2 {
+		original := openFile(t, f.mount().Path("file"), os.O_CREATE|os.O_RDWR)
+		file := openFile(t, fmt.Sprint("/proc/self/fd/", original.Fd()), os.O_RDWR)
+		require.NoError(t, setRangeLock(file, unix.F_OFD_SETLK, unix.F_RDLCK, 128, 1))
+	}
+}
