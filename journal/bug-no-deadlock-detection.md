@@ -17,12 +17,14 @@ The storage sees only OFD locks of the mount process.
 Each mount mirrors its locks and waiters in a table, which gives `EDEADLK` and the process id. As in Linux, OFD requests get no
 `EDEADLK`; nor does a request whose system call the mount cannot read, since it may be one.
 
-Deadlocks across mounts are open, and no fix was attempted: mounts share no table of waiters.
+A process that holds locks and has waited for 1 s publishes both in a locked file under `waiters/`. A cycle counts only if two consecutive listings
+have all its records, so they coexisted. The record with the highest id gets `EDEADLK`.
 
 ## Cost
 
-Each lock request copies the list of the locks of its file.
+Each lock request copies the list of the locks of its file. Each such waiter reads every record, at intervals that grow from 1 to 30 s.
 
 ## Test
 
-`TestDeadlockOnOneMountIsDetected`, `TestGetLockNamesLocalProcess`, `TestKnownBugDeadlockAcrossMounts`
+`TestDeadlockOnOneMountIsDetected`, `TestGetLockNamesLocalProcess`, `TestDeadlockAcrossMountsIsDetected`,
+`TestChainOfWaitersAcrossMountsIsNoDeadlock`

@@ -12,6 +12,7 @@
 //	DATA_DIRECTORY/STORE_ID/mapping.lock
 //	DATA_DIRECTORY/STORE_ID/closing.lock
 //	DATA_DIRECTORY/STORE_ID/waiting.lock
+//	DATA_DIRECTORY/STORE_ID/waiters/ID
 //	DATA_DIRECTORY/STORE_ID/displaced/INODE-TIME
 //	DATA_DIRECTORY/STORE_ID/dumps/ESTIMATE-BOUND
 //	DATA_DIRECTORY/STORE_ID/XX/INODE       both in hexadecimal; XX is the low byte of INODE

@@ -167,7 +167,9 @@ func setStoredLock(content *contents.File, request lockRecord) error {
 func (f *fileSystem) SetLkw(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	defer f.locks.removeWaiter(in)
 	var waitingLock *contents.File
+	var detector deadlockDetector
 	defer func() {
+		detector.waiter.Remove()
 		if waitingLock != nil {
 			waitingLock.Close()
 		}
@@ -178,6 +180,9 @@ func (f *fileSystem) SetLkw(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Statu
 		if !isYielding {
 			if status := f.attemptLock(interrupt, in, true); status != fuse.EAGAIN {
 				return status
+			}
+			if detector.isDeadlocked(f, in, time.Since(start)) {
+				return fuse.Status(syscall.EDEADLK)
 			}
 		}
 		if in.Lk.Typ == syscall.F_WRLCK && waitingLock == nil && time.Since(start) > starvationTimeout {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -210,15 +211,38 @@ func TestDeadlockOnOneMountIsDetected(t *testing.T) {
 	require.ElementsMatch(t, []int{0, int(syscall.EDEADLK)}, []int{<-exitCodes, <-exitCodes})
 }
 
-func TestKnownBugDeadlockAcrossMounts(t *testing.T) {
+func TestDeadlockAcrossMountsIsDetected(t *testing.T) {
+	skipUnlessRoot(t)
 	f := startFixture(t)
-	var violation error
-	select {
-	case <-startDeadlock(t, f.mount(), f.mount()):
-	case <-time.After(2 * time.Second):
-		violation = errors.New("neither process got EDEADLK within 2 s")
+	exitCodes := startDeadlock(t, f.mount(), f.mount())
+	harness.WaitUntil(t, "both processes have exited", func() bool { return len(exitCodes) == 2 })
+	require.ElementsMatch(t, []int{0, int(syscall.EDEADLK)}, []int{<-exitCodes, <-exitCodes})
+}
+
+func TestChainOfWaitersAcrossMountsIsNoDeadlock(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	mounts := []*harness.Mount{f.mount(), f.mount()}
+	holder, holderInput := startLockProcess(t, mounts[0].Path("0"))
+	processes := []*exec.Cmd{holder}
+	for index := 1; index <= 3; index++ {
+		m := mounts[index%2]
+		process, input := startLockProcess(t, m.Path(fmt.Sprint(index)))
+		_, err := fmt.Fprintln(input, m.Path(fmt.Sprint(index-1)))
+		require.NoError(t, errors.Join(err, input.Close()))
+		processes = append(processes, process)
 	}
-	knownbug.ExpectFailure(t, "no-deadlock-detection", violation)
+	countRecords := func() int {
+		paths, _ := filepath.Glob(f.dataDirectory + "/*/waiters/*")
+		return len(paths)
+	}
+	harness.WaitUntil(t, "the waits are published", func() bool { return countRecords() == 3 })
+	time.Sleep(3 * time.Second) // It covers two more searches.
+	require.NoError(t, holderInput.Close())
+	for _, process := range processes {
+		require.NoError(t, process.Wait())
+	}
+	require.Zero(t, countRecords())
 }
 
 func TestReadOnlyMountLocksUnwrittenFile(t *testing.T) {

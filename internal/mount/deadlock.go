@@ -1,0 +1,117 @@
+package mount
+
+import (
+	"bytes"
+	"encoding/json"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/mulberry-render-works/rangefs/internal/contents"
+)
+
+// A process that holds locks and waits for another publishes both in the data directory. See journal/bug-no-deadlock-detection.md.
+
+// The delay between two searches for a deadlock is half the age of the wait, within these bounds.
+const minDeadlockInterval, maxDeadlockInterval = time.Second, 30 * time.Second
+
+// publishedLock is a lockRecord of a process.
+type publishedLock struct {
+	fuse.FileLock
+	// Owner is unique among mounts, since the kernel encrypts it with a random key.
+	Inode, Owner uint64
+}
+
+func (l publishedLock) getRecord() lockRecord {
+	return lockRecord{FileLock: l.FileLock, owner: lockOwner{id: l.Owner}}
+}
+
+type publishedWait struct {
+	Request publishedLock
+	Held    []publishedLock
+}
+
+func (w publishedWait) waitsFor(other publishedWait) bool {
+	return slices.ContainsFunc(other.Held, func(held publishedLock) bool {
+		return held.Inode == w.Request.Inode && held.getRecord().conflictsWith(w.Request.getRecord())
+	})
+}
+
+// encodeWait returns nil unless in is a waiter whose process holds a lock.
+func (t *lockTable) encodeWait(in *fuse.LkIn) []byte {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	request, found := t.waiters[in]
+	if !found {
+		return nil
+	}
+	wait := publishedWait{Request: publishedLock{request.FileLock, request.number, request.owner.id}}
+	for _, number := range slices.Sorted(maps.Keys(t.byNumber)) {
+		for _, held := range t.byNumber[number] {
+			if held.owner == request.owner {
+				wait.Held = append(wait.Held, publishedLock{held.FileLock, number, held.owner.id})
+			}
+		}
+	}
+	if len(wait.Held) == 0 {
+		return nil
+	}
+	record, _ := json.Marshal(wait) // It has only integers.
+	return record
+}
+
+// deadlockDetector finds the deadlocks of one blocking request with the processes of other mounts.
+type deadlockDetector struct {
+	// searchedAge is the age of the wait at the last search.
+	searchedAge time.Duration
+	record      []byte
+	waiter      *contents.Waiter
+	previous    map[string][]byte
+}
+
+// isDeadlocked follows each refused attempt. The caller must remove d.waiter afterwards.
+func (d *deadlockDetector) isDeadlocked(f *fileSystem, in *fuse.LkIn, age time.Duration) bool {
+	if age-d.searchedAge < min(max(d.searchedAge/2, minDeadlockInterval), maxDeadlockInterval) {
+		return false
+	}
+	d.searchedAge = age
+	if record := f.locks.encodeWait(in); d.waiter == nil || !bytes.Equal(record, d.record) {
+		d.waiter.Remove()
+		if d.record, d.waiter = record, nil; record != nil {
+			d.waiter, _ = f.store.PublishWaiter(record) // The next search repeats a failure.
+		}
+	}
+	if d.waiter == nil {
+		return false
+	}
+	// The records of two consecutive listings all existed at one instant.
+	records, waits := f.store.ListWaiters(), map[string]publishedWait{}
+	for id, record := range records {
+		var wait publishedWait
+		// Only the highest ID of a cycle fails.
+		if id <= d.waiter.ID && d.previous[id] != nil && json.Unmarshal(record, &wait) == nil {
+			waits[id] = wait
+		}
+	}
+	d.previous = records
+	return hasCycle(waits, d.waiter.ID)
+}
+
+// hasCycle reports whether the wait with id depends on its own process. It deletes from waits.
+func hasCycle(waits map[string]publishedWait, id string) bool {
+	own := waits[id]
+	for queue := []publishedWait{own}; len(queue) > 0; queue = queue[1:] {
+		if queue[0].waitsFor(own) {
+			return true
+		}
+		for id, other := range waits {
+			if queue[0].waitsFor(other) {
+				queue = append(queue, other)
+				delete(waits, id)
+			}
+		}
+	}
+	return false
+}
