@@ -19,10 +19,14 @@ The exit waits for the write-back of the mapping. That WRITE names no thread and
 
 ## Fix
 
-Open; no change was attempted. Failing the WRITE loses the page, as `--timeout` shows. Storing it at once is unsafe, since only the servers
-know the size and the discarded range. A fix would acknowledge the page from a queue in the mount, which every later read, write,
-truncation, commit and unlock of the file would have to drain first.
+Storing the page at once is unsafe, since only the servers know the size and the discarded range. So a write-back now retries without limit,
+and the mount replies early: after `--timeout`, or after 3 s if a process that has read pages of the file is ending by a signal. Every later
+call on the file, and each unlock, waits for it. Other write-backs get no early reply, so a job that ends normally has stored its pages.
+
+## Cost
+
+One copy of each write-back, and up to 256 MiB of memory in an outage. Beyond that the job still waits, now also with `--timeout`.
 
 ## Test
 
-`TestKnownBugJobWithMappedWritesSurvivesKill`
+`TestJobWithMappedWritesEndsAfterKill`, `TestSyncWaitsForDeferredWriteback`.

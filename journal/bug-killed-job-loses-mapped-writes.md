@@ -14,7 +14,7 @@ See [the related hang](bug-job-with-mapped-writes-survives-sigkill.md).
 
 ## Fix
 
-Open; none was tried.
+That of the hang: a timeout defers the write-back, and no longer fails it.
 
 ## Cost
 
@@ -22,4 +22,4 @@ None of its own.
 
 ## Test
 
-None.
+`TestTimeoutKeepsMappedWritesOfKilledJob`.

@@ -194,8 +194,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 	writtenCount := len(data)
 	status := f.serve(interrupt, &in.InHeader, func(c call) error {
 		if c.isWriteback = isWriteback(in); c.isWriteback {
-			defer f.shutdown.progressCount.Add(1)
-			return f.writePages(c, in, data)
+			return f.serveWriteback(c, *in, data)
 		}
 		defer f.files.find(in.NodeId).permissions.waitToWrite(c)
 		current, _ := c.readSystemCall()
@@ -285,6 +284,9 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 			return errShuttingDown
 		}
 		file := f.files.find(in.NodeId)
+		if err := f.waitForWritebacks(c.ctx, file); err != nil {
+			return err
+		}
 		writeCount := file.writeCount.Load()
 		data, err := f.readContents(c.ctx, in, buffer[:in.Size])
 		if err == nil && !isDirectRead(in) && len(data) < int(in.Size) {
@@ -296,6 +298,7 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 			return err
 		}
 		if !isDirectRead(in) && file.wasWritable.Load() {
+			file.writebacks.recordThread(c.threadID)
 			clear(buffer[len(data):in.Size]) // The kernel pads a short reply.
 			file.cleanPages.record(f.store, buffer[:in.Size], in.Offset)
 		}

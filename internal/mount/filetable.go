@@ -45,6 +45,7 @@ type openFile struct {
 	wasWritable  atomic.Bool
 	cleanPages   cleanPages
 	pageVersion  pageVersion
+	writebacks   deferredWritebacks
 	refresh      refreshState
 	reportedSize reportedSize
 	permissions  permissionState
@@ -94,6 +95,7 @@ type fileTable struct {
 
 	handleSequence atomic.Uint64
 	cleanPageCount atomic.Int64
+	deferredBytes  atomic.Int64
 	commitCount    atomic.Uint64
 	// lastCommits holds commitCount as of the last commit of any inode in each slot.
 	lastCommits [commitSlotCount]atomic.Uint64
@@ -139,7 +141,7 @@ func (t *fileTable) isEmpty() bool {
 
 func (t *fileTable) isDirty(number uint64) bool {
 	file := t.find(number)
-	return file != nil && file.isDirty.Load()
+	return file != nil && (file.writebacks.getDone() != nil || file.isDirty.Load())
 }
 
 // hasNewerSize reports whether attributes that were requested at commitCount may miss a write of this
@@ -159,6 +161,9 @@ func (t *fileTable) recordCommit(number uint64) {
 func (f *fileSystem) lockFile(ctx context.Context, number uint64, action func(file *openFile) error) error {
 	file := f.files.acquire(number)
 	defer f.files.release(file)
+	if err := f.waitForWritebacks(ctx, file); err != nil {
+		return err
+	}
 	select {
 	case file.lock <- struct{}{}:
 	case <-ctx.Done():
@@ -249,7 +254,12 @@ func (f *fileSystem) commitInode(ctx context.Context, number uint64) (attributes
 
 // commitFile is commitInode for a locked entry. The contents become visible before the size does.
 func (f *fileSystem) commitFile(ctx context.Context, file *openFile) (attributes client.Attributes, isCommitted bool, err error) {
-	defer func() { file.pendingUnlocks.runAfterCommit(err) }()
+	defer func() {
+		// A commit follows each deferred write-back.
+		if file.writebacks.getDone() == nil {
+			file.pendingUnlocks.runAfterCommit(err)
+		}
+	}()
 	content := file.contents.Load()
 	if !file.isDirty.Load() || content == nil {
 		return attributes, false, nil

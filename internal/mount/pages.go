@@ -10,7 +10,7 @@ import (
 
 // writePages stores the changes of a shared mapping, which never extend the file.
 func (f *fileSystem) writePages(c call, in *fuse.WriteIn, data []byte) error {
-	err := f.modifyContents(c, in.NodeId, syscall.F_WRLCK, func(file *openFile, content *contents.File) error {
+	return f.modifyContents(c, in.NodeId, syscall.F_WRLCK, func(file *openFile, content *contents.File) error {
 		end, err := f.findEnd(c.ctx, file, content)
 		if err != nil {
 			return err
@@ -28,9 +28,4 @@ func (f *fileSystem) writePages(c call, in *fuse.WriteIn, data []byte) error {
 		file.cleanPages.record(f.store, data, in.Offset)
 		return content.Flush()
 	})
-	if err == nil {
-		return nil
-	}
-	// The kernel reports the failure only to the first close(2), which may be that of a reader.
-	return f.lockFile(c.ctx, in.NodeId, func(file *openFile) error { return f.recordWritebackError(file, err) })
 }

@@ -7,12 +7,10 @@ import (
 	"os"
 	"os/exec"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
@@ -36,9 +34,15 @@ func init() {
 	os.Exit(0)
 }
 
-func TestKnownBugJobWithMappedWritesSurvivesKill(t *testing.T) {
+func TestJobWithMappedWritesEndsAfterKill(t *testing.T) { killJobWithMappedWrites(t) }
+
+func TestTimeoutKeepsMappedWritesOfKilledJob(t *testing.T) {
+	killJobWithMappedWrites(t, "--timeout", "3s")
+}
+
+func killJobWithMappedWrites(t *testing.T, flags ...string) {
 	f := startFixture(t)
-	m, observer := f.mount(), f.mount()
+	m, observer := f.mount(flags...), f.mount()
 	runScript(t, `printf old >"$1"`, m.Path("mapped")) // No child of a parallel test inherits this descriptor.
 	number := getStatus(t, observer.Path("mapped")).Ino
 	job := exec.CommandContext(t.Context(), "/proc/self/exe")
@@ -53,15 +57,30 @@ func TestKnownBugJobWithMappedWritesSurvivesKill(t *testing.T) {
 	require.NoError(t, job.Process.Kill())
 	exited := make(chan error, 1)
 	go func() { exited <- job.Wait() }()
-	var violation error
-	if time.Sleep(4 * time.Second); len(exited) == 0 {
-		violation = errors.New("the job remains 4 s after SIGKILL")
-	}
-	knownbug.ExpectFailure(t, "job-with-mapped-writes-survives-sigkill", violation)
+	harness.WaitUntil(t, "the job has exited", func() bool { return len(exited) > 0 })
 
 	sizeLock.Close()
-	harness.WaitUntil(t, "the job has exited and its page is written", func() bool {
+	harness.WaitUntil(t, "its page is written", func() bool {
 		data, _ := os.ReadFile(observer.Path("mapped"))
-		return len(exited) > 0 && string(data) == "new"
+		return string(data) == "new"
 	})
+}
+
+func TestSyncWaitsForDeferredWriteback(t *testing.T) {
+	f := startSerialFixture(t)
+	path, otherPath := f.mount("--timeout", "2s").Path("file"), f.mount().Path("file")
+	writeFile(t, otherPath, "old")
+	file, contender := openFile(t, path, os.O_RDWR), openFile(t, otherPath, os.O_RDONLY)
+	require.NoError(t, tryFlock(file, unix.LOCK_EX))
+	mapping := mapFile(t, file, 3)
+	copy(mapping, "new")
+	sizeLock := f.holdSizeLock(getOpenStatus(t, contender).Ino)
+	require.ErrorIs(t, unix.Msync(mapping, unix.MS_SYNC), unix.ETIMEDOUT)
+	require.ErrorIs(t, tryFlock(file, unix.LOCK_UN), unix.ETIMEDOUT)
+	require.ErrorIs(t, tryFlock(contender, unix.LOCK_EX), unix.EAGAIN)
+	sizeLock.Close()
+	harness.WaitUntil(t, "the lock has ended", func() bool { return tryFlock(contender, unix.LOCK_EX) == nil })
+	requireText(t, "new", otherPath)
+	require.NoError(t, file.Sync())
+	require.Equal(t, "new", string(mapping))
 }
