@@ -33,6 +33,7 @@ const (
 	opcodeReadlink    = 5
 	opcodeUnlink      = 10
 	opcodeRename      = 12
+	opcodeLink        = 13
 	opcodeRead        = 15
 	opcodeWrite       = 16
 	opcodeRelease     = 18

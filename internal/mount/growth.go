@@ -42,6 +42,12 @@ func (r *reportedSize) getChangeCount() uint64 {
 	return r.changeCount
 }
 
+func (r *reportedSize) getRaisedSize() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.raised.size
+}
+
 // getStatAttributes is getNodeAttributes, after which the kernel's size of an open file is at least that of the result.
 func (f *fileSystem) getStatAttributes(c call, number uint64) (client.Attributes, error) {
 	file := f.files.find(number)
@@ -58,6 +64,9 @@ func (f *fileSystem) getStatAttributes(c call, number uint64) (client.Attributes
 	attributes, err := f.getNodeAttributes(c, number)
 	if file.hasPaddingBelow(attributes.Size) {
 		f.waitForPaddedReads(c, file, false)
+	}
+	if err == nil && file.wasWritable.Load() && r.getRaisedSize() < attributes.Size {
+		err = f.loop.attributeChanges.waitForKernel(c)
 	}
 	version := sizeVersion{attributes.Size, attributes.ChangeTime}
 	r.mutex.Lock()

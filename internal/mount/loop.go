@@ -31,10 +31,10 @@ type requestLoop struct {
 	connection syscall.RawConn
 	protocol   *fuse.ProtocolServer
 	// mayWait predicts whether a request waits for a server or for the data layer.
-	mayWait func(header *fuse.InHeader) bool
-	logger  *slog.Logger
-	tuner   processorTuner
-	resizes resizeTable
+	mayWait                   func(header *fuse.InHeader) bool
+	logger                    *slog.Logger
+	tuner                     processorTuner
+	resizes, attributeChanges resizeTable
 	// canMapDirectHandles is set if the kernel allows shared mappings with FOPEN_DIRECT_IO, as Linux 6.6 does.
 	canMapDirectHandles atomic.Bool
 
@@ -122,6 +122,9 @@ func (l *requestLoop) serveRequest(w *worker, stallTimer *time.Timer, write func
 	}
 	if started := l.resizes.begin(request); started != nil {
 		defer l.resizes.end(started)
+	}
+	if started := l.attributeChanges.beginChange(header); started != nil {
+		defer l.attributeChanges.end(started)
 	}
 	mayWait := l.mayWait(header)
 	if mayWait {

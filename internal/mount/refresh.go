@@ -33,6 +33,7 @@ func (f *fileSystem) refreshKernel(c call, file *openFile) {
 	file.refresh.mutex.Lock()
 	defer file.refresh.mutex.Unlock()
 	if err != nil || attributes.ChangeTime != file.refresh.changeTime || f.mayMissAbandonedWrites(ctx, file) {
+		_ = f.loop.attributeChanges.waitForKernel(c) // Only a termination signal ends the wait early.
 		file.refresh.changeTime = attributes.ChangeTime
 		f.loop.invalidateInode(nodeID, false) // An earlier reply must not lower the size again.
 		f.loop.raiseSize(nodeID, attributes.Size)

@@ -38,6 +38,20 @@ func (t *resizeTable) begin(request []byte) *resize {
 	return started
 }
 
+// beginChange is begin for each SETATTR and LINK. The kernel adopts the size in their replies even after a later one, and
+// discards the mapped bytes past it. See journal/bug-touch-discards-mapped-writes.md.
+func (t *resizeTable) beginChange(header *fuse.InHeader) *resize {
+	nodeID := header.NodeId
+	if header.Opcode == opcodeLink {
+		nodeID = (*fuse.LinkIn)(unsafe.Pointer(header)).Oldnodeid
+	} else if header.Opcode != opcodeSetAttr {
+		return nil
+	}
+	started := &resize{nodeID &^ aliasMask, header.Pid, make(chan struct{}), make(chan struct{})}
+	t.put(started.nodeID, started)
+	return started
+}
+
 func (t *resizeTable) end(started *resize) {
 	close(started.replied)
 	time.AfterFunc(maxReplyDelay, func() {

@@ -60,3 +60,23 @@ func TestSizeCommitStaysFencedBesideAttributeChanges(t *testing.T) {
 	require.ErrorIs(t, err, syscall.EUCLEAN)
 	requireText(t, "f", path)
 }
+
+// TestSizeCommitOfMountIsFenced truncates a file between the reads of a commit and its request, as if the mount had lost its lock.
+func TestSizeCommitOfMountIsFenced(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startSerialFixture(t)
+	f.waitForClusterVersion2()
+	var storage *writebackStorage
+	f.dataDirectory, storage = mountWritebackStorage(t)
+	file, fileSystem := openFile(t, f.mount().Path("file"), os.O_CREATE|os.O_WRONLY), f.openFileSystem()
+	truncated := make(chan error, 1)
+	storage.afterSizeRead.Store(new(func(contentPath string) {
+		_, err := fileSystem.SetAttr(t.Context(), "/file", client.AttributeChange{Fields: client.FieldSize})
+		truncated <- errors.Join(err, os.Truncate(contentPath, 0))
+	}))
+	writeAt(t, file, "former", 0)
+	require.NoError(t, file.Close())
+	require.Len(t, truncated, 1)
+	require.NoError(t, <-truncated)
+	require.Zero(t, getStatus(t, file.Name()).Size)
+}

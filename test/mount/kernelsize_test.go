@@ -4,9 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"runtime"
+	"slices"
 	"syscall"
 	"testing"
+	"time"
 	"unsafe"
 
 	"github.com/stretchr/testify/require"
@@ -107,4 +110,30 @@ func lockAfterTruncations(t *testing.T, path, otherPath string) error {
 		}
 	}
 	return nil
+}
+
+func TestLockKeepsSizeBesideAttributeChanges(t *testing.T) {
+	f := startSerialFixture(t)
+	file, other := openFile(t, f.mount().Path("file"), os.O_CREATE|os.O_RDWR), openFile(t, f.mount().Path("file"), os.O_WRONLY)
+	// The busy loop delays touch, which applies its reply only when it runs.
+	var allowed unix.CPUSet
+	require.NoError(t, unix.SchedGetaffinity(0, &allowed))
+	processor := 0
+	for !allowed.IsSet(processor) {
+		processor++
+	}
+	runOnProcessor := func(arguments ...string) func() error {
+		return func() error {
+			return exec.Command("taskset", append([]string{"-c", fmt.Sprint(processor)}, arguments...)...).Run()
+		}
+	}
+	defer startLoops(t, runOnProcessor("sh", "-c", "i=0; while [ $((i+=1)) -lt 200000 ]; do :; done"),
+		runOnProcessor(append([]string{"chrt", "--batch", "0", "touch", "-c"}, slices.Repeat([]string{file.Name()}, 20)...)...))()
+	for size := range int64(100) {
+		require.NoError(t, errors.Join(other.Truncate(size), tryFlock(file, syscall.LOCK_EX)))
+		time.Sleep(10 * time.Millisecond)
+		var cached unix.Statx_t
+		require.NoError(t, unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &cached))
+		require.EqualValues(t, size, cached.Size, "the kernel discards mapped writes past its size")
+	}
 }

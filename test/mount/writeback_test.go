@@ -69,12 +69,15 @@ func TestLockPublishesMappedWrites(t *testing.T) {
 type writebackStorage struct {
 	isFull    atomic.Bool
 	syncCount atomic.Int64
+	// afterSizeRead is called once, before the reply to a stat of a file with flushed, uncommitted writes.
+	afterSizeRead atomic.Pointer[func(contentPath string)]
 }
 
 type writebackNode struct {
 	*gofuse.LoopbackNode
 	storage         *writebackStorage
 	hasPendingError atomic.Bool
+	isFlushed       atomic.Bool
 }
 
 func (n *writebackNode) WrapChild(_ context.Context, child gofuse.InodeEmbedder) gofuse.InodeEmbedder {
@@ -96,7 +99,20 @@ func (n *writebackNode) takeError() syscall.Errno {
 	return 0
 }
 
-func (n *writebackNode) Flush(context.Context, gofuse.FileHandle) syscall.Errno { return n.takeError() }
+func (n *writebackNode) Flush(context.Context, gofuse.FileHandle) syscall.Errno {
+	n.isFlushed.Store(true)
+	return n.takeError()
+}
+
+func (n *writebackNode) Getattr(ctx context.Context, file gofuse.FileHandle, out *fuse.AttrOut) syscall.Errno {
+	errno := n.LoopbackNode.Getattr(ctx, file, out)
+	if n.isFlushed.Load() && out.Size > 0 && out.Mode&syscall.S_IXUSR != 0 {
+		if hook := n.storage.afterSizeRead.Swap(nil); hook != nil {
+			(*hook)(n.RootData.Path + "/" + n.Path(nil))
+		}
+	}
+	return errno
+}
 
 func (n *writebackNode) Fsync(context.Context, gofuse.FileHandle, uint32) syscall.Errno {
 	n.storage.syncCount.Add(1)
