@@ -133,3 +133,29 @@ func TestRenamesThatNeedALostPartitionDoNotStarveTheirTargetName(t *testing.T) {
 		})
 	}
 }
+
+// A client cannot tell a lost partition from one that serves others, so it must not use an expired entry of either.
+func TestPathThroughUnreachablePartitionIsRefused(t *testing.T) {
+	for _, isLost := range []bool{false, true} {
+		t.Run(fmt.Sprint("isLost=", isLost), func(t *testing.T) {
+			runWithTwoPartitions(t, func(t *testing.T, f *fixture, healthy, lost uint64, killMajority func()) {
+				u, other := f.open(client.Config{Timeout: 5 * time.Second}), f.open(client.Config{})
+				for entry, err := range u.List(f.ctx, "/", client.ListOptions{}) {
+					if require.NoError(t, err); entry.Inode == healthy {
+						require.NoError(t, u.RenameAt(f.ctx, client.RootInode, entry.Name(), lost, "healthy", client.RenameOptions{}))
+					}
+				}
+				f.check(u.CreateAt(f.ctx, lost, "healthy/before", 0o644))
+				if isLost {
+					killMajority()
+					time.Sleep(2 * leaseDuration)
+					f.check(u.CreateAt(f.ctx, healthy, "by-number", 0o644))
+				} else {
+					f.Network.Isolate(u.host)
+					require.NoError(t, other.RenameAt(f.ctx, lost, "healthy", lost, "renamed", client.RenameOptions{}))
+				}
+				require.ErrorIs(t, getError(u.CreateAt(f.ctx, lost, "healthy/after", 0o644)), client.ErrUnavailable)
+			})
+		})
+	}
+}

@@ -14,7 +14,9 @@ A partition has one queue, in which one client may have 4,096 mutations.
 
 ## Open
 
-No fix was tried. It needs a queue per client and smaller log entries, which would lower the throughput of one directory.
+The wait is bounded by that window: with 8 concurrent batches of 512, the test's median create took 14 to 16 ms instead of 2.6 to 3.6.
+With one batch in flight it stayed below twice the idle time, in 4 of 4 runs. That bound was not adopted, since it would limit every
+client to 512 mutations per commit in a partition.
 
 ## Cost
 

@@ -12,9 +12,13 @@ A move to depth 7,290 failed after 30 s.
 
 The plan reads each ancestor in turn, and every attempt had 700 ms.
 
-## Fix
+## Open
 
 An attempt that times out after many reads is repeated with 8 s. That raises the bound about elevenfold, and does not remove it.
+
+Reading up to 512 consecutive ancestors of one partition in one request was built and undone. A chain that is created quickly
+is spread over the partitions, and a move to depth 1,200 with round trips of 20 ms still failed. Some bound must remain, since a move locks
+every ancestor and a log command has at most 4 MiB.
 
 ## Cost
 
@@ -22,4 +26,4 @@ Such a request can occupy its server for 8 s.
 
 ## Test
 
-`TestDirectoryMovesBelowManyAncestors`.
+`TestDirectoryMovesBelowManyAncestors`, `TestKnownBugMoveBelowTooManyAncestorsTimesOut`.

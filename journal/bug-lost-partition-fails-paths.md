@@ -12,10 +12,11 @@ With one partition of 12 down, only 51% to 67% of frames succeeded by a path of 
 
 Each component needs the partition of its dentry, once the lease on it has expired.
 
-## Open
+## Not a bug
 
-No fix was tried. Using an expired entry would give stale paths, since a client cannot tell a lost partition from one that only it
-cannot reach. Calls relative to a directory continue.
+The lookup of a component is an operation of its partition, which must refuse and serve no stale data. The first release promises that
+refusal, in `docs/guarantees.md`. Using an expired entry would give wrong answers: in the test, another client renames the directory while
+this one merely cannot reach the partition. Calls relative to a directory continue.
 
 ## Cost
 
@@ -23,4 +24,4 @@ None.
 
 ## Test
 
-`TestKnownBugLostPartitionFailsPathsThroughIt`.
+`TestPathThroughUnreachablePartitionIsRefused`, `TestMajorityLossAffectsOnlyPathsThroughThePartition`.

@@ -16,7 +16,7 @@ Only the names were bounded, which allowed about 500 MiB of values per inode. Ea
 ## Fix
 
 The values of an inode are limited to 1 MiB, which bounds the scan too. It needs cluster version 2. There is still no quota in
-bytes: a file system can store 1 MiB for each inode of its quota (`bug-unbounded-metadata.md`).
+bytes: a file system can store 1 MiB for each inode of its quota (`bug-xattrs-have-no-quota.md`).
 
 ## Cost
 

@@ -23,6 +23,6 @@ func TestKnownBugVoterTakesSnapshotWithoutMemory(t *testing.T) {
 		if n.getStatistics().SnapshotsReceived > 0 {
 			violation = errors.New("a voter with 0 bytes of available memory took a snapshot")
 		}
-		knownbug.ExpectFailure(t, "unbounded-metadata", violation)
+		knownbug.ExpectFailure(t, "voter-snapshot-passes-memory-limit", violation)
 	}, checkpointOften)
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/localcluster"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
@@ -44,7 +45,9 @@ func (f fixture) createDirectoryApartFromRoot(fileSystem *client.FileSystem) (di
 }
 
 // The kernel's permission checks read the attributes of each directory on a path.
-func TestUnfinishedTransactionBlocksOnlyTheStatOfItsDirectory(t *testing.T) {
+// startWithUnfinishedTransaction returns a mount with "file" and a symbolic link "self", and a descriptor of its root,
+// in which a rename waits for a lost partition.
+func startWithUnfinishedTransaction(t *testing.T) (*harness.Mount, int) {
 	harness.SkipWithoutFUSE(t)
 	t.Parallel()
 	f := fixture{harness.StartCluster(t, localcluster.Config{ServerCount: 6}), t.TempDir()}
@@ -79,6 +82,16 @@ func TestUnfinishedTransactionBlocksOnlyTheStatOfItsDirectory(t *testing.T) {
 		f.RestartNodes(servers...)
 		return false
 	})
+	return m, root
+}
+
+func TestKnownBugStatWaitsForTransactionOfAncestor(t *testing.T) {
+	m, _ := startWithUnfinishedTransaction(t)
+	knownbug.ExpectFailure(t, "stat-waits-for-ancestor-transaction", unix.Stat(m.Path("self/file"), &unix.Stat_t{}))
+}
+
+func TestUnfinishedTransactionBlocksOnlyTheStatOfItsDirectory(t *testing.T) {
+	m, root := startWithUnfinishedTransaction(t)
 	getStatus(t, m.Path("file"))
 	require.NoError(t, unix.Fstatat(root, "file", &unix.Stat_t{}, 0))
 	require.NoError(t, unix.Access(m.Path("file"), unix.R_OK))
