@@ -28,3 +28,6 @@ Two more storage locks per commit.
 ## What remains
 
 Such writes are still erased after the crash of a newer writer of that file, or after seven newer mounts wrote it at once.
+`TestKnownBugCrashErasesWritesOfFirstRelease` shows that. Such a mount leaves no lock or record, so the storage and the inode are the same as if
+the crashed mount had written those bytes. Keeping them brings back the other bug on every upgraded store. Recording the end of each write
+would tell most cases apart, for a synchronous storage call per write; that was not tried.

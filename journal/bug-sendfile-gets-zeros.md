@@ -23,4 +23,4 @@ Dropping padded pages reduced that to 0 of 63,000. A reader that is preempted on
 
 ## Test
 
-`TestSendfileAfterStatGetsNoPadding`; none for what is open.
+`TestSendfileAfterStatGetsNoPadding`; `TestKnownBugSendfileBesideSizeChanges` for what is open.

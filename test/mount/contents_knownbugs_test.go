@@ -1,9 +1,11 @@
 package mount
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -26,13 +28,18 @@ func TestKnownBugRolledBackDataDirectory(t *testing.T) {
 	f := startFixture(t)
 	m := f.mount()
 	writeFile(t, m.Path("frame"), "old")
+	m.SendSignal(syscall.SIGSTOP)
 	snapshot := f.copyDataDirectory(t)
+	m.SendSignal(syscall.SIGCONT)
 	writeFile(t, m.Path("frame"), "new")
 	m.Stop(syscall.SIGKILL)
-	// On a slow machine the mount may have raised the generation. This case is a crash before that.
-	runScript(t, `rm "$1"/*/owner.json`, snapshot.dataDirectory)
+	const readOwner = `cat "$1"/*/owner.json`
+	if runScript(t, readOwner, snapshot.dataDirectory) != runScript(t, readOwner, f.dataDirectory) {
+		knownbug.ExpectFailure(t, "rolled-back-data-directory", nil) // The mount has raised the generation in time.
+		return
+	}
 	runScript(t, `cp -a "$1/." "$2"`, snapshot.dataDirectory, f.dataDirectory)
-	knownbug.ExpectFailure(t, "restored-copy-shares-contents", compareText(t, "new", f.mount().Path("frame")))
+	knownbug.ExpectFailure(t, "rolled-back-data-directory", compareText(t, "new", f.mount().Path("frame")))
 }
 
 func TestKnownBugOffsetAfterAppend(t *testing.T) {
@@ -47,4 +54,34 @@ func TestKnownBugOffsetAfterAppend(t *testing.T) {
 		err = fmt.Errorf("the offset is %d; expected 2", offset)
 	}
 	knownbug.ExpectFailure(t, "kernel-keeps-stale-size", err)
+}
+
+func TestKnownBugCrashErasesWritesOfFirstRelease(t *testing.T) {
+	f := startSerialFixture(t)
+	path, victim := f.mount().Path("file"), f.mount()
+	writeAt(t, openFile(t, victim.Path("file"), os.O_CREATE|os.O_WRONLY), "x", 0)
+	victim.Stop(syscall.SIGKILL)
+	contentPath := f.listContentFiles()[0]
+	writeAt(t, openFile(t, contentPath, os.O_WRONLY), "released", 1) // A mount of the first release does only this.
+	require.NoError(t, writeDurably(path, 0, "a"))
+	knownbug.ExpectFailure(t, "erased-writes-of-first-release", compareText(t, "areleased", contentPath))
+}
+
+// TestKnownBugSendfileBesideSizeChanges usually gets ESTALE. Zeros need a preemption of the reader.
+func TestKnownBugSendfileBesideSizeChanges(t *testing.T) {
+	f := startFixture(t)
+	log, otherPath := openFile(t, f.mount().Path("log"), os.O_CREATE|os.O_RDWR|os.O_APPEND), f.mount().Path("log")
+	defer startLoops(t, func() error {
+		_, err := log.WriteString("record")
+		return err
+	})()
+	var violation error
+	for index := 0; index < 100 && violation == nil; index++ {
+		require.NoError(t, os.Truncate(otherPath, 0))
+		var text string
+		if text, violation = readWithSendfile(t, log); strings.Contains(text, "\x00") {
+			violation = errors.New("sendfile returned zeros")
+		}
+	}
+	knownbug.ExpectFailure(t, "sendfile-gets-zeros", violation)
 }
