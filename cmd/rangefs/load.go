@@ -39,7 +39,8 @@ A truncated or damaged dump is refused and leaves nothing behind.`,
 			}
 			transferOptions, finish := startTransfer(options, "loaded")
 			transferOptions.OnLoaded = func(dumpTime time.Time) error {
-				if err := recordRestore(ctx, options, name, dumpTime); err != nil {
+				// The file system is visible, so a signal must not leave it without this record.
+				if err := recordRestore(context.WithoutCancel(ctx), options, name, dumpTime); err != nil {
 					return fmt.Errorf("file system %q was loaded without the time of its dump, which mounts need; delete it and load again: %w", name, err)
 				}
 				return nil

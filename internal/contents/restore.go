@@ -49,12 +49,16 @@ func RecordRestore(ctx context.Context, cluster *client.Client, fileSystem *clie
 	}
 	added := restore{Owner: owner, Start: dumpTime.UnixNano(), End: time.Now().UnixNano()}
 	added.LoadTime = added.End
-	if added.OriginalID, _, err = (&Store{directory: string(id), owner: owner}).searchOriginal(ctx, cluster); err != nil {
-		return err
-	}
 	if last := len(restores) - 1; last >= 0 && published.Generation > 0 && published.Owner != restores[last].Owner {
 		// The dump is of a restored file system that was never mounted.
 		added.Start, restores = restores[last].Start, restores[:last]
+	}
+	// The search can wait for unavailable file systems, and the process may be killed meanwhile.
+	if err := publishRootRecord(ctx, fileSystem, RestoresXattr, append(restores, added)); err != nil {
+		return err
+	}
+	if added.OriginalID, _, err = (&Store{directory: string(id), owner: owner}).searchOriginal(ctx, cluster); err != nil || added.OriginalID == 0 {
+		return err
 	}
 	return publishRootRecord(ctx, fileSystem, RestoresXattr, append(restores, added))
 }
@@ -158,7 +162,8 @@ func (s *Store) OpenCurrent(ctx context.Context, fileSystem *client.FileSystem, 
 }
 
 // acceptUnclaimedWrite fails with ErrNewerThanDump unless both the content file and its inode changed between a load and the
-// first claim. A mount of the first release has then written it, and its new time ends the refusal.
+// first claim of a store without an owner, and have one size. A mount of the first release has then written it, and its new
+// time ends the refusal.
 func (s *Store) acceptUnclaimedWrite(ctx context.Context, fileSystem *client.FileSystem, number uint64, stored os.FileInfo) error {
 	if own := s.findOwnRestore(); own != nil && own.End == math.MaxInt64 {
 		// A writable mount may have made the first claim since this read-only one started.
