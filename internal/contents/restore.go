@@ -31,6 +31,8 @@ type restore struct {
 	// LoadTime and ClaimTime are the times of the load and of the first claim, each by the clock of its own machine.
 	LoadTime  int64 `json:"load_time"`
 	ClaimTime int64 `json:"claim_time,omitempty"`
+	// HadOwner means that the store had an owner record at the first claim, so its mounts had been upgraded.
+	HadOwner bool `json:"had_owner,omitempty"`
 	// OriginalID is the result of searchOriginal with the certificate of the load.
 	OriginalID uint64 `json:"original_id,omitempty"`
 }
@@ -121,7 +123,7 @@ func (s *Store) completeRestore(ctx context.Context, fileSystem *client.FileSyst
 			return err
 		}
 	}
-	own.ClaimTime = time.Now().UnixNano()
+	own.ClaimTime, own.HadOwner = time.Now().UnixNano(), s.hasOtherOwner(record)
 	if s.isReadOnly {
 		return nil
 	}
@@ -176,8 +178,8 @@ func (s *Store) acceptUnclaimedWrite(ctx context.Context, fileSystem *client.Fil
 	if err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(s.restores, func(r restore) bool {
-		isUnclaimed := func(instant int64) bool { return r.LoadTime < instant && instant < r.ClaimTime }
+	if uint64(stored.Size()) != info.Attributes.Size || !slices.ContainsFunc(s.restores, func(r restore) bool {
+		isUnclaimed := func(instant int64) bool { return !r.HadOwner && r.LoadTime < instant && instant < r.ClaimTime }
 		return isUnclaimed(stored.ModTime().UnixNano()) && (isUnclaimed(info.Attributes.ModifyTime) || isUnclaimed(info.Attributes.ChangeTime))
 	}) {
 		return fmt.Errorf("inode %d, stored in %q: %w", number, s.getPath(number), ErrNewerThanDump)

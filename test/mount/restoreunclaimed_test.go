@@ -1,0 +1,51 @@
+package mount
+
+import (
+	"fmt"
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/contents"
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
+)
+
+// readRenamedFrame loads a dump, writes laterText in the original, and renames the restored file before its first mount.
+func readRenamedFrame(t *testing.T, laterText string, isFirstRelease bool) (string, error) {
+	f := startFixture(t)
+	original, dumpPath := f.dumpFrame(t)
+	f.RequireSuccess("load", "copy", dumpPath)
+	waitForStorageClock(t)
+	writeFile(t, original.Path("frame"), laterText)
+	require.Zero(t, original.Stop(syscall.SIGTERM))
+	f.RequireSuccess("fs", "delete", fileSystemName, "--yes")
+	if isFirstRelease {
+		f.removeOwnerRecord(t)
+		fileSystem, err := f.Dial(client.Config{Credentials: &client.Credentials{}}).OpenFileSystem(t.Context(), "copy")
+		require.NoError(t, err)
+		require.NoError(t, fileSystem.RemoveXattr(t.Context(), "/", contents.ClaimXattr))
+	}
+	f.RequireSuccess("mv", "copy:/frame", "copy:/renamed")
+	text, err := os.ReadFile(f.StartMount("copy", "--data-dir", f.dataDirectory).Path("renamed"))
+	return string(text), err
+}
+
+func TestRenameBeforeTheFirstMountShowsNoLaterContents(t *testing.T) {
+	for laterText, isFirstRelease := range map[string]bool{"replaced": false, "later": true} {
+		t.Run(laterText, func(t *testing.T) {
+			_, err := readRenamedFrame(t, laterText, isFirstRelease)
+			require.ErrorIs(t, err, syscall.EIO)
+		})
+	}
+}
+
+func TestKnownBugRestoreOverFirstReleaseShowsLaterContents(t *testing.T) {
+	var violation error
+	if text, err := readRenamedFrame(t, "replaced", true); err == nil {
+		violation = fmt.Errorf("the restored file reads as %q", text)
+	}
+	knownbug.ExpectFailure(t, "rename-before-first-mount", violation)
+}
