@@ -24,7 +24,9 @@ completed 3,267 and 1,990, against about 3,100 in the closed loop. The servers s
 Backing off the probes while no follower answers made it worse (593 and 129 frames/s with 3,000 clients), and was dropped.
 
 Still open: once replies take longer than a path lease lasts, lookups multiply. `TestKnownBugLongQueuesMultiplyRequests` shows it
-in virtual time. It needs a bound on the concurrency of callers, which would also throttle clients of a slow disk or link.
+in virtual time. A prototype that allowed a client two requests per server raised that test from 14 to 27 frames/s, at 28 requests
+per frame instead of 55. It was dropped: it also throttles clients of a slow disk or link, and calls that wait for a lost partition
+would block those of healthy ones.
 
 ## Cost
 
