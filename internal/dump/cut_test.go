@@ -1,6 +1,7 @@
 package dump
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"sync"
@@ -45,6 +46,24 @@ func TestFailedCutNamesItsCause(t *testing.T) {
 		time.AfterFunc(time.Second, cancel)
 		_, err = Write(ctx, w.ConnectAdministrator(), "source", io.Discard, Options{})
 		assert.ErrorIs(t, err, context.Canceled)
+	})
+}
+
+func TestDumpTimeIsThatOfTheCut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := startWorld(t, client.FileSystemOptions{OpenPartitions: 16})
+		time.Sleep(5 * time.Second)
+		w.Network.Isolate(w.Servers()[0].Name)
+		time.Sleep(8 * time.Second)
+		var output bytes.Buffer
+		_, err := Write(t.Context(), w.ConnectAdministrator(), "source", &output, Options{RecordCut: func(_ context.Context, age time.Duration) (time.Time, error) {
+			assert.GreaterOrEqual(t, age, time.Second, "the age includes the wait for the silent replica")
+			return time.Unix(0, 42), nil
+		}})
+		require.NoError(t, err)
+		decoder, err := newDecoder(&output)
+		require.NoError(t, err)
+		require.EqualValues(t, 42, decoder.header.Time)
 	})
 }
 
