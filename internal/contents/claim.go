@@ -36,6 +36,9 @@ func (s *Store) Claim(ctx context.Context, cluster *client.Client, fileSystem *c
 		}
 		isCopy := current.Inode != record.Fingerprint.Inode && current.ChangeTime != record.Fingerprint.ChangeTime
 		conflict, err := s.findConflict(ctx, cluster, published, *record, isCopy)
+		if err == nil && conflict == "" {
+			conflict, err = s.findEarlierCopy(ctx, fileSystem, published, *record, isCopy)
+		}
 		conflict = cmp.Or(conflict, s.findRestoreConflict(published, *record))
 		switch {
 		case err != nil:

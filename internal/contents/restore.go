@@ -94,6 +94,21 @@ func (s *Store) findRestoreConflict(published claim, record ownerRecord) string 
 	return ""
 }
 
+// findEarlierCopy is findConflict for a store that may lack writes which a restored dump describes.
+func (s *Store) findEarlierCopy(ctx context.Context, fileSystem *client.FileSystem, published claim, record ownerRecord, isCopy bool) (string, error) {
+	const consequence = ", so the files that were written in between would have former contents or zeros"
+	switch {
+	case record.Owner == s.owner || published.Owner == s.owner:
+	case record.Generation < published.Generation:
+		return "it is a copy from before the dump" + consequence, nil
+	case record.Generation == published.Generation && record.IsMounted && isCopy:
+		if response, err := fetchRootRecord[clockRecord](ctx, fileSystem, ClockXattr); response.StorageTime == 0 {
+			return "no mount responded to the dump, and it may be a copy from before the dump" + consequence, err
+		}
+	}
+	return "", nil
+}
+
 // hasLostTimes reports whether mounts.lock has a new time, or in a store without an owner record, every entry has.
 func (s *Store) hasLostTimes(record ownerRecord, dumpTime int64) bool {
 	if s.hasOtherOwner(record) {

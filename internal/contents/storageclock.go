@@ -49,6 +49,10 @@ func (s *Store) AnswerClockRequest(ctx context.Context, fileSystem *client.FileS
 	}
 	response := clockRecord{RequestID: request.RequestID}
 	if err = s.writeDumpBounds(ctx, request.Estimates); err == nil {
+		// The dump gets a higher generation than every earlier copy of the store.
+		err = s.renewClaim(ctx, fileSystem, func(*ownerRecord) error { return nil })
+	}
+	if err == nil {
 		response.StorageTime, err = s.readStorageTime()
 	}
 	if err == nil {

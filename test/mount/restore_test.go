@@ -183,7 +183,7 @@ func TestRestoredCopyClaimsCopyOfFirstRelease(t *testing.T) {
 	_, dumpPath := f.dumpFrame(t)
 	copied := f.copyDataDirectory(t)
 	copied.removeOwnerRecord(t)
-	f.RequireSuccess("load", "copy", dumpPath)
+	f.loadWithoutClaim(t, "copy", dumpPath)
 	requireText(t, "original", f.StartMount("copy", "--data-dir", copied.dataDirectory).Path("frame"))
 }
 
@@ -241,6 +241,14 @@ func TestStoreOfFirstReleaseIsProtectedFromLimitedCertificate(t *testing.T) {
 	f.requireMountRefusal("while other mounts use it", "copy", "--adopt-data-dir", token)
 }
 
+// loadWithoutClaim loads a dump as if only mounts of the first release had preceded it.
+func (f fixture) loadWithoutClaim(t *testing.T, name, dumpPath string) {
+	f.RequireSuccess("load", name, dumpPath)
+	fileSystem, err := f.Dial(client.Config{Credentials: &client.Credentials{}}).OpenFileSystem(t.Context(), name)
+	require.NoError(t, err)
+	require.NoError(t, fileSystem.RemoveXattr(t.Context(), "/", "trusted.rangefs.claim"))
+}
+
 // removeOwnerRecord makes the store one of the first release.
 func (f fixture) removeOwnerRecord(t *testing.T) {
 	runScript(t, `rm "$1"/*/owner.json "$1"/*/mounts.lock`, f.dataDirectory)
@@ -252,7 +260,7 @@ func TestRestoreOverStoreOfFirstRelease(t *testing.T) {
 	framePath := f.listContentFiles()[0]
 	writeFile(t, original.Path("later"), "before")
 	f.RequireSuccess("dump", fileSystemName, dumpPath)
-	f.RequireSuccess("load", "copy", dumpPath)
+	f.loadWithoutClaim(t, "copy", dumpPath)
 	waitForStorageClock(t)
 	writeFile(t, original.Path("later"), "after")
 	require.Zero(t, original.Stop(syscall.SIGTERM))

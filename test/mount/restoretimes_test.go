@@ -126,3 +126,25 @@ func TestTruncationByAPIReplacesRestoredContents(t *testing.T) {
 		requireText(t, "new", b.Path(name))
 	}
 }
+
+func TestRestoreOverCopyFromBeforeDumpNeedsAdoption(t *testing.T) {
+	t.Parallel()
+	for name, signal := range map[string]syscall.Signal{"running": 0, "stopped": syscall.SIGTERM, "crashed": syscall.SIGKILL} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			m, dumpPath := f.mount(), filepath.Join(t.TempDir(), "dump")
+			writeFile(t, m.Path("frame"), "old")
+			require.Zero(t, m.Stop(syscall.SIGTERM))
+			m = f.mount()
+			copied := f.copyDataDirectory(t)
+			writeFile(t, m.Path("frame"), "new")
+			if signal != 0 {
+				m.Stop(signal)
+			}
+			f.RequireSuccess("dump", fileSystemName, dumpPath)
+			f.RequireSuccess("load", "copy", dumpPath)
+			token := copied.requireMountRefusal("a copy from before the dump", "copy")
+			requireText(t, "old", f.StartMount("copy", "--data-dir", copied.dataDirectory, "--adopt-data-dir", token).Path("frame"))
+		})
+	}
+}
