@@ -70,7 +70,7 @@ func TestQuotaCommands(t *testing.T) {
 func TestServerAtItsMemoryLimitRefusesGrowth(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	c := harness.StartCluster(t, localcluster.Config{Directory: directory})
+	c := harness.StartCluster(t, localcluster.Config{Directory: directory, BasePort: harness.ChooseBasePort(t)})
 	c.RequireSuccess("fs", "create", "show")
 	c.RequireSuccess("touch", "show:/file")
 	require.NoError(t, c.Stop())

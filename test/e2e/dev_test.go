@@ -65,7 +65,7 @@ func isProcessRunning(pid int) bool {
 func TestDevStopsAndRestartsWithItsData(t *testing.T) {
 	t.Parallel()
 	directory := filepath.Join(t.TempDir(), "new")
-	dev := startDev(t, directory, "--server-count", "3", "--base-port", "0")
+	dev := startDev(t, directory, "--server-count", "3", "--base-port", fmt.Sprint(harness.ChooseBasePort(t)))
 	require.Len(t, dev.Managers, 3)
 	require.Len(t, dev.Nodes, 6)
 	for index, node := range dev.Nodes {
