@@ -82,6 +82,23 @@ func (s *Store) HasAbandonedWrites(number uint64, content *File) (bool, error) {
 	return err == nil && !isLocked, err
 }
 
+// HasBytesToErase is HasAbandonedWrites, but also counts bytes past the size that were uncommitted in a restored dump.
+func (s *Store) HasBytesToErase(ctx context.Context, fileSystem *client.FileSystem, number uint64, content *File) (bool, error) {
+	own := s.findOwnRestore()
+	if isAbandoned, err := s.HasAbandonedWrites(number, content); isAbandoned || err != nil || own == nil {
+		return isAbandoned, err
+	}
+	stored, err := content.file.Stat()
+	if err != nil || stored.ModTime().UnixNano() > own.Start || s.isNewerThanDump(stored) {
+		return false, err
+	}
+	if isLocked, err := s.isInodeLocked(dirtyLockName, number); isLocked || err != nil {
+		return false, err
+	}
+	info, err := fileSystem.LstatAt(ctx, number, "")
+	return err == nil && uint64(stored.Size()) > info.Attributes.Size, err
+}
+
 // EraseAbandoned removes such bytes, so that an extension reads as zeros. The size lock must be exclusive.
 func (s *Store) EraseAbandoned(ctx context.Context, fileSystem *client.FileSystem, number uint64) error {
 	content, err := s.Open(number)
@@ -91,7 +108,7 @@ func (s *Store) EraseAbandoned(ctx context.Context, fileSystem *client.FileSyste
 		return err
 	}
 	defer content.Close()
-	if isAbandoned, err := s.HasAbandonedWrites(number, content); !isAbandoned {
+	if isAbandoned, err := s.HasBytesToErase(ctx, fileSystem, number, content); !isAbandoned {
 		return err
 	}
 	// The new change time fences a commit that is still in flight.

@@ -108,7 +108,7 @@ func (f *fileSystem) beginWrites(ctx context.Context, file *openFile, content *c
 	if file.dirtyLock != nil {
 		return nil
 	}
-	isAbandoned, err := f.store.HasAbandonedWrites(file.number, content)
+	isAbandoned, err := f.store.HasBytesToErase(ctx, f.root, file.number, content)
 	if isAbandoned {
 		return errDiscardPending
 	}

@@ -3,6 +3,7 @@ package mount
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -48,4 +49,24 @@ func TestKnownBugRestoreOverFirstReleaseShowsLaterContents(t *testing.T) {
 		violation = fmt.Errorf("the restored file reads as %q", text)
 	}
 	knownbug.ExpectFailure(t, "rename-before-first-mount", violation)
+}
+
+func TestExtensionAfterRestoreShowsNoUncommittedBytes(t *testing.T) {
+	f := startFixture(t)
+	m, dumpPath := f.mount(), filepath.Join(t.TempDir(), "dump")
+	writeFile(t, m.Path("truncated"), "base")
+	writeFile(t, m.Path("appended"), "base")
+	require.Zero(t, m.Stop(syscall.SIGTERM))
+	for _, path := range f.listContentFiles() { // The commits of these bytes would follow the dump.
+		writeFile(t, path, "basehidden")
+	}
+	waitForStorageClock(t)
+	f.RequireSuccess("dump", fileSystemName, dumpPath)
+	f.RequireSuccess("fs", "delete", fileSystemName, "--yes")
+	f.RequireSuccess("load", fileSystemName, dumpPath)
+	m = f.mount()
+	require.NoError(t, os.Truncate(m.Path("truncated"), 6))
+	requireText(t, "base\x00\x00", m.Path("truncated"))
+	runScript(t, `printf ! >> "$1"`, m.Path("appended"))
+	requireText(t, "base!", m.Path("appended"))
 }
