@@ -14,12 +14,12 @@ The [fix for ACLs](bug-import-grants-acl-mask.md) reads them through `/proc/self
 
 ## Fix
 
-Open; none was tried.
+Without `/proc`, it reads the ACL by the entry's path below the source.
 
 ## Cost
 
-None of its own.
+None.
 
 ## Test
 
-None.
+`TestImportNeedsNoProc`.

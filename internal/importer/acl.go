@@ -19,7 +19,8 @@ const (
 
 // readStatus is fstatat without following a symbolic link, except that the group bits of the mode are the effective
 // permissions of the owning group. If the entry has an ACL, fstatat returns its mask there, which may be wider.
-func readStatus(descriptor int, name string, status *unix.Stat_t) error {
+func (d *directory) readStatus(source, name string, status *unix.Stat_t) error {
+	descriptor := int(d.file.Fd())
 	if err := unix.Fstatat(descriptor, name, status, unix.AT_SYMLINK_NOFOLLOW); err != nil {
 		return err
 	}
@@ -28,6 +29,10 @@ func readStatus(descriptor int, name string, status *unix.Stat_t) error {
 	}
 	path := fmt.Sprintf("/proc/self/fd/%d/%s", descriptor, name) // getxattrat needs Linux 6.13.
 	acl, err := readACL(path)
+	if errors.Is(err, unix.ENOENT) { // A chroot may lack /proc.
+		path = d.getPath(source, name)
+		acl, err = readACL(path)
+	}
 	if err != nil && !errors.Is(err, unix.ENODATA) && !errors.Is(err, unix.EOPNOTSUPP) {
 		return fmt.Errorf("read the ACL of %s: %w", path, err)
 	}

@@ -111,7 +111,7 @@ func Import(ctx context.Context, config Config, statistics *Statistics) error {
 	}
 	defer file.Close()
 	var status unix.Stat_t
-	if err := readStatus(int(file.Fd()), ".", &status); err != nil {
+	if err := (&directory{file: file}).readStatus(config.Source, ".", &status); err != nil {
 		return treewalk.ReplacePath("stat", config.Source, err)
 	}
 	i := &importer{Config: config, statistics: statistics, sourceDevice: status.Dev,
@@ -229,7 +229,7 @@ func (i *importer) isDestination(ctx context.Context, d *directory, entry *sourc
 	}
 	var status unix.Stat_t
 	before, beforeError := i.FileSystem.StatAt(ctx, i.destinationInode, "")
-	sourceError := readStatus(int(d.file.Fd()), entry.name, &status)
+	sourceError := d.readStatus(i.Source, entry.name, &status)
 	after, afterError := i.FileSystem.StatAt(ctx, i.destinationInode, "")
 	if err := cmp.Or(beforeError, afterError); err != nil {
 		return false, i.wrapDestinationError("stat", &directory{}, "", err)
@@ -241,7 +241,7 @@ func (i *importer) isDestination(ctx context.Context, d *directory, entry *sourc
 // readNode fills entry.status and returns the inode to create.
 func (i *importer) readNode(d *directory, entry *sourceEntry) (client.Node, error) {
 	descriptor := int(d.file.Fd())
-	if err := readStatus(descriptor, entry.name, &entry.status); err != nil {
+	if err := d.readStatus(i.Source, entry.name, &entry.status); err != nil {
 		return client.Node{}, err
 	}
 	node := buildNode(&entry.status, i.FileSystem.Credentials())

@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -56,4 +58,18 @@ func TestImportSkipsItsDestination(t *testing.T) {
 
 	c.RequireFailure(1, "into itself", "import", mount.Path("project"), "show:/project/shot/backup")
 	require.Equal(t, "show:/project/shot/backup/shot\nshow:/project/shot/backup/shot/frame\n", c.RequireSuccess("find", "show:/project/shot/backup"))
+}
+
+func TestImportNeedsNoProc(t *testing.T) {
+	t.Parallel()
+	if err := exec.Command("unshare", "--map-root-user", "--mount", "true").Run(); err != nil {
+		t.Skipf("cannot create a mount namespace: %v", err)
+	}
+	source := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(source, "file"), nil, 0o640))
+	c := harness.StartCluster(t, localcluster.Config{})
+	output, err := exec.Command("unshare", "--map-root-user", "--mount", "sh", "-ec",
+		`mount -t tmpfs none /proc; export RANGEFS_MANAGERS="$1"; "$0" fs create show; "$0" import "$2" show:/copy`,
+		harness.GetBinary(t), strings.Join(c.Managers(), ","), source).CombinedOutput()
+	require.NoError(t, err, string(output))
 }
