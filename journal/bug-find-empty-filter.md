@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-None of its own.
+`TestFindMatchesShellPatterns`.

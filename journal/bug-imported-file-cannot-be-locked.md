@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`TestImportedContentsFailUntilReplaced` locks four imported files from two mounts.
+`TestImportedContentsFailUntilReplaced`.

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`TestRestoreOverStoreOfFirstRelease` locks such a file, and `TestTruncationByAPIReplacesRestoredContents` does so from two mounts.
+`TestRestoreOverStoreOfFirstRelease`.

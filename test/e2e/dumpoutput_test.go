@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/localcluster"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
@@ -35,4 +36,16 @@ func TestDumpOutput(t *testing.T) {
 			require.Equal(t, expected, c.RunCommand(command).ExitCode, redirection)
 		}
 	})
+}
+
+func TestKnownBugDumpRefusesDevNull(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Config{})
+	c.RequireSuccess("fs", "create", "show")
+	output, err := os.OpenFile(os.DevNull, os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer output.Close()
+	command := c.NewCommand("dump", "show", "-")
+	command.Stdout = output
+	knownbug.ExpectFailure(t, "dump-refuses-dev-null", command.Run())
 }
