@@ -161,6 +161,11 @@ func (m *Mount) start(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return errors.Join(err, detachMount(m.mountPoint))
 	}
+	go func() {
+		if err := runWatchdog(f.device.Load(), m.unmounted); err != nil {
+			f.logger.Warn("cannot start the watchdog; after SIGKILL, the mount may need umount -f", "error", err)
+		}
+	}()
 	return nil
 }
 

@@ -159,6 +159,9 @@ func (m *Mount) ReadLog() string {
 	return string(log)
 }
 
+// GetProcessID returns the id of the process.
+func (m *Mount) GetProcessID() int { return m.command.Process.Pid }
+
 // SendSignal sends a signal to the process.
 func (m *Mount) SendSignal(signal syscall.Signal) {
 	require.NoError(m.t, m.command.Process.Signal(signal))
