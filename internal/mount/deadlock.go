@@ -62,6 +62,21 @@ func (t *lockTable) encodeWait(in *fuse.LkIn) []byte {
 	return record
 }
 
+// withdrawWaits precedes the end of a lock of owner, which another of its threads can cause. It needs publication.
+func (t *lockTable) withdrawWaits(owner lockOwner) {
+	t.published.Range(func(waiter, publisher any) bool {
+		if publisher == owner {
+			t.withdrawWait(waiter.(*contents.Waiter))
+		}
+		return true
+	})
+}
+
+func (t *lockTable) withdrawWait(waiter *contents.Waiter) {
+	waiter.Remove()
+	t.published.Delete(waiter)
+}
+
 // deadlockDetector finds the deadlocks of one blocking request with the processes of other mounts.
 type deadlockDetector struct {
 	// searchedAge is the age of the wait at the last search.
@@ -71,18 +86,28 @@ type deadlockDetector struct {
 	previous    map[string][]byte
 }
 
-// isDeadlocked follows each refused attempt. The caller must remove d.waiter afterwards.
+func (d *deadlockDetector) publishWait(f *fileSystem, in *fuse.LkIn) {
+	f.locks.publication.Lock()
+	defer f.locks.publication.Unlock()
+	record := f.locks.encodeWait(in)
+	if _, isPublished := f.locks.published.Load(d.waiter); isPublished && bytes.Equal(record, d.record) {
+		return
+	}
+	f.locks.withdrawWait(d.waiter)
+	if d.record, d.waiter = record, nil; record != nil {
+		if d.waiter, _ = f.store.PublishWaiter(record); d.waiter != nil { // The next search repeats a failure.
+			f.locks.published.Store(d.waiter, lockOwner{id: in.Owner})
+		}
+	}
+}
+
+// isDeadlocked follows each refused attempt. The caller must withdraw d.waiter afterwards.
 func (d *deadlockDetector) isDeadlocked(f *fileSystem, in *fuse.LkIn, age time.Duration) bool {
 	if age-d.searchedAge < min(max(d.searchedAge/2, minDeadlockInterval), maxDeadlockInterval) {
 		return false
 	}
 	d.searchedAge = age
-	if record := f.locks.encodeWait(in); d.waiter == nil || !bytes.Equal(record, d.record) {
-		d.waiter.Remove()
-		if d.record, d.waiter = record, nil; record != nil {
-			d.waiter, _ = f.store.PublishWaiter(record) // The next search repeats a failure.
-		}
-	}
+	d.publishWait(f, in)
 	if d.waiter == nil {
 		return false
 	}

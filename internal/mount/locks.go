@@ -147,6 +147,13 @@ func (f *fileSystem) clearLock(ctx context.Context, file *openFile, request lock
 }
 
 func (f *fileSystem) setLock(content *contents.File, request lockRecord) error {
+	f.locks.publication.RLock()
+	defer f.locks.publication.RUnlock()
+	if request.Typ != syscall.F_WRLCK && f.locks.hasLock(request.number, func(held lockRecord) bool {
+		return held.owner == request.owner && held.Typ != request.Typ && held.overlaps(request)
+	}) {
+		f.locks.withdrawWaits(request.owner)
+	}
 	err := setStoredLock(content, request)
 	if err == nil {
 		f.locks.applyRequest(request)
@@ -169,7 +176,7 @@ func (f *fileSystem) SetLkw(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Statu
 	var waitingLock *contents.File
 	var detector deadlockDetector
 	defer func() {
-		detector.waiter.Remove()
+		f.locks.withdrawWait(detector.waiter)
 		if waitingLock != nil {
 			waitingLock.Close()
 		}

@@ -34,6 +34,10 @@ type lockTable struct {
 	// byNumber changes under the lock of the file. Its slices are never modified.
 	byNumber map[uint64][]lockRecord
 	waiters  map[*fuse.LkIn]lockRecord
+	// publication is held exclusively while a wait is published, and shared while a lock changes.
+	publication sync.RWMutex
+	// published maps each *contents.Waiter to its lockOwner.
+	published sync.Map
 }
 
 func (t *lockTable) listLocks(number uint64) []lockRecord {

@@ -64,7 +64,12 @@ func (f *fileSystem) commitAndUnlock(ctx context.Context, file *openFile, unlock
 
 // dropLocks releases the selected locks of a locked file, and closes the descriptors of the owners that have no other.
 func (f *fileSystem) dropLocks(file *openFile, isSelected func(lockRecord) bool) {
+	f.locks.publication.RLock()
+	defer f.locks.publication.RUnlock()
 	removed := f.locks.removeLocks(file.number, isSelected)
+	for _, held := range removed {
+		f.locks.withdrawWaits(held.owner)
+	}
 	for owner, content := range file.locks {
 		if !f.locks.hasLock(file.number, func(held lockRecord) bool { return held.owner == owner }) {
 			content.Close()

@@ -232,17 +232,37 @@ func TestChainOfWaitersAcrossMountsIsNoDeadlock(t *testing.T) {
 		require.NoError(t, errors.Join(err, input.Close()))
 		processes = append(processes, process)
 	}
-	countRecords := func() int {
-		paths, _ := filepath.Glob(f.dataDirectory + "/*/waiters/*")
-		return len(paths)
-	}
-	harness.WaitUntil(t, "the waits are published", func() bool { return countRecords() == 3 })
+	harness.WaitUntil(t, "the waits are published", func() bool { return f.countWaiters() == 3 })
 	time.Sleep(3 * time.Second) // It covers two more searches.
 	require.NoError(t, holderInput.Close())
 	for _, process := range processes {
 		require.NoError(t, process.Wait())
 	}
-	require.Zero(t, countRecords())
+	require.Zero(t, f.countWaiters())
+}
+
+func TestUnlockByAnotherThreadWithdrawsWait(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startSerialFixture(t)
+	m := f.mount()
+	holder, input := startLockProcess(t, m.Path("awaited"))
+	awaited, result := openFile(t, m.Path("awaited"), os.O_RDWR), make(chan error, 1)
+	go func() { result <- setRangeLock(awaited, unix.F_SETLKW, unix.F_WRLCK, 0, 0) }()
+	defer func() { require.NoError(t, errors.Join(input.Close(), holder.Wait(), <-result)) }()
+	for _, unlock := range []func(*os.File) error{
+		func(file *os.File) error { return setRangeLock(file, unix.F_SETLK, unix.F_UNLCK, 0, 0) }, (*os.File).Close,
+	} {
+		held := openFile(t, m.Path("held"), os.O_CREATE|os.O_RDWR)
+		require.NoError(t, setRangeLock(held, unix.F_SETLK, unix.F_WRLCK, 0, 0))
+		harness.WaitUntil(t, "the wait is published", func() bool { return f.countWaiters() == 1 })
+		require.NoError(t, unlock(held))
+		require.Zero(t, f.countWaiters())
+	}
+}
+
+func (f fixture) countWaiters() int {
+	paths, _ := filepath.Glob(f.dataDirectory + "/*/waiters/*")
+	return len(paths)
 }
 
 func TestReadOnlyMountLocksUnwrittenFile(t *testing.T) {
