@@ -81,7 +81,8 @@ func (d *daemonOptions) runDaemon(ctx context.Context, options *globalOptions, r
 	logger.Info("starting", "role", role, "name", config.Name, "version", getBuildInfo().Version,
 		"listen", config.ListenAddress, "data_dir", config.DataDirectory, "tls", config.TLS != nil)
 	if err := run(ctx, node.SystemEnvironment(logger), config); errors.Is(err, rpc.ErrClusterMismatch) {
-		return fmt.Errorf("%w. Correct --managers, or start with an empty --data-dir instead of %q", err, config.DataDirectory)
+		return fmt.Errorf("%w. Correct --managers. If the managers have lost their disks, keep %q and rebuild them with --rebuild-from. "+
+			"Only if its cluster is no longer needed, start with an empty --data-dir", err, config.DataDirectory)
 	} else if err != nil {
 		return err
 	}

@@ -50,7 +50,7 @@ func TestDaemonRefusesBadConfiguration(t *testing.T) {
 	require.NoError(t, other.Terminate("server-1"))
 	foreignDirectory := getNode(other, "server-1").DataDirectory
 	requireRefusal("another cluster", "server", "new", freeAddress, foreignDirectory)
-	requireRefusal("start with an empty --data-dir", "server", "new", freeAddress, foreignDirectory)
+	requireRefusal("--rebuild-from. Only if its cluster is no longer needed, start with an empty --data-dir", "server", "new", freeAddress, foreignDirectory)
 	requireRefusal("server", "manager", "new", freeAddress, foreignDirectory)
 
 	other.RestartNodes("server-1")
