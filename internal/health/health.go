@@ -120,6 +120,9 @@ func Diagnose(status *pb.ClusterStatus, servers []*pb.ServerInfo, unavailableFil
 		addProblem(LevelDegraded, "Start more with 'rangefs server run'.",
 			"Servers registered: %d. Tolerating one failure needs three.", status.ServerCount)
 	}
+	if len(status.Managers) == replicaCount-1 {
+		addProblem(LevelDegraded, "Start a third with 'rangefs manager run', and stop neither until then.", "Managers: 2. Their majority needs both.")
+	}
 	if len(problems) == 0 {
 		return LevelHealthy, problems
 	}

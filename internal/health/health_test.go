@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,6 +30,7 @@ func TestDiagnose(t *testing.T) {
 		{&pb.ClusterStatus{}, buildServers(3, 10), LevelDegraded, "10 of 13 (s3, s4, s5, s6, s7, s8, s9, s10 and 2 more)"},
 		{&pb.ClusterStatus{Managers: []*pb.ManagerInfo{{Name: "m"}}}, buildServers(3, 0), LevelDegraded, "Managers down: 1 of 1 (m)"},
 		{&pb.ClusterStatus{Managers: []*pb.ManagerInfo{{Name: "m", IsLive: true}}}, buildServers(3, 0), LevelDegraded, "do not vote yet: 1 of 1 (m)"},
+		{&pb.ClusterStatus{Managers: slices.Repeat([]*pb.ManagerInfo{{IsLive: true, IsVoter: true}}, 2)}, buildServers(3, 0), LevelDegraded, "needs both"},
 		{&pb.ClusterStatus{UnderReplicatedPartitionCount: 4}, buildServers(3, 0), LevelDegraded, "too few live replicas: 4"},
 		{&pb.ClusterStatus{UnavailablePartitionCount: 2}, buildServers(1, 2), LevelUnavailable, "without a leader: 2 (show1)"},
 	} {
