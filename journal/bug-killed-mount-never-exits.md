@@ -10,7 +10,7 @@ After SIGKILL beside `flock` and `sendfile`, one thread remained, in 3 of 109 ki
 
 ## Cause
 
-A notification waited uninterruptibly for a page whose READ the process would never answer. That thread kept `/dev/fuse` open, so the kernel did not end
+NOTIFY_STORE waited uninterruptibly for a page whose READ the process would never answer. That thread kept `/dev/fuse` open, so the kernel did not end
 the connection. The [notifications of a new size](bug-stat-races-truncation.md) had made that likely.
 
 ## Fix
@@ -24,4 +24,5 @@ One idle shell per mount.
 
 ## Test
 
-`TestMountExitsIfKilledDuringNotification`, `TestKnownBugMountKilledWithWatchdogHangs`.
+`TestMountExitsIfKilledDuringNotification`, `TestKnownBugMountKilledWithWatchdogHangs`. A first version blocked an invalidation instead,
+which SIGKILL ends, so it passed without the fix.

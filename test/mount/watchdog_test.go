@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -24,37 +25,53 @@ func killDuringNotification(t *testing.T, killsWatchdog bool, timeout time.Durat
 	skipUnlessRoot(t)
 	f := startSerialFixture(t)
 	m := f.mount()
-	holder := openFile(t, m.Path("sparse"), os.O_CREATE|os.O_RDWR)
-	require.NoError(t, tryFlock(holder, unix.LOCK_EX))
-	defer f.delayReleases(t, m)()
+	writeFile(t, m.Path("file"), strings.Repeat("x", 4096))
+	var readers sync.WaitGroup
+	defer readers.Wait()
 	defer func() { require.NoError(t, unix.Unmount(m.Directory, unix.MNT_FORCE|unix.MNT_DETACH)) }()
-	result := make(chan error, 1)
-	go func() { result <- tryFlock(holder, unix.LOCK_UN) }() // The mount drops the pages of the delayed reads.
-	readThreads := func() (channels string) {
-		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/wchan", m.GetProcessID()))
-		for _, path := range paths {
-			channel, _ := os.ReadFile(path) // The thread may have exited.
-			channels += string(channel)
-		}
-		return channels
+	for range 4 {
+		file, sink := int(openFile(t, m.Path("file"), os.O_RDONLY).Fd()), int(openFile(t, os.DevNull, os.O_WRONLY).Fd())
+		readers.Go(func() {
+			for unix.Fchmod(file, 0o644) == nil { // It reports the end of the mount.
+				_ = unix.Flock(file, unix.LOCK_SH)
+				_, _ = unix.Sendfile(sink, file, new(int64), 4096)
+			}
+		})
 	}
-	harness.WaitUntil(t, "a notification waits for a page", func() bool { return regexp.MustCompile("folio|lock_page").MatchString(readThreads()) })
+	readThreads := func(name string) (text string) {
+		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/%s", m.GetProcessID(), name))
+		for _, path := range paths {
+			data, _ := os.ReadFile(path) // The thread may have exited.
+			text += string(data)
+		}
+		return text
+	}
 	watchdogID := 0
 	harness.WaitUntil(t, "the watchdog handles its signal", func() bool {
 		watchdogID = findWatchdog(m)
 		return watchdogID != 0
 	})
+	// The loop stops the mount while a NOTIFY_STORE waits for a page. Without kernel stacks, the kill comes at a random instant.
+	for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); time.Sleep(2 * time.Millisecond) {
+		m.SendSignal(syscall.SIGSTOP)
+		for regexp.MustCompile(`\) [RS] `).MatchString(readThreads("stat")) && time.Now().Before(deadline) {
+			time.Sleep(time.Millisecond)
+		}
+		if strings.Contains(readThreads("stack"), "filemap_get_folio") {
+			break
+		}
+		m.SendSignal(syscall.SIGCONT)
+	}
 	if killsWatchdog {
 		require.NoError(t, unix.Kill(watchdogID, unix.SIGKILL))
 	}
 	m.SendSignal(syscall.SIGKILL)
 	t.Cleanup(func() { m.Wait() })
-	for deadline := time.Now().Add(timeout); readThreads() != ""; time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); readThreads("stat") != ""; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			return errors.New("the mount has survived SIGKILL")
 		}
 	}
-	require.Error(t, <-result)
 	return nil
 }
 
