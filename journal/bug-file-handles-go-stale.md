@@ -14,7 +14,8 @@ The kernel could resolve handles only from its cache.
 
 ## Fix
 
-No handle is issued, from Linux 6.9. See [bug-phantom-name-and-file-handles.md](bug-phantom-name-and-file-handles.md).
+The mount sets `FUSE_NO_EXPORT_SUPPORT`, so no handle is issued from Linux 6.9. Real handles would need lasting node ids, which the aliases of
+directories are not.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# The HTTP listener had no body timeout or connection limit
+# The HTTP listener had no connection limit
 
 ## Found by
 
@@ -6,17 +6,15 @@ An independent reviewer of the transport, a model.
 
 ## Symptom
 
-A client without a certificate announced one byte of body and kept its connection for good. Enough of those use up the
-daemon's descriptors.
+Clients without a certificate could use up the daemon's descriptors.
 
 ## Cause
 
-Only the header and the idle time had timeouts. Neither the body, nor an unread response, nor the number of connections was bounded.
+Nothing bounded the number of connections.
 
 ## Fix
 
-A request has 10 s and its response 60 s. The 129th connection closes the one with the oldest request. Refusing the new one
-instead would let 128 idle connections fail every health check.
+The 129th connection closes the one with the oldest request. Refusing the new one instead would let 128 idle connections fail every health check.
 
 ## Cost
 
@@ -24,4 +22,4 @@ instead would let 128 idle connections fail every health check.
 
 ## Test
 
-`TestIncompleteRequestBodyTimesOut`, `TestConnectionLimitClosesTheOldest`.
+`TestConnectionLimitClosesTheOldest`.

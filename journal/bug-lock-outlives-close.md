@@ -19,7 +19,8 @@ The mount records the handle of each locked range, and a RELEASE ends exactly th
 A `close` of a handle with such locks sets a byte of `closing.lock` until the RELEASE, and contenders on any mount retry meanwhile.
 
 FLUSH does not tell whether a `close` is the last, so that wait ends after 250 ms. A later RELEASE, as behind 128 reads or write-backs
-that wait, still gives `EAGAIN`.
+that wait, still gives `EAGAIN`. With 4,096 background requests instead, the test passed 5 of 5 runs. That was not kept: it only moves the limit,
+lets waiting requests take 1 GiB of buffers, and does not help if the holder's mount stalls.
 
 ## Cost
 

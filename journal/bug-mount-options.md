@@ -1,4 +1,4 @@
-# Mount options were ignored, and harmful mount points accepted
+# `suid` and `dev` were ignored through mount(8)
 
 ## Found by
 
@@ -6,24 +6,21 @@ An independent tester of the mount, a model.
 
 ## Symptom
 
-`suid` and `dev` had no effect through mount(8), and `remount` was an unknown option. A data directory below the mount point was
-accepted, and so hidden. Repeating the command stacked a second mount.
+Neither option had an effect, on the command line or in fstab.
 
 ## Cause
 
-mount(8) omits its own defaults, `suid` and `dev`, from the options of a helper. The other three were not implemented.
+mount(8) omits its own defaults from the options of a helper.
 
 ## Fix
 
 The helper reads those two from the command line of mount(8) and from fstab. Adopting the defaults of mount(8) would be simpler, but
-would let any client's root plant a set-user-ID program on every machine with a plain fstab line. `remount` calls mount(2). Both mount
-points are refused, and so is one above the certificate directory.
+would let any client's root plant a set-user-ID program on every machine with a plain fstab line.
 
 ## Cost
 
-A mount that has started read-only refuses `remount,rw`, since its data directory is not claimed for writing. Two commands that start at the
-same instant can still stack their mounts.
+None.
 
 ## Test
 
-`TestMountCommandAppliesOptionsAndRemounts`, `TestMountRefusesToHideItsOwnFilesOrAnotherMount`.
+`TestMountCommandAppliesOptionsAndRemounts`.

@@ -10,11 +10,12 @@ The command fails on a mount that started read-only.
 
 ## Cause
 
-Its data directory is not claimed for writing.
+Its data directory is not claimed for writing, and its content files are open for reading only.
 
-## Open
+## Not a bug
 
-Unmount it and mount it again. See [bug-mount-options.md](bug-mount-options.md).
+It is a clear refusal at a documented limit: the error says to unmount and mount again, and nothing changes. The first release refused every
+`remount`. Reopening the content files would drop the locks that programs hold through them.
 
 ## Cost
 
@@ -22,4 +23,4 @@ None.
 
 ## Test
 
-None.
+`TestMountCommandAppliesOptionsAndRemounts`.

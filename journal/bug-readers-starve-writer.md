@@ -15,7 +15,8 @@ A blocking request polls, and seldom or never met an instant without a reader.
 ## Fix
 
 After 1 s the writer sets a byte of `waiting.lock`, for which blocking shared requests on every mount wait. That wait is bounded, since
-an unbounded one could deadlock. Non-blocking readers, and those whose locks overlap for longer, can still starve a writer, as on a local disk.
+an unbounded one could deadlock. Non-blocking readers, and those whose locks overlap for longer, can still starve a writer, as on a local disk:
+on ext4, eight readers that each held `flock` or `fcntl` locks for 0.3 to 0.5 s kept a writer waiting for their whole run of 10 s.
 
 ## Cost
 

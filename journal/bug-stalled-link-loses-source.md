@@ -7,6 +7,7 @@ A review of the project's records, by a model.
 ## Symptom
 
 Known from reasoning only. A link that was stalled for 1.5 s, while another name was unlinked beside three lookups, succeeded in 20 of 20 runs.
+So did 42 links that began 1.2 s after the unlink of another name by a `SCHED_IDLE` thread beside three busy loops.
 
 ## Cause
 
