@@ -114,6 +114,10 @@ func parseSystemCall(text string, threadID uint32) (current systemCall, err erro
 	if err != nil {
 		return systemCall{}, fmt.Errorf("system call of thread %d: %w", threadID, err)
 	}
+	// A worker of io_uring has neither a stack pointer nor a program counter, and keeps the other registers of its creator.
+	if strings.TrimSpace(text) == "0x0 0x0" {
+		current = systemCall{number: unix.SYS_IO_URING_ENTER}
+	}
 	current.kind = current.classify()
 	return current, nil
 }

@@ -22,3 +22,9 @@ func FuzzParseSystemCall(f *testing.F) {
 		}
 	})
 }
+
+func TestWorkerOfIOUringDoesNotShowItsCreatorsCall(t *testing.T) {
+	current, err := parseSystemCall(fmt.Sprintf("%d 0x3 0x7ffc10 0x1000 0x0 0x0 0x0 0x0 0x0\n", unix.SYS_PREAD64), 0)
+	require.NoError(t, err)
+	require.Equal(t, systemCall{number: unix.SYS_IO_URING_ENTER}, current)
+}
