@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/internal/contents"
 )
@@ -25,6 +26,9 @@ type cleanPage struct {
 	hash uint64
 }
 
+// zeroPageHash identifies a page that needs no copy in cleanPages.overflow.
+var zeroPageHash = xxhash.Sum64(nil)
+
 // hashPage hashes the first page of data, without its padding.
 func hashPage(data []byte) uint64 {
 	return xxhash.Sum64(bytes.TrimRight(limitBuffer(data, 0, pageSize), "\x00"))
@@ -39,6 +43,8 @@ type cleanPages struct {
 	totalCount *atomic.Int64
 	// overflow holds the other pages at their offsets.
 	overflow *os.File
+	// overflowLimit is in bytes. overflowWriteCount includes the writes that it has prevented.
+	overflowLimit, overflowWriteCount uint64
 }
 
 // record copies the pages of data, which starts at a page boundary. Like the kernel, it pads the last one with zeros.
@@ -65,16 +71,31 @@ func (p *cleanPages) savePage(data []byte, offset uint64) {
 	p.byOffset[offset] = cleanPage{padded, hashPage(data)}
 	if padded != nil {
 		clear(padded[copy(padded, data):])
-	} else if p.overflow != nil {
+	} else if p.overflow != nil && p.byOffset[offset].hash != zeroPageHash && p.hasOverflowSpace() {
 		padded = make([]byte, pageSize)
 		copy(padded, data)
 		_, _ = p.overflow.WriteAt(padded, int64(offset)) // loadPage detects a failure.
 	}
 }
 
+// hasOverflowSpace keeps the copies from taking the space that writes need.
+func (p *cleanPages) hasOverflowSpace() bool {
+	const freeSpaceDivisor, pagesPerCheck = 16, 256
+	if p.overflowWriteCount%pagesPerCheck == 0 {
+		var status unix.Statfs_t
+		_ = unix.Fstatfs(int(p.overflow.Fd()), &status) // After a failure, no space is free.
+		p.overflowLimit = status.Bavail * uint64(status.Bsize) / freeSpaceDivisor
+	}
+	p.overflowWriteCount++
+	return min(p.overflowWriteCount, uint64(len(p.byOffset)))*pageSize <= p.overflowLimit
+}
+
 // loadPage returns nil if the copy of the page at offset is lost.
 func (p *cleanPages) loadPage(offset uint64) []byte {
 	page := p.byOffset[offset]
+	if page.data == nil && page.hash == zeroPageHash {
+		return make([]byte, pageSize)
+	}
 	if page.data != nil || p.overflow == nil {
 		return page.data
 	}

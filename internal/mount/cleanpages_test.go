@@ -1,0 +1,26 @@
+package mount
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCopiesSkipZerosAndLeaveFreeSpace(t *testing.T) {
+	overflow, err := os.CreateTemp(t.TempDir(), "")
+	require.NoError(t, err)
+	defer overflow.Close()
+	pages := cleanPages{byOffset: map[uint64]cleanPage{}, overflow: overflow}
+	pages.savePage([]byte("first"), 0)
+	pages.savePage(make([]byte, pageSize), pageSize)
+	pages.overflowLimit = pageSize
+	pages.savePage([]byte("third"), 2*pageSize)
+
+	info, err := overflow.Stat()
+	require.NoError(t, err)
+	require.EqualValues(t, pageSize, info.Size())
+	require.Equal(t, "first", string(pages.loadPage(0)[:5]))
+	require.Equal(t, make([]byte, pageSize), pages.loadPage(pageSize))
+	require.Nil(t, pages.loadPage(2*pageSize))
+}
