@@ -89,3 +89,19 @@ func TestKnownBugBatchesDelayOtherClients(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "batches-delay-other-clients", violation)
 }
+
+func TestKnownBugLostPartitionFailsPathsThroughIt(t *testing.T) {
+	runWithTwoPartitions(t, func(t *testing.T, f *fixture, healthy, lost uint64, killMajority func()) {
+		u := f.open(client.Config{Timeout: 5 * time.Second})
+		for entry, err := range u.List(f.ctx, "/", client.ListOptions{}) {
+			if require.NoError(t, err); entry.Inode == healthy {
+				require.NoError(t, u.RenameAt(f.ctx, client.RootInode, entry.Name(), lost, "healthy", client.RenameOptions{}))
+			}
+		}
+		f.check(u.CreateAt(f.ctx, lost, "healthy/before", 0o644))
+		killMajority()
+		time.Sleep(2 * leaseDuration)
+		f.check(u.CreateAt(f.ctx, healthy, "by-number", 0o644))
+		knownbug.ExpectFailure(t, "lost-partition-fails-paths", getError(u.CreateAt(f.ctx, lost, "healthy/after", 0o644)))
+	})
+}

@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-None.
+`TestKnownBugDeletionsDuringDumpAddMemory` shows the growth on one table.

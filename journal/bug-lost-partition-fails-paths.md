@@ -12,7 +12,7 @@ With one partition of 12 down, only 51% to 67% of frames succeeded by a path of 
 
 Each component needs the partition of its dentry, once the lease on it has expired.
 
-## Not a bug
+## Open
 
 The lookup of a component is an operation of its partition, which must refuse and serve no stale data. The first release promises that
 refusal, in `docs/guarantees.md`. Using an expired entry would give wrong answers: in the test, another client renames the directory while
@@ -24,4 +24,5 @@ None.
 
 ## Test
 
+`TestKnownBugLostPartitionFailsPathsThroughIt`,
 `TestPathThroughUnreachablePartitionIsRefused`, `TestMajorityLossAffectsOnlyPathsThroughThePartition`.
