@@ -6,22 +6,29 @@ A developer, a model, in measurements of the cut.
 
 ## Symptom
 
-If a commit of any partition takes about 900 ms, both commands exit with 75 although clients still make progress. Each of the five
-attempts pauses mutations.
+If a commit of any partition took about 900 ms, both commands exited with 75 although clients still made progress.
 
 ## Cause
 
-A freeze expires after 900 ms, and a cut needs all partitions frozen at one instant; see [consistent-cut.md](consistent-cut.md).
+A freeze ends at the first entry that is proposed 900 ms after it, and its end could be proposed only after its commit; see
+[consistent-cut.md](consistent-cut.md).
 
 ## Fix
 
-Open. A longer freeze would break the documented bound on the pause, and a cut without a pause needs versioned state. Neither was
-built. Nothing is lost, and the commands report the failure.
+Partial. The entry that ends a freeze commits as slowly as the freeze did, and the applied state is unchanged until then. After a slow
+first round, a linearizable read of each partition checks that its freeze is still in force, which proves the same as a successful end.
+Freezes last no longer than before.
 
 ## Cost
 
-None.
+One more read per partition in a slow cut. An attempt waits 5 s for a freeze, not 900 ms.
 
 ## Test
 
-`TestKnownBugSlowCommitsFailCut`
+`TestCutWithSlowCommits`, `TestFreezeEndsOnlyIfNothingChanged`, `TestKnownBugUnevenCommitsFailCut`
+
+## What remains
+
+The cut fails if a partition with mutations commits 900 ms sooner than another. Delaying each freeze by the latencies of earlier
+attempts was built and undone: with two slow disks of four, 16 of 20 runs still failed. A longer freeze would break the bound on the
+pause.

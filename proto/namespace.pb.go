@@ -232,7 +232,7 @@ const (
 	// inode (any number of the partition), inodes. Returns a list of their attributes in value. An element is
 	// empty if its inode is absent, in another partition or about to change.
 	ReadKind_READ_KIND_GET_MANY_ATTRIBUTES ReadKind = 10
-	// inode (any number of the partition). Returns only applied_index, and waits for no lock.
+	// inode (any number of the partition). Returns applied_index, and the index of a freeze in intent_index. It waits for no lock.
 	ReadKind_READ_KIND_GET_INDEX ReadKind = 11
 )
 

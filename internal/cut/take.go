@@ -3,6 +3,7 @@
 // Each partition commits a freeze, at which every replica takes a copy-on-write snapshot and after which
 // mutations wait. Once all are frozen, each commits the end of its freeze, which succeeds only if the freeze
 // has not timed out. If all succeed, the snapshots were all current between the two rounds.
+// If the first round was slow, a read that finds the freeze in force proves the same.
 package cut
 
 import (
@@ -160,7 +161,7 @@ func (t *taker) freezeAndThaw(ctx context.Context, taken *Cut) (err error) {
 	cutID, start := rand.Uint64()|1, time.Now()
 	sendFreeze := func(part *Part) (*pb.Response, error) {
 		request := &pb.Request{Freeze: &pb.Freeze{CutId: cutID, Index: part.Index}}
-		return t.call(ctx, part, pb.Method_METHOD_FREEZE, request, partition.MaxFreezeDuration)
+		return t.call(ctx, part, pb.Method_METHOD_FREEZE, request, requestTimeout)
 	}
 	// A partition that joins the route during the freeze may already hold inodes of the frozen ones.
 	for added := newParts(route.Entries); len(added) > 0 && err == nil; {
@@ -174,15 +175,27 @@ func (t *taker) freezeAndThaw(ctx context.Context, taken *Cut) (err error) {
 			added, err = t.updateRoute(ctx, taken, &route.Version)
 		}
 	}
-	thawError := runForEach(taken.Parts, func(part *Part) (err error) {
-		if part.Index != 0 {
-			_, err = sendFreeze(part)
+	thawError := runForEach(taken.Parts, func(part *Part) error {
+		if part.Index == 0 {
+			return nil
 		}
-		return err
+		isConfirmed := err == nil && time.Since(start) > partition.MaxFreezeDuration/2 && t.confirmFreeze(ctx, part)
+		if _, err := sendFreeze(part); !isConfirmed {
+			return err
+		}
+		return nil
 	})
 	taken.StartTime, taken.Pause = start, time.Since(start)
 	slices.SortFunc(taken.Parts, func(a, b *Part) int { return cmp.Compare(a.Entry.Start, b.Entry.Start) })
 	return cmp.Or(err, thawError)
+}
+
+// confirmFreeze reports whether a linearizable read finds that no applied entry has ended the freeze of part. With slow
+// commits that holds for longer than an end of the freeze would be accepted. A server of the first release confirms none.
+func (t *taker) confirmFreeze(ctx context.Context, part *Part) bool {
+	request := &pb.Request{Read: &pb.Read{Kind: pb.ReadKind_READ_KIND_GET_INDEX, Inode: part.Entry.Start}}
+	response, err := t.call(ctx, part, pb.Method_METHOD_READ, request, partition.MaxFreezeDuration/4)
+	return err == nil && response.IntentIndex == part.Index
 }
 
 func (t *taker) getRoute(ctx context.Context, sinceVersion uint64, timeout time.Duration) (*pb.RouteDelta, error) {
@@ -213,9 +226,13 @@ func (t *taker) call(ctx context.Context, part *Part, method pb.Method, request 
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	request.FileSystemId = t.fileSystemID
+	send := t.caller.Call
+	if method == pb.Method_METHOD_FREEZE {
+		send = t.caller.CallUntilDeadline // A repeated request would start another freeze.
+	}
 	for start := time.Now(); ; {
 		response := &pb.Response{}
-		_, err := t.caller.Call(ctx, part.Entry, method, request, response)
+		_, err := send(ctx, part.Entry, method, request, response)
 		if err == nil && response.Status == pb.Status_STATUS_OK {
 			return response, nil
 		}

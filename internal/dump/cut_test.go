@@ -3,6 +3,8 @@ package dump
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
+	"fmt"
 	"io"
 	"sync"
 	"testing"
@@ -67,16 +69,44 @@ func TestDumpTimeIsThatOfTheCut(t *testing.T) {
 	})
 }
 
-func TestKnownBugSlowCommitsFailCut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := startWorld(t, client.FileSystemOptions{OpenPartitions: 1})
-		for _, server := range w.Servers() {
-			server.Disk.SetSyncLatency(950 * time.Millisecond)
-			defer server.Disk.SetSyncLatency(0)
-		}
-		_, err := w.source.Create(t.Context(), "/file", 0o644)
+// dumpWithSlowDisks dumps while files are created in busyDirectoryCount directories.
+func dumpWithSlowDisks(t *testing.T, syncLatency time.Duration, fastServerCount, busyDirectoryCount int) error {
+	w := startWorld(t, client.FileSystemOptions{OpenPartitions: 4})
+	time.Sleep(5 * time.Second)
+	for number := range busyDirectoryCount {
+		_, err := w.source.Mkdir(t.Context(), fmt.Sprint("/", number), 0o755)
 		require.NoError(t, err)
-		_, err = Write(t.Context(), w.ConnectAdministrator(), "source", io.Discard, Options{})
-		knownbug.ExpectFailure(t, "slow-commits-fail-cut", err)
+	}
+	for _, server := range w.Servers()[fastServerCount:] {
+		server.Disk.SetSyncLatency(syncLatency)
+		defer server.Disk.SetSyncLatency(0)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer cancel()
+	for number := range 16 {
+		writers.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+				_, _ = w.source.Create(ctx, fmt.Sprint("/", number%busyDirectoryCount, "/", rand.Text()), 0o644)
+			}
+		})
+		time.Sleep(130 * time.Millisecond)
+	}
+	_, err := w.source.Create(t.Context(), "/file", 0o644)
+	require.NoError(t, err)
+	if _, err = Write(t.Context(), w.ConnectAdministrator(), "source", io.Discard, Options{}); err == nil {
+		w.RequireConsistent()
+	}
+	return err
+}
+
+func TestCutWithSlowCommits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { require.NoError(t, dumpWithSlowDisks(t, 950*time.Millisecond, 0, 1)) })
+}
+
+func TestKnownBugUnevenCommitsFailCut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		knownbug.ExpectFailure(t, "slow-commits-fail-cut", dumpWithSlowDisks(t, 950*time.Millisecond, 2, 16))
 	})
 }

@@ -298,6 +298,8 @@ func TestFreezeEndsOnlyIfNothingChanged(t *testing.T) {
 			f.entry.Time += int64(MaxFreezeDuration) + 1
 			require.Equal(t, Done, f.apply(f.newCreate("a")).Disposition)
 		}
+		response, _ := f.read(pb.ReadKind_READ_KIND_GET_INDEX, inode.Root, "")
+		require.Equal(t, hasTimedOut, response.IntentIndex != freeze.Freeze.Index)
 		require.Equal(t, hasTimedOut, f.apply(freeze).Disposition == Outdated)
 	}
 }

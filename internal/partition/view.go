@@ -28,6 +28,9 @@ func (v *View) Read(caller *pb.Credentials, read *pb.Read, response *pb.Response
 		return Done
 	}
 	v.partition.tables.Read(v, caller, read, response)
+	if read.Kind == pb.ReadKind_READ_KIND_GET_INDEX {
+		response.IntentIndex = v.partition.freeze.GetIndex()
+	}
 	return v.Disposition
 }
 
