@@ -17,17 +17,17 @@ Releasing a segment or deleting a replica needs a write to the WAL.
 The next segment is requested when half of the current one is written. If the disk has no space for it, the cleaner uses the other half
 to release the segments that it kept for lagging followers, as long as its copies fit. They are reused, or leave space for checkpoints.
 
-## Open
+The writes still wait once every segment holds entries that no checkpoint covers. The server then [reports its stall](bug-stalled-server-shown-as-down.md),
+and the reply lists the replicas that it has yet to delete. It removes their checkpoints, which needs no write, and the tombstones follow
+once the WAL has resumed. After a crash in between, such a replica is damaged, and the managers repeat its deletion.
 
-The writes still wait once every segment holds entries that no checkpoint covers.
-A reserved segment would be used up by ordinary entries, since the WAL is written in order. Deleting a
-checkpoint before its tombstone is durable would free space, but a stalled server sends no heartbeats, so it receives no order to
-delete.
+A reserved segment was rejected: ordinary entries would use it up, since the WAL is written in order.
 
 ## Cost
 
-After a disk was full, a lagging follower may need a snapshot.
+After a disk was full, a lagging follower may need a snapshot. A disk that holds nothing to delete stays full.
 
 ## Test
 
-`TestFullDiskReusesSegmentsThatACheckpointCovers`; `TestKnownBugFullDiskCannotDeleteAReplica` for what is open.
+`TestFullDiskReusesSegmentsThatACheckpointCovers`, `TestFullDiskDeletesAReplicaAfterFreeingItsCheckpoint` and
+`TestFullDiskFreesTheCheckpointsOfRepairedReplicas`.

@@ -12,14 +12,15 @@ A running server is counted among those that are down.
 
 A stalled server sends no heartbeats.
 
-## Open
+## Fix
 
-No fix is recorded. See [bug-idle-leader-on-stalled-disk.md](bug-idle-leader-on-stalled-disk.md).
+It sends a stall report each second instead. The managers still treat it as down for placement and repair, but `status` names its
+disk as full or stalled, and `server list` shows `stalled`.
 
 ## Cost
 
-None.
+One more method, which managers of the first release refuse.
 
 ## Test
 
-None.
+`TestStatusNamesTheDiskOfAStalledServer`.

@@ -465,6 +465,113 @@ func (x *ServerHeartbeat) GetNeedsRecordedReplicas() bool {
 	return false
 }
 
+// StallReport replaces the heartbeats of a server whose WAL cannot be written. The server does not count as live.
+type StallReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreId       uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	IsDiskFull    bool                   `protobuf:"varint,2,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StallReport) Reset() {
+	*x = StallReport{}
+	mi := &file_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StallReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StallReport) ProtoMessage() {}
+
+func (x *StallReport) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StallReport.ProtoReflect.Descriptor instead.
+func (*StallReport) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StallReport) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *StallReport) GetIsDiskFull() bool {
+	if x != nil {
+		return x.IsDiskFull
+	}
+	return false
+}
+
+type StallReportResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in ServerHeartbeatResult.
+	Term uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// The replicas that the server has yet to delete, if its disk is full.
+	Deletions     []*ReplicaDeletion `protobuf:"bytes,2,rep,name=deletions,proto3" json:"deletions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StallReportResult) Reset() {
+	*x = StallReportResult{}
+	mi := &file_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StallReportResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StallReportResult) ProtoMessage() {}
+
+func (x *StallReportResult) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StallReportResult.ProtoReflect.Descriptor instead.
+func (*StallReportResult) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StallReportResult) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *StallReportResult) GetDeletions() []*ReplicaDeletion {
+	if x != nil {
+		return x.Deletions
+	}
+	return nil
+}
+
 // RecordedReplica is a replica that the managers' state places on a store.
 type RecordedReplica struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -478,7 +585,7 @@ type RecordedReplica struct {
 
 func (x *RecordedReplica) Reset() {
 	*x = RecordedReplica{}
-	mi := &file_control_proto_msgTypes[3]
+	mi := &file_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +597,7 @@ func (x *RecordedReplica) String() string {
 func (*RecordedReplica) ProtoMessage() {}
 
 func (x *RecordedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[3]
+	mi := &file_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +610,7 @@ func (x *RecordedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedReplica.ProtoReflect.Descriptor instead.
 func (*RecordedReplica) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{3}
+	return file_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RecordedReplica) GetPartitionId() uint64 {
@@ -546,7 +653,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_control_proto_msgTypes[4]
+	mi := &file_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +665,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[4]
+	mi := &file_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +678,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{4}
+	return file_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Instruction) GetKind() InstructionKind {
@@ -643,7 +750,7 @@ type OpenPartitionList struct {
 
 func (x *OpenPartitionList) Reset() {
 	*x = OpenPartitionList{}
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +762,7 @@ func (x *OpenPartitionList) String() string {
 func (*OpenPartitionList) ProtoMessage() {}
 
 func (x *OpenPartitionList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +775,7 @@ func (x *OpenPartitionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenPartitionList.ProtoReflect.Descriptor instead.
 func (*OpenPartitionList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{5}
+	return file_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OpenPartitionList) GetVersion() uint64 {
@@ -703,7 +810,7 @@ type QuotaState struct {
 
 func (x *QuotaState) Reset() {
 	*x = QuotaState{}
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +822,7 @@ func (x *QuotaState) String() string {
 func (*QuotaState) ProtoMessage() {}
 
 func (x *QuotaState) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +835,7 @@ func (x *QuotaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaState.ProtoReflect.Descriptor instead.
 func (*QuotaState) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{6}
+	return file_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *QuotaState) GetInodeQuota() uint64 {
@@ -761,7 +868,7 @@ type FileSystemUpdate struct {
 
 func (x *FileSystemUpdate) Reset() {
 	*x = FileSystemUpdate{}
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +880,7 @@ func (x *FileSystemUpdate) String() string {
 func (*FileSystemUpdate) ProtoMessage() {}
 
 func (x *FileSystemUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +893,7 @@ func (x *FileSystemUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileSystemUpdate.ProtoReflect.Descriptor instead.
 func (*FileSystemUpdate) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7}
+	return file_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FileSystemUpdate) GetFileSystemId() uint64 {
@@ -853,7 +960,7 @@ type ServerHeartbeatResult struct {
 
 func (x *ServerHeartbeatResult) Reset() {
 	*x = ServerHeartbeatResult{}
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +972,7 @@ func (x *ServerHeartbeatResult) String() string {
 func (*ServerHeartbeatResult) ProtoMessage() {}
 
 func (x *ServerHeartbeatResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +985,7 @@ func (x *ServerHeartbeatResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerHeartbeatResult.ProtoReflect.Descriptor instead.
 func (*ServerHeartbeatResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
+	return file_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ServerHeartbeatResult) GetClusterId() uint64 {
@@ -983,7 +1090,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1102,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1115,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HeartbeatRequest) GetIsUrgent() bool {
@@ -1031,7 +1138,7 @@ type ManagerBootstrap struct {
 
 func (x *ManagerBootstrap) Reset() {
 	*x = ManagerBootstrap{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1150,7 @@ func (x *ManagerBootstrap) String() string {
 func (*ManagerBootstrap) ProtoMessage() {}
 
 func (x *ManagerBootstrap) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1163,7 @@ func (x *ManagerBootstrap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerBootstrap.ProtoReflect.Descriptor instead.
 func (*ManagerBootstrap) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ManagerBootstrap) GetClusterId() uint64 {
@@ -1094,7 +1201,7 @@ type ManagerProbe struct {
 
 func (x *ManagerProbe) Reset() {
 	*x = ManagerProbe{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1213,7 @@ func (x *ManagerProbe) String() string {
 func (*ManagerProbe) ProtoMessage() {}
 
 func (x *ManagerProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1226,7 @@ func (x *ManagerProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerProbe.ProtoReflect.Descriptor instead.
 func (*ManagerProbe) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ManagerProbe) GetStoreId() uint64 {
@@ -1167,7 +1274,7 @@ type ManagerHeartbeat struct {
 
 func (x *ManagerHeartbeat) Reset() {
 	*x = ManagerHeartbeat{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1286,7 @@ func (x *ManagerHeartbeat) String() string {
 func (*ManagerHeartbeat) ProtoMessage() {}
 
 func (x *ManagerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1299,7 @@ func (x *ManagerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerHeartbeat.ProtoReflect.Descriptor instead.
 func (*ManagerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ManagerHeartbeat) GetManager() *ManagerRecord {
@@ -1248,7 +1355,7 @@ type ManagerHeartbeatResult struct {
 
 func (x *ManagerHeartbeatResult) Reset() {
 	*x = ManagerHeartbeatResult{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1367,7 @@ func (x *ManagerHeartbeatResult) String() string {
 func (*ManagerHeartbeatResult) ProtoMessage() {}
 
 func (x *ManagerHeartbeatResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1380,7 @@ func (x *ManagerHeartbeatResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerHeartbeatResult.ProtoReflect.Descriptor instead.
 func (*ManagerHeartbeatResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ManagerHeartbeatResult) GetGroup() *GroupDescriptor {
@@ -1323,7 +1430,7 @@ type ReplicaRecoveryRequest struct {
 
 func (x *ReplicaRecoveryRequest) Reset() {
 	*x = ReplicaRecoveryRequest{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1442,7 @@ func (x *ReplicaRecoveryRequest) String() string {
 func (*ReplicaRecoveryRequest) ProtoMessage() {}
 
 func (x *ReplicaRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1455,7 @@ func (x *ReplicaRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplicaRecoveryRequest) GetPartitionId() uint64 {
@@ -1383,7 +1490,7 @@ type ReplicaRecovery struct {
 
 func (x *ReplicaRecovery) Reset() {
 	*x = ReplicaRecovery{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1502,7 @@ func (x *ReplicaRecovery) String() string {
 func (*ReplicaRecovery) ProtoMessage() {}
 
 func (x *ReplicaRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1515,7 @@ func (x *ReplicaRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecovery.ProtoReflect.Descriptor instead.
 func (*ReplicaRecovery) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReplicaRecovery) GetLastIndex() uint64 {
@@ -1445,7 +1552,7 @@ type InventoryReplica struct {
 
 func (x *InventoryReplica) Reset() {
 	*x = InventoryReplica{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1564,7 @@ func (x *InventoryReplica) String() string {
 func (*InventoryReplica) ProtoMessage() {}
 
 func (x *InventoryReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1577,7 @@ func (x *InventoryReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReplica.ProtoReflect.Descriptor instead.
 func (*InventoryReplica) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *InventoryReplica) GetGroup() *GroupDescriptor {
@@ -1535,7 +1642,7 @@ type ServerInventory struct {
 
 func (x *ServerInventory) Reset() {
 	*x = ServerInventory{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1654,7 @@ func (x *ServerInventory) String() string {
 func (*ServerInventory) ProtoMessage() {}
 
 func (x *ServerInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1667,7 @@ func (x *ServerInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerInventory.ProtoReflect.Descriptor instead.
 func (*ServerInventory) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ServerInventory) GetServer() *ServerRecord {
@@ -1632,7 +1739,7 @@ type ClusterCatalog struct {
 
 func (x *ClusterCatalog) Reset() {
 	*x = ClusterCatalog{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1751,7 @@ func (x *ClusterCatalog) String() string {
 func (*ClusterCatalog) ProtoMessage() {}
 
 func (x *ClusterCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1764,7 @@ func (x *ClusterCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterCatalog.ProtoReflect.Descriptor instead.
 func (*ClusterCatalog) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ClusterCatalog) GetVersion() uint64 {
@@ -1686,7 +1793,7 @@ type StoredControlState struct {
 
 func (x *StoredControlState) Reset() {
 	*x = StoredControlState{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1805,7 @@ func (x *StoredControlState) String() string {
 func (*StoredControlState) ProtoMessage() {}
 
 func (x *StoredControlState) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1818,7 @@ func (x *StoredControlState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredControlState.ProtoReflect.Descriptor instead.
 func (*StoredControlState) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StoredControlState) GetTerm() uint64 {
@@ -1745,7 +1852,7 @@ type StoredRoutes struct {
 
 func (x *StoredRoutes) Reset() {
 	*x = StoredRoutes{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1864,7 @@ func (x *StoredRoutes) String() string {
 func (*StoredRoutes) ProtoMessage() {}
 
 func (x *StoredRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1877,7 @@ func (x *StoredRoutes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRoutes.ProtoReflect.Descriptor instead.
 func (*StoredRoutes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoredRoutes) GetRoutes() []*RouteDelta {
@@ -1790,7 +1897,7 @@ type RecoveredGroupList struct {
 
 func (x *RecoveredGroupList) Reset() {
 	*x = RecoveredGroupList{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1909,7 @@ func (x *RecoveredGroupList) String() string {
 func (*RecoveredGroupList) ProtoMessage() {}
 
 func (x *RecoveredGroupList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1922,7 @@ func (x *RecoveredGroupList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredGroupList.ProtoReflect.Descriptor instead.
 func (*RecoveredGroupList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecoveredGroupList) GetGroups() []*GroupDescriptor {
@@ -1866,7 +1973,14 @@ const file_control_proto_rawDesc = "" +
 	"is_loading\x18F \x01(\bR\tisLoading\x12 \n" +
 	"\fis_disk_full\x18G \x01(\bR\n" +
 	"isDiskFull\x126\n" +
-	"\x17needs_recorded_replicas\x18K \x01(\bR\x15needsRecordedReplicas\"p\n" +
+	"\x17needs_recorded_replicas\x18K \x01(\bR\x15needsRecordedReplicas\"J\n" +
+	"\vStallReport\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12 \n" +
+	"\fis_disk_full\x18\x02 \x01(\bR\n" +
+	"isDiskFull\"_\n" +
+	"\x11StallReportResult\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x126\n" +
+	"\tdeletions\x18\x02 \x03(\v2\x18.rangefs.ReplicaDeletionR\tdeletions\"p\n" +
 	"\x0fRecordedReplica\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x1d\n" +
 	"\n" +
@@ -2012,82 +2126,85 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_control_proto_goTypes = []any{
 	(InstructionKind)(0),           // 0: rangefs.InstructionKind
 	(*ReplicaReport)(nil),          // 1: rangefs.ReplicaReport
 	(*RouteSubscription)(nil),      // 2: rangefs.RouteSubscription
 	(*ServerHeartbeat)(nil),        // 3: rangefs.ServerHeartbeat
-	(*RecordedReplica)(nil),        // 4: rangefs.RecordedReplica
-	(*Instruction)(nil),            // 5: rangefs.Instruction
-	(*OpenPartitionList)(nil),      // 6: rangefs.OpenPartitionList
-	(*QuotaState)(nil),             // 7: rangefs.QuotaState
-	(*FileSystemUpdate)(nil),       // 8: rangefs.FileSystemUpdate
-	(*ServerHeartbeatResult)(nil),  // 9: rangefs.ServerHeartbeatResult
-	(*HeartbeatRequest)(nil),       // 10: rangefs.HeartbeatRequest
-	(*ManagerBootstrap)(nil),       // 11: rangefs.ManagerBootstrap
-	(*ManagerProbe)(nil),           // 12: rangefs.ManagerProbe
-	(*ManagerHeartbeat)(nil),       // 13: rangefs.ManagerHeartbeat
-	(*ManagerHeartbeatResult)(nil), // 14: rangefs.ManagerHeartbeatResult
-	(*ReplicaRecoveryRequest)(nil), // 15: rangefs.ReplicaRecoveryRequest
-	(*ReplicaRecovery)(nil),        // 16: rangefs.ReplicaRecovery
-	(*InventoryReplica)(nil),       // 17: rangefs.InventoryReplica
-	(*ServerInventory)(nil),        // 18: rangefs.ServerInventory
-	(*ClusterCatalog)(nil),         // 19: rangefs.ClusterCatalog
-	(*StoredControlState)(nil),     // 20: rangefs.StoredControlState
-	(*StoredRoutes)(nil),           // 21: rangefs.StoredRoutes
-	(*RecoveredGroupList)(nil),     // 22: rangefs.RecoveredGroupList
-	nil,                            // 23: rangefs.ManagerHeartbeatResult.ServerSequencesEntry
-	(*GroupDescriptor)(nil),        // 24: rangefs.GroupDescriptor
-	(*PartitionReport)(nil),        // 25: rangefs.PartitionReport
-	(*ServerRecord)(nil),           // 26: rangefs.ServerRecord
-	(*ReplicaDeletion)(nil),        // 27: rangefs.ReplicaDeletion
-	(MemoryState)(0),               // 28: rangefs.MemoryState
-	(*GroupMember)(nil),            // 29: rangefs.GroupMember
-	(*PartitionAssignment)(nil),    // 30: rangefs.PartitionAssignment
-	(*RouteDelta)(nil),             // 31: rangefs.RouteDelta
-	(*ManagerRecord)(nil),          // 32: rangefs.ManagerRecord
+	(*StallReport)(nil),            // 4: rangefs.StallReport
+	(*StallReportResult)(nil),      // 5: rangefs.StallReportResult
+	(*RecordedReplica)(nil),        // 6: rangefs.RecordedReplica
+	(*Instruction)(nil),            // 7: rangefs.Instruction
+	(*OpenPartitionList)(nil),      // 8: rangefs.OpenPartitionList
+	(*QuotaState)(nil),             // 9: rangefs.QuotaState
+	(*FileSystemUpdate)(nil),       // 10: rangefs.FileSystemUpdate
+	(*ServerHeartbeatResult)(nil),  // 11: rangefs.ServerHeartbeatResult
+	(*HeartbeatRequest)(nil),       // 12: rangefs.HeartbeatRequest
+	(*ManagerBootstrap)(nil),       // 13: rangefs.ManagerBootstrap
+	(*ManagerProbe)(nil),           // 14: rangefs.ManagerProbe
+	(*ManagerHeartbeat)(nil),       // 15: rangefs.ManagerHeartbeat
+	(*ManagerHeartbeatResult)(nil), // 16: rangefs.ManagerHeartbeatResult
+	(*ReplicaRecoveryRequest)(nil), // 17: rangefs.ReplicaRecoveryRequest
+	(*ReplicaRecovery)(nil),        // 18: rangefs.ReplicaRecovery
+	(*InventoryReplica)(nil),       // 19: rangefs.InventoryReplica
+	(*ServerInventory)(nil),        // 20: rangefs.ServerInventory
+	(*ClusterCatalog)(nil),         // 21: rangefs.ClusterCatalog
+	(*StoredControlState)(nil),     // 22: rangefs.StoredControlState
+	(*StoredRoutes)(nil),           // 23: rangefs.StoredRoutes
+	(*RecoveredGroupList)(nil),     // 24: rangefs.RecoveredGroupList
+	nil,                            // 25: rangefs.ManagerHeartbeatResult.ServerSequencesEntry
+	(*GroupDescriptor)(nil),        // 26: rangefs.GroupDescriptor
+	(*PartitionReport)(nil),        // 27: rangefs.PartitionReport
+	(*ServerRecord)(nil),           // 28: rangefs.ServerRecord
+	(*ReplicaDeletion)(nil),        // 29: rangefs.ReplicaDeletion
+	(MemoryState)(0),               // 30: rangefs.MemoryState
+	(*GroupMember)(nil),            // 31: rangefs.GroupMember
+	(*PartitionAssignment)(nil),    // 32: rangefs.PartitionAssignment
+	(*RouteDelta)(nil),             // 33: rangefs.RouteDelta
+	(*ManagerRecord)(nil),          // 34: rangefs.ManagerRecord
 }
 var file_control_proto_depIdxs = []int32{
-	24, // 0: rangefs.ReplicaReport.group:type_name -> rangefs.GroupDescriptor
-	25, // 1: rangefs.ReplicaReport.partition:type_name -> rangefs.PartitionReport
-	26, // 2: rangefs.ServerHeartbeat.server:type_name -> rangefs.ServerRecord
+	26, // 0: rangefs.ReplicaReport.group:type_name -> rangefs.GroupDescriptor
+	27, // 1: rangefs.ReplicaReport.partition:type_name -> rangefs.PartitionReport
+	28, // 2: rangefs.ServerHeartbeat.server:type_name -> rangefs.ServerRecord
 	1,  // 3: rangefs.ServerHeartbeat.reports:type_name -> rangefs.ReplicaReport
 	2,  // 4: rangefs.ServerHeartbeat.subscriptions:type_name -> rangefs.RouteSubscription
-	27, // 5: rangefs.ServerHeartbeat.completed_deletions:type_name -> rangefs.ReplicaDeletion
-	28, // 6: rangefs.ServerHeartbeat.memory_state:type_name -> rangefs.MemoryState
-	0,  // 7: rangefs.Instruction.kind:type_name -> rangefs.InstructionKind
-	24, // 8: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
-	29, // 9: rangefs.Instruction.member:type_name -> rangefs.GroupMember
-	30, // 10: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
-	31, // 11: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
-	6,  // 12: rangefs.FileSystemUpdate.open:type_name -> rangefs.OpenPartitionList
-	7,  // 13: rangefs.FileSystemUpdate.quota:type_name -> rangefs.QuotaState
-	5,  // 14: rangefs.ServerHeartbeatResult.instructions:type_name -> rangefs.Instruction
-	8,  // 15: rangefs.ServerHeartbeatResult.file_systems:type_name -> rangefs.FileSystemUpdate
-	29, // 16: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
-	19, // 17: rangefs.ServerHeartbeatResult.catalog:type_name -> rangefs.ClusterCatalog
-	4,  // 18: rangefs.ServerHeartbeatResult.recorded_replicas:type_name -> rangefs.RecordedReplica
-	24, // 19: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
-	11, // 20: rangefs.ManagerProbe.bootstrap:type_name -> rangefs.ManagerBootstrap
-	32, // 21: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
-	24, // 22: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
-	29, // 23: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
-	23, // 24: rangefs.ManagerHeartbeatResult.server_sequences:type_name -> rangefs.ManagerHeartbeatResult.ServerSequencesEntry
-	30, // 25: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
-	24, // 26: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
-	30, // 27: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
-	26, // 28: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
-	17, // 29: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
-	19, // 30: rangefs.ServerInventory.catalog:type_name -> rangefs.ClusterCatalog
-	29, // 31: rangefs.StoredControlState.moved_stores:type_name -> rangefs.GroupMember
-	31, // 32: rangefs.StoredRoutes.routes:type_name -> rangefs.RouteDelta
-	24, // 33: rangefs.RecoveredGroupList.groups:type_name -> rangefs.GroupDescriptor
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	29, // 5: rangefs.ServerHeartbeat.completed_deletions:type_name -> rangefs.ReplicaDeletion
+	30, // 6: rangefs.ServerHeartbeat.memory_state:type_name -> rangefs.MemoryState
+	29, // 7: rangefs.StallReportResult.deletions:type_name -> rangefs.ReplicaDeletion
+	0,  // 8: rangefs.Instruction.kind:type_name -> rangefs.InstructionKind
+	26, // 9: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
+	31, // 10: rangefs.Instruction.member:type_name -> rangefs.GroupMember
+	32, // 11: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
+	33, // 12: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
+	8,  // 13: rangefs.FileSystemUpdate.open:type_name -> rangefs.OpenPartitionList
+	9,  // 14: rangefs.FileSystemUpdate.quota:type_name -> rangefs.QuotaState
+	7,  // 15: rangefs.ServerHeartbeatResult.instructions:type_name -> rangefs.Instruction
+	10, // 16: rangefs.ServerHeartbeatResult.file_systems:type_name -> rangefs.FileSystemUpdate
+	31, // 17: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
+	21, // 18: rangefs.ServerHeartbeatResult.catalog:type_name -> rangefs.ClusterCatalog
+	6,  // 19: rangefs.ServerHeartbeatResult.recorded_replicas:type_name -> rangefs.RecordedReplica
+	26, // 20: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
+	13, // 21: rangefs.ManagerProbe.bootstrap:type_name -> rangefs.ManagerBootstrap
+	34, // 22: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
+	26, // 23: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
+	31, // 24: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
+	25, // 25: rangefs.ManagerHeartbeatResult.server_sequences:type_name -> rangefs.ManagerHeartbeatResult.ServerSequencesEntry
+	32, // 26: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
+	26, // 27: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
+	32, // 28: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
+	28, // 29: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
+	19, // 30: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
+	21, // 31: rangefs.ServerInventory.catalog:type_name -> rangefs.ClusterCatalog
+	31, // 32: rangefs.StoredControlState.moved_stores:type_name -> rangefs.GroupMember
+	33, // 33: rangefs.StoredRoutes.routes:type_name -> rangefs.RouteDelta
+	26, // 34: rangefs.RecoveredGroupList.groups:type_name -> rangefs.GroupDescriptor
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -2105,7 +2222,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

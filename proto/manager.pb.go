@@ -72,6 +72,8 @@ const (
 	ManagerMethod_MANAGER_METHOD_LIST_RECOVERED_GROUPS ManagerMethod = 77
 	// StoredControlState, with only the term, and Empty. Served by servers, to a manager that rebuilds its state.
 	ManagerMethod_MANAGER_METHOD_STORE_TERM ManagerMethod = 78
+	// StallReport and StallReportResult.
+	ManagerMethod_MANAGER_METHOD_REPORT_STALL ManagerMethod = 74
 )
 
 // Enum value maps for ManagerMethod.
@@ -99,6 +101,7 @@ var (
 		81: "MANAGER_METHOD_GET_INVENTORY",
 		77: "MANAGER_METHOD_LIST_RECOVERED_GROUPS",
 		78: "MANAGER_METHOD_STORE_TERM",
+		74: "MANAGER_METHOD_REPORT_STALL",
 	}
 	ManagerMethod_value = map[string]int32{
 		"MANAGER_METHOD_UNSPECIFIED":           0,
@@ -123,6 +126,7 @@ var (
 		"MANAGER_METHOD_GET_INVENTORY":         81,
 		"MANAGER_METHOD_LIST_RECOVERED_GROUPS": 77,
 		"MANAGER_METHOD_STORE_TERM":            78,
+		"MANAGER_METHOD_REPORT_STALL":          74,
 	}
 )
 
@@ -1237,8 +1241,10 @@ type ServerInfo struct {
 	// The time since its last heartbeat, or since the manager became the leader.
 	SilenceNanoseconds int64       `protobuf:"varint,11,opt,name=silence_nanoseconds,json=silenceNanoseconds,proto3" json:"silence_nanoseconds,omitempty"`
 	MemoryState        MemoryState `protobuf:"varint,20,opt,name=memory_state,json=memoryState,proto3,enum=rangefs.MemoryState" json:"memory_state,omitempty"`
-	// ServerHeartbeat.is_disk_full.
-	IsDiskFull          bool `protobuf:"varint,70,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	// ServerHeartbeat.is_disk_full or StallReport.is_disk_full.
+	IsDiskFull bool `protobuf:"varint,70,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	// The process runs, but cannot write its WAL. is_live is false.
+	IsStalled           bool `protobuf:"varint,74,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
 	HasQuarantinedStore bool `protobuf:"varint,80,opt,name=has_quarantined_store,json=hasQuarantinedStore,proto3" json:"has_quarantined_store,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -1361,6 +1367,13 @@ func (x *ServerInfo) GetMemoryState() MemoryState {
 func (x *ServerInfo) GetIsDiskFull() bool {
 	if x != nil {
 		return x.IsDiskFull
+	}
+	return false
+}
+
+func (x *ServerInfo) GetIsStalled() bool {
+	if x != nil {
+		return x.IsStalled
 	}
 	return false
 }
@@ -2174,7 +2187,7 @@ const file_manager_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x03 \x03(\v2\x16.rangefs.PartitionInfoR\n" +
 	"partitions\x12\x17\n" +
-	"\anext_id\x18\x04 \x01(\x04R\x06nextId\"\xfa\x03\n" +
+	"\anext_id\x18\x04 \x01(\x04R\x06nextId\"\x99\x04\n" +
 	"\n" +
 	"ServerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
@@ -2191,7 +2204,9 @@ const file_manager_proto_rawDesc = "" +
 	"\x13silence_nanoseconds\x18\v \x01(\x03R\x12silenceNanoseconds\x127\n" +
 	"\fmemory_state\x18\x14 \x01(\x0e2\x14.rangefs.MemoryStateR\vmemoryState\x12 \n" +
 	"\fis_disk_full\x18F \x01(\bR\n" +
-	"isDiskFull\x122\n" +
+	"isDiskFull\x12\x1d\n" +
+	"\n" +
+	"is_stalled\x18J \x01(\bR\tisStalled\x122\n" +
 	"\x15has_quarantined_store\x18P \x01(\bR\x13hasQuarantinedStore\"\xdb\x01\n" +
 	"\vManagerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
@@ -2260,7 +2275,7 @@ const file_manager_proto_rawDesc = "" +
 	"replica_id\x18\x03 \x01(\x04R\treplicaId\"^\n" +
 	"\x10StrayReplicaList\x121\n" +
 	"\breplicas\x18\x01 \x03(\v2\x15.rangefs.StrayReplicaR\breplicas\x12\x17\n" +
-	"\anext_id\x18\x02 \x01(\x04R\x06nextId*\x98\x06\n" +
+	"\anext_id\x18\x02 \x01(\x04R\x06nextId*\xb9\x06\n" +
 	"\rManagerMethod\x12\x1e\n" +
 	"\x1aMANAGER_METHOD_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eMANAGER_METHOD_GET_FILE_SYSTEM\x10 \x12$\n" +
@@ -2283,7 +2298,8 @@ const file_manager_proto_rawDesc = "" +
 	"\x1eMANAGER_METHOD_RECOVER_REPLICA\x10P\x12 \n" +
 	"\x1cMANAGER_METHOD_GET_INVENTORY\x10Q\x12(\n" +
 	"$MANAGER_METHOD_LIST_RECOVERED_GROUPS\x10M\x12\x1d\n" +
-	"\x19MANAGER_METHOD_STORE_TERM\x10N*\xca\x01\n" +
+	"\x19MANAGER_METHOD_STORE_TERM\x10N\x12\x1f\n" +
+	"\x1bMANAGER_METHOD_REPORT_STALL\x10J*\xca\x01\n" +
 	"\vManagerCode\x12\x13\n" +
 	"\x0fMANAGER_CODE_OK\x10\x00\x12\x1b\n" +
 	"\x17MANAGER_CODE_NOT_LEADER\x10\x01\x12\x16\n" +

@@ -296,6 +296,7 @@ func (m *ServerInfo) CloneVT() *ServerInfo {
 	r.SilenceNanoseconds = m.SilenceNanoseconds
 	r.MemoryState = m.MemoryState
 	r.IsDiskFull = m.IsDiskFull
+	r.IsStalled = m.IsStalled
 	r.HasQuarantinedStore = m.HasQuarantinedStore
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -950,6 +951,9 @@ func (this *ServerInfo) EqualVT(that *ServerInfo) bool {
 		return false
 	}
 	if this.IsDiskFull != that.IsDiskFull {
+		return false
+	}
+	if this.IsStalled != that.IsStalled {
 		return false
 	}
 	if this.HasQuarantinedStore != that.HasQuarantinedStore {
@@ -2069,6 +2073,18 @@ func (m *ServerInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.IsStalled {
+		i--
+		if m.IsStalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.IsDiskFull {
 		i--
 		if m.IsDiskFull {
@@ -3123,6 +3139,9 @@ func (m *ServerInfo) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MemoryState))
 	}
 	if m.IsDiskFull {
+		n += 3
+	}
+	if m.IsStalled {
 		n += 3
 	}
 	if m.HasQuarantinedStore {
@@ -5636,6 +5655,26 @@ func (m *ServerInfo) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsDiskFull = bool(v != 0)
+		case 74:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStalled = bool(v != 0)
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasQuarantinedStore", wireType)

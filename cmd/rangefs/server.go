@@ -75,6 +75,9 @@ func newServerListCommand(options *globalOptions) *cobra.Command {
 					ReplicaCount: s.ReplicaCount, LeaderCount: s.LeaderCount, RequestsPerSecond: s.RequestsPerSecond, SilenceSeconds: silence.Seconds(),
 				})
 				liveness := formatLiveness(s.IsLive)
+				if s.IsStalled {
+					liveness = "stalled"
+				}
 				if !s.IsLive {
 					liveness += " " + silence.Round(time.Second).String()
 				}

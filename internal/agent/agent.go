@@ -103,6 +103,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	defer cancel()
 	a.tasks.Go(func() { a.runRefreshes(ctx) })
 	a.tasks.Go(func() { a.runSaves(ctx) })
+	a.tasks.Go(func() { a.runStallReports(ctx) })
 	a.tasks.Go(func() { a.runRecoveryChecks(ctx) })
 	if err := a.runHeartbeats(ctx); ctx.Err() == nil {
 		return err

@@ -71,19 +71,25 @@ func Diagnose(status *pb.ClusterStatus, servers []*pb.ServerInfo, unavailableFil
 	if names := listInState(pb.MemoryState_MEMORY_STATE_HIGH); len(names) != 0 {
 		addProblem(LevelDegraded, memoryAction, "Servers near their memory limit: %d%s. They take no new replicas or directories.", len(names), formatNames(names))
 	}
-	var downServers, downManagers, joiningManagers, fullServers []string
+	var downServers, downManagers, joiningManagers, fullServers, stalledServers []string
 	for _, server := range servers {
 		if server.IsDiskFull {
 			fullServers = append(fullServers, server.Name)
+		} else if server.IsStalled {
+			stalledServers = append(stalledServers, server.Name)
 		}
 		// A drained server may be stopped.
-		if !server.IsLive && (server.State == pb.ServerState_SERVER_STATE_ACTIVE || server.ReplicaCount != 0) {
+		if !server.IsLive && !server.IsStalled && (server.State == pb.ServerState_SERVER_STATE_ACTIVE || server.ReplicaCount != 0) {
 			downServers = append(downServers, server.Name)
 		}
 	}
 	if len(downServers) != 0 {
 		addProblem(LevelDegraded, "Restart each one, or run 'rangefs server remove NAME' if it will not return.",
 			"Servers down: %d of %d%s.", len(downServers), len(servers), formatNames(downServers))
+	}
+	if len(stalledServers) != 0 {
+		addProblem(LevelDegraded, "Check the disk and the log of each one.",
+			"Servers with a stalled disk: %d%s. Their replicas count as down.", len(stalledServers), formatNames(stalledServers))
 	}
 	if len(fullServers) != 0 {
 		addProblem(LevelDegraded, "Free space in the data directory of each one.",

@@ -101,6 +101,7 @@ type server struct {
 	incomingCount int
 	memoryState   pb.MemoryState
 	isDiskFull    bool
+	stall         stallState
 
 	hasQuarantinedStore bool
 }

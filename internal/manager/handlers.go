@@ -35,6 +35,7 @@ func (m *manager) registerHandlers(ctx context.Context) {
 	handleMutation(m, pb.ManagerMethod_MANAGER_METHOD_REMOVE_MANAGER, (*pb.ManagerRemovalRequest).GetRequestId, m.removeManager)
 	handleMutation(m, pb.ManagerMethod_MANAGER_METHOD_RECOVER_PARTITION, (*pb.PartitionRecoveryRequest).GetRequestId, m.recoverPartition)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_LIST_STRAY_REPLICAS, administrators, m.listStrayReplicas)
+	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_REPORT_STALL, []rpc.Role{rpc.RoleServer}, m.handleStallReport)
 
 	server := m.node.Server
 	rpc.HandleCall(server, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_MANAGER_HEARTBEAT), managers, m.serveManagerHeartbeat)

@@ -58,6 +58,8 @@ func (m *manager) listServers(context.Context, *rpc.Peer, *pb.Empty) (*pb.Server
 				info.MemoryState, info.IsDiskFull, info.HasQuarantinedStore = s.memoryState, s.isDiskFull, s.hasQuarantinedStore
 				info.ReplicaCount += uint64(len(s.Deletions))
 				info.LeaderCount, info.RequestsPerSecond = uint64(len(s.led)), float64(s.load)
+			} else if c.clock.Now() < s.stall.expiry {
+				info.IsStalled, info.IsDiskFull = true, s.stall.isDiskFull
 			}
 			list.Servers = append(list.Servers, info)
 		}

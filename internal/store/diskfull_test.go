@@ -1,6 +1,7 @@
 package store
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,5 +30,25 @@ func TestFullDiskReusesSegmentsThatACheckpointCovers(t *testing.T) {
 		}
 		require.NoError(t, s.Close())
 		requireEntries(t, openStore(t, newTestConfig(device)).GetReplica(1), checkpointIndex+1, lastIndex)
+	})
+}
+
+func TestFullDiskDeletesAReplicaAfterFreeingItsCheckpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		device := memorydisk.New(1)
+		s := openStore(t, newTestConfig(device))
+		r := createReplica(t, s, 1)
+		commitCheckpoint(t, r, appendEntries(t, r, 1), strings.Repeat("x", 1<<20))
+		device.SetCapacity(device.UsedBytes())
+		for s.GetSyncStall() == 0 {
+			queueEntries(r, 1, nil)
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(time.Minute)
+		require.True(t, s.IsWaitingForSpace())
+		require.NoError(t, s.FreeCheckpoint(1, 1))
+		time.Sleep(time.Minute)
+		require.Zero(t, s.GetSyncStall())
+		require.NoError(t, s.DeleteReplica(1, 1))
 	})
 }

@@ -99,6 +99,20 @@ func (s *Store) DeleteReplica(groupID, replicaID uint64) error {
 	return s.log.Flush()
 }
 
+// FreeCheckpoint removes the checkpoint file of a replica with an id up to replicaID, without a write to the WAL. The replica
+// must be one that DeleteReplica may delete: if the process restarts before that call, it is damaged.
+func (s *Store) FreeCheckpoint(groupID, replicaID uint64) error {
+	r := s.GetReplica(groupID)
+	if r == nil || r.replicaID > replicaID {
+		return nil
+	}
+	stored, _ := r.getStoredCheckpoint() // The file of a deleted replica is not needed either.
+	if stored.FileId == 0 {
+		return nil
+	}
+	return s.config.FileSystem.RemoveAll(s.getCheckpointPath(stored))
+}
+
 func (s *Store) deleteReplicaLocked(groupID, replicaID uint64) {
 	if replicaID <= s.tombstones[groupID] {
 		return

@@ -234,6 +234,9 @@ func (s *Store) Err() error { return s.log.Err() }
 // GetSyncStall returns the age of the running WAL write, or 0. It also grows while the disk is full.
 func (s *Store) GetSyncStall() time.Duration { return s.log.GetSyncStall() }
 
+// IsWaitingForSpace reports whether the disk is too full for the WAL.
+func (s *Store) IsWaitingForSpace() bool { return s.log.IsWaitingForSpace() }
+
 // IsBacklogged reports, without a lock, that so much awaits the disk that callers must refuse new entries.
 func (s *Store) IsBacklogged() bool { return s.log.PendingBytes() > maxBacklogBytes }
 

@@ -68,6 +68,7 @@ type Log struct {
 
 	durableEnd   atomic.Uint64 // a Position
 	pendingBytes atomic.Int64
+	lastFullTime atomic.Pointer[time.Time]
 	syncLatency  telemetry.Histogram
 
 	mutex        sync.Mutex

@@ -123,6 +123,9 @@ func (l *Log) retryWhileExhausted(action func() error) error {
 			}
 			return err
 		}
+		if disk.IsFull(err) {
+			l.lastFullTime.Store(new(time.Now()))
+		}
 		if attempt == 0 {
 			l.config.Logger.Error("the WAL waits for free disk space or a free file descriptor", "error", err)
 		}
@@ -132,6 +135,12 @@ func (l *Log) retryWhileExhausted(action func() error) error {
 			return l.Err()
 		}
 	}
+}
+
+// IsWaitingForSpace reports whether an attempt of retryWhileExhausted has recently lacked disk space.
+func (l *Log) IsWaitingForSpace() bool {
+	fullTime := l.lastFullTime.Load()
+	return fullTime != nil && time.Since(*fullTime) < 8*exhaustedRetryDelay
 }
 
 // segmentWriter writes whole blocks. It rewrites the durable start of a partly used block with the same

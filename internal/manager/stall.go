@@ -1,0 +1,32 @@
+package manager
+
+import (
+	"context"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// stallState is the last StallReport of a server. Only its status depends on it.
+type stallState struct {
+	expiry     time.Duration
+	isDiskFull bool
+}
+
+func (m *manager) handleStallReport(_ context.Context, _ *rpc.Peer, report *pb.StallReport) (*pb.StallReportResult, error) {
+	result := new(pb.StallReportResult)
+	return result, m.withController(func(c *controller) error {
+		s := c.servers[report.StoreId]
+		if s == nil {
+			return nil
+		}
+		s.stall, result.Term = stallState{c.clock.Now() + serverTimeout, report.IsDiskFull}, c.term
+		for id, replicaID := range s.Deletions {
+			if report.IsDiskFull && len(result.Deletions) < maxInstructions {
+				result.Deletions = append(result.Deletions, &pb.ReplicaDeletion{PartitionId: id, ReplicaId: replicaID})
+			}
+		}
+		return nil
+	})
+}

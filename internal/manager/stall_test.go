@@ -1,0 +1,85 @@
+package manager_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
+	"github.com/mulberry-render-works/rangefs/internal/health"
+	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+func (c cluster) describeProblems() string {
+	_, problems := health.Diagnose(c.getStatus(), c.listServers().Servers, nil)
+	return fmt.Sprint(problems)
+}
+
+func (c cluster) areAllServersLive() bool {
+	return !slices.ContainsFunc(c.listServers().Servers, func(server *pb.ServerInfo) bool { return !server.IsLive })
+}
+
+func TestStatusNamesTheDiskOfAStalledServer(t *testing.T) {
+	for expected, stallDisk := range map[string]func(*memorydisk.Disk){
+		"Servers with a stalled disk: 1": func(device *memorydisk.Disk) { device.SetStalled(true) },
+		"Servers with a full disk: 1": func(device *memorydisk.Disk) {
+			device.SetFault(func(memorydisk.Operation, string) error { return syscall.ENOSPC })
+		},
+	} {
+		t.Run(expected, func(t *testing.T) {
+			runCluster(t, testcluster.Config{ServerCount: 3}, func(t *testing.T, c cluster) {
+				fileSystem, node := c.createFileSystem("show", client.FileSystemOptions{}), c.Servers()[0]
+				stallDisk(node.Disk)
+				makeDirectories(t, fileSystem, "a", 5)
+				time.Sleep(15 * time.Second)
+				require.Contains(t, c.describeProblems(), expected)
+				require.NotContains(t, c.describeProblems(), "Servers down")
+				node.LosePower()
+				time.Sleep(15 * time.Second)
+				require.Contains(t, c.describeProblems(), "Servers down: 1")
+			})
+		})
+	}
+}
+
+func TestFullDiskFreesTheCheckpointsOfRepairedReplicas(t *testing.T) {
+	config := testcluster.Config{ServerCount: 4}
+	config.Server.StoreTuning.CheckpointLogBytes = 256
+	for _, isRestarted := range []bool{false, true} {
+		t.Run(fmt.Sprint("restart before the tombstone: ", isRestarted), func(t *testing.T) {
+			runCluster(t, config, func(t *testing.T, c cluster) {
+				fileSystem, node := c.createFileSystem("show", client.FileSystemOptions{}), c.Servers()[0]
+				inodes := makeDirectories(t, fileSystem, "a", 50)
+				c.waitUntilSettled(time.Minute)
+				var isFreed atomic.Bool
+				node.Disk.SetFault(func(operation memorydisk.Operation, path string) error {
+					if operation == memorydisk.OperationRemove && strings.HasSuffix(path, ".checkpoint") {
+						isFreed.Store(true)
+					}
+					if operation == memorydisk.OperationWrite && strings.Contains(path, ".wal") && (isRestarted || !isFreed.Load()) {
+						return syscall.ENOSPC
+					}
+					return nil
+				})
+				makeDirectories(t, fileSystem, "b", 10)
+				c.waitUntil(time.Minute, "the server has stalled", func() bool { return !c.areAllServersLive() })
+				c.waitUntil(5*time.Minute, "a checkpoint is freed", isFreed.Load)
+				if isRestarted {
+					node.Kill()
+					node.Disk.SetFault(nil)
+					node.Start()
+				}
+				c.waitUntil(5*time.Minute, "no problem is listed", func() bool { return c.areAllServersLive() && c.describeProblems() == "[]" })
+				requireInodes(t, fileSystem, inodes)
+			})
+		})
+	}
+}
