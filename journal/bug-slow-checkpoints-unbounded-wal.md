@@ -16,16 +16,15 @@ The limit starts checkpoints, but nothing slows the writes while one is being wr
 
 `checkpoint-rate` does not apply while a restart would replay more than twice `wal-max-size`. That is checked before each 256 KiB.
 
-## Open
-
-The log still grows if the disk itself is too slow for the checkpoints.
-Refusing entries above the limit would stop every partition of the server for the duration of one large
-checkpoint, and for good beside a replica that cannot write one.
+If the disk itself is too slow, a host refuses entries from three times `wal-max-size`, which it checks at each tick. That counts as a
+stalled disk, so its leaders yield to a faster majority. It applies only while a checkpoint is being written: a replica that cannot write
+one would otherwise stop the whole server for good.
 
 ## Cost
 
-Overdue checkpoints compete with the WAL for the disk at full speed.
+Overdue checkpoints compete with the WAL for the disk at full speed. If a majority is that slow, writes wait for its checkpoints.
 
 ## Test
 
-`TestCheckpointRateDoesNotDefeatTheLogBound`; `TestKnownBugSlowCheckpointsDoNotBoundTheLog` for what is open.
+`TestCheckpointRateDoesNotDefeatTheLogBound`, `TestSlowCheckpointsDoNotDefeatTheLogBound`, `TestLeaderWithAFullLogYields` and
+`TestFailingCheckpointsDoNotStopTheGroup`.

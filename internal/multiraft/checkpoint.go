@@ -43,6 +43,9 @@ func (w limitedWriter) Write(data []byte) (int, error) {
 	return written, nil
 }
 
+// refusesEntries reports whether new entries must wait for the WAL's writes, or for a checkpoint.
+func (h *Host) refusesEntries() bool { return h.store.IsBacklogged() || h.isLogFull.Load() }
+
 // captureState returns the applied state and its position.
 func (g *Group) captureState() (store.Checkpoint, Snapshot) {
 	return store.Checkpoint{Index: g.appliedIndex, Term: g.appliedTerm, Descriptor: g.descriptor}, g.stateMachine.Snapshot()
@@ -80,6 +83,8 @@ func (g *Group) writeCheckpoint(limiter *rate.Limiter) error {
 	if err != nil {
 		return err
 	}
+	g.host.isWritingCheckpoint.Store(true)
+	defer g.host.isWritingCheckpoint.Store(false)
 	file, err := g.replica.WriteCheckpoint(checkpoint, func(output io.Writer) error {
 		_, err := snapshot.WriteTo(limitedWriter{group: g, limiter: limiter, output: output, isCheckpoint: true})
 		return err

@@ -96,6 +96,8 @@ type Host struct {
 	// exhaustedPeers holds the store ids of the live peers that are out of memory, or is nil.
 	exhaustedPeers atomic.Pointer[[]uint64]
 	isDiskStalled  atomic.Bool
+	// isLogFull is true while new entries wait for the checkpoint that is being written.
+	isLogFull, isWritingCheckpoint atomic.Bool
 
 	snapshotJobs    chan snapshotJob
 	receiveSlots    chan struct{}

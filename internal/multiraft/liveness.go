@@ -42,7 +42,7 @@ func (h *Host) runLiveness() {
 	defer timer.Stop()
 	var peers []*peer
 	var awaitingTick []*Group
-	var tickAt, judgeAt, slowUntil time.Duration
+	var tickAt, judgeAt, slowUntil, logFullSince time.Duration
 	previous := h.clock.Now()
 	for {
 		select {
@@ -59,7 +59,11 @@ func (h *Host) runLiveness() {
 		isTick := now >= tickAt
 		if isTick {
 			tickAt = now + tickInterval
-			stall := h.store.GetSyncStall()
+			// A replica that cannot write its checkpoint must not stop the others, so only a running one counts.
+			if isFull := h.isWritingCheckpoint.Load() && h.store.IsLogFull(); !h.isLogFull.Swap(isFull) || !isFull {
+				logFullSince = now
+			}
+			stall := max(h.store.GetSyncStall(), now-logFullSince)
 			if stall >= slowDiskThreshold {
 				slowUntil = now + slowDiskPeriod
 			}

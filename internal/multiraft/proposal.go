@@ -50,7 +50,7 @@ func (g *Group) Enqueue(p Proposal) {
 	case len(command) > MaxCommandSize:
 		p.Fail(ErrCommandTooLarge)
 	case g.queuedProposalCount.Load() >= MaxQueuedProposals || g.queuedProposalBytes.Load() >= maxQueuedProposalBytes ||
-		g.host.store.IsBacklogged():
+		g.host.refusesEntries():
 		p.Fail(ErrOverloaded)
 	default:
 		g.queuedProposalCount.Add(1)

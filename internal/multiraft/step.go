@@ -88,7 +88,7 @@ func (g *Group) stepFromLeader(b *burst, m *message) {
 		}
 	}
 	if m.kind != raftpb.MsgHeartbeat {
-		if len(m.raft.Entries) > 0 && g.host.store.IsBacklogged() {
+		if len(m.raft.Entries) > 0 && g.host.refusesEntries() {
 			return
 		}
 		g.deferCommit(m)

@@ -50,7 +50,13 @@ func (r *Replica) getCheckpointThresholdLocked() int64 {
 
 // AreCheckpointsOverdue reports whether a restart would replay more than twice MaxLiveLogBytes.
 func (s *Store) AreCheckpointsOverdue() bool {
-	limit := 2 * s.config.MaxLiveLogBytes
+	return s.exceedsReplayBytes(2 * s.config.MaxLiveLogBytes)
+}
+
+// IsLogFull reports whether a restart would replay more than three times MaxLiveLogBytes.
+func (s *Store) IsLogFull() bool { return s.exceedsReplayBytes(3 * s.config.MaxLiveLogBytes) }
+
+func (s *Store) exceedsReplayBytes(limit int64) bool {
 	if _, size := s.log.GetExtent(); size <= limit { // This avoids the scan of the replicas.
 		return false
 	}
