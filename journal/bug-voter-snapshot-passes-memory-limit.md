@@ -1,4 +1,4 @@
-# A voter's snapshot can pass the memory limit
+# A lagging voter's snapshot passes the memory limit
 
 ## Found by
 
@@ -6,20 +6,25 @@ A review of the project's records, by a model.
 
 ## Symptom
 
-A voter that has fallen behind takes a snapshot that does not fit.
+A server without free memory installed a snapshot that was larger than the state that it replaced.
 
 ## Cause
 
-Only learners refuse one.
+Only learners checked the size.
+
+## Fix
+
+The leader states whether the group has a quorum without the recipient. If so, a voter refuses a snapshot whose excess over its
+checkpoint would take the server past the limit. It stays behind until it has the memory.
 
 ## Open
 
-No fix was tried. A voter that refuses its snapshot can cost its group the majority.
+A voter that the quorum needs still takes the snapshot. A refusal would stop the partition, including the deletions that free memory.
 
 ## Cost
 
-None.
+While a voter refuses, its group has one current copy fewer, and a further fault stalls it for one snapshot transfer.
 
 ## Test
 
-`TestKnownBugVoterTakesSnapshotWithoutMemory`.
+`TestVoterRefusesSnapshotUntilItHasMemory`. `TestKnownBugVoterTakesSnapshotWithoutMemory` shows the remainder.

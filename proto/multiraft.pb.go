@@ -101,9 +101,11 @@ type RaftSnapshotHeader struct {
 	// The sender's current term.
 	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// The last entry that the snapshot covers, and the membership as of that entry.
-	Index         uint64           `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	IndexTerm     uint64           `protobuf:"varint,5,opt,name=index_term,json=indexTerm,proto3" json:"index_term,omitempty"`
-	Group         *GroupDescriptor `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
+	Index     uint64           `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	IndexTerm uint64           `protobuf:"varint,5,opt,name=index_term,json=indexTerm,proto3" json:"index_term,omitempty"`
+	Group     *GroupDescriptor `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
+	// The group has a quorum without the recipient, which may refuse a snapshot that its memory cannot hold.
+	IsOptional    bool `protobuf:"varint,7,opt,name=is_optional,json=isOptional,proto3" json:"is_optional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,6 +182,13 @@ func (x *RaftSnapshotHeader) GetGroup() *GroupDescriptor {
 	return nil
 }
 
+func (x *RaftSnapshotHeader) GetIsOptional() bool {
+	if x != nil {
+		return x.IsOptional
+	}
+	return false
+}
+
 var File_multiraft_proto protoreflect.FileDescriptor
 
 const file_multiraft_proto_rawDesc = "" +
@@ -189,7 +198,7 @@ const file_multiraft_proto_rawDesc = "" +
 	"\x10expected_version\x18\x01 \x01(\x04R\x0fexpectedVersion\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12,\n" +
 	"\x06member\x18\x03 \x01(\v2\x14.rangefs.GroupMemberR\x06member\x12.\n" +
-	"\x13outgoing_replica_id\x18\x04 \x01(\x04R\x11outgoingReplicaId\"\xd9\x01\n" +
+	"\x13outgoing_replica_id\x18\x04 \x01(\x04R\x11outgoingReplicaId\"\xfa\x01\n" +
 	"\x12RaftSnapshotHeader\x12&\n" +
 	"\x0ffrom_replica_id\x18\x01 \x01(\x04R\rfromReplicaId\x12\"\n" +
 	"\rto_replica_id\x18\x02 \x01(\x04R\vtoReplicaId\x12\x12\n" +
@@ -197,7 +206,9 @@ const file_multiraft_proto_rawDesc = "" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
 	"index_term\x18\x05 \x01(\x04R\tindexTerm\x12.\n" +
-	"\x05group\x18\x06 \x01(\v2\x18.rangefs.GroupDescriptorR\x05groupB0Z.github.com/mulberry-render-works/rangefs/protob\x06proto3"
+	"\x05group\x18\x06 \x01(\v2\x18.rangefs.GroupDescriptorR\x05group\x12\x1f\n" +
+	"\vis_optional\x18\a \x01(\bR\n" +
+	"isOptionalB0Z.github.com/mulberry-render-works/rangefs/protob\x06proto3"
 
 var (
 	file_multiraft_proto_rawDescOnce sync.Once

@@ -50,6 +50,7 @@ func (m *RaftSnapshotHeader) CloneVT() *RaftSnapshotHeader {
 	r.Index = m.Index
 	r.IndexTerm = m.IndexTerm
 	r.Group = m.Group.CloneVT()
+	r.IsOptional = m.IsOptional
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -111,6 +112,9 @@ func (this *RaftSnapshotHeader) EqualVT(that *RaftSnapshotHeader) bool {
 		return false
 	}
 	if !this.Group.EqualVT(that.Group) {
+		return false
+	}
+	if this.IsOptional != that.IsOptional {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -211,6 +215,16 @@ func (m *RaftSnapshotHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsOptional {
+		i--
+		if m.IsOptional {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Group != nil {
 		size, err := m.Group.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -296,6 +310,9 @@ func (m *RaftSnapshotHeader) SizeVT() (n int) {
 	if m.Group != nil {
 		l = m.Group.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsOptional {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -621,6 +638,26 @@ func (m *RaftSnapshotHeader) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOptional", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOptional = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -92,7 +92,7 @@ type Host struct {
 	isDiskSlow                    atomic.Bool
 	isMemoryExhausted, isStopping atomic.Bool
 	// availableMemory is what remains of the value of SetAvailableMemory.
-	availableMemory atomic.Int64
+	availableMemory, reserveMemory atomic.Int64
 	// exhaustedPeers holds the store ids of the live peers that are out of memory, or is nil.
 	exhaustedPeers atomic.Pointer[[]uint64]
 	isDiskStalled  atomic.Bool
@@ -142,7 +142,7 @@ func NewHost(config Config) *Host {
 	if !config.AwaitsMembershipConfirmation {
 		h.SetRecordedReplicas(nil)
 	}
-	h.SetAvailableMemory(math.MaxInt64)
+	h.SetAvailableMemory(math.MaxInt64, 0)
 	h.raftLogger = newRaftLogger(h.logger)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.workers.signals = make(chan struct{}, min(max(runtime.GOMAXPROCS(0), 4), 16))

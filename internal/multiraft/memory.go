@@ -17,28 +17,46 @@ func (g *Group) IsMemoryExhausted() bool {
 		slices.ContainsFunc(g.Status().Descriptor.GetMembers(), func(member *pb.GroupMember) bool { return slices.Contains(*storeIDs, member.StoreId) })
 }
 
-// SetAvailableMemory bounds the bytes of the snapshots that learners install until the next call. Voters are
-// exempt, since their groups may need them for a majority. Without a call there is no bound.
-func (h *Host) SetAvailableMemory(byteCount int64) { h.availableMemory.Store(byteCount) }
+// SetAvailableMemory bounds the bytes of the snapshots that are installed until the next call. Voters may also use
+// reserveByteCount, and are exempt if their groups need them for a quorum. Without a call there is no bound.
+func (h *Host) SetAvailableMemory(byteCount, reserveByteCount int64) {
+	h.availableMemory.Store(byteCount)
+	h.reserveMemory.Store(reserveByteCount)
+}
+
+// hasQuorumWithout counts no voter that needs a snapshot too.
+func (g *Group) hasQuorumWithout(excluded *member) bool {
+	firstIndex, _ := g.replica.FirstIndex() // It fails only for a deleted replica.
+	return IsQuorum(g.descriptor, func(voter *pb.GroupMember) bool {
+		m := g.getMember(voter.ReplicaId)
+		return m == nil || m != excluded && g.isCaughtUp(m) && m.matchIndex+1 >= firstIndex && !m.peer.isDiskSlow.Load() // nil is this replica.
+	})
+}
 
 // checkSnapshotSize is called before a transfer, to which it applies the size of the last refused snapshot.
-func (g *Group) checkSnapshotSize(descriptor *pb.GroupDescriptor) error {
+func (g *Group) checkSnapshotSize(header *pb.RaftSnapshotHeader) error {
 	size, available := g.refusedSnapshotSize.Load(), g.host.availableMemory.Load()
-	if size > available && findMemberByStore(descriptor, g.host.storeID).IsLearner {
-		return fmt.Errorf("a snapshot of %d bytes exceeds the %d bytes that the memory limit leaves", size, available)
+	if !findMemberByStore(header.Group, g.host.storeID).IsLearner {
+		// The snapshot replaces the current state, whose size is about that of its checkpoint.
+		if size -= g.replica.GetCheckpointSize(); !header.IsOptional || size <= 0 || size-g.host.reserveMemory.Load() <= available {
+			return nil
+		}
+	}
+	if size > available {
+		return fmt.Errorf("a snapshot that adds %d bytes exceeds the %d bytes that the memory limit leaves", size, available)
 	}
 	return nil
 }
 
 // reserveSnapshotMemory is called between the transfer of a snapshot of size bytes and its installation.
-func (g *Group) reserveSnapshotMemory(descriptor *pb.GroupDescriptor, size int64) error {
+func (g *Group) reserveSnapshotMemory(header *pb.RaftSnapshotHeader, size int64) error {
 	g.refusedSnapshotSize.Store(size)
-	if err := g.checkSnapshotSize(descriptor); err != nil {
-		g.host.logger.Warn("refused a new replica", "group", g.id, "error", err)
+	if err := g.checkSnapshotSize(header); err != nil {
+		g.host.logger.Warn("refused a snapshot", "group", g.id, "error", err)
 		return err
 	}
 	g.refusedSnapshotSize.Store(0)
-	g.host.availableMemory.Add(-size)
+	g.host.availableMemory.Add(-max(size-g.replica.GetCheckpointSize(), 0))
 	return nil
 }
 

@@ -85,12 +85,14 @@ func (j snapshotJob) send() error {
 	}
 	var checkpoint store.Checkpoint
 	var snapshot Snapshot
+	var isOptional bool
 	err := g.execute(h.ctx, func(*burst) error {
 		if !j.isCurrent() || !recipient.peer.isLive() {
 			return ErrNotCaughtUp
 		}
 		checkpoint, snapshot = g.captureState()
 		recipient.snapshotIndex, recipient.isSendingSnapshot = checkpoint.Index, true
+		isOptional = g.hasQuorumWithout(recipient)
 		g.updateRetention()
 		return nil
 	})
@@ -108,7 +110,7 @@ func (j snapshotJob) send() error {
 	chunks := newChunkStream(stream)
 	defer chunks.stopTimeout()
 	header := &pb.RaftSnapshotHeader{FromReplicaId: g.replicaID, ToReplicaId: recipient.id, Term: j.term,
-		Index: checkpoint.Index, IndexTerm: checkpoint.Term, Group: checkpoint.Descriptor}
+		Index: checkpoint.Index, IndexTerm: checkpoint.Term, Group: checkpoint.Descriptor, IsOptional: isOptional}
 	if err := chunks.writeHeader(header); err != nil {
 		return err
 	}
@@ -185,7 +187,7 @@ func (h *Host) receiveSnapshot(senderStoreID uint64, chunks *chunkStream) error 
 	if err != nil {
 		return err
 	}
-	if err := g.checkSnapshotSize(header.Group); err != nil {
+	if err := g.checkSnapshotSize(header); err != nil {
 		return err
 	}
 	select {
@@ -206,7 +208,7 @@ func (h *Host) receiveSnapshot(senderStoreID uint64, chunks *chunkStream) error 
 	}
 	defer file.Discard()
 	chunks.stopTimeout()
-	if err := g.reserveSnapshotMemory(header.Group, file.Size()); err != nil {
+	if err := g.reserveSnapshotMemory(header, file.Size()); err != nil {
 		return err
 	}
 	return g.execute(h.ctx, func(b *burst) error {

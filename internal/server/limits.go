@@ -48,7 +48,8 @@ func (s *server) checkMemory() {
 	if err != nil {
 		return
 	}
-	s.host.SetAvailableMemory(int64(s.config.MemoryLimit/100*exhaustedMemoryPercent) - int64(usage))
+	exhaustedUsage := int64(s.config.MemoryLimit / 100 * exhaustedMemoryPercent)
+	s.host.SetAvailableMemory(exhaustedUsage-int64(usage), int64(s.config.MemoryLimit)-exhaustedUsage)
 	previous := s.agent.GetMemoryState()
 	state := getMemoryState(usage, s.config.MemoryLimit, previous)
 	if state == previous {

@@ -43,6 +43,12 @@ func (s *Store) removeCheckpointFile(stored *pb.StoredCheckpoint) {
 	signal(s.wakeUpCleaner)
 }
 
+// GetCheckpointSize returns the size of the checkpoint's file, or 0 without one.
+func (r *Replica) GetCheckpointSize() int64 {
+	stored, _ := r.getStoredCheckpoint() // A deleted replica keeps its last size.
+	return int64(stored.FileSize)
+}
+
 // getStoredCheckpoint returns the current checkpoint, or the last one and ErrReplicaDeleted.
 func (r *Replica) getStoredCheckpoint() (*pb.StoredCheckpoint, error) {
 	r.mutex.Lock()
