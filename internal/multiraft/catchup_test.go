@@ -164,10 +164,10 @@ func TestRolledBackDiskAwaitsTheRecordedVoters(t *testing.T) {
 
 // rebootWithUnwitnessedDisk advances the sequence of device past what the peers have witnessed, so that they accept it.
 func (n *testNode) rebootWithUnwitnessedDisk(device *memorydisk.Disk) {
-	witnessedSequence := n.store.SyncedSequence()
 	n.cluster.network.Isolate(n.name)
+	witnessedSequence := n.store.SyncedSequence()
 	n.rebootWithDisk(device)
-	for n.store.SyncedSequence() <= 2*witnessedSequence {
+	for n.store.SyncedSequence() <= witnessedSequence {
 		require.NoError(n.cluster.t, n.store.PutMetadata("padding", []byte(time.Now().String())))
 	}
 	n.rebootWithDisk(n.disk.Clone())

@@ -107,6 +107,22 @@ func (c *testCluster) injectFault(random *rand.Rand) (undo func()) {
 	return c.network.HealAll
 }
 
+// rollBackDisk restarts one of the first three nodes without its last writes, beside one that never had them. undo starts the third.
+func (c *testCluster) rollBackDisk(random *rand.Rand) (undo func()) {
+	order := random.Perm(3)
+	restored, lagging, witness := c.nodes[order[0]], c.nodes[order[1]], c.nodes[order[2]]
+	for _, n := range c.nodes {
+		c.waitUntil("the store has caught up", func() bool { return !n.store.NeedsCatchUp() })
+	}
+	lagging.crash()
+	backup := restored.disk.Clone()
+	time.Sleep(time.Duration(random.IntN(2000)) * time.Millisecond)
+	witness.crash()
+	restored.rebootWithUnwitnessedDisk(backup)
+	lagging.start()
+	return witness.start
+}
+
 // runRebalancer keeps transferring leaderships and moving replicas, until isDone.
 func (c *testCluster) runRebalancer(groupID uint64, storeIDs []uint64, usesJointConfigurations bool, random *rand.Rand, isDone *atomic.Bool) {
 	ctx := c.t.Context()
@@ -143,7 +159,10 @@ func (c *testCluster) runRebalancer(groupID uint64, storeIDs []uint64, usesJoint
 
 func TestCountersStayLinearizableUnderRandomFaults(t *testing.T) {
 	const groupCount = 3
-	for seed := range uint64(20) {
+	// From firstCatchUpSeed, every crash needs a catch-up. From firstRollbackSeed, disks are rolled back too, and no replica
+	// moves, since that would need the managers' record.
+	const firstCatchUpSeed, firstRollbackSeed = 20, 24
+	for seed := range uint64(32) {
 		options := []func(*testCluster){checkpointOften}
 		if seed%4 == 3 {
 			options = append(options, disableLeases)
@@ -154,7 +173,7 @@ func TestCountersStayLinearizableUnderRandomFaults(t *testing.T) {
 				random := rand.New(rand.NewPCG(seed, 0))
 				var storeIDs []uint64
 				for _, n := range c.nodes {
-					storeIDs = append(storeIDs, n.storeID)
+					storeIDs, n.mayHaveOldDisk = append(storeIDs, n.storeID), seed >= firstCatchUpSeed
 				}
 				var isDone atomic.Bool
 				var clients sync.WaitGroup
@@ -166,12 +185,16 @@ func TestCountersStayLinearizableUnderRandomFaults(t *testing.T) {
 						clientRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
 						clients.Go(func() { c.runClient(n, groupID, checker, clientRandom, &isDone) })
 					}
-					if groupID > 1 {
+					if groupID > 1 && seed < firstRollbackSeed {
 						clients.Go(func() { c.runRebalancer(groupID, storeIDs, seed >= 12, rand.New(rand.NewPCG(seed, groupID)), &isDone) })
 					}
 				}
-				for range 30 {
-					undo := c.injectFault(random)
+				for round := range 30 {
+					injectFault := c.injectFault
+					if seed >= firstRollbackSeed && round%5 == 4 {
+						injectFault = c.rollBackDisk
+					}
+					undo := injectFault(random)
 					time.Sleep(time.Duration(random.IntN(2000)) * time.Millisecond)
 					undo()
 					time.Sleep(time.Duration(random.IntN(1000)) * time.Millisecond)
