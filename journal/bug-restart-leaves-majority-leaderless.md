@@ -14,13 +14,27 @@ The replicas cannot rule out a rolled-back disk, or a recovery that discarded th
 
 ## Open
 
-The wait is deliberate: it prevents the loss of acknowledged mutations. See
-[bug-rolled-back-disk-votes.md](bug-rolled-back-disk-votes.md).
+No rule can elect a leader in these cases without losing acknowledged mutations in others, where the live processes have the same
+disks and receive the same messages.
+
+| Harmless case | Case with the same inputs | Test that forbids a leader |
+|---|---|---|
+| A is down, and B reboots | A and B committed entries while cut off from the rest, and B's disk was then rolled back | `TestRolledBackDiskDoesNotVoteWhileItsWitnessIsSilent` |
+| A and the managers are down, and B and C restart | The partition was recovered from A while B and C were down | `TestRestartedDiscardedReplicasDoNotServeInIsolation` |
+
+| Option | Verdict, by analysis |
+|---|---|
+| Trust a disk that was shut down cleanly | A backup is usually taken in that state. |
+| Trust it if A was down before the disk's last write | A can have returned later, seen only by B. |
+| Elect after a timeout | It only delays the loss. |
+
+The wait ends when the missing replica returns, in the second case also when the managers do, and in the first with
+`--skip-peer-witnesses`.
 
 ## Cost
 
-None.
+The first release elected a leader in both cases.
 
 ## Test
 
-None.
+`TestKnownBugRestartedMajorityHasNoLeader`.
