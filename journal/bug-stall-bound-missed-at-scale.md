@@ -10,11 +10,14 @@ The loss of 5 machines under load stalled requests for 2.2 s, against 1.5 s.
 
 ## Cause
 
-Not isolated.
+Not isolated on those machines. In virtual time, with a round trip of 160 ms, a power loss adds 1.9 s to a create. The successor is
+elected after about 1 s. The client needs the rest to probe the followers and reach it, with three round trips for each new connection.
 
 ## Open
 
-No fix was tried. It needs a run on many machines, and none was available.
+A failover is a fixed number of round trips, so a slow enough network misses any bound. With 100 servers and the measured round trips,
+up to 24 ms, the longest call took 1.0 to 1.3 s in three runs. Halving the silence timeout of 700 ms was tried: the stall at 160 ms
+did not change, and `TestDisturbancesThatCauseNoElection` failed.
 
 ## Cost
 
@@ -22,5 +25,4 @@ None.
 
 ## Test
 
-`TestKnownBugStallBoundIsMissedAtScale` models the symptom in virtual time, with round trips of up to 160 ms: the stall was 2.3 to
-3.1 s in four runs. That need not be the cause. With the measured round trips, up to 24 ms, it was 0.9 to 1.1 s in three.
+`TestKnownBugStallBoundIsMissedAtScale`. Its first version measured whole calls on 100 servers, which took 3.0 to 3.5 s even without a fault.
