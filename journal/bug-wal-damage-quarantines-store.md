@@ -12,9 +12,13 @@ Every replica of that store leaves service.
 
 Only damage to a checkpoint is confined to one replica.
 
-## Open
+## Not a bug
 
-No fix is recorded. See [bug-checkpoint-damage-quarantines-store.md](bug-checkpoint-damage-quarantines-store.md).
+P7 promises exactly this: a process with a damaged disk joins as a new store, and is repaired. All replicas share the WAL, and a frame
+with a wrong checksum does not say whose votes and entries it held, so no replica of that store may vote again.
+
+The quarantined files are deleted after the repair. [Those that stay](bug-quarantined-files-block-repair.md) may be another cluster's
+only copy, or are on a disk too full for the new store.
 
 ## Cost
 
@@ -22,4 +26,4 @@ None.
 
 ## Test
 
-None.
+`TestDiskFaultOfALeaderCausesNoError` and `TestQuarantinedFilesDoNotBlockTheRepair`.

@@ -36,7 +36,7 @@ A second independent reviewer, also a model, read `git diff d5f92b9 -- FILE` for
 | `internal/history/call.go`, `check.go`, `model.go`, `search.go`, `workload.go` | The history checker, above: 10,000,000 steps per subtree replace one minute and its retries. | As strict. Intervals, model rules and the workload are unchanged, and an undecided history still fails. |
 | `internal/history/history_test.go`, `mount_linux_test.go`, `test/faultrunner/round.go`, `test/faults/world_test.go`, `test/mount/history_test.go`, `test/simulation/simulation_test.go` | `history.Check` has no timeout parameter. | As strict. No seed, fault, duration or assertion changes. |
 | `internal/mount/systemcall_test.go` | The expected value has six arguments, `callWalk` and no `openFlags`. | As strict. It still compares the whole struct, which lost that field. The fuzz seeds are unchanged. |
-| `internal/multiraft/cluster_test.go` | The option `mayHaveOldDisk`, and a call of `MarkVerified`. | As strict: both do nothing by default. Only `catchup_test.go` sets the option, so the random faults omit the catch-up that real servers have. |
+| `internal/multiraft/cluster_test.go` | The option `mayHaveOldDisk`, and a call of `MarkVerified`. | As strict: both do nothing by default. Twelve seeds of the random faults have since been added that set it. |
 | `internal/multiraft/membership_test.go`, `snapshot_test.go` | `MemberChange` literals name their fields. One new test. | As strict. |
 | `internal/multiraft/simulation_test.go` | 20 seeds instead of 12, as above. | Stricter. Only seeds 12 to 19 use joint configurations. |
 | `internal/router/router_test.go` | One assertion is inverted, as above. One new test. | As strict. The former probe is still required, after 10 s. The failover limit stays 1.5 s. |
