@@ -162,6 +162,8 @@ func testFind(t *testing.T, c *harness.Cluster) {
 	require.ElementsMatch(t, []string{"1.exr", "a", "a/b", "a/b/2.exr", "a/notes", "link.exr"}, names)
 	require.Equal(t, []string{"find:/top/1.exr", "find:/top/a/b/2.exr"}, listTree(c, "find:/top", "--name", "*.exr", "--type", "f"))
 	require.Equal(t, []string{"find:/top/a/b/2.exr"}, listTree(c, "find:/top", "--name", "[!1].exr"))
+	require.Empty(t, c.RequireSuccess("find", "find:/top", "--name", ""))
+	c.RequireFailure(2, "--type", "find", "find:/top", "--type", "")
 	require.Equal(t, []string{"find:/top/1.exr", "find:/top/a", "find:/top/link.exr"}, listTree(c, "find:/top", "--max-depth", "1"))
 	require.Equal(t, "find:/top/link.exr\x00", c.RequireSuccess("find", "--print0", "find:/top/link.exr"))
 	c.RequireFailure(2, "--name", "find", "find:/", "--name", "[")
