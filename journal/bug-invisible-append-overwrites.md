@@ -26,3 +26,8 @@ A plain write at such a size can get that `EINTR` too. Without the flag, either 
 
 `TestAppendFlagOfInvisibleCallerKeepsOtherAppends`, `TestAppendFlagOfInvisibleCallerFollowsSizeChanges`;
 `TestKnownBugInvisibleOverwriteIsInterrupted` for the cost.
+
+## What remains
+
+Such an append stays at the kernel's size if it overwrites only zeros, or lies past another mount's truncation. `EINTR` there would fail
+plain writes to disjoint ranges. `TestKnownBugInvisibleAppendMissesTruncation` shows the second case.

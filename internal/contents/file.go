@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -19,6 +20,9 @@ type File struct {
 	file         *os.File
 	descriptor   int
 	isNameSynced atomic.Bool
+	// hadRangeLock and hadFileLock select the unlocks of Close.
+	hadRangeLock, hadFileLock atomic.Bool
+	unlock                    sync.Once
 }
 
 func openFile(path string, flags int) (*File, error) {
@@ -33,8 +37,18 @@ func openFile(path string, flags int) (*File, error) {
 	return &File{file: os.NewFile(uintptr(descriptor), path), descriptor: descriptor}, nil
 }
 
-// Close closes the file and releases its locks.
-func (f *File) Close() error { return f.file.Close() }
+// Close closes the file and releases its locks, even while a child process has a copy of the descriptor.
+func (f *File) Close() error {
+	f.unlock.Do(func() {
+		if f.hadRangeLock.Load() {
+			_ = f.SetRangeLock(syscall.Flock_t{Type: syscall.F_UNLCK})
+		}
+		if f.hadFileLock.Load() {
+			_ = f.SetFileLock(syscall.LOCK_UN)
+		}
+	})
+	return f.file.Close()
+}
 
 // Revalidate makes visible what other hosts have flushed. Close-to-open storage does that in open(2).
 func (f *File) Revalidate() error {
@@ -127,6 +141,7 @@ func (f *File) Sync() error {
 
 // SetRangeLock sets or clears a byte-range lock that belongs to f. It fails with EAGAIN on a conflict.
 func (f *File) SetRangeLock(lock syscall.Flock_t) error {
+	f.hadRangeLock.Store(true)
 	lock.Pid = 0
 	err := syscall.FcntlFlock(uintptr(f.descriptor), unix.F_OFD_SETLK, &lock)
 	if errors.Is(err, syscall.EACCES) {
@@ -144,5 +159,6 @@ func (f *File) FindRangeLock(lock syscall.Flock_t) (syscall.Flock_t, error) {
 
 // SetFileLock is flock(2) with operation LOCK_SH, LOCK_EX or LOCK_UN. It fails with EAGAIN on a conflict.
 func (f *File) SetFileLock(operation int) error {
+	f.hadFileLock.Store(true)
 	return unix.Flock(f.descriptor, operation|unix.LOCK_NB)
 }

@@ -86,7 +86,7 @@ func (f *fileSystem) fillAttributes(out *fuse.Attr, nodeID uint64, attributes *c
 		f.lastSeen.put(nodeID, *attributes)
 	} else if file := f.files.find(number); file != nil {
 		file.reportedSize.recordReply(attributes)
-		file.kernelSizes.recordReply(attributes.Size)
+		file.kernelSizes.recordReply(attributes, &file.isDirty)
 	}
 	if attributes.Type() == inode.TypeFile && nodeID == number {
 		f.repliedSizes.put(number, attributes.Size)
@@ -218,10 +218,14 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 		if in.Valid&fuse.FATTR_GID != 0 {
 			c.caller = c.caller.assumeGroup(in.Gid)
 		}
+		setAttributes := f.setAttributes
+		if f.mayBeKernelTruncation(c, in) {
+			setAttributes = f.skipTruncation
+		}
 		// The reply describes the inode of the request, even if the change goes to its replacement.
 		attributes := c.thread.lookup.attributes
 		err := f.applyToInode(c, in.NodeId, func(number uint64) error {
-			changed, err := f.setAttributes(c, number, convertChange(in))
+			changed, err := setAttributes(c, number, convertChange(in))
 			if err == nil && number == in.NodeId {
 				attributes = changed
 			}

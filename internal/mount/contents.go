@@ -140,6 +140,12 @@ func (f *fileSystem) modifyContents(c call, number uint64, lockType int16, chang
 					return err
 				}
 			}
+			isSuperseded := file.writebacks.isSuperseded(content)
+			if isSuperseded && c.isWriteback {
+				return errWritebackSuperseded
+			} else if !isSuperseded {
+				defer file.writebacks.recordOwnChange(content)
+			}
 			if err := f.beginWrites(c.ctx, file, content); err != nil {
 				return err
 			}
@@ -244,6 +250,11 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 			}
 			return f.publishAppend(c.ctx, file, data[:writtenCount])
 		})
+		var failed *failedWrite
+		if err != nil && !isKnown {
+			failed = &failedWrite{in.Fh, f.files.find(in.NodeId).kernelSizes.getLowerBound()}
+		}
+		f.files.find(in.NodeId).failedWrite.Store(failed)
 		if err == nil && isDirectWrite(in) {
 			f.waitForPaddedReads(c, f.files.find(in.NodeId), offset < in.Offset)
 		}

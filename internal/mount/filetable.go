@@ -50,6 +50,8 @@ type openFile struct {
 	reportedSize reportedSize
 	permissions  permissionState
 	kernelSizes  kernelSizes
+	// failedWrite is nil unless the last write failed.
+	failedWrite atomic.Pointer[failedWrite]
 	// padding guards the changes of writeCount, which counts the direct writes, and the next two fields.
 	padding          sync.Mutex
 	writeCount       atomic.Uint64
@@ -272,6 +274,7 @@ func (f *fileSystem) commitFile(ctx context.Context, file *openFile) (attributes
 		return attributes, false, err
 	}
 	f.files.recordCommit(file.number)
+	file.kernelSizes.commitTime.Store(attributes.ChangeTime)
 	file.isDirty.Store(false)
 	file.commitTimer.Stop()
 	file.writtenEnd = 0

@@ -7,9 +7,12 @@ import (
 	"os"
 	"os/exec"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/client"
 )
 
 // kernelSizes holds the sizes that the kernel may have for an open file. It applies a reply late, or discards it.
@@ -21,13 +24,17 @@ type kernelSizes struct {
 	replacedAt map[uint64]time.Time
 	// observerID is a thread that has received current, or zero.
 	observerID uint32
+	// commitTime is the change time after the last commit of this mount.
+	commitTime atomic.Int64
 	firstOpen  sync.Once
 }
 
-func (k *kernelSizes) recordReply(size uint64) {
+// recordReply ignores a decrease in a reply that a write has overtaken, as the kernel does.
+func (k *kernelSizes) recordReply(attributes *client.Attributes, isDirty *atomic.Bool) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if size == k.current {
+	size := attributes.Size
+	if size == k.current || size < k.current && (isDirty.Load() || attributes.ChangeTime < k.commitTime.Load()) {
 		return
 	}
 	if k.replacedAt == nil {
@@ -85,6 +92,16 @@ func (k *kernelSizes) mayBeEnd(offset uint64, threadID uint32) bool {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	return offset == k.current || (threadID == 0 || threadID != k.observerID) && time.Since(k.replacedAt[offset]) < maxReplyDelay
+}
+
+func (k *kernelSizes) getLowerBound() uint64 {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	lowerBound := k.current
+	for size := range k.replacedAt {
+		lowerBound = min(lowerBound, size)
+	}
+	return lowerBound
 }
 
 // reduceUpperBound reports whether upperBound exceeded size.

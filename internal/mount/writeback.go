@@ -3,6 +3,7 @@ package mount
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/clock"
+	"github.com/mulberry-render-works/rangefs/internal/contents"
 )
 
 // The kernel never repeats a failed write-back, and no signal ends its wait for one. So a write-back that must not wait
@@ -22,6 +24,8 @@ const maxDeferredBytes = 256 << 20
 
 var errWritebackTimeout = fmt.Errorf("a write-back of the file is incomplete: %w", client.ErrUnavailable)
 
+var errWritebackSuperseded = errors.New("a deferred write-back was discarded, since another mount has written the file")
+
 // writebackKey marks the context of a write-back, which does not wait in waitForWritebacks.
 type writebackKey struct{}
 
@@ -30,6 +34,8 @@ type deferredWritebacks struct {
 	mutex sync.Mutex
 	// done is closed when those so far have ended. It is nil if there are none.
 	done chan struct{}
+	// version is that of the content file at the first deferral, or after the last change by this mount.
+	version contents.Version
 	// processIDs holds the process of each thread that has read a page.
 	processIDs sync.Map
 }
@@ -40,12 +46,29 @@ func (d *deferredWritebacks) getDone() <-chan struct{} {
 	return d.done
 }
 
+// isSuperseded reports whether another mount has written content after a deferral. That may be the retry of the same job.
+func (d *deferredWritebacks) isSuperseded(content *contents.File) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.done != nil && d.version != content.GetVersion()
+}
+
+func (d *deferredWritebacks) recordOwnChange(content *contents.File) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.done != nil {
+		d.version = content.GetVersion()
+	}
+}
+
 // addWriteback calls finish once ended is closed and the earlier write-backs have ended.
-func (d *deferredWritebacks) addWriteback(ended <-chan struct{}, finish func()) {
+func (d *deferredWritebacks) addWriteback(ended <-chan struct{}, getVersion func() contents.Version, finish func()) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	previous, done := d.done, make(chan struct{})
-	d.done = done
+	if d.done = done; previous == nil {
+		d.version = getVersion()
+	}
 	go func() {
 		if <-ended; previous != nil {
 			<-previous
@@ -107,7 +130,7 @@ func (f *fileSystem) serveWriteback(c call, in fuse.WriteIn, data []byte) error 
 		case <-time.After(interruptInterval):
 		}
 	}
-	file.writebacks.addWriteback(ended, func() {
+	file.writebacks.addWriteback(ended, func() contents.Version { return f.store.GetVersion(file.number) }, func() {
 		f.files.deferredBytes.Add(-int64(len(data)))
 		_ = f.commitAndUnlock(context.Background(), file, func() {}, ignoreStale) // The commit timer retries a failure.
 	})

@@ -18,8 +18,8 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 )
 
-// submitAppend appends text with io_submit(2) and RWF_APPEND.
-func submitAppend(t *testing.T, file *os.File, text string) {
+// submitAppend appends data with io_submit(2) and RWF_APPEND, and ignores the result of the write.
+func submitAppend(t *testing.T, file *os.File, data []byte) {
 	var contextID uintptr
 	_, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&contextID)), 0)
 	if errno == syscall.ENOSYS {
@@ -27,7 +27,6 @@ func submitAppend(t *testing.T, file *os.File, text string) {
 	}
 	require.Zero(t, errno)
 	const commandWrite = 1
-	data := []byte(text)
 	request := &[8]uint64{1: unix.RWF_APPEND << 32, 2: commandWrite | uint64(file.Fd())<<32, 4: uint64(len(data))}
 	var pinner runtime.Pinner
 	defer pinner.Unpin()
@@ -44,7 +43,7 @@ func TestAsynchronousAppendKeepsOtherAppends(t *testing.T) {
 	f := startFixture(t)
 	file, otherPath := openFile(t, f.mount().Path("log"), os.O_CREATE|os.O_WRONLY), f.mount().Path("log")
 	require.NoError(t, writeDurably(otherPath, os.O_APPEND, "first\n"))
-	submitAppend(t, file, "second\n")
+	submitAppend(t, file, []byte("second\n"))
 	require.NoError(t, file.Sync())
 	requireText(t, "first\nsecond\n", otherPath)
 }
@@ -136,4 +135,50 @@ func TestLockKeepsSizeBesideAttributeChanges(t *testing.T) {
 		require.NoError(t, unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &cached))
 		require.EqualValues(t, size, cached.Size, "the kernel discards mapped writes past its size")
 	}
+}
+
+func TestFailedAsynchronousWriteKeepsOtherWrites(t *testing.T) {
+	f := startSerialFixture(t)
+	file, otherPath := openFile(t, f.mount().Path("log"), os.O_CREATE|os.O_WRONLY), f.mount().Path("log")
+	writeFile(t, otherPath, "synced")
+	submitUnreadableAppend(t, file)
+	requireText(t, "synced", otherPath)
+	require.NoError(t, unix.Ftruncate(int(file.Fd()), 0))
+	requireText(t, "", otherPath)
+}
+
+func TestInvisibleOverwriteOfOwnWriteSucceeds(t *testing.T) {
+	skipUnlessRoot(t)
+	file := openFile(t, startFixture(t).mountInPIDNamespace().Path("file"), os.O_CREATE|os.O_WRONLY)
+	stat := func() error { return unix.Stat(file.Name(), new(unix.Stat_t)) }
+	defer startLoops(t, stat, stat)()
+	for index := range int64(600) {
+		_, err := unix.Pwrite(int(file.Fd()), []byte("x"), index/2)
+		require.NoError(t, err)
+	}
+}
+
+func TestKnownBugInvisibleAsynchronousFaultTruncates(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	file, otherPath := openFile(t, f.mountInPIDNamespace().Path("log"), os.O_CREATE|os.O_WRONLY), f.mount().Path("log")
+	writeFile(t, otherPath, "synced")
+	submitUnreadableAppend(t, file)
+	knownbug.ExpectFailure(t, "failed-asynchronous-write-truncates", compareText(t, "synced", otherPath))
+}
+
+// submitUnreadableAppend submits a write that fails with EFAULT.
+func submitUnreadableAppend(t *testing.T, file *os.File) {
+	unreadable, err := unix.Mmap(-1, 0, 1, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	require.NoError(t, err)
+	submitAppend(t, file, unreadable)
+	require.NoError(t, unix.Munmap(unreadable))
+}
+
+func TestKnownBugInvisibleAppendMissesTruncation(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	file, otherPath := openFile(t, f.mountInPIDNamespace().Path("log"), os.O_CREATE|os.O_WRONLY), f.mount().Path("log")
+	require.NoError(t, errors.Join(appendWithFlag(file, "old"), file.Sync(), os.Truncate(otherPath, 0), appendWithFlag(file, "new"), file.Sync()))
+	knownbug.ExpectFailure(t, "invisible-append-overwrites", compareText(t, "new", otherPath))
 }

@@ -84,3 +84,17 @@ func TestSyncWaitsForDeferredWriteback(t *testing.T) {
 	require.NoError(t, file.Sync())
 	require.Equal(t, "new", string(mapping))
 }
+
+func TestDeferredWritebackKeepsLaterWrites(t *testing.T) {
+	f := startSerialFixture(t)
+	path, otherPath := f.mount("--timeout", "2s").Path("file"), f.mount().Path("file")
+	writeFile(t, otherPath, "old")
+	file := openFile(t, path, os.O_RDWR)
+	copy(mapFile(t, file, 3), "one")
+	sizeLock := f.holdSizeLock(getStatus(t, otherPath).Ino)
+	require.ErrorIs(t, file.Sync(), unix.ETIMEDOUT)
+	require.NoError(t, writeDurably(f.listContentFiles()[0], 0, "two"))
+	sizeLock.Close()
+	require.ErrorIs(t, file.Sync(), unix.EIO)
+	requireText(t, "two", otherPath)
+}

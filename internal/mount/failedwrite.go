@@ -1,0 +1,45 @@
+package mount
+
+import (
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/client"
+)
+
+// After a failed asynchronous write, the kernel truncates the file to its own size, with the same request as ftruncate(2).
+// That would discard the writes of other mounts. See journal/bug-failed-asynchronous-write-truncates.md.
+
+// failedWrite is a write that failed and may have been asynchronous. The kernel's size was at least minSize.
+type failedWrite struct{ handle, minSize uint64 }
+
+// mayBeKernelTruncation reports whether a SETATTR may be such a request.
+func (f *fileSystem) mayBeKernelTruncation(c call, in *fuse.SetAttrIn) bool {
+	file := f.files.find(in.NodeId)
+	if file == nil || in.Valid&fuse.FATTR_SIZE == 0 || in.Valid&fuse.FATTR_FH == 0 {
+		return false
+	}
+	failed := file.failedWrite.Swap(nil)
+	current, _ := c.readSystemCall()
+	switch isKernelSize := file.kernelSizes.mayBeEnd(in.Size, 0); {
+	case current.number == unix.SYS_FTRUNCATE:
+		return false
+	case current.number == unix.SYS_IO_SUBMIT:
+		return true
+	case failed != nil && failed.handle == in.Fh:
+		return isKernelSize || in.Size >= failed.minSize
+	default: // A write can fail before its request.
+		return isKernelSize && current.number == unix.SYS_IO_URING_ENTER
+	}
+}
+
+// skipTruncation serves such a request. The kernel ignores the error, and a program can repeat its call.
+func (f *fileSystem) skipTruncation(c call, number uint64, change client.AttributeChange) (client.Attributes, error) {
+	attributes, err := f.fetchAttributes(c.ctx, number)
+	if err == nil && attributes.Size != change.Size {
+		err = syscall.EINTR
+	}
+	return attributes, err
+}
