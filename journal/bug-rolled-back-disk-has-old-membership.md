@@ -18,8 +18,8 @@ so the majority that a rebooted server asks could know nothing.
 
 ## Fix
 
-The leader passes the servers' sequences to the other managers every second, so any majority detects such a disk. In the first run
-after a reboot, a replica that is created for a partition with a range compares logs like a stored one.
+The leader passes the servers' sequences to the other managers every second, so any majority detects such a disk. Until the store
+has caught up after a reboot, a replica that is created for a partition with a range compares logs like a stored one.
 
 That misses a copy from the last two seconds before the loss of the managers' leader. So a rebooted server also asks the managers which
 replicas it has, and who their voters are:

@@ -51,8 +51,6 @@ const (
 
 // Host runs the Raft replicas of one store. Its methods are safe for concurrent use.
 type Host struct {
-	// mayHaveOldDisk is the value of Store.NeedsCatchUp at Start.
-	mayHaveOldDisk bool
 	// recordedReplicas holds the argument of SetRecordedReplicas by group id. It is nil while that call is awaited.
 	recordedReplicas atomic.Pointer[map[uint64]*pb.RecordedReplica]
 

@@ -19,13 +19,12 @@ const (
 )
 
 func (h *Host) startLoading() {
-	h.mayHaveOldDisk = h.store.NeedsCatchUp()
 	replicas := h.store.Replicas()
 	groups := make(chan *Group, len(replicas))
 	// The previous run may have promised support that has not expired.
 	votingStart := h.clock.Now() + supportDuration
 	for _, replica := range replicas {
-		g := h.addGroup(replica, h.mayHaveOldDisk)
+		g := h.addGroup(replica, h.store.NeedsCatchUp())
 		g.election.votingStart = votingStart
 		g.mayBeDiscarded.Store(h.config.AwaitsMembershipConfirmation)
 		groups <- g
@@ -87,10 +86,10 @@ func (h *Host) unlockReplicas() {
 // must be given the same descriptor; the first member campaigns at once. A replica that exists is
 // left alone. If one was deleted, the others are created and the error matches ErrReplicaDeleted.
 //
-// activeIDs names the groups that may have committed entries. An old disk may have lost its replica of one, so after a
-// reboot the new replica catches up like a stored one.
+// activeIDs names the groups that may have committed entries. An old disk may have lost its replica of one, so while
+// Store.NeedsCatchUp is true the new replica catches up like a stored one.
 func (h *Host) CreateGroups(descriptors []*pb.GroupDescriptor, activeIDs ...uint64) error {
-	if !h.mayHaveOldDisk {
+	if !h.store.NeedsCatchUp() {
 		activeIDs = nil
 	}
 	return h.createReplicas(descriptors, initialIndex, initialTerm, activeIDs)

@@ -180,3 +180,21 @@ func TestRecreatedReplicaDoesNotVoteAfterASecondRestart(t *testing.T) {
 		require.NoError(t, getError(fileSystem.Stat(t.Context(), "/acknowledged")))
 	})
 }
+
+func TestLateReplicaVotesLongAfterAReboot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Config{})
+		rebooted := cluster.Servers()[0]
+		time.Sleep(2 * time.Second)
+		rebooted.LosePower()
+		rebooted.Start()
+		time.Sleep(15 * time.Second)
+		cluster.Network.Isolate(rebooted.Name)
+		connection, _ := cluster.Dial(client.Config{})
+		fileSystem, err := connection.CreateFileSystem(t.Context(), "show", client.FileSystemOptions{OpenPartitions: 1})
+		require.NoError(t, err)
+		cluster.Servers()[2].Kill()
+		cluster.Network.HealAll()
+		require.NoError(t, getError(fileSystem.Create(t.Context(), "/file", 0o644)))
+	})
+}
