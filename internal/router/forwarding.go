@@ -72,7 +72,7 @@ func (p *Pass) startAttempt(address string, now time.Duration, isQueued bool) at
 	started, pool := attempt{address: address, sentAt: now}, p.caller.pool
 	switch forwarder := p.getForwarder(address); {
 	case forwarder != "":
-		started.call, started.isForwarded = pool.Start(forwarder, rpc.Method(getForwardingMethod(p.method)), p.request, p.response), true
+		started.call, started.forwarder = pool.Start(forwarder, rpc.Method(getForwardingMethod(p.method)), p.request, p.response), forwarder
 	case isQueued:
 		started.call = pool.Queue(address, rpc.Method(p.method), p.request, p.response)
 	default:

@@ -27,8 +27,8 @@ type attempt struct {
 	call    *rpc.PendingCall
 	address string
 	sentAt  time.Duration
-	// isForwarded is set if the request goes to address through a follower.
-	isForwarded bool
+	// forwarder is the follower through which the request goes to address, or empty.
+	forwarder string
 }
 
 // Pass is one bounded search for the leader's response. It belongs to one goroutine.
@@ -160,7 +160,7 @@ func resetResponse(response *pb.Response) {
 
 // handleResponse reports whether the response ends the pass.
 func (p *Pass) handleResponse(answered *attempt) bool {
-	p.outcome.Address, p.outcome.SentAt = answered.address, answered.sentAt
+	p.outcome.Address, p.outcome.SentAt = cmp.Or(answered.forwarder, answered.address), answered.sentAt
 	p.observeLatency(answered)
 	switch p.response.Status {
 	case pb.Status_STATUS_NO_REPLICA:
@@ -172,14 +172,14 @@ func (p *Pass) handleResponse(answered *attempt) bool {
 		now := p.caller.clock.Now()
 		p.caller.updateState(p.entry, func(state *leaderState) {
 			state.observeHint(p.response.LeaderAddress, p.response.LeaderTerm, now)
-			if !answered.isForwarded && state.observeFollower(answered.address, p.response, now) {
+			if answered.forwarder == "" && state.observeFollower(answered.address, p.response, now) {
 				p.caller.hasForwarders.Store(true)
 			}
 		})
 		return false
 	case pb.Status_STATUS_OK, pb.Status_STATUS_INDIRECT:
 		// Only a leader gives these statuses.
-		if p.lastError != nil && !answered.isForwarded {
+		if p.lastError != nil && answered.forwarder == "" {
 			now := p.caller.clock.Now()
 			p.caller.updateState(p.entry, func(state *leaderState) {
 				*state = leaderState{address: answered.address, term: max(state.term, p.response.LeaderTerm), confirmedAt: now}
@@ -202,7 +202,7 @@ func (p *Pass) observeLatency(answered *attempt) {
 }
 
 func (p *Pass) handleError(failed *attempt, err error) {
-	if failed.isForwarded && !errors.Is(err, rpc.ErrOverloaded) {
+	if failed.forwarder != "" && !errors.Is(err, rpc.ErrOverloaded) {
 		p.dropForwarder()
 	}
 	address := failed.address

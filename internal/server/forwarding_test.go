@@ -61,3 +61,20 @@ func TestRenamesCrossACutLinkBetweenServers(t *testing.T) {
 		}
 	})
 }
+
+func TestClientThatStartsDuringACutWaitsForNoDial(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := startRootPartition(t)
+		connection, host := p.cluster.Dial(client.Config{})
+		p.cluster.Network.Cut(host, p.info.LeaderName)
+		fileSystem, err := connection.OpenFileSystem(t.Context(), "show")
+		require.NoError(t, err)
+		require.NoError(t, getError(fileSystem.Create(t.Context(), "/file", 0o644)))
+		for range 10 {
+			time.Sleep(150 * time.Millisecond)
+			start := time.Now()
+			require.NoError(t, getError(fileSystem.Stat(t.Context(), "/file")))
+			require.Less(t, time.Since(start), 100*time.Millisecond)
+		}
+	})
+}
