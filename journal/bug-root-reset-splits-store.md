@@ -14,7 +14,7 @@ The new root lacked `trusted.rangefs.store`, so the mount created a second store
 
 ## Fix
 
-A mount first looks for a store whose `owner.json` names the file system. The root's record of earlier restores is lost with the partition.
+A mount first looks for a store whose `owner.json` names the file system.
 
 ## Cost
 

@@ -56,7 +56,7 @@ func (s *Store) Claim(ctx context.Context, cluster *client.Client, fileSystem *c
 		if err := s.completeRestore(ctx, fileSystem, published, *record); err != nil {
 			return err
 		}
-		*record = ownerRecord{claim{s.owner, max(record.Generation, published.Generation)}, current, true}
+		*record = ownerRecord{claim{s.owner, max(record.Generation, published.Generation)}, current, true, s.restores}
 		return s.mountLock.SetFileLock(syscall.LOCK_SH)
 	}
 	if s.isReadOnly {
@@ -116,7 +116,7 @@ func (s *Store) advanceGeneration(ctx context.Context, fileSystem *client.FileSy
 	record.Generation++
 	if err = errors.Join(s.writeOwnerRecord(record), lock.Close()); err == nil {
 		s.minGeneration.Store(record.Generation)
-		err = s.publishClaim(ctx, fileSystem, record)
+		err = publishRootRecord(ctx, fileSystem, ClaimXattr, s.buildPublishedClaim(record))
 	}
 	// Full storage or a full server must not prevent the mount through which files are deleted.
 	if !isTakeover && isFull(err) {

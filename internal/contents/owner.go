@@ -37,12 +37,12 @@ type publishedClaim struct {
 	StorageTime int64 `json:"storage_time"`
 }
 
-func (s *Store) publishClaim(ctx context.Context, fileSystem *client.FileSystem, record ownerRecord) error {
+func (s *Store) buildPublishedClaim(record ownerRecord) publishedClaim {
 	published := publishedClaim{claim: record.claim, IsMounted: record.IsMounted}
 	if modifyTime, err := readModifyTime(s.getOwnerPath()); err == nil {
 		published.StorageTime = modifyTime.UnixNano()
 	}
-	return publishRootRecord(ctx, fileSystem, ClaimXattr, published)
+	return published
 }
 
 // formatToken returns the value of --adopt-data-dir, which is valid for one generation.
@@ -62,6 +62,8 @@ type ownerRecord struct {
 	Fingerprint fingerprint `json:"fingerprint"`
 	// IsMounted is cleared when the last writable mount ends.
 	IsMounted bool `json:"is_mounted"`
+	// Restores is the value of RestoresXattr at the last claim.
+	Restores []restore `json:"restores,omitempty"`
 }
 
 func (s *Store) getOwnerPath() string     { return filepath.Join(s.directory, "owner.json") }
@@ -124,4 +126,16 @@ func publishRootRecord(ctx context.Context, fileSystem *client.FileSystem, name 
 		return err
 	}
 	return fileSystem.SetXattr(ctx, "/", name, data, 0)
+}
+
+// createRootRecord is publishRootRecord, but keeps an existing value.
+func createRootRecord(ctx context.Context, fileSystem *client.FileSystem, name string, published any) error {
+	data, err := json.Marshal(published)
+	if err == nil {
+		err = fileSystem.SetXattr(ctx, "/", name, data, client.XattrCreate)
+	}
+	if errors.Is(err, syscall.EEXIST) {
+		return nil
+	}
+	return err
 }

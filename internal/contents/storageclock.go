@@ -37,6 +37,7 @@ type clockRecord struct {
 // ServeClockRequests calls AnswerClockRequest periodically until ctx ends.
 func (s *Store) ServeClockRequests(ctx context.Context, fileSystem *client.FileSystem, logger *slog.Logger) {
 	for clock.Sleep(ctx, clockRequestPollInterval) == nil {
+		_ = s.repairRootRecords(ctx, fileSystem) // A dump sends no request without them. The next iteration repeats a failed call.
 		s.AnswerClockRequest(ctx, fileSystem, logger)
 	}
 }

@@ -107,12 +107,36 @@ func recoverStoreID(ctx context.Context, cluster *client.Client, fileSystem *cli
 	}
 	for _, entry := range entries {
 		// The stores of other users are unreadable.
-		record, _ := (&Store{directory: filepath.Join(dataDirectory, entry.Name())}).readOwnerRecord()
-		if id := []byte(entry.Name()); record.Owner == owner && storeIDPattern.Match(id) {
-			return registerStoreID(ctx, fileSystem, id)
+		store := &Store{directory: filepath.Join(dataDirectory, entry.Name())}
+		if record, _ := store.readOwnerRecord(); record.Owner == owner && storeIDPattern.MatchString(entry.Name()) {
+			return store.republishRootRecords(ctx, fileSystem, record)
 		}
 	}
 	return nil, nil
+}
+
+// repairRootRecords is recoverStoreID for a running mount.
+func (s *Store) repairRootRecords(ctx context.Context, fileSystem *client.FileSystem) error {
+	if _, err := fileSystem.GetXattr(ctx, "/", StoreIDXattr); !errors.Is(err, syscall.ENODATA) {
+		return err
+	}
+	record, err := s.readOwnerRecord()
+	if err == nil && record.Owner == s.owner && record.Generation >= s.minGeneration.Load() {
+		_, err = s.republishRootRecords(ctx, fileSystem, record)
+	}
+	return err
+}
+
+// republishRootRecords returns the result of registerStoreID. The id is last, so an interrupted call is repeated.
+func (s *Store) republishRootRecords(ctx context.Context, fileSystem *client.FileSystem, record ownerRecord) ([]byte, error) {
+	err := createRootRecord(ctx, fileSystem, ClaimXattr, s.buildPublishedClaim(record))
+	if err == nil && len(record.Restores) > 0 {
+		err = createRootRecord(ctx, fileSystem, RestoresXattr, record.Restores)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return registerStoreID(ctx, fileSystem, []byte(filepath.Base(s.directory)))
 }
 
 // registerStoreID returns id, or the one that another mount registered first.

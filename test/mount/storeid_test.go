@@ -1,7 +1,10 @@
 package mount
 
 import (
+	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,4 +22,44 @@ func TestStoreIsFoundAfterTheRootHasLostItsID(t *testing.T) {
 	requireText(t, "old", later.Path("frame"))
 	writeFile(t, later.Path("frame"), "newer")
 	requireText(t, "newer", running.Path("frame"))
+}
+
+// removeRootRecords has the effect of a reset of the root's partition on the data layer's extended attributes.
+func (f fixture) removeRootRecords(t *testing.T) {
+	fileSystem := f.openFileSystem().WithCredentials(client.Credentials{})
+	for _, name := range []string{contents.RestoresXattr, contents.ClockXattr, contents.ClaimXattr, contents.StoreIDXattr} {
+		if err := fileSystem.RemoveXattr(t.Context(), "/", name); err != nil {
+			require.ErrorIs(t, err, syscall.ENODATA)
+		}
+	}
+}
+
+func TestRunningMountRepublishesStoreIDForDump(t *testing.T) {
+	f, dumpPath := startFixture(t), filepath.Join(t.TempDir(), "dump")
+	f.mount() // It has not written, so it does not replace the owner record during the copy.
+	writer := f.mount()
+	writeFile(t, writer.Path("frame"), "original")
+	require.Zero(t, writer.Stop(syscall.SIGTERM))
+	f.removeRootRecords(t)
+	fileSystem := f.openFileSystem().WithCredentials(client.Credentials{})
+	require.Eventually(t, func() bool {
+		_, err := fileSystem.GetXattr(t.Context(), "/", contents.StoreIDXattr)
+		return err == nil
+	}, 30*time.Second, 20*time.Millisecond)
+	f.RequireSuccess("dump", fileSystemName, dumpPath)
+	f.RequireSuccess("load", "copy", dumpPath)
+	requireText(t, "original", f.StartMount("copy", "--data-dir", f.copyDataDirectory(t).dataDirectory).Path("frame"))
+}
+
+func TestRestoreSurvivesLossOfRootRecords(t *testing.T) {
+	f := startFixture(t)
+	original, dumpPath := f.dumpFrame(t)
+	waitForStorageClock(t)
+	writeFile(t, original.Path("frame"), "later")
+	require.Zero(t, original.Stop(syscall.SIGTERM))
+	f.RequireSuccess("fs", "delete", fileSystemName, "--yes")
+	f.RequireSuccess("load", fileSystemName, dumpPath)
+	require.Zero(t, f.mount().Stop(syscall.SIGTERM))
+	f.removeRootRecords(t)
+	requireUnreadable(t, f.mount().Path("frame"))
 }
