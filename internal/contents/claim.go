@@ -56,7 +56,13 @@ func (s *Store) Claim(ctx context.Context, cluster *client.Client, fileSystem *c
 		if err := s.completeRestore(ctx, fileSystem, published, *record); err != nil {
 			return err
 		}
-		*record = ownerRecord{claim{s.owner, max(record.Generation, published.Generation)}, current, true, s.restores}
+		if s.hasOtherOwner(*record) {
+			record.FormerClaims = record.listClaims(isCopy)
+			if record.FormerClaims[0].EndTime, err = s.readStorageTime(); err != nil {
+				return err
+			}
+		}
+		*record = ownerRecord{claim{s.owner, max(record.Generation, published.Generation)}, current, true, s.restores, record.FormerClaims}
 		return s.mountLock.SetFileLock(syscall.LOCK_SH)
 	}
 	if s.isReadOnly {

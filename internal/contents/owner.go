@@ -64,6 +64,22 @@ type ownerRecord struct {
 	IsMounted bool `json:"is_mounted"`
 	// Restores is the value of RestoresXattr at the last claim.
 	Restores []restore `json:"restores,omitempty"`
+	// FormerClaims has the last claim of each former owner, newest first.
+	FormerClaims []formerClaim `json:"former_claims,omitempty"`
+}
+
+// formerClaim is the state of a store when another file system claims it.
+type formerClaim struct {
+	claim
+	IsMounted bool `json:"is_mounted"`
+	IsCopy    bool `json:"is_copy"`
+	// EndTime is the storage's time at the next owner's claim, or zero if that has not happened yet.
+	EndTime int64 `json:"end_time"`
+}
+
+// listClaims returns FormerClaims, preceded by the claim of the present owner.
+func (r ownerRecord) listClaims(isCopy bool) []formerClaim {
+	return append([]formerClaim{{claim: r.claim, IsMounted: r.IsMounted, IsCopy: isCopy}}, r.FormerClaims...)
 }
 
 func (s *Store) getOwnerPath() string     { return filepath.Join(s.directory, "owner.json") }

@@ -97,11 +97,21 @@ func (s *Store) findRestoreConflict(published claim, record ownerRecord) string 
 // findEarlierCopy is findConflict for a store that may lack writes which a restored dump describes.
 func (s *Store) findEarlierCopy(ctx context.Context, fileSystem *client.FileSystem, published claim, record ownerRecord, isCopy bool) (string, error) {
 	const consequence = ", so the files that were written in between would have former contents or zeros"
-	switch {
-	case record.Owner == s.owner || published.Owner == s.owner:
-	case record.Generation < published.Generation:
+	if record.Owner == s.owner || published.Owner == s.owner || published.Generation == 0 {
+		return "", nil
+	}
+	// Only the generations of one owner are comparable.
+	var stored formerClaim
+	claims := record.listClaims(isCopy)
+	if index := slices.IndexFunc(claims, func(c formerClaim) bool { return c.Owner == published.Owner }); index >= 0 {
+		stored = claims[index]
+	}
+	switch own := s.findOwnRestore(); {
+	case stored.Generation < published.Generation:
 		return "it is a copy from before the dump" + consequence, nil
-	case record.Generation == published.Generation && record.IsMounted && isCopy:
+	case own != nil && stored.EndTime != 0 && stored.EndTime < own.Start:
+		return "it is a copy from before the dump, and another file system may have written to it in between", nil
+	case stored.Generation == published.Generation && stored.IsMounted && stored.IsCopy:
 		if response, err := fetchRootRecord[clockRecord](ctx, fileSystem, ClockXattr); response.StorageTime == 0 {
 			return "no mount responded to the dump, and it may be a copy from before the dump" + consequence, err
 		}

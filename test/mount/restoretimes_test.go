@@ -148,3 +148,37 @@ func TestRestoreOverCopyFromBeforeDumpNeedsAdoption(t *testing.T) {
 		})
 	}
 }
+
+func TestTrialRestoreDoesNotHideEarlierCopy(t *testing.T) {
+	t.Parallel()
+	for _, isOriginalWritten := range []bool{true, false} {
+		t.Run(fmt.Sprintf("original_written=%t", isOriginalWritten), func(t *testing.T) {
+			f := startFixture(t)
+			m, dumpPath := f.mount(), filepath.Join(t.TempDir(), "dump")
+			writeFile(t, m.Path("frame"), "old")
+			require.Zero(t, m.Stop(syscall.SIGTERM))
+			f.RequireSuccess("dump", fileSystemName, dumpPath)
+			f.RequireSuccess("load", "trial", dumpPath)
+			f.RequireSuccess("load", "repeated", dumpPath)
+			copied := f.copyDataDirectory(t)
+			if isOriginalWritten {
+				m = f.mount()
+				writeFile(t, m.Path("frame"), "newer")
+				require.Zero(t, m.Stop(syscall.SIGTERM))
+				f.RequireSuccess("dump", fileSystemName, dumpPath)
+			}
+			for range 2 {
+				m = f.StartMount("trial", "--data-dir", copied.dataDirectory)
+				writeFile(t, m.Path("frame"), "trial")
+				require.Zero(t, m.Stop(syscall.SIGTERM))
+			}
+			f.RequireSuccess("fs", "delete", "trial", "--yes")
+			if !isOriginalWritten {
+				f.RequireSuccess("dump", fileSystemName, dumpPath)
+			}
+			f.RequireSuccess("load", "copy", dumpPath)
+			copied.requireMountRefusal("a copy from before the dump", "copy")
+			requireUnreadable(t, f.StartMount("repeated", "--data-dir", copied.dataDirectory).Path("frame"))
+		})
+	}
+}
