@@ -195,24 +195,23 @@ func TestInterruptedTruncationLeavesNoFormerBytes(t *testing.T) {
 func TestMountWithoutRoot(t *testing.T) {
 	skipUnlessRoot(t)
 	f := startFixture(t)
-	if _, err := exec.LookPath("fusermount3"); err != nil {
-		harness.SkipOutsideCI(t, "the test needs fusermount3: %v", err)
+	_, err := exec.LookPath("fusermount3")
+	require.True(t, err == nil || os.Getenv("CI") == "", "CI must install fusermount3: %v", err)
+	if device, _ := os.Stat("/dev/fuse"); err != nil || device.Mode()&0o006 != 0o006 {
+		t.Skip("the test needs fusermount3, and a /dev/fuse that every user may open")
 	}
-	harness.SkipWithoutNamespace(t, "--mount")
 	home := harness.CreateMountPoint(t)
 	defer runScript(t, `rm -rf "$1"/*`, home)
 	mountPoint := harness.CreateMountPoint(t)
 	runScript(t, `cp "$1" "$2/rangefs"; chown "$4" "$2" "$3"`, harness.GetBinary(t), home, mountPoint, "65534")
 	require.NoError(t, os.Chmod(f.StartMount(fileSystemName).Directory, 0o777))
 	command := f.NewCommand()
-	// Without udev, /dev/fuse has mode 0600. The test's own mount namespace gets a node with the usual mode.
-	command.Path, command.Args = "/usr/bin/env", []string{"env", "unshare", "--mount", "sh", "-ec", `
-		mkdir dev; mount -t tmpfs tmpfs dev; cp -a /dev/fuse dev; chmod 666 dev/fuse; mount --bind dev/fuse /dev/fuse
-		exec setpriv --reuid 65534 --regid 65534 --clear-groups sh -ec "$@"`, "sh", `
+	command.Path, command.Args = "/bin/sh", []string{"sh", "-ec", `
 		./rangefs mount "$1" "$2" --data-dir data --background --log-file log
-		echo text >"$2/file"; cat "$2/file"; stat -c %u "$2/file"; fusermount3 -u "$2"; ! grep " $2 " /proc/self/mounts`, "sh", fileSystemName, mountPoint}
-	command.Dir = home
+		echo text >"$2/file"; cat "$2/file"; stat -c %u "$2/file"; fusermount3 -u "$2"`, "sh", fileSystemName, mountPoint}
+	command.Dir, command.SysProcAttr.Credential = home, &syscall.Credential{Uid: 65534, Gid: 65534}
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.Equal(t, "text\n65534\n", string(output))
+	require.False(t, harness.IsMounted(t, mountPoint))
 }
