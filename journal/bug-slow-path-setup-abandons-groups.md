@@ -17,7 +17,8 @@ The roots are exempt from the window of creations, and the smallest window is 64
 
 A replacement only queues behind the same paths. So a creation may take four times as long as the slowest one that succeeded in the
 last 5 s. In 60 runs no group was abandoned, and the slowest `fs create` takes the 9 s that the network needs. With a factor of three,
-one run of 20 abandoned four groups. A smaller window would slow a growth storm on a cluster that is only short of CPU.
+one run of 20 abandoned four groups. With four, a later run abandoned one: the timeout fell back to 5 s when the slowest success aged
+out. It now never falls during a creation. A smaller window would slow a growth storm on a cluster that is only short of CPU.
 
 ## Cost
 

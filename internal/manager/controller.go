@@ -145,6 +145,9 @@ type partition struct {
 	record     *pb.PartitionRecord
 	fileSystem *fileSystem
 
+	// creationTimeout is the highest result of getCreationTimeout during the creation.
+	creationTimeout time.Duration
+
 	// The last report of a serving leader. leader is nil once that server has withdrawn it.
 	leader            *server
 	term              uint64

@@ -40,7 +40,8 @@ func (c *controller) reconcileCreation(p *partition) {
 			liveCount++
 		}
 	}
-	isLate := p.stepTime != 0 && now-p.stepTime > c.getCreationTimeout(f)
+	p.creationTimeout = max(p.creationTimeout, c.getCreationTimeout(f))
+	isLate := p.stepTime != 0 && now-p.stepTime > p.creationTimeout
 	if !c.isInformed || (!isLate && liveCount > len(p.record.Group.Members)/2) {
 		return
 	}
