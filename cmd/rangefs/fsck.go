@@ -70,7 +70,7 @@ func linkOrphans(ctx context.Context, options *globalOptions, cluster cut.Cluste
 		return err
 	}
 	defer connection.Close()
-	if _, _, err := repairSurplusNames(ctx, options, connection, report.SurplusNames); err != nil {
+	if err := repairSurplusNames(ctx, options, connection, report.SurplusNames); err != nil {
 		return err
 	}
 	for index, recovery := range report.UncheckedRecoveries {
@@ -91,18 +91,13 @@ func linkOrphans(ctx context.Context, options *globalOptions, cluster cut.Cluste
 	return nil
 }
 
-// repairSurplusNames also returns a file that it skipped because the file has changed since the check, or zero.
-func repairSurplusNames(ctx context.Context, options *globalOptions, connection *client.Client, names []fsck.SurplusName) (repairedCount int, changedFile uint64, err error) {
+func repairSurplusNames(ctx context.Context, options *globalOptions, connection *client.Client, names []fsck.SurplusName) error {
 	for _, surplus := range names {
 		switch name, err := fsck.RepairSurplusName(ctx, connection, surplus); {
 		case errors.Is(err, syscall.EAGAIN), errors.Is(err, syscall.ENOENT):
 			options.printNotice("Skipped inode %d of %s, which has changed since the check or has another problem.", surplus.Inode, surplus.FileSystem)
-			if errors.Is(err, syscall.EAGAIN) && surplus.KeptParent == 0 {
-				changedFile = surplus.Inode
-			}
-			continue
 		case err != nil:
-			return 0, 0, fmt.Errorf("repair inode %d of file system %q: %w", surplus.Inode, surplus.FileSystem, err)
+			return fmt.Errorf("repair inode %d of file system %q: %w", surplus.Inode, surplus.FileSystem, err)
 		case surplus.HasWrongParent:
 			options.printNotice("Set the parent of directory %d of %s to directory %d, which has its name %q.", surplus.Inode, surplus.FileSystem, surplus.Parent, name)
 		case surplus.KeptParent != 0:
@@ -110,9 +105,8 @@ func repairSurplusNames(ctx context.Context, options *globalOptions, connection 
 		default:
 			options.printNotice("Raised the link count of inode %d of %s, which keeps all of its names.", surplus.Inode, surplus.FileSystem)
 		}
-		repairedCount++
 	}
-	return repairedCount, changedFile, nil
+	return nil
 }
 
 func printFsckReport(console *console, report *fsck.Report) error {

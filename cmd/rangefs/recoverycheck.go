@@ -38,31 +38,39 @@ func lacksMajority(info *pb.PartitionInfo) bool {
 	return info.Start != 0 && document.Leader == nil && len(liveVoters) <= len(document.Replicas)/2
 }
 
-// finishRecoveries repairs the surplus names of a file system until a cut has none of a file, and then lets the
-// recovered partitions remove names again. A round repairs one name per inode.
+// finishRecoveries repairs the surplus names of a file system, and then lets the recovered partitions remove names again.
 func finishRecoveries(ctx context.Context, options *globalOptions, cluster cut.Cluster, connection *client.Client, fileSystemName string) error {
-	const maxFailedRounds = 3
-	for failedRoundCount := 0; ; {
-		report, err := checkWithProgress(ctx, options, cluster, fileSystemName)
-		if err != nil {
-			return err
-		}
-		repairedCount, changedFile, err := repairSurplusNames(ctx, options, connection, report.SurplusNames)
-		if err != nil {
-			return err
-		}
-		if repairedCount > 0 {
-			continue
-		}
-		// A directory is deleted only if it is empty, so one that cannot be repaired must not block the partition.
-		if changedFile == 0 {
-			return resumeRemovals(ctx, options, cluster, report.UncheckedRecoveries)
-		}
-		if failedRoundCount++; failedRoundCount == maxFailedRounds {
-			return fmt.Errorf("inode %d of file system %q has more names than links, and changed during each of %d repairs; pause its writer",
-				changedFile, fileSystemName, maxFailedRounds)
-		}
+	report, err := repairUntilStable(
+		func() (*fsck.Report, error) { return checkWithProgress(ctx, options, cluster, fileSystemName) },
+		func(names []fsck.SurplusName) error { return repairSurplusNames(ctx, options, connection, names) })
+	if err != nil {
+		return err
 	}
+	return resumeRemovals(ctx, options, cluster, report.UncheckedRecoveries)
+}
+
+// repairUntilStable returns a report without surplus names, or with only those of directories that neither a repair nor a
+// client has changed since the previous one. Those need a name in /lost+found first. A round repairs one name per inode.
+func repairUntilStable(check func() (*fsck.Report, error), repair func([]fsck.SurplusName) error) (*fsck.Report, error) {
+	const maxRounds = 16
+	var previous []fsck.SurplusName
+	for range maxRounds {
+		report, err := check()
+		if err != nil {
+			return nil, err
+		}
+		names := report.SurplusNames
+		hasFile := slices.ContainsFunc(names, func(name fsck.SurplusName) bool { return name.KeptParent == 0 })
+		if len(names) == 0 || !hasFile && slices.Equal(names, previous) {
+			return report, nil
+		}
+		if err := repair(names); err != nil {
+			return nil, err
+		}
+		previous = names
+	}
+	return nil, fmt.Errorf("inode %d of file system %q may still have more names than links after %d repairs; pause the jobs that change it",
+		previous[0].Inode, previous[0].FileSystem, maxRounds)
 }
 
 func resumeRemovals(ctx context.Context, options *globalOptions, cluster cut.Cluster, recoveries []fsck.UncheckedRecovery) error {

@@ -1,0 +1,23 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/internal/fsck"
+)
+
+func TestCheckDoesNotEndAfterASkippedRepair(t *testing.T) {
+	runRounds := func(getName func(round uint64) fsck.SurplusName) error {
+		var round uint64
+		_, err := repairUntilStable(func() (*fsck.Report, error) {
+			round++
+			return &fsck.Report{SurplusNames: []fsck.SurplusName{getName(round)}}, nil
+		}, func([]fsck.SurplusName) error { return nil })
+		return err
+	}
+	require.Error(t, runRounds(func(uint64) fsck.SurplusName { return fsck.SurplusName{Inode: 2} }), "a file")
+	require.Error(t, runRounds(func(round uint64) fsck.SurplusName { return fsck.SurplusName{Inode: 2, KeptParent: round} }), "a moving directory")
+	require.NoError(t, runRounds(func(uint64) fsck.SurplusName { return fsck.SurplusName{Inode: 2, KeptParent: 3} }), "an unchanged directory")
+}
