@@ -138,6 +138,10 @@ func (t *Tables) updateInode(step *pb.Step, now int64) {
 		if step.Child != 0 {
 			attributes.Parent = step.Child
 		}
+		if step.LinkDelta == 1 && attributes.LinkCount == 1 { // Only the repair of a surplus name links a retained inode.
+			key := encodeNumber(step.Inode)
+			t.trees[tableRetained].Delete(key[:])
+		}
 		if attributes.LinkCount == 0 {
 			if step.Retainer == 0 {
 				t.deleteInode(step.Inode, &attributes)

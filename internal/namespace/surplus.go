@@ -21,7 +21,7 @@ func (p *Planner) planSurplusNameRepair() syscall.Errno {
 	}
 	target, found := p.view.GetInode(operation.TargetInode)
 	switch {
-	case !found || target.LinkCount == 0:
+	case !found:
 		return syscall.ENOENT
 	case surplus.isDirectory() && isLink:
 		return p.repairParent(&surplus)

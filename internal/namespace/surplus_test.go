@@ -61,3 +61,23 @@ func TestSurplusNameRepairChecksItsConditions(t *testing.T) {
 	require.EqualValues(t, inode.Root, attributes.Parent)
 	require.EqualValues(t, emptyDirectoryLinkCount, attributes.LinkCount)
 }
+
+func TestRepairEndsTheRetentionOfAFileWithAName(t *testing.T) {
+	const file, clientID, changeTime = 2, 7, 100
+	tables := NewTables()
+	defer tables.Free()
+	tables.CreateRoot(0, 0, changeTime)
+	tables.putInode(file, &inode.Attributes{Mode: syscall.S_IFREG, ChangeTime: changeTime})
+	tables.retainInode(file, clientID)
+	tables.setDentry(inode.Root, []byte("file"), inode.Reference{Number: file, Type: inode.TypeFile})
+	var planner Planner
+	planner.PlanEntryChange(tables, Operation{Caller: &pb.Credentials{}, Mutation: &pb.Mutation{Kind: pb.MutationKind_MUTATION_KIND_LINK,
+		RepairsSurplusName: true, Inode: inode.Root, Name: []byte("file"), TargetInode: file, OrphanChangeTime: changeTime}})
+	require.Zero(t, planner.Result.Errno)
+	for _, effect := range planner.Steps {
+		tables.Apply(effect, changeTime)
+	}
+	tables.ReleaseRetained(file, clientID)
+	attributes, _ := tables.GetInode(file)
+	require.EqualValues(t, 1, attributes.LinkCount)
+}
