@@ -756,9 +756,11 @@ type FileSystemInfo struct {
 	SizeBytes         uint64  `protobuf:"varint,8,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	RequestsPerSecond float64 `protobuf:"fixed64,9,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
 	// Set only by GET_FILE_SYSTEM.
-	ClusterId     uint64 `protobuf:"varint,15,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterId uint64 `protobuf:"varint,15,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// A partition has a PartitionAssignment.unchecked_recovery_version.
+	HasUncheckedRecovery bool `protobuf:"varint,70,opt,name=has_unchecked_recovery,json=hasUncheckedRecovery,proto3" json:"has_unchecked_recovery,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *FileSystemInfo) Reset() {
@@ -859,6 +861,13 @@ func (x *FileSystemInfo) GetClusterId() uint64 {
 		return x.ClusterId
 	}
 	return 0
+}
+
+func (x *FileSystemInfo) GetHasUncheckedRecovery() bool {
+	if x != nil {
+		return x.HasUncheckedRecovery
+	}
+	return false
 }
 
 type FileSystemList struct {
@@ -2141,7 +2150,7 @@ const file_manager_proto_rawDesc = "" +
 	"\x06action\x18\x01 \x01(\x0e2\x13.rangefs.LoadActionR\x06action\x12;\n" +
 	"\vfile_system\x18\x02 \x01(\v2\x1a.rangefs.FileSystemRequestR\n" +
 	"fileSystem\x12!\n" +
-	"\frange_limits\x18\x03 \x03(\x04R\vrangeLimits\"\xfc\x02\n" +
+	"\frange_limits\x18\x03 \x03(\x04R\vrangeLimits\"\xb2\x03\n" +
 	"\x0eFileSystemInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x127\n" +
@@ -2155,7 +2164,8 @@ const file_manager_proto_rawDesc = "" +
 	"size_bytes\x18\b \x01(\x04R\tsizeBytes\x12.\n" +
 	"\x13requests_per_second\x18\t \x01(\x01R\x11requestsPerSecond\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x0f \x01(\x04R\tclusterId\"e\n" +
+	"cluster_id\x18\x0f \x01(\x04R\tclusterId\x124\n" +
+	"\x16has_unchecked_recovery\x18F \x01(\bR\x14hasUncheckedRecovery\"e\n" +
 	"\x0eFileSystemList\x12:\n" +
 	"\ffile_systems\x18\x01 \x03(\v2\x17.rangefs.FileSystemInfoR\vfileSystems\x12\x17\n" +
 	"\anext_id\x18\x02 \x01(\x04R\x06nextId\"[\n" +

@@ -147,6 +147,7 @@ func (m *FileSystemInfo) CloneVT() *FileSystemInfo {
 	r.SizeBytes = m.SizeBytes
 	r.RequestsPerSecond = m.RequestsPerSecond
 	r.ClusterId = m.ClusterId
+	r.HasUncheckedRecovery = m.HasUncheckedRecovery
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -708,6 +709,9 @@ func (this *FileSystemInfo) EqualVT(that *FileSystemInfo) bool {
 		return false
 	}
 	if this.ClusterId != that.ClusterId {
+		return false
+	}
+	if this.HasUncheckedRecovery != that.HasUncheckedRecovery {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1649,6 +1653,18 @@ func (m *FileSystemInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasUncheckedRecovery {
+		i--
+		if m.HasUncheckedRecovery {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.ClusterId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterId))
@@ -2956,6 +2972,9 @@ func (m *FileSystemInfo) SizeVT() (n int) {
 	}
 	if m.ClusterId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterId))
+	}
+	if m.HasUncheckedRecovery {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4466,6 +4485,26 @@ func (m *FileSystemInfo) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUncheckedRecovery", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUncheckedRecovery = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

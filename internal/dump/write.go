@@ -46,6 +46,9 @@ func Write(ctx context.Context, cluster cut.Cluster, name string, output io.Writ
 	if err != nil {
 		return Summary{}, err
 	}
+	if info.HasUncheckedRecovery { // In the loaded file system, a removal could delete a file that has another name.
+		return Summary{}, fmt.Errorf("file system %q has a recovered partition whose link counts are unchecked; run 'rangefs fsck %s --link-orphans' first", name, name)
+	}
 	taken, err := cut.Take(ctx, cluster, info.Id)
 	if err != nil {
 		return Summary{}, err

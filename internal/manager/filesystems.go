@@ -121,11 +121,14 @@ func (m *manager) withFileSystem(peer *rpc.Peer, name string, use func(*controll
 }
 
 func (m *manager) getFileSystem(_ context.Context, peer *rpc.Peer, request *pb.FileSystemRequest) (info *pb.FileSystemInfo, err error) {
-	err = m.withFileSystem(peer, request.Name, func(_ *controller, f *fileSystem) error {
+	err = m.withFileSystem(peer, request.Name, func(c *controller, f *fileSystem) error {
 		if f.Route == nil {
 			return admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY, "file system %q is still being created", request.Name)
 		}
 		info = f.describe()
+		info.HasUncheckedRecovery = slices.ContainsFunc(f.Route.Entries(), func(entry *pb.RouteEntry) bool {
+			return c.state.Partitions[entry.PartitionId].GetUncheckedRecoveryVersion() != 0
+		})
 		info.ClusterId = m.node.Store.ClusterID()
 		return nil
 	})

@@ -169,6 +169,7 @@ func TestRemovalsWaitForTheCheckAfterARecovery(t *testing.T) {
 		return errors.Join(fileSystem.Rename(ctx, "/lost/moved", "/second"), fileSystem.Unlink(ctx, "/second"))
 	})
 	f.RequireSuccess("touch", "s:/lost/new")
+	f.RequireFailure(1, "link counts are unchecked", "dump", "s", t.TempDir()+"/dump")
 	f.RequireFailure(1, "problems", "fsck", "s", "--link-orphans")
 	require.NoError(t, removals.Wait())
 	f.RequireSuccess("stat", "s:/unlinked", "s:/batched", "s:/replaced", "s:/moved", "s:/remote", "s:/lost/linked")
