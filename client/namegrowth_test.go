@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"strings"
 	"syscall"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/server"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 )
@@ -52,4 +54,24 @@ func TestGrowthByRenamesIsBoundedAtTheMemoryLimit(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownBugMovesFailAtTheMemoryLimit(t *testing.T) {
+	const memoryLimit = 1 << 30
+	runWithCluster(t, testcluster.Config{Server: server.Config{MemoryLimit: memoryLimit}}, client.FileSystemOptions{}, func(t *testing.T, f *fixture) {
+		u, names := f.open(client.Config{}), generateNames(strings.Repeat("a", 240), 100)
+		f.createRemoteDirectory(u, "remote")
+		for _, name := range names {
+			f.check(u.Create(f.ctx, name, 0o644))
+		}
+		for _, node := range f.Servers() {
+			node.MemoryUsage.Store(memoryLimit)
+		}
+		time.Sleep(time.Second)
+		var violation error
+		for _, name := range names {
+			violation = cmp.Or(violation, u.Rename(f.ctx, name, "remote/"+name))
+		}
+		knownbug.ExpectFailure(t, "moves-fail-at-memory-limit", violation)
+	})
 }
