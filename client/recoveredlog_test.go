@@ -1,13 +1,17 @@
 package client_test
 
 import (
+	"errors"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
+	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 )
 
 // recoverWithoutMutations runs mutate while one of three servers is down, and recovers every partition from that server.
@@ -63,4 +67,41 @@ func TestMutationByPathAfterRecoveryDoesNotChangeRenamedFile(t *testing.T) {
 		require.ErrorIs(t, <-result, syscall.ENOENT)
 		require.EqualValues(t, 7, f.check(u.StatAt(f.ctx, number, "")).Size())
 	})
+}
+
+func TestKnownBugRecoveryDuringUpgradeDefersNothing(t *testing.T) {
+	for attempt := 0; !tryRemovalAtVersion1(t); attempt++ {
+		require.Less(t, attempt, 5000, "no cluster stayed at version 1")
+	}
+}
+
+// tryRemovalAtVersion1 reports whether it has stopped a manager before the cluster version rose.
+func tryRemovalAtVersion1(t *testing.T) (isVersion1 bool) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{Cluster: testcluster.Start(t, testcluster.Config{ManagerCount: 3}), t: t, ctx: t.Context()}
+		f.Managers()[2].Kill()
+		time.Sleep(5 * time.Second)
+		status, err := f.Admin.GetStatus(f.ctx)
+		require.NoError(t, err)
+		if isVersion1 = status.ClusterVersion < 2; !isVersion1 {
+			return
+		}
+		creator, _ := f.Dial(client.Config{})
+		_, err = creator.CreateFileSystem(f.ctx, fileSystemName, client.FileSystemOptions{})
+		require.NoError(t, err)
+		u := f.open(client.Config{Timeout: 5 * time.Second})
+		f.check(u.Create(f.ctx, "file", 0o644))
+		time.Sleep(time.Second)
+		for _, server := range f.Servers()[1:] {
+			server.Kill()
+		}
+		time.Sleep(10 * time.Second)
+		require.NoError(t, getError(f.Admin.RecoverPartition(f.ctx, fileSystemName, f.getPartition(client.RootInode).Id, true)))
+		var violation error
+		if u.Unlink(f.ctx, "file") == nil {
+			violation = errors.New("a recovered partition removed a name before its link counts were checked")
+		}
+		knownbug.ExpectFailure(t, "recovery-duplicates-name", violation)
+	})
+	return isVersion1
 }

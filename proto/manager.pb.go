@@ -1841,8 +1841,6 @@ type PartitionRecoveryRequest struct {
 	AcceptDataLoss bool `protobuf:"varint,3,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
 	// Random. The same in every attempt. Zero without accept_data_loss.
 	RequestId uint64 `protobuf:"fixed64,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// With accept_data_loss: removals in the partition wait until a request has checked_recovery_version.
-	NeedsCheck bool `protobuf:"varint,5,opt,name=needs_check,json=needsCheck,proto3" json:"needs_check,omitempty"`
 	// Recovers nothing, but clears PartitionAssignment.unchecked_recovery_version if that has this value.
 	CheckedRecoveryVersion uint64 `protobuf:"varint,6,opt,name=checked_recovery_version,json=checkedRecoveryVersion,proto3" json:"checked_recovery_version,omitempty"`
 	unknownFields          protoimpl.UnknownFields
@@ -1905,13 +1903,6 @@ func (x *PartitionRecoveryRequest) GetRequestId() uint64 {
 		return x.RequestId
 	}
 	return 0
-}
-
-func (x *PartitionRecoveryRequest) GetNeedsCheck() bool {
-	if x != nil {
-		return x.NeedsCheck
-	}
-	return false
 }
 
 func (x *PartitionRecoveryRequest) GetCheckedRecoveryVersion() uint64 {
@@ -2260,15 +2251,13 @@ const file_manager_proto_rawDesc = "" +
 	"\x15ManagerRemovalRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\a \x01(\x06R\trequestIdJ\x04\b\x02\x10\a\"\x8b\x02\n" +
+	"request_id\x18\a \x01(\x06R\trequestIdJ\x04\b\x02\x10\a\"\xea\x01\n" +
 	"\x18PartitionRecoveryRequest\x12(\n" +
 	"\x10file_system_name\x18\x01 \x01(\tR\x0efileSystemName\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12(\n" +
 	"\x10accept_data_loss\x18\x03 \x01(\bR\x0eacceptDataLoss\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x04 \x01(\x06R\trequestId\x12\x1f\n" +
-	"\vneeds_check\x18\x05 \x01(\bR\n" +
-	"needsCheck\x128\n" +
+	"request_id\x18\x04 \x01(\x06R\trequestId\x128\n" +
 	"\x18checked_recovery_version\x18\x06 \x01(\x04R\x16checkedRecoveryVersion\"\xd2\x01\n" +
 	"\x11PartitionRecovery\x12#\n" +
 	"\rsurvivor_name\x18\x01 \x01(\tR\fsurvivorName\x12#\n" +

@@ -448,7 +448,6 @@ func (m *PartitionRecoveryRequest) CloneVT() *PartitionRecoveryRequest {
 	r.PartitionId = m.PartitionId
 	r.AcceptDataLoss = m.AcceptDataLoss
 	r.RequestId = m.RequestId
-	r.NeedsCheck = m.NeedsCheck
 	r.CheckedRecoveryVersion = m.CheckedRecoveryVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1204,9 +1203,6 @@ func (this *PartitionRecoveryRequest) EqualVT(that *PartitionRecoveryRequest) bo
 		return false
 	}
 	if this.RequestId != that.RequestId {
-		return false
-	}
-	if this.NeedsCheck != that.NeedsCheck {
 		return false
 	}
 	if this.CheckedRecoveryVersion != that.CheckedRecoveryVersion {
@@ -2605,16 +2601,6 @@ func (m *PartitionRecoveryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.NeedsCheck {
-		i--
-		if m.NeedsCheck {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x28
-	}
 	if m.RequestId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RequestId))
@@ -3344,9 +3330,6 @@ func (m *PartitionRecoveryRequest) SizeVT() (n int) {
 	}
 	if m.RequestId != 0 {
 		n += 9
-	}
-	if m.NeedsCheck {
-		n += 2
 	}
 	if m.CheckedRecoveryVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CheckedRecoveryVersion))
@@ -6833,26 +6816,6 @@ func (m *PartitionRecoveryRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) erro
 			}
 			m.RequestId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NeedsCheck", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.NeedsCheck = bool(v != 0)
 		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CheckedRecoveryVersion", wireType)

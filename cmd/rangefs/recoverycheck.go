@@ -8,6 +8,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/cut"
 	"github.com/mulberry-render-works/rangefs/internal/fsck"
+	"github.com/mulberry-render-works/rangefs/internal/schema"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -15,6 +16,15 @@ import (
 func checkAfterRecovery(ctx context.Context, options *globalOptions, cluster cut.Cluster, fileSystemName string) error {
 	listContext, cancel := context.WithTimeout(ctx, options.timeout)
 	defer cancel()
+	status, err := cluster.Admin.GetStatus(listContext)
+	if err != nil {
+		return err
+	}
+	if schema.DecodeVersion(status.ClusterVersion) < schema.Version2 {
+		options.printNotice("Removing a name can now delete a file that has another name. Stop the jobs that remove or rename, upgrade or remove "+
+			"every daemon of the first release, and run 'rangefs fsck %s --link-orphans'.", fileSystemName)
+		return nil
+	}
 	list, err := cluster.Admin.ListPartitions(listContext, fileSystemName)
 	if err != nil {
 		return err

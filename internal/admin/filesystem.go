@@ -106,7 +106,7 @@ func (c *Client) ListPartitions(ctx context.Context, fileSystemName string) (*pb
 func (c *Client) RecoverPartition(ctx context.Context, fileSystemName string, partitionID uint64, acceptDataLoss bool) (*pb.PartitionRecovery, error) {
 	request := &pb.PartitionRecoveryRequest{FileSystemName: fileSystemName, PartitionId: partitionID}
 	if acceptDataLoss {
-		request.AcceptDataLoss, request.NeedsCheck, request.RequestId = true, true, NewRequestID()
+		request.AcceptDataLoss, request.RequestId = true, NewRequestID()
 	}
 	return fetchResult[pb.PartitionRecovery](ctx, c, pb.ManagerMethod_MANAGER_METHOD_RECOVER_PARTITION, request)
 }

@@ -26,9 +26,10 @@ func (m *manager) recoverPartition(ctx context.Context, peer *rpc.Peer, request 
 		return new(pb.PartitionRecovery), m.finishRecovery(ctx, peer, request)
 	}
 	var info *pb.PartitionInfo
+	var needsCheck bool
 	err := m.withRecoveredPartition(peer, request, func(c *controller, p *partition) error {
 		info = c.describePartition(p)
-		request.NeedsCheck = request.NeedsCheck && c.state.GetClusterVersion() >= schema.Version2
+		needsCheck = c.state.GetClusterVersion() >= schema.Version2
 		err := c.checkMajorityLost(p)
 		if errors.Is(err, state.ErrInvalid) && c.state.HasRecoveryBegun(request.RequestId) {
 			return fmt.Errorf("%w: an interrupted attempt of this request may have recovered partition %d, which has a majority now: run fsck",
@@ -58,7 +59,7 @@ func (m *manager) recoverPartition(ctx context.Context, peer *rpc.Peer, request 
 	}
 
 	commands := []*pb.ManagerCommand{{Operation: &pb.ManagerCommand_SkipGrantedRange{SkipGrantedRange: info.Id},
-		RequestId: request.RequestId, NeedsCheck: request.NeedsCheck}}
+		RequestId: request.RequestId, NeedsCheck: needsCheck}}
 	if len(info.Replicas) > 1 {
 		commands = append(commands, newDiscardCommand(info, survivor.Member))
 	}
