@@ -15,7 +15,8 @@ A repair that was skipped with `ENOENT`, or for a directory, counted as impossib
 ## Fix
 
 Every repair is followed by another cut. Only a directory that is unchanged in two cuts is left. After 16 rounds the command fails, and
-removals keep waiting.
+removals keep waiting. The tester's script, which moves a directory every 10 ms, ends that way, and its `rm -r` then still empties
+that directory: see [bug-recovery-duplicates-name.md](bug-recovery-duplicates-name.md).
 
 ## Cost
 
