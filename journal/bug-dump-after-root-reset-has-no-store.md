@@ -23,3 +23,9 @@ One more read of the root by each writable mount every 2 s.
 ## Test
 
 `TestRunningMountRepublishesStoreIDForDump`
+
+## What remains
+
+A dump lacks the id if no mount has started since the reset, and no writable one has run for 2 s
+(`TestKnownBugUnmountedDumpAfterRootResetHasNoStore`). Only the data directory has the id then, and `dump` cannot tell this file system
+from one without a data directory. The contents stay intact. A marker from `partition recover` could tell them apart; it was not tried.

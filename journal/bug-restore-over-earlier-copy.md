@@ -30,4 +30,4 @@ A copy from before the dump needs `--adopt-data-dir` if a writable mount was run
 
 ## What remains
 
-A copy that runs during the dump is accepted if it reads `owner.json` after the mount's response.
+See [copies that run during the dump](bug-copy-during-dump-reads-zeros.md).

@@ -28,6 +28,8 @@ type DumpClock struct {
 	sampleTime  time.Duration
 	// unconfirmed is the file system if storageTime is an estimate that its next mount must bound.
 	unconfirmed *client.FileSystem
+	// mounted is the file system if one of its mounts has responded.
+	mounted *client.FileSystem
 }
 
 // StartDumpClock precedes the cut of a dump. fileSystem must have the credentials of root.
@@ -55,6 +57,8 @@ func StartDumpClock(ctx context.Context, cluster *client.Client, fileSystem *cli
 		if published.Owner == owner {
 			c.unconfirmed = fileSystem
 		}
+	} else {
+		c.mounted = fileSystem
 	}
 	c.storageTime, c.sampleTime = time.Unix(0, storageTime), source.Now()
 	// Earlier and later writes must differ even in a copy that keeps only whole seconds.
@@ -64,10 +68,13 @@ func StartDumpClock(ctx context.Context, cluster *client.Client, fileSystem *cli
 // RecordCut returns the storage's time at the start of a cut that began age ago.
 func (c *DumpClock) RecordCut(ctx context.Context, age time.Duration) (time.Time, error) {
 	cutTime := c.storageTime.Add(c.source.Now() - c.sampleTime - age - maxTimerTick)
-	if c.unconfirmed == nil {
-		return cutTime, nil
+	var err error
+	if c.mounted != nil {
+		// The response raises the generation, which marks the copies of the store that follow the cut.
+		_, err = requestStorageTime(ctx, c.mounted)
+	} else if c.unconfirmed != nil {
+		_, err = sendClockRequest(ctx, c.unconfirmed, cutTime.UnixNano())
 	}
-	_, err := sendClockRequest(ctx, c.unconfirmed, cutTime.UnixNano())
 	if isFull(err) {
 		err = nil // A full server must not prevent a backup.
 	}

@@ -111,9 +111,12 @@ func (s *Store) findEarlierCopy(ctx context.Context, fileSystem *client.FileSyst
 		return "it is a copy from before the dump" + consequence, nil
 	case own != nil && stored.EndTime != 0 && stored.EndTime < own.Start:
 		return "it is a copy from before the dump, and another file system may have written to it in between", nil
-	case stored.Generation == published.Generation && stored.IsMounted && stored.IsCopy:
-		if response, err := fetchRootRecord[clockRecord](ctx, fileSystem, ClockXattr); response.StorageTime == 0 {
-			return "no mount responded to the dump, and it may be a copy from before the dump" + consequence, err
+	case stored.Generation == published.Generation && stored.IsMounted:
+		// After a response, the dump makes a mount raise the generation again when the cut has ended.
+		if response, err := fetchRootRecord[clockRecord](ctx, fileSystem, ClockXattr); err != nil || response.StorageTime != 0 {
+			return "it has no record of the dump's end, and may be a copy from before the dump" + consequence, err
+		} else if stored.IsCopy {
+			return "no mount responded to the dump, and it may be a copy from before the dump" + consequence, nil
 		}
 	}
 	return "", nil

@@ -27,11 +27,14 @@ type skewedClock struct {
 func (c skewedClock) WallTime() time.Time { return time.Now().Add(c.offset) }
 
 // dumpWithClockOffset is `rangefs dump` on a machine whose clock is offset ahead of the storage's.
-func (f fixture) dumpWithClockOffset(t *testing.T, offset time.Duration) (dumpPath string) {
+func (f fixture) dumpWithClockOffset(t *testing.T, offset time.Duration, hooksBeforeCut ...func()) (dumpPath string) {
 	cluster := cut.Connect(rpc.TransportConfig{Logger: slog.New(slog.DiscardHandler)}, f.Managers(), skewedClock{offset: offset})
 	defer cluster.Pool.Close()
 	dumpClock, err := contents.StartDumpClock(t.Context(), f.Dial(client.Config{}), f.openFileSystem().WithCredentials(client.Credentials{}), cluster.Clock)
 	require.NoError(t, err)
+	for _, runHook := range hooksBeforeCut {
+		runHook()
+	}
 	output := openFile(t, filepath.Join(t.TempDir(), "dump"), os.O_CREATE|os.O_WRONLY)
 	_, err = dump.Write(t.Context(), cluster, fileSystemName, output, dump.Options{RecordCut: dumpClock.RecordCut})
 	require.NoError(t, err)
@@ -181,4 +184,13 @@ func TestTrialRestoreDoesNotHideEarlierCopy(t *testing.T) {
 			requireUnreadable(t, f.StartMount("repeated", "--data-dir", copied.dataDirectory).Path("frame"))
 		})
 	}
+}
+
+func TestRestoreOverCopyFromBeforeCutNeedsAdoption(t *testing.T) {
+	f := startFixture(t)
+	f.mount()
+	var copied fixture
+	f.RequireSuccess("load", "copy", f.dumpWithClockOffset(t, 0, func() { copied = f.copyDataDirectory(t) }))
+	copied.requireMountRefusal("a copy from before the dump", "copy")
+	f.StartMount("copy", "--data-dir", f.copyDataDirectory(t).dataDirectory)
 }
