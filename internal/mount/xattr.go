@@ -14,7 +14,8 @@ import (
 // writes and ls(1) for each file. After EOPNOTSUPP, ls stops asking.
 func isXattrSupported(name string) bool {
 	switch name {
-	case contents.StoreIDXattr, contents.ClaimXattr, contents.ClockXattr, inode.DiscardedXattr, readOnlyXattr, "security.capability", "security.selinux", "system.posix_acl_access", "system.posix_acl_default":
+	case contents.StoreIDXattr, contents.ClaimXattr, contents.ClockXattr, contents.RestoresXattr, inode.DiscardedXattr, readOnlyXattr,
+		"security.capability", "security.selinux", "system.posix_acl_access", "system.posix_acl_default":
 		return false
 	}
 	return true
@@ -85,7 +86,8 @@ func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, na
 
 // RemoveXAttr implements fuse.RawFileSystem.
 func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	if !isXattrSupported(name) {
+	// An operator removes RestoresXattr to read the contents from after a restored dump.
+	if !isXattrSupported(name) && name != contents.RestoresXattr {
 		return fuse.ENOTSUP
 	}
 	return f.serve(interrupt, header, func(c call) error {

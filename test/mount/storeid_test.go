@@ -63,3 +63,15 @@ func TestRestoreSurvivesLossOfRootRecords(t *testing.T) {
 	f.removeRootRecords(t)
 	requireUnreadable(t, f.mount().Path("frame"))
 }
+
+// cp -a copies, and rsync -X removes, every listed extended attribute.
+func TestRestoresXattrIsNeitherListedNorWritable(t *testing.T) {
+	f := startFixture(t)
+	m := f.mount()
+	require.NoError(t, f.openFileSystem().WithCredentials(client.Credentials{}).SetXattr(t.Context(), "/", contents.RestoresXattr, []byte("[]"), 0))
+	listSize, err := syscall.Listxattr(m.Path(""), nil)
+	require.NoError(t, err)
+	require.Zero(t, listSize)
+	require.ErrorIs(t, syscall.Setxattr(m.Path(""), contents.RestoresXattr, []byte("[]"), 0), syscall.ENOTSUP)
+	require.NoError(t, syscall.Removexattr(m.Path(""), contents.RestoresXattr))
+}
