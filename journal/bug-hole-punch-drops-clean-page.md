@@ -15,7 +15,8 @@ copy, the whole page was stored. Cached writes before Linux 6.6, and pages past 
 
 ## Fix
 
-The mount makes the kernel's change to its copy, and keeps every copy until the last close.
+A hole punch [drops the pages](bug-write-back-undoes-hole-punch.md). The mount applies a cached write to its copy, and keeps
+every copy until the last close.
 
 ## Cost
 

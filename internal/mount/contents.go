@@ -274,12 +274,13 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 		if in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0 {
 			end = 0
 		}
+		if file := f.files.find(in.NodeId); in.Mode&^unix.FALLOC_FL_KEEP_SIZE != 0 && file.wasWritable.Load() {
+			// The kernel would zero its pages at an unknown time after the reply, so their clean copies could not follow.
+			defer f.loop.invalidateRange(c.nodeID, int64(in.Offset), int64(in.Length))
+		}
 		return f.modifyContents(c, in.NodeId, syscall.F_WRLCK, func(file *openFile, content *contents.File) error {
 			if err := content.Allocate(in.Mode, in.Offset, in.Length); err != nil {
 				return err
-			}
-			if in.Mode&^unix.FALLOC_FL_KEEP_SIZE != 0 {
-				file.cleanPages.update(nil, in.Offset, in.Offset+in.Length)
 			}
 			file.writtenEnd = max(file.writtenEnd, end)
 			file.kernelSizes.recordWrite(end)

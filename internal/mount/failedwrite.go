@@ -29,7 +29,8 @@ func (f *fileSystem) mayBeKernelTruncation(c call, in *fuse.SetAttrIn) bool {
 	case current.number == unix.SYS_IO_SUBMIT:
 		return true
 	case failed != nil && failed.handle == in.Fh:
-		return isKernelSize || in.Size >= failed.minSize
+		return isKernelSize || in.Size >= failed.minSize &&
+			in.Size <= max(file.kernelSizes.getUpperBound(), file.reportedSize.getRaisedSize(), file.getReadableSize())
 	default: // A write can fail before its request.
 		return isKernelSize && current.number == unix.SYS_IO_URING_ENTER
 	}

@@ -104,6 +104,12 @@ func (k *kernelSizes) getLowerBound() uint64 {
 	return lowerBound
 }
 
+func (k *kernelSizes) getUpperBound() uint64 {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return max(k.current, k.upperBound)
+}
+
 // reduceUpperBound reports whether upperBound exceeded size.
 func (k *kernelSizes) reduceUpperBound(size uint64) bool {
 	k.mutex.Lock()

@@ -182,3 +182,13 @@ func TestKnownBugInvisibleAppendMissesTruncation(t *testing.T) {
 	require.NoError(t, errors.Join(appendWithFlag(file, "old"), file.Sync(), os.Truncate(otherPath, 0), appendWithFlag(file, "new"), file.Sync()))
 	knownbug.ExpectFailure(t, "invisible-append-overwrites", compareText(t, "new", otherPath))
 }
+
+func TestInvisibleExtensionAfterFailedWriteSucceeds(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	file := openFile(t, f.mountInPIDNamespace().Path("file"), os.O_CREATE|os.O_WRONLY)
+	require.NoError(t, writeDurably(f.mount().Path("file"), 0, "old"))
+	_, err := unix.Pwrite(int(file.Fd()), []byte("new"), 0)
+	require.ErrorIs(t, err, syscall.EINTR)
+	require.NoError(t, unix.Ftruncate(int(file.Fd()), 100))
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
@@ -85,16 +86,27 @@ func TestSyncWaitsForDeferredWriteback(t *testing.T) {
 	require.Equal(t, "new", string(mapping))
 }
 
-func TestDeferredWritebackKeepsLaterWrites(t *testing.T) {
+// writeDuringDeferral changes "old" to "olD" through a mapping. While that write-back is deferred, it writes text as another mount would.
+func writeDuringDeferral(t *testing.T, text string) (otherPath string, syncError error) {
 	f := startSerialFixture(t)
 	path, otherPath := f.mount("--timeout", "2s").Path("file"), f.mount().Path("file")
 	writeFile(t, otherPath, "old")
 	file := openFile(t, path, os.O_RDWR)
-	copy(mapFile(t, file, 3), "one")
+	mapFile(t, file, 3)[2] = 'D'
 	sizeLock := f.holdSizeLock(getStatus(t, otherPath).Ino)
 	require.ErrorIs(t, file.Sync(), unix.ETIMEDOUT)
-	require.NoError(t, writeDurably(f.listContentFiles()[0], 0, "two"))
+	require.NoError(t, writeDurably(f.listContentFiles()[0], 0, text))
 	sizeLock.Close()
-	require.ErrorIs(t, file.Sync(), unix.EIO)
-	requireText(t, "two", otherPath)
+	return otherPath, file.Sync()
+}
+
+func TestDeferredWritebackKeepsLaterWrites(t *testing.T) {
+	path, err := writeDuringDeferral(t, "two")
+	require.ErrorIs(t, err, unix.EIO)
+	requireText(t, "two", path)
+}
+
+func TestKnownBugDisjointWriteDiscardsDeferredWriteback(t *testing.T) {
+	path, err := writeDuringDeferral(t, "O")
+	knownbug.ExpectFailure(t, "disjoint-write-discards-deferred-pages", errors.Join(err, compareText(t, "OlD", path)))
 }

@@ -169,3 +169,28 @@ func TestModifyTimeOutlastsEarlierMappedWrites(t *testing.T) {
 	require.EqualValues(t, 1000, getStatus(t, path).Mtim.Sec)
 	requireText(t, "new", path)
 }
+
+func TestWritebackKeepsPunchedHole(t *testing.T) {
+	path := startSerialFixture(t).mount().Path("file")
+	writeFile(t, path, "ab")
+	file, data := openFile(t, path, os.O_RDWR), make([]byte, 1)
+	mapping := mapFile(t, file, 2)
+	defer startLoops(t, func() error {
+		mapping[0]++
+		return tryMap(path)
+	}, func() error {
+		other, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_WRITE, unix.MAP_SHARED)
+		if err != nil {
+			return err
+		}
+		other[0] = 'a'
+		return unix.Munmap(other)
+	})()
+	for range 200 {
+		writeAt(t, file, "x", 1)
+		require.NoError(t, errors.Join(unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 1, 1), file.Sync()))
+		_, err := file.ReadAt(data, 1)
+		require.NoError(t, err)
+		require.Zero(t, data[0])
+	}
+}
