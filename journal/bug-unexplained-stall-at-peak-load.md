@@ -10,12 +10,14 @@ It happened once, at 20,000 frames per second. The logs were lost.
 
 ## Cause
 
-Unknown. That temporary build could change the limit of inline groups between two uses, which would lose a group or run it twice.
-This was not confirmed.
+Most likely a switch that only that temporary build had. It could change the limit of inline groups between two uses, which loses a
+group or runs it twice.
 
-## Open
+## Not reproduced
 
-No fix was tried.
+A patched build whose limit alternated between 2 and 6 each millisecond lost servers in both of two runs. The committed code, in which the
+limit is a constant, ran saturated for 5 minutes without an error: `rangefs bench --local --server-count 3 --clients 600 --file-systems 10
+--rate 0 --duration 5m`. That was on 4 shared cores, at only 1,600 frames/s.
 
 ## Cost
 
@@ -23,4 +25,4 @@ None.
 
 ## Test
 
-None. The suspected switch is not in the code, and no other trigger is known, so there is no scenario to model.
+None, since the switch is not in the code.
