@@ -14,14 +14,16 @@ The original rewrote a file after the `load`. After `rangefs mv` in the restored
 
 ## Fix
 
-That exception now needs a store without an owner record, and equal sizes. Open: with both, nothing tells the two cases apart, since
-mounts of the first release leave no record.
+That exception now needs equal sizes, and a write that follows the clean end of the former owner's last mount. Refusing it for every
+store with an owner record was tried first, and brought the earlier bug back. Open: without an owner record nothing tells the two
+cases apart.
 
 ## Cost
 
-A file that a mount of the first release writes before the first newer mount of a restore gives `EIO`, if newer mounts had used the
-original or the file ends in a hole.
+A file that a mount of the first release writes before the first newer mount of a restore gives `EIO`, if the original's last mount
+crashed or the file ends in a hole.
 
 ## Test
 
-`TestRenameBeforeTheFirstMountShowsNoLaterContents`; `TestKnownBugRestoreOverFirstReleaseShowsLaterContents` for what is open.
+`TestRenameBeforeTheFirstMountShowsNoLaterContents`, `TestFirstReleaseWritesAfterTheFormerOwnerAreKept`;
+`TestKnownBugRestoreOverFirstReleaseShowsLaterContents` for what is open.

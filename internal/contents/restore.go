@@ -31,8 +31,8 @@ type restore struct {
 	// LoadTime and ClaimTime are the times of the load and of the first claim, each by the clock of its own machine.
 	LoadTime  int64 `json:"load_time"`
 	ClaimTime int64 `json:"claim_time,omitempty"`
-	// HadOwner means that the store had an owner record at the first claim, so its mounts had been upgraded.
-	HadOwner bool `json:"had_owner,omitempty"`
+	// FormerOwnerEnd follows every write by a mount of the store's former owner, by the storage's clock. It is zero without one.
+	FormerOwnerEnd int64 `json:"former_owner_end,omitempty"`
 	// OriginalID is the result of searchOriginal with the certificate of the load.
 	OriginalID uint64 `json:"original_id,omitempty"`
 }
@@ -151,7 +151,13 @@ func (s *Store) completeRestore(ctx context.Context, fileSystem *client.FileSyst
 			return err
 		}
 	}
-	own.ClaimTime, own.HadOwner = time.Now().UnixNano(), s.hasOtherOwner(record)
+	own.ClaimTime = time.Now().UnixNano()
+	if s.hasOtherOwner(record) {
+		own.FormerOwnerEnd = own.End
+		if releaseTime, err := readModifyTime(s.getOwnerPath()); err == nil && !record.IsMounted {
+			own.FormerOwnerEnd = releaseTime.UnixNano()
+		}
+	}
 	if s.isReadOnly {
 		return nil
 	}
@@ -192,7 +198,7 @@ func (s *Store) OpenCurrent(ctx context.Context, fileSystem *client.FileSystem, 
 }
 
 // acceptUnclaimedWrite fails with ErrNewerThanDump unless both the content file and its inode changed between a load and the
-// first claim of a store without an owner, and have one size. A mount of the first release has then written it, and its new
+// first claim, after the former owner's end, and have one size. A mount of the first release has then written it, and its new
 // time ends the refusal.
 func (s *Store) acceptUnclaimedWrite(ctx context.Context, fileSystem *client.FileSystem, number uint64, stored os.FileInfo) error {
 	if own := s.findOwnRestore(); own != nil && own.End == math.MaxInt64 {
@@ -207,8 +213,9 @@ func (s *Store) acceptUnclaimedWrite(ctx context.Context, fileSystem *client.Fil
 		return err
 	}
 	if uint64(stored.Size()) != info.Attributes.Size || !slices.ContainsFunc(s.restores, func(r restore) bool {
-		isUnclaimed := func(instant int64) bool { return !r.HadOwner && r.LoadTime < instant && instant < r.ClaimTime }
-		return isUnclaimed(stored.ModTime().UnixNano()) && (isUnclaimed(info.Attributes.ModifyTime) || isUnclaimed(info.Attributes.ChangeTime))
+		isUnclaimed := func(instant int64) bool { return r.LoadTime < instant && instant < r.ClaimTime }
+		return r.FormerOwnerEnd < stored.ModTime().UnixNano() && isUnclaimed(stored.ModTime().UnixNano()) &&
+			(isUnclaimed(info.Attributes.ModifyTime) || isUnclaimed(info.Attributes.ChangeTime))
 	}) {
 		return fmt.Errorf("inode %d, stored in %q: %w", number, s.getPath(number), ErrNewerThanDump)
 	}

@@ -70,3 +70,15 @@ func TestExtensionAfterRestoreShowsNoUncommittedBytes(t *testing.T) {
 	runScript(t, `printf ! >> "$1"`, m.Path("appended"))
 	requireText(t, "base!", m.Path("appended"))
 }
+
+func TestFirstReleaseWritesAfterTheFormerOwnerAreKept(t *testing.T) {
+	f := startFixture(t)
+	original, dumpPath := f.dumpFrame(t)
+	require.Zero(t, original.Stop(syscall.SIGTERM))
+	f.RequireSuccess("fs", "delete", fileSystemName, "--yes")
+	f.RequireSuccess("load", "copy", dumpPath)
+	waitForStorageClock(t)
+	writeFile(t, f.listContentFiles()[0], "restored")
+	f.RequireSuccess("touch", "copy:/frame")
+	requireText(t, "restored", f.StartMount("copy", "--data-dir", f.dataDirectory).Path("frame"))
+}
