@@ -36,11 +36,18 @@ func (s *Store) IsUnstored(ctx context.Context, fileSystem *client.FileSystem, n
 	if importTime.IsZero() {
 		return false, err
 	}
-	modifyTime, err := readModifyTime(s.getPath(number))
+	stored, err := os.Stat(s.getPath(number))
 	if errors.Is(err, os.ErrNotExist) {
 		return true, nil
 	}
-	return err == nil && modifyTime.Before(importTime), err
+	if err != nil || stored.ModTime().Before(importTime) {
+		return err == nil, err
+	}
+	if stored.Size() > 0 {
+		return false, nil
+	}
+	info, err := fileSystem.LstatAt(ctx, number, "") // A copy of a placeholder may have a new time.
+	return err == nil && info.Attributes.Size > 0, err
 }
 
 // OpenPlaceholder opens the content file of an imported inode, for locks. It creates one that is older than the import.

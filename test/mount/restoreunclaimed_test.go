@@ -82,3 +82,14 @@ func TestFirstReleaseWritesAfterTheFormerOwnerAreKept(t *testing.T) {
 	f.RequireSuccess("touch", "copy:/frame")
 	requireText(t, "restored", f.StartMount("copy", "--data-dir", f.dataDirectory).Path("frame"))
 }
+
+func TestLockedImportStaysUnreadableInACopy(t *testing.T) {
+	f := startFixture(t)
+	f.importFrame(t)
+	m := f.mount()
+	runScript(t, `flock "$1" true`, m.Path("frame"))
+	require.Zero(t, m.Stop(syscall.SIGTERM))
+	copied := fixture{f.Cluster, t.TempDir()}
+	runScript(t, `cp -r "$1/." "$2"`, f.dataDirectory, copied.dataDirectory)
+	requireUnreadable(t, copied.mount().Path("frame"))
+}
