@@ -46,7 +46,7 @@ type Group struct {
 	// These count the requests in the inbox and those that the owner has not yet proposed or answered.
 	queuedProposalCount, queuedProposalBytes, queuedReadCount atomic.Int64
 	// refusedSnapshotSize is the size of the last snapshot, if it did not fit in memory.
-	refusedSnapshotSize atomic.Int64
+	refusedSnapshotSize, refusedSnapshotTime atomic.Int64
 
 	mutex      sync.Mutex
 	inbox      inbox

@@ -3,9 +3,13 @@ package multiraft
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
+
+// refusedSizeLifetime is the time after which a snapshot is transferred again, since the state may have shrunk.
+const refusedSizeLifetime = time.Minute
 
 // SetMemoryExhausted sets a flag that the heartbeats carry to the peers. See Group.IsMemoryExhausted.
 func (h *Host) SetMemoryExhausted(isExhausted bool) { h.isMemoryExhausted.Store(isExhausted) }
@@ -36,6 +40,9 @@ func (g *Group) hasQuorumWithout(excluded *member) bool {
 // checkSnapshotSize is called before a transfer, to which it applies the size of the last refused snapshot.
 func (g *Group) checkSnapshotSize(header *pb.RaftSnapshotHeader) error {
 	size, available := g.refusedSnapshotSize.Load(), g.host.availableMemory.Load()
+	if g.host.clock.Now()-time.Duration(g.refusedSnapshotTime.Load()) > refusedSizeLifetime {
+		size = 0
+	}
 	if !findMemberByStore(header.Group, g.host.storeID).IsLearner {
 		// The snapshot replaces the current state, whose size is about that of its checkpoint.
 		if size -= g.replica.GetCheckpointSize(); !header.IsOptional || size <= 0 || size-g.host.reserveMemory.Load() <= available {
@@ -51,6 +58,7 @@ func (g *Group) checkSnapshotSize(header *pb.RaftSnapshotHeader) error {
 // reserveSnapshotMemory is called between the transfer of a snapshot of size bytes and its installation.
 func (g *Group) reserveSnapshotMemory(header *pb.RaftSnapshotHeader, size int64) error {
 	g.refusedSnapshotSize.Store(size)
+	g.refusedSnapshotTime.Store(int64(g.host.clock.Now()))
 	if err := g.checkSnapshotSize(header); err != nil {
 		g.host.logger.Warn("refused a snapshot", "group", g.id, "error", err)
 		return err

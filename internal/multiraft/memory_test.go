@@ -45,3 +45,13 @@ func TestKnownBugVoterTakesSnapshotWithoutMemory(t *testing.T) {
 		knownbug.ExpectFailure(t, "voter-snapshot-passes-memory-limit", violation)
 	}, checkpointOften)
 }
+
+func TestRefusedSnapshotSizeExpires(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		count, host := restartVoterWithoutMemory(c), c.nodes[2].host.Load()
+		host.GetGroup(1).refusedSnapshotSize.Store(1 << 30) // The state has shrunk since that refusal.
+		host.SetAvailableMemory(0, 1<<20)
+		time.Sleep(2 * time.Minute)
+		c.waitForCount(count, c.nodes[2])
+	}, checkpointOften)
+}
