@@ -62,9 +62,9 @@ func finishRecoveries(ctx context.Context, options *globalOptions, cluster cut.C
 // repairUntilStable returns a report without surplus names, or with only those of directories that neither a repair nor a
 // client has changed since the previous one. Those need a name in /lost+found first. A round repairs one name per inode.
 func repairUntilStable(check func() (*fsck.Report, error), repair func([]fsck.SurplusName) error) (*fsck.Report, error) {
-	const maxRounds = 16
+	const maxFailedRounds = 16
 	var previous []fsck.SurplusName
-	for range maxRounds {
+	for failedRoundCount := 0; failedRoundCount < maxFailedRounds; {
 		report, err := check()
 		if err != nil {
 			return nil, err
@@ -77,10 +77,20 @@ func repairUntilStable(check func() (*fsck.Report, error), repair func([]fsck.Su
 		if err := repair(names); err != nil {
 			return nil, err
 		}
+		if countSurplusNames(names) >= countSurplusNames(previous) {
+			failedRoundCount++
+		}
 		previous = names
 	}
 	return nil, fmt.Errorf("inode %d of file system %q may still have more names than links after %d repairs; pause the jobs that change it",
-		previous[0].Inode, previous[0].FileSystem, maxRounds)
+		previous[0].Inode, previous[0].FileSystem, maxFailedRounds)
+}
+
+func countSurplusNames(names []fsck.SurplusName) (count int) {
+	for _, name := range names {
+		count += max(name.Count, 1)
+	}
+	return count
 }
 
 func resumeRemovals(ctx context.Context, options *globalOptions, cluster cut.Cluster, recoveries []fsck.UncheckedRecovery) error {

@@ -21,3 +21,15 @@ func TestCheckDoesNotEndAfterASkippedRepair(t *testing.T) {
 	require.Error(t, runRounds(func(round uint64) fsck.SurplusName { return fsck.SurplusName{Inode: 2, KeptParent: round} }), "a moving directory")
 	require.NoError(t, runRounds(func(uint64) fsck.SurplusName { return fsck.SurplusName{Inode: 2, KeptParent: 3} }), "an unchanged directory")
 }
+
+func TestCheckContinuesWhileRepairsSucceed(t *testing.T) {
+	count := 60
+	_, err := repairUntilStable(func() (*fsck.Report, error) {
+		return &fsck.Report{SurplusNames: []fsck.SurplusName{{Inode: 2, Count: count}}[:min(count, 1)]}, nil
+	}, func([]fsck.SurplusName) error {
+		count--
+		return nil
+	})
+	require.NoError(t, err)
+	require.Zero(t, count)
+}

@@ -188,7 +188,8 @@ func (c *namespaceChecker) finish() {
 		if open.missingLinks < 0 || hasWrongParent {
 			c.findings.update(func(report *Report) {
 				report.SurplusNames = append(report.SurplusNames,
-					SurplusName{c.findings.fileSystem, c.findings.fileSystemID, number, open.changeTime, open.surplusParent, c.parents[number], hasWrongParent})
+					SurplusName{c.findings.fileSystem, c.findings.fileSystemID, number, open.changeTime, open.surplusParent, c.parents[number],
+						hasWrongParent, -open.missingLinks})
 			})
 		}
 		if hasWrongParent { // Paths follow the dentry.

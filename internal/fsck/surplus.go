@@ -19,6 +19,8 @@ type SurplusName struct {
 	KeptParent uint64
 	// HasWrongParent means that KeptParent had no dentry of the directory.
 	HasWrongParent bool
+	// Count is the number of dentries beyond the links.
+	Count int
 }
 
 // UncheckedRecovery is a recovered partition that removes no name until the surplus names of its file system are repaired.
