@@ -23,4 +23,4 @@ Such a lock or `stat` can wait for two of those calls, and a scheduler tick each
 
 ## Test
 
-`TestLockKeepsSizeBesideAttributeChanges`.
+`TestLockKeepsSizeBesideAttributeChanges`; `TestKnownBugInvisibleTouchDiscardsMappedWrites` for what is open.

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/internal/knownbug"
+	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
 // submitAppend appends data with io_submit(2) and RWF_APPEND, and ignores the result of the write.
@@ -113,7 +114,17 @@ func lockAfterTruncations(t *testing.T, path, otherPath string) error {
 
 func TestLockKeepsSizeBesideAttributeChanges(t *testing.T) {
 	f := startSerialFixture(t)
-	file, other := openFile(t, f.mount().Path("file"), os.O_CREATE|os.O_RDWR), openFile(t, f.mount().Path("file"), os.O_WRONLY)
+	require.NoError(t, checkSizeBesideAttributeChanges(t, f.mount(), f.mount()))
+}
+
+func TestKnownBugInvisibleTouchDiscardsMappedWrites(t *testing.T) {
+	f := startSerialFixture(t)
+	isolated := f.StartMountInPIDNamespace(fileSystemName, "--data-dir", f.dataDirectory)
+	knownbug.ExpectFailure(t, "touch-discards-mapped-writes", checkSizeBesideAttributeChanges(t, isolated, f.mount()))
+}
+
+func checkSizeBesideAttributeChanges(t *testing.T, a, b *harness.Mount) error {
+	file, other := openFile(t, a.Path("file"), os.O_CREATE|os.O_RDWR), openFile(t, b.Path("file"), os.O_WRONLY)
 	// The busy loop delays touch, which applies its reply only when it runs.
 	var allowed unix.CPUSet
 	require.NoError(t, unix.SchedGetaffinity(0, &allowed))
@@ -133,8 +144,11 @@ func TestLockKeepsSizeBesideAttributeChanges(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 		var cached unix.Statx_t
 		require.NoError(t, unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &cached))
-		require.EqualValues(t, size, cached.Size, "the kernel discards mapped writes past its size")
+		if cached.Size != uint64(size) {
+			return fmt.Errorf("the kernel has size %d instead of %d, and discards mapped writes past its size", cached.Size, size)
+		}
 	}
+	return nil
 }
 
 func TestFailedAsynchronousWriteKeepsOtherWrites(t *testing.T) {
