@@ -59,7 +59,16 @@ func cutServerLinks(cut func(network *memorynetwork.Network, name, peer string))
 	})
 }
 
-func TestFailoverStall(t *testing.T) {
+func TestFailoverStall(t *testing.T) { checkFailoverStall(t, setup{}) }
+
+func TestFailoverStallWithLeaderLeases(t *testing.T) {
+	skipWithProcesses(t)
+	var s setup
+	s.cluster.Manager.EnableLeaderLeases, s.cluster.Server.EnableLeaderLeases = true, true
+	checkFailoverStall(t, s)
+}
+
+func checkFailoverStall(t *testing.T, s setup) {
 	const killLimit, silenceLimit = 500 * time.Millisecond, 1500 * time.Millisecond
 	for name, test := range map[string]struct {
 		limit     time.Duration
@@ -90,7 +99,7 @@ func TestFailoverStall(t *testing.T) {
 			if test.isVirtual {
 				skipWithProcesses(t)
 			}
-			runWorld(t, setup{}, func(t *testing.T, w *world) {
+			runWorld(t, s, func(t *testing.T, w *world) {
 				ctx, fileSystem := t.Context(), w.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
 				_, err := fileSystem.MkdirAll(ctx, "/a/b", 0o755)
 				require.NoError(t, err)

@@ -23,7 +23,7 @@ func TestReadIntoMappingSurvivesOpens(t *testing.T) {
 }
 
 func TestReadIntoMappingSurvivesOtherMappings(t *testing.T) {
-	require.NoError(t, readIntoMappings(t, startSerialFixture(t).mount(), 512<<10, tryMap))
+	require.NoError(t, readIntoMappings(t, startSerialFixture(t).mount(), 4<<20, tryMap))
 }
 
 func TestKnownBugInvisibleReadIntoMappingLosesPages(t *testing.T) {

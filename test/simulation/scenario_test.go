@@ -43,7 +43,7 @@ func drawScenario(random *rand.Rand) scenario {
 			MaxLiveLogBytes:    drawElement[int64](random, 16<<10, 128<<10, 1<<20),
 		},
 		RepairDelay:             drawElement(random, 2*time.Second, 5*time.Second, time.Minute),
-		DisableLeaderLeases:     random.IntN(6) < 3,
+		DisableLeaderLeases:     random.IntN(6) == 0,
 		KeepDirectoriesTogether: random.IntN(4) == 0,
 		BurstInterval:           drawElement(random, 150*time.Millisecond, 250*time.Millisecond),
 		FaultTime:               20 * time.Second,

@@ -20,7 +20,7 @@ import (
 
 var (
 	firstSeed        = flag.Uint64("first-seed", 1, "the first seed to run")
-	seedCount        = flag.Uint64("seed-count", 20, "the count of consecutive seeds to run")
+	seedCount        = flag.Uint64("seed-count", 28, "the count of consecutive seeds to run")
 	faultNames       = flag.String("faults", "", "comma-separated kinds of fault; by default each seed chooses")
 	failureDirectory = flag.String("failure-directory", filepath.Join(os.TempDir(), "rangefs-simulation"), "where a failed seed saves its log and history")
 	isDebug          = flag.Bool("debug", false, "log at the debug level")

@@ -77,6 +77,9 @@ func startWorld(t *testing.T, seed uint64, log io.Writer) *world {
 		busyHosts: map[string]bool{}, removedNodes: map[string]bool{}, rolledBackNodes: map[string]bool{}, faultCounts: map[string]int{},
 	}
 	w.scenario = drawScenario(w.random)
+	if (seed-1)/20%2 == 1 { // Every second block of 20 seeds uses the default, ReadIndex.
+		w.scenario.DisableLeaderLeases = true
+	}
 	w.scenario.NameFilters = drawNameFilterPolicy(rand.New(rand.NewPCG(seed, 1)))
 	w.scenario.drawSideWorkloads(rand.New(rand.NewPCG(seed, 2)))
 	w.frames.random, w.frames.rules = w.forkRandom(), map[string]*frameRule{}
