@@ -29,5 +29,5 @@ lease.
 
 ## Test
 
-`TestZoneLossDuringAMoveLeavesEveryMajority` in `manager`. In `multiraft`, the two `TestJointConfiguration` tests and eight added
+`TestZoneLossDuringAMoveLeavesEveryMajority` in `manager`. In `multiraft`, the two `TestJointConfiguration*` tests and eight added
 seeds of `TestCountersStayLinearizableUnderRandomFaults`.

@@ -52,3 +52,46 @@ A second independent reviewer, also a model, read `git diff d5f92b9 -- FILE` for
 - 3 of 150 new clusters of real processes still had cluster version 1 when their test began. `TestOneSidedOperationsAreRepairable` fails at that
   version, as does `TestZoneLossDuringAMoveLeavesEveryMajority` in virtual time. The harness and the latter test now wait for version 2.
 - `TestOneSidedOperationsAreRepairable` needed root to enter `/lost+found`.
+
+## Changes after `baa430b`
+
+A third independent reviewer, also a model, read each changed or deleted test and helper. It planted no bugs.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Every test of a whole cluster | Leader leases are off by default. | **Narrower, partly restored.** No test in `test/faults` had leases any more. `TestFailoverStallWithLeaderLeases` runs its eight faults with them, under the same limits and history check. No test of real processes has them. |
+| `TestSimulation` | Half of the seeds ran without leases, not a sixth. | **Changed seeds, restored.** Seeds 1 to 20 have their former draw, and the added seeds 21 to 28 run without leases. |
+| `TestReadIntoMappingSurvivesOtherMappings` | It copied 512 KiB, where the expected failure had copied 4 MiB. | **Weaker, restored** to 4 MiB. It also compares every byte, and uses three kinds of read. |
+| `TestFrames` | It runs with and without leases. | As strict with leases. **Looser for the default, not restorable:** a median read may take 3.2 round trips, not 1.1. It is the cost in `bug-stopped-clock-extends-leases.md`. |
+| `TestDeposedLeader*` | They enable leases. | As strict: that was the default, and the scenario needs it. |
+| `TestThreeTimesTheCapacityCausesNoCollapse` | It waits for the other packages that start processes. | As strict in limits, timing and workload. It no longer meets their load. |
+| `TestStalledMutationKeepsRetainedInodes` | Both cases must finish 4,200 mutations. | Stricter. |
+| `loseMutations` in `test/e2e/recovery_repair_test.go` | It waits until the unchecked recovery is the only problem, not for `healthy`. | As strict. Two `fsck` assertions move ahead of the removals, which now wait for that check. |
+| `dumpFrame` | The writer stops before the dump, and an idle mount stays. | **Slightly narrower**, with the same assertions. `TestRestoreNeitherShowsNorDestroysNewerContents` and `TestRestoreOverStoreOfFirstRelease` still dump beside a mount that has written. |
+| `loadWithoutClaim` | Two tests remove the claim from the loaded root. | As strict. The first release writes no claim, so the old setup was wrong. |
+| `TestSurplusNameRepairChecksItsConditions` | A link of a directory is now a repair, not `EINVAL`. | As strict: it checks that repair, and `EINVAL` for an rmdir of a file. |
+| `TestMappedPagePastTheCopyLimitIsMerged` | It requires both writes instead of `EIO`. | Stricter. |
+| `TestCountersStayLinearizableUnderRandomFaults` | Twelve more seeds. | Stricter; the first twenty are unchanged. |
+| `TestDeferredWritebackKeepsLaterWrites` | The mapping changes one byte, not two. | As strict: the later write still overlaps it. |
+| `TestCertificateRoles` | A client may call two forwarding methods. | As strict: the list is still exact, and a forwarded read of another file system must fail. |
+| `test/harness/mount.go` | A mount's timeout starts at `Wait`. Most skips fail in CI. | As strict. |
+| `TestKnownBugStallBoundIsMissedAtScale` | One create on five servers replaces a load on 100. | **Smaller**, with the same limit. The old test exceeded it without a fault. |
+| `TestKnownBugRolledBackDataDirectory` | It keeps `owner.json` in the copy. | As strict, and a real rollback. It shows nothing if the generation rises in time. |
+
+### Deleted expected failures
+
+| Bug | Its test now | Verdict |
+|---|---|---|
+| A cut link to the leader | `TestClientReachesLeaderThroughFollower`, `TestClientThatStartsDuringACutWaitsForNoDial` | Fixed. |
+| A deadlock across mounts | `TestDeadlockAcrossMountsIsDetected` | Fixed. The test needs root, and has no limit of 2 s. |
+| A killed job with mapped writes | `TestJobWithMappedWritesEndsAfterKill` | Fixed up to 256 MiB. The test has no limit of 4 s. |
+| A full disk cannot delete a replica | `TestFullDiskFreesTheCheckpointsOfRepairedReplicas` | Fixed. |
+| A recreated replica votes | `TestRecreatedReplicaDoesNotVoteAfterASecondRestart` | Fixed. |
+| A silent advertised address | `TestSilentAdvertiseAddressIsNotRegistered` | Fixed. |
+| Slow checkpoints | `TestSlowCheckpointsDoNotDefeatTheLogBound` | Fixed, by refusing proposals. |
+| Slow path setup | `TestSlowPathSetupAbandonsNoGroup` | Fixed, with the same workload. |
+| Renames at the memory limit | `TestGrowthByRenamesIsBoundedAtTheMemoryLimit` | Bounded. The old test's single rename still succeeds. |
+| A stopped clock extends a leader lease | `TestLeaderServesNoStaleReadAfterItsClockHasStopped` | Fixed for the default. It stays with `--disable-leader-leases=false`, with no test. |
+| A failover delays directory changes and a filtered create | `TestRepeatedFailoversDoNotStarveChangeOfLeasedData` | **Only the starvation is fixed.** The two old tests allowed 2 s, and the wait is still 5 s, as `docs/limits.md` has stated since the first release. |
+| A silent client loses a retained inode | `TestPausedMountKeepsUnlinkedFiles` | **Fixed only for mounts.** The old scenario, in the Go API, is unchanged; the first release's `UnlinkAndRetain` documents it. |
+| A read into a mapping, a duplicate name after a recovery, slow commits in a cut | `TestReadIntoMappingSurvivesOtherMappings`, `TestRemovalsWaitForTheCheckAfterARecovery`, `TestCutWithSlowCommits` | The old scenarios are fixed. Each has a new expected failure for its remainder. |
