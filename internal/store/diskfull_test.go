@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
@@ -34,6 +35,16 @@ func TestFullDiskReusesSegmentsThatACheckpointCovers(t *testing.T) {
 }
 
 func TestFullDiskDeletesAReplicaAfterFreeingItsCheckpoint(t *testing.T) {
+	freeCheckpointOnFullDisk(t, func(*Store) {})
+}
+
+func TestFullDiskFreesACheckpointWhoseTombstoneWaits(t *testing.T) {
+	freeCheckpointOnFullDisk(t, func(s *Store) {
+		go func() { assert.NoError(t, s.DeleteReplica(1, 1)) }()
+	})
+}
+
+func freeCheckpointOnFullDisk(t *testing.T, afterStall func(*Store)) {
 	synctest.Test(t, func(t *testing.T) {
 		device := memorydisk.New(1)
 		s := openStore(t, newTestConfig(device))
@@ -44,6 +55,7 @@ func TestFullDiskDeletesAReplicaAfterFreeingItsCheckpoint(t *testing.T) {
 			queueEntries(r, 1, nil)
 			time.Sleep(time.Millisecond)
 		}
+		afterStall(s)
 		time.Sleep(time.Minute)
 		require.True(t, s.IsWaitingForSpace())
 		require.NoError(t, s.FreeCheckpoint(1, 1))

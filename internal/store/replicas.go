@@ -102,12 +102,13 @@ func (s *Store) DeleteReplica(groupID, replicaID uint64) error {
 // FreeCheckpoint removes the checkpoint file of a replica with an id up to replicaID, without a write to the WAL. The replica
 // must be one that DeleteReplica may delete: if the process restarts before that call, it is damaged.
 func (s *Store) FreeCheckpoint(groupID, replicaID uint64) error {
-	r := s.GetReplica(groupID)
-	if r == nil || r.replicaID > replicaID {
-		return nil
+	var stored *pb.StoredCheckpoint
+	if r := s.GetReplica(groupID); r != nil && r.replicaID <= replicaID {
+		stored, _ = r.getStoredCheckpoint() // The file of a deleted replica is not needed either.
+	} else if deleted, found := s.deletedCheckpoints.Load(groupID); found {
+		stored = deleted.(*pb.StoredCheckpoint)
 	}
-	stored, _ := r.getStoredCheckpoint() // The file of a deleted replica is not needed either.
-	if stored.FileId == 0 {
+	if stored.GetFileId() == 0 {
 		return nil
 	}
 	return s.config.FileSystem.RemoveAll(s.getCheckpointPath(stored))
@@ -126,7 +127,11 @@ func (s *Store) deleteReplicaLocked(groupID, replicaID uint64) {
 		r.log.compact(r.log.getLastIndex())
 		checkpoint := r.checkpoint
 		r.mutex.Unlock()
-		done = func() { s.removeCheckpointFile(checkpoint) }
+		s.deletedCheckpoints.Store(groupID, checkpoint)
+		done = func() {
+			s.deletedCheckpoints.CompareAndDelete(groupID, checkpoint)
+			s.removeCheckpointFile(checkpoint)
+		}
 	}
 	tombstone := &pb.StoredTombstone{GroupId: groupID, ReplicaId: replicaID}
 	s.log.Append(encodeStoreRecord(&pb.StoreRecord{Tombstones: []*pb.StoredTombstone{tombstone}}), done)

@@ -83,6 +83,9 @@ func (c *Config) applyDefaults() {
 
 // Store is an open data directory. It is safe for concurrent use.
 type Store struct {
+	// deletedCheckpoints maps a group id to the *pb.StoredCheckpoint of its replica whose tombstone is not durable yet.
+	deletedCheckpoints sync.Map
+
 	config         Config
 	identity       identity // ClusterID is as of Open
 	isNew          bool
