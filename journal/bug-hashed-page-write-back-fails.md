@@ -25,3 +25,5 @@ last close.
 ## Test
 
 `TestMappedPagePastTheCopyLimitIsMerged`.
+
+`TestKnownBugPageWithoutACopyIsNotMerged` shows what is open.

@@ -44,3 +44,5 @@ A rollback in place is not recognized if it undoes only writes whose mount had n
 would close that gap, but would also make a whole file unreadable when the storage loses one unsynced write. Mounts of the
 first release make no check, and a store that no newer mount has opened is not protected from another cluster.
 `TestKnownBugRolledBackDataDirectory` shows the first.
+
+`TestKnownBugOtherClusterSharesStoreOfFirstRelease` shows what is open.

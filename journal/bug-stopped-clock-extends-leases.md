@@ -41,3 +41,4 @@ reading of the wall clock.
 
 `TestLeaderServesNoStaleReadAfterItsClockHasStopped` and `TestWallClockEndsPathLeaseAfterSuspension`.
 `TestKnownBugStoppedClockExtendsPathLease` shows the remainder.
+`TestKnownBugStoppedClockExtendsLeaderLease` shows it for leaders with leases.

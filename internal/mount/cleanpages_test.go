@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 )
 
 func TestCopiesSkipZerosAndLeaveFreeSpace(t *testing.T) {
@@ -23,4 +25,10 @@ func TestCopiesSkipZerosAndLeaveFreeSpace(t *testing.T) {
 	require.Equal(t, "first", string(pages.loadPage(0)[:5]))
 	require.Equal(t, make([]byte, pageSize), pages.loadPage(pageSize))
 	require.Nil(t, pages.loadPage(2*pageSize))
+}
+
+func TestKnownBugPageWithoutACopyIsNotMerged(t *testing.T) {
+	pages := cleanPages{byOffset: map[uint64]cleanPage{}}
+	pages.savePage([]byte("ab"), 0)
+	knownbug.ExpectFailure(t, "hashed-page-write-back-fails", pages.mergeChanges([]byte("Ab"), []byte("aB"), 0))
 }

@@ -71,8 +71,18 @@ func TestKnownBugStoppedClockExtendsPathLease(t *testing.T) {
 }
 
 func TestLeaderServesNoStaleReadAfterItsClockHasStopped(t *testing.T) {
+	require.NoError(t, checkReadAfterStoppedClock(t, false))
+}
+
+func TestKnownBugStoppedClockExtendsLeaderLease(t *testing.T) {
+	knownbug.ExpectFailure(t, "stopped-clock-extends-leases", checkReadAfterStoppedClock(t, true))
+}
+
+func checkReadAfterStoppedClock(t *testing.T, enablesLeaderLeases bool) (violation error) {
 	synctest.Test(t, func(t *testing.T) {
-		p := startRootPartitionWith(t, testcluster.Config{PrepareNode: func(node *testcluster.Node) { node.Clock = &suspendedClock{stopsWallClock: true} }})
+		config := testcluster.Config{PrepareNode: func(node *testcluster.Node) { node.Clock = &suspendedClock{stopsWallClock: true} }}
+		config.Server.EnableLeaderLeases = enablesLeaderLeases
+		p := startRootPartitionWith(t, config)
 		connection, _ := p.cluster.Dial(client.Config{})
 		writer, err := connection.OpenFileSystem(t.Context(), "show")
 		require.NoError(t, err)
@@ -88,6 +98,9 @@ func TestLeaderServesNoStaleReadAfterItsClockHasStopped(t *testing.T) {
 		leaderClock.lostNanoseconds.Store(int64(time.Since(start)))
 		leaderClock.stoppedAt.Store(0)
 		response := p.startRequest(p.info.LeaderAddress, newRootRead(pb.ReadKind_READ_KIND_LOOKUP, "created"))()
-		require.NotEqual(t, pb.Status_STATUS_OK, response.Status)
+		if response.Status == pb.Status_STATUS_OK {
+			violation = errors.New("a deposed leader answered a read")
+		}
 	})
+	return violation
 }
