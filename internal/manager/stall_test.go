@@ -14,6 +14,9 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
 	"github.com/mulberry-render-works/rangefs/internal/health"
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
+	"github.com/mulberry-render-works/rangefs/internal/manager"
+	"github.com/mulberry-render-works/rangefs/internal/store"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -82,4 +85,31 @@ func TestFullDiskFreesTheCheckpointsOfRepairedReplicas(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownBugRefusingServerIsNotRepaired(t *testing.T) {
+	config := testcluster.Config{ServerCount: 4, Manager: manager.Config{RepairDelay: 10 * time.Second, DisableBalancing: true}}
+	config.Server.StoreTuning = store.Tuning{CheckpointLogBytes: 256, MaxLiveLogBytes: 4096}
+	runCluster(t, config, func(t *testing.T, c cluster) {
+		fileSystem := c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
+		node := c.GetNode(c.listPartitions("show")[0].Replicas[0].ServerName)
+		release := make(chan struct{})
+		defer close(release)
+		node.Disk.SetFault(func(operation memorydisk.Operation, path string) error {
+			if operation == memorydisk.OperationWrite && strings.Contains(path, "checkpoint") {
+				<-release
+			}
+			return nil
+		})
+		for range 50 {
+			require.NoError(t, fileSystem.SetXattr(t.Context(), "/", "user.padding", make([]byte, 4096), 0))
+			time.Sleep(100 * time.Millisecond)
+		}
+		time.Sleep(2 * time.Minute)
+		var violation error
+		if problems := c.describeProblems(); problems != "[]" && !strings.Contains(problems, node.Name) {
+			violation = fmt.Errorf("%s is neither repaired nor named: %s", node.Name, problems)
+		}
+		knownbug.ExpectFailure(t, "refusing-server-is-not-repaired", violation)
+	})
 }
