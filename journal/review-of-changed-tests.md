@@ -95,3 +95,24 @@ A third independent reviewer, also a model, read each changed or deleted test an
 | A failover delays directory changes and a filtered create | `TestRepeatedFailoversDoNotStarveChangeOfLeasedData` | **Only the starvation is fixed.** The two old tests allowed 2 s, and the wait is still 5 s, as `docs/limits.md` has stated since the first release. |
 | A silent client loses a retained inode | `TestPausedMountKeepsUnlinkedFiles` | **Fixed only for mounts.** The old scenario, in the Go API, is unchanged; the first release's `UnlinkAndRetain` documents it. |
 | A read into a mapping, a duplicate name after a recovery, slow commits in a cut | `TestReadIntoMappingSurvivesOtherMappings`, `TestRemovalsWaitForTheCheckAfterARecovery`, `TestCutWithSlowCommits` | The old scenarios are fixed. Each has a new expected failure for its remainder. |
+
+## Further files, against `d5f92b9`
+
+A fourth independent reviewer, also a model, read only the differences. What it found looser has not been restored.
+
+| File | Change | Verdict |
+|---|---|---|
+| `client/pathcache_test.go` | The first uncached stat expects 2 walks, not 1. | **Looser**, but still exact. |
+| `internal/dump/dump_test.go` | The same attributes go on 7 files, not one. | **Lighter per inode.** An older inode above 1 MiB is not covered here. |
+| `internal/manager/mutation_test.go` | The test of an interrupted recovery is removed. | As strict: `TestInterruptedRecoveryReportsItsEffect` asserts both messages. |
+| `internal/server/deposed_test.go` | Two tests enable leases. | Those are as strict. **Possibly looser:** `TestLeaderWithoutLeaseServesNoRead` and `TestDeposedLeaderDoesNotRefuseWhatItsSuccessorApplies` now run without leases. |
+| `test/e2e/backup_test.go`, `dev_test.go` | A chosen base port. | The same assertions. A restart after `--base-port 0` is not covered. |
+| `test/e2e/daemon_test.go` | A longer expected message. | Stricter. |
+| `test/e2e/memory_test.go` | Large requests carry a layout, not an attribute. | The same limit, size and concurrency. The reviewer could not tell whether the memory pressure is equal. |
+| `test/e2e/upgrade_test.go` | The edited identity gets a valid checksum. | As strict. |
+| `test/faults/disk_test.go` | Damaged checkpoints cost only their replicas. | As strict. It does not check that the other replicas stay. |
+| `test/faults/failover_test.go` | It runs with and without leases. | The same limits. **Narrower:** no leases with real processes. |
+| `test/faults/overload_test.go` | It runs alone. | The same limits and workload, in **easier conditions**. |
+| `test/mount/lifecycle_test.go`, `main_test.go` | Skips fail in CI. | Stricter. |
+| `test/mount/renames_test.go` | 5 of 9 scenarios run as root. | **Looser:** they catch no false `EACCES` of an unprivileged caller. |
+| `test/scale/virtual/frames_test.go` | It runs with and without leases. | **Looser by default:** 3.2 round trips, not 1.1. Its overload test keeps its limit, but has no leases. |
