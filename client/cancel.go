@@ -1,10 +1,13 @@
 package client
 
 import (
+	"errors"
 	"syscall"
 
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
+
+var errOwnerChanged = errors.New("the sequence to cancel belongs to the session of another partition")
 
 // cancelSequence makes one attempt to store ECANCELED as the result of the mutation of x, and reports whether it is
 // stored. It has no effect if an attempt of x has applied. The next attempt of x gets the stored result in both cases.
@@ -12,7 +15,7 @@ func (o *operation) cancelSequence(x *exchange) bool {
 	cancellation := o.client.acquireExchange()
 	defer o.client.releaseExchange(cancellation)
 	cancellation.setMutation(pb.MutationKind_MUTATION_KIND_CANCEL, x.owner, "")
-	cancellation.session.Sequence, cancellation.request.Session = x.session.Sequence, &x.session
+	cancellation.entry, cancellation.session.Sequence, cancellation.request.Session = x.entry, x.session.Sequence, &x.session
 	if o.send(cancellation, false) != nil {
 		return false
 	}

@@ -51,6 +51,9 @@ func (o *operation) fenceMutations(parent uint64) {
 	if o.complete(x) != nil {
 		return
 	}
+	if x.entry.PartitionId != partitionID { // After a redirect, lowestUnfinished is a sequence of another session.
+		partitionID, lowestUnfinished = x.entry.PartitionId, 0
+	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for number, current := range o.retained {

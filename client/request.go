@@ -72,6 +72,9 @@ func (o *operation) send(x *exchange, isQueued bool) error {
 		return syscall.ENOENT // inode number 0
 	}
 	if x.entry != nil && x.entry.PartitionId != entry.PartitionId {
+		if x.mutation.Kind == pb.MutationKind_MUTATION_KIND_CANCEL {
+			return errOwnerChanged
+		}
 		// Numbers never move, so the other partition never owned this one and applies no attempt.
 		o.endMutation(x)
 		x.mayApply = false

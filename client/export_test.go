@@ -1,0 +1,29 @@
+package client
+
+import (
+	"context"
+
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// CancelAfterOneAttempt sends one attempt of a mutation of number, and returns the result of cancelSequence for it.
+func (f *FileSystem) CancelAfterOneAttempt(ctx context.Context, number uint64) (isCancelled bool, err error) {
+	o, x := f.newOperation(ctx), new(exchange)
+	x.setMutation(pb.MutationKind_MUTATION_KIND_RENEW_RETAINED, number, "")
+	if err := o.send(x, false); err != nil {
+		return false, err
+	}
+	defer o.endMutation(x)
+	_, err = o.waitForPass(x, x.pass.StartedAt()+slowLeaderTimeout)
+	return o.cancelSequence(x), err
+}
+
+// CountUnfencedAfterFence records an unfenced mutation in the root's partition, and calls fenceMutations for parent.
+func (f *FileSystem) CountUnfencedAfterFence(ctx context.Context, parent uint64) int {
+	o := f.newOperation(ctx)
+	o.addRetained(RootInode)
+	defer o.removeRetained(RootInode)
+	o.addUnfenced(RootInode, &exchange{entry: o.route.Load().Lookup(RootInode), owner: RootInode})
+	o.fenceMutations(parent)
+	return len(o.getRetention(RootInode).unfenced)
+}
