@@ -14,14 +14,20 @@ After a libaio write had failed with `ENOSPC`, the MiB that another mount had sy
 
 ## Fix
 
-The mount skips a truncation whose caller is in `io_submit`. It also skips one that may be to the kernel's size, if it comes from io_uring
-or follows a failed write of an unknown system call. It cannot recognize a write of an unreadable caller that fails before its request, as
-with `EFAULT`.
+The mount skips a truncation whose caller is in `io_submit`. For an unknown system call it first relied on a failed WRITE, and so missed a
+write that fails before its request, as with `EFAULT`.
+
+The requests before the SETATTR do differ: `do_truncate` asks for the size of `security.capability`, and `fuse_do_truncate` does not. So the
+mount skips each truncation of an unknown call that may be to the kernel's size and that no such probe has preceded.
+
+All callers outside the PID namespace have thread id 0. If one of them probes the same file, as its own `truncate` or `chown` does, within 2 s
+before another's write fails, the mount still applies the kernel's truncation.
 
 ## Cost
 
-A real `ftruncate` in those cases fails with `EINTR` unless the file has that size. It succeeds when repeated; with io_uring, after a `stat`.
+A real `ftruncate` without a probe [can fail](bug-truncation-after-failed-write-is-interrupted.md).
 
 ## Test
 
-`TestFailedAsynchronousWriteKeepsOtherWrites`; `TestKnownBugInvisibleAsynchronousFaultTruncates` for what is open.
+`TestFailedAsynchronousWriteKeepsOtherWrites`, `TestInvisibleAsynchronousFaultKeepsOtherChanges`,
+`TestInvisibleAsynchronousFaultAfterFallocateKeepsOtherWrites`; `TestKnownBugInvisibleFaultAfterProbeTruncates` for what is open.

@@ -255,6 +255,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 			failed = &failedWrite{in.Fh, f.files.find(in.NodeId).kernelSizes.getLowerBound()}
 		}
 		f.files.find(in.NodeId).failedWrite.Store(failed)
+		f.files.find(in.NodeId).lastProbe.Store(nil)
 		if err == nil && isDirectWrite(in) {
 			f.waitForPaddedReads(c, f.files.find(in.NodeId), offset < in.Offset)
 		}
@@ -270,6 +271,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 // Fallocate implements fuse.RawFileSystem. The kernel passes only modes that move no data.
 func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
+		defer f.files.find(in.NodeId).lastProbe.Store(nil)
 		end := in.Offset + in.Length
 		if in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0 {
 			end = 0

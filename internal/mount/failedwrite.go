@@ -2,6 +2,7 @@ package mount
 
 import (
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -15,10 +16,31 @@ import (
 // failedWrite is a write that failed and may have been asynchronous. The kernel's size was at least minSize.
 type failedWrite struct{ handle, minSize uint64 }
 
+// capabilityProbe is a request for the size of security.capability. The kernel sends one before ftruncate(2), unless the
+// inode has S_NOSEC, but never before its own truncation.
+type capabilityProbe struct {
+	threadID   uint32
+	receivedAt time.Time
+}
+
+// recordCapabilityProbe follows a GETXATTR with a buffer of bufferSize bytes.
+func (f *fileSystem) recordCapabilityProbe(header *fuse.InHeader, name string, bufferSize int) {
+	if name != "security.capability" || bufferSize > 0 {
+		return
+	}
+	if file := f.files.find(header.NodeId); file != nil {
+		file.lastProbe.Store(&capabilityProbe{header.Pid, time.Now()})
+	}
+}
+
 // mayBeKernelTruncation reports whether a SETATTR may be such a request.
 func (f *fileSystem) mayBeKernelTruncation(c call, in *fuse.SetAttrIn) bool {
 	file := f.files.find(in.NodeId)
-	if file == nil || in.Valid&fuse.FATTR_SIZE == 0 || in.Valid&fuse.FATTR_FH == 0 {
+	if file == nil {
+		return false
+	}
+	probe := file.lastProbe.Swap(nil) // chown(2) and truncate(2) send a probe too.
+	if in.Valid&fuse.FATTR_SIZE == 0 || in.Valid&fuse.FATTR_FH == 0 {
 		return false
 	}
 	failed := file.failedWrite.Swap(nil)
@@ -28,19 +50,28 @@ func (f *fileSystem) mayBeKernelTruncation(c call, in *fuse.SetAttrIn) bool {
 		return false
 	case current.number == unix.SYS_IO_SUBMIT:
 		return true
+	case probe != nil && probe.threadID == in.Pid && time.Since(probe.receivedAt) < maxReplyDelay:
+		return false
 	case failed != nil && failed.handle == in.Fh:
 		return isKernelSize || in.Size >= failed.minSize &&
 			in.Size <= max(file.kernelSizes.getUpperBound(), file.reportedSize.getRaisedSize(), file.getReadableSize())
 	default: // A write can fail before its request.
-		return isKernelSize && current.number == unix.SYS_IO_URING_ENTER
+		return isKernelSize
 	}
 }
 
 // skipTruncation serves such a request. The kernel ignores the error, and a program can repeat its call.
 func (f *fileSystem) skipTruncation(c call, number uint64, change client.AttributeChange) (client.Attributes, error) {
 	attributes, err := f.fetchAttributes(c.ctx, number)
-	if err == nil && attributes.Size != change.Size {
-		err = syscall.EINTR
+	if err != nil || attributes.Size == change.Size {
+		return attributes, err
 	}
-	return attributes, err
+	file := f.files.find(number)
+	if file == nil || attributes.Size < change.Size {
+		return attributes, syscall.ESTALE // No notification lowers the kernel's size, so a repetition could fail forever.
+	}
+	f.waitForPaddedReads(c, file, false)
+	file.kernelSizes.confirmSize(attributes.Size)
+	f.raiseKernelSize(c.nodeID, attributes.Size)
+	return attributes, syscall.EINTR
 }

@@ -52,6 +52,8 @@ type openFile struct {
 	kernelSizes  kernelSizes
 	// failedWrite is nil unless the last write failed.
 	failedWrite atomic.Pointer[failedWrite]
+	// lastProbe is nil once a WRITE, a FALLOCATE or a SETATTR has followed it.
+	lastProbe atomic.Pointer[capabilityProbe]
 	// padding guards the changes of writeCount, which counts the direct writes, and the next two fields.
 	padding          sync.Mutex
 	writeCount       atomic.Uint64

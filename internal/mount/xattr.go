@@ -35,6 +35,7 @@ func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, header *fuse.InHeader, 
 		return 0, fuse.OK
 	}
 	if !isXattrSupported(name) {
+		f.recordCapabilityProbe(header, name, len(destination))
 		return 0, fuse.ENOTSUP
 	}
 	status = f.serve(interrupt, header, func(c call) error {

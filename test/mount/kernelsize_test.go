@@ -172,13 +172,76 @@ func TestInvisibleOverwriteOfOwnWriteSucceeds(t *testing.T) {
 	}
 }
 
-func TestKnownBugInvisibleAsynchronousFaultTruncates(t *testing.T) {
+func TestInvisibleAsynchronousFaultKeepsOtherChanges(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	isolated, other := f.mountInPIDNamespace(), f.mount()
+	for _, text := range []string{"synced", "s"} {
+		writeFile(t, other.Path(text), "old")
+		file := openFile(t, isolated.Path(text), os.O_WRONLY)
+		require.NoError(t, file.Truncate(2))
+		writeFile(t, other.Path(text), text)
+		for range 2 {
+			submitUnreadableAppend(t, file)
+			requireText(t, text, other.Path(text))
+		}
+		require.NoError(t, unix.Ftruncate(int(file.Fd()), 2))
+		require.EqualValues(t, 2, getStatus(t, other.Path(text)).Size)
+	}
+}
+
+func TestKnownBugInvisibleFaultAfterProbeTruncates(t *testing.T) {
 	skipUnlessRoot(t)
 	f := startFixture(t)
 	file, otherPath := openFile(t, f.mountInPIDNamespace().Path("log"), os.O_CREATE|os.O_WRONLY), f.mount().Path("log")
 	writeFile(t, otherPath, "synced")
+	_, err := unix.Fgetxattr(int(file.Fd()), "security.capability", nil)
+	require.ErrorIs(t, err, syscall.EOPNOTSUPP)
 	submitUnreadableAppend(t, file)
 	knownbug.ExpectFailure(t, "failed-asynchronous-write-truncates", compareText(t, "synced", otherPath))
+}
+
+// allocateInvisibly returns a file to which fallocate(2) gave size 1, and to which another mount then wrote "synced".
+func allocateInvisibly(t *testing.T) (file *os.File, otherPath string) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	file, otherPath = openFile(t, f.mountInPIDNamespace().Path("log"), os.O_CREATE|os.O_WRONLY), f.mount().Path("log")
+	require.NoError(t, unix.Fallocate(int(file.Fd()), 0, 0, 1))
+	writeFile(t, otherPath, "synced")
+	return file, otherPath
+}
+
+func TestInvisibleAsynchronousFaultAfterFallocateKeepsOtherWrites(t *testing.T) {
+	file, otherPath := allocateInvisibly(t)
+	for range 2 {
+		submitUnreadableAppend(t, file)
+		requireText(t, "synced", otherPath)
+	}
+	require.NoError(t, os.Truncate(otherPath, 1))
+	if err := file.Truncate(int64(len("synced"))); err != nil { // It would repeat the call after EINTR.
+		require.ErrorIs(t, err, syscall.ESTALE)
+		getOpenStatus(t, file)
+		require.NoError(t, file.Truncate(int64(len("synced"))))
+	}
+	requireText(t, "s\x00\x00\x00\x00\x00", otherPath)
+}
+
+func TestKnownBugInvisibleTruncationAfterFallocateIsInterrupted(t *testing.T) {
+	file, otherPath := allocateInvisibly(t)
+	knownbug.ExpectFailure(t, "truncation-after-failed-write-is-interrupted", unix.Ftruncate(int(file.Fd()), 1))
+	require.NoError(t, unix.Ftruncate(int(file.Fd()), 1))
+	requireText(t, "s", otherPath)
+}
+
+func TestInvisibleTruncationAfterFailedWriteSucceeds(t *testing.T) {
+	f := startSmallStorageFixture(t)
+	file, otherPath := openFile(t, f.mountInPIDNamespace().Path("log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND), f.mount().Path("log")
+	record := slices.Repeat([]byte("x"), 100_000)
+	require.ErrorIs(t, os.WriteFile(otherPath, record, 0o666), syscall.ENOSPC)
+	_, err := file.Write(record)
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	require.NoError(t, unix.Ftruncate(int(file.Fd()), 0))
+	requireText(t, "", otherPath)
 }
 
 // submitUnreadableAppend submits a write that fails with EFAULT.
