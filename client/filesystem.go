@@ -17,6 +17,8 @@ import (
 type FileSystem struct {
 	state       *fileSystemState
 	credentials pb.Credentials
+	// protectedInodes is set by WithProtectedInodes.
+	protectedInodes []uint64
 }
 
 // fileSystemState is shared by all handles that one client has on a file system.
@@ -90,6 +92,8 @@ type operation struct {
 	*fileSystemState
 	ctx         context.Context
 	credentials *pb.Credentials
+	// protectedInodes is that of the FileSystem.
+	protectedInodes []uint64
 	// symlinkCount counts the symbolic links followed in the current path.
 	symlinkCount int
 	bypassCache  bool
@@ -116,5 +120,5 @@ func (o *operation) getSilenceTimeout() time.Duration {
 }
 
 func (f *FileSystem) newOperation(ctx context.Context) operation {
-	return operation{fileSystemState: f.state, ctx: ctx, credentials: &f.credentials}
+	return operation{fileSystemState: f.state, ctx: ctx, credentials: &f.credentials, protectedInodes: f.protectedInodes}
 }

@@ -38,13 +38,21 @@ func (f *FileSystem) UnlinkExpected(ctx context.Context, directory uint64, path 
 	return wrapPathError("unlink", path, err)
 }
 
+// WithProtectedInodes returns a handle whose unlinks and renames fail with EUCLEAN if they would remove a link of a file
+// in numbers. That is ignored before cluster version 2.
+func (f *FileSystem) WithProtectedInodes(numbers []uint64) *FileSystem {
+	protected := f.WithCredentials(f.Credentials())
+	protected.protectedInodes = numbers
+	return protected
+}
+
 func (o *operation) prepareUnlink(x *exchange, directory uint64, path string) error {
 	last, err := o.resolveParent(directory, path)
 	switch {
 	case err != nil:
 		return err
 	case last.isOrdinary():
-		x.setMutation(pb.MutationKind_MUTATION_KIND_UNLINK, last.directory, last.name)
+		x.setMutation(pb.MutationKind_MUTATION_KIND_UNLINK, last.directory, last.name).ProtectedInodes = o.protectedInodes
 		return nil
 	case last.isSpecial():
 		return o.failAfterParentSearch(last, syscall.EISDIR)

@@ -63,7 +63,7 @@ func (o *operation) rename(oldDirectory uint64, oldPath string, newDirectory uin
 	} else if options.Exchange {
 		mutation.Flags = renameExchange
 	}
-	mutation.ExpectedRemovedInode = options.ExpectedInode
+	mutation.ExpectedRemovedInode, mutation.ProtectedInodes = options.ExpectedInode, o.protectedInodes
 	return o.executeRetaining(x, options.RetainInode)
 }
 

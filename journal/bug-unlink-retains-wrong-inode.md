@@ -27,5 +27,4 @@ An unlink or rename of a mount is conditional on the inode of its lookup, and is
 
 ## What remains
 
-So that a call cannot starve, the condition is dropped after 16 conflicts over inodes that are not open here, or after one while no file
-is open.
+At first the condition was [dropped after 16 conflicts](bug-unlink-drops-condition-after-conflicts.md).

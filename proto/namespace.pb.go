@@ -375,6 +375,8 @@ type Mutation struct {
 	RetainInode uint64 `protobuf:"varint,12,opt,name=retain_inode,json=retainInode,proto3" json:"retain_inode,omitempty"`
 	// Unless it is zero, EUCLEAN if the mutation would remove a link of another inode that is no directory. Cluster version 2.
 	ExpectedRemovedInode uint64 `protobuf:"varint,60,opt,name=expected_removed_inode,json=expectedRemovedInode,proto3" json:"expected_removed_inode,omitempty"`
+	// EUCLEAN if the mutation would remove a link of one of these inodes that is no directory. Cluster version 2.
+	ProtectedInodes []uint64 `protobuf:"varint,75,rep,packed,name=protected_inodes,json=protectedInodes,proto3" json:"protected_inodes,omitempty"`
 	// For the setting of trusted.rangefs.claim: the change time stays. The leader sets it from cluster version 2 on.
 	KeepsChangeTime bool `protobuf:"varint,61,opt,name=keeps_change_time,json=keepsChangeTime,proto3" json:"keeps_change_time,omitempty"`
 	// For a rename: the path of name, or of new_name, ends in a slash.
@@ -518,6 +520,13 @@ func (x *Mutation) GetExpectedRemovedInode() uint64 {
 		return x.ExpectedRemovedInode
 	}
 	return 0
+}
+
+func (x *Mutation) GetProtectedInodes() []uint64 {
+	if x != nil {
+		return x.ProtectedInodes
+	}
+	return nil
 }
 
 func (x *Mutation) GetKeepsChangeTime() bool {
@@ -913,7 +922,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\vCredentials\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xd0\x06\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xfb\x06\n" +
 	"\bMutation\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.rangefs.MutationKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -929,7 +938,8 @@ const file_namespace_proto_rawDesc = "" +
 	" \x01(\x04R\x06device\x12\x14\n" +
 	"\x05value\x18\v \x01(\fR\x05value\x12!\n" +
 	"\fretain_inode\x18\f \x01(\x04R\vretainInode\x124\n" +
-	"\x16expected_removed_inode\x18< \x01(\x04R\x14expectedRemovedInode\x12*\n" +
+	"\x16expected_removed_inode\x18< \x01(\x04R\x14expectedRemovedInode\x12)\n" +
+	"\x10protected_inodes\x18K \x03(\x04R\x0fprotectedInodes\x12*\n" +
 	"\x11keeps_change_time\x18= \x01(\bR\x0fkeepsChangeTime\x125\n" +
 	"\x17name_has_trailing_slash\x18\x15 \x01(\bR\x14nameHasTrailingSlash\x12<\n" +
 	"\x1bnew_name_has_trailing_slash\x18\x16 \x01(\bR\x17newNameHasTrailingSlash\x124\n" +

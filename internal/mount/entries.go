@@ -2,6 +2,7 @@ package mount
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"syscall"
 	"time"
@@ -106,8 +107,8 @@ func (f *fileSystem) Rmdir(interrupt <-chan struct{}, header *fuse.InHeader, nam
 // Unlink implements fuse.RawFileSystem.
 func (f *fileSystem) Unlink(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	return f.serve(interrupt, header, func(c call) error {
-		return f.removeName(c, header.NodeId, name, func(expectedNumber, retainedNumber uint64) error {
-			return c.caller.UnlinkExpected(c.ctx, header.NodeId, name, expectedNumber, retainedNumber)
+		return f.removeName(c, header.NodeId, name, func(handle *client.FileSystem, expectedNumber, retainedNumber uint64) error {
+			return handle.UnlinkExpected(c.ctx, header.NodeId, name, expectedNumber, retainedNumber)
 		})
 	})
 }
@@ -121,8 +122,8 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 		newParent := f.nodes.getNumber(in.Newdir)
 		source, target := f.threads.findNode(c, c.nodeID, oldName), f.threads.findNode(c, in.Newdir, newName)
 		c.caller = f.inferGroups(c, newParent, f.nodes.getNumber(source), f.nodes.getNumber(target))
-		rename := func(expectedNumber, retainedNumber uint64) error {
-			err := c.caller.RenameAt(c.ctx, in.NodeId, oldName, newParent, newName, client.RenameOptions{
+		rename := func(handle *client.FileSystem, expectedNumber, retainedNumber uint64) error {
+			err := handle.RenameAt(c.ctx, in.NodeId, oldName, newParent, newName, client.RenameOptions{
 				NoReplace: in.Flags&unix.RENAME_NOREPLACE != 0, Exchange: in.Flags&unix.RENAME_EXCHANGE != 0,
 				ExpectedInode: expectedNumber, RetainInode: retainedNumber,
 			})
@@ -137,47 +138,66 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 			return err
 		}
 		if in.Flags != 0 {
-			return rename(0, 0)
+			return rename(c.caller.FileSystem, 0, 0)
 		}
 		return f.removeName(c, newParent, newName, rename)
 	})
 }
 
-// removalFunc removes a name. Its parameters are those of client.FileSystem.UnlinkExpected.
-type removalFunc func(expectedNumber, retainedNumber uint64) error
+// removalFunc removes a name through handle. The numbers are those of client.FileSystem.UnlinkExpected.
+type removalFunc func(handle *client.FileSystem, expectedNumber, retainedNumber uint64) error
 
 // removeName calls mutate until the name still has the inode of its lookup. Clients that keep replacing the name could
-// starve it, so it drops that condition once no file is open here, or maxConflictCount of those inodes were not.
+// starve it, so after maxConflictCount conflicts it also accepts any inode that is not open here.
 func (f *fileSystem) removeName(c call, parent uint64, name string, mutate removalFunc) error {
 	const maxConflictCount = 16
-	conflictCount := 0
 	// The kernel has just looked the name up, and holds the lock of the parent.
-	for lookup := &c.thread.lookup; ; lookup = (&lastLookup{}) {
+	for lookup, attemptCount := &c.thread.lookup, 1; ; lookup, attemptCount = new(lastLookup), attemptCount+1 {
 		if lookup.parent != parent || lookup.name != name {
 			entry, _ := c.caller.LookupAt(c.ctx, parent, name) // The mutation reports any failure.
 			lookup = &lastLookup{parent: parent, name: name, number: entry.Inode, attributes: entry.Attributes}
 		}
 		err := f.removeLink(c, lookup, func(retainedNumber uint64) error {
 			// The root has no name, so it stands for an absent one.
-			expectedNumber := cmp.Or(lookup.number, client.RootInode)
-			if conflictCount == maxConflictCount {
-				expectedNumber = 0
-			} else if retainedNumber == 0 {
-				conflictCount++
-			}
-			err := mutate(expectedNumber, retainedNumber)
+			err := mutate(c.caller.FileSystem, cmp.Or(lookup.number, client.RootInode), retainedNumber)
 			if errors.Is(err, syscall.EINVAL) { // A server of the first release refuses the condition.
-				return mutate(0, retainedNumber)
+				return mutate(c.caller.FileSystem, 0, retainedNumber)
 			}
 			return err
 		})
+		if errors.Is(err, syscall.EUCLEAN) && attemptCount >= maxConflictCount {
+			err = f.removeUnlessOpen(c, mutate)
+		}
 		if !errors.Is(err, syscall.EUCLEAN) {
 			return err
 		}
-		if f.files.isEmpty() {
-			conflictCount = maxConflictCount
+	}
+}
+
+// removeUnlessOpen calls mutate, and fails with EUCLEAN if the name has a file that is open here.
+func (f *fileSystem) removeUnlessOpen(c call, mutate removalFunc) error {
+	const maxProtectedCount = 1 << 14 // It bounds the size of the log entry.
+	done := make(chan struct{})
+	f.pendingRemovals.Store(done, nil)
+	defer close(done)
+	defer f.pendingRemovals.Delete(done)
+	numbers := f.files.listNumbers()
+	if len(numbers) > maxProtectedCount {
+		return syscall.EUCLEAN
+	}
+	return mutate(c.caller.WithProtectedInodes(numbers), 0, 0)
+}
+
+// waitForRemovals precedes the first handle of a file in f.files, which the running calls of removeUnlessOpen may not protect.
+func (f *fileSystem) waitForRemovals(ctx context.Context) error {
+	for done := range f.pendingRemovals.Range {
+		select {
+		case <-done.(chan struct{}):
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
+	return nil
 }
 
 // removeLink passes mutate the inode of lookup if it is open here. It holds the lock of that inode, so a concurrent open

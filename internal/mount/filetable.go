@@ -3,6 +3,8 @@ package mount
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -137,10 +139,10 @@ func (t *fileTable) find(number uint64) *openFile {
 	return t.byNumber[number]
 }
 
-func (t *fileTable) isEmpty() bool {
+func (t *fileTable) listNumbers() []uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return len(t.byNumber) == 0
+	return slices.Collect(maps.Keys(t.byNumber))
 }
 
 func (t *fileTable) isDirty(number uint64) bool {
@@ -180,6 +182,11 @@ func (f *fileSystem) lockFile(ctx context.Context, number uint64, action func(fi
 // addHandle registers a descriptor. The caller must call dropHandle.
 func (f *fileSystem) addHandle(ctx context.Context, number uint64) error {
 	return f.lockFile(ctx, number, func(file *openFile) error {
+		if file.handleCount == 0 {
+			if err := f.waitForRemovals(ctx); err != nil {
+				return err
+			}
+		}
 		f.files.acquire(number)
 		file.handleCount++
 		return nil

@@ -97,6 +97,8 @@ type fileSystem struct {
 	directories  directoryTable
 	usage        usageCache
 	shutdown     shutdownState
+	// pendingRemovals has a key for each running call of removeUnlessOpen: a channel that is closed at its end.
+	pendingRemovals sync.Map
 	// These limit the log to one explanation each.
 	noStoreWarning, sqliteWarning sync.Once
 }

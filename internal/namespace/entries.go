@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"slices"
 	"syscall"
 
 	"github.com/mulberry-render-works/rangefs/internal/inode"
@@ -71,6 +72,9 @@ func (p *Planner) dropLink(removed *entry) syscall.Errno {
 		return syscall.ENOTEMPTY
 	}
 	if expected := p.operation.ExpectedRemovedInode; expected != 0 && expected != removed.target.Number && !removed.isDirectory() {
+		return syscall.EUCLEAN
+	}
+	if slices.Contains(p.operation.ProtectedInodes, removed.target.Number) && !removed.isDirectory() {
 		return syscall.EUCLEAN
 	}
 	step := p.addStep(pb.StepKind_STEP_KIND_RELINK_INODE, removed.target.Number)

@@ -14,7 +14,7 @@ func (s *server) setVersionedFields(command *pb.PartitionCommand) {
 	if s.node.GetClusterVersion() < schema.Version2 {
 		if mutation := command.Mutation; mutation != nil {
 			mutation.Condition, mutation.TargetParent, mutation.TargetName = nil, 0, nil
-			mutation.RemovesDanglingName = false
+			mutation.RemovesDanglingName, mutation.ProtectedInodes = false, nil
 			mutation.ExpectedRemovedInode, mutation.KeepsChangeTime = 0, false
 			if mutation.Change != nil {
 				mutation.Change.ExpectedChangeTime, mutation.Change.ExpectedModifyTime = 0, 0
