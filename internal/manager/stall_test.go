@@ -87,6 +87,36 @@ func TestFullDiskFreesTheCheckpointsOfRepairedReplicas(t *testing.T) {
 	}
 }
 
+func TestRestartAfterFreeingTheOnlyCheckpointKeepsTheStore(t *testing.T) {
+	config := testcluster.Config{ServerCount: 4, Manager: manager.Config{DisableBalancing: true}}
+	config.Server.StoreTuning.CheckpointLogBytes = 256
+	runCluster(t, config, func(t *testing.T, c cluster) {
+		fileSystem := c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
+		makeDirectories(t, fileSystem, "a", 50)
+		c.waitUntilSettled(time.Minute)
+		node := c.listHolders("show")[0]
+		getInfo := func() *pb.ServerInfo { return c.listServers().Servers[slices.Index(c.Servers(), node)] }
+		before := getInfo()
+		require.EqualValues(t, 1, before.ReplicaCount)
+		node.Disk.SetFault(func(operation memorydisk.Operation, _ string) error {
+			if operation == memorydisk.OperationWrite {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		makeDirectories(t, fileSystem, "b", 10)
+		c.waitUntil(5*time.Minute, "the checkpoint is freed", func() bool {
+			names, err := node.Disk.List("/data/store/checkpoints")
+			return err == nil && len(names) == 0
+		})
+		node.Kill()
+		node.Disk.SetFault(nil)
+		node.Start()
+		c.waitUntil(time.Minute, "the replica is deleted", func() bool { return getInfo().IsLive && getInfo().ReplicaCount == 0 })
+		require.Equal(t, before.StoreId, getInfo().StoreId)
+	})
+}
+
 func TestKnownBugRefusingServerIsNotRepaired(t *testing.T) {
 	config := testcluster.Config{ServerCount: 4, Manager: manager.Config{RepairDelay: 10 * time.Second, DisableBalancing: true}}
 	config.Server.StoreTuning = store.Tuning{CheckpointLogBytes: 256, MaxLiveLogBytes: 4096}

@@ -122,6 +122,8 @@ func (n *Node) getStoreConfig() store.Config {
 		Logger:          n.Logger,
 		AwaitsWitnesses: true,
 		Tuning:          n.StoreTuning,
+
+		SurvivesLastReplica: n.role == rpc.RoleServer,
 	}
 }
 

@@ -67,7 +67,7 @@ func (r *Replica) Checkpoint() Checkpoint {
 
 // OpenCheckpoint returns the current checkpoint and a buffered stream of its verified payload, which
 // stays readable if the checkpoint is replaced. The stream is nil for the empty initial state. An error,
-// which matches ErrDamaged if the file is missing or altered, fails the store only if that has no other replica.
+// which matches ErrDamaged if the file is missing or altered, fails the store only if failsWithCheckpoint is true.
 func (r *Replica) OpenCheckpoint() (Checkpoint, io.ReadCloser, error) {
 	for {
 		stored, err := r.getStoredCheckpoint()
@@ -80,12 +80,18 @@ func (r *Replica) OpenCheckpoint() (Checkpoint, io.ReadCloser, error) {
 	}
 }
 
+// failsWithCheckpoint reports whether an unusable checkpoint fails a store with replicaCount replicas. It does on a
+// manager, which rejoins only as a new store.
+func (s *Store) failsWithCheckpoint(replicaCount int) bool {
+	return replicaCount == 1 && !s.config.SurvivesLastReplica
+}
+
 func (r *Replica) openCheckpointFile(stored *pb.StoredCheckpoint) (io.ReadCloser, error) {
 	s := r.store
 	path := s.getCheckpointPath(stored)
 	fail := func(err error) error {
 		err = fmt.Errorf("read checkpoint %q: %w", path, err)
-		if len(s.listReplicas()) == 1 { // As on a manager, which rejoins only as a new store.
+		if s.failsWithCheckpoint(len(s.listReplicas())) {
 			s.log.Fail(err)
 		}
 		return err

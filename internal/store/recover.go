@@ -142,7 +142,7 @@ func (r *recovery) finish() error {
 		s.replicas[groupID] = replica
 		if replica.checkpoint.FileId != 0 {
 			name := getCheckpointName(replica.checkpoint)
-			if _, exists := slices.BinarySearch(names, name); !exists && len(r.replicas) == 1 { // See OpenCheckpoint.
+			if _, exists := slices.BinarySearch(names, name); !exists && s.failsWithCheckpoint(len(r.replicas)) {
 				return fmt.Errorf("%w: checkpoint file %q is missing", ErrDamaged, name)
 			}
 			isUsed[name] = true

@@ -51,6 +51,8 @@ type Config struct {
 	Logger *slog.Logger
 	// AwaitsWitnesses leaves the store unverified: until MarkVerified the caller only reads it.
 	AwaitsWitnesses bool
+	// SurvivesLastReplica keeps the store in service if the checkpoint of its only replica is missing or unreadable.
+	SurvivesLastReplica bool
 	Tuning
 }
 
