@@ -534,8 +534,10 @@ type ManagerCounters struct {
 	ClusterVersion uint32 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Deleted file systems that were created before the last rebuild. From cluster version 2.
 	DeletedFileSystemIds []uint64 `protobuf:"varint,61,rep,packed,name=deleted_file_system_ids,json=deletedFileSystemIds,proto3" json:"deleted_file_system_ids,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// file_system_id after the last rebuild with lost servers. No absent id up to it is restored. From cluster version 2.
+	MaxOmittedFileSystemId uint64 `protobuf:"varint,62,opt,name=max_omitted_file_system_id,json=maxOmittedFileSystemId,proto3" json:"max_omitted_file_system_id,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ManagerCounters) Reset() {
@@ -615,6 +617,13 @@ func (x *ManagerCounters) GetDeletedFileSystemIds() []uint64 {
 		return x.DeletedFileSystemIds
 	}
 	return nil
+}
+
+func (x *ManagerCounters) GetMaxOmittedFileSystemId() uint64 {
+	if x != nil {
+		return x.MaxOmittedFileSystemId
+	}
+	return 0
 }
 
 type ManagerCheckpoint struct {
@@ -1638,7 +1647,7 @@ const file_manager_state_proto_rawDesc = "" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x03 \x01(\x04R\treplicaId\"\xb2\x02\n" +
+	"replica_id\x18\x03 \x01(\x04R\treplicaId\"\xee\x02\n" +
 	"\x0fManagerCounters\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12'\n" +
@@ -1647,7 +1656,8 @@ const file_manager_state_proto_rawDesc = "" +
 	"\vterm_offset\x18\x05 \x01(\x04R\n" +
 	"termOffset\x12'\n" +
 	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x125\n" +
-	"\x17deleted_file_system_ids\x18= \x03(\x04R\x14deletedFileSystemIds\"\xe9\x03\n" +
+	"\x17deleted_file_system_ids\x18= \x03(\x04R\x14deletedFileSystemIds\x12:\n" +
+	"\x1amax_omitted_file_system_id\x18> \x01(\x04R\x16maxOmittedFileSystemId\"\xe9\x03\n" +
 	"\x11ManagerCheckpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x124\n" +
 	"\bcounters\x18\x02 \x01(\v2\x18.rangefs.ManagerCountersR\bcounters\x12/\n" +

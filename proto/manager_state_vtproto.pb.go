@@ -159,6 +159,7 @@ func (m *ManagerCounters) CloneVT() *ManagerCounters {
 	r.ManagerReplicaId = m.ManagerReplicaId
 	r.TermOffset = m.TermOffset
 	r.ClusterVersion = m.ClusterVersion
+	r.MaxOmittedFileSystemId = m.MaxOmittedFileSystemId
 	if rhs := m.DeletedFileSystemIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -854,6 +855,9 @@ func (this *ManagerCounters) EqualVT(that *ManagerCounters) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.MaxOmittedFileSystemId != that.MaxOmittedFileSystemId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2162,6 +2166,13 @@ func (m *ManagerCounters) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxOmittedFileSystemId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxOmittedFileSystemId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.DeletedFileSystemIds) > 0 {
 		var pksize2 int
@@ -3495,6 +3506,9 @@ func (m *ManagerCounters) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.MaxOmittedFileSystemId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxOmittedFileSystemId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5460,6 +5474,25 @@ func (m *ManagerCounters) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeletedFileSystemIds", wireType)
+			}
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxOmittedFileSystemId", wireType)
+			}
+			m.MaxOmittedFileSystemId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxOmittedFileSystemId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -348,3 +348,32 @@ func TestEmptyManagersCreateNoClusterBesideARebuild(t *testing.T) {
 		}
 	})
 }
+
+func TestLaterRebuildsRestoreNoOmittedFileSystem(t *testing.T) {
+	runCluster(t, testcluster.Config{Manager: manager.Config{DisableBalancing: true}}, func(t *testing.T, c cluster) {
+		c.waitForCurrentVersion()
+		c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
+		lost, source := c.Servers(), c.AddServer()
+		time.Sleep(2 * time.Second)
+		c.loseManagers()
+		for _, server := range lost {
+			server.Kill()
+		}
+		require.NoError(t, c.rebuildManager(source, "server-0", "server-1", "server-2"))
+		restartNodes(lost)
+		c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
+		require.NoError(t, c.Admin.DeleteFileSystem(t.Context(), "show"))
+		c.createFileSystem("kept", client.FileSystemOptions{OpenPartitions: 1})
+		for _, lostNames := range [][]string{nil, {"server-9"}, nil} {
+			c.loseManagers()
+			require.NoError(t, c.rebuildManager(source, lostNames...))
+			fileSystems, err := c.Admin.ListFileSystems(t.Context())
+			require.NoError(t, err)
+			require.Len(t, fileSystems, 1)
+			require.Equal(t, "kept", fileSystems[0].Name)
+		}
+		strays, err := c.Admin.ListStrayReplicas(t.Context())
+		require.NoError(t, err)
+		require.Len(t, strays, len(lost), "the replicas of the omitted file system must stay on their disks")
+	})
+}

@@ -185,6 +185,11 @@ func (r *rebuilder) findDeletedFileSystems() map[uint64]bool {
 	return deleted
 }
 
+// wasOmitted reports whether an earlier rebuild with lost servers has given up the file system with id.
+func (r *rebuilder) wasOmitted(id uint64) bool {
+	return id <= r.Catalog.GetCounters().GetMaxOmittedFileSystemId() && r.catalogEntries[id] == nil
+}
+
 // addDeletions schedules the deletion of the known replicas of a partition.
 func (r *rebuilder) addDeletions(record *pb.PartitionRecord) {
 	for _, member := range record.Group.Members {

@@ -77,7 +77,7 @@ func Rebuild(evidence Evidence) (*pb.ManagerCommand, error) {
 		counters.FileSystemId, counters.PartitionId = max(counters.FileSystemId, record.FileSystemId), max(counters.PartitionId, record.Id)
 		if deleted[record.FileSystemId] || r.isHalfBuilt(record) {
 			r.addDeletions(record)
-		} else if record.Start != 0 {
+		} else if record.Start != 0 && !r.wasOmitted(record.FileSystemId) {
 			byFileSystem[record.FileSystemId] = append(byFileSystem[record.FileSystemId], record)
 		}
 	}
@@ -94,7 +94,10 @@ func Rebuild(evidence Evidence) (*pb.ManagerCommand, error) {
 	for _, counter := range []*uint64{&counters.FileSystemId, &counters.PartitionId, &counters.AddressVersion} {
 		*counter += rebuildMargin
 	}
-	counters.TermOffset = r.GetTermOffset()
+	counters.TermOffset, counters.MaxOmittedFileSystemId = r.GetTermOffset(), r.Catalog.GetCounters().GetMaxOmittedFileSystemId()
+	if len(r.LostServers) > 0 && schema.DecodeVersion(counters.ClusterVersion) >= schema.Version2 {
+		counters.MaxOmittedFileSystemId = counters.FileSystemId
+	}
 	r.checkpoint.Servers = slices.Collect(maps.Values(r.servers))
 	rebuilt, err := Restore(r.checkpoint)
 	if err != nil {
