@@ -198,3 +198,20 @@ func TestLateReplicaVotesLongAfterAReboot(t *testing.T) {
 		require.NoError(t, getError(fileSystem.Create(t.Context(), "/file", 0o644)))
 	})
 }
+
+// A manager without a leader asks the servers for their term, with the method that a rebuild uses too.
+func TestTermQueryDoesNotEndTheCatchUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, fileSystem := rollBackBeforeCreation(t, 0)
+		faulty, witness, absent := cluster.Servers()[0], cluster.Servers()[1], cluster.Servers()[2]
+		managers := slices.DeleteFunc(cluster.Managers(), func(node *testcluster.Node) bool { return !node.IsRunning() })
+		cluster.Network.Cut(managers[0].Name, managers[1].Name)
+		faulty.Start()
+		time.Sleep(25 * time.Second)
+		cluster.Network.HealAll()
+		absent.Start()
+		require.ErrorIs(t, getError(fileSystem.Stat(t.Context(), "/acknowledged")), client.ErrUnavailable)
+		witness.Start()
+		require.NoError(t, getError(fileSystem.Stat(t.Context(), "/acknowledged")))
+	})
+}
