@@ -136,9 +136,17 @@ func reportLogEnd(b *burst, request *message, logEnd logPosition, term uint64, d
 	b.markForFlush(request.sender)
 }
 
-// reviewCatchUp tells the store when every replica has caught up, so that a restart in this boot need not ask again.
+// reviewCatchUp tells the store which groups have yet to catch up, so that the others need not ask again in this boot.
 func (h *Host) reviewCatchUp() {
-	if h.store.NeedsCatchUp() && h.hasRecordedReplicas() && !slices.ContainsFunc(h.Groups(), func(g *Group) bool { return g.needsCatchUp.Load() }) {
-		h.store.MarkCaughtUp()
+	recorded := h.recordedReplicas.Load()
+	if !h.store.NeedsCatchUp() || recorded == nil {
+		return
 	}
+	groupIDs := h.listMissingReplicas(*recorded)
+	for _, g := range h.Groups() {
+		if g.needsCatchUp.Load() {
+			groupIDs = append(groupIDs, g.id)
+		}
+	}
+	h.store.LimitCatchUp(groupIDs)
 }

@@ -18,18 +18,14 @@ func (h *Host) SetRecordedReplicas(replicas []*pb.RecordedReplica) {
 	h.postToGroups(slices.DeleteFunc(h.Groups(), func(g *Group) bool { return !g.needsCatchUp.Load() }), eventPeerChange)
 }
 
-// hasRecordedReplicas reports whether each recorded replica exists or was deleted.
-func (h *Host) hasRecordedReplicas() bool {
-	recorded := h.recordedReplicas.Load()
-	if recorded == nil {
-		return false
-	}
-	for groupID, replica := range *recorded {
+// listMissingReplicas returns the group id of each recorded replica that neither exists nor was deleted.
+func (h *Host) listMissingReplicas(recorded map[uint64]*pb.RecordedReplica) (groupIDs []uint64) {
+	for groupID, replica := range recorded {
 		if g := h.GetGroup(groupID); (g == nil || g.replicaID < replica.ReplicaId) && !h.store.IsReplicaDeleted(groupID, replica.ReplicaId) {
-			return false
+			groupIDs = append(groupIDs, groupID)
 		}
 	}
-	return true
+	return groupIDs
 }
 
 // mayHaveLaterSilentQuorum is hasSilentQuorum for a configuration that this replica has not applied.

@@ -24,7 +24,7 @@ func (h *Host) startLoading() {
 	// The previous run may have promised support that has not expired.
 	votingStart := h.clock.Now() + supportDuration
 	for _, replica := range replicas {
-		g := h.addGroup(replica, h.store.NeedsCatchUp())
+		g := h.addGroup(replica, h.store.NeedsGroupCatchUp(replica.GroupID()))
 		g.election.votingStart = votingStart
 		g.mayBeDiscarded.Store(h.config.AwaitsMembershipConfirmation)
 		groups <- g
@@ -87,19 +87,17 @@ func (h *Host) unlockReplicas() {
 // left alone. If one was deleted, the others are created and the error matches ErrReplicaDeleted.
 //
 // activeIDs names the groups that may have committed entries. An old disk may have lost its replica of one, so while
-// Store.NeedsCatchUp is true the new replica catches up like a stored one.
+// Store.NeedsGroupCatchUp is true the new replica catches up like a stored one.
 func (h *Host) CreateGroups(descriptors []*pb.GroupDescriptor, activeIDs ...uint64) error {
-	if !h.store.NeedsCatchUp() {
-		activeIDs = nil
-	}
-	return h.createReplicas(descriptors, initialIndex, initialTerm, activeIDs)
+	catchUpIDs := slices.DeleteFunc(slices.Clone(activeIDs), func(id uint64) bool { return !h.store.NeedsGroupCatchUp(id) })
+	return h.createReplicas(descriptors, initialIndex, initialTerm, catchUpIDs)
 }
 
 // JoinGroup creates an empty replica of an existing group, which waits for the leader's snapshot.
 // The descriptor must list this store. An older replica of the group is deleted. It is idempotent.
 func (h *Host) JoinGroup(descriptor *pb.GroupDescriptor) error {
 	var catchUpIDs []uint64
-	if h.store.NeedsCatchUp() { // An old disk may have lost this replica after its promotion.
+	if h.store.NeedsGroupCatchUp(descriptor.GetGroupId()) { // An old disk may have lost this replica after its promotion.
 		catchUpIDs = []uint64{descriptor.GetGroupId()}
 	}
 	return h.createReplicas([]*pb.GroupDescriptor{descriptor}, 0, 0, catchUpIDs)

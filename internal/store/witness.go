@@ -34,6 +34,8 @@ type ownSequence struct {
 	isVerified atomic.Bool
 	// While needsCatchUp is true, the run bits of the counter are zero, which tells the next run in this boot.
 	needsCatchUp atomic.Bool
+	// catchUpGroupIDs is the sorted result of LimitCatchUp in this boot, or nil for all groups.
+	catchUpGroupIDs atomic.Pointer[[]uint64]
 }
 
 // publish runs before any acknowledgement of the frame, and makes no system call.
@@ -69,6 +71,7 @@ func (s *Store) startRun(frameSequence uint64) error {
 	if getFrameSequence(counted) > frameSequence {
 		return newOldDiskError(frameSequence, "the counter of this machine", getFrameSequence(counted))
 	}
+	s.loadCatchUpLimit()
 	return nil
 }
 
@@ -96,7 +99,9 @@ func (s *Store) MarkVerified() {
 	if s.Err() != nil || s.own.isVerified.Swap(true) {
 		return
 	}
-	s.own.publish(getFrameSequence(s.SyncedSequence()))
+	if !s.clearFormerCatchUpLimit() { // Otherwise the sync of that record sets the counter.
+		s.own.publish(getFrameSequence(s.SyncedSequence()))
+	}
 	signal(s.wakeUpCleaner)
 	s.background.Go(s.runCleaner)
 	s.background.Go(s.runWitnessSaver)
