@@ -107,6 +107,7 @@ func (o *operation) readPage(directory resolvedInode, options ListOptions) (Page
 	x := o.client.acquireExchange()
 	defer o.client.releaseExchange(x)
 	x.setInodeRead(kind, directory, options.After).Limit = uint32(limit)
+	x.read.IncludesUncheckedNames = options.IncludesUncheckedNames
 	if err := o.execute(x); err != nil {
 		return Page{}, err
 	}

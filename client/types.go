@@ -163,6 +163,9 @@ type ListOptions struct {
 	Limit int
 	// NamesOnly omits the attributes, which makes the listing cheaper.
 	NamesOnly bool
+	// IncludesUncheckedNames is for "rangefs fsck". The listing does not wait for the check after a recovery, and so
+	// can hold the former name of a directory.
+	IncludesUncheckedNames bool
 	// Buffer, if not nil, is overwritten with the entries of each page, which saves their allocation.
 	Buffer []DirEntry
 }

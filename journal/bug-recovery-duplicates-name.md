@@ -22,10 +22,8 @@ through the managers, unless another recovery has changed it. `fsck --link-orpha
 
 Returning `Locked` at apply time was rejected: the waiting removals would fill the log, and hold the keys that the repair needs.
 
-The fence needs cluster version 2, since a replica of the first release stops at its field. Below that the command says so
-(`TestKnownBugRecoveryDuringUpgradeDefersNothing`); an independent tester, a model, found that it first claimed the opposite.
-The fence does not cover the entries of a directory that has two names: until the
-repair, `rm -r` of the old name removes those in other partitions, as it would if the whole rename had been lost.
+Two gaps were closed later: [below cluster version 2](bug-recovery-during-upgrade.md), and
+[the entries of a directory with two names](bug-unchecked-recovery-serves-former-names.md).
 
 ## Cost
 

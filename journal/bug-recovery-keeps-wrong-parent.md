@@ -18,8 +18,7 @@ No repair set a parent pointer, and `fsck` followed those pointers, not the dent
 The check after a recovery, and `fsck --link-orphans`, point a directory at a parent that has its dentry. `fsck` follows that dentry,
 and links one directory of a cycle in `/lost+found`.
 
-Open: the pointer is wrong until the check has run. Refusing every request of the partition until then would close this, but the
-repair itself reads and commits through that partition, and all of it would stay unavailable while any other partition is.
+Until the check has run, [nothing follows the pointer](bug-unchecked-recovery-serves-former-names.md).
 
 ## Cost
 
@@ -27,4 +26,4 @@ None.
 
 ## Test
 
-`TestWrongParentIsRepaired`. `TestKnownBugUncheckedRecoveryKeepsFormerParent` shows the remainder, and the repair of a cycle.
+`TestWrongParentIsRepaired` and `TestCycleIsRepaired`.

@@ -779,8 +779,10 @@ type Read struct {
 	RequestGrants bool           `protobuf:"varint,5,opt,name=request_grants,json=requestGrants,proto3" json:"request_grants,omitempty"`
 	Inodes        []uint64       `protobuf:"fixed64,6,rep,packed,name=inodes,proto3" json:"inodes,omitempty"`
 	Condition     *NameCondition `protobuf:"bytes,7,opt,name=condition,proto3" json:"condition,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The read does not wait for the check after a recovery.
+	IncludesUncheckedNames bool `protobuf:"varint,8,opt,name=includes_unchecked_names,json=includesUncheckedNames,proto3" json:"includes_unchecked_names,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
@@ -860,6 +862,13 @@ func (x *Read) GetCondition() *NameCondition {
 		return x.Condition
 	}
 	return nil
+}
+
+func (x *Read) GetIncludesUncheckedNames() bool {
+	if x != nil {
+		return x.IncludesUncheckedNames
+	}
+	return false
 }
 
 type DeletedInode struct {
@@ -967,7 +976,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\x06layout\x18\b \x01(\fR\x06layout\x120\n" +
 	"\x14expected_change_time\x18\t \x01(\x10R\x12expectedChangeTime\x120\n" +
 	"\x14expected_modify_time\x18\n" +
-	" \x01(\x10R\x12expectedModifyTime\"\xe2\x01\n" +
+	" \x01(\x10R\x12expectedModifyTime\"\x9c\x02\n" +
 	"\x04Read\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.rangefs.ReadKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -975,7 +984,8 @@ const file_namespace_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12%\n" +
 	"\x0erequest_grants\x18\x05 \x01(\bR\rrequestGrants\x12\x16\n" +
 	"\x06inodes\x18\x06 \x03(\x06R\x06inodes\x124\n" +
-	"\tcondition\x18\a \x01(\v2\x16.rangefs.NameConditionR\tcondition\"<\n" +
+	"\tcondition\x18\a \x01(\v2\x16.rangefs.NameConditionR\tcondition\x128\n" +
+	"\x18includes_unchecked_names\x18\b \x01(\bR\x16includesUncheckedNames\"<\n" +
 	"\fDeletedInode\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\fR\x06layout*\x92\x03\n" +

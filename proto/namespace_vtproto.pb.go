@@ -164,6 +164,7 @@ func (m *Read) CloneVT() *Read {
 	r.Limit = m.Limit
 	r.RequestGrants = m.RequestGrants
 	r.Condition = m.Condition.CloneVT()
+	r.IncludesUncheckedNames = m.IncludesUncheckedNames
 	if rhs := m.Path; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -434,6 +435,9 @@ func (this *Read) EqualVT(that *Read) bool {
 		}
 	}
 	if !this.Condition.EqualVT(that.Condition) {
+		return false
+	}
+	if this.IncludesUncheckedNames != that.IncludesUncheckedNames {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -925,6 +929,16 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IncludesUncheckedNames {
+		i--
+		if m.IncludesUncheckedNames {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Condition != nil {
 		size, err := m.Condition.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1221,6 +1235,9 @@ func (m *Read) SizeVT() (n int) {
 	if m.Condition != nil {
 		l = m.Condition.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IncludesUncheckedNames {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2662,6 +2679,26 @@ func (m *Read) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesUncheckedNames", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesUncheckedNames = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -499,7 +499,9 @@ type TransactionRequest struct {
 	EarlierResolve *Resolve `protobuf:"bytes,6,opt,name=earlier_resolve,json=earlierResolve,proto3" json:"earlier_resolve,omitempty"`
 	// With prepare: the steps are those of several mutations, which must not all wait for a lease that concerns one.
 	// If they change leasable data, the status is STATUS_CONFLICT.
-	IsBatch       bool `protobuf:"varint,7,opt,name=is_batch,json=isBatch,proto3" json:"is_batch,omitempty"`
+	IsBatch bool `protobuf:"varint,7,opt,name=is_batch,json=isBatch,proto3" json:"is_batch,omitempty"`
+	// With prepare: the mutation has repairs_surplus_name, so it does not wait for the check after a recovery.
+	IsRepair      bool `protobuf:"varint,8,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -579,6 +581,13 @@ func (x *TransactionRequest) GetEarlierResolve() *Resolve {
 func (x *TransactionRequest) GetIsBatch() bool {
 	if x != nil {
 		return x.IsBatch
+	}
+	return false
+}
+
+func (x *TransactionRequest) GetIsRepair() bool {
+	if x != nil {
+		return x.IsRepair
 	}
 	return false
 }
@@ -1033,7 +1042,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\x16committed_intent_index\x18\x02 \x01(\x04R\x14committedIntentIndex\"S\n" +
 	"\vParticipant\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12!\n" +
-	"\fintent_index\x18\x02 \x01(\x04R\vintentIndex\"\xc6\x02\n" +
+	"\fintent_index\x18\x02 \x01(\x04R\vintentIndex\"\xe3\x02\n" +
 	"\x12TransactionRequest\x12*\n" +
 	"\aprepare\x18\x01 \x01(\v2\x10.rangefs.PrepareR\aprepare\x12*\n" +
 	"\aresolve\x18\x02 \x01(\v2\x10.rangefs.ResolveR\aresolve\x12,\n" +
@@ -1041,7 +1050,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\x05fetch\x18\x04 \x01(\v2\x11.rangefs.LeaseKeyR\x05fetch\x12+\n" +
 	"\afetches\x18\x05 \x03(\v2\x11.rangefs.LeaseKeyR\afetches\x129\n" +
 	"\x0fearlier_resolve\x18\x06 \x01(\v2\x10.rangefs.ResolveR\x0eearlierResolve\x12\x19\n" +
-	"\bis_batch\x18\a \x01(\bR\aisBatch\"\x9b\x01\n" +
+	"\bis_batch\x18\a \x01(\bR\aisBatch\x12\x1b\n" +
+	"\tis_repair\x18\b \x01(\bR\bisRepair\"\x9b\x01\n" +
 	"\aFetched\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\fR\n" +

@@ -156,6 +156,7 @@ func (m *TransactionRequest) CloneVT() *TransactionRequest {
 	r.Fetch = m.Fetch.CloneVT()
 	r.EarlierResolve = m.EarlierResolve.CloneVT()
 	r.IsBatch = m.IsBatch
+	r.IsRepair = m.IsRepair
 	if rhs := m.Fetches; rhs != nil {
 		tmpContainer := make([]*LeaseKey, len(rhs))
 		for k, v := range rhs {
@@ -527,6 +528,9 @@ func (this *TransactionRequest) EqualVT(that *TransactionRequest) bool {
 		return false
 	}
 	if this.IsBatch != that.IsBatch {
+		return false
+	}
+	if this.IsRepair != that.IsRepair {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1112,6 +1116,16 @@ func (m *TransactionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRepair {
+		i--
+		if m.IsRepair {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.IsBatch {
 		i--
@@ -1731,6 +1745,9 @@ func (m *TransactionRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsBatch {
+		n += 2
+	}
+	if m.IsRepair {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2992,6 +3009,26 @@ func (m *TransactionRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsBatch = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRepair", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRepair = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

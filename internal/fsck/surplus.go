@@ -60,7 +60,7 @@ func RepairSurplusName(ctx context.Context, connection *client.Client, surplus S
 
 // findName returns a name of the inode number in directory other than excludedName, or EAGAIN.
 func findName(ctx context.Context, fileSystem *client.FileSystem, directory, number uint64, excludedName string) (string, error) {
-	for entry, err := range fileSystem.ListAt(ctx, directory, ".", client.ListOptions{NamesOnly: true}) {
+	for entry, err := range fileSystem.ListAt(ctx, directory, ".", client.ListOptions{NamesOnly: true, IncludesUncheckedNames: true}) {
 		if err != nil || entry.Inode == number && entry.Name() != excludedName {
 			return entry.Name(), err
 		}

@@ -81,6 +81,12 @@ func (p *Partition) CheckOwnership(number uint64) Disposition {
 	}
 }
 
+// IsDirectory reports whether number is a directory of the partition, regardless of intents.
+func (p *Partition) IsDirectory(number uint64) bool {
+	attributes, found := p.tables.GetInode(number)
+	return found && attributes.IsDirectory()
+}
+
 // HasNumbers reports whether the range has an unused inode number.
 func (p *Partition) HasNumbers() bool { return p.nextInode < p.assignment.GetAllocationLimit() }
 

@@ -18,7 +18,7 @@ func (s *server) handleTransaction(conn *rpc.ServerConn, requestID uint64, paylo
 		return
 	}
 	switch request := e.request.Transaction; {
-	case e.replica.defersPrepare(request.GetPrepare()):
+	case e.replica.defersPrepare(request):
 		e.refuse(pb.Status_STATUS_RETRY, uncheckedRecoveryMessage)
 	case request.GetPrepare() != nil && e.replica.canPrepareAtOnce(request):
 		e.proposeAsParticipant(request.EarlierResolve, &pb.PartitionCommand{Prepare: request.Prepare})

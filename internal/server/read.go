@@ -42,6 +42,12 @@ func (s *server) handleRead(conn *rpc.ServerConn, requestID uint64, payload []by
 // serveRead answers a read that has passed its barrier.
 func (e *exchange) serveRead(holder *lease.Holder, confirmation lease.Confirmation) {
 	e.barrierIndex = e.replica.appliedIndex.Load()
+	if e.needsParentCheck() {
+		if e.exceedsFairShare() || !e.server.tasks.spawnWaiter(&e.server.clientWaiters, e.serveReadWithParentCheck) {
+			e.refuseOverloaded()
+		}
+		return
+	}
 	if disposition := e.executeRead(holder, confirmation); disposition != partition.Locked {
 		e.setDisposition(disposition)
 		e.reply()

@@ -1,8 +1,13 @@
 package server
 
 import (
+	"bytes"
+	"context"
 	"slices"
 
+	"github.com/mulberry-render-works/rangefs/internal/inode"
+	"github.com/mulberry-render-works/rangefs/internal/lease"
+	"github.com/mulberry-render-works/rangefs/internal/partition"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -10,7 +15,7 @@ import (
 // delete a file that has another. Either the dentry or the inode is then in the recovered partition, so only that
 // partition defers removals, until the link counts are repaired. See journal/bug-recovery-duplicates-name.md.
 
-const uncheckedRecoveryMessage = "the partition was recovered, and removes no name until 'rangefs partition recover' or 'rangefs fsck --link-orphans' has checked its file system"
+const uncheckedRecoveryMessage = "the partition was recovered, and defers this request until 'rangefs partition recover' or 'rangefs fsck --link-orphans' has checked its file system"
 
 func (r *replica) defersRemoval(mutation *pb.Mutation) bool {
 	switch mutation.Kind {
@@ -21,9 +26,61 @@ func (r *replica) defersRemoval(mutation *pb.Mutation) bool {
 	}
 }
 
-// defersPrepare relies on only a rename setting a dentry outside its coordinator's partition.
-func (r *replica) defersPrepare(prepare *pb.Prepare) bool {
-	return r.isRecoveryUnchecked.Load() && slices.ContainsFunc(prepare.GetSteps(), func(step *pb.Step) bool {
-		return step.Kind == pb.StepKind_STEP_KIND_SET_DENTRY || step.Kind == pb.StepKind_STEP_KIND_RELINK_INODE && step.LinkDelta < 0
+// defersPrepare relies on only a rename setting a dentry outside its coordinator's partition. The check of an inode
+// waits because the plan may have followed its parent pointer.
+func (r *replica) defersPrepare(request *pb.TransactionRequest) bool {
+	return r.isRecoveryUnchecked.Load() && !request.GetIsRepair() && slices.ContainsFunc(request.GetPrepare().GetSteps(), func(step *pb.Step) bool {
+		return step.Kind == pb.StepKind_STEP_KIND_SET_DENTRY || step.Kind == pb.StepKind_STEP_KIND_RELINK_INODE && step.LinkDelta < 0 ||
+			step.Kind == pb.StepKind_STEP_KIND_CHECK_INODE && r.isDirectory(step.Inode)
 	})
+}
+
+func (r *replica) isDirectory(number uint64) bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.state.IsDirectory(number)
+}
+
+// needsParentCheck reports whether a read could return the former name or the former parent of a directory.
+// See journal/bug-unchecked-recovery-serves-former-names.md.
+func (e *exchange) needsParentCheck() bool {
+	kind := e.read.Kind
+	return e.replica.isRecoveryUnchecked.Load() && !e.read.IncludesUncheckedNames &&
+		(kind == pb.ReadKind_READ_KIND_LOOKUP || kind == pb.ReadKind_READ_KIND_LIST || kind == pb.ReadKind_READ_KIND_LIST_NAMES)
+}
+
+// serveReadWithParentCheck answers a read that has passed its barrier, if each directory in the result has read.Inode
+// as its parent. A lookup resolves one component, and grants no lease.
+func (e *exchange) serveReadWithParentCheck(ctx context.Context) {
+	e.read.RequestGrants, e.request.RenewLease = false, false
+	if e.read.Kind == pb.ReadKind_READ_KIND_LOOKUP {
+		if e.read.Path, _, _ = bytes.Cut(e.read.Path, []byte("/")); string(e.read.Path) == ".." {
+			e.refuse(pb.Status_STATUS_RETRY, uncheckedRecoveryMessage)
+			return
+		}
+	}
+	e.setDisposition(e.repeatWhileLocked(ctx, e.read.Inode, func() partition.Disposition { return e.executeRead(nil, lease.Confirmation{}) }))
+	if err := e.replica.driver.CheckParent(ctx, e.listResultDirectories(), e.read.Inode); err != nil {
+		e.refuse(pb.Status_STATUS_RETRY, uncheckedRecoveryMessage+": "+err.Error())
+		return
+	}
+	e.reply()
+}
+
+// listResultDirectories returns the directories in the response to a lookup or a listing.
+func (e *exchange) listResultDirectories() (directories []uint64) {
+	if e.read.Kind == pb.ReadKind_READ_KIND_LOOKUP {
+		if e.response.Inode != 0 && inode.Type(e.response.Type) == inode.TypeDirectory {
+			return []uint64{e.response.Inode}
+		}
+		return nil
+	}
+	var entry inode.ListingEntry
+	var err error
+	for rest := e.response.Value; len(rest) > 0 && err == nil; {
+		if rest, err = entry.Decode(rest); entry.Type == inode.TypeDirectory {
+			directories = append(directories, entry.Number)
+		}
+	}
+	return directories
 }

@@ -71,7 +71,7 @@ type batchTable struct {
 //
 // With Local, release may be set. The caller calls it once the command has applied or failed.
 func (d *Driver) Submit(ctx context.Context, command *pb.PartitionCommand, proposal multiraft.Proposal) (_ Admission, release func()) {
-	if _, isAnswered := d.findAnswer(command); isAnswered || !isPlannable(command.Mutation) || d.isKeyInUse(command.Mutation) {
+	if _, isAnswered := d.findAnswer(command); isAnswered || !isPlannable(command.Mutation) || d.isKeyInUse(command.Mutation) || command.Mutation.RepairsSurplusName {
 		return Individual, nil
 	}
 	mutation := queuedMutation{transaction: d.newTransaction(command), command: command, proposal: proposal, size: command.Mutation.SizeVT()}

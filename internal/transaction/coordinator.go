@@ -107,6 +107,7 @@ type transaction struct {
 	members []*transaction
 	// isBatch keeps the participant from waiting for leases, which would delay the other mutations of the queue.
 	isBatch    bool
+	isRepair   bool
 	time       int64
 	localSteps []*pb.Step
 	// leaseKeys is the leasable data that localSteps change.
@@ -142,7 +143,7 @@ func (t *transaction) addRemoteStep(partitionID uint64, step *pb.Step) {
 }
 
 func (d *Driver) newTransaction(command *pb.PartitionCommand) *transaction {
-	return &transaction{session: command.Session, time: d.now().UnixNano()}
+	return &transaction{session: command.Session, isRepair: command.Mutation.GetRepairsSurplusName(), time: d.now().UnixNano()}
 }
 
 // findAnswer returns the refusal or the stored result for a command, unless it has yet to be executed.
@@ -285,7 +286,7 @@ func (d *Driver) prepare(ctx context.Context, txn *transaction, key partition.Tr
 		}
 		remote.response, remote.err = call(ctx, remote.partitionID, &pb.TransactionRequest{
 			Prepare:        &pb.Prepare{Id: key.ID(), Steps: remote.steps, ExceedSizeLimit: txn.placement.ExceedSizeLimit, Time: txn.time},
-			EarlierResolve: txn.unresolved.getResolve(0), IsBatch: txn.isBatch,
+			EarlierResolve: txn.unresolved.getResolve(0), IsBatch: txn.isBatch, IsRepair: txn.isRepair,
 		})
 	})
 	if earlier := txn.unresolved; earlier != nil && txn.shares[0].response.GetResolvedCount() == 1 {

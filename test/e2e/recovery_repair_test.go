@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/localcluster"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
@@ -228,15 +227,53 @@ func TestWrongParentIsRepaired(t *testing.T) {
 	harness.WaitUntil(t, "fsck finds no problem", func() bool { return f.Run("fsck", "s").ExitCode == 0 })
 }
 
-// The move precedes the check. The tree that it detaches must be repairable.
-func TestKnownBugUncheckedRecoveryKeepsFormerParent(t *testing.T) {
+func TestFormerParentIsNotUsedBeforeTheCheck(t *testing.T) {
 	t.Parallel()
 	f := startRecoveryFixture(t)
 	f.loseParentChange()
-	var violation error
-	if f.Run("mv", "s:/second", "s:/second/shot/inner").ExitCode == 0 {
-		violation = errors.New("a directory was moved below itself")
+	f.RequireSuccess("mv", "s:/first", "s:/former") // Waits for the leases of the former leader.
+	f.RequireFailure(75, "was recovered", "mv", "--timeout", "1s", "s:/second", "s:/second/shot/inner")
+	f.RequireFailure(75, "unavailable", "rm", "--timeout", "1s", "s:/second/shot/../file")
+	harness.WaitUntil(t, "fsck finds no problem", func() bool { return f.Run("fsck", "s", "--link-orphans").ExitCode == 0 })
+	f.RequireSuccess("stat", "s:/former/file", "s:/second/shot/inner")
+}
+
+func TestSecondNameOfADirectoryIsNotUsedBeforeTheCheck(t *testing.T) {
+	t.Parallel()
+	f := startRecoveryFixture(t)
+	f.makeDirectoryInPartition("s:/shot", false)
+	f.makeDirectoryInPartition("s:/unmoved", false)
+	f.RequireSuccess("touch", "s:/shot/frame", "s:/unmoved/frame")
+	f.RequireSuccess("mv", "s:/shot", "s:/unmoved", "s:/lost")
+	f.RequireSuccess("du", "s:/") // Waits until every intent is resolved.
+	f.loseMutations(func() {
+		f.RequireSuccess("mv", "s:/lost/shot", "s:/")
+		f.RequireSuccess("du", "s:/")
+	})
+	for _, path := range []string{"s:/lost/shot", "s:/lost"} {
+		f.RequireFailure(75, "unavailable", "rm", "-r", "--timeout", "1s", path)
+		f.RequireSuccess("stat", "s:/shot/frame", "s:/lost/unmoved/frame")
 	}
-	knownbug.ExpectFailure(t, "recovery-keeps-wrong-parent", violation)
+	f.RequireFailure(1, "Removed the second name", "fsck", "s", "--link-orphans")
+	f.RequireSuccess("rm", "-r", "s:/lost")
+	f.RequireSuccess("stat", "s:/shot/frame")
+}
+
+// The partition of /lost/inner loses its move to the root, while the move of /outer below it survives.
+func TestCycleIsRepaired(t *testing.T) {
+	t.Parallel()
+	f := startRecoveryFixture(t)
+	f.makeDirectoryInPartition("s:/outer", false)
+	f.makeDirectoryInPartition("s:/innermost", false)
+	f.makeDirectoryInPartition("s:/lost/inner", true)
+	f.RequireSuccess("mv", "s:/innermost", "s:/lost/inner")
+	f.RequireSuccess("mv", "s:/lost", "s:/outer")
+	f.RequireSuccess("du", "s:/") // Waits until every intent is resolved.
+	f.loseMutations(func() {
+		f.RequireSuccess("mv", "s:/outer/lost/inner", "s:/")
+		f.RequireSuccess("mv", "s:/outer", "s:/inner/innermost")
+		f.RequireSuccess("du", "s:/")
+	})
+	require.Contains(t, f.RequireFailure(1, "problems", "fsck", "s").Stdout, "its own ancestor")
 	harness.WaitUntil(t, "fsck finds no problem", func() bool { return f.Run("fsck", "s", "--link-orphans").ExitCode == 0 })
 }
