@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"errors"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 )
 
@@ -69,7 +67,7 @@ func TestMutationByPathAfterRecoveryDoesNotChangeRenamedFile(t *testing.T) {
 	})
 }
 
-func TestKnownBugRecoveryDuringUpgradeDefersNothing(t *testing.T) {
+func TestRecoveryWaitsForTheEndOfTheUpgrade(t *testing.T) {
 	for attempt := 0; !tryRemovalAtVersion1(t); attempt++ {
 		require.Less(t, attempt, 5000, "no cluster stayed at version 1")
 	}
@@ -96,12 +94,20 @@ func tryRemovalAtVersion1(t *testing.T) (isVersion1 bool) {
 			server.Kill()
 		}
 		time.Sleep(10 * time.Second)
-		require.NoError(t, getError(f.Admin.RecoverPartition(f.ctx, fileSystemName, f.getPartition(client.RootInode).Id, true)))
-		var violation error
-		if u.Unlink(f.ctx, "file") == nil {
-			violation = errors.New("a recovered partition removed a name before its link counts were checked")
+		id := f.getPartition(client.RootInode).Id
+		require.ErrorContains(t, getError(f.Admin.RecoverPartition(f.ctx, fileSystemName, id, true)), "needs cluster version 2")
+
+		// The steps that the error names.
+		f.Managers()[2].Start()
+		for _, server := range f.Servers()[1:] {
+			f.AddServer()
+			time.Sleep(5 * time.Second)
+			require.NoError(t, f.Admin.RemoveServer(f.ctx, server.Name))
 		}
-		knownbug.ExpectFailure(t, "recovery-duplicates-name", violation)
+		time.Sleep(30 * time.Second)
+		require.NoError(t, getError(f.Admin.RecoverPartition(f.ctx, fileSystemName, id, true)))
+		f.check(u.Stat(f.ctx, "file"))
+		require.ErrorIs(t, u.Unlink(f.ctx, "file"), client.ErrUnavailable)
 	})
 	return isVersion1
 }

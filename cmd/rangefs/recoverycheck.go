@@ -20,7 +20,7 @@ func checkAfterRecovery(ctx context.Context, options *globalOptions, cluster cut
 	if err != nil {
 		return err
 	}
-	if schema.DecodeVersion(status.ClusterVersion) < schema.Version2 {
+	if schema.DecodeVersion(status.ClusterVersion) < schema.Version2 { // Only a manager of the first release recovers then.
 		options.printNotice("Removing a name can now delete a file that has another name. Stop the jobs that remove or rename, upgrade or remove "+
 			"every daemon of the first release, and run 'rangefs fsck %s --link-orphans'.", fileSystemName)
 		return nil

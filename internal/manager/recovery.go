@@ -26,14 +26,16 @@ func (m *manager) recoverPartition(ctx context.Context, peer *rpc.Peer, request 
 		return new(pb.PartitionRecovery), m.finishRecovery(ctx, peer, request)
 	}
 	var info *pb.PartitionInfo
-	var needsCheck bool
 	err := m.withRecoveredPartition(peer, request, func(c *controller, p *partition) error {
 		info = c.describePartition(p)
-		needsCheck = c.state.GetClusterVersion() >= schema.Version2
 		err := c.checkMajorityLost(p)
 		if errors.Is(err, state.ErrInvalid) && c.state.HasRecoveryBegun(request.RequestId) {
 			return fmt.Errorf("%w: an interrupted attempt of this request may have recovered partition %d, which has a majority now: run fsck",
 				state.ErrInvalid, info.Id)
+		}
+		if err == nil && c.state.GetClusterVersion() < schema.Version2 { // Nothing would defer removals until the check.
+			return fmt.Errorf("%w: a recovery needs cluster version 2; upgrade every running daemon, and start each lost one "+
+				"on a new disk or remove it with 'rangefs server remove' or 'rangefs manager remove'", state.ErrInvalid)
 		}
 		return err
 	})
@@ -59,7 +61,7 @@ func (m *manager) recoverPartition(ctx context.Context, peer *rpc.Peer, request 
 	}
 
 	commands := []*pb.ManagerCommand{{Operation: &pb.ManagerCommand_SkipGrantedRange{SkipGrantedRange: info.Id},
-		RequestId: request.RequestId, NeedsCheck: needsCheck}}
+		RequestId: request.RequestId, NeedsCheck: true}}
 	if len(info.Replicas) > 1 {
 		commands = append(commands, newDiscardCommand(info, survivor.Member))
 	}
@@ -114,9 +116,6 @@ func (m *manager) resetPartition(ctx context.Context, peer *rpc.Peer, request *p
 					state.ErrInvalid, p.record.Id, s.Record.Name)
 			}
 			recovery.DiscardedNames = append(recovery.DiscardedNames, s.Record.Name)
-		}
-		if c.state.GetClusterVersion() < schema.Version2 {
-			return fmt.Errorf("%w: partition %d has no replica left, and restarting it empty needs cluster version 2", state.ErrInvalid, p.record.Id)
 		}
 		recovery.AllocationFloor, reset.ExpectedConfigurationVersion = p.record.AllocationLimit, p.record.Group.ConfigurationVersion
 		reset.IncomingStoreId = c.placement.ChooseAddition(nil, func(storeID uint64) bool {
