@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -10,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/server"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
 func TestGrowthByRenamesIsBoundedAtTheMemoryLimit(t *testing.T) {
@@ -56,7 +57,7 @@ func TestGrowthByRenamesIsBoundedAtTheMemoryLimit(t *testing.T) {
 	}
 }
 
-func TestKnownBugMovesFailAtTheMemoryLimit(t *testing.T) {
+func TestMovesBetweenPartitionsOfTheSameServersContinueAtTheMemoryLimit(t *testing.T) {
 	const memoryLimit = 1 << 30
 	runWithCluster(t, testcluster.Config{Server: server.Config{MemoryLimit: memoryLimit}}, client.FileSystemOptions{}, func(t *testing.T, f *fixture) {
 		u, names := f.open(client.Config{}), generateNames(strings.Repeat("a", 240), 100)
@@ -68,10 +69,40 @@ func TestKnownBugMovesFailAtTheMemoryLimit(t *testing.T) {
 			node.MemoryUsage.Store(memoryLimit)
 		}
 		time.Sleep(time.Second)
-		var violation error
 		for _, name := range names {
-			violation = cmp.Or(violation, u.Rename(f.ctx, name, "remote/"+name))
+			require.NoError(t, u.Rename(f.ctx, name, "remote/"+name))
 		}
-		knownbug.ExpectFailure(t, "moves-fail-at-memory-limit", violation)
+	})
+}
+
+func TestMovesToAnotherServerContinueWhileItHasMemory(t *testing.T) {
+	config := testcluster.Config{ServerCount: 4, Server: server.Config{MemoryLimit: 100 << 30}}
+	config.Manager.DisableBalancing = true
+	runWithCluster(t, config, client.FileSystemOptions{}, func(t *testing.T, f *fixture) {
+		u, names := f.open(client.Config{}), generateNames(strings.Repeat("a", 240), 300)
+		for _, name := range names {
+			f.check(u.Create(f.ctx, name, 0o644))
+		}
+		hasReplica := func(node *testcluster.Node, number uint64) bool {
+			return slices.ContainsFunc(f.getPartition(number).Replicas, func(replica *pb.ReplicaInfo) bool { return replica.ServerName == node.Name })
+		}
+		node := slices.DeleteFunc(f.Servers(), func(node *testcluster.Node) bool { return hasReplica(node, client.RootInode) })[0]
+		directory := uint64(client.RootInode)
+		for _, name := range generateNames("directory", 200) {
+			if !hasReplica(node, directory) {
+				directory = f.check(u.Mkdir(f.ctx, name, 0o777)).Inode
+			}
+		}
+		moveAtUsage := func(percent uint64, names []string) (err error) {
+			node.MemoryUsage.Store(percent << 30)
+			time.Sleep(time.Second)
+			for _, name := range names {
+				err = cmp.Or(err, u.RenameAt(f.ctx, client.RootInode, name, directory, name, client.RenameOptions{}))
+			}
+			return err
+		}
+		require.NoError(t, moveAtUsage(94, names[:200]))
+		require.ErrorIs(t, getError(u.CreateAt(f.ctx, directory, "new", 0o644)), syscall.ENOSPC)
+		require.ErrorIs(t, moveAtUsage(95, names[200:]), syscall.ENOSPC)
 	})
 }

@@ -312,9 +312,12 @@ type Prepare struct {
 	// Allocates an inode although the partition is not open.
 	ExceedSizeLimit bool `protobuf:"varint,3,opt,name=exceed_size_limit,json=exceedSizeLimit,proto3" json:"exceed_size_limit,omitempty"`
 	// The timestamp of the effects.
-	Time          int64 `protobuf:"fixed64,4,opt,name=time,proto3" json:"time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Time int64 `protobuf:"fixed64,4,opt,name=time,proto3" json:"time,omitempty"`
+	// What the transaction frees in the coordinator's partition. That much is exempt from bounds_dentry_growth.
+	// Cluster version 2.
+	FreedDentryBytes uint64 `protobuf:"varint,70,opt,name=freed_dentry_bytes,json=freedDentryBytes,proto3" json:"freed_dentry_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Prepare) Reset() {
@@ -371,6 +374,13 @@ func (x *Prepare) GetExceedSizeLimit() bool {
 func (x *Prepare) GetTime() int64 {
 	if x != nil {
 		return x.Time
+	}
+	return 0
+}
+
+func (x *Prepare) GetFreedDentryBytes() uint64 {
+	if x != nil {
+		return x.FreedDentryBytes
 	}
 	return 0
 }
@@ -1031,12 +1041,13 @@ const file_transaction_proto_rawDesc = "" +
 	"\rTransactionID\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\x04R\vcoordinator\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
-	"\acounter\x18\x03 \x01(\x04R\acounter\"\x96\x01\n" +
+	"\acounter\x18\x03 \x01(\x04R\acounter\"\xc4\x01\n" +
 	"\aPrepare\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.rangefs.TransactionIDR\x02id\x12#\n" +
 	"\x05steps\x18\x02 \x03(\v2\r.rangefs.StepR\x05steps\x12*\n" +
 	"\x11exceed_size_limit\x18\x03 \x01(\bR\x0fexceedSizeLimit\x12\x12\n" +
-	"\x04time\x18\x04 \x01(\x10R\x04time\"g\n" +
+	"\x04time\x18\x04 \x01(\x10R\x04time\x12,\n" +
+	"\x12freed_dentry_bytes\x18F \x01(\x04R\x10freedDentryBytes\"g\n" +
 	"\aResolve\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.rangefs.TransactionIDR\x02id\x124\n" +
 	"\x16committed_intent_index\x18\x02 \x01(\x04R\x14committedIntentIndex\"S\n" +

@@ -91,6 +91,7 @@ func (m *Prepare) CloneVT() *Prepare {
 	r.Id = m.Id.CloneVT()
 	r.ExceedSizeLimit = m.ExceedSizeLimit
 	r.Time = m.Time
+	r.FreedDentryBytes = m.FreedDentryBytes
 	if rhs := m.Steps; rhs != nil {
 		tmpContainer := make([]*Step, len(rhs))
 		for k, v := range rhs {
@@ -433,6 +434,9 @@ func (this *Prepare) EqualVT(that *Prepare) bool {
 		return false
 	}
 	if this.Time != that.Time {
+		return false
+	}
+	if this.FreedDentryBytes != that.FreedDentryBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -954,6 +958,13 @@ func (m *Prepare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FreedDentryBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FreedDentryBytes))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Time != 0 {
 		i -= 8
@@ -1674,6 +1685,9 @@ func (m *Prepare) SizeVT() (n int) {
 	}
 	if m.Time != 0 {
 		n += 9
+	}
+	if m.FreedDentryBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FreedDentryBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2505,6 +2519,25 @@ func (m *Prepare) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Time = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreedDentryBytes", wireType)
+			}
+			m.FreedDentryBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FreedDentryBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -53,6 +53,7 @@ const (
 	flagStopping
 	// flagReportsLogEnd is absent only in the first release.
 	flagReportsLogEnd
+	flagMemoryCritical
 )
 
 const (

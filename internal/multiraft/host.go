@@ -86,14 +86,16 @@ type Host struct {
 	// completion goroutine uses it.
 	completions burst
 
-	livenessSignal                chan struct{}
-	isDiskSlow                    atomic.Bool
-	isMemoryExhausted, isStopping atomic.Bool
+	livenessSignal                                  chan struct{}
+	isDiskSlow                                      atomic.Bool
+	isMemoryExhausted, isMemoryCritical, isStopping atomic.Bool
 	// availableMemory is what remains of the value of SetAvailableMemory.
 	availableMemory, reserveMemory atomic.Int64
 	// exhaustedPeers holds the store ids of the live peers that are out of memory, or is nil.
 	exhaustedPeers atomic.Pointer[[]uint64]
-	isDiskStalled  atomic.Bool
+	// criticalPeers is the same for those that have called SetMemoryCritical.
+	criticalPeers atomic.Pointer[[]uint64]
+	isDiskStalled atomic.Bool
 	// isLogFull is true while new entries wait for the checkpoint that is being written.
 	isLogFull, isWritingCheckpoint atomic.Bool
 

@@ -188,6 +188,9 @@ func (p *peer) queueHeartbeatLocked(now time.Duration) {
 	if p.host.isMemoryExhausted.Load() {
 		h.flags |= flagMemoryExhausted
 	}
+	if p.host.isMemoryCritical.Load() {
+		h.flags |= flagMemoryCritical
+	}
 	if p.host.isStopping.Load() {
 		h.flags |= flagStopping
 	}
@@ -220,6 +223,7 @@ func (c *connection) handleHeartbeat(h heartbeat) {
 	c.isNeededByPeer = h.flags&flagSharesGroups != 0
 	p.isDiskSlow.Store(h.flags&flagDiskSlow != 0)
 	p.isMemoryExhausted.Store(h.flags&flagMemoryExhausted != 0)
+	p.isMemoryCritical.Store(h.flags&flagMemoryCritical != 0)
 	p.isStopping.Store(h.flags&flagStopping != 0)
 	if p.exchangeSupportLocked(h, now) {
 		p.queueHeartbeatLocked(now)

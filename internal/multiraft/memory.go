@@ -21,6 +21,24 @@ func (g *Group) IsMemoryExhausted() bool {
 		slices.ContainsFunc(g.Status().Descriptor.GetMembers(), func(member *pb.GroupMember) bool { return slices.Contains(*storeIDs, member.StoreId) })
 }
 
+// SetMemoryCritical sets a second such flag. See Group.ListMemoryCriticalStores.
+func (h *Host) SetMemoryCritical(isCritical bool) { h.isMemoryCritical.Store(isCritical) }
+
+// ListMemoryCriticalStores returns the store ids of the live replicas whose hosts have set that flag.
+func (g *Group) ListMemoryCriticalStores() (storeIDs []uint64) {
+	if g.host.isMemoryCritical.Load() {
+		storeIDs = append(storeIDs, g.host.storeID)
+	}
+	if peerIDs := g.host.criticalPeers.Load(); peerIDs != nil {
+		for _, member := range g.Status().Descriptor.GetMembers() {
+			if slices.Contains(*peerIDs, member.StoreId) {
+				storeIDs = append(storeIDs, member.StoreId)
+			}
+		}
+	}
+	return storeIDs
+}
+
 // SetAvailableMemory bounds the bytes of the snapshots that are installed until the next call. Voters may also use
 // reserveByteCount, and are exempt if their groups need them for a quorum. Without a call there is no bound.
 func (h *Host) SetAvailableMemory(byteCount, reserveByteCount int64) {
@@ -69,15 +87,20 @@ func (g *Group) reserveSnapshotMemory(header *pb.RaftSnapshotHeader, size int64)
 }
 
 func (h *Host) publishExhaustedPeers(peers []*peer) {
+	h.exhaustedPeers.Store(selectLivePeers(peers, func(p *peer) bool { return p.isMemoryExhausted.Load() }))
+	h.criticalPeers.Store(selectLivePeers(peers, func(p *peer) bool { return p.isMemoryCritical.Load() }))
+}
+
+// selectLivePeers returns the store ids of the live peers that isSelected accepts, or nil if there is none.
+func selectLivePeers(peers []*peer, isSelected func(*peer) bool) *[]uint64 {
 	var storeIDs []uint64
 	for _, p := range peers {
-		if p.isMemoryExhausted.Load() && p.isLive() {
+		if isSelected(p) && p.isLive() {
 			storeIDs = append(storeIDs, p.storeID)
 		}
 	}
 	if storeIDs == nil {
-		h.exhaustedPeers.Store(nil)
-	} else {
-		h.exhaustedPeers.Store(new(storeIDs))
+		return nil
 	}
+	return new(storeIDs)
 }

@@ -31,11 +31,11 @@ type peer struct {
 	// groups counts, per local group, its members on this store. Host.mutex guards it.
 	groups map[*Group]int
 
-	state                         atomic.Int32
-	sharesGroups                  atomic.Bool
-	isDiskSlow                    atomic.Bool
-	outgoingSnapshotCount         atomic.Int32
-	isMemoryExhausted, isStopping atomic.Bool
+	state                                           atomic.Int32
+	sharesGroups                                    atomic.Bool
+	isDiskSlow                                      atomic.Bool
+	outgoingSnapshotCount                           atomic.Int32
+	isMemoryExhausted, isMemoryCritical, isStopping atomic.Bool
 	// cannotReportLogEnd is true if the peer runs the first release, or another store has replaced it at its address.
 	cannotReportLogEnd atomic.Bool
 	// connectionCount increases when messages may have been lost, and restartCount when the peer's

@@ -45,5 +45,10 @@ func (p *Partition) admitDentries(command *pb.PartitionCommand, steps []*pb.Step
 	}
 	size := p.tables.SizeBytes()
 	p.maxSizeBytes = cmp.Or(p.maxSizeBytes, size+size/dentryReserveDivisor+dentryReserveBytes)
-	return size < p.maxSizeBytes || p.tables.GetDentryGrowth(steps) <= 0
+	return size < p.maxSizeBytes || p.tables.GetDentryGrowth(steps) <= int(command.Prepare.GetFreedDentryBytes())
+}
+
+// GetFreedDentryBytes returns the size by which steps would shrink the dentries, or zero.
+func (p *Partition) GetFreedDentryBytes(steps []*pb.Step) uint64 {
+	return uint64(max(-p.tables.GetDentryGrowth(steps), 0))
 }

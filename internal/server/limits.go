@@ -1,6 +1,8 @@
 package server
 
 import (
+	"slices"
+
 	"github.com/mulberry-render-works/rangefs/internal/inode"
 	"github.com/mulberry-render-works/rangefs/internal/schema"
 	pb "github.com/mulberry-render-works/rangefs/proto"
@@ -11,6 +13,8 @@ const (
 	// its partitions stop growing. The rest is for requests, snapshots and checkpoints.
 	highMemoryPercent      = 80
 	exhaustedMemoryPercent = 90
+	// criticalMemoryPercent is where the dentries of renames and mkdirs stop growing too.
+	criticalMemoryPercent = 95
 	// memoryHysteresisPercent is how far the usage must fall below a level to leave it.
 	memoryHysteresisPercent = 3
 	// quotaReportDivisor: a partition that has used this fraction of the remaining quota reports early.
@@ -50,6 +54,7 @@ func (s *server) checkMemory() {
 	}
 	exhaustedUsage := int64(s.config.MemoryLimit / 100 * exhaustedMemoryPercent)
 	s.host.SetAvailableMemory(exhaustedUsage-int64(usage), int64(s.config.MemoryLimit)-exhaustedUsage)
+	s.host.SetMemoryCritical(usage >= s.config.MemoryLimit/100*criticalMemoryPercent)
 	previous := s.agent.GetMemoryState()
 	state := getMemoryState(usage, s.config.MemoryLimit, previous)
 	if state == previous {
@@ -77,6 +82,22 @@ func (r *replica) exceedsSessionMemory(session *pb.Session, mutation *pb.Mutatio
 	return r.state.StoredResultCount() >= limit && r.state.AddsResult(session)
 }
 
+// attachDentryBound bounds what command adds to the dentries of servers at criticalMemoryPercent. A move from a
+// partition with a replica on each of them adds only the difference.
+func (r *replica) attachDentryBound(command *pb.PartitionCommand) {
+	storeIDs := r.group.ListMemoryCriticalStores()
+	command.BoundsDentryGrowth = len(storeIDs) > 0 && r.server.node.GetClusterVersion() >= schema.Version2
+	if command.Prepare == nil {
+		return
+	}
+	for _, storeID := range storeIDs {
+		source := r.fileSystem.routes.GetRoute().GetPartition(command.Prepare.Id.GetCoordinator())
+		if !slices.ContainsFunc(source.GetReplicas(), func(replica *pb.GroupMember) bool { return replica.StoreId == storeID }) {
+			command.Prepare.FreedDentryBytes = 0
+		}
+	}
+}
+
 // attachLimits puts what the leader knows about the quota and the memory of the replicas into a command, so
 // that every replica decides alike. It reports whether the partition is going to refuse the command's inode
 // or link, in which case no other partition should be asked.
@@ -84,7 +105,7 @@ func (r *replica) attachLimits(command *pb.PartitionCommand) (isRefused bool) {
 	// A change of attributes without a layout adds at most the discarded range, which is one small value per file.
 	isExempt := command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_SET_ATTRIBUTES && len(command.Mutation.Change.GetLayout()) == 0
 	command.IsMemoryExhausted = r.group.IsMemoryExhausted() && !isExempt
-	command.BoundsDentryGrowth = r.group.IsMemoryExhausted() && r.server.node.GetClusterVersion() >= schema.Version2
+	r.attachDentryBound(command)
 	isCreation := command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_CREATE
 	// A new directory may go to another partition, which costs this one only a dentry.
 	isRefused = command.IsMemoryExhausted && (command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_LINK ||

@@ -284,9 +284,12 @@ func (d *Driver) prepare(ctx context.Context, txn *transaction, key partition.Tr
 		if remote.partitionID == txn.placement.PartitionID {
 			call = d.call // Another partition can take the new inode.
 		}
+		prepare := &pb.Prepare{Id: key.ID(), Steps: remote.steps, ExceedSizeLimit: txn.placement.ExceedSizeLimit, Time: txn.time}
+		if slices.ContainsFunc(remote.steps, func(step *pb.Step) bool { return step.Kind == pb.StepKind_STEP_KIND_SET_DENTRY }) {
+			d.inspect(func(state *partition.Partition) { prepare.FreedDentryBytes = state.GetFreedDentryBytes(txn.localSteps) })
+		}
 		remote.response, remote.err = call(ctx, remote.partitionID, &pb.TransactionRequest{
-			Prepare:        &pb.Prepare{Id: key.ID(), Steps: remote.steps, ExceedSizeLimit: txn.placement.ExceedSizeLimit, Time: txn.time},
-			EarlierResolve: txn.unresolved.getResolve(0), IsBatch: txn.isBatch, IsRepair: txn.isRepair,
+			Prepare: prepare, EarlierResolve: txn.unresolved.getResolve(0), IsBatch: txn.isBatch, IsRepair: txn.isRepair,
 		})
 	})
 	if earlier := txn.unresolved; earlier != nil && txn.shares[0].response.GetResolvedCount() == 1 {
