@@ -87,7 +87,7 @@ func TestMovesToAnotherServerContinueWhileItHasMemory(t *testing.T) {
 			return slices.ContainsFunc(f.getPartition(number).Replicas, func(replica *pb.ReplicaInfo) bool { return replica.ServerName == node.Name })
 		}
 		node := slices.DeleteFunc(f.Servers(), func(node *testcluster.Node) bool { return hasReplica(node, client.RootInode) })[0]
-		directory := uint64(client.RootInode)
+		directory := client.RootInode
 		for _, name := range generateNames("directory", 200) {
 			if !hasReplica(node, directory) {
 				directory = f.check(u.Mkdir(f.ctx, name, 0o777)).Inode
