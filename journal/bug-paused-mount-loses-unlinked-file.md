@@ -19,7 +19,7 @@ of a file that it has open for writing, it gives the file contents and copies th
 that copy, under the servers' rules. The size protocol is unchanged, and the servers still free the inodes of a crashed mount.
 
 The copy is refused if the content file shows that another mount has changed the size, or if the file system is deleted, since a restored one
-may own that content file. It has no extended attributes. Recreating the inode on the servers would cover other mounts too, but needs a new
+may own that content file. [Extended attributes](bug-paused-mount-loses-attributes.md) were added later. Recreating the inode on the servers would cover other mounts too, but needs a new
 command, and `ESTALE` would no longer be final.
 
 ## Cost

@@ -19,6 +19,8 @@ const (
 	MaxPathLength = 4095
 	// MaxValueLength bounds a layout and the value of an extended attribute, in bytes.
 	MaxValueLength = 64 << 10
+	// MaxXattrBytes bounds the extended attribute values of one inode, so that an inode quota bounds memory.
+	MaxXattrBytes = 1 << 20
 	// MaxLinkCount bounds the hard links of a file.
 	MaxLinkCount = 65000
 	// MaxListingEntries bounds one page of a listing.

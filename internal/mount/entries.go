@@ -216,17 +216,10 @@ func (f *fileSystem) removeLink(c call, lookup *lastLookup, mutate func(retained
 			}
 			return err
 		}
-		hadCopy := file.inodeCopy != nil
-		if !hadCopy && lookup.attributes.LinkCount == 1 {
-			if err := f.copyInode(c.ctx, file); err != nil {
-				return err
-			}
+		if file.xattrCopy == nil && lookup.attributes.LinkCount == 1 {
+			return f.removeLastLink(c.ctx, file, lookup.attributes.HasXattrs, mutate)
 		}
 		file.isRetained.Store(true)
-		err := mutate(file.number)
-		if err != nil && !hadCopy {
-			file.inodeCopy = nil
-		}
-		return err
+		return mutate(file.number)
 	})
 }

@@ -21,6 +21,23 @@ type inodeCopy struct {
 	storedSize uint64
 }
 
+// removeLastLink copies the inode of a locked, open file, and calls mutate with its number.
+func (f *fileSystem) removeLastLink(ctx context.Context, file *openFile, hasXattrs bool, mutate func(retainedNumber uint64) error) error {
+	file.xattrCopy = map[string][]byte{}
+	err := f.copyInode(ctx, file)
+	if err == nil && hasXattrs {
+		err = ignoreStale(f.copyXattrs(ctx, file))
+	}
+	if err == nil {
+		file.isRetained.Store(true)
+		err = mutate(file.number)
+	}
+	if err != nil {
+		file.inodeCopy, file.xattrCopy = nil, nil
+	}
+	return err
+}
+
 // copyInode precedes the removal of the last name of a locked, open file. It reports only a timeout.
 func (f *fileSystem) copyInode(ctx context.Context, file *openFile) error {
 	if f.store == nil || !file.hadWriter.Load() {

@@ -69,6 +69,8 @@ type openFile struct {
 	handleCount int
 	// inodeCopy is nil unless this mount has removed the last name, and contents is open.
 	inodeCopy *inodeCopy
+	// xattrCopy is nil unless this mount has removed the last name.
+	xattrCopy map[string][]byte
 	// hasLayout is set once the inode is known to have a layout.
 	hasLayout bool
 	// writtenEnd is the end of the writes since the last commit, and writer the last user among them.
@@ -222,7 +224,7 @@ func (f *fileSystem) dropHandle(number, handle uint64) {
 		}
 		file.dirtyLock, file.mappingLock = nil, nil
 		file.cleanPages.discardAll()
-		file.inodeCopy = nil
+		file.inodeCopy, file.xattrCopy = nil, nil
 		if content := file.contents.Swap(nil); content != nil {
 			err = errors.Join(err, content.Close())
 		}

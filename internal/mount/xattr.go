@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"cmp"
+	"strings"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -8,6 +10,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/contents"
 	"github.com/mulberry-render-works/rangefs/internal/inode"
+	"github.com/mulberry-render-works/rangefs/internal/namespace"
 )
 
 // isXattrSupported excludes the attributes of the data layer, and those that the kernel asks for before
@@ -39,13 +42,21 @@ func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, header *fuse.InHeader, 
 		return 0, fuse.ENOTSUP
 	}
 	status = f.serve(interrupt, header, func(c call) error {
-		return f.applyToInode(c, header.NodeId, func(number uint64) error {
-			value, err := c.caller.GetXattrAt(c.ctx, number, "", name)
-			if err == nil {
-				size, err = copyValue(destination, value)
+		var value []byte
+		err := f.applyToXattrs(c, header.NodeId, func(number uint64, file *openFile) (err error) {
+			value, err = c.caller.GetXattrAt(c.ctx, number, "", name)
+			if !strings.HasPrefix(name, "trusted.") || header.Uid == 0 { // Other users get ENODATA for such a name.
+				file.recordXattr(name, value, err)
 			}
 			return err
+		}, func(xattrs *namespace.XattrSet) (errno syscall.Errno) {
+			value, errno = xattrs.GetValue(name)
+			return errno
 		})
+		if err == nil {
+			size, err = copyValue(destination, value)
+		}
+		return err
 	})
 	return size, status
 }
@@ -54,9 +65,14 @@ func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, header *fuse.InHeader, 
 func (f *fileSystem) ListXAttr(interrupt <-chan struct{}, header *fuse.InHeader, destination []byte) (size uint32, status fuse.Status) {
 	status = f.serve(interrupt, header, func(c call) error {
 		var names []string
-		err := f.applyToInode(c, header.NodeId, func(number uint64) (err error) {
-			names, err = c.caller.ListXattrsAt(c.ctx, number, "")
+		err := f.applyToXattrs(c, header.NodeId, func(number uint64, file *openFile) (err error) {
+			if names, err = c.caller.ListXattrsAt(c.ctx, number, ""); err == nil && file != nil {
+				err = f.copyXattrs(c.ctx, file)
+			}
 			return err
+		}, func(xattrs *namespace.XattrSet) syscall.Errno {
+			names = xattrs.ListNames()
+			return 0
 		})
 		if err != nil {
 			return err
@@ -79,9 +95,11 @@ func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, na
 		return fuse.ENOTSUP
 	}
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
-		return f.applyToInode(c, in.NodeId, func(number uint64) error {
-			return c.caller.SetXattrAt(c.ctx, number, "", name, value, client.XattrFlags(in.Flags))
-		})
+		return f.applyToXattrs(c, in.NodeId, func(number uint64, file *openFile) error {
+			err := c.caller.SetXattrAt(c.ctx, number, "", name, value, client.XattrFlags(in.Flags))
+			file.recordXattr(name, value, err)
+			return err
+		}, func(xattrs *namespace.XattrSet) syscall.Errno { return xattrs.SetValue(name, value, in.Flags) })
 	})
 }
 
@@ -92,6 +110,10 @@ func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, header *fuse.InHeade
 		return fuse.ENOTSUP
 	}
 	return f.serve(interrupt, header, func(c call) error {
-		return f.applyToInode(c, header.NodeId, func(number uint64) error { return c.caller.RemoveXattrAt(c.ctx, number, "", name) })
+		return f.applyToXattrs(c, header.NodeId, func(number uint64, file *openFile) error {
+			err := c.caller.RemoveXattrAt(c.ctx, number, "", name)
+			file.recordXattr(name, nil, cmp.Or(err, error(syscall.ENODATA)))
+			return err
+		}, func(xattrs *namespace.XattrSet) syscall.Errno { return xattrs.RemoveValue(name) })
 	})
 }

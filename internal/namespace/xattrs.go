@@ -55,14 +55,19 @@ func (p *Planner) planXattrChange(view LocalView) syscall.Errno {
 		return errno
 	}
 	usage := view.GetXattrUsage(operation.Inode, operation.Name)
-	exists, growth := usage.Exists, len(operation.Value)-usage.ValueSize
 	if operation.Kind == pb.MutationKind_MUTATION_KIND_REMOVE_XATTR {
-		exists = exists && hasExpectedTimes(&attributes, operation.Change)
+		exists := usage.Exists && hasExpectedTimes(&attributes, operation.Change)
 		p.addStep(pb.StepKind_STEP_KIND_REMOVE_XATTR, operation.Inode).Name = operation.Name
 		return errnoUnless(exists && (len(operation.Value) == 0 || bytes.Equal(operation.Value, view.GetXattr(operation.Inode, operation.Name))), syscall.ENODATA)
 	}
 	step := p.addStep(pb.StepKind_STEP_KIND_SET_XATTR, operation.Inode)
 	step.Name, step.Value, step.KeepsChangeTime = operation.Name, operation.Value, operation.KeepsChangeTime
+	return checkXattrValue(operation, usage)
+}
+
+// checkXattrValue applies the flags and the limits of setxattr(2).
+func checkXattrValue(operation *Operation, usage XattrUsage) syscall.Errno {
+	exists, growth := usage.Exists, len(operation.Value)-usage.ValueSize
 	return getFirstErrno(
 		errnoUnless(!exists || operation.Flags&unix.XATTR_CREATE == 0, syscall.EEXIST),
 		errnoUnless(exists || operation.Flags&unix.XATTR_REPLACE == 0, syscall.ENODATA),

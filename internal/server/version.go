@@ -6,9 +6,6 @@ import (
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
-// maxXattrBytes bounds the extended attribute values of one inode, so that an inode quota bounds memory.
-const maxXattrBytes = 1 << 20
-
 // setVersionedFields sets or clears the fields of command that a replica of an earlier cluster version would refuse.
 func (s *server) setVersionedFields(command *pb.PartitionCommand) {
 	if s.node.GetClusterVersion() < schema.Version2 {
@@ -27,7 +24,7 @@ func (s *server) setVersionedFields(command *pb.PartitionCommand) {
 	}
 	command.RenewsFullSession = command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_RENEW_RETAINED
 	if command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_SET_XATTR {
-		command.MaxXattrBytes = maxXattrBytes
+		command.MaxXattrBytes = inode.MaxXattrBytes
 		command.Mutation.KeepsChangeTime = string(command.Mutation.Name) == inode.ClaimXattr || string(command.Mutation.Name) == inode.ClockXattr
 	}
 	command.KeepsLaterTimes = command.Decision != nil || command.Resolve != nil

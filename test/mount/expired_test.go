@@ -22,6 +22,18 @@ func requireOpenText(t *testing.T, expected string, file *os.File) {
 	require.EqualValues(t, len(expected), getOpenStatus(t, file).Size, file.Name())
 }
 
+func readXattrs(t *testing.T, file *os.File) map[string]string {
+	values, buffer := map[string]string{}, make([]byte, 256)
+	size, err := unix.Flistxattr(int(file.Fd()), buffer)
+	require.NoError(t, err, file.Name())
+	for name := range strings.FieldsFuncSeq(string(buffer[:size]), func(character rune) bool { return character == 0 }) {
+		size, err := unix.Fgetxattr(int(file.Fd()), name, buffer)
+		require.NoError(t, err, name)
+		values[name] = string(buffer[:size])
+	}
+	return values
+}
+
 func TestPausedMountKeepsUnlinkedFiles(t *testing.T) {
 	if testing.Short() {
 		t.Skip("waits for a session to expire")
@@ -34,11 +46,16 @@ func TestPausedMountKeepsUnlinkedFiles(t *testing.T) {
 	create := func(name string, flags int) *os.File { return openFile(t, m.Path(name), os.O_CREATE|os.O_RDWR|flags) }
 	empty, dirty, sparse, shrunk, shared := create("empty", os.O_APPEND), create("dirty", 0), create("sparse", 0), create("shrunk", 0), create("shared", 0)
 	remote := openFile(t, other.Path("shared"), os.O_WRONLY|os.O_SYNC)
+	readOnly := openFile(t, m.Path("read-only"), os.O_CREATE|os.O_RDONLY)
 	var numbers []uint64
-	for _, file := range []*os.File{empty, dirty, sparse, shrunk, shared} {
+	for _, file := range []*os.File{empty, dirty, sparse, shrunk, shared, readOnly} {
+		if file == dirty || file == readOnly {
+			require.NoError(t, errors.Join(unix.Setxattr(file.Name(), "user.kept", []byte("value"), 0), unix.Setxattr(file.Name(), "user.removed", nil, 0)))
+		}
 		numbers = append(numbers, getOpenStatus(t, file).Ino)
 		require.NoError(t, os.Remove(file.Name()))
 	}
+	require.NoError(t, errors.Join(unix.Fremovexattr(int(dirty.Fd()), "user.removed"), unix.Fremovexattr(int(readOnly.Fd()), "user.removed")))
 	writeAt(t, shrunk, "former", 0)
 	require.NoError(t, errors.Join(unix.Fsetxattr(int(shrunk.Fd()), "user.take", nil, 0), shrunk.Truncate(1), shrunk.Truncate(2), sparse.Truncate(12288)))
 	mapping, err := unix.Mmap(int(sparse.Fd()), 0, 8192, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
@@ -73,8 +90,16 @@ func TestPausedMountKeepsUnlinkedFiles(t *testing.T) {
 	requireOpenText(t, "a"+strings.Repeat("\x00", 4095)+"b"+strings.Repeat("\x00", 8191), sparse)
 	_, err = shared.ReadAt(make([]byte, 1), 0)
 	require.ErrorIs(t, err, syscall.ESTALE)
+	require.Equal(t, map[string]string{"user.take": ""}, readXattrs(t, shrunk))
+	for _, file := range []*os.File{dirty, readOnly} {
+		descriptor := int(file.Fd())
+		require.Equal(t, map[string]string{"user.kept": "value"}, readXattrs(t, file))
+		require.ErrorIs(t, unix.Fsetxattr(descriptor, "user.kept", nil, unix.XATTR_CREATE), syscall.EEXIST)
+		require.NoError(t, errors.Join(unix.Fsetxattr(descriptor, "user.new", []byte("later"), 0), unix.Fremovexattr(descriptor, "user.kept")))
+		require.Equal(t, map[string]string{"user.new": "later"}, readXattrs(t, file))
+	}
 
-	require.NoError(t, errors.Join(empty.Close(), sparse.Close(), shrunk.Close(), shared.Close(), remote.Close()))
+	require.NoError(t, errors.Join(readOnly.Close(), empty.Close(), sparse.Close(), shrunk.Close(), shared.Close(), remote.Close()))
 	harness.WaitUntil(t, "the closed files are reclaimed", func() bool { return len(f.listContentFiles()) == 1 })
 	f.RequireSuccess("fs", "delete", fileSystemName, "--yes")
 	harness.WaitUntil(t, "a write fails with ESTALE", func() bool {
