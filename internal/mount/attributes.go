@@ -88,7 +88,7 @@ func (f *fileSystem) fillAttributes(out *fuse.Attr, nodeID uint64, attributes *c
 		file.reportedSize.recordReply(attributes)
 		file.kernelSizes.recordReply(attributes, &file.isDirty)
 	}
-	if attributes.Type() == inode.TypeFile && nodeID == number {
+	if !attributes.IsDirectory() && nodeID == number {
 		f.repliedSizes.put(number, attributes.Size)
 	}
 	*out = fuse.Attr{
@@ -161,8 +161,8 @@ func (f *fileSystem) getNodeAttributes(c call, number uint64) (client.Attributes
 			return created.attributes, nil
 		}
 	}
+	attributes, err = f.recoverRemoved(c, number, attributes, err)
 	if lookup := &c.thread.lookup; lookup.number != number || lookup.isHandled { // The call is on a descriptor.
-		attributes, err = f.recoverRemoved(c, number, attributes, err)
 		return f.recoverDeleted(number, attributes, err)
 	}
 	return attributes, err

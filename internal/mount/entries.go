@@ -154,8 +154,9 @@ func (f *fileSystem) removeName(c call, parent uint64, name string, mutate remov
 	// The kernel has just looked the name up, and holds the lock of the parent.
 	for lookup, attemptCount := &c.thread.lookup, 1; ; lookup, attemptCount = new(lastLookup), attemptCount+1 {
 		if lookup.parent != parent || lookup.name != name {
+			commitCount := f.files.commitCount.Load()
 			entry, _ := c.caller.LookupAt(c.ctx, parent, name) // The mutation reports any failure.
-			lookup = &lastLookup{parent: parent, name: name, number: entry.Inode, attributes: entry.Attributes}
+			lookup = &lastLookup{parent: parent, name: name, number: entry.Inode, attributes: entry.Attributes, commitCount: commitCount}
 		}
 		err := f.removeLink(c, lookup, func(retainedNumber uint64) error {
 			// The root has no name, so it stands for an absent one.
@@ -210,11 +211,7 @@ func (f *fileSystem) removeLink(c call, lookup *lastLookup, mutate func(retained
 	defer func() { f.threads.claimName(c.threadID, lookup, true, time.Now()) }()
 	return f.lockFile(c.ctx, lookup.number, func(file *openFile) error {
 		if file.handleCount == 0 {
-			err := mutate(0)
-			if err == nil && !f.files.hasNewerSize(file.number, lookup.commitCount) {
-				f.recordRemoval(lookup)
-			}
-			return err
+			return f.removeUnopened(c, lookup, mutate)
 		}
 		if file.xattrCopy == nil && lookup.attributes.LinkCount == 1 {
 			return f.removeLastLink(c.ctx, file, lookup.attributes.HasXattrs, mutate)

@@ -224,6 +224,7 @@ func (f *fileSystem) dropHandle(number, handle uint64) {
 		}
 		file.dirtyLock, file.mappingLock = nil, nil
 		file.cleanPages.discardAll()
+		f.recordRelease(ctx, file)
 		file.inodeCopy, file.xattrCopy = nil, nil
 		if content := file.contents.Swap(nil); content != nil {
 			err = errors.Join(err, content.Close())

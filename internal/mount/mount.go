@@ -86,7 +86,7 @@ type fileSystem struct {
 	systemCalls  systemCallReader
 	// lastSeen holds the last attributes that the kernel received for each directory and special file.
 	lastSeen nodeMap[client.Attributes]
-	// repliedSizes holds the last size that the kernel received for each regular file.
+	// repliedSizes holds the last size that the kernel received for each inode other than a directory.
 	repliedSizes nodeMap[uint64]
 	removed      nodeMap[client.Attributes]
 	linkTargets  nodeMap[string]

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"syscall"
 
@@ -12,18 +13,43 @@ import (
 // The kernel sends no OPEN for a descriptor with O_PATH or one of a special file, so no server retains its inode.
 // See journal/bug-unopened-descriptor-is-stale.md.
 
-// recordRemoval keeps the attributes of a file whose last name this mount has removed, until the kernel forgets it.
-func (f *fileSystem) recordRemoval(lookup *lastLookup) {
-	if attributes := lookup.attributes; lookup.node.id == lookup.number && attributes.LinkCount == 1 && !attributes.IsDirectory() {
-		attributes.LinkCount = 0
-		f.removed.put(lookup.number, attributes)
+// recordRemoval keeps the final attributes of a file whose last name this mount has removed, until the kernel forgets it.
+func (f *fileSystem) recordRemoval(number uint64, attributes client.Attributes) {
+	attributes.LinkCount = 0
+	f.removed.put(number, attributes)
+	if _, isInKernel := f.repliedSizes.get(number); !isInKernel {
+		f.removed.remove(number)
 	}
 }
 
-// recoverRemoved replaces the ESTALE of an fstat(2) with those attributes.
+// removeUnopened is removeLink for a locked file that is not open.
+func (f *fileSystem) removeUnopened(c call, lookup *lastLookup, mutate func(retainedNumber uint64) error) error {
+	attributes := lookup.attributes
+	if f.files.hasNewerSize(lookup.number, lookup.commitCount) {
+		info, _ := f.root.LstatAt(c.ctx, lookup.number, "") // The mutation reports any failure.
+		attributes = info.Attributes
+	}
+	err := mutate(0)
+	if err == nil && attributes.LinkCount == 1 {
+		f.recordRemoval(lookup.number, attributes)
+	}
+	return err
+}
+
+// recordRelease precedes the last close of a locked file.
+func (f *fileSystem) recordRelease(ctx context.Context, file *openFile) {
+	if file.isRetained.Load() {
+		if info, err := f.statLocked(ctx, file); err == nil && info.Attributes.LinkCount == 0 {
+			f.recordRemoval(file.number, info.Attributes)
+		}
+	}
+}
+
+// recoverRemoved replaces the ESTALE of an fstat(2) with the final attributes. They are also a valid reply to a call by
+// path that the mount cannot read, since its lookup has preceded the removal.
 func (f *fileSystem) recoverRemoved(c call, number uint64, attributes client.Attributes, err error) (client.Attributes, error) {
-	if errors.Is(err, syscall.ESTALE) {
-		if removed, found := f.removed.get(number); found && c.isOnDescriptor() {
+	if removed, found := f.removed.get(number); found && errors.Is(err, syscall.ESTALE) {
+		if _, readError := c.readSystemCall(); readError != nil || c.isOnDescriptor() {
 			return removed, nil
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"syscall"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
 // Other clients exchange a name faster than a lookup and a commit take, with files of which half are open on the mount.
@@ -40,5 +42,34 @@ func TestUnlinkOfContendedNameKeepsOpenFiles(t *testing.T) {
 	for _, file := range files {
 		_, err := file.WriteString("text")
 		require.NoError(t, errors.Join(err, file.Close()))
+	}
+}
+
+func TestPathDescriptorKeepsFinalAttributesOfRemovedFile(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	fileSystem := f.openFileSystem()
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	for _, m := range []*harness.Mount{f.mount(), f.mountInPIDNamespace()} {
+		writer, file := openFile(t, m.Path("open"), os.O_CREATE|os.O_WRONLY), openFile(t, m.Path("open"), unix.O_PATH)
+		number := getOpenStatus(t, file).Ino
+		require.NoError(t, os.Remove(file.Name()))
+		writeAt(t, writer, "text", 0)
+		require.NoError(t, errors.Join(writer.Chmod(0o600), writer.Close()))
+		harness.WaitUntil(t, "the servers have deleted the inode", func() bool {
+			_, err := fileSystem.LstatAt(t.Context(), number, "")
+			return errors.Is(err, syscall.ESTALE)
+		})
+		status := getOpenStatus(t, file)
+		require.EqualValues(t, 4, status.Size)
+		require.EqualValues(t, unix.S_IFREG|0o600, status.Mode)
+		require.Zero(t, status.Nlink)
+
+		// The last request of this thread is the lookup of the file.
+		writeFile(t, m.Path("closed"), "text")
+		file = openFile(t, m.Path("closed"), unix.O_PATH)
+		runScript(t, `rm "$1"`, file.Name())
+		require.EqualValues(t, 4, getOpenStatus(t, file).Size)
 	}
 }
