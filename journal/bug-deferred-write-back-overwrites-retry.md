@@ -18,7 +18,7 @@ It is discarded if another mount has changed the size or the modification time o
 
 ## Cost
 
-Those unsynced pages are lost even if the other mount wrote a different range. `fsync` and `close` report `EIO`.
+Those unsynced pages are lost, at first even if the other mount wrote [a different range](bug-disjoint-write-discards-deferred-pages.md). `fsync` and `close` report `EIO`.
 
 ## Test
 

@@ -1,11 +1,15 @@
 package contents
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // Version changes when a content file is written. It is zero for one that is empty, absent or unreadable.
 type Version struct {
-	size       uint64
-	modifyTime unix.StatxTimestamp
+	Size       uint64
+	ModifyTime int64
 }
 
 // GetVersion returns the version on the storage, and not one that this host has cached.
@@ -14,7 +18,7 @@ func (f *File) GetVersion() Version {
 	if unix.Statx(f.descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_FORCE_SYNC, unix.STATX_SIZE|unix.STATX_MTIME, &status) != nil || status.Size == 0 {
 		return Version{}
 	}
-	return Version{status.Size, status.Mtime}
+	return Version{status.Size, time.Unix(status.Mtime.Sec, int64(status.Mtime.Nsec)).UnixNano()}
 }
 
 // GetVersion returns the version of the content file of an inode.

@@ -140,12 +140,6 @@ func (f *fileSystem) modifyContents(c call, number uint64, lockType int16, chang
 					return err
 				}
 			}
-			isSuperseded := file.writebacks.isSuperseded(content)
-			if isSuperseded && c.isWriteback {
-				return errWritebackSuperseded
-			} else if !isSuperseded {
-				defer file.writebacks.recordOwnChange(content)
-			}
 			if err := f.beginWrites(c.ctx, file, content); err != nil {
 				return err
 			}
@@ -230,8 +224,10 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 					return err
 				}
 			}
-			// As on a local disk, a partial write is a success with a short count.
-			if writtenCount, err = content.WriteAt(data, offset); writtenCount == 0 {
+			finishLogging := f.store.LogWrite(file.number, content, offset, uint64(len(data)))
+			writtenCount, err = content.WriteAt(data, offset)
+			finishLogging()
+			if writtenCount == 0 { // As on a local disk, a partial write is a success with a short count.
 				return err
 			}
 			if !isDirectWrite(in) && file.wasWritable.Load() {
@@ -281,6 +277,7 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 			defer f.loop.invalidateRange(c.nodeID, int64(in.Offset), int64(in.Length))
 		}
 		return f.modifyContents(c, in.NodeId, syscall.F_WRLCK, func(file *openFile, content *contents.File) error {
+			defer f.store.LogWrite(file.number, content, in.Offset, in.Length)()
 			if err := content.Allocate(in.Mode, in.Offset, in.Length); err != nil {
 				return err
 			}

@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"bytes"
+	"cmp"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -15,17 +17,32 @@ func (f *fileSystem) writePages(c call, in *fuse.WriteIn, data []byte) error {
 		if err != nil {
 			return err
 		}
+		laterChanges, isComplete := file.writebacks.readLaterChanges(content)
+		if !isComplete {
+			return errWritebackSuperseded
+		}
+		defer file.writebacks.recordOwnChange(content)
 		stored := limitBuffer(make([]byte, len(data)), in.Offset, end)
 		if _, err := content.ReadAt(stored, in.Offset); err != nil {
 			return err
 		}
-		if err := file.cleanPages.mergeChanges(stored, data, in.Offset); err != nil {
+		merged := bytes.Clone(stored)
+		if err := file.cleanPages.mergeChanges(merged, data, in.Offset); err != nil {
 			return err
 		}
-		if _, err := content.WriteAt(stored, in.Offset); err != nil {
+		var conflict error
+		for _, changed := range laterChanges {
+			start, end := len(limitBuffer(stored, in.Offset, changed.Start)), len(limitBuffer(stored, in.Offset, changed.End))
+			if !bytes.Equal(merged[start:end], stored[start:end]) {
+				copy(merged[start:end], stored[start:end])
+				conflict = errWritebackSuperseded
+			}
+		}
+		defer f.store.LogWrite(file.number, content, in.Offset, uint64(len(merged)))()
+		if _, err := content.WriteAt(merged, in.Offset); err != nil {
 			return err
 		}
 		file.cleanPages.record(f.store, data, in.Offset)
-		return content.Flush()
+		return cmp.Or(content.Flush(), conflict)
 	})
 }

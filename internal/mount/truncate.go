@@ -59,6 +59,9 @@ func (f *fileSystem) commitSize(ctx context.Context, caller *caller, file *openF
 	if err := f.store.EraseAbandoned(ctx, f.root, number); err != nil {
 		return client.Attributes{}, err
 	}
+	if err := f.store.LogTruncation(number, change.Size); err != nil {
+		return client.Attributes{}, err
+	}
 	info, err := f.changeLocked(ctx, caller, file, change)
 	if err == nil && info.Attributes.HasLayout {
 		err = f.store.Shrink(number, change.Size) // The range omits the uncommitted writes of other mounts.

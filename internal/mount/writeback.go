@@ -34,8 +34,8 @@ type deferredWritebacks struct {
 	mutex sync.Mutex
 	// done is closed when those so far have ended. It is nil if there are none.
 	done chan struct{}
-	// version is that of the content file at the first deferral, or after the last change by this mount.
-	version contents.Version
+	// watcher has followed the file since the first deferral. It is nil if done is.
+	watcher *contents.ChangeWatcher
 	// processIDs holds the process of each thread that has read a page.
 	processIDs sync.Map
 }
@@ -46,28 +46,31 @@ func (d *deferredWritebacks) getDone() <-chan struct{} {
 	return d.done
 }
 
-// isSuperseded reports whether another mount has written content after a deferral. That may be the retry of the same job.
-func (d *deferredWritebacks) isSuperseded(content *contents.File) bool {
+// readLaterChanges returns the ranges of content that were written after a deferral, possibly by the retry of the same job.
+func (d *deferredWritebacks) readLaterChanges(content *contents.File) (ranges []client.ByteRange, isComplete bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.done != nil && d.version != content.GetVersion()
+	if d.done == nil {
+		return nil, true
+	}
+	return d.watcher.ReadChanges(content)
 }
 
 func (d *deferredWritebacks) recordOwnChange(content *contents.File) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.done != nil {
-		d.version = content.GetVersion()
+		d.watcher.SkipOwnChange(content)
 	}
 }
 
 // addWriteback calls finish once ended is closed and the earlier write-backs have ended.
-func (d *deferredWritebacks) addWriteback(ended <-chan struct{}, getVersion func() contents.Version, finish func()) {
+func (d *deferredWritebacks) addWriteback(ended <-chan struct{}, watchChanges func() *contents.ChangeWatcher, finish func()) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	previous, done := d.done, make(chan struct{})
 	if d.done = done; previous == nil {
-		d.version = getVersion()
+		d.watcher = watchChanges()
 	}
 	go func() {
 		if <-ended; previous != nil {
@@ -75,7 +78,8 @@ func (d *deferredWritebacks) addWriteback(ended <-chan struct{}, getVersion func
 		}
 		d.mutex.Lock()
 		if d.done == done {
-			d.done = nil
+			d.watcher.Close()
+			d.done, d.watcher = nil, nil
 		}
 		d.mutex.Unlock()
 		close(done)
@@ -130,7 +134,7 @@ func (f *fileSystem) serveWriteback(c call, in fuse.WriteIn, data []byte) error 
 		case <-time.After(interruptInterval):
 		}
 	}
-	file.writebacks.addWriteback(ended, func() contents.Version { return f.store.GetVersion(file.number) }, func() {
+	file.writebacks.addWriteback(ended, func() *contents.ChangeWatcher { return f.store.WatchChanges(file.number) }, func() {
 		f.files.deferredBytes.Add(-int64(len(data)))
 		_ = f.commitAndUnlock(context.Background(), file, func() {}, ignoreStale) // The commit timer retries a failure.
 	})

@@ -6,12 +6,14 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
@@ -86,7 +88,8 @@ func TestSyncWaitsForDeferredWriteback(t *testing.T) {
 	require.Equal(t, "new", string(mapping))
 }
 
-// writeDuringDeferral changes "old" to "olD" through a mapping. While that write-back is deferred, it writes text as another mount would.
+// writeDuringDeferral changes "old" to "olD" through a mapping. While that write-back is deferred, it writes text as a mount
+// of the first release would.
 func writeDuringDeferral(t *testing.T, text string) (otherPath string, syncError error) {
 	f := startSerialFixture(t)
 	path, otherPath := f.mount("--timeout", "2s").Path("file"), f.mount().Path("file")
@@ -106,7 +109,37 @@ func TestDeferredWritebackKeepsLaterWrites(t *testing.T) {
 	requireText(t, "two", path)
 }
 
-func TestKnownBugDisjointWriteDiscardsDeferredWriteback(t *testing.T) {
-	path, err := writeDuringDeferral(t, "O")
-	knownbug.ExpectFailure(t, "disjoint-write-discards-deferred-pages", errors.Join(err, compareText(t, "OlD", path)))
+func TestDeferredWritebackIsMergedWithOtherMounts(t *testing.T) {
+	f := startSerialFixture(t)
+	m, other := f.mount("--timeout", "2s"), f.mount()
+	cases := []struct {
+		initial, written, expected string
+		syncError                  error
+	}{
+		{"old", "O", "OlD", nil},
+		{"", "O", "O\x00D", nil},
+		{"old", "two", "two", unix.EIO},
+		{"old", "old", "old", unix.EIO},
+	}
+	var files []*os.File
+	var sizeLocks []io.Closer
+	var syncs sync.WaitGroup
+	for index, c := range cases {
+		writeFile(t, other.Path(fmt.Sprint(index)), c.initial)
+		require.NoError(t, os.Truncate(other.Path(fmt.Sprint(index)), 3))
+		file := openFile(t, m.Path(fmt.Sprint(index)), os.O_RDWR)
+		// A write-back needs the exclusive lock, and a write only the shared one.
+		files, sizeLocks = append(files, file), append(sizeLocks, f.holdSizeLockInMode(getOpenStatus(t, file).Ino, unix.F_RDLCK))
+		mapFile(t, file, 3)[2] = 'D'
+		syncs.Go(func() { assert.ErrorIs(t, file.Sync(), unix.ETIMEDOUT) })
+	}
+	syncs.Wait()
+	for index, c := range cases {
+		require.NoError(t, errors.Join(writeDurably(other.Path(fmt.Sprint(index)), 0, c.written), sizeLocks[index].Close()))
+		require.ErrorIs(t, files[index].Sync(), c.syncError)
+		requireText(t, c.expected, other.Path(fmt.Sprint(index)))
+	}
+	logs, err := filepath.Glob(f.dataDirectory + "/*/changes/*")
+	require.NoError(t, err)
+	require.Empty(t, logs)
 }

@@ -58,9 +58,13 @@ func TestTerminationKeepsMappedWrites(t *testing.T) {
 
 // holdSizeLock makes every write and commit of an inode wait until the result is closed.
 func (f fixture) holdSizeLock(number uint64) *contents.File {
+	return f.holdSizeLockInMode(number, syscall.F_WRLCK)
+}
+
+func (f fixture) holdSizeLockInMode(number uint64, lockType int16) *contents.File {
 	store, err := contents.OpenStore(f.T.Context(), f.Dial(client.Config{}), f.openFileSystem().WithCredentials(client.Credentials{}), f.dataDirectory, false)
 	require.NoError(f.T, err)
-	lock, err := store.LockSize(f.T.Context(), number, syscall.F_WRLCK)
+	lock, err := store.LockSize(f.T.Context(), number, lockType)
 	require.NoError(f.T, err)
 	f.T.Cleanup(func() { lock.Close() })
 	return lock
