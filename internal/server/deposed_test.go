@@ -36,6 +36,12 @@ func startRootPartitionWithLeases(t *testing.T) *rootPartition {
 	return startRootPartitionWith(t, config)
 }
 
+func runWithAndWithoutLeases(t *testing.T, test func(t *testing.T, p *rootPartition)) {
+	for name, start := range map[string]func(*testing.T) *rootPartition{"default": startRootPartition, "leader leases": startRootPartitionWithLeases} {
+		t.Run(name, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { test(t, start(t)) }) })
+	}
+}
+
 func startRootPartitionWith(t *testing.T, config testcluster.Config) *rootPartition {
 	config.Server.MemoryLimit = rootMemoryLimit
 	cluster, _ := startWithDirectories(t, config, client.FileSystemOptions{}, 0)
@@ -154,8 +160,7 @@ func (p *rootPartition) cutOffLeader() {
 }
 
 func TestLeaderWithoutLeaseServesNoRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		p := startRootPartition(t)
+	runWithAndWithoutLeases(t, func(t *testing.T, p *rootPartition) {
 		p.cutOffLeader()
 		time.Sleep(400 * time.Millisecond) // The lease has expired, but the leader has not stepped down.
 		var reads []func() *pb.Response
@@ -170,8 +175,7 @@ func TestLeaderWithoutLeaseServesNoRead(t *testing.T) {
 }
 
 func TestDeposedLeaderDoesNotRefuseWhatItsSuccessorApplies(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		p := startRootPartition(t)
+	runWithAndWithoutLeases(t, func(t *testing.T, p *rootPartition) {
 		// The followers receive the entry, and the leader does not receive their acknowledgements.
 		for _, node := range p.cluster.Servers() {
 			if node.Name != p.info.LeaderName {

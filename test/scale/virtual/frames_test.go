@@ -120,8 +120,14 @@ func checkFrames(t *testing.T, usesLeaderLeases bool, maxReadRoundTrips float64)
 
 // The servers can answer 1,500 of the 2,500 requests per second that the frames need.
 func TestOverloadDoesNotAmplifyItself(t *testing.T) {
+	t.Run("default", func(t *testing.T) { checkOverloadAmplification(t, false) })
+	t.Run("leader leases", func(t *testing.T) { checkOverloadAmplification(t, true) })
+}
+
+func checkOverloadAmplification(t *testing.T, usesLeaderLeases bool) {
 	synctest.Test(t, func(t *testing.T) {
-		load := frameLoad{serverCount: 3, clientCount: 200, framesPerClient: 1, duration: 20 * time.Second, serviceTime: 2 * time.Millisecond}
+		load := frameLoad{serverCount: 3, clientCount: 200, framesPerClient: 1, duration: 20 * time.Second, serviceTime: 2 * time.Millisecond,
+			usesLeaderLeases: usesLeaderLeases}
 		_, requestsPerFrame := runFrames(t, load)
 		require.Less(t, requestsPerFrame, 120.0, "about 55, because the requests of unfinished frames count too")
 	})
