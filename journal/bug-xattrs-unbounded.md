@@ -25,5 +25,5 @@ A `setxattr` beyond the limit gives `ENOSPC`.
 ## Test
 
 `TestXattrValuesOfAnInodeAreBounded`.
-Two other tests stored more on one inode. The dump tests now spread the same values over seven files, and
-`TestBurstStaysWithinTheMemoryLimit` sends the same 64 KiB per request as the layout of a new file.
+Two other tests stored more on one inode. The dump tests now load such an inode from a dump, and
+`TestBurstStaysWithinTheMemoryLimit` moves to a new file after each 1 MiB.

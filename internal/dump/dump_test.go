@@ -180,14 +180,12 @@ func TestDumpUnderLoadIsOneCut(t *testing.T) {
 
 func createLargeValues(w *world) {
 	testcluster.CreateSample(w.t, w.source, 2, 5)
-	for index := range 100 {
-		path := fmt.Sprint("/large-", index/16)
-		if index%16 == 0 {
-			_, err := w.source.Create(w.t.Context(), path, 0o644)
-			require.NoError(w.t, err)
-		}
-		require.NoError(w.t, w.source.SetXattr(w.t.Context(), path, fmt.Sprintf("user.%d", index), bytes.Repeat([]byte{byte(index)}, 64<<10), 0))
-	}
+	data := w.writeDumpWithLargeRoot(newLargeXattrs())
+	require.NoError(w.t, w.client.DeleteFileSystem(w.t.Context(), "source"))
+	var err error
+	w.source, err = w.load("source", bytes.NewReader(data))
+	require.NoError(w.t, err)
+	w.waitUntilOnlySourceRemains(time.Minute)
 }
 
 func TestDumpAndLoadSurviveFailures(t *testing.T) {

@@ -36,15 +36,25 @@ func addRootXattrs(t *testing.T, data []byte, xattrs map[string][]byte) []byte {
 	}
 }
 
+func newLargeXattrs() map[string][]byte {
+	xattrs := map[string][]byte{}
+	for index := range 100 {
+		xattrs[fmt.Sprint("user.", index)] = bytes.Repeat([]byte{byte(index)}, 64<<10)
+	}
+	return xattrs
+}
+
+// writeDumpWithLargeRoot returns a dump of the source whose root has xattrs, which SetXattr accepts only at cluster version 1.
+func (w *world) writeDumpWithLargeRoot(xattrs map[string][]byte) []byte {
+	require.NoError(w.t, w.source.SetXattr(w.t.Context(), "/", "user.0", xattrs["user.0"], 0))
+	return addRootXattrs(w.t, w.writeDump(), xattrs)
+}
+
 // Cluster version 1 does not limit the values of an inode, so they can exceed maxFrameLength.
 func TestInodeLargerThanAFrameIsLoadedAndDumped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w, expected := startWorld(t, client.FileSystemOptions{OpenPartitions: 1}), map[string][]byte{}
-		for index := range 100 {
-			expected[fmt.Sprint("user.", index)] = bytes.Repeat([]byte{byte(index)}, 64<<10)
-		}
-		require.NoError(t, w.source.SetXattr(t.Context(), "/", "user.0", expected["user.0"], 0))
-		_, err := w.load("large", bytes.NewReader(addRootXattrs(t, w.writeDump(), expected)))
+		w, expected := startWorld(t, client.FileSystemOptions{OpenPartitions: 1}), newLargeXattrs()
+		_, err := w.load("large", bytes.NewReader(w.writeDumpWithLargeRoot(expected)))
 		require.NoError(t, err)
 
 		var output bytes.Buffer

@@ -74,7 +74,15 @@ func TestBurstStaysWithinTheMemoryLimit(t *testing.T) {
 			_, err := fileSystem.SymlinkAt(ctx, target, directory, name)
 			return err
 		}},
+		// An inode takes only 1 MiB of values, so one directory would give ENOSPC far below the memory limit.
 		"large requests": {8, func(ctx context.Context, fileSystem *client.FileSystem, directory uint64, name string) error {
+			file, err := fileSystem.MknodAt(ctx, directory, name, client.Node{})
+			for index := 0; err == nil && index < (1<<20)/len(value); index++ {
+				err = fileSystem.SetXattrAt(ctx, file.Inode, "", fmt.Sprint("user.", index), value, 0)
+			}
+			return err
+		}},
+		"large layouts": {8, func(ctx context.Context, fileSystem *client.FileSystem, directory uint64, name string) error {
 			_, err := fileSystem.MknodAt(ctx, directory, name, client.Node{Initial: client.AttributeChange{Fields: client.FieldLayout, Layout: value}})
 			return err
 		}},
