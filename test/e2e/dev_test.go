@@ -97,6 +97,23 @@ func TestDevStopsAndRestartsWithItsData(t *testing.T) {
 	}
 }
 
+// Another test could take a port that the kernel chose, so this one occupies it, and expects the restart to need it.
+func TestDevReusesPortsThatTheKernelChose(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	dev := startDev(t, directory, "--server-count", "3", "--manager-count", "1", "--base-port", "0")
+	require.NoError(t, dev.command.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, dev.command.Wait())
+	harness.WaitUntil(t, "the manager's port is free", func() bool {
+		listener, err := net.Listen("tcp", dev.Managers[0])
+		if err == nil {
+			t.Cleanup(func() { listener.Close() })
+		}
+		return err == nil
+	})
+	dev.cli.RequireFailure(1, "address already in use", "dev", "--dir", directory)
+}
+
 func TestDevArgsRestartANode(t *testing.T) {
 	t.Parallel()
 	dev := startDev(t, t.TempDir(), "--server-count", "3", "--manager-count", "1", "--base-port", "0")
