@@ -25,9 +25,3 @@ responses, or none can replace `owner.json`, the restore needs `--adopt-data-dir
 ## Test
 
 `TestRestoreOverCopyFromBeforeCutNeedsAdoption`
-
-## What remains
-
-A file-by-file copy that starts before the cut and reads `owner.json` after it is accepted (`TestKnownBugCopyAcrossDumpIsAccepted`).
-Only a version in each content file could show that. So is a snapshot from the duration of one commit before the cut, if a mount has
-then stored a generation that it has not yet published.

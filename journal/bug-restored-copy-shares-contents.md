@@ -40,9 +40,7 @@ into another cluster.
 
 ## What remains
 
-A rollback in place is not recognized if it undoes only writes whose mount had not yet raised the generation. A version in each inode
-would close that gap, but would also make a whole file unreadable when the storage loses one unsynced write. Mounts of the
+Mounts of the
 first release make no check, and a store that no newer mount has opened is not protected from another cluster.
-`TestKnownBugRolledBackDataDirectory` shows the first.
 
 `TestKnownBugOtherClusterSharesStoreOfFirstRelease` shows what is open.

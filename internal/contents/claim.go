@@ -40,6 +40,12 @@ func (s *Store) Claim(ctx context.Context, cluster *client.Client, fileSystem *c
 			conflict, err = s.findEarlierCopy(ctx, fileSystem, published, *record, isCopy)
 		}
 		conflict = cmp.Or(conflict, s.findRestoreConflict(published, *record))
+		generation := max(record.Generation, published.Generation)
+		if s.adoptionGeneration = published.AdoptionGeneration; conflict != "" {
+			s.adoptionGeneration = generation + 1
+		} else if record.Owner == s.owner {
+			s.adoptionGeneration = record.AdoptionGeneration
+		}
 		switch {
 		case err != nil:
 			return err
@@ -62,7 +68,7 @@ func (s *Store) Claim(ctx context.Context, cluster *client.Client, fileSystem *c
 				return err
 			}
 		}
-		*record = ownerRecord{claim{s.owner, max(record.Generation, published.Generation)}, current, true, s.restores, record.FormerClaims}
+		*record = ownerRecord{claim{s.owner, generation, s.adoptionGeneration}, current, true, s.restores, record.FormerClaims}
 		return s.mountLock.SetFileLock(syscall.LOCK_SH)
 	}
 	if s.isReadOnly {

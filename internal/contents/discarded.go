@@ -23,10 +23,8 @@ func (s *Store) EraseDiscarded(ctx context.Context, fileSystem *client.FileSyste
 		if err := s.Shrink(number, discarded.Start); err != nil {
 			return err
 		}
-		if discarded.Start == 0 {
-			if err := replaceUnstoredLayout(ctx, fileSystem, number); err != nil {
-				return err
-			}
+		if err := s.commitTruncatedLayout(ctx, fileSystem, number, discarded.Start); err != nil {
+			return err
 		}
 		if err := fileSystem.AcknowledgeDiscarded(ctx, number, discarded); !errors.Is(err, syscall.ENODATA) {
 			return err

@@ -2,6 +2,7 @@ package contents
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"os"
@@ -20,6 +21,10 @@ type File struct {
 	file         *os.File
 	descriptor   int
 	isNameSynced atomic.Bool
+	// syncedTime is a modification time that is durable, and committedTime the last one that is known of the layout.
+	syncedTime, committedTime atomic.Int64
+	// hasForeignLayout keeps commits from replacing the layout.
+	hasForeignLayout bool
 	// hadRangeLock and hadFileLock select the unlocks of Close.
 	hadRangeLock, hadFileLock atomic.Bool
 	unlock                    sync.Once
@@ -131,10 +136,14 @@ func isFull(err error) bool {
 
 // Sync makes the contents and the name of the file durable.
 func (f *File) Sync() error {
-	if err := f.file.Sync(); err != nil || f.isNameSynced.Load() {
+	modifyTime, err := f.getModifyTime()
+	if err = cmp.Or(f.file.Sync(), err); err != nil {
 		return err
 	}
-	err := syncDirectory(filepath.Dir(f.file.Name()))
+	if f.syncedTime.Store(modifyTime); f.isNameSynced.Load() {
+		return nil
+	}
+	err = syncDirectory(filepath.Dir(f.file.Name()))
 	f.isNameSynced.Store(err == nil)
 	return err
 }

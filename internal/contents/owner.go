@@ -27,6 +27,8 @@ type claim struct {
 	Owner ownerID `json:"owner"`
 	// Generation increases when a writable mount starts or ends, and after its writes.
 	Generation uint64 `json:"generation"`
+	// AdoptionGeneration is the Generation of the last adoption, which has accepted the content files as they were.
+	AdoptionGeneration uint64 `json:"adoption_generation,omitempty"`
 }
 
 // publishedClaim is the value of ClaimXattr.

@@ -94,7 +94,7 @@ func (s *Store) reclaimDeleted(ctx context.Context, fileSystem *client.FileSyste
 	for deleted, err := range fileSystem.ListDeleted(ctx) {
 		if err != nil {
 			failure = err
-		} else if string(deleted.Layout) == Layout || !decodeImportTime(deleted.Layout).IsZero() {
+		} else if !isForeignLayout(deleted.Layout) {
 			group.Go(func() error {
 				if isPinned, _ := s.isInodeLocked(pinLockName, deleted.Inode); isPinned {
 					return nil

@@ -178,14 +178,22 @@ func (r restore) containsTime(modifyTime time.Time) bool {
 	return r.Start < r.End && r.Start < latest && earliest < r.End
 }
 
-// OpenCurrent is Open, but fails with ErrNewerThanDump for such a file.
-func (s *Store) OpenCurrent(ctx context.Context, fileSystem *client.FileSystem, number uint64) (*File, error) {
+// OpenCurrent is Open, but fails with ErrStaleContents or ErrNewerThanDump for such a file. layout is that of the inode.
+func (s *Store) OpenCurrent(ctx context.Context, fileSystem *client.FileSystem, number uint64, layout []byte) (*File, error) {
 	if err := s.CheckRollback(); err != nil {
 		return nil, err
 	}
 	file, err := s.Open(number)
-	if err != nil || len(s.restores) == 0 {
-		return file, err
+	if err != nil {
+		return nil, err
+	}
+	file.hasForeignLayout = isForeignLayout(layout)
+	file.committedTime.Store(s.getCommittedTime(layout))
+	if err := s.CheckCommittedTime(ctx, fileSystem, number, file); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	if len(s.restores) == 0 {
+		return file, nil
 	}
 	stored, err := file.file.Stat()
 	if err == nil && s.isNewerThanDump(stored) {

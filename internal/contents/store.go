@@ -40,7 +40,7 @@ import (
 )
 
 const (
-	// Layout marks an inode whose contents are in a Store. It includes the format version.
+	// Layout marks an inode whose contents are in a Store. It includes the format version. A commit appends a timedLayout.
 	Layout = "file/1"
 	// StoreIDXattr is the extended attribute of the root directory that holds the store id. It lets a
 	// mount detect a wrong data directory, and lets file systems and clusters share one.
@@ -61,6 +61,8 @@ type Store struct {
 	owner     ownerID
 	mountLock *File
 	restores  []restore
+	// adoptionGeneration is that of the claim.
+	adoptionGeneration uint64
 	// minGeneration is a generation that the store has had.
 	minGeneration atomic.Uint64
 	// hasChanges is set if this mount has taken a size lock since it last raised the generation.

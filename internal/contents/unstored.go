@@ -30,11 +30,10 @@ func decodeImportTime(layout []byte) time.Time {
 
 // IsUnstored reports whether an inode was imported and has no contents. A content file from before the import is a
 // leftover. A later one is the work of a mount of the first release, which keeps the layout.
-func (s *Store) IsUnstored(ctx context.Context, fileSystem *client.FileSystem, number uint64) (bool, error) {
-	layout, err := fileSystem.GetLayoutAt(ctx, number, "")
+func (s *Store) IsUnstored(ctx context.Context, fileSystem *client.FileSystem, number uint64, layout []byte) (bool, error) {
 	importTime := decodeImportTime(layout)
 	if importTime.IsZero() {
-		return false, err
+		return false, nil
 	}
 	stored, err := os.Stat(s.getPath(number))
 	if errors.Is(err, os.ErrNotExist) {
@@ -77,12 +76,4 @@ func (s *Store) OpenPlaceholder(number uint64) (*File, error) {
 func SetLayout(ctx context.Context, fileSystem *client.FileSystem, number uint64) error {
 	_, err := fileSystem.LsetAttrAt(ctx, number, "", client.AttributeChange{Fields: client.FieldLayout, Layout: []byte(Layout)})
 	return err
-}
-
-// replaceUnstoredLayout follows the creation of an empty content file.
-func replaceUnstoredLayout(ctx context.Context, fileSystem *client.FileSystem, number uint64) error {
-	if layout, err := fileSystem.GetLayoutAt(ctx, number, ""); decodeImportTime(layout).IsZero() {
-		return err
-	}
-	return SetLayout(ctx, fileSystem, number)
 }

@@ -33,6 +33,9 @@ func (f *fileSystem) prepareContents(ctx context.Context, file *openFile, attrib
 		return err
 	}
 	if content := file.contents.Load(); content != nil {
+		if err := f.store.CheckCommittedTime(ctx, f.root, file.number, content); ignoreStale(err) != nil {
+			return err
+		}
 		err = content.Revalidate()
 	} else {
 		_, err = f.openContents(ctx, file)
@@ -47,7 +50,7 @@ func (f *fileSystem) prepareContents(ctx context.Context, file *openFile, attrib
 		}
 	}
 	// Each read and write reports a content file that is missing, so O_TRUNC can still replace it.
-	if errors.Is(err, errContentsMissing) || errors.Is(err, contents.ErrNewerThanDump) || errors.Is(err, syscall.ENOENT) {
+	if errors.Is(err, errContentsMissing) || contents.IsMismatch(err) || errors.Is(err, syscall.ENOENT) {
 		return nil
 	}
 	return err
@@ -69,14 +72,15 @@ func (f *fileSystem) openContents(ctx context.Context, file *openFile) (*content
 }
 
 func (f *fileSystem) openContentFile(ctx context.Context, file *openFile) (*contents.File, error) {
-	if err := f.requireStored(ctx, file); err != nil {
+	layout, err := f.requireStored(ctx, file)
+	if err != nil {
 		return nil, err
 	}
 	number := file.number
-	content, err := f.store.OpenCurrent(ctx, f.root, number)
-	if errors.Is(err, syscall.ENOENT) || errors.Is(err, contents.ErrNewerThanDump) {
+	content, err := f.store.OpenCurrent(ctx, f.root, number, layout)
+	if errors.Is(err, syscall.ENOENT) || contents.IsMismatch(err) {
 		if err = f.completeTruncationToZero(ctx, file); err == nil {
-			content, err = f.store.OpenCurrent(ctx, f.root, number)
+			content, err = f.store.OpenCurrent(ctx, f.root, number, layout)
 		}
 	}
 	if errors.Is(err, syscall.ENOENT) {

@@ -146,7 +146,7 @@ func (f *fileSystem) ignoreExpiry(ctx context.Context, file *openFile, err error
 
 func applyChange(attributes client.Attributes, caller *caller, change client.AttributeChange) (client.Attributes, error) {
 	errno := namespace.ApplyAttributeChange(&attributes, &pb.AttributeChange{
-		Fields: uint32(change.Fields), Mode: change.Mode, Uid: change.UID, Gid: change.GID, Size: change.Size,
+		Fields: uint32(change.Fields), Mode: change.Mode, Uid: change.UID, Gid: change.GID, Size: change.Size, Layout: change.Layout,
 		AccessTime: change.AccessTime.UnixNano(), ModifyTime: change.ModifyTime.UnixNano(),
 	}, caller.encodeCredentials(), time.Now().UnixNano())
 	if errno != 0 {

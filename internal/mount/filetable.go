@@ -294,7 +294,7 @@ func (f *fileSystem) commitFile(ctx context.Context, file *openFile) (attributes
 }
 
 // commitWrittenEnd raises the size of a locked file. The request is conditional, since it may outlive the size lock and
-// must not undo a truncation. After a conflict the lock is exclusive, so only calls such as chmod(2) can cause another.
+// must not undo a truncation or a later commit. After a conflict the lock is exclusive, so only calls such as chmod(2) can cause another.
 // The condition is then the modification time, which those keep.
 func (f *fileSystem) commitWrittenEnd(ctx context.Context, file *openFile, content *contents.File) (attributes client.Attributes, err error) {
 	const maxChangeTimeAttempts = 2
@@ -313,16 +313,23 @@ func (f *fileSystem) commitWrittenEnd(ctx context.Context, file *openFile, conte
 		if end := min(file.writtenEnd, storedSize); end > info.Attributes.Size {
 			change.Size = end
 		}
+		if err := f.shutdown.runSync(func() error { return f.store.AddCommittedTime(&change, content) }); err != nil {
+			return f.recordWritebackError(file, err)
+		}
 		attemptCount++
 		switch {
 		case attemptCount <= maxChangeTimeAttempts && (change.Size > 0 || file.hasCachedPages.Load()), change.Size > 0 && info.Attributes.ModifyTime == 0:
 			change.ExpectedChangeTime = info.Attributes.ChangeTime
-		case change.Size > 0:
+		default:
 			change.ExpectedModifyTime = info.Attributes.ModifyTime
 		}
 		info, err = f.changeLocked(ctx, file.writer, file, change)
 		if errors.Is(err, syscall.EINVAL) { // A server of the first release refuses the condition.
 			change.ExpectedChangeTime, change.ExpectedModifyTime = 0, 0
+			info, err = f.changeLocked(ctx, file.writer, file, change)
+		}
+		if errors.Is(err, syscall.ENOSPC) { // Such a server also refuses every layout at its memory limit.
+			change.Fields &^= client.FieldLayout
 			info, err = f.changeLocked(ctx, file.writer, file, change)
 		}
 		if attributes = info.Attributes; errors.Is(err, syscall.EUCLEAN) {

@@ -75,7 +75,7 @@ func (f *fileSystem) openForLocks(ctx context.Context, file *openFile) (*content
 		return f.store.CreateForLocks(file.number)
 	} else if errors.Is(err, errUnstored) {
 		return f.store.OpenPlaceholder(file.number)
-	} else if err != nil && !errors.Is(err, contents.ErrNewerThanDump) {
+	} else if err != nil && !contents.IsMismatch(err) {
 		return nil, err
 	}
 	return f.store.Open(file.number)

@@ -26,9 +26,19 @@ type shutdownState struct {
 	hasBegun atomic.Bool
 	// progressCount counts the completed write-backs and the files that closeFiles has finished.
 	progressCount atomic.Uint64
+	// syncCount counts the calls of runSync in progress.
+	syncCount atomic.Int64
 	// aborted ends every wait for a size lock.
 	aborted context.Context
 	abort   context.CancelFunc
+}
+
+// runSync counts the duration of syncContents as progress, since a large file can take longer than drainTimeout.
+func (s *shutdownState) runSync(syncContents func() error) error {
+	s.syncCount.Add(1)
+	defer s.syncCount.Add(-1)
+	defer s.progressCount.Add(1)
+	return syncContents()
 }
 
 // closeFiles commits and releases the files that are open when the mount ends. After drainTimeout without progress it
@@ -55,7 +65,7 @@ func (f *fileSystem) closeFiles(abort func()) error {
 			return err
 		case <-time.After(drainTimeout):
 		}
-		if f.shutdown.progressCount.Load() == progressCount {
+		if f.shutdown.syncCount.Load() == 0 && f.shutdown.progressCount.Load() == progressCount {
 			abort()
 			if <-result != nil {
 				return fmt.Errorf("writes to open files may be lost: no commit completed for %v", drainTimeout)

@@ -108,6 +108,9 @@ func (f *fileSystem) beginWrites(ctx context.Context, file *openFile, content *c
 	if file.dirtyLock != nil {
 		return nil
 	}
+	if err := f.store.CheckCommittedTime(ctx, f.root, file.number, content); err != nil {
+		return err
+	}
 	isAbandoned, err := f.store.HasBytesToErase(ctx, f.root, file.number, content)
 	if isAbandoned {
 		return errDiscardPending

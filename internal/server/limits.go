@@ -98,12 +98,18 @@ func (r *replica) attachDentryBound(command *pb.PartitionCommand) {
 	}
 }
 
+// maxExemptLayoutSize bounds the layout that a file which is open for writing can get at the memory limit.
+const maxExemptLayoutSize = 24
+
 // attachLimits puts what the leader knows about the quota and the memory of the replicas into a command, so
 // that every replica decides alike. It reports whether the partition is going to refuse the command's inode
 // or link, in which case no other partition should be asked.
 func (r *replica) attachLimits(command *pb.PartitionCommand) (isRefused bool) {
 	// A change of attributes without a layout adds at most the discarded range, which is one small value per file.
-	isExempt := command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_SET_ATTRIBUTES && len(command.Mutation.Change.GetLayout()) == 0
+	// So is the layout with which a mount commits the writes to an open file.
+	change := command.Mutation.GetChange()
+	isCommit := change.GetFields()&uint32(pb.AttributeField_ATTRIBUTE_FIELD_OPEN_FOR_WRITE) != 0 && len(change.GetLayout()) <= maxExemptLayoutSize
+	isExempt := command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_SET_ATTRIBUTES && (len(change.GetLayout()) == 0 || isCommit)
 	command.IsMemoryExhausted = r.group.IsMemoryExhausted() && !isExempt
 	r.attachDentryBound(command)
 	isCreation := command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_CREATE

@@ -24,24 +24,6 @@ func compareText(t *testing.T, expected, path string) error {
 	return nil
 }
 
-func TestKnownBugRolledBackDataDirectory(t *testing.T) {
-	f := startFixture(t)
-	m := f.mount()
-	writeFile(t, m.Path("frame"), "old")
-	m.SendSignal(syscall.SIGSTOP)
-	snapshot := f.copyDataDirectory(t)
-	m.SendSignal(syscall.SIGCONT)
-	writeFile(t, m.Path("frame"), "new")
-	m.Stop(syscall.SIGKILL)
-	const readOwner = `cat "$1"/*/owner.json`
-	if runScript(t, readOwner, snapshot.dataDirectory) != runScript(t, readOwner, f.dataDirectory) {
-		knownbug.ExpectFailure(t, "rolled-back-data-directory", nil) // The mount has raised the generation in time.
-		return
-	}
-	runScript(t, `cp -a "$1/." "$2"`, snapshot.dataDirectory, f.dataDirectory)
-	knownbug.ExpectFailure(t, "rolled-back-data-directory", compareText(t, "new", f.mount().Path("frame")))
-}
-
 func TestKnownBugOffsetAfterAppend(t *testing.T) {
 	f := startFixture(t)
 	file := openFile(t, f.mount().Path("log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND)

@@ -34,19 +34,6 @@ func TestKnownBugUnansweredDumpDependsOnClocks(t *testing.T) {
 	knownbug.ExpectFailure(t, "restore-depends-on-clocks", checkRestoredText("before", f.mount("-o", "ro").Path("frame")))
 }
 
-func TestKnownBugCopyAcrossDumpIsAccepted(t *testing.T) {
-	f := startFixture(t)
-	m, dumpPath := f.dumpFrame(t)
-	copied := f.copyDataDirectory(t)
-	writeFile(t, m.Path("frame"), "second version")
-	require.Zero(t, m.Stop(syscall.SIGTERM))
-	f.RequireSuccess("dump", fileSystemName, dumpPath)
-	runScript(t, `cp -a "$1"/*/owner.json "$2"/*/`, f.dataDirectory, copied.dataDirectory) // The last file of a slow copy.
-	f.RequireSuccess("load", "copy", dumpPath)
-	restored := f.StartMount("copy", "--data-dir", copied.dataDirectory)
-	knownbug.ExpectFailure(t, "copy-during-dump-reads-zeros", checkRestoredText("second version", restored.Path("frame")))
-}
-
 func TestKnownBugUnmountedDumpAfterRootResetHasNoStore(t *testing.T) {
 	f := startFixture(t)
 	m := f.mount()
