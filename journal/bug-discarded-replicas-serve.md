@@ -19,17 +19,37 @@ A server asks its peers for their recovered groups at its start, and, while it h
 unreachable. It deletes a replica that a later recovery has excluded. A restarted replica does not campaign until a heartbeat
 result orders no deletion, every other member of its group has answered, or it has heard a leader or a candidate.
 
-A discarded majority whose processes never stopped, and that reaches neither the survivor nor a manager, still serves. It has the
-same inputs as a healthy majority with one server and the managers down, which must serve, so no local rule can stop only the
-former.
+The first fix stopped there, with the argument that replicas which keep running have the inputs of a healthy majority. That was
+too broad: a process can see its own pause, and a replica the loss of its majority. Either now has the effect of a restart, unless the
+server had been without the managers for 3 s by then. A leader in that state keeps its role, but sends and counts nothing.
+Connections from before a pause are closed, since their buffered messages would confirm a replica.
+
+## Open
+
+A majority that still works when it loses the managers continues. Three executions show that no rule can prevent that. A is the
+survivor, and B and C are the others.
+
+| Execution | Required | Same inputs as in the third for |
+|---|---|---|
+| A and the managers crash | B and C serve, since running clients continue without managers | B, C and their clients |
+| B and C are destroyed | The recovery succeeds | A and the managers |
+| B and C are cut off together, and the operator recovers | Not both | |
+
+| Option | Verdict, by analysis |
+|---|---|
+| A lease from the managers, or from all replicas | It stops the first execution. |
+| Recover only if the address of each discarded server refuses connections or has a new store | It stops the second, since a destroyed machine is silent. |
+| Also doubt a pause or a split that begins later in the managers' outage | It stops a partition that served without managers, and leaves the third execution. |
 
 ## Cost
 
 One small request per peer at each start, and up to five per second to each unreachable peer while the managers are down. If the
 managers and one replica are down and all other replicas restart together, the group has no leader until that replica or the
-managers return.
+managers return. The same holds if the managers fail while its majority is paused or split. After a pause of 2 s, a server reconnects
+to its peers and serves after one heartbeat. Each read from a peer also reads the clock.
 
 ## Test
 
-`TestDiscardedReplicasDoNotServeWithoutManagers`, `TestRestartedDiscardedReplicasDoNotServeInIsolation` and
+`TestDiscardedReplicasDoNotServeWithoutManagers`, `TestRestartedDiscardedReplicasDoNotServeInIsolation`,
+`TestCutOffDiscardedReplicasDoNotServe`, `TestPausedDiscardedReplicasDoNotServe`, `TestPausedServersServeWithoutManagers` and
 `TestRestartedServersServeWithoutManagers`. `TestKnownBugIsolatedDiscardedReplicasServe` shows the remainder.

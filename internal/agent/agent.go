@@ -49,8 +49,6 @@ type Agent struct {
 	term, addressVersion atomic.Uint64
 	memoryState          atomic.Int32
 	catalog              atomic.Pointer[pb.ClusterCatalog]
-	// managerContactTime is the time.Duration of the last accepted heartbeat, or 0.
-	managerContactTime atomic.Int64
 	// saveRequests has a value if unsavedKeys may have an element.
 	saveRequests chan struct{}
 	// loadError is the result of loadState, which Run returns.

@@ -23,8 +23,6 @@ const (
 	recoveryCheckInterval = 200 * time.Millisecond
 	recoveryQueryTimeout  = time.Second
 	maxRecoveryQueries    = 64
-	// managerContactTimeout is below the silence after which the managers allow a recovery without this server.
-	managerContactTimeout = 2 * time.Second
 )
 
 func (a *Agent) listRecoveredGroups(context.Context, *rpc.Peer, *pb.Empty) (*pb.RecoveredGroupList, error) {
@@ -40,32 +38,38 @@ func (a *Agent) listRecoveredGroups(context.Context, *rpc.Peer, *pb.Empty) (*pb.
 // runRecoveryChecks queries each peer that may have been recovered without this server: all of them after a start
 // or a pause of the process, and otherwise those that have been unreachable. It is idle while heartbeats succeed.
 func (a *Agent) runRecoveryChecks(ctx context.Context) {
-	pending, hasAnswered := map[uint64]bool{}, map[uint64]bool{a.Node.Store.StoreID(): true}
+	pending, answerTimes := map[uint64]bool{}, map[uint64]time.Duration{}
 	for wasStopped := true; ; {
-		if contactTime := time.Duration(a.managerContactTime.Load()); contactTime != 0 && a.Node.Clock.Now()-contactTime < managerContactTimeout {
+		if contactTime := a.Host.GetManagerContactTime(); contactTime != 0 && a.Node.Clock.Now()-contactTime < multiraft.ManagerContactTimeout {
 			clear(pending)
 		} else {
-			addresses := a.listPeerAddresses()
+			addresses, queryTime := a.listPeerAddresses(), a.Node.Clock.Now()
 			isUnconfirmed := slices.ContainsFunc(a.Host.Groups(), (*multiraft.Group).MayBeDiscarded)
 			maps.DeleteFunc(addresses, func(storeID uint64, _ string) bool {
-				return !wasStopped && (!isUnconfirmed || hasAnswered[storeID]) && !pending[storeID] && !a.Host.IsPeerDown(storeID)
+				return !wasStopped && (!isUnconfirmed || answerTimes[storeID] > a.Host.GetSuspicionTime()) && !pending[storeID] && !a.Host.IsPeerDown(storeID)
 			})
 			pending = a.queryRecoveries(ctx, addresses)
 			for storeID, hasFailed := range pending {
-				hasAnswered[storeID] = hasAnswered[storeID] || !hasFailed
+				if !hasFailed {
+					answerTimes[storeID] = queryTime
+				}
 			}
-			a.confirmMemberships(func(member *pb.GroupMember) bool { return !hasAnswered[member.StoreId] })
+			a.confirmMemberships(func(storeID uint64) time.Duration { return answerTimes[storeID] })
 		}
 		sleepTime := a.Node.Clock.Now()
 		if clock.Sleep(ctx, recoveryCheckInterval) != nil {
 			return
 		}
-		wasStopped = a.Node.Clock.Now()-sleepTime >= managerContactTimeout
+		wasStopped = a.Node.Clock.Now()-sleepTime >= multiraft.ManagerContactTimeout
 	}
 }
 
-// confirmMemberships lets each replica campaign whose group has no member for which isSilent is true.
-func (a *Agent) confirmMemberships(isSilent func(*pb.GroupMember) bool) {
+// confirmMemberships lets each replica campaign whose group has no silent member. getQueryTime returns the send time of
+// the last request whose answer ruled out a recovery from storeID, or 0.
+func (a *Agent) confirmMemberships(getQueryTime func(storeID uint64) time.Duration) {
+	isSilent := func(member *pb.GroupMember) bool {
+		return member.StoreId != a.Node.Store.StoreID() && getQueryTime(member.StoreId) <= a.Host.GetSuspicionTime()
+	}
 	for _, group := range a.Host.Groups() {
 		if group.MayBeDiscarded() && !slices.ContainsFunc(group.Status().Descriptor.GetMembers(), isSilent) {
 			group.ConfirmMembership()

@@ -195,7 +195,7 @@ func (l *heartbeatLoop) applyResult(ctx context.Context, heartbeat *pb.ServerHea
 		l.Node.Logger.Info("registered with the managers", "cluster_id", result.ClusterId)
 	}
 	l.isRegistered = true
-	l.managerContactTime.Store(int64(l.sendTime))
+	l.Host.SetManagerContactTime(l.sendTime)
 	l.updateControlState(result.Term, result.ClusterVersion, result.MovedStores)
 	l.addressVersion.Store(result.AddressVersion)
 	l.updateInterval = time.Duration(result.UpdateIntervalNanoseconds)
@@ -213,7 +213,7 @@ func (l *heartbeatLoop) applyResult(ctx context.Context, heartbeat *pb.ServerHea
 	}
 	l.startInstructions(ctx, result.Instructions)
 	if !slices.ContainsFunc(result.Instructions, isDeletion) { // Every discarded replica has been deleted.
-		l.confirmMemberships(func(*pb.GroupMember) bool { return false })
+		l.confirmMemberships(func(uint64) time.Duration { return l.sendTime })
 	}
 	l.releaseQuarantined(result.ReleasedStoreIds)
 	if !slices.Equal(l.managers, result.ManagerAddresses) {

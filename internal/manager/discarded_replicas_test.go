@@ -1,13 +1,16 @@
 package manager_test
 
 import (
+	"cmp"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 )
 
@@ -34,6 +37,77 @@ func TestRestartedDiscardedReplicasDoNotServeInIsolation(t *testing.T) {
 		c.Network.Rejoin("client-0")
 		_, err := stale.Create(t.Context(), "/lost", 0o644)
 		require.ErrorIs(t, err, client.ErrUnavailable)
+	})
+}
+
+func TestCutOffDiscardedReplicasDoNotServe(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		stale, survivor, _ := c.recoverRootAndLoseManagers(func(server *testcluster.Node) { c.Network.Isolate(server.Name) })
+		survivor.Kill()
+		c.Network.HealAll()
+		_, err := stale.Create(t.Context(), "/lost", 0o644)
+		require.ErrorIs(t, err, client.ErrUnavailable)
+	})
+}
+
+// pausableClock stands still while pauseTime is not 0, and then jumps, as the clock of a stopped process seems to.
+type pausableClock struct {
+	clock.Virtual
+	pauseTime atomic.Int64
+}
+
+func (c *pausableClock) Now() time.Duration {
+	return cmp.Or(time.Duration(c.pauseTime.Load()), c.Virtual.Now())
+}
+
+func usePausableClock(node *testcluster.Node) { node.Clock = new(pausableClock) }
+
+func (c cluster) pauseNode(node *testcluster.Node) {
+	c.Network.Pause(node.Name)
+	node.Clock.(*pausableClock).pauseTime.Store(int64(node.Clock.Now()))
+}
+
+func (c cluster) resumeNodes(nodes ...*testcluster.Node) {
+	for _, node := range nodes {
+		node.Clock.(*pausableClock).pauseTime.Store(0)
+		c.Network.Resume(node.Name)
+	}
+}
+
+func TestPausedDiscardedReplicasDoNotServe(t *testing.T) {
+	runCluster(t, testcluster.Config{PrepareNode: usePausableClock}, func(t *testing.T, c cluster) {
+		stale, survivor, discarded := c.recoverRootAndLoseManagers(c.pauseNode)
+		survivor.Kill()
+		c.Network.HealAll()
+		c.resumeNodes(discarded...)
+		_, err := stale.Create(t.Context(), "/lost", 0o644)
+		require.Error(t, err)
+		survivor.Start()
+		_, err = stale.Create(t.Context(), "/kept", 0o644)
+		require.NoError(t, err)
+	})
+}
+
+func TestPausedServersServeWithoutManagers(t *testing.T) {
+	runCluster(t, testcluster.Config{PrepareNode: usePausableClock}, func(t *testing.T, c cluster) {
+		fileSystem := c.createFileSystem("show", client.FileSystemOptions{})
+		c.waitUntilSettled(time.Minute)
+		for _, node := range c.Managers() {
+			node.Kill()
+		}
+		pauseAndResume := func(prefix string, nodes ...*testcluster.Node) {
+			for _, node := range nodes {
+				c.pauseNode(node)
+			}
+			time.Sleep(10 * time.Second)
+			c.resumeNodes(nodes...)
+			makeDirectories(t, fileSystem, prefix, 5)
+			time.Sleep(time.Second)
+		}
+		pauseAndResume("all", c.Servers()...)
+		c.Servers()[2].Kill()
+		pauseAndResume("majority", c.Servers()[:2]...)
+		pauseAndResume("one", c.Servers()[0])
 	})
 }
 

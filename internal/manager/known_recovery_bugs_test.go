@@ -10,11 +10,16 @@ import (
 
 func TestKnownBugIsolatedDiscardedReplicasServe(t *testing.T) {
 	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
-		stale, survivor, discarded := c.recoverRootAndLoseManagers(func(server *testcluster.Node) { c.Network.Isolate(server.Name) })
+		var isolated []*testcluster.Node
+		stale, survivor, _ := c.recoverRootAndLoseManagers(func(server *testcluster.Node) {
+			for _, other := range c.Nodes() {
+				c.Network.Cut(server.Name, other.Name)
+			}
+			if isolated = append(isolated, server); len(isolated) == 2 { // The two keep their link to each other.
+				c.Network.Heal(isolated[0].Name, server.Name)
+			}
+		})
 		survivor.Kill()
-		for _, server := range discarded {
-			c.Network.Rejoin(server.Name)
-		}
 		c.Network.Rejoin("client-0")
 		var violation error
 		if _, err := stale.Create(t.Context(), "/lost", 0o644); err == nil {

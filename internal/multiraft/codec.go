@@ -97,6 +97,8 @@ type message struct {
 	kind                                               raftpb.MessageType
 	to, from, term, index, logTerm, commit, rejectHint uint64
 	isRejection                                        bool
+	// connectionTime is the adoptedAt of the connection that delivered the message, or 0 for a snapshot.
+	connectionTime time.Duration
 }
 
 // decodedEntry does the same for a log entry.

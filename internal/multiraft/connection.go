@@ -185,7 +185,9 @@ func (c *connection) handleFrame(frame []byte) error {
 			return err
 		}
 	}
-	c.readCount.Or(1)
+	if c.readCount.Or(1)%2 == 0 && c.precedesPause() {
+		return errPaused
+	}
 	err := c.decodeFrame(frame)
 	if err != nil {
 		c.host.counters.messagesRejected.Add(1)
@@ -211,7 +213,7 @@ func (c *connection) decodeFrame(frame []byte) error {
 		case m == nil:
 			c.handleHeartbeat(heartbeat)
 		default:
-			m.sender = c.peer
+			m.sender, m.connectionTime = c.peer, c.adoptedAt
 			c.host.deliver(&c.burst, m, size-len(d.data))
 		}
 	}

@@ -128,7 +128,7 @@ func (g *Group) reviewElection(b *burst) {
 }
 
 func (g *Group) stepVoteRequest(b *burst, sender *member, m *message) {
-	g.ConfirmMembership() // Only a confirmed replica campaigns, and its log may be too short to win.
+	g.confirmByMessage(m) // Only a confirmed replica campaigns, and its log may be too short to win.
 	g.advance(b)
 	g.learnCommitIndex(b, m)
 	switch {

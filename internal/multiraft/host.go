@@ -99,6 +99,9 @@ type Host struct {
 	// isLogFull is true while new entries wait for the checkpoint that is being written.
 	isLogFull, isWritingCheckpoint atomic.Bool
 
+	// These hold a time.Duration of clock, or 0. pauseTime is an instant within the last pause of the process.
+	managerContactTime, suspicionReviewTime, pauseTime, quorumLossTime atomic.Int64
+
 	snapshotJobs    chan snapshotJob
 	receiveSlots    chan struct{}
 	readSlots       chan struct{}

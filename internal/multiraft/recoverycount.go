@@ -10,7 +10,7 @@ func CountRecoveries(descriptor *pb.GroupDescriptor) uint64 {
 }
 
 // MayBeDiscarded reports whether the replica does not campaign because ForceMembers may have excluded it while this
-// process was not running. A leader or a candidate of the group ends that state, as ConfirmMembership does.
+// process was stopped, paused or cut off. A leader or a candidate of the group ends that state, as ConfirmMembership does.
 func (g *Group) MayBeDiscarded() bool { return g.mayBeDiscarded.Load() }
 
 // ConfirmMembership lets the replica campaign, from its next tick.
