@@ -303,6 +303,8 @@ type ServerHeartbeat struct {
 	IsLoading bool `protobuf:"varint,70,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"`
 	// The disk has recently had no space for a snapshot.
 	IsDiskFull bool `protobuf:"varint,71,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	// A voter refuses the snapshot that it needs, because of the memory limit.
+	LacksSnapshotMemory bool `protobuf:"varint,72,opt,name=lacks_snapshot_memory,json=lacksSnapshotMemory,proto3" json:"lacks_snapshot_memory,omitempty"`
 	// The disk may have been rolled back, so the result must have recorded_replicas.
 	NeedsRecordedReplicas bool `protobuf:"varint,75,opt,name=needs_recorded_replicas,json=needsRecordedReplicas,proto3" json:"needs_recorded_replicas,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -454,6 +456,13 @@ func (x *ServerHeartbeat) GetIsLoading() bool {
 func (x *ServerHeartbeat) GetIsDiskFull() bool {
 	if x != nil {
 		return x.IsDiskFull
+	}
+	return false
+}
+
+func (x *ServerHeartbeat) GetLacksSnapshotMemory() bool {
+	if x != nil {
+		return x.LacksSnapshotMemory
 	}
 	return false
 }
@@ -1951,7 +1960,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11RouteSubscription\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12!\n" +
-	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\x84\x06\n" +
+	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\xb8\x06\n" +
 	"\x0fServerHeartbeat\x12-\n" +
 	"\x06server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordR\x06server\x12!\n" +
 	"\fwal_sequence\x18\x02 \x01(\x04R\vwalSequence\x12\x15\n" +
@@ -1972,7 +1981,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"is_loading\x18F \x01(\bR\tisLoading\x12 \n" +
 	"\fis_disk_full\x18G \x01(\bR\n" +
-	"isDiskFull\x126\n" +
+	"isDiskFull\x122\n" +
+	"\x15lacks_snapshot_memory\x18H \x01(\bR\x13lacksSnapshotMemory\x126\n" +
 	"\x17needs_recorded_replicas\x18K \x01(\bR\x15needsRecordedReplicas\"J\n" +
 	"\vStallReport\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12 \n" +

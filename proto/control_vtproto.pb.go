@@ -87,6 +87,7 @@ func (m *ServerHeartbeat) CloneVT() *ServerHeartbeat {
 	r.SupportedVersion = m.SupportedVersion
 	r.IsLoading = m.IsLoading
 	r.IsDiskFull = m.IsDiskFull
+	r.LacksSnapshotMemory = m.LacksSnapshotMemory
 	r.NeedsRecordedReplicas = m.NeedsRecordedReplicas
 	if rhs := m.Reports; rhs != nil {
 		tmpContainer := make([]*ReplicaReport, len(rhs))
@@ -814,6 +815,9 @@ func (this *ServerHeartbeat) EqualVT(that *ServerHeartbeat) bool {
 		return false
 	}
 	if this.IsDiskFull != that.IsDiskFull {
+		return false
+	}
+	if this.LacksSnapshotMemory != that.LacksSnapshotMemory {
 		return false
 	}
 	if this.NeedsRecordedReplicas != that.NeedsRecordedReplicas {
@@ -1796,6 +1800,18 @@ func (m *ServerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xd8
+	}
+	if m.LacksSnapshotMemory {
+		i--
+		if m.LacksSnapshotMemory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.IsDiskFull {
 		i--
@@ -3507,6 +3523,9 @@ func (m *ServerHeartbeat) SizeVT() (n int) {
 	if m.IsDiskFull {
 		n += 3
 	}
+	if m.LacksSnapshotMemory {
+		n += 3
+	}
 	if m.NeedsRecordedReplicas {
 		n += 3
 	}
@@ -4945,6 +4964,26 @@ func (m *ServerHeartbeat) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsDiskFull = bool(v != 0)
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksSnapshotMemory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksSnapshotMemory = bool(v != 0)
 		case 75:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NeedsRecordedReplicas", wireType)

@@ -1252,6 +1252,8 @@ type ServerInfo struct {
 	MemoryState        MemoryState `protobuf:"varint,20,opt,name=memory_state,json=memoryState,proto3,enum=rangefs.MemoryState" json:"memory_state,omitempty"`
 	// ServerHeartbeat.is_disk_full or StallReport.is_disk_full.
 	IsDiskFull bool `protobuf:"varint,70,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	// As in ServerHeartbeat.
+	LacksSnapshotMemory bool `protobuf:"varint,72,opt,name=lacks_snapshot_memory,json=lacksSnapshotMemory,proto3" json:"lacks_snapshot_memory,omitempty"`
 	// The process runs, but cannot write its WAL. is_live is false.
 	IsStalled           bool `protobuf:"varint,74,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
 	HasQuarantinedStore bool `protobuf:"varint,80,opt,name=has_quarantined_store,json=hasQuarantinedStore,proto3" json:"has_quarantined_store,omitempty"`
@@ -1376,6 +1378,13 @@ func (x *ServerInfo) GetMemoryState() MemoryState {
 func (x *ServerInfo) GetIsDiskFull() bool {
 	if x != nil {
 		return x.IsDiskFull
+	}
+	return false
+}
+
+func (x *ServerInfo) GetLacksSnapshotMemory() bool {
+	if x != nil {
+		return x.LacksSnapshotMemory
 	}
 	return false
 }
@@ -2188,7 +2197,7 @@ const file_manager_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x03 \x03(\v2\x16.rangefs.PartitionInfoR\n" +
 	"partitions\x12\x17\n" +
-	"\anext_id\x18\x04 \x01(\x04R\x06nextId\"\x99\x04\n" +
+	"\anext_id\x18\x04 \x01(\x04R\x06nextId\"\xcd\x04\n" +
 	"\n" +
 	"ServerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
@@ -2205,7 +2214,8 @@ const file_manager_proto_rawDesc = "" +
 	"\x13silence_nanoseconds\x18\v \x01(\x03R\x12silenceNanoseconds\x127\n" +
 	"\fmemory_state\x18\x14 \x01(\x0e2\x14.rangefs.MemoryStateR\vmemoryState\x12 \n" +
 	"\fis_disk_full\x18F \x01(\bR\n" +
-	"isDiskFull\x12\x1d\n" +
+	"isDiskFull\x122\n" +
+	"\x15lacks_snapshot_memory\x18H \x01(\bR\x13lacksSnapshotMemory\x12\x1d\n" +
 	"\n" +
 	"is_stalled\x18J \x01(\bR\tisStalled\x122\n" +
 	"\x15has_quarantined_store\x18P \x01(\bR\x13hasQuarantinedStore\"\xdb\x01\n" +

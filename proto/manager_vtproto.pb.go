@@ -297,6 +297,7 @@ func (m *ServerInfo) CloneVT() *ServerInfo {
 	r.SilenceNanoseconds = m.SilenceNanoseconds
 	r.MemoryState = m.MemoryState
 	r.IsDiskFull = m.IsDiskFull
+	r.LacksSnapshotMemory = m.LacksSnapshotMemory
 	r.IsStalled = m.IsStalled
 	r.HasQuarantinedStore = m.HasQuarantinedStore
 	if len(m.unknownFields) > 0 {
@@ -954,6 +955,9 @@ func (this *ServerInfo) EqualVT(that *ServerInfo) bool {
 		return false
 	}
 	if this.IsDiskFull != that.IsDiskFull {
+		return false
+	}
+	if this.LacksSnapshotMemory != that.LacksSnapshotMemory {
 		return false
 	}
 	if this.IsStalled != that.IsStalled {
@@ -2097,6 +2101,18 @@ func (m *ServerInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.LacksSnapshotMemory {
+		i--
+		if m.LacksSnapshotMemory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.IsDiskFull {
 		i--
 		if m.IsDiskFull {
@@ -3144,6 +3160,9 @@ func (m *ServerInfo) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MemoryState))
 	}
 	if m.IsDiskFull {
+		n += 3
+	}
+	if m.LacksSnapshotMemory {
 		n += 3
 	}
 	if m.IsStalled {
@@ -5677,6 +5696,26 @@ func (m *ServerInfo) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsDiskFull = bool(v != 0)
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksSnapshotMemory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksSnapshotMemory = bool(v != 0)
 		case 74:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsStalled", wireType)

@@ -89,7 +89,7 @@ func (a *Agent) runHeartbeats(ctx context.Context) error {
 
 func (l *heartbeatLoop) sendIfDue(ctx context.Context, isNotified bool) error {
 	now := l.Node.Clock.Now()
-	if l.Node.Store.GetSyncStall() > maxSyncStall {
+	if l.isStalled() {
 		l.dueTime = now + unchangedInterval
 		return nil
 	}
@@ -142,7 +142,7 @@ func (l *heartbeatLoop) sendHeartbeat(ctx context.Context, heartbeat *pb.ServerH
 	heartbeat.IsReset, l.isReset = l.isReset, false
 	heartbeat.AddressVersion, heartbeat.QuarantinedStoreIds = l.addressVersion.Load(), l.quarantinedIDs
 	heartbeat.MemoryState, heartbeat.SupportedVersion = l.GetMemoryState(), uint32(schema.CurrentVersion)
-	heartbeat.IsLoading, heartbeat.IsDiskFull = l.Host.IsLoading(), l.Host.IsDiskFull()
+	heartbeat.IsLoading, heartbeat.IsDiskFull, heartbeat.LacksSnapshotMemory = l.Host.IsLoading(), l.Host.IsDiskFull(), l.Host.LacksSnapshotMemory()
 	heartbeat.Term, heartbeat.CatalogVersion = l.term.Load(), l.catalog.Load().GetVersion()
 	heartbeat.Subscriptions = l.reporter.listSubscriptions()
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)

@@ -7,9 +7,14 @@ import (
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
+// isStalled reports whether stall reports replace the heartbeats.
+func (a *Agent) isStalled() bool {
+	return a.Node.Store.GetSyncStall() > maxSyncStall || a.Host.IsCheckpointStalled()
+}
+
 func (a *Agent) runStallReports(ctx context.Context) {
 	for clock.Sleep(ctx, heartbeatInterval) == nil {
-		if a.Node.Store.GetSyncStall() > maxSyncStall {
+		if a.isStalled() {
 			a.reportStall(ctx)
 		}
 	}

@@ -71,8 +71,11 @@ func Diagnose(status *pb.ClusterStatus, servers []*pb.ServerInfo, unavailableFil
 	if names := listInState(pb.MemoryState_MEMORY_STATE_HIGH); len(names) != 0 {
 		addProblem(LevelDegraded, memoryAction, "Servers near their memory limit: %d%s. They take no new replicas or directories.", len(names), formatNames(names))
 	}
-	var downServers, downManagers, joiningManagers, fullServers, stalledServers []string
+	var downServers, downManagers, joiningManagers, fullServers, stalledServers, refusingServers []string
 	for _, server := range servers {
+		if server.LacksSnapshotMemory {
+			refusingServers = append(refusingServers, server.Name)
+		}
 		if server.IsDiskFull {
 			fullServers = append(fullServers, server.Name)
 		} else if server.IsStalled {
@@ -94,6 +97,10 @@ func Diagnose(status *pb.ClusterStatus, servers []*pb.ServerInfo, unavailableFil
 	if len(fullServers) != 0 {
 		addProblem(LevelDegraded, "Free space in the data directory of each one.",
 			"Servers with a full disk: %d%s. They take no new replicas.", len(fullServers), formatNames(fullServers))
+	}
+	if len(refusingServers) != 0 {
+		addProblem(LevelDegraded, memoryAction,
+			"Servers without the memory for a snapshot: %d%s. Their replicas that need one lag.", len(refusingServers), formatNames(refusingServers))
 	}
 	for _, manager := range status.Managers {
 		if !manager.IsLive {

@@ -104,6 +104,7 @@ type server struct {
 	stall         stallState
 
 	hasQuarantinedStore bool
+	lacksSnapshotMemory bool
 }
 
 func (s *server) getID() uint64  { return s.Record.StoreId }
@@ -156,6 +157,8 @@ type partition struct {
 	report            *pb.PartitionReport
 	load              int64
 	laggingReplicaIDs []uint64
+	// lagStartTime is when laggingReplicaIDs last ceased to be empty.
+	lagStartTime time.Duration
 
 	class partitionClass
 	// graceDeadline ends the time in which the partition counts as open without serving.

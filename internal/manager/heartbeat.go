@@ -136,7 +136,7 @@ func (c *controller) processHeartbeat(conn connection, heartbeat *pb.ServerHeart
 	s.requested = urgencyInstruction // this reply has everything, so no push is needed
 	c.updateLiveness(s)
 	c.updateMemoryState(s, heartbeat.MemoryState)
-	s.isLoading, s.isDiskFull = heartbeat.IsLoading, heartbeat.IsDiskFull
+	s.isLoading, s.isDiskFull, s.lacksSnapshotMemory = heartbeat.IsLoading, heartbeat.IsDiskFull, heartbeat.LacksSnapshotMemory
 	s.hasQuarantinedStore = len(heartbeat.QuarantinedStoreIds) > 0
 	c.updatePlacement(s)
 	c.applyReports(s, heartbeat)
@@ -230,6 +230,9 @@ func (c *controller) applyReport(s *server, report *pb.ReplicaReport) {
 		}
 		if p.term != report.Term {
 			p.transferTarget, p.fileSystem.encodedRoute = 0, nil
+		}
+		if len(p.laggingReplicaIDs) == 0 {
+			p.lagStartTime = c.clock.Now()
 		}
 		p.term, p.isDurable, p.laggingReplicaIDs = report.Term, report.IsConfigurationDurable, report.LaggingReplicaIds
 		c.storeReport(p, s, report.Partition, int64(min(max(report.RequestsPerSecond, 0), 1e9)))

@@ -116,12 +116,20 @@ func (c *controller) isBroken(p *partition, member *pb.GroupMember) bool {
 	return s.isLive && s.hosted[p.record.Id] == member.ReplicaId && s.failureCounts[p.record.Id] >= maxFailureCount
 }
 
+// cannotCatchUp reports whether member has lagged for the repair delay on a server that refuses snapshots. Lag alone
+// is no reason, since a replacement would need the same snapshot.
+func (c *controller) cannotCatchUp(p *partition, member *pb.GroupMember) bool {
+	s := c.servers[member.StoreId]
+	return (s.isDiskFull || s.lacksSnapshotMemory) && slices.Contains(p.laggingReplicaIDs, member.ReplicaId) &&
+		c.clock.Now()-p.lagStartTime >= c.config.RepairDelay
+}
+
 // findUnfitVoters returns the voters that have to leave, those without a live replica first, and the
 // stores of the others. A server that is down for less than the repair delay is fit.
 func (c *controller) findUnfitVoters(p *partition) (unfit []*pb.GroupMember, fit []uint64) {
 	for _, member := range p.record.Group.Members {
 		switch s := c.servers[member.StoreId]; {
-		case s.isActive() && !s.isDead && !c.isMissing(p, member) && !c.isBroken(p, member):
+		case s.isActive() && !s.isDead && !c.isMissing(p, member) && !c.isBroken(p, member) && !c.cannotCatchUp(p, member):
 			fit = append(fit, member.StoreId)
 		case c.isReplicaLive(p, member):
 			unfit = append(unfit, member)

@@ -56,6 +56,7 @@ func (m *manager) listServers(context.Context, *rpc.Peer, *pb.Empty) (*pb.Server
 				State: record.State, IsLive: s.isLive, ReplicaCount: uint64(len(s.Partitions)), SilenceNanoseconds: int64(c.clock.Now() - s.heartbeatTime)}
 			if s.isLive {
 				info.MemoryState, info.IsDiskFull, info.HasQuarantinedStore = s.memoryState, s.isDiskFull, s.hasQuarantinedStore
+				info.LacksSnapshotMemory = s.lacksSnapshotMemory
 				info.ReplicaCount += uint64(len(s.Deletions))
 				info.LeaderCount, info.RequestsPerSecond = uint64(len(s.led)), float64(s.load)
 			} else if c.clock.Now() < s.stall.expiry {

@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
 	"github.com/mulberry-render-works/rangefs/internal/health"
-	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/manager"
 	"github.com/mulberry-render-works/rangefs/internal/store"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
@@ -117,7 +117,7 @@ func TestRestartAfterFreeingTheOnlyCheckpointKeepsTheStore(t *testing.T) {
 	})
 }
 
-func TestKnownBugRefusingServerIsNotRepaired(t *testing.T) {
+func TestServerWhoseCheckpointHangsIsRepaired(t *testing.T) {
 	config := testcluster.Config{ServerCount: 4, Manager: manager.Config{RepairDelay: 10 * time.Second, DisableBalancing: true}}
 	config.Server.StoreTuning = store.Tuning{CheckpointLogBytes: 256, MaxLiveLogBytes: 4096}
 	runCluster(t, config, func(t *testing.T, c cluster) {
@@ -136,10 +136,49 @@ func TestKnownBugRefusingServerIsNotRepaired(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 		}
 		time.Sleep(2 * time.Minute)
-		var violation error
-		if problems := c.describeProblems(); problems != "[]" && !strings.Contains(problems, node.Name) {
-			violation = fmt.Errorf("%s is neither repaired nor named: %s", node.Name, problems)
-		}
-		knownbug.ExpectFailure(t, "refusing-server-is-not-repaired", violation)
+		require.Contains(t, c.describeProblems(), "Servers with a stalled disk: 1 ("+node.Name)
+		require.False(t, slices.Contains(c.listHolders("show"), node))
+		require.Zero(t, c.getStatus().UnderReplicatedPartitionCount)
 	})
+}
+
+// restartFollowerInNeedOfSnapshot calls prepare while the follower is stopped, and returns it.
+func (c cluster) restartFollowerInNeedOfSnapshot(prepare func(*testcluster.Node)) *testcluster.Node {
+	fileSystem := c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
+	node := c.listHolders("show")[2]
+	node.Kill()
+	for path := range makeDirectories(c.t, fileSystem, "a", 100) {
+		require.NoError(c.t, fileSystem.SetXattr(c.t.Context(), path, "user.padding", make([]byte, 32<<10), 0))
+	}
+	time.Sleep(2 * time.Second)
+	prepare(node)
+	node.Start()
+	return node
+}
+
+func newSnapshotConfig(serverCount int) testcluster.Config {
+	config := testcluster.Config{ServerCount: serverCount, Manager: manager.Config{DisableBalancing: true}}
+	config.Server.StoreTuning = store.Tuning{SegmentBytes: 128 << 10, CheckpointLogBytes: 256}
+	return config
+}
+
+func TestVoterThatRefusesSnapshotsIsRepaired(t *testing.T) {
+	const memoryLimit = 8 << 20
+	for problem, prepare := range map[string]func(*testcluster.Node){
+		"Servers without the memory for a snapshot": func(node *testcluster.Node) { node.MemoryUsage.Store(memoryLimit * 3 / 4) },
+		"Servers with a full disk":                  func(node *testcluster.Node) { node.Disk.SetCapacity(node.Disk.UsedBytes() + 1<<20) },
+	} {
+		t.Run(problem, func(t *testing.T) {
+			config := newSnapshotConfig(4)
+			config.Server.MemoryLimit = memoryLimit
+			runCluster(t, config, func(t *testing.T, c cluster) {
+				node := c.restartFollowerInNeedOfSnapshot(prepare)
+				time.Sleep(manager.DefaultRepairDelay / 2)
+				assert.Contains(t, c.describeProblems(), problem+": 1 ("+node.Name)
+				require.True(t, slices.Contains(c.listHolders("show"), node), "the replica was moved before the repair delay")
+				c.waitUntilSettled(manager.DefaultRepairDelay)
+				c.waitUntil(2*time.Minute, "no problem is listed", func() bool { return c.describeProblems() == "[]" })
+			})
+		})
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -45,6 +46,12 @@ func (w limitedWriter) Write(data []byte) (int, error) {
 
 // refusesEntries reports whether new entries must wait for the WAL's writes, or for a checkpoint.
 func (h *Host) refusesEntries() bool { return h.store.IsBacklogged() || h.isLogFull.Load() }
+
+// stalledCheckpointThreshold exceeds the wait for a checkpoint on a disk that is only busy.
+const stalledCheckpointThreshold = 10 * time.Second
+
+// IsCheckpointStalled reports whether new entries have waited for a checkpoint for stalledCheckpointThreshold.
+func (h *Host) IsCheckpointStalled() bool { return h.isCheckpointStalled.Load() }
 
 // captureState returns the applied state and its position.
 func (g *Group) captureState() (store.Checkpoint, Snapshot) {

@@ -91,6 +91,8 @@ type Host struct {
 	isMemoryExhausted, isMemoryCritical, isStopping atomic.Bool
 	// availableMemory is what remains of the value of SetAvailableMemory.
 	availableMemory, reserveMemory atomic.Int64
+	// lacksMemoryUntil is the time.Duration at which LacksSnapshotMemory ends.
+	lacksMemoryUntil atomic.Int64
 	// exhaustedPeers holds the store ids of the live peers that are out of memory, or is nil.
 	exhaustedPeers atomic.Pointer[[]uint64]
 	// criticalPeers is the same for those that have called SetMemoryCritical.
@@ -98,6 +100,7 @@ type Host struct {
 	isDiskStalled atomic.Bool
 	// isLogFull is true while new entries wait for the checkpoint that is being written.
 	isLogFull, isWritingCheckpoint atomic.Bool
+	isCheckpointStalled            atomic.Bool
 
 	// These hold a time.Duration of clock, or 0. pauseTime is an instant within the last pause of the process.
 	managerContactTime, suspicionReviewTime, pauseTime, quorumLossTime atomic.Int64

@@ -64,6 +64,7 @@ func (h *Host) runLiveness() {
 			if isFull := h.isWritingCheckpoint.Load() && h.store.IsLogFull(); !h.isLogFull.Swap(isFull) || !isFull {
 				logFullSince = now
 			}
+			h.isCheckpointStalled.Store(now-logFullSince >= stalledCheckpointThreshold)
 			stall := max(h.store.GetSyncStall(), now-logFullSince)
 			if stall >= slowDiskThreshold {
 				slowUntil = now + slowDiskPeriod

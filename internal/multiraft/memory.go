@@ -8,8 +8,17 @@ import (
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
-// refusedSizeLifetime is the time after which a snapshot is transferred again, since the state may have shrunk.
-const refusedSizeLifetime = time.Minute
+const (
+	// refusedSizeLifetime is the time after which a snapshot is transferred again, since the state may have shrunk.
+	refusedSizeLifetime = time.Minute
+	// memoryRefusalPeriod exceeds the interval between a leader's offers of a refused snapshot.
+	memoryRefusalPeriod = 30 * time.Second
+)
+
+// LacksSnapshotMemory reports whether a voter has refused a snapshot for its size within the last memoryRefusalPeriod.
+func (h *Host) LacksSnapshotMemory() bool {
+	return h.clock.Now() < time.Duration(h.lacksMemoryUntil.Load())
+}
 
 // SetMemoryExhausted sets a flag that the heartbeats carry to the peers. See Group.IsMemoryExhausted.
 func (h *Host) SetMemoryExhausted(isExhausted bool) { h.isMemoryExhausted.Store(isExhausted) }
@@ -66,6 +75,7 @@ func (g *Group) checkSnapshotSize(header *pb.RaftSnapshotHeader) error {
 		if size -= g.replica.GetCheckpointSize(); !header.IsOptional || size <= 0 || size-g.host.reserveMemory.Load() <= available {
 			return nil
 		}
+		g.host.lacksMemoryUntil.Store(int64(g.host.clock.Now() + memoryRefusalPeriod))
 	}
 	if size > available {
 		return fmt.Errorf("a snapshot that adds %d bytes exceeds the %d bytes that the memory limit leaves", size, available)

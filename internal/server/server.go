@@ -124,6 +124,7 @@ func (s *server) serve(ctx context.Context) error {
 		s.cuts.expire(math.MaxInt64)
 	}()
 	s.registerHandlers()
+	s.checkMemory() // The first snapshots arrive before the first maintenance.
 	if err := s.host.Start(); err != nil {
 		return err
 	}
