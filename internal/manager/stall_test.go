@@ -182,3 +182,23 @@ func TestVoterThatRefusesSnapshotsIsRepaired(t *testing.T) {
 		})
 	}
 }
+
+func TestFullDiskReceivesFewSnapshots(t *testing.T) {
+	runCluster(t, newSnapshotConfig(3), func(t *testing.T, c cluster) {
+		var attemptCount atomic.Int64
+		node := c.restartFollowerInNeedOfSnapshot(func(node *testcluster.Node) {
+			node.Disk.SetFault(func(operation memorydisk.Operation, path string) error {
+				if operation != memorydisk.OperationWrite || !strings.HasSuffix(path, ".checkpoint") {
+					return nil
+				}
+				attemptCount.Add(1)
+				return syscall.ENOSPC
+			})
+		})
+		time.Sleep(3 * time.Minute)
+		require.Contains(t, c.describeProblems(), "Servers with a full disk: 1")
+		require.LessOrEqual(t, attemptCount.Load(), int64(7))
+		node.Disk.SetFault(nil)
+		c.waitUntilSettled(time.Minute)
+	})
+}

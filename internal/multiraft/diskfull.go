@@ -1,18 +1,39 @@
 package multiraft
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/disk"
+	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
-// diskFullPeriod is how long a disk counts as full after it had no space for a snapshot.
-const diskFullPeriod = time.Minute
+const (
+	// diskFullPeriod is how long a disk counts as full after it had no space for a snapshot.
+	diskFullPeriod = time.Minute
+	// That replica then refuses transfers for optionalSnapshotDelay, or for requiredSnapshotDelay if the quorum needs it.
+	optionalSnapshotDelay = diskFullPeriod / 2
+	requiredSnapshotDelay = time.Second
+)
 
-func (h *Host) observeSnapshotWriteError(err error) {
+// checkSnapshotSpace is called before a transfer. Each attempt takes the last free space, which the WAL needs.
+func (g *Group) checkSnapshotSpace(header *pb.RaftSnapshotHeader) error {
+	delay := requiredSnapshotDelay
+	if header.IsOptional {
+		delay = optionalSnapshotDelay
+	}
+	if failureTime := time.Duration(g.diskFullTime.Load()); failureTime != 0 && g.host.clock.Now()-failureTime < delay {
+		return fmt.Errorf("the disk had no space for a snapshot of group %d less than %v ago", g.id, delay)
+	}
+	return nil
+}
+
+func (g *Group) observeSnapshotWriteError(err error) {
 	if !disk.IsFull(err) {
 		return
 	}
+	h := g.host
+	g.diskFullTime.Store(int64(h.clock.Now()))
 	if !h.IsDiskFull() {
 		h.logger.Warn("the disk has no space for a snapshot", "error", err)
 	}

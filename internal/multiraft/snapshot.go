@@ -187,7 +187,7 @@ func (h *Host) receiveSnapshot(senderStoreID uint64, chunks *chunkStream) error 
 	if err != nil {
 		return err
 	}
-	if err := g.checkSnapshotSize(header); err != nil {
+	if err := errors.Join(g.checkSnapshotSize(header), g.checkSnapshotSpace(header)); err != nil {
 		return err
 	}
 	select {
@@ -203,7 +203,7 @@ func (h *Host) receiveSnapshot(senderStoreID uint64, chunks *chunkStream) error 
 	}
 	file, err := g.replica.WriteCheckpoint(store.Checkpoint{Index: header.Index, Term: header.IndexTerm, Descriptor: header.Group}, chunks.copyPayload)
 	if err != nil {
-		h.observeSnapshotWriteError(err)
+		g.observeSnapshotWriteError(err)
 		return err
 	}
 	defer file.Discard()
