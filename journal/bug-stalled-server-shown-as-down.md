@@ -15,7 +15,8 @@ A stalled server sends no heartbeats.
 ## Fix
 
 It sends a stall report each second instead. The managers still treat it as down for placement and repair, but `status` names its
-disk as full or stalled, and `server list` shows `stalled`.
+disk as full or stalled, and `server list` shows `stalled`. A review by a model found that the dashboard and `server list --json`
+still showed it as down; they now do the same.
 
 ## Cost
 
@@ -23,4 +24,4 @@ One more method, which managers of the first release refuse.
 
 ## Test
 
-`TestStatusNamesTheDiskOfAStalledServer`.
+`TestStatusNamesTheDiskOfAStalledServer`, `TestStalledServerIsNotShownAsDown`.

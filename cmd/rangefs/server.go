@@ -16,6 +16,7 @@ type serverDocument struct {
 	Name              string  `json:"name"`
 	Address           string  `json:"address"`
 	IsLive            bool    `json:"up"`
+	IsStalled         bool    `json:"stalled"`
 	State             string  `json:"state"`
 	Zone              string  `json:"zone"`
 	Host              string  `json:"host"`
@@ -71,7 +72,7 @@ func newServerListCommand(options *globalOptions) *cobra.Command {
 			for _, s := range list.Servers {
 				silence, state := time.Duration(s.SilenceNanoseconds), formatEnum(s.State, "SERVER_STATE_")
 				documents = append(documents, serverDocument{
-					Name: s.Name, Address: s.Address, IsLive: s.IsLive, State: state, Zone: s.Zone, Host: s.Host, StoreID: formatID(s.StoreId),
+					Name: s.Name, Address: s.Address, IsLive: s.IsLive, IsStalled: s.IsStalled, State: state, Zone: s.Zone, Host: s.Host, StoreID: formatID(s.StoreId),
 					ReplicaCount: s.ReplicaCount, LeaderCount: s.LeaderCount, RequestsPerSecond: s.RequestsPerSecond, SilenceSeconds: silence.Seconds(),
 				})
 				liveness := formatLiveness(s.IsLive)

@@ -158,3 +158,16 @@ func TestRatesEndWithTheLastServer(t *testing.T) {
 		require.Equal(t, historyPoint{Time: time.Now().UnixMilli()}, history[len(history)-1])
 	})
 }
+
+type stalledCluster struct{ largeCluster }
+
+func (*stalledCluster) ListServers(context.Context) (*pb.ServerList, error) {
+	return &pb.ServerList{Servers: []*pb.ServerInfo{{Name: "a", IsStalled: true}, {Name: "b"}}}, nil
+}
+
+func TestStalledServerIsNotShownAsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		servers := getState(t, runDashboard(t, new(stalledCluster))).Servers
+		require.Equal(t, []serverDocument{{Name: "a", State: "stalled"}, {Name: "b", State: "down"}}, servers)
+	})
+}

@@ -34,6 +34,8 @@ func getServerState(server *pb.ServerInfo) string {
 	switch {
 	case !isActive && server.ReplicaCount == 0:
 		return "drained"
+	case server.IsStalled:
+		return "stalled"
 	case !server.IsLive:
 		return "down"
 	case !isActive:

@@ -3,7 +3,7 @@
 import { createElement, createTable, formatExact, formatLatency, getColor, getElement, prepareCanvas } from "./elements.js";
 
 const MAX_ROW_COUNT = 8;
-const STATE_COLORS = { down: "unavailable", draining: "degraded", up: "read", drained: "fsync" };
+const STATE_COLORS = { down: "unavailable", stalled: "unavailable", draining: "degraded", up: "read", drained: "fsync" };
 
 function drawBars(canvas, servers, maxRate) {
   const { context, width, height } = prepareCanvas(canvas);
@@ -12,7 +12,7 @@ function drawBars(canvas, servers, maxRate) {
   for (const [state, color] of Object.entries(STATE_COLORS).toReversed()) {
     context.fillStyle = getColor(color);
     servers.forEach((server, index) => {
-      const barHeight = state === "down" ? height : Math.max(2, (height * server.request_rate) / maxRate);
+      const barHeight = color === "unavailable" ? height : Math.max(2, (height * server.request_rate) / maxRate);
       if (server.state === state) context.fillRect((index + 0.5) * pitch - barWidth / 2, height - barHeight, barWidth, barHeight);
     });
   }
@@ -41,5 +41,5 @@ export function renderServers(servers) {
   ]);
   getElement("servers").replaceChildren(createTable(["Server", "Zone", "State", "Requests/s", "fsync p99", "Leaders", "Replicas"], rows, 3));
   getElement("server-note").textContent =
-    matches.length > rows.length ? `${rows.length} of ${formatExact(matches.length)} servers: those that are down, then the busiest.` : "";
+    matches.length > rows.length ? `${rows.length} of ${formatExact(matches.length)} servers: those that are down or stalled, then the busiest.` : "";
 }
