@@ -39,7 +39,7 @@ partition, and waits for the failover of any partition on it.
 These follow from reading Linux 6.12, and were not reproduced, except the first three:
 
 - If the mount leaves a racing rename to the server, a caller without write permission gets the kernel's `EACCES`, where a local disk reports
-  `EINVAL`, `ENOTEMPTY` or `ENOENT` first. `TestRenameHasTheResultOfOneInstant` therefore runs as root where its rename can change nothing.
+  `EINVAL`, `ENOTEMPTY` or `ENOENT` first. This was [fixed later](bug-forbidden-rename-gets-eacces.md).
 - `fchmod`, `fchown` and `futimens` are first checked against the owner that the kernel saw last, so they can be refused after another
   client's `chown` until the next `stat`. `fuse_do_setattr` calls `setattr_prepare` before any request, so the mount cannot
   prevent it (`TestKnownBugFchmodUsesFormerOwner`).

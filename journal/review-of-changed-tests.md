@@ -15,7 +15,7 @@ bug was committed.
 | `TestDepthAddsNoServerRequest` | Renamed, and allows two requests per directory. | **Looser, not restorable.** It is the cost in `bug-mount-misses-permission-checks.md`. 300 stats at depth 8 take 5,100 requests with or without the path cache, so the test no longer detects a mount without one. |
 | `TestWarmCacheMakesEachCallOneRequest` | An uncached client repeats its first walk. | The cost of a fix. The counts are still exact. |
 | `TestServerThatWasSlowIsNotProbedWithinItsLatency` | A fast response keeps the peak. | As strict; the old assertion required the bug. The failover limit is unchanged. |
-| `TestRenameHasTheResultOfOneInstant` | Five scenarios run as root. | **Narrower.** The errnos are unchanged, but a caller without write permission can now get `EACCES` there, which the same journal file records. |
+| `TestRenameHasTheResultOfOneInstant` | Five scenarios run as root. | **Narrower.** The errnos are unchanged, but a caller without write permission can now get `EACCES` there, which the same journal file records. The released test was [restored](bug-forbidden-rename-gets-eacces.md) later. |
 | `TestBurstStaysWithinTheMemoryLimit` | Layouts replace extended attributes. | Same sizes, concurrency and limit, and similar peaks. The case "large requests" missed three planted admission bugs, both before and after the change. |
 | `TestPermissions` and the FIFO tests | One mode of the mount remains, and gives `EACCES`. | As strict. They fail without `default_permissions`. |
 | `TestIncompatibleVersionsAreRefused` | The identity gets a valid checksum. | As strict. |

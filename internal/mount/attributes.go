@@ -152,6 +152,9 @@ func (f *fileSystem) recoverAttributes(c call, number uint64, attributes client.
 func (f *fileSystem) getNodeAttributes(c call, number uint64) (client.Attributes, error) {
 	if _, isDirectory := f.nodes.getStep(c.nodeID); isDirectory || number == inode.Root {
 		attributes, err := f.fetchDirectory(c, number)
+		if err == nil {
+			err = f.checkForbiddenRename(c, &attributes)
+		}
 		return f.recoverAttributes(c, number, attributes, err)
 	}
 	attributes, err := f.getAttributes(c, number)

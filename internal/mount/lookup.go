@@ -17,6 +17,9 @@ import (
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	return f.serve(interrupt, header, func(c call) error {
 		lookup := lastLookup{parent: header.NodeId, parentID: c.nodeID, name: name, isRetry: c.thread.isRetrying()}
+		if last := &c.thread.lookup; !last.isHandled && last.parent == lookup.parent && last.name == name {
+			lookup.wasJustFound = last.node.id != 0 || last.wasJustFound
+		}
 		if lookup.isRetry {
 			lookup.systemCall, _ = c.readSystemCall() // See isPathRetry for an unknown call.
 			// No request marks the end of a stat(2) or an access(2).

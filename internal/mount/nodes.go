@@ -197,6 +197,16 @@ func (t *nodeTable) acquireNew(request nodeRequest) nodeReply {
 	return reply
 }
 
+// acquireAgain counts a reply with nodeID. The result is zero if that node has left the name, or is forgotten.
+func (t *nodeTable) acquireAgain(nodeID uint64, request nodeRequest) nodeReply {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if node := t.byNodeID[nodeID]; node != nil && node.parent == request.parent && node.name == request.name {
+		return node.countReply(&request)
+	}
+	return nodeReply{}
+}
+
 func (t *nodeTable) findUnmoved(request nodeRequest, isTemporary bool) *directoryNode {
 	for _, node := range t.byNumber[request.number] {
 		if node.parent == request.parent && node.isTemporary == isTemporary && !node.isUncertain && request.allows(node) {

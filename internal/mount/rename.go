@@ -149,33 +149,41 @@ func (f *fileSystem) getKernelOperand(step, other walkStep) (operand renameOpera
 	return operand, isCertain
 }
 
-// verifyRefusal reports whether the rename had the errno refusal at one instant. It reads the target between two equal
-// reads of the source and of the ancestors. Every move of the source changes its change time.
+// verifyRefusal reports whether the rename had the errno refusal at one instant.
 func (f *fileSystem) verifyRefusal(c call, flags uint64, source, target walkStep, refusal syscall.Errno) bool {
+	return refusal == f.readRefusal(c, flags, source, target, refusal != syscall.EEXIST, maxVerificationAttempts)
+}
+
+// readRefusal returns the result of getRefusal at one instant, or zero after maxAttempts. It reads the target between two equal
+// reads of the source and, with needsAncestors, of the ancestors. Every move of the source changes its change time.
+func (f *fileSystem) readRefusal(c call, flags uint64, source, target walkStep, needsAncestors bool, maxAttempts int) syscall.Errno {
 	readState := func() (state renameState, err error) {
 		info, err := f.root.LstatAt(c.ctx, source.parent, source.name)
 		state.source, state.changeTime, state.isDirectory = info.Inode, info.Attributes.ChangeTime, info.IsDir()
 		for index, parent := range [...]uint64{source.parent, target.parent} {
-			if err == nil && refusal != syscall.EEXIST && source.parent != target.parent {
+			if err == nil && needsAncestors && source.parent != target.parent {
 				state.ancestors[index], err = f.readAncestors(c, parent)
 			}
 		}
 		return state, err
 	}
 	before, err := readState()
-	for attempt := 0; attempt < maxVerificationAttempts && err == nil; attempt++ {
+	for attempt := 0; attempt < maxAttempts && err == nil; attempt++ {
 		entry, lookupErr := f.root.LookupAt(c.ctx, target.parent, target.name)
 		if lookupErr != nil && !errors.Is(lookupErr, syscall.ENOENT) {
-			return false
+			return 0
 		}
 		var after renameState
 		if after, err = readState(); err == nil && reflect.DeepEqual(before, after) {
-			return refusal == getRefusal(flags, renameOperand{true, after.isDirectory, slices.Contains(after.ancestors[1], after.source)},
+			return getRefusal(flags, renameOperand{true, after.isDirectory, slices.Contains(after.ancestors[1], after.source)},
 				renameOperand{lookupErr == nil, entry.IsDir(), slices.Contains(after.ancestors[0], entry.Inode)})
 		}
 		before = after
 	}
-	return false
+	if errors.Is(err, syscall.ENOENT) {
+		return syscall.ENOENT
+	}
+	return 0
 }
 
 // renameState is one read of what decides a rename, apart from its target.
@@ -238,6 +246,9 @@ func (f *fileSystem) keepInodeOfSource(c call, lookup *lastLookup) bool {
 		return false
 	}
 	f.withdrawNode(lookup)
+	if f.keepNodeOfSource(c, lookup, former) {
+		return true
+	}
 	lookup.number, lookup.node.id = former.number, former.number|targetAlias
 	if lookup.attributes.Mode = former.mode; former.isDirectory() {
 		if known, found := f.lastSeen.get(former.number); found {

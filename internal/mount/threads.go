@@ -36,6 +36,8 @@ type lastLookup struct {
 	// zero if that is not known.
 	isRetry    bool
 	systemCall systemCall
+	// wasJustFound is set if an earlier lookup has found the name, and the thread has made no other request since.
+	wasJustFound bool
 	// isPending is set if only the mode, owner and group of attributes are current.
 	isPending bool
 	// isHandled is set once the thread has made a later request.

@@ -89,10 +89,21 @@ func (p *walkPath) matchDirectories(steps []walkStep, last walkStep) (firstNames
 	return p.directories[:min(1, len(p.directories))], slices.ContainsFunc(reached, func(step walkStep) bool { return step.parent == start })
 }
 
+// matchLookup reports whether last can be the lookup of the path's name, after steps.
+func (p *walkPath) matchLookup(steps []walkStep, last walkStep) bool {
+	_, isMatch := p.matchDirectories(steps, last)
+	return isMatch && p.name == last.name
+}
+
 // renameCall holds the arguments of a rename.
 type renameCall struct {
 	source, target walkPath
 	flags          uint64
+}
+
+// isOntoItself reports whether both paths have the same components.
+func (r *renameCall) isOntoItself() bool {
+	return r.source.name == r.target.name && slices.Equal(r.source.directories, r.target.directories)
 }
 
 // matchLookups reports whether source and target can be the last two lookups of the rename. The mount does not see the

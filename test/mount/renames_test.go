@@ -17,8 +17,7 @@ import (
 )
 
 // In each scenario another client repeats a cycle of moves. The results of the kernel's two lookups, or its ancestry,
-// can suggest an errno that no instant of that cycle has. Where the rename could succeed, the caller may change nothing, so
-// EACCES stands for success.
+// can suggest an errno that no instant of that cycle has. The caller may change nothing, so EACCES stands for success.
 func TestRenameHasTheResultOfOneInstant(t *testing.T) {
 	const eacces, einval = syscall.EACCES, syscall.EINVAL
 	for name, scenario := range map[string]struct {
@@ -40,11 +39,7 @@ func TestRenameHasTheResultOfOneInstant(t *testing.T) {
 			directory, stop := startMoves(t, scenario.script, scenario.moves)
 			defer stop()
 			root := int(openFile(t, directory, os.O_RDONLY).Fd())
-			uid := 0
-			if scenario.expected == eacces {
-				uid = otherID
-			}
-			repeatAs(t, uid, func() {
+			repeatUnprivileged(t, func() {
 				err := unix.Renameat2(root, scenario.source, root, scenario.target, scenario.flags)
 				require.NoError(t, ignoreErrnos(err, syscall.ENOENT, scenario.expected))
 			})
@@ -52,12 +47,21 @@ func TestRenameHasTheResultOfOneInstant(t *testing.T) {
 	}
 }
 
+// The kernel passes the permission check of the source's parent, and fails that of the target's.
+func TestRenameIntoForbiddenDirectoryHasTheResultOfOneInstant(t *testing.T) {
+	directory, stop := startMoves(t, "mkdir -p p/a q; chmod 777 q", "p/a>q/a q/a>p/a")
+	defer stop()
+	repeatUnprivileged(t, func() {
+		require.NoError(t, ignoreErrnos(unix.Rename(directory+"/q/a", directory+"/p/a/c"), syscall.ENOENT, syscall.EINVAL))
+	})
+}
+
 // The target's parent is inside the source at some instants, so both results are right, also for the kernel's only retry.
 func TestRenameIsNotStaleWhileTheTargetLeavesTheSource(t *testing.T) {
 	directory, stop := startMoves(t, "mkdir -p a/b/c", "a/b>b b>a/b")
 	defer stop()
 	root := int(openFile(t, directory, os.O_RDONLY).Fd())
-	repeatAs(t, otherID, func() {
+	repeatUnprivileged(t, func() {
 		for _, target := range []string{"a/b/c", "a/b/new", "a/b/c/a"} {
 			require.NoError(t, ignoreErrnos(unix.Renameat(root, "a", root, target), syscall.ENOENT, syscall.EINVAL, syscall.EACCES), target)
 		}
@@ -120,8 +124,8 @@ func startMoves(t *testing.T, script, moves string) (directory string, stop func
 	})
 }
 
-func repeatAs(t *testing.T, uid int, action func()) {
-	runAs(t, uid, uid, nil, func() {
+func repeatUnprivileged(t *testing.T, action func()) {
+	runAs(t, otherID, otherID, nil, func() {
 		for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline); {
 			action()
 		}
