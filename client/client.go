@@ -41,9 +41,11 @@ type Config struct {
 	Credentials *Credentials
 	// Timeout bounds the retries of each request. The default is DefaultTimeout.
 	Timeout time.Duration
-	// DisablePathCache makes every call resolve its whole path on the servers, with one request per
-	// partition on the path. In return, no rename, rmdir, chmod or chown of a directory ever waits for
-	// this client. Set it for a client that is often suspended; see journal/client-path-cache.md.
+	// EnablePathCache caches directories under leases, which saves one request per partition on a path. A rename,
+	// rmdir, chmod or chown of a directory then waits for this client. Set it only on a machine that is never
+	// suspended or migrated: after all of its clocks have stopped, paths can be stale for 4 s.
+	EnablePathCache bool
+	// DisablePathCache overrides EnablePathCache.
 	DisablePathCache bool
 	// DisableSharedPolling reads each reply at once. By default, a process with many connections that awaits
 	// many replies polls for them every 200 µs at most, which saves wake-ups. Set it for a client whose latency
@@ -151,7 +153,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		}
 	}
 	poolConfig := rpc.PoolConfig{SharesPolling: !config.DisableSharedPolling}
-	if !config.DisablePathCache {
+	if config.EnablePathCache && !config.DisablePathCache {
 		c.cache = lease.NewCache(cmp.Or(config.PathCacheEntries, DefaultPathCacheEntries))
 		poolConfig.OnPush = c.handleRevocation
 	}

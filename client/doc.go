@@ -10,8 +10,8 @@
 // from the root, and XxxAt from the inode number in its directory argument. In an XxxAt call on an
 // existing inode, an empty path means that inode itself, whatever its type, as with AT_EMPTY_PATH.
 //
-// Directories on a path are cached under leases that the servers revoke before any change, so the
-// cache never gives a stale answer, and a call with a warm cache is one request at any depth.
+// With [Config.EnablePathCache], directories on a path are cached under leases that the servers revoke
+// before any change, and a call with a warm cache is one request at any depth.
 //
 // # Errors
 //

@@ -18,18 +18,11 @@ A lease is measured only on that clock.
 - Leaders confirm every read, grant and renewal with a majority by default, so no answer depends on a daemon's clock running.
 - Before it uses its cache, a client compares the wall clock with `CLOCK_BOOTTIME`. A forward step, which a hypervisor or a time
   daemon makes after a suspension, expires every timer, and the renewals in flight.
+- The path cache is off by default. That was first rejected for its cost, but it is the only option that covers a client whose clocks have
+  all stopped. Such a client's `unlink` of `/old/file` deleted `/new/file` after the rename had been acknowledged.
 
-## Open
-
-A client whose clocks all stopped has, when it resumes, the same memory and the same inputs as one that never stopped. It must act
-the same in both cases, so it is stale in one unless it asks the owner of every component before each use. That lasts until a
-revocation arrives, the wall clock is corrected, or 4 s have passed.
-
-| Option | Verdict |
-|---|---|
-| Servers wait for a silent client without a limit | One dead client would block directory changes for ever. |
-| Requests carry the lease's expiry on the server's clock | Not built. It misses the calls that the cache answers alone: directory lookups and absent names. |
-| `DisablePathCache` as the default | It [multiplies the requests](leader-leases-against-readindex.md) by 2.2 to 3.6, and starts every call at the root's partition. All creates of a file system would load one leader, which is the hotspot that partitioning exists to prevent. |
+The bug remains for those who turn on [the cache](bug-stopped-clock-extends-path-lease.md) or
+[leader leases](bug-stopped-clock-extends-leader-lease.md).
 
 ## Cost
 
@@ -37,8 +30,11 @@ A read takes two or three round trips instead of one, since it also waits for th
 At saturation, servers take 27 to 37% more CPU per frame. A cached path costs one more
 reading of the wall clock.
 
+Without the cache, calls by path take [2.2 to 3.6 times the requests](leader-leases-against-readindex.md). Each absolute path starts at the
+root's partition, whose leader then bounds their rate, and whose failover stalls them. Mounts already read that partition for each such path.
+A farm at full scale must turn the cache on, or use calls relative to a directory. `rangefs bench` turns it on, as do the tests' Go clients.
+
 ## Test
 
-`TestLeaderServesNoStaleReadAfterItsClockHasStopped` and `TestWallClockEndsPathLeaseAfterSuspension`.
-`TestKnownBugStoppedClockExtendsPathLease` shows the remainder.
-`TestKnownBugStoppedClockExtendsLeaderLease` shows it for leaders with leases.
+`TestLeaderServesNoStaleReadAfterItsClockHasStopped`, `TestWallClockEndsPathLeaseAfterSuspension` and
+`TestDefaultClientResolvesNoStalePathAfterItsClocksHaveStopped`.

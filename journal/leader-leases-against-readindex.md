@@ -42,5 +42,5 @@ In the first configuration, one run with the cache and two without it fell behin
 case for the cache: a client takes part in one task per second, so in a 12 s run many paths are cold or expired. Its two
 clusters ran at the same time.
 
-**The cache stays on.** It divides the requests by 2.2 to 3.6. Without it every call also starts at the root's partition,
+The cache was the default of the first release, and is now off for the same reason as the leases. It divides the requests by 2.2 to 3.6. Without it every call also starts at the root's partition,
 which no placement can spread.

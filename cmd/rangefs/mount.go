@@ -61,7 +61,7 @@ as NAME=VALUE. For /etc/fstab, link /sbin/mount.rangefs to this program; see doc
 				Client: options.getClientConfig(), FileSystemName: strings.TrimSuffix(arguments[0], ":"), MountPoint: arguments[1],
 				DataDirectory: mounting.dataDirectory, AdoptionToken: mounting.adoptionToken, KernelOptions: kernelOptions,
 			}
-			config.Client.DisablePathCache = disablePathCache
+			config.Client.EnablePathCache = !disablePathCache
 			if os.Getenv("GOMAXPROCS") == "" {
 				config.MaxProcessorCount = runtime.GOMAXPROCS(0)
 			}
@@ -78,7 +78,7 @@ as NAME=VALUE. For /etc/fstab, link /sbin/mount.rangefs to this program; see doc
 	flags.StringSliceVarP(&mounting.optionList, "options", "o", nil, "comma-separated mount `OPTIONS`")
 	flags.BoolVar(&mounting.isBackground, "background", false, "return once the file system is mounted")
 	flags.StringVar(&mounting.logFile, "log-file", "", "append the log to `FILE` (default: standard error, or syslog with --background)")
-	flags.BoolVar(&disablePathCache, "disable-path-cache", false, "resolve every path component at the servers; for a machine whose clock can stop")
+	flags.BoolVar(&disablePathCache, "disable-path-cache", true, "resolve every path component at the servers; set to false only on a machine that is never suspended or migrated")
 	_ = command.MarkFlagDirname("data-dir")
 	return command
 }

@@ -3,6 +3,7 @@ package server_test
 import (
 	"errors"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -66,7 +67,28 @@ func TestWallClockEndsPathLeaseAfterSuspension(t *testing.T) {
 
 func TestKnownBugStoppedClockExtendsPathLease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		knownbug.ExpectFailure(t, "stopped-clock-extends-leases", checkPathAfterSuspension(t, &suspendedClock{stopsWallClock: true}))
+		knownbug.ExpectFailure(t, "stopped-clock-extends-path-lease", checkPathAfterSuspension(t, &suspendedClock{stopsWallClock: true}))
+	})
+}
+
+func TestDefaultClientResolvesNoStalePathAfterItsClocksHaveStopped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, writer := startWithDirectories(t, testcluster.Config{}, client.FileSystemOptions{}, 0)
+		require.NoError(t, getError(writer.Mkdir(t.Context(), "/old", 0o755)))
+		require.NoError(t, getError(writer.Create(t.Context(), "/old/file", 0o644)))
+		readerClock := &suspendedClock{stopsWallClock: true}
+		connection, host := cluster.DialWithDefaults(client.Config{Clock: readerClock})
+		reader, err := connection.OpenFileSystem(t.Context(), "show")
+		require.NoError(t, err)
+		require.NoError(t, getError(reader.Stat(t.Context(), "/old/file")))
+
+		for _, node := range cluster.Servers() {
+			cluster.Network.Stall(node.Name, host, 6*time.Second)
+		}
+		start := time.Now()
+		require.NoError(t, writer.Rename(t.Context(), "/old", "/new"))
+		readerClock.lostNanoseconds.Store(int64(time.Since(start)))
+		require.ErrorIs(t, reader.Unlink(t.Context(), "/old/file"), syscall.ENOENT)
 	})
 }
 
@@ -75,7 +97,7 @@ func TestLeaderServesNoStaleReadAfterItsClockHasStopped(t *testing.T) {
 }
 
 func TestKnownBugStoppedClockExtendsLeaderLease(t *testing.T) {
-	knownbug.ExpectFailure(t, "stopped-clock-extends-leases", checkReadAfterStoppedClock(t, true))
+	knownbug.ExpectFailure(t, "stopped-clock-extends-leader-lease", checkReadAfterStoppedClock(t, true))
 }
 
 func checkReadAfterStoppedClock(t *testing.T, enablesLeaderLeases bool) (violation error) {

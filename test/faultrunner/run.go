@@ -140,7 +140,7 @@ func run(ctx context.Context, o *options, logger *slog.Logger) (_ *report, err e
 // dialClients returns clients whose timeouts are shorter than, about as long as, and longer than a failover.
 func (r *runner) dialClients(ctx context.Context) (clients []*client.Client, err error) {
 	for _, timeout := range []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second, 10 * time.Second} {
-		dialed, err := client.Dial(ctx, client.Config{Managers: r.managers, TLSDirectory: r.tlsDirectory, Timeout: timeout, Credentials: &client.Credentials{}})
+		dialed, err := client.Dial(ctx, client.Config{Managers: r.managers, TLSDirectory: r.tlsDirectory, Timeout: timeout, Credentials: &client.Credentials{}, EnablePathCache: true})
 		if err != nil {
 			return clients, err
 		}
