@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"slices"
 
 	"github.com/mulberry-render-works/rangefs/internal/namespace"
 	pb "github.com/mulberry-render-works/rangefs/proto"
@@ -40,6 +41,18 @@ func (p *Partition) GetDecision(key TransactionKey) []*pb.Participant { return p
 
 // HasTransactions reports whether the partition has an intent or a decision.
 func (p *Partition) HasTransactions() bool { return len(p.intents)+len(p.decisions) > 0 }
+
+// FindOldestConflict returns the prepare with the lowest time whose intent conflicts with steps, or nil.
+func (p *Partition) FindOldestConflict(steps []*pb.Step) (oldest *pb.Prepare) {
+	var locks lockTable
+	locks.adjust(steps, 1)
+	for _, intent := range p.intents {
+		if (oldest == nil || intent.Prepare.Time < oldest.Time) && slices.ContainsFunc(intent.Prepare.Steps, locks.conflictsWith) {
+			oldest = intent.Prepare
+		}
+	}
+	return oldest
+}
 
 // HasPendingDeletion reports whether an intent with an index up to maxIndex may add to the queue of deleted inodes.
 func (p *Partition) HasPendingDeletion(maxIndex uint64) bool {

@@ -257,7 +257,7 @@ func (d *Driver) commit(ctx context.Context, txn *transaction, revoked *pb.Revok
 		for _, member := range txn.members[1:] {
 			decision.BatchedResults = append(decision.BatchedResults, &pb.BatchedResult{Session: member.session, Result: member.planner.Result.Encode()})
 		}
-		outcome, err = d.replica.Commit(&pb.PartitionCommand{Session: first.session, Revoked: revoked, Decision: decision})
+		outcome, err = d.commitDecision(ctx, &pb.PartitionCommand{Session: first.session, Revoked: revoked, Decision: decision})
 		if err != nil {
 			// The decision may still apply, so only a leader that has applied past it may abort.
 			d.endTransaction(key)
