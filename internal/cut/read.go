@@ -40,7 +40,7 @@ func (p *Part) tryReplicas(try func(address string) error) (err error) {
 			return nil
 		}
 	}
-	return fmt.Errorf("partition %d: %w: no replica has its snapshot: %v", p.Entry.PartitionId, client.ErrUnavailable, err) //nolint:errorlint // The cause must not decide the class of the error.
+	return fmt.Errorf("partition %d: %w: no replica has its snapshot, which a server drops at a restart or at its memory limit: %v", p.Entry.PartitionId, client.ErrUnavailable, err) //nolint:errorlint // The cause must not decide the class of the error.
 }
 
 func (c *Cut) inspect(ctx context.Context, address string, action pb.CutAction, parts ...*pb.CutPart) (*pb.CutResponse, error) {

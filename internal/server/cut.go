@@ -2,6 +2,7 @@ package server
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -27,6 +28,11 @@ type heldSnapshot struct {
 	*partition.Snapshot
 	expiry      time.Duration
 	readerCount int
+	// initialUsage is the server's memory usage at the first check after the snapshot was taken, or zero before it.
+	initialUsage uint64
+	// eviction ends when the server needs the snapshot's memory.
+	eviction context.Context
+	evict    context.CancelFunc
 }
 
 // cutTable holds the snapshots that the replicas of this server took for consistent cuts.
@@ -45,11 +51,12 @@ func (t *cutTable) add(key cutKey, snapshot *partition.Snapshot, now time.Durati
 	if t.snapshots == nil {
 		t.snapshots = map[cutKey]*heldSnapshot{}
 	}
-	t.snapshots[key] = &heldSnapshot{Snapshot: snapshot, expiry: now + cutLifetime}
+	eviction, evict := context.WithCancel(context.Background())
+	t.snapshots[key] = &heldSnapshot{Snapshot: snapshot, expiry: now + cutLifetime, eviction: eviction, evict: evict}
 }
 
 // update sets the expiry of a snapshot and adds to its readers. It returns nil if there is none.
-func (t *cutTable) update(key cutKey, expiry time.Duration, readerDelta int) *partition.Snapshot {
+func (t *cutTable) update(key cutKey, expiry time.Duration, readerDelta int) *heldSnapshot {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	held := t.snapshots[key]
@@ -57,14 +64,28 @@ func (t *cutTable) update(key cutKey, expiry time.Duration, readerDelta int) *pa
 		return nil
 	}
 	held.expiry, held.readerCount = expiry, held.readerCount+readerDelta
-	return held.Snapshot
+	return held
+}
+
+// evictAtUsage evicts each snapshot during which usage has grown, and reached maxUsage. A snapshot keeps the old version
+// of every changed page, so even deletions add memory.
+func (t *cutTable) evictAtUsage(usage, maxUsage uint64) (evictedCount int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, held := range t.snapshots {
+		if held.initialUsage = cmp.Or(held.initialUsage, usage); usage >= maxUsage && usage > held.initialUsage && held.eviction.Err() == nil {
+			held.evict()
+			evictedCount++
+		}
+	}
+	return evictedCount
 }
 
 func (t *cutTable) expire(now time.Duration) {
 	var expired []*heldSnapshot
 	t.mutex.Lock()
 	for key, held := range t.snapshots {
-		if held.expiry <= now && held.readerCount == 0 {
+		if (held.expiry <= now || held.eviction.Err() != nil) && held.readerCount == 0 {
 			expired = append(expired, held)
 			delete(t.snapshots, key)
 		}
@@ -86,7 +107,7 @@ func (s *server) handleFreeze(conn *rpc.ServerConn, requestID uint64, payload []
 }
 
 // readCut calls read with the snapshot of a part, once the local replica has taken it.
-func (s *server) readCut(ctx context.Context, part *pb.CutPart, read func(*partition.Snapshot) error) error {
+func (s *server) readCut(ctx context.Context, part *pb.CutPart, read func(*heldSnapshot) error) error {
 	ctx, cancel := context.WithTimeout(ctx, cutCatchUpTimeout)
 	defer cancel()
 	for target := s.getReplica(part.PartitionId); target != nil && target.appliedIndex.Load() < part.Index; {
@@ -100,7 +121,15 @@ func (s *server) readCut(ctx context.Context, part *pb.CutPart, read func(*parti
 		return fmt.Errorf("no snapshot of partition %d at log index %d", part.PartitionId, part.Index)
 	}
 	defer func() { s.cuts.update(key, s.clock.Now()+cutLifetime, -1) }()
+	if snapshot.eviction.Err() != nil {
+		return fmt.Errorf("the snapshot of partition %d was dropped at the memory limit", part.PartitionId)
+	}
 	return read(snapshot)
+}
+
+// closeOnEviction keeps a stalled reader of stream from holding the snapshot.
+func (h *heldSnapshot) closeOnEviction(stream *rpc.Stream) (stop func() bool) {
+	return context.AfterFunc(h.eviction, func() { _ = stream.Close() })
 }
 
 func (s *server) inspectCut(ctx context.Context, _ *rpc.Peer, request *pb.CutRequest) (*pb.CutResponse, error) {
@@ -113,12 +142,12 @@ func (s *server) inspectCut(ctx context.Context, _ *rpc.Peer, request *pb.CutReq
 		case pb.CutAction_CUT_ACTION_RELEASE:
 			s.cuts.update(key, 0, 0)
 		case pb.CutAction_CUT_ACTION_GET_DECISIONS:
-			err = s.readCut(ctx, part, func(snapshot *partition.Snapshot) error {
+			err = s.readCut(ctx, part, func(snapshot *heldSnapshot) error {
 				response.Decisions = append(response.Decisions, snapshot.GetState().Decisions...)
 				return nil
 			})
 		case pb.CutAction_CUT_ACTION_GET_CHECKSUM:
-			err = s.readCut(ctx, part, func(snapshot *partition.Snapshot) (err error) {
+			err = s.readCut(ctx, part, func(snapshot *heldSnapshot) (err error) {
 				response.Checksum, err = snapshot.GetChecksum()
 				return err
 			})
@@ -140,7 +169,8 @@ func (s *server) sendCut(stream *rpc.Stream) {
 		err = part.UnmarshalVT(payload)
 	}
 	if err == nil {
-		err = s.readCut(s.tasks.ctx, &part, func(snapshot *partition.Snapshot) error {
+		err = s.readCut(s.tasks.ctx, &part, func(snapshot *heldSnapshot) error {
+			defer snapshot.closeOnEviction(stream)()
 			writer := bufio.NewWriterSize(stream, cutFrameSize)
 			if _, err := snapshot.WriteTo(writer); err != nil {
 				return err

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/mulberry-render-works/rangefs/internal/multiraft"
-	"github.com/mulberry-render-works/rangefs/internal/partition"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -18,7 +17,8 @@ func (s *server) sendExport(stream *rpc.Stream) {
 		err = request.UnmarshalVT(payload)
 	}
 	if err == nil {
-		err = s.readCut(s.tasks.ctx, request.Part, func(snapshot *partition.Snapshot) error {
+		err = s.readCut(s.tasks.ctx, request.Part, func(snapshot *heldSnapshot) error {
+			defer snapshot.closeOnEviction(stream)()
 			for chunk := range snapshot.Export(request.Committed) {
 				if err := stream.WriteFrame(chunk); err != nil {
 					return err

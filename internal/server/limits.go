@@ -15,6 +15,8 @@ const (
 	exhaustedMemoryPercent = 90
 	// criticalMemoryPercent is where the dentries of renames and mkdirs stop growing too.
 	criticalMemoryPercent = 95
+	// cutEvictionPercent is where a server drops the snapshots of dumps and checks.
+	cutEvictionPercent = 99
 	// memoryHysteresisPercent is how far the usage must fall below a level to leave it.
 	memoryHysteresisPercent = 3
 	// quotaReportDivisor: a partition that has used this fraction of the remaining quota reports early.
@@ -55,6 +57,9 @@ func (s *server) checkMemory() {
 	exhaustedUsage := int64(s.config.MemoryLimit / 100 * exhaustedMemoryPercent)
 	s.host.SetAvailableMemory(exhaustedUsage-int64(usage), int64(s.config.MemoryLimit)-exhaustedUsage)
 	s.host.SetMemoryCritical(usage >= s.config.MemoryLimit/100*criticalMemoryPercent)
+	if count := s.cuts.evictAtUsage(usage, s.config.MemoryLimit/100*cutEvictionPercent); count > 0 {
+		s.node.Logger.Warn("dropped the snapshots of a dump or fsck at the memory limit", "snapshot_count", count, "usage_bytes", usage)
+	}
 	previous := s.agent.GetMemoryState()
 	state := getMemoryState(usage, s.config.MemoryLimit, previous)
 	if state == previous {

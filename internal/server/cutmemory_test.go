@@ -1,0 +1,57 @@
+package server_test
+
+import (
+	"fmt"
+	"io"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/btree"
+	"github.com/mulberry-render-works/rangefs/internal/dump"
+	"github.com/mulberry-render-works/rangefs/internal/server"
+	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+)
+
+// The test is not parallel, since btree.UsedBytes covers the process.
+func TestDumpHoldsNoDeletedPagesAtTheMemoryLimit(t *testing.T) {
+	const fileCount, valueSize = 200, 64 << 10
+	for fullServerCount, expected := range map[int]error{2: nil, 3: client.ErrUnavailable} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, config := t.Context(), testcluster.Config{Server: server.Config{MemoryLimit: 100 << 30}}
+			cluster, fileSystem := startWithDirectories(t, config, client.FileSystemOptions{OpenPartitions: 1}, 0)
+			node := client.Node{Initial: client.AttributeChange{Fields: client.FieldLayout, Layout: make([]byte, valueSize)}}
+			var numbers []uint64
+			for index := range fileCount {
+				info, err := fileSystem.Mknod(ctx, fmt.Sprint(index), node)
+				require.NoError(t, err)
+				numbers = append(numbers, info.Inode)
+			}
+			setUsage := func(percent uint64) {
+				for _, node := range cluster.Servers()[:fullServerCount] {
+					node.MemoryUsage.Store(percent << 30)
+				}
+				time.Sleep(time.Second)
+			}
+			var freedBytes int
+			deleteFiles := sync.OnceFunc(func() {
+				for index, number := range numbers {
+					require.NoError(t, fileSystem.Unlink(ctx, fmt.Sprint(index)))
+					require.NoError(t, fileSystem.AcknowledgeDeleted(ctx, number))
+				}
+				setUsage(98)
+				usedBytes := int(btree.UsedBytes())
+				setUsage(99)
+				freedBytes = usedBytes - int(btree.UsedBytes())
+			})
+			setUsage(90)
+			_, err := dump.Write(ctx, cluster.ConnectAdministrator(), "show", io.Discard, dump.Options{OnProgress: func(dump.Summary) { deleteFiles() }})
+			require.GreaterOrEqual(t, freedBytes, fullServerCount*fileCount*valueSize)
+			require.ErrorIs(t, err, expected)
+		})
+	}
+}
