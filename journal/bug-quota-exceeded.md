@@ -17,6 +17,13 @@ Each partition may use all that remained at the last heartbeat.
 Dividing the remainder by the number of partitions was tried and dropped: creates then got `EDQUOT` below the quota
 (`TestBurstWithoutManagersUsesTheRemainderOncePerPartition`). The managers would have to grant shares and reclaim unused ones.
 
+No design is exact and keeps the other promises. Let one inode remain, and let two partitions with a majority each be cut off from each
+other and from the managers. Creates must continue in both, and neither can tell whether the other has had one. So either both take
+theirs, or one fails a create below the quota. Shares only choose which one fails, for as long as the managers or the holder are down.
+
+The first release promises an excess of at most 2 s of creates, and none in one partition. That holds (`TestQuotaOvershootIsBounded`,
+`TestQuotaIsExactInOnePartition`); the 5,510 inodes were created within 107 ms.
+
 ## Cost
 
 None.
