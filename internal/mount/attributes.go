@@ -179,6 +179,9 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 			getAttributes = f.getStatAttributes
 		}
 		attributes, err := getAttributes(c, in.NodeId)
+		if err == nil && attributes.Type() == inode.TypeFIFO { // Its open(2) sends no other request.
+			err = f.checkContentsNode(c)
+		}
 		if err != nil {
 			return err
 		}
@@ -218,6 +221,11 @@ func (f *fileSystem) protectLinkCount(c call, in *fuse.GetAttrIn, attributes *cl
 // SetAttr implements fuse.RawFileSystem.
 func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
+		if in.Valid&fuse.FATTR_SIZE != 0 {
+			if err := f.checkContentsNode(c); err != nil {
+				return err
+			}
+		}
 		if in.Valid&fuse.FATTR_GID != 0 {
 			c.caller = c.caller.assumeGroup(in.Gid)
 		}

@@ -98,7 +98,7 @@ func (f *fileSystem) chooseDirectoryNode(c call, lookup *lastLookup) nodeReply {
 }
 
 // chooseFileNode returns the node id for the lookup of any other inode. It is an alias only in system calls that
-// leave the program no reference to the contents.
+// leave the program no reference to the contents, or that cannot be read. See checkContentsNode.
 func (c call) chooseFileNode(lookup *lastLookup, isContended bool) (nodeID uint64) {
 	nodeID = lookup.number
 	otherNodeID := c.thread.getOtherStep(lookup).nodeID
@@ -108,11 +108,28 @@ func (c call) chooseFileNode(lookup *lastLookup, isContended bool) (nodeID uint6
 			nodeID |= linkAlias
 		case isContended && (current.kind == callUnlink || current.kind == callRename) && otherNodeID != nodeID|removalAlias:
 			nodeID |= removalAlias
-		case current.kind == callRename || err != nil && nodeID == otherNodeID:
+		case current.kind == callRename || err != nil && nodeID == otherNodeID && !c.hasBothNames(lookup):
 			nodeID |= targetAlias // See chooseDirectoryNode.
 		}
 	}
 	return nodeID
+}
+
+// hasBothNames reports whether the file of lookup also had the name of the thread's previous lookup.
+func (c call) hasBothNames(lookup *lastLookup) bool {
+	other := c.thread.getOtherStep(lookup)
+	entry, err := c.caller.LookupAt(c.ctx, other.parent, other.name)
+	return err == nil && entry.Inode == lookup.number && entry.Attributes.LinkCount > 1 && lookup.attributes.LinkCount > 1
+}
+
+// checkContentsNode precedes each use of the contents of a file or a FIFO. An alias has its own page cache, size and pipe, so
+// the kernel must resolve the path again. That lookup has no previous one, and gets no alias.
+func (f *fileSystem) checkContentsNode(c call) error {
+	if c.nodeID&aliasMask != targetAlias {
+		return nil
+	}
+	f.threads.endWalk(c.threadID)
+	return syscall.ESTALE
 }
 
 // errInodeDeleted means that the inode of a name was deleted during its lookup, which must be repeated.

@@ -17,6 +17,9 @@ const writableHandleBit = 1 << 62
 // Open implements fuse.RawFileSystem. For O_TRUNC the kernel sends SETATTR afterwards.
 func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
+		if err := f.checkContentsNode(c); err != nil {
+			return err
+		}
 		if opened := c.thread.lookup; opened.node.id == c.nodeID && opened.isRetry {
 			opened.isOpened = true
 			defer f.threads.recordLookup(c.threadID, &opened) // The retry continues with O_TRUNC.

@@ -57,6 +57,32 @@ func TestCallOnDescriptorOutsideThePIDNamespaceNeverReachesAReplacement(t *testi
 	}
 }
 
+// Two consecutive lookups that find one file could be those of a rename.
+func TestNamesOutsideThePIDNamespaceShareOnePageCache(t *testing.T) {
+	f := startFixture(t)
+	m, other := f.mountInPIDNamespace(), f.mount()
+	mapFile := func(name string) []byte {
+		mapping, err := unix.Mmap(int(openFile(t, m.Path(name), os.O_RDWR).Fd()), 0, 2, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		require.NoError(t, err)
+		return mapping
+	}
+	for name, addName := range map[string]func(oldPath, newPath string) error{"linked": os.Link, "moved": os.Rename} {
+		writeFile(t, other.Path(name), "..")
+		first := mapFile(name)
+		require.NoError(t, errors.Join(tryOpen(m.Path(name), unix.O_PATH), addName(other.Path(name), other.Path(name+"2"))))
+		second := mapFile(name + "2")
+		first[0], second[1] = 'X', 'Y'
+		require.NoError(t, errors.Join(unix.Msync(first, unix.MS_SYNC), unix.Msync(second, unix.MS_SYNC), unix.Munmap(first), unix.Munmap(second)))
+		requireText(t, "XY", other.Path(name+"2"))
+
+		pipe := name + "-pipe"
+		require.NoError(t, unix.Mkfifo(other.Path(pipe), 0o666))
+		openFile(t, m.Path(pipe), os.O_RDONLY|unix.O_NONBLOCK)
+		require.NoError(t, errors.Join(tryOpen(m.Path(pipe), unix.O_PATH), addName(other.Path(pipe), other.Path(pipe+"2"))))
+		require.NoError(t, tryOpen(m.Path(pipe+"2"), os.O_WRONLY|unix.O_NONBLOCK))
+	}
+}
+
 // makeDirectoryInOutage returns the duration and the result of a mkdir(2) that receives timer signals.
 func makeDirectoryInOutage(t *testing.T, timeout string) (time.Duration, error) {
 	f := startFixture(t)
