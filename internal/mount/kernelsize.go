@@ -123,12 +123,21 @@ func (k *kernelSizes) reduceUpperBound(size uint64) bool {
 // A child process makes that call: a process that is killed while it waits for its own reply never exits.
 func (f *fileSystem) lowerKernelSize(ctx context.Context, threadID uint32, file *openFile) {
 	const maxAttempts = 20
-	path := f.findDescriptorPath(threadID, file.number)
+	descriptor, err := openPath(f.findDescriptorPath(threadID, file.number))
+	if err != nil {
+		descriptor, err = f.openKernelInode(ctx, file.number)
+	}
+	if err != nil {
+		return
+	}
+	defer descriptor.Close()
 	file.refresh.writeGate.Lock()
 	defer file.refresh.writeGate.Unlock()
 	for attempt := 0; ; attempt++ {
-		size := readCachedStatus(path).Size
-		if size <= file.getReadableSize() || attempt == maxAttempts || exec.CommandContext(ctx, "/bin/sh", "-c", `test -s "$0" || true`, path).Run() != nil {
+		size := readCachedStatus(fmt.Sprint("/proc/self/fd/", descriptor.Fd())).Size
+		command := exec.CommandContext(ctx, "/bin/sh", "-c", "test -s /proc/self/fd/3 || true")
+		command.ExtraFiles = []*os.File{descriptor}
+		if size <= file.getReadableSize() || attempt == maxAttempts || command.Run() != nil {
 			file.kernelSizes.recordWrite(size)
 			return
 		}

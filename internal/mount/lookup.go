@@ -16,6 +16,9 @@ import (
 // Lookup implements fuse.RawFileSystem.
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	return f.serve(interrupt, header, func(c call) error {
+		if number := parsePrivateName(name); number != 0 {
+			return f.lookUpPrivateName(c, number, out)
+		}
 		lookup := lastLookup{parent: header.NodeId, parentID: c.nodeID, name: name, isRetry: c.thread.isRetrying()}
 		if last := &c.thread.lookup; !last.isHandled && last.parent == lookup.parent && last.name == name {
 			lookup.wasJustFound = last.node.id != 0 || last.wasJustFound

@@ -77,10 +77,10 @@ func TestLockLowersKernelSize(t *testing.T) {
 	require.NoError(t, lockAfterTruncations(t, f.mount().Path("spool"), f.mount().Path("spool")))
 }
 
-func TestKnownBugLockOutsideThePIDNamespaceKeepsKernelSize(t *testing.T) {
+func TestLockOutsideThePIDNamespaceLowersKernelSize(t *testing.T) {
 	skipUnlessRoot(t)
 	f := startFixture(t)
-	knownbug.ExpectFailure(t, "kernel-size-misses-truncation", lockAfterTruncations(t, f.mountInPIDNamespace().Path("spool"), f.mount().Path("spool")))
+	require.NoError(t, lockAfterTruncations(t, f.mountInPIDNamespace().Path("spool"), f.mount().Path("spool")))
 }
 
 func TestKnownBugInvisibleOverwriteIsInterrupted(t *testing.T) {

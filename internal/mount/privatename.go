@@ -1,0 +1,71 @@
+package mount
+
+import (
+	"context"
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// The mount knows no path of an open file. To reach its kernel inode, it looks up a name in the root that no other process can guess.
+
+// privateNamePrefix is followed by the inode number.
+var privateNamePrefix = rand.Text()
+
+// openKernelInode returns an O_PATH descriptor of an open file. It gives up after maxReplyDelay, since the lookup needs the
+// root's partition and the kernel's lock of the root.
+func (f *fileSystem) openKernelInode(ctx context.Context, number uint64) (*os.File, error) {
+	ctx, cancel := context.WithTimeout(ctx, maxReplyDelay)
+	defer cancel()
+	var descriptor *os.File
+	result := make(chan error)
+	go func() {
+		var err error
+		descriptor, err = openPath(filepath.Join(f.mountPoint, privateNamePrefix+strconv.FormatUint(number, 10)))
+		select {
+		case result <- err:
+		case <-ctx.Done():
+			descriptor.Close()
+		}
+	}()
+	select {
+	case err := <-result:
+		return descriptor, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// openPath returns an O_PATH descriptor, whose close sends no request.
+func openPath(path string) (*os.File, error) {
+	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(descriptor), path), nil
+}
+
+// parsePrivateName returns the inode number in name, or zero.
+func parsePrivateName(name string) (number uint64) {
+	if suffix, found := strings.CutPrefix(name, privateNamePrefix); found {
+		number, _ = strconv.ParseUint(suffix, 10, 64)
+	}
+	return number
+}
+
+func (f *fileSystem) lookUpPrivateName(c call, number uint64, out *fuse.EntryOut) error {
+	if f.files.find(number) == nil || int(c.caller.identity.Uid) != os.Geteuid() {
+		return syscall.ENOENT
+	}
+	attributes, err := f.fetchAttributes(c.ctx, number)
+	if err == nil {
+		f.fillEntry(out, number, &attributes)
+	}
+	return err
+}
