@@ -110,18 +110,18 @@ func (k *kernelSizes) getUpperBound() uint64 {
 	return max(k.current, k.upperBound)
 }
 
-// reduceUpperBound reports whether upperBound exceeded size.
+// reduceUpperBound reports whether getUpperBound exceeded size.
 func (k *kernelSizes) reduceUpperBound(size uint64) bool {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	previous := k.upperBound
+	previous := max(k.current, k.upperBound)
 	k.upperBound = size
 	return previous > size
 }
 
 // lowerKernelSize repeats a stat(2) of a file until the kernel has applied the reply, since no notification lowers its size.
 // A child process makes that call: a process that is killed while it waits for its own reply never exits.
-func (f *fileSystem) lowerKernelSize(ctx context.Context, threadID uint32, file *openFile) {
+func (f *fileSystem) lowerKernelSize(ctx context.Context, threadID uint32, file *openFile, attributes *client.Attributes) {
 	const maxAttempts = 20
 	descriptor, err := openPath(f.findDescriptorPath(threadID, file.number))
 	if err != nil {
@@ -137,7 +137,10 @@ func (f *fileSystem) lowerKernelSize(ctx context.Context, threadID uint32, file 
 		size := readCachedStatus(fmt.Sprint("/proc/self/fd/", descriptor.Fd())).Size
 		command := exec.CommandContext(ctx, "/bin/sh", "-c", "test -s /proc/self/fd/3 || true")
 		command.ExtraFiles = []*os.File{descriptor}
-		if size <= file.getReadableSize() || attempt == maxAttempts || command.Run() != nil {
+		if last := file.lastAttributes.Load(); last != nil && last.ChangeTime > attributes.ChangeTime {
+			attributes = last
+		}
+		if size <= attributes.Size || attempt == maxAttempts || command.Run() != nil {
 			file.kernelSizes.recordWrite(size)
 			return
 		}

@@ -27,11 +27,14 @@ func (r *refreshState) waitForWriteGate() {
 func (f *fileSystem) refreshKernel(c call, file *openFile) {
 	ctx, nodeID := c.ctx, c.nodeID
 	attributes, err := f.fetchAttributes(ctx, file.number)
+	file.refresh.mutex.Lock()
+	defer file.refresh.mutex.Unlock()
+	if err == nil && attributes.ChangeTime < file.refresh.changeTime { // A later refresh has overtaken this one.
+		attributes, err = f.fetchAttributes(ctx, file.number)
+	}
 	if ignoreStale(err) != nil {
 		file.lastAttributes.Store(nil)
 	}
-	file.refresh.mutex.Lock()
-	defer file.refresh.mutex.Unlock()
 	if err != nil || attributes.ChangeTime != file.refresh.changeTime || f.mayMissAbandonedWrites(ctx, file) {
 		_ = f.loop.attributeChanges.waitForKernel(c) // Only a termination signal ends the wait early.
 		file.refresh.changeTime = attributes.ChangeTime
@@ -42,7 +45,7 @@ func (f *fileSystem) refreshKernel(c call, file *openFile) {
 	if err == nil {
 		file.kernelSizes.recordLock(attributes.Size)
 		if file.kernelSizes.reduceUpperBound(attributes.Size) {
-			f.lowerKernelSize(ctx, c.threadID, file)
+			f.lowerKernelSize(ctx, c.threadID, file, &attributes)
 		}
 	}
 }

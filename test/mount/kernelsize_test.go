@@ -77,6 +77,20 @@ func TestLockLowersKernelSize(t *testing.T) {
 	require.NoError(t, lockAfterTruncations(t, f.mount().Path("spool"), f.mount().Path("spool")))
 }
 
+func TestConcurrentLocksKeepLoweredKernelSize(t *testing.T) {
+	f := startFixture(t)
+	m, other := f.mount(), f.mount()
+	for _, name := range []string{"a", "b", "c", "d", "e"} {
+		reader := openFile(t, m.Path(name), os.O_CREATE|os.O_RDONLY)
+		stop := startLoops(t, slices.Repeat([]func() error{func() error {
+			return unix.FcntlFlock(reader.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: 1, Len: 1})
+		}}, 8)...)
+		err := lockAfterTruncations(t, m.Path(name), other.Path(name))
+		stop()
+		require.NoError(t, err)
+	}
+}
+
 func TestLockOutsideThePIDNamespaceLowersKernelSize(t *testing.T) {
 	skipUnlessRoot(t)
 	f := startFixture(t)
