@@ -62,7 +62,6 @@ func cutServerLinks(cut func(network *memorynetwork.Network, name, peer string))
 func TestFailoverStall(t *testing.T) { checkFailoverStall(t, setup{}) }
 
 func TestFailoverStallWithLeaderLeases(t *testing.T) {
-	skipWithProcesses(t)
 	var s setup
 	s.cluster.Manager.EnableLeaderLeases, s.cluster.Server.EnableLeaderLeases = true, true
 	checkFailoverStall(t, s)
@@ -136,7 +135,14 @@ func TestBusyClusterHoldsNoElection(t *testing.T) {
 
 // Scenario 16 as well: every node restarts in turn under load.
 func TestKillOfAnyProcessCausesNoError(t *testing.T) {
-	runWorld(t, setup{cluster: testcluster.Config{ServerCount: 3}, needsProcesses: true}, func(t *testing.T, w *world) {
+	t.Run("default", func(t *testing.T) { checkKillOfAnyProcess(t, false) })
+	t.Run("leader leases", func(t *testing.T) { checkKillOfAnyProcess(t, true) })
+}
+
+func checkKillOfAnyProcess(t *testing.T, usesLeaderLeases bool) {
+	s := setup{cluster: testcluster.Config{ServerCount: 3}, needsProcesses: true}
+	s.cluster.Manager.EnableLeaderLeases, s.cluster.Server.EnableLeaderLeases = usesLeaderLeases, usesLeaderLeases
+	runWorld(t, s, func(t *testing.T, w *world) {
 		w.runUnderLoad(load{frames: bench.Settings{Duration: 12 * time.Second}}, func() {
 			for _, node := range w.processes.Nodes() {
 				w.applyToNodes(w.control.Kill, node.Name)
