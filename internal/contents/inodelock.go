@@ -13,6 +13,8 @@ import (
 
 // The mounts' own locks are bytes of separate files, because programs may lock any range of a content file.
 
+const sizeLockName = "size.lock"
+
 func getInodeLock(number uint64, lockType int16) syscall.Flock_t {
 	return syscall.Flock_t{Type: lockType, Start: int64(number % math.MaxInt64), Len: 1}
 }
@@ -24,7 +26,7 @@ func (s *Store) LockSize(ctx context.Context, number uint64, lockType int16) (*F
 		return nil, err
 	}
 	s.hasChanges.Store(true)
-	return s.lockInode(ctx, "size.lock", number, lockType)
+	return s.lockInode(ctx, sizeLockName, number, lockType)
 }
 
 // isInodeLocked reports whether any mount holds the lock of an inode in the lock file name.
