@@ -304,6 +304,9 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 		}
 		writeCount := file.writeCount.Load()
 		data, err := f.readContents(c.ctx, in, buffer[:in.Size])
+		if err == nil && !isDirectRead(in) {
+			data, err = f.limitToCommitted(c.ctx, file, data, in.Offset)
+		}
 		if err == nil && !isDirectRead(in) && len(data) < int(in.Size) {
 			data, err = file.completePaddedRead(c, data, buffer[:in.Size], in.Offset, writeCount)
 		} else if err == nil && isDirectRead(in) {
@@ -313,6 +316,7 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 			return err
 		}
 		if !isDirectRead(in) && file.wasWritable.Load() {
+			f.coverCachedRead(c.nodeID, file, in, data)
 			file.writebacks.recordThread(c.threadID)
 			clear(buffer[len(data):in.Size]) // The kernel pads a short reply.
 			file.cleanPages.record(f.store, buffer[:in.Size], in.Offset)

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -20,6 +21,8 @@ type kernelSizes struct {
 	mutex sync.Mutex
 	// current is the size if the kernel has applied every reply, and upperBound the size if it has applied no decrease.
 	current, upperBound uint64
+	// coveredSize is at most the kernel's size. Only recordIncrease raises it, since the kernel applies a reply at an unknown time.
+	coveredSize uint64
 	// replacedAt holds the former values of current, with the time of their replacement.
 	replacedAt map[uint64]time.Time
 	// observerID is a thread that has received current, or zero.
@@ -34,9 +37,38 @@ func (k *kernelSizes) recordReply(attributes *client.Attributes, isDirty *atomic
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	size := attributes.Size
+	k.coveredSize = min(k.coveredSize, size)
 	if size == k.current || size < k.current && (isDirty.Load() || attributes.ChangeTime < k.commitTime.Load()) {
 		return
 	}
+	k.replaceCurrent(size)
+}
+
+// recordIncrease precedes a notification that raises the kernel's size to size.
+func (k *kernelSizes) recordIncrease(size uint64) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.coveredSize = max(k.coveredSize, size); size > k.current {
+		k.replaceCurrent(size)
+	}
+}
+
+// recordShortRead precedes the reply to a read into the page cache, whose end the kernel may take for its size.
+func (k *kernelSizes) recordShortRead(end uint64) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.coveredSize = min(k.coveredSize, end)
+}
+
+// isCovered reports whether data, which starts at offset, is sure to have only zeros past the kernel's size.
+func (k *kernelSizes) isCovered(data []byte, offset uint64) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	rest := data[len(limitBuffer(data, offset, k.coveredSize)):]
+	return bytes.Count(rest, []byte{0}) == len(rest)
+}
+
+func (k *kernelSizes) replaceCurrent(size uint64) {
 	if k.replacedAt == nil {
 		k.replacedAt = map[uint64]time.Time{}
 	}
@@ -47,7 +79,10 @@ func (k *kernelSizes) recordReply(attributes *client.Attributes, isDirty *atomic
 
 // recordOpen sets the first size, which is that of the last reply before the file was opened.
 func (k *kernelSizes) recordOpen(size uint64) {
-	k.firstOpen.Do(func() { k.confirmSize(size) })
+	k.firstOpen.Do(func() {
+		k.confirmSize(size)
+		k.recordIncrease(size)
+	})
 }
 
 // recordLock follows a lock that has raised the kernel's size to size. Its holder may overwrite the bytes below.

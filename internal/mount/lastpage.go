@@ -1,0 +1,57 @@
+package mount
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// The kernel zeroes a cached page past its size in a write-back, and when it extends the file. Those zeros would pass for a
+// program's stores, so no page may hold data past that size. See journal/bug-kernel-zeroes-cached-append.md.
+
+// limitToCommitted returns the part of data, which is for the page cache at offset, that the kernel's size may cover.
+func (f *fileSystem) limitToCommitted(ctx context.Context, file *openFile, data []byte, offset uint64) ([]byte, error) {
+	if !file.wasWritable.Load() || file.kernelSizes.isCovered(data, offset) {
+		return data, nil
+	}
+	attributes, err := f.fetchAttributes(ctx, file.number)
+	attributes, err = f.recoverDeleted(file.number, attributes, err)
+	return limitBuffer(data, offset, attributes.Size), err
+}
+
+// coverCachedRead raises the kernel's size to the end of data, which is the reply to a read into the page cache.
+func (f *fileSystem) coverCachedRead(nodeID uint64, file *openFile, in *fuse.ReadIn, data []byte) {
+	end := in.Offset + uint64(len(data))
+	if len(data) < int(in.Size) {
+		file.kernelSizes.recordShortRead(end)
+	}
+	if file.kernelSizes.isCovered(data, in.Offset) {
+		return
+	}
+	file.kernelSizes.recordIncrease(end)
+	// The notification sets the size, and then sleeps until that reply unlocks the page.
+	threadPath, raised := make(chan string), make(chan struct{})
+	go func() {
+		defer close(raised)
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		getUnreadableByte() // Its first call can sleep too.
+		name, _ := os.Readlink("/proc/thread-self")
+		threadPath <- "/proc/" + name
+		f.loop.raiseSize(nodeID, end)
+	}()
+	for path, deadline := <-threadPath, time.Now().Add(raiseTimeout); time.Now().Before(deadline); {
+		select {
+		case <-raised:
+			return
+		case <-time.After(time.Millisecond):
+		}
+		if text, _ := os.ReadFile(path + "/stat"); bytes.Contains(text, []byte(") D ")) {
+			return
+		}
+	}
+}

@@ -1,0 +1,39 @@
+package mount
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestLastMappedPageKeepsAppendOfOtherMount(t *testing.T) {
+	f := startSerialFixture(t)
+	a, b := f.mount(), f.mount()
+	for name, raiseSize := range map[string]func(*os.File) error{
+		"fchmod":    func(file *os.File) error { return file.Chmod(0o664) },
+		"ftruncate": func(file *os.File) error { return file.Truncate(8192) },
+		"fallocate": func(file *os.File) error { return unix.Fallocate(int(file.Fd()), 0, 0, 8192) },
+		"lock":      func(file *os.File) error { return errors.Join(file.Sync(), tryFlock(file, unix.LOCK_EX)) },
+		"fstat": func(file *os.File) error {
+			return errors.Join(file.Sync(), unix.Fstat(int(file.Fd()), new(unix.Stat_t)))
+		},
+	} {
+		for suffix, isCommitted := range map[string]bool{" after the commit": true, " before the commit": false} {
+			name := name + suffix
+			writeFile(t, a.Path(name), "head")
+			file, appender := openFile(t, a.Path(name), os.O_RDWR), openFile(t, b.Path(name), os.O_WRONLY)
+			mapping := mapFile(t, file, 8)
+			if writeAt(t, appender, "tail", 4); isCommitted {
+				require.NoError(t, appender.Sync())
+			}
+			mapping[0] = 'H'
+			require.NoError(t, errors.Join(appender.Close(), raiseSize(file), file.Sync(), tryOpen(a.Path(name), os.O_RDONLY)))
+			assert.NoError(t, compareText(t, "Headtail"+string(make([]byte, getOpenStatus(t, file).Size-8)), b.Path(name)), name)
+			assert.Equal(t, "Headtail", string(mapping), name)
+		}
+	}
+}
