@@ -211,10 +211,14 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		if isAppend || isAmbiguous {
 			lockType = syscall.F_WRLCK
 		}
+		var split *splitAppend
+		if isAppend {
+			split = &splitAppend{systemCall: current, threadID: in.Pid, remainingLength: current.readWriteLength(in.Pid)}
+		}
 		err := f.modifyContents(c, in.NodeId, lockType, func(file *openFile, content *contents.File) (err error) {
 			defer func() {
 				if err == nil && isAppend && writtenCount == len(data) {
-					f.updateSplitAppend(file, in, current)
+					f.updateSplitAppend(file, in, split)
 				} else {
 					file.endSplitAppend()
 				}

@@ -23,7 +23,8 @@ type splitAppend struct {
 	timer      *time.Timer
 }
 
-// readWriteLength returns the byte count of a system call of the write(2) family, or zero.
+// readWriteLength returns the byte count of a system call of the write(2) family, or zero. The caller must hold no lock
+// of a file: it waits for an mmap(2) of that process, which may wait for a READ or a write-back.
 func (s *systemCall) readWriteLength(threadID uint32) (length uint64) {
 	switch s.number {
 	case unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
@@ -41,8 +42,7 @@ func mayHaveNextPart(in *fuse.WriteIn) bool {
 }
 
 // updateSplitAppend follows an append to a locked file. It keeps the size lock if the system call has another part.
-func (f *fileSystem) updateSplitAppend(file *openFile, in *fuse.WriteIn, current systemCall) {
-	next := &splitAppend{systemCall: current, threadID: in.Pid, remainingLength: current.readWriteLength(in.Pid)}
+func (f *fileSystem) updateSplitAppend(file *openFile, in *fuse.WriteIn, next *splitAppend) {
 	previous := file.splitAppend
 	if next.remainingLength == 0 {
 		if !mayHaveNextPart(in) {
@@ -52,7 +52,7 @@ func (f *fileSystem) updateSplitAppend(file *openFile, in *fuse.WriteIn, current
 		}
 		return
 	}
-	if previous != nil && previous.systemCall == current && previous.threadID == in.Pid {
+	if previous != nil && previous.systemCall == next.systemCall && previous.threadID == in.Pid {
 		next.remainingLength = previous.remainingLength
 	}
 	file.endSplitAppend()

@@ -1,0 +1,54 @@
+package mount
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/test/harness"
+)
+
+const vectorPathVariable, vectorAppendCount = "TEST_VECTOR_PATH", 300
+
+// With vectorPathVariable, the test binary appends to that file with writev(2), while other threads map its pages.
+func init() {
+	path := os.Getenv(vectorPathVariable)
+	if path == "" {
+		return
+	}
+	appender, _ := unix.Open(path, unix.O_WRONLY|unix.O_APPEND, 0)
+	reader, _ := unix.Open(path, unix.O_RDONLY, 0)
+	for range 2 {
+		go func() {
+			for {
+				mapping, err := unix.Mmap(reader, 0, 1, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_POPULATE)
+				if errors.Join(err, unix.Munmap(mapping)) != nil {
+					os.Exit(1)
+				}
+			}
+		}()
+	}
+	for range vectorAppendCount {
+		if _, err := unix.Writev(appender, [][]byte{[]byte("a"), []byte("b")}); err != nil {
+			os.Exit(1)
+		}
+	}
+	os.Exit(0)
+}
+
+func TestVectorAppendBesideMappingsEnds(t *testing.T) {
+	skipUnlessRoot(t)
+	m := startFixture(t).mount()
+	writeFile(t, m.Path("log"), "ab")
+	job := exec.Command("/proc/self/exe")
+	job.Env = append(os.Environ(), vectorPathVariable+"="+m.Path("log"))
+	defer time.AfterFunc(harness.Timeout, func() { _ = unix.Unmount(m.Directory, unix.MNT_FORCE) }).Stop() // No signal ends the deadlock.
+	require.NoError(t, job.Run())
+	requireText(t, strings.Repeat("ab", vectorAppendCount+1), m.Path("log"))
+}
