@@ -80,3 +80,35 @@ func TestAbandonedDirectoryChangeLetsClientsCacheAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestRepeatedPowerLossesDoNotStarveExchangeOfDirectories(t *testing.T) {
+	runWithDefaults(t, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		f.createRemoteDirectory(u, "remote")
+		f.check(u.Mkdir(f.ctx, "first", 0o755))
+		second := f.check(u.Mkdir(f.ctx, "remote/second", 0o755)).Inode
+		result := make(chan error, 1)
+		var duration time.Duration
+		for round := 0; len(result) == 0; round++ {
+			for _, server := range f.Servers() {
+				server.LosePower()
+			}
+			if round == 0 {
+				go func() {
+					var err error
+					duration = measure(func() {
+						err = u.RenameAt(f.ctx, client.RootInode, "first", client.RootInode, "remote/second", client.RenameOptions{Exchange: true})
+					})
+					result <- err
+				}()
+			}
+			for _, server := range f.Servers() {
+				server.Start()
+			}
+			time.Sleep(3 * time.Second)
+		}
+		require.NoError(t, <-result)
+		require.Greater(t, duration, leaseDuration)
+		require.Equal(t, second, f.check(u.Stat(f.ctx, "first")).Inode)
+	})
+}

@@ -63,6 +63,10 @@ type PartitionCommand struct {
 	WithholdKeys bool `protobuf:"varint,50,opt,name=withhold_keys,json=withholdKeys,proto3" json:"withhold_keys,omitempty"`
 	// Ends that for the keys that were withheld up to this index.
 	ExpireWithheldIndex uint64 `protobuf:"varint,51,opt,name=expire_withheld_index,json=expireWithheldIndex,proto3" json:"expire_withheld_index,omitempty"`
+	// States that the keys which were withheld up to withheld_age_index have been withheld for at least
+	// withheld_age_nanoseconds. It applies only in the term of `revoked`. Requires cluster version 2.
+	WithheldAgeIndex       uint64 `protobuf:"varint,54,opt,name=withheld_age_index,json=withheldAgeIndex,proto3" json:"withheld_age_index,omitempty"`
+	WithheldAgeNanoseconds int64  `protobuf:"varint,55,opt,name=withheld_age_nanoseconds,json=withheldAgeNanoseconds,proto3" json:"withheld_age_nanoseconds,omitempty"`
 	// Like is_memory_exhausted, for dentries: they may grow up to PartitionCheckpoint.max_size_bytes. Requires cluster version 2.
 	BoundsDentryGrowth bool `protobuf:"varint,52,opt,name=bounds_dentry_growth,json=boundsDentryGrowth,proto3" json:"bounds_dentry_growth,omitempty"`
 	// With mutation: stores ENOSPC as its result, because its transaction has met that bound.
@@ -258,6 +262,20 @@ func (x *PartitionCommand) GetWithholdKeys() bool {
 func (x *PartitionCommand) GetExpireWithheldIndex() uint64 {
 	if x != nil {
 		return x.ExpireWithheldIndex
+	}
+	return 0
+}
+
+func (x *PartitionCommand) GetWithheldAgeIndex() uint64 {
+	if x != nil {
+		return x.WithheldAgeIndex
+	}
+	return 0
+}
+
+func (x *PartitionCommand) GetWithheldAgeNanoseconds() int64 {
+	if x != nil {
+		return x.WithheldAgeNanoseconds
 	}
 	return 0
 }
@@ -520,12 +538,14 @@ func (x *StoredNameFilter) GetFilter() []byte {
 
 // StoredWithheldKey is a LeaseKey that no leader has granted after the entry with this index.
 type StoredWithheldKey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Parent        uint64                 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
-	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Parent uint64                 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	Name   []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Index  uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// A lower bound of the time since that entry.
+	AgeNanoseconds int64 `protobuf:"varint,4,opt,name=age_nanoseconds,json=ageNanoseconds,proto3" json:"age_nanoseconds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoredWithheldKey) Reset() {
@@ -575,6 +595,13 @@ func (x *StoredWithheldKey) GetName() []byte {
 func (x *StoredWithheldKey) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *StoredWithheldKey) GetAgeNanoseconds() int64 {
+	if x != nil {
+		return x.AgeNanoseconds
 	}
 	return 0
 }
@@ -848,7 +875,7 @@ var File_partition_proto protoreflect.FileDescriptor
 const file_partition_proto_rawDesc = "" +
 	"\n" +
 	"\x0fpartition.proto\x12\arangefs\x1a\tcut.proto\x1a\n" +
-	"dump.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\xff\b\n" +
+	"dump.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\xe7\t\n" +
 	"\x10PartitionCommand\x12-\n" +
 	"\bmutation\x18\x01 \x01(\v2\x11.rangefs.MutationR\bmutation\x126\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x14.rangefs.CredentialsR\vcredentials\x12*\n" +
@@ -875,7 +902,9 @@ const file_partition_proto_rawDesc = "" +
 	"\x12served_nanoseconds\x18* \x01(\x03R\x11servedNanoseconds\x12&\n" +
 	"\x0fmax_xattr_bytes\x18+ \x01(\rR\rmaxXattrBytes\x12#\n" +
 	"\rwithhold_keys\x182 \x01(\bR\fwithholdKeys\x122\n" +
-	"\x15expire_withheld_index\x183 \x01(\x04R\x13expireWithheldIndex\x120\n" +
+	"\x15expire_withheld_index\x183 \x01(\x04R\x13expireWithheldIndex\x12,\n" +
+	"\x12withheld_age_index\x186 \x01(\x04R\x10withheldAgeIndex\x128\n" +
+	"\x18withheld_age_nanoseconds\x187 \x01(\x03R\x16withheldAgeNanoseconds\x120\n" +
 	"\x14bounds_dentry_growth\x184 \x01(\bR\x12boundsDentryGrowth\x12,\n" +
 	"\x12lacks_dentry_space\x185 \x01(\bR\x10lacksDentrySpace\"J\n" +
 	"\x06Intent\x12*\n" +
@@ -895,11 +924,12 @@ const file_partition_proto_rawDesc = "" +
 	"\aresults\x18\x06 \x03(\v2\x15.rangefs.StoredResultR\aresults\"H\n" +
 	"\x10StoredNameFilter\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x16\n" +
-	"\x06filter\x18\x02 \x01(\fR\x06filter\"U\n" +
+	"\x06filter\x18\x02 \x01(\fR\x06filter\"~\n" +
 	"\x11StoredWithheldKey\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"i\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12'\n" +
+	"\x0fage_nanoseconds\x18\x04 \x01(\x03R\x0eageNanoseconds\"i\n" +
 	"\x0fStoredNameWatch\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x1b\n" +
 	"\tname_hash\x18\x02 \x01(\aR\bnameHash\x12#\n" +

@@ -47,6 +47,8 @@ func (m *PartitionCommand) CloneVT() *PartitionCommand {
 	r.MaxXattrBytes = m.MaxXattrBytes
 	r.WithholdKeys = m.WithholdKeys
 	r.ExpireWithheldIndex = m.ExpireWithheldIndex
+	r.WithheldAgeIndex = m.WithheldAgeIndex
+	r.WithheldAgeNanoseconds = m.WithheldAgeNanoseconds
 	r.BoundsDentryGrowth = m.BoundsDentryGrowth
 	r.LacksDentrySpace = m.LacksDentrySpace
 	if rhs := m.Forget; rhs != nil {
@@ -160,6 +162,7 @@ func (m *StoredWithheldKey) CloneVT() *StoredWithheldKey {
 	r := new(StoredWithheldKey)
 	r.Parent = m.Parent
 	r.Index = m.Index
+	r.AgeNanoseconds = m.AgeNanoseconds
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -362,6 +365,12 @@ func (this *PartitionCommand) EqualVT(that *PartitionCommand) bool {
 	if this.LacksDentrySpace != that.LacksDentrySpace {
 		return false
 	}
+	if this.WithheldAgeIndex != that.WithheldAgeIndex {
+		return false
+	}
+	if this.WithheldAgeNanoseconds != that.WithheldAgeNanoseconds {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -499,6 +508,9 @@ func (this *StoredWithheldKey) EqualVT(that *StoredWithheldKey) bool {
 		return false
 	}
 	if this.Index != that.Index {
+		return false
+	}
+	if this.AgeNanoseconds != that.AgeNanoseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -725,6 +737,20 @@ func (m *PartitionCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WithheldAgeNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WithheldAgeNanoseconds))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.WithheldAgeIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WithheldAgeIndex))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.LacksDentrySpace {
 		i--
@@ -1224,6 +1250,11 @@ func (m *StoredWithheldKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AgeNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeNanoseconds))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Index != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
 		i--
@@ -1595,6 +1626,12 @@ func (m *PartitionCommand) SizeVT() (n int) {
 	if m.LacksDentrySpace {
 		n += 3
 	}
+	if m.WithheldAgeIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WithheldAgeIndex))
+	}
+	if m.WithheldAgeNanoseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WithheldAgeNanoseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1696,6 +1733,9 @@ func (m *StoredWithheldKey) SizeVT() (n int) {
 	}
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
+	}
+	if m.AgeNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgeNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2516,6 +2556,44 @@ func (m *PartitionCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.LacksDentrySpace = bool(v != 0)
+		case 54:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithheldAgeIndex", wireType)
+			}
+			m.WithheldAgeIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WithheldAgeIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithheldAgeNanoseconds", wireType)
+			}
+			m.WithheldAgeNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WithheldAgeNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3162,6 +3240,25 @@ func (m *StoredWithheldKey) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Index |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeNanoseconds", wireType)
+			}
+			m.AgeNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgeNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -115,6 +115,10 @@ func (a *Applier) Apply(p *Partition, entry Entry, encoded []byte) (outcome Outc
 		}
 	case command.WithholdKeys:
 		p.withholdKeys(entry, command.Revoked)
+	case command.WithheldAgeIndex != 0:
+		if command.Revoked.GetTerm() == entry.Term {
+			p.raiseWithheldAges(command.WithheldAgeIndex, time.Duration(command.WithheldAgeNanoseconds))
+		}
 	case command.ExpireWithheldIndex != 0:
 		p.expireWithheldKeys(command.ExpireWithheldIndex)
 	case command.ServedNanoseconds != 0:

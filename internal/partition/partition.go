@@ -8,6 +8,7 @@ package partition
 import (
 	"cmp"
 	"sync"
+	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/inode"
 	"github.com/mulberry-render-works/rangefs/internal/namespace"
@@ -33,6 +34,8 @@ type Partition struct {
 	decisions    map[TransactionKey][]*pb.Participant
 	nameFilters  map[uint64]inode.NameFilter // by directory
 	withheldKeys map[dentryKey]uint64        // with the index of the entry
+	// withheldAges has lower bounds of the time for which keys have been withheld.
+	withheldAges map[dentryKey]time.Duration
 	// freeze is nil unless the partition is frozen.
 	freeze     *pb.Freeze
 	freezeTime int64
@@ -138,6 +141,9 @@ func (p *Partition) applyAssignment(entry Entry, assignment *pb.PartitionAssignm
 	}
 	p.assignment = assignment.CloneVT()
 	p.assignment.AllocationLimit = min(max(assignment.AllocationLimit, current.GetAllocationLimit()), inode.MaxNumber)
+	if assignment.UncheckedRecoveryVersion > current.GetUncheckedRecoveryVersion() {
+		p.withheldAges = nil // The lost log may have released the keys.
+	}
 	// The survivor of a recovery never receives the rest of a load, and its inodes may lack their values.
 	isLoadLost := p.isLoading && assignment.UncheckedRecoveryVersion != 0
 	if isLoadLost {

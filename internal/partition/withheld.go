@@ -6,6 +6,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"time"
 
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -22,8 +23,24 @@ func (p *Partition) GetWithholdingIndex(parent uint64, name []byte) uint64 {
 	return p.withheldKeys[dentryKey{parent, string(name)}]
 }
 
-// WithholdingIndexes iterates over the results of GetWithholdingIndex that are not zero.
-func (p *Partition) WithholdingIndexes() iter.Seq[uint64] { return maps.Values(p.withheldKeys) }
+// WithholdingIndexes iterates over the results of GetWithholdingIndex that are not zero, each with its recorded age.
+func (p *Partition) WithholdingIndexes() iter.Seq2[uint64, time.Duration] {
+	return func(yield func(uint64, time.Duration) bool) {
+		for key, index := range p.withheldKeys {
+			if !yield(index, p.withheldAges[key]) {
+				return
+			}
+		}
+	}
+}
+
+func (p *Partition) raiseWithheldAges(maxIndex uint64, age time.Duration) {
+	for key, index := range p.withheldKeys {
+		if index <= maxIndex && age > p.withheldAges[key] {
+			putInMap(&p.withheldAges, key, age)
+		}
+	}
+}
 
 // HasWithheldKeys reports whether any key is withheld.
 func (p *Partition) HasWithheldKeys() bool { return len(p.withheldKeys) > 0 }
@@ -44,16 +61,18 @@ func (p *Partition) withholdKeys(entry Entry, revoked *pb.Revoked) {
 func (p *Partition) releaseWithheldKeys(keys []*pb.LeaseKey) {
 	for _, key := range keys {
 		deleteFromMap(&p.withheldKeys, dentryKey{key.Parent, string(key.Name)})
+		deleteFromMap(&p.withheldAges, dentryKey{key.Parent, string(key.Name)})
 	}
 }
 
 func (p *Partition) expireWithheldKeys(maxIndex uint64) {
 	maps.DeleteFunc(p.withheldKeys, func(_ dentryKey, index uint64) bool { return index <= maxIndex })
+	maps.DeleteFunc(p.withheldAges, func(key dentryKey, _ time.Duration) bool { return p.withheldKeys[key] == 0 })
 }
 
 func (p *Partition) encodeWithheldKeys() (stored []*pb.StoredWithheldKey) {
 	for key, index := range p.withheldKeys {
-		stored = append(stored, &pb.StoredWithheldKey{Parent: key.parent, Name: []byte(key.name), Index: index})
+		stored = append(stored, &pb.StoredWithheldKey{Parent: key.parent, Name: []byte(key.name), Index: index, AgeNanoseconds: int64(p.withheldAges[key])})
 	}
 	slices.SortFunc(stored, func(a, b *pb.StoredWithheldKey) int {
 		return cmp.Or(cmp.Compare(a.Parent, b.Parent), bytes.Compare(a.Name, b.Name))
@@ -63,6 +82,8 @@ func (p *Partition) encodeWithheldKeys() (stored []*pb.StoredWithheldKey) {
 
 func (p *Partition) restoreWithheldKeys(stored []*pb.StoredWithheldKey) {
 	for _, record := range stored {
-		putInMap(&p.withheldKeys, dentryKey{record.Parent, string(record.Name)}, record.Index)
+		key := dentryKey{record.Parent, string(record.Name)}
+		putInMap(&p.withheldKeys, key, record.Index)
+		putInMap(&p.withheldAges, key, time.Duration(record.AgeNanoseconds))
 	}
 }

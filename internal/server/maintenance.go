@@ -54,6 +54,7 @@ func (r *replica) maintain(now time.Duration) {
 	r.expireNameFilters(now)
 	if r.withholding.hasKeys.Load() {
 		r.expireWithheldKeys(now)
+		r.recordWithheldAge(now)
 	}
 	if r.hasTransactions.Load() {
 		r.driver.Recover()

@@ -16,9 +16,15 @@ import (
 // A mutation may wait for one in its coordinator, and then for one in a participant.
 const withholdingLeaseCount = 3
 
+// ageRecordInterval is the least time between two commits of the age of withheld keys.
+const ageRecordInterval = 250 * time.Millisecond
+
 // withholdingState is a replica's timing of the withheld keys of its partition.
 type withholdingState struct {
 	hasKeys, isExpiring atomic.Bool
+	// nextRecordTime and recordsNewest belong to the maintenance goroutine.
+	nextRecordTime time.Duration
+	recordsNewest  bool
 	// startTimes maps each withholding index to a time of the server's clock after its commit. It and recoveryCount
 	// require the replica's mutex.
 	startTimes    map[uint64]time.Duration
@@ -34,10 +40,10 @@ func (r *replica) publishWithheldKeys() {
 		return
 	}
 	startTimes, now := map[uint64]time.Duration{}, r.server.clock.Now()
-	for index := range r.state.WithholdingIndexes() {
-		startTimes[index] = now
+	for index, age := range r.state.WithholdingIndexes() {
+		startTimes[index] = now - age
 		if startTime, isKnown := state.startTimes[index]; isKnown {
-			startTimes[index] = startTime
+			startTimes[index] = min(startTime, now-age)
 		}
 	}
 	state.startTimes = startTimes
@@ -80,6 +86,32 @@ func (r *replica) dropWithheldGrants(response *pb.Response, names [][]byte) {
 	response.Grants = slices.DeleteFunc(response.Grants, func(grant *pb.LeaseGrant) bool {
 		name := lease.GetGrantName(grant, names)
 		return r.state.GetWithholdingIndex(grant.Parent, nil) != 0 || r.state.GetWithholdingIndex(grant.Parent, name) != 0
+	})
+}
+
+// recordWithheldAge commits the age of keys whose wait has not ended, since every replica may restart and lose its start
+// times. It alternates between the oldest and the newest, whose age covers all. It does not block.
+func (r *replica) recordWithheldAge(now time.Duration) {
+	if now < r.withholding.nextRecordTime {
+		return
+	}
+	command := new(pb.PartitionCommand)
+	r.mutex.RLock()
+	term := r.servingTerm.Load()
+	for index, age := range r.state.WithholdingIndexes() {
+		if age < r.server.grantor.GetFullWait() && (command.WithheldAgeIndex == 0 || index > command.WithheldAgeIndex == r.withholding.recordsNewest) {
+			command.WithheldAgeIndex, command.WithheldAgeNanoseconds = index, int64(now-r.withholding.startTimes[index])
+		}
+	}
+	r.mutex.RUnlock()
+	if term == 0 || command.WithheldAgeIndex == 0 || r.withholding.isExpiring.Swap(true) {
+		return
+	}
+	command.Revoked, r.withholding.nextRecordTime = &pb.Revoked{Term: term}, now+ageRecordInterval
+	r.withholding.recordsNewest = !r.withholding.recordsNewest
+	r.server.tasks.spawn(func(context.Context) {
+		defer r.withholding.isExpiring.Store(false)
+		_, _ = r.Commit(command) // A failure only lengthens the wait.
 	})
 }
 
