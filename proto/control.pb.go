@@ -587,9 +587,11 @@ type RecordedReplica struct {
 	PartitionId uint64                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
 	ReplicaId   uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	// The voters of the group, without one whose removal is the next step of a move.
-	VoterIds      []uint64 `protobuf:"varint,3,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VoterIds []uint64 `protobuf:"varint,3,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
+	// The members whose stores are neither replaced nor removed.
+	CurrentMemberIds []uint64 `protobuf:"varint,4,rep,packed,name=current_member_ids,json=currentMemberIds,proto3" json:"current_member_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RecordedReplica) Reset() {
@@ -639,6 +641,13 @@ func (x *RecordedReplica) GetReplicaId() uint64 {
 func (x *RecordedReplica) GetVoterIds() []uint64 {
 	if x != nil {
 		return x.VoterIds
+	}
+	return nil
+}
+
+func (x *RecordedReplica) GetCurrentMemberIds() []uint64 {
+	if x != nil {
+		return x.CurrentMemberIds
 	}
 	return nil
 }
@@ -1990,12 +1999,13 @@ const file_control_proto_rawDesc = "" +
 	"isDiskFull\"_\n" +
 	"\x11StallReportResult\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x126\n" +
-	"\tdeletions\x18\x02 \x03(\v2\x18.rangefs.ReplicaDeletionR\tdeletions\"p\n" +
+	"\tdeletions\x18\x02 \x03(\v2\x18.rangefs.ReplicaDeletionR\tdeletions\"\x9e\x01\n" +
 	"\x0fRecordedReplica\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x1b\n" +
-	"\tvoter_ids\x18\x03 \x03(\x04R\bvoterIds\"\xfc\x02\n" +
+	"\tvoter_ids\x18\x03 \x03(\x04R\bvoterIds\x12,\n" +
+	"\x12current_member_ids\x18\x04 \x03(\x04R\x10currentMemberIds\"\xfc\x02\n" +
 	"\vInstruction\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.rangefs.InstructionKindR\x04kind\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12.\n" +

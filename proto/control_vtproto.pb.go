@@ -180,6 +180,11 @@ func (m *RecordedReplica) CloneVT() *RecordedReplica {
 		copy(tmpContainer, rhs)
 		r.VoterIds = tmpContainer
 	}
+	if rhs := m.CurrentMemberIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.CurrentMemberIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -908,6 +913,15 @@ func (this *RecordedReplica) EqualVT(that *RecordedReplica) bool {
 	}
 	for i, vx := range this.VoterIds {
 		vy := that.VoterIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.CurrentMemberIds) != len(that.CurrentMemberIds) {
+		return false
+	}
+	for i, vx := range this.CurrentMemberIds {
+		vy := that.CurrentMemberIds[i]
 		if vx != vy {
 			return false
 		}
@@ -2103,14 +2117,14 @@ func (m *RecordedReplica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.VoterIds) > 0 {
+	if len(m.CurrentMemberIds) > 0 {
 		var pksize2 int
-		for _, num := range m.VoterIds {
+		for _, num := range m.CurrentMemberIds {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.VoterIds {
+		for _, num := range m.CurrentMemberIds {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -2120,6 +2134,26 @@ func (m *RecordedReplica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j1++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x22
+	}
+	if len(m.VoterIds) > 0 {
+		var pksize4 int
+		for _, num := range m.VoterIds {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num := range m.VoterIds {
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -3583,6 +3617,13 @@ func (m *RecordedReplica) SizeVT() (n int) {
 	if len(m.VoterIds) > 0 {
 		l = 0
 		for _, e := range m.VoterIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.CurrentMemberIds) > 0 {
+		l = 0
+		for _, e := range m.CurrentMemberIds {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -5386,6 +5427,82 @@ func (m *RecordedReplica) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field VoterIds", wireType)
+			}
+		case 4:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.CurrentMemberIds = append(m.CurrentMemberIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.CurrentMemberIds) == 0 {
+					m.CurrentMemberIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.CurrentMemberIds = append(m.CurrentMemberIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field CurrentMemberIds", wireType)
 			}
 		default:
 			iNdEx = preIndex

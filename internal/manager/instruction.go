@@ -142,6 +142,11 @@ func (c *controller) listRecordedReplicas(s *server) (replicas []*pb.RecordedRep
 				replica.VoterIds = append(replica.VoterIds, voter.ReplicaId)
 			}
 		}
+		for _, other := range record.Group.Members {
+			if c.servers[other.StoreId].IsCurrent() {
+				replica.CurrentMemberIds = append(replica.CurrentMemberIds, other.ReplicaId)
+			}
+		}
 		replicas = append(replicas, replica)
 	}
 	return replicas

@@ -36,11 +36,21 @@ func (g *Group) mayVoteFor(request *message) bool {
 	return g.mayElect(logPosition{request.logTerm, request.index})
 }
 
-// isLogEndAwaited excludes a store that was erased, and one of the first release, which cannot answer. The latter has
-// at least compared this store's sequence with its own record before it connected.
-func (m *member) isLogEndAwaited() bool {
-	return m.isVoter() && m.logEnd == nil && !m.peer.cannotReportLogEnd.Load()
+// isErased reports whether m has lost its store. Another store at its address is no proof, since addresses change. That
+// store must also be no member, and the managers must not record the store of m as current.
+func (g *Group) isErased(m *member) bool {
+	occupantID, recorded := m.peer.occupantStoreID.Load(), g.host.recordedReplicas.Load()
+	return occupantID != 0 && findMemberByStore(g.descriptor, occupantID) == nil &&
+		recorded != nil && !slices.Contains((*recorded)[g.id].GetCurrentMemberIds(), m.id)
 }
+
+// canReportLogEnd excludes a store that was erased, and one of the first release, which cannot answer. The latter has
+// at least compared this store's sequence with its own record before it connected.
+func (g *Group) canReportLogEnd(m *member) bool {
+	return m.isVoter() && !m.peer.cannotReportLogEnd.Load() && !g.isErased(m)
+}
+
+func (g *Group) isLogEndAwaited(m *member) bool { return m.logEnd == nil && g.canReportLogEnd(m) }
 
 // hasSilentQuorum reports whether the voters that have not answered could have committed an entry, or elected a
 // leader, together with this replica.
@@ -48,16 +58,16 @@ func (g *Group) hasSilentQuorum() bool {
 	if g.mayHaveLaterSilentQuorum() {
 		return true
 	}
-	return slices.ContainsFunc(g.members, (*member).isLogEndAwaited) && IsQuorum(g.descriptor, func(voter *pb.GroupMember) bool {
+	return slices.ContainsFunc(g.members, g.isLogEndAwaited) && IsQuorum(g.descriptor, func(voter *pb.GroupMember) bool {
 		m := g.getMember(voter.ReplicaId)
-		return m == nil || m.isLogEndAwaited() // nil is this replica.
+		return m == nil || g.isLogEndAwaited(m) // nil is this replica.
 	})
 }
 
 // coversOtherVoters reports whether enough voters have answered, and none with a later entry than position.
 func (g *Group) coversOtherVoters(position logPosition) bool {
 	return !g.hasSilentQuorum() && !slices.ContainsFunc(g.members, func(m *member) bool {
-		return m.isVoter() && m.logEnd != nil && !m.peer.cannotReportLogEnd.Load() && position.isBefore(*m.logEnd)
+		return m.logEnd != nil && g.canReportLogEnd(m) && position.isBefore(*m.logEnd)
 	})
 }
 
@@ -83,7 +93,7 @@ func (g *Group) reviewCatchUp() {
 
 // isAwaitingLogEnd reports whether a query to a live voter may need a repetition.
 func (g *Group) isAwaitingLogEnd() bool {
-	return g.needsCatchUp.Load() && slices.ContainsFunc(g.members, func(m *member) bool { return m.isLogEndAwaited() && m.peer.isLive() })
+	return g.needsCatchUp.Load() && slices.ContainsFunc(g.members, func(m *member) bool { return g.isLogEndAwaited(m) && m.peer.isLive() })
 }
 
 // queryLogEnds asks every voter again while there is no leader, since one may have failed after its answer.
@@ -92,7 +102,7 @@ func (g *Group) queryLogEnds(b *burst) {
 		return
 	}
 	for _, m := range g.members {
-		if m.isVoter() && m.peer.isLive() && !m.peer.cannotReportLogEnd.Load() && (m.logEnd == nil || g.leaderID == raft.None) {
+		if g.canReportLogEnd(m) && m.peer.isLive() && (m.logEnd == nil || g.leaderID == raft.None) {
 			m.peer.queueMessage(envelope{groupID: g.id, flags: flagRequestsLogEnd},
 				&raftpb.Message{Type: kindQuery.Enum(), To: &m.id, From: &g.replicaID})
 			b.markForFlush(m.peer)

@@ -197,3 +197,20 @@ func TestRolledBackDiskDoesNotVoteWithARejoinedReplica(t *testing.T) {
 		c.waitForCount(acknowledgedCount, c.nodes...)
 	}, awaitManagers)
 }
+
+// No records are set, as in the managers' group.
+func TestRolledBackDiskAwaitsAVoterWhoseAddressAnotherMemberHas(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		leader, lagging, restored := c.nodes[0], c.nodes[1], c.nodes[2]
+		c.createGroups(1, c.nodes...)
+		lagging.crash()
+		backup := restored.disk.Clone()
+		c.mustIncrement(leader, 10)
+		leader.crash()
+		restored.rebootWithUnwitnessedDisk(backup)
+		restored.host.Load().SetAddress(leader.storeID, lagging.describe(2).Address)
+		lagging.start()
+		time.Sleep(10 * time.Second)
+		require.Zero(t, countElections(lagging, restored))
+	})
+}

@@ -21,10 +21,12 @@ const (
 	simultaneousDialWindow = 500 * time.Millisecond
 )
 
-var (
-	errSuperseded = errors.New("another connection to the peer is in use")
-	errOtherStore = errors.New("another store answered")
-)
+var errSuperseded = errors.New("another connection to the peer is in use")
+
+// otherStoreError reports the store that answered in place of the expected one.
+type otherStoreError struct{ remote *rpc.Peer }
+
+func (otherStoreError) Error() string { return "another store answered" }
 
 // connection is the one stream between two stores. Both directions use it, so that TCP
 // acknowledgements travel with responses.
@@ -69,7 +71,7 @@ func (h *Host) dialStore(storeID uint64, address string, kind rpc.StreamKind) (*
 	}
 	err = h.checkRemoteStore(stream.Peer())
 	if found := stream.Peer().StoreID; found != storeID {
-		err = fmt.Errorf("%w: address %q has store %d, expected %d", errOtherStore, address, found, storeID)
+		err = fmt.Errorf("%w: address %q has store %d, expected %d", otherStoreError{stream.Peer()}, address, found, storeID)
 	}
 	if err != nil {
 		_ = stream.Close()
@@ -101,8 +103,8 @@ func (p *peer) dial() {
 		now := h.clock.Now()
 		p.downAt = min(p.downAt, max(now, p.supportExpiry))
 		p.scheduleDialLocked(now)
-		if errors.Is(err, errOtherStore) {
-			p.cannotReportLogEnd.Store(true)
+		if other, isOther := errors.AsType[otherStoreError](err); isOther && other.remote.Role == h.config.Transport.Local().Role {
+			p.occupantStoreID.Store(other.remote.StoreID)
 		}
 	}
 	p.mutex.Unlock()

@@ -208,6 +208,7 @@ func (c *connection) handleHeartbeat(h heartbeat) {
 	}
 	now := c.host.clock.Now()
 	p.cannotReportLogEnd.Store(h.flags&flagReportsLogEnd == 0)
+	p.occupantStoreID.Store(0)
 	if !c.hasHeartbeat {
 		c.hasHeartbeat = true
 		if p.runID != 0 && p.runID != h.runID {

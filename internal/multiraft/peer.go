@@ -36,8 +36,10 @@ type peer struct {
 	isDiskSlow                                      atomic.Bool
 	outgoingSnapshotCount                           atomic.Int32
 	isMemoryExhausted, isMemoryCritical, isStopping atomic.Bool
-	// cannotReportLogEnd is true if the peer runs the first release, or another store has replaced it at its address.
+	// cannotReportLogEnd is true if the peer runs the first release.
 	cannotReportLogEnd atomic.Bool
+	// occupantStoreID is the other store, of the same role, that has answered at the peer's address, or 0.
+	occupantStoreID atomic.Uint64
 	// connectionCount increases when messages may have been lost, and restartCount when the peer's
 	// process has changed.
 	connectionCount, restartCount atomic.Uint32
@@ -122,6 +124,7 @@ func (h *Host) SetAddress(storeID uint64, address string) {
 		defer p.mutex.Unlock()
 		if p.address != address {
 			p.address, p.dialAt = address, 0
+			p.occupantStoreID.Store(0)
 		}
 	}
 }

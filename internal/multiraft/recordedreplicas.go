@@ -37,7 +37,7 @@ func (g *Group) mayHaveLaterSilentQuorum() bool {
 	voterIDs := (*recorded)[g.id].GetVoterIds()
 	silentCount := 0 // It includes this replica, and the voters that it does not know.
 	for _, id := range voterIDs {
-		if m := g.getMember(id); m == nil || !m.isVoter() || m.isLogEndAwaited() {
+		if m := g.getMember(id); m == nil || !m.isVoter() || g.isLogEndAwaited(m) {
 			silentCount++
 		}
 	}
