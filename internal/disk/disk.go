@@ -36,6 +36,8 @@ type FileSystem interface {
 	Lock(path string) (io.Closer, error)
 	// OpenCounter opens, or creates with the value 0, the Counter of a directory and a store.
 	OpenCounter(directory string, storeID uint64) (Counter, error)
+	// ReadHighestCounter returns the highest readable Counter of a store in any directory, or 0.
+	ReadHighestCounter(storeID uint64) uint64
 }
 
 // File is an open file whose writes are durable only after Sync.

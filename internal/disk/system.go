@@ -3,6 +3,8 @@ package disk
 import (
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -137,7 +139,27 @@ func (l directoryLock) Close() error {
 func (s System) getCounterPath(directory, store string) (string, error) {
 	absolute, err := filepath.Abs(directory)
 	digest := sha256.Sum256([]byte(absolute))
-	return filepath.Join(cmp.Or(s.CounterDirectory, defaultCounterDirectory), fmt.Sprintf("rangefs-v1-%s-%x", store, digest[:8])), err
+	return s.formatCounterPath(store, hex.EncodeToString(digest[:8])), err
+}
+
+func (s System) formatCounterPath(store, pathHash string) string {
+	return filepath.Join(cmp.Or(s.CounterDirectory, defaultCounterDirectory), "rangefs-v1-"+store+"-"+pathHash)
+}
+
+// ReadHighestCounter implements FileSystem.
+func (s System) ReadHighestCounter(storeID uint64) (highest uint64) {
+	paths, _ := filepath.Glob(s.formatCounterPath(fmt.Sprintf("%016x", storeID), "*")) // The pattern is valid.
+	for _, path := range paths {
+		file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+		if err != nil {
+			continue
+		}
+		var value [counterSize]byte
+		if _, err := file.ReadAt(value[:], 0); errors.Join(err, file.Close()) == nil {
+			highest = max(highest, binary.NativeEndian.Uint64(value[:]))
+		}
+	}
+	return highest
 }
 
 // RemoveCounters removes the counter of every store that directory has held.

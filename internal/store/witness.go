@@ -64,8 +64,9 @@ func (s *Store) startRun(frameSequence uint64) error {
 	}
 	s.own.counter = counter
 	counted := counter.Value().Load()
-	s.own.hasCounter = counted != 0
-	if getRun(counted) != 0 {
+	// A copy in another directory may have continued this store, or may belong to a copy of the whole cluster.
+	s.own.hasCounter = counted != 0 && getFrameSequence(s.config.FileSystem.ReadHighestCounter(s.StoreID())) <= frameSequence
+	if s.own.hasCounter && getRun(counted) != 0 {
 		s.own.needsCatchUp.Store(false)
 	}
 	if getFrameSequence(counted) > frameSequence {

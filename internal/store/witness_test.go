@@ -1,12 +1,14 @@
 package store
 
 import (
+	"os"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mulberry-render-works/rangefs/internal/disk"
 	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
 )
 
@@ -74,4 +76,22 @@ func TestWitnessedSequencesKeepTheWALBounded(t *testing.T) {
 		}
 		require.Less(t, s.GetDiskBytes(), 10*config.SegmentBytes)
 	})
+}
+
+func TestCounterOfAFormerPathDoesNotVouchForItsCopy(t *testing.T) {
+	fileSystem, formerPath, newPath := disk.System{CounterDirectory: t.TempDir()}, t.TempDir(), t.TempDir()
+	runStore := func(directory string) (isTrusted bool) {
+		s := openStore(t, Config{FileSystem: fileSystem, Directory: directory, AwaitsWitnesses: true})
+		isTrusted = s.HasCounter() || !s.NeedsCatchUp()
+		s.MarkVerified()
+		s.MarkCaughtUp()
+		require.NoError(t, s.PutMetadata("key", nil))
+		require.NoError(t, s.Close())
+		return isTrusted
+	}
+	runStore(formerPath)
+	require.NoError(t, os.CopyFS(newPath, os.DirFS(formerPath)))
+	require.False(t, runStore(newPath))
+	require.True(t, runStore(newPath))
+	require.False(t, runStore(formerPath))
 }

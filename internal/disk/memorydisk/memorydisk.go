@@ -226,6 +226,18 @@ func (d *Disk) OpenCounter(directory string, storeID uint64) (disk.Counter, erro
 	return &counter{disk: d, key: key, value: d.counters[key]}, nil
 }
 
+// ReadHighestCounter implements disk.FileSystem.
+func (d *Disk) ReadHighestCounter(storeID uint64) (highest uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for key, value := range d.counters {
+		if key.storeID == storeID {
+			highest = max(highest, value.Load())
+		}
+	}
+	return highest
+}
+
 func (c *counter) Value() *atomic.Uint64 { return c.value }
 
 func (c *counter) Close() error { return nil }
