@@ -204,6 +204,7 @@ func (c *connection) decodeFrame(frame []byte) error {
 	}
 	if sequence := binary.LittleEndian.Uint64(frame); sequence != c.lastSequence {
 		c.lastSequence = sequence
+		c.peer.syncCount.Add(1)
 		c.host.store.ObserveSequence(c.peer.storeID, sequence)
 	}
 	for d := (decoder{data: frame[frameHeaderSize:]}); len(d.data) > 0; {

@@ -245,11 +245,11 @@ func (g *Group) tickLeader(b *burst) {
 	}
 }
 
-// hasFasterQuorum reports whether the other voters whose disks are healthy form a majority.
+// hasFasterQuorum reports whether the other voters whose disks are healthy, or much faster than this one, form a majority.
 func (g *Group) hasFasterQuorum() bool {
 	return IsQuorum(g.descriptor, func(voter *pb.GroupMember) bool {
 		m := g.getMember(voter.ReplicaId)
-		return m != nil && m.peer.isLive() && !m.peer.isDiskSlow.Load()
+		return m != nil && m.peer.isLive() && (!m.peer.isDiskSlow.Load() || m.peer.syncCount.Load() >= fasterSyncCount)
 	})
 }
 

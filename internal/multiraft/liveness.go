@@ -25,6 +25,8 @@ const (
 	slowDiskThreshold    = 300 * time.Millisecond
 	slowDiskPeriod       = 3 * time.Second
 	stalledDiskThreshold = time.Second
+	// A slow disk is still the faster one if it completes fasterSyncCount syncs during one of this store.
+	fasterSyncCount = 3
 )
 
 // signalLiveness makes the liveness goroutine examine the peers now.
@@ -65,7 +67,13 @@ func (h *Host) runLiveness() {
 				logFullSince = now
 			}
 			h.isCheckpointStalled.Store(now-logFullSince >= stalledCheckpointThreshold)
-			stall := max(h.store.GetSyncStall(), now-logFullSince)
+			syncStall := h.store.GetSyncStall()
+			if syncStall < slowDiskThreshold {
+				for _, p := range peers {
+					p.syncCount.Store(0)
+				}
+			}
+			stall := max(syncStall, now-logFullSince)
 			if stall >= slowDiskThreshold {
 				slowUntil = now + slowDiskPeriod
 			}

@@ -40,6 +40,8 @@ type peer struct {
 	cannotReportLogEnd atomic.Bool
 	// occupantStoreID is the other store, of the same role, that has answered at the peer's address, or 0.
 	occupantStoreID atomic.Uint64
+	// syncCount counts the syncs that the peer has reported since the running sync of this store became slow.
+	syncCount atomic.Uint32
 	// connectionCount increases when messages may have been lost, and restartCount when the peer's
 	// process has changed.
 	connectionCount, restartCount atomic.Uint32

@@ -17,3 +17,24 @@ func TestIdleLeaderOnAStalledDiskStepsDown(t *testing.T) {
 		require.False(t, c.nodes[0].group().Status().IsLeader)
 	})
 }
+
+func TestStalledLeaderYieldsToAMajorityWithASlowDisk(t *testing.T) {
+	for _, latency := range []time.Duration{600 * time.Millisecond, 1500 * time.Millisecond} {
+		t.Run(latency.String(), func(t *testing.T) {
+			runCluster(t, 3, func(t *testing.T, c *testCluster) {
+				c.createGroups(2, c.nodes...)
+				c.waitForQuiescence(c.nodes...)
+				require.NoError(t, c.nodes[0].getGroup(2).TransferLeadership(t.Context(), 3, nil))
+				busy := c.waitForLeaderOf(2, c.nodes[2]).getGroup(2)
+				c.nodes[0].disk.SetStalled(true)
+				c.nodes[1].disk.SetSyncLatency(latency)
+				c.startProposal(c.nodes[0].group(), 10)
+				for start := time.Now(); !c.nodes[1].group().Status().IsServing && !c.nodes[2].group().Status().IsServing; {
+					require.Less(t, time.Since(start), 2*time.Second+10*latency)
+					c.startProposal(busy, 10)
+					time.Sleep(tickInterval)
+				}
+			})
+		})
+	}
+}
