@@ -179,7 +179,7 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 			getAttributes = f.getStatAttributes
 		}
 		attributes, err := getAttributes(c, in.NodeId)
-		if err == nil && attributes.Type() == inode.TypeFIFO { // Its open(2) sends no other request.
+		if err == nil && (attributes.Type() == inode.TypeFIFO || attributes.Type() == inode.TypeSocket) { // Their use sends no other request.
 			err = f.checkContentsNode(c)
 		}
 		if err != nil {

@@ -128,6 +128,8 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 				ExpectedInode: expectedNumber, RetainInode: retainedNumber,
 			})
 			if err == nil {
+				f.latestNames.remove(source &^ aliasMask)
+				f.latestNames.remove(target &^ aliasMask)
 				f.nodes.recordRename(source, in.Newdir, newName)
 				if in.Flags&unix.RENAME_EXCHANGE != 0 {
 					f.nodes.recordRename(target, c.nodeID, oldName)
@@ -207,6 +209,7 @@ func (f *fileSystem) removeLink(c call, lookup *lastLookup, mutate func(retained
 	if lookup.number == 0 {
 		return mutate(0)
 	}
+	defer f.latestNames.remove(lookup.number)
 	f.threads.claimName(c.threadID, lookup, true, time.Time{})
 	defer func() { f.threads.claimName(c.threadID, lookup, true, time.Now()) }()
 	return f.lockFile(c.ctx, lookup.number, func(file *openFile) error {

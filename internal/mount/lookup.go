@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/inode"
@@ -19,7 +20,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 		if number := parsePrivateName(name); number != 0 {
 			return f.lookUpPrivateName(c, number, out)
 		}
-		lookup := lastLookup{parent: header.NodeId, parentID: c.nodeID, name: name, isRetry: c.thread.isRetrying()}
+		lookup := lastLookup{parent: header.NodeId, parentID: c.nodeID, name: name, requestedAt: time.Now(), isRetry: c.thread.isRetrying()}
 		if last := &c.thread.lookup; !last.isHandled && last.parent == lookup.parent && last.name == name {
 			lookup.wasJustFound = last.node.id != 0 || last.wasJustFound
 		}
@@ -69,7 +70,11 @@ func (f *fileSystem) chooseNode(c call, lookup *lastLookup) (attributes client.A
 	}
 	f.threads.claimName(c.threadID, lookup, false, time.Now())
 	isContended := f.threads.claims.isContended(lookup.number, c.threadID, lookup)
-	lookup.node.id = c.chooseFileNode(lookup, isContended)
+	if c.threadID == 0 {
+		lookup.node.id = f.chooseAnonymousNode(c, lookup)
+	} else {
+		lookup.node.id = c.chooseFileNode(lookup, isContended)
+	}
 	if isContended {
 		attributes.LinkCount++ // No program receives the attributes of a lookup.
 	}
@@ -104,35 +109,18 @@ func (f *fileSystem) chooseDirectoryNode(c call, lookup *lastLookup) nodeReply {
 // leave the program no reference to the contents, or that cannot be read. See checkContentsNode.
 func (c call) chooseFileNode(lookup *lastLookup, isContended bool) (nodeID uint64) {
 	nodeID = lookup.number
-	otherNodeID := c.thread.getOtherStep(lookup).nodeID
-	if isContended || nodeID == otherNodeID {
+	other := c.thread.getOtherStep(lookup)
+	if isContended || nodeID == other.nodeID {
 		switch current, err := c.readSystemCall(); {
 		case isContended && current.kind == callLink:
 			nodeID |= linkAlias
-		case isContended && (current.kind == callUnlink || current.kind == callRename) && otherNodeID != nodeID|removalAlias:
+		case isContended && (current.kind == callUnlink || current.kind == callRename) && other.nodeID != nodeID|removalAlias:
 			nodeID |= removalAlias
-		case current.kind == callRename || err != nil && nodeID == otherNodeID && !c.hasBothNames(lookup):
+		case current.kind == callRename || (err != nil || current.number == unix.SYS_IO_URING_ENTER) && nodeID == other.nodeID && !c.hasBothNames(lookup, other):
 			nodeID |= targetAlias // See chooseDirectoryNode.
 		}
 	}
 	return nodeID
-}
-
-// hasBothNames reports whether the file of lookup also had the name of the thread's previous lookup.
-func (c call) hasBothNames(lookup *lastLookup) bool {
-	other := c.thread.getOtherStep(lookup)
-	entry, err := c.caller.LookupAt(c.ctx, other.parent, other.name)
-	return err == nil && entry.Inode == lookup.number && entry.Attributes.LinkCount > 1 && lookup.attributes.LinkCount > 1
-}
-
-// checkContentsNode precedes each use of the contents of a file or a FIFO. An alias has its own page cache, size and pipe, so
-// the kernel must resolve the path again. That lookup has no previous one, and gets no alias.
-func (f *fileSystem) checkContentsNode(c call) error {
-	if c.nodeID&aliasMask != targetAlias {
-		return nil
-	}
-	f.threads.endWalk(c.threadID)
-	return syscall.ESTALE
 }
 
 // errInodeDeleted means that the inode of a name was deleted during its lookup, which must be repeated.
@@ -250,4 +238,5 @@ func (f *fileSystem) Forget(nodeID, lookupCount uint64) {
 	f.repliedSizes.remove(nodeID)
 	f.created.remove(nodeID)
 	f.removed.remove(nodeID)
+	f.latestNames.forgetNode(nodeID)
 }

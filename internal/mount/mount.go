@@ -91,6 +91,7 @@ type fileSystem struct {
 	removed      nodeMap[client.Attributes]
 	linkTargets  nodeMap[string]
 	created      nodeMap[createdFile]
+	latestNames  latestNameTable
 	files        fileTable
 	replies      directoryReplyTable
 	locks        lockTable

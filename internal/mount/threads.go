@@ -30,6 +30,7 @@ type lastLookup struct {
 	number           uint64
 	node             nodeReply
 	attributes       client.Attributes
+	requestedAt      time.Time
 	// commitCount is fileTable.commitCount before the attributes were read.
 	commitCount uint64
 	// isRetry is set if the lookup may be part of the kernel's only retry. systemCall is then its system call, or

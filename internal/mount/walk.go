@@ -28,6 +28,10 @@ func (s *walkStep) isDirectory() bool {
 	return s.nodeID != 0 && inode.TypeOf(s.mode) == inode.TypeDirectory
 }
 
+func (s *walkStep) hasNameOf(other walkStep) bool {
+	return s.parent == other.parent && s.name == other.name
+}
+
 // walkPath is a path argument of a system call.
 type walkPath struct {
 	threadID uint32

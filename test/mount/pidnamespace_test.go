@@ -83,6 +83,25 @@ func TestNamesOutsideThePIDNamespaceShareOnePageCache(t *testing.T) {
 	}
 }
 
+// The source and the target never exist together, and the caller may change nothing. Other lookups come between its two.
+func TestRenameOutsideThePIDNamespaceIsNotSkipped(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	m, other := f.mountInPIDNamespace(), f.openFileSystem()
+	runScript(t, `cd "$1"; touch a unrelated`, m.Directory)
+	defer startLoops(t, func() error {
+		return errors.Join(other.Rename(t.Context(), "a", "b"), other.Rename(t.Context(), "b", "a"))
+	}, func() error { return unix.Access(m.Path("unrelated"), unix.F_OK) })()
+	repeatUnprivileged(t, func() {
+		startedAt := time.Now()
+		if err := unix.Rename(m.Path("a"), m.Path("b")); err != nil {
+			require.NoError(t, ignoreErrnos(err, syscall.ENOENT, syscall.EACCES))
+		} else {
+			require.GreaterOrEqual(t, time.Since(startedAt), time.Second, "a rename that did not stall reported success")
+		}
+	})
+}
+
 // makeDirectoryInOutage returns the duration and the result of a mkdir(2) that receives timer signals.
 func makeDirectoryInOutage(t *testing.T, timeout string) (time.Duration, error) {
 	f := startFixture(t)

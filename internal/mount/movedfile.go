@@ -1,0 +1,104 @@
+package mount
+
+import (
+	"sync"
+	"syscall"
+	"time"
+)
+
+// If both lookups of a rename return one node, the kernel reports success without a request. So a file that another client has
+// just moved gets an alias in each system call that may be a rename. See journal/bug-invisible-rename-is-skipped.md.
+
+// latestName is the latest lookup of a file by thread id 0, which stands for all threads of other PID namespaces.
+type latestName struct {
+	walkStep
+	// aliasExpiresAt is when every rename that has found a former name has sent its second lookup.
+	repliedAt, aliasExpiresAt time.Time
+}
+
+// latestNameTable holds the latestName of each file for at least claimDuration.
+type latestNameTable struct {
+	mutex    sync.Mutex
+	byNumber map[uint64]latestName
+}
+
+func (t *latestNameTable) get(number uint64) latestName {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.byNumber[number]
+}
+
+// remove makes the next lookup of a file return no alias.
+func (t *latestNameTable) remove(number uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.byNumber, number)
+}
+
+// forgetNode removes the entry of a file whose latest node the kernel has evicted. A FORGET that only precedes the
+// repetition of a lookup leaves it, so the removal is delayed.
+func (t *latestNameTable) forgetNode(nodeID uint64) {
+	number := nodeID &^ aliasMask
+	if forgotten := t.get(number); forgotten.nodeID == nodeID {
+		time.AfterFunc(claimDuration, func() {
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
+			if t.byNumber[number] == forgotten {
+				delete(t.byNumber, number)
+			}
+		})
+	}
+}
+
+// recordLookup returns the node id for lookup. link is another name that the file has at the same time, or zero.
+func (t *latestNameTable) recordLookup(lookup *lastLookup, link walkStep) uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	former, current := t.byNumber[lookup.number], latestName{walkStep: lookup.getStep(), repliedAt: time.Now()}
+	current.nodeID = lookup.number
+	if former.hasNameOf(current.walkStep) && lookup.requestedAt.Before(former.aliasExpiresAt) {
+		current.nodeID, current.aliasExpiresAt = former.nodeID, former.aliasExpiresAt
+	} else if former.mayPrecede(lookup) && !former.hasNameOf(link) {
+		current.nodeID |= former.nodeID&aliasMask%targetAlias + linkAlias // The three aliases of a file take turns.
+		current.aliasExpiresAt = current.repliedAt.Add(claimDuration)
+	}
+	if t.byNumber == nil {
+		t.byNumber = map[uint64]latestName{}
+	}
+	t.byNumber[lookup.number] = current
+	return current.nodeID
+}
+
+// mayPrecede reports whether n can be the source of a rename whose target is lookup.
+func (n *latestName) mayPrecede(lookup *lastLookup) bool {
+	return !n.hasNameOf(lookup.getStep()) && lookup.requestedAt.Sub(n.repliedAt) < claimDuration
+}
+
+// chooseAnonymousNode is chooseFileNode for thread id 0.
+func (f *fileSystem) chooseAnonymousNode(c call, lookup *lastLookup) uint64 {
+	var link walkStep
+	if former := f.latestNames.get(lookup.number); former.mayPrecede(lookup) && c.hasBothNames(lookup, former.walkStep) {
+		link = former.walkStep
+	}
+	return f.latestNames.recordLookup(lookup, link)
+}
+
+// hasBothNames reports whether the file of lookup also has the name of other. The kernel is right to skip such a rename.
+func (c call) hasBothNames(lookup *lastLookup, other walkStep) bool {
+	if lookup.attributes.LinkCount <= 1 {
+		return false
+	}
+	entry, err := c.caller.LookupAt(c.ctx, other.parent, other.name)
+	return err == nil && entry.Inode == lookup.number
+}
+
+// checkContentsNode precedes each use of the contents of a file, a FIFO or a socket. An alias has its own page cache, size
+// and peer, so the kernel must resolve the path again. That lookup gets no alias.
+func (f *fileSystem) checkContentsNode(c call) error {
+	if c.nodeID&aliasMask == 0 {
+		return nil
+	}
+	f.threads.endWalk(c.threadID)
+	f.latestNames.remove(c.nodeID &^ aliasMask)
+	return syscall.ESTALE
+}
