@@ -209,7 +209,7 @@ func (f *fileSystem) protectLinkCount(c call, in *fuse.GetAttrIn, attributes *cl
 		lookup = &lastLookup{}
 	}
 	switch {
-	case attributes.LinkCount != 1 || !f.threads.claims.isContended(in.NodeId, c.threadID, lookup):
+	case attributes.LinkCount != 1 || !f.threads.claims.isContended(in.NodeId, c.threadID, lookup, f.systemCalls.isLinking):
 	case in.Flags()&fuse.FUSE_GETATTR_FH != 0:
 		attributes.LinkCount++ // This request refreshes the size for a read or a seek. No program receives it.
 	default:

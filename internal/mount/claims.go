@@ -64,14 +64,20 @@ func (t *claimTable) setRepliedAt(number uint64, threadID uint32, repliedAt time
 }
 
 // isContended reports whether another thread may remove a name of the file other than that of lookup, whose
-// name is empty for a call on a descriptor.
-func (t *claimTable) isContended(number uint64, threadID uint32, lookup *lastLookup) bool {
+// name is empty for a call on a descriptor. A claim does not expire while isLinking reports its thread.
+func (t *claimTable) isContended(number uint64, threadID uint32, lookup *lastLookup, isLinking func(threadID uint32) bool) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return slices.ContainsFunc(t.byNumber[number], func(claim nameClaim) bool {
 		hasOtherName := lookup.name != "" && (claim.parent != lookup.parent || claim.name != lookup.name)
 		return claim.threadID != threadID && (hasOtherName || claim.removesOneOfSeveral) &&
-			(claim.repliedAt.IsZero() || time.Since(claim.repliedAt) < claimDuration) &&
+			(claim.repliedAt.IsZero() || time.Since(claim.repliedAt) < claimDuration || isLinking(claim.threadID)) &&
 			!errors.Is(syscall.Kill(int(claim.threadID), 0), syscall.ESRCH)
 	})
+}
+
+// isLinking reports whether a thread waits in link(2).
+func (r *systemCallReader) isLinking(threadID uint32) bool {
+	current, _ := r.read(threadID)
+	return current.kind == callLink
 }

@@ -69,16 +69,29 @@ func (f *fileSystem) chooseNode(c call, lookup *lastLookup) (attributes client.A
 		return attributes
 	}
 	f.threads.claimName(c.threadID, lookup, false, time.Now())
-	isContended := f.threads.claims.isContended(lookup.number, c.threadID, lookup)
+	isContended := f.threads.claims.isContended(lookup.number, c.threadID, lookup, f.systemCalls.isLinking)
 	if c.threadID == 0 {
 		lookup.node.id = f.chooseAnonymousNode(c, lookup)
 	} else {
-		lookup.node.id = c.chooseFileNode(lookup, isContended)
+		lookup.node.id = c.chooseFileNode(lookup, isContended || f.removesLinkOfWrittenFile(c, lookup))
 	}
 	if isContended {
 		attributes.LinkCount++ // No program receives the attributes of a lookup.
 	}
 	return attributes
+}
+
+// removesLinkOfWrittenFile reports whether lookup precedes the removal of one of several names of a file that is written here.
+// A write makes the kernel drop the reply, after which it could decrement a former count of one. See claimTable.
+func (f *fileSystem) removesLinkOfWrittenFile(c call, lookup *lastLookup) bool {
+	if file := f.files.find(lookup.number); lookup.attributes.LinkCount <= 1 || file == nil || !file.hadWriter.Load() {
+		return false
+	}
+	current, _ := c.readSystemCall()
+	if rename := current.readRename(c.threadID); rename != nil {
+		return rename.flags == 0 && rename.target.name == lookup.name && rename.source.name == c.thread.getOtherStep(lookup).name
+	}
+	return current.kind == callUnlink
 }
 
 // chooseDirectoryNode returns the node for the lookup of a directory.

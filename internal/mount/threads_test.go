@@ -31,7 +31,9 @@ func TestThreadsThatShareSlotKeepTheirState(t *testing.T) {
 func TestClaimLastsThroughASlowPathWalk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table, threadID := new(threadTable), uint32(os.Getpid())
-		isContended := func() bool { return table.claims.isContended(7, threadID+1, &lastLookup{parent: 1, name: "other"}) }
+		isContended := func() bool {
+			return table.claims.isContended(7, threadID+1, &lastLookup{parent: 1, name: "other"}, new(systemCallReader).isLinking)
+		}
 		table.beginRequest(threadID, opcodeLookup, false)
 		table.claimName(threadID, &lastLookup{parent: 1, name: "source", number: 7}, false, time.Now())
 		state := table.beginRequest(threadID, opcodeLookup, false)

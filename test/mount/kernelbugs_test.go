@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/internal/knownbug"
@@ -64,26 +63,6 @@ func TestKnownBugRenameOutsideThePIDNamespaceIsRefused(t *testing.T) {
 			return ignoreErrnos(unix.Renameat2(unix.AT_FDCWD, m.Path("a"), unix.AT_FDCWD, m.Path("b"), unix.RENAME_NOREPLACE), syscall.ENOENT, syscall.EACCES)
 		}))
 	})
-}
-
-// The link stalls in the kernel for longer than its claim lasts: a stopped mount is on the path of its new name.
-func TestKnownBugStalledLinkLosesItsSource(t *testing.T) {
-	f := startFixture(t)
-	m, stopped := f.mount(), f.mount()
-	runScript(t, `cd "$1"; mkdir links; touch file; ln -s "$1/links" detour`, m.Directory)
-	require.NoError(t, os.Link(m.Path("file"), m.Path("links/first")))
-	stopped.SendSignal(syscall.SIGSTOP)
-	defer stopped.SendSignal(syscall.SIGCONT)
-	var link errgroup.Group
-	link.Go(func() error { return unix.Link(m.Path("file"), stopped.Path("detour/second")) })
-	time.Sleep(1500 * time.Millisecond)
-	access := func() error { return unix.Access(m.Path("file"), unix.F_OK) }
-	stop := startLoops(t, access, access, access)
-	err := unix.Unlink(m.Path("links/first"))
-	stop()
-	require.NoError(t, err)
-	stopped.SendSignal(syscall.SIGCONT)
-	knownbug.ExpectFailure(t, "stalled-link-loses-source", link.Wait())
 }
 
 func TestKnownBugFchmodUsesFormerOwner(t *testing.T) {

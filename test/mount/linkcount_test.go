@@ -1,0 +1,69 @@
+package mount
+
+import (
+	"errors"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
+	"github.com/mulberry-render-works/rangefs/test/harness"
+)
+
+// The link stalls in the kernel for over a second: a stopped mount is on the path of its new name.
+func TestStalledLinkKeepsItsSource(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	m, stopped := f.mount(), f.mount()
+	runScript(t, `cd "$1"; mkdir links; touch file; ln -s "$1/links" detour`, m.Directory)
+	require.NoError(t, os.Link(m.Path("file"), m.Path("links/first")))
+	stopped.SendSignal(syscall.SIGSTOP)
+	defer stopped.SendSignal(syscall.SIGCONT)
+	var link errgroup.Group
+	link.Go(func() error { return unix.Link(m.Path("file"), stopped.Path("detour/second")) })
+	time.Sleep(1500 * time.Millisecond)
+	access := func() error { return unix.Access(m.Path("file"), unix.F_OK) }
+	stop := startLoops(t, access, access, access)
+	err := unix.Unlink(m.Path("links/first"))
+	stop()
+	require.NoError(t, err)
+	stopped.SendSignal(syscall.SIGCONT)
+	require.NoError(t, link.Wait())
+}
+
+// linkBesideWrites returns the first error of a link(2) on m, after m has removed a name that other has added.
+func linkBesideWrites(t *testing.T, m, other *harness.Mount) (err error) {
+	file := openFile(t, m.Path("file"), os.O_CREATE|os.O_WRONLY)
+	defer startLoops(t, func() error {
+		_, err := file.WriteAt([]byte("x"), 0)
+		return err
+	})()
+	for round := 0; round < 40 && err == nil; round++ {
+		require.NoError(t, os.Link(other.Path("file"), other.Path("removed")))
+		if round%2 == 1 {
+			require.NoError(t, errors.Join(tryOpen(m.Path("new"), os.O_CREATE), unix.Rename(m.Path("new"), m.Path("removed"))))
+		}
+		require.NoError(t, unix.Unlink(m.Path("removed")))
+		if err = unix.Link(m.Path("file"), m.Path("link")); err == nil {
+			// The kernel always stores the reply to a chmod(2), which has one link.
+			require.NoError(t, errors.Join(unix.Unlink(other.Path("link")), file.Chmod(0o644)))
+		}
+	}
+	return err
+}
+
+func TestLinkBesideWritesKeepsItsSource(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	require.NoError(t, linkBesideWrites(t, f.mount(), f.mount()))
+}
+
+func TestKnownBugInvisibleLinkLosesItsSource(t *testing.T) {
+	f := startFixture(t)
+	knownbug.ExpectFailure(t, "stalled-link-loses-source", linkBesideWrites(t, f.mountInPIDNamespace(), f.mount()))
+}
