@@ -14,13 +14,14 @@ An offset is an ordinal in a page. A page more than 32 pages back was read again
 
 ## Fix
 
-An evicted page keeps a digest of its names. If they differ, the read fails with `ESTALE`; the other pages keep their offsets. Keeping
-every name would be exact, but makes the memory of each listing grow with the directory.
+An evicted page keeps a 64-bit hash of each name. When its range is read again, each name returns to its offset, and new names are left out.
+
+The first fix kept one digest per page, and failed the read of a changed page with `ESTALE`. A hash in the offset would need no memory, but cannot locate a deleted name.
 
 ## Cost
 
-A program that seeks that far back into a changed page must rewind.
+8 bytes per listed entry beyond 32,000, until the directory is closed or rewound.
 
 ## Test
 
-`TestSeekToEvictedPageIsExactOrFails`.
+`TestSeekToEvictedPageIsExact`.

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"slices"
 	"sort"
 	"strings"
 	"sync"
@@ -29,7 +30,7 @@ type openDirectory struct {
 	// mutex is uncontended, since the kernel serializes the reads of one descriptor.
 	mutex sync.Mutex
 	pages []directoryPage
-	// reloaded is the evicted page that was read last.
+	// reloaded is the evicted page that was read last. An entry that no longer exists has inode 0.
 	reloaded directoryPage
 }
 
@@ -40,8 +41,8 @@ type directoryPage struct {
 	hasMore     bool
 	// entries is nil if the page is empty or was evicted.
 	entries []client.DirEntry
-	// digest identifies the names of an evicted page.
-	digest uint64
+	// nameHashes holds the hash of each name of an evicted page.
+	nameHashes []uint64
 }
 
 type directoryTable struct {
@@ -103,7 +104,7 @@ func (f *fileSystem) ReadDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 			directory.pages, directory.reloaded = nil, directoryPage{} // rewinddir(3) starts a new listing.
 		}
 		// The permission was checked when the directory was opened.
-		entries, err := directory.getEntries(c.ctx, f.root, max(in.Offset, dotEntryCount))
+		entries, offset, err := directory.getExistingEntries(c.ctx, f.root, max(in.Offset, dotEntryCount))
 		if err != nil {
 			return err
 		}
@@ -116,12 +117,21 @@ func (f *fileSystem) ReadDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 		}
 		for index := range entries {
 			entry := &entries[index]
-			if !out.AddDirEntry(fuse.DirEntry{Name: entry.Name(), Ino: entry.Inode, Mode: entry.Attributes.Mode}) {
+			if offset++; entry.Inode != 0 && !out.AddDirEntry(fuse.DirEntry{Name: entry.Name(), Ino: entry.Inode, Mode: entry.Attributes.Mode, Off: offset}) {
 				break
 			}
 		}
 		return nil
 	})
+}
+
+// getExistingEntries is getEntries from the first entry that still exists, whose offset it also returns.
+func (d *openDirectory) getExistingEntries(ctx context.Context, fileSystem *client.FileSystem, offset uint64) ([]client.DirEntry, uint64, error) {
+	for ; ; offset++ {
+		if entries, err := d.getEntries(ctx, fileSystem, offset); len(entries) == 0 || entries[0].Inode != 0 {
+			return entries, offset, err
+		}
+	}
 }
 
 // getEntries returns the entries from offset to the end of their page, and none at the end of the listing.
@@ -147,7 +157,10 @@ func (d *openDirectory) getEntries(ctx context.Context, fileSystem *client.FileS
 		page.endOffset = page.firstOffset + uint64(len(listed.Entries))
 		if d.pages = append(d.pages, page); len(d.pages) > maxCachedPages {
 			evicted := &d.pages[len(d.pages)-1-maxCachedPages]
-			evicted.digest = computeNameDigest(evicted.entries)
+			evicted.nameHashes = make([]uint64, len(evicted.entries))
+			for index := range evicted.entries {
+				evicted.nameHashes[index] = xxhash.Sum64String(evicted.entries[index].Name())
+			}
 			// These names share their memory with the whole page.
 			evicted.entries, evicted.after, evicted.next = nil, strings.Clone(evicted.after), strings.Clone(evicted.next)
 		}
@@ -162,25 +175,23 @@ func (d *openDirectory) readPage(ctx context.Context, fileSystem *client.FileSys
 	return listed, err
 }
 
-// reloadEntries is getEntries for an evicted page. It fails with ESTALE if the offsets no longer have the same names.
+// reloadEntries is getEntries for an evicted page. Each name keeps its offset, and names that were added since have none.
 func (d *openDirectory) reloadEntries(ctx context.Context, fileSystem *client.FileSystem, page directoryPage, offset uint64) ([]client.DirEntry, error) {
 	if d.reloaded.firstOffset != page.firstOffset {
-		listed, err := d.readPage(ctx, fileSystem, page.after)
-		if err != nil {
-			return nil, err
-		}
-		if page.entries = listed.Entries[:min(uint64(len(listed.Entries)), page.endOffset-page.firstOffset)]; computeNameDigest(page.entries) != page.digest {
-			return nil, syscall.ESTALE
+		page.entries = make([]client.DirEntry, len(page.nameHashes))
+		for after, hasMore := page.after, true; hasMore && after < page.next; {
+			listed, err := d.readPage(ctx, fileSystem, after)
+			if err != nil {
+				return nil, err
+			}
+			for _, entry := range listed.Entries {
+				if index := slices.Index(page.nameHashes, xxhash.Sum64String(entry.Name())); index >= 0 {
+					page.entries[index] = entry
+				}
+			}
+			after, hasMore = listed.Next, listed.HasMore
 		}
 		d.reloaded = page
 	}
 	return d.reloaded.entries[offset-page.firstOffset:], nil
-}
-
-func computeNameDigest(entries []client.DirEntry) uint64 {
-	digest := xxhash.New()
-	for index := range entries {
-		_, _ = digest.WriteString(entries[index].Name() + "/")
-	}
-	return digest.Sum64()
 }

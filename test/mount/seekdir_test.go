@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,7 +12,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 )
 
-func TestSeekToEvictedPageIsExactOrFails(t *testing.T) {
+func TestSeekToEvictedPageIsExact(t *testing.T) {
 	const entryCount, dotCount = 36_000, 2
 	f := startFixture(t)
 	m, other := f.mount(), f.openFileSystem()
@@ -37,11 +36,19 @@ func TestSeekToEvictedPageIsExactOrFails(t *testing.T) {
 	}
 
 	require.NoError(t, other.Unlink(t.Context(), getName(1100)))
-	names, err = readNameAt(1500)
-	require.ErrorIs(t, err, syscall.ESTALE, "read %q", names)
-	for _, index := range []int{500, 2500, 35_000, 501} {
+	require.NoError(t, other.Unlink(t.Context(), getName(1999)))
+	for index := range requests {
+		requests[index].Path = fmt.Sprint(getName(1200), ".", index)
+	}
+	other.CreateBatch(t.Context(), client.RootInode, requests[:1500])
+	for index, expected := range map[int]int{1500: 1500, 1100: 1101, 1201: 1201, 1999: 2000, 500: 500, 501: 501, 2500: 2500, 35_000: 35_000} {
 		names, err = readNameAt(index)
 		require.NoError(t, err)
-		require.Equal(t, []string{getName(index)}, names)
+		require.Equal(t, []string{getName(expected)}, names)
 	}
+	_, err = directory.Seek(dotCount+1000, io.SeekStart)
+	require.NoError(t, err)
+	names, err = directory.Readdirnames(0)
+	require.NoError(t, err)
+	require.Len(t, names, entryCount-1000-2)
 }
