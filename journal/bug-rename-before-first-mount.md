@@ -14,16 +14,16 @@ The original rewrote a file after the `load`. After `rangefs mv` in the restored
 
 ## Fix
 
-That exception now needs equal sizes, and a write that follows the clean end of the former owner's last mount. Refusing it for every
-store with an owner record was tried first, and brought the earlier bug back. Open: without an owner record nothing tells the two
-cases apart.
+`load` appends a suffix to the root's store id, which a mount of the first release refuses, and the first claim removes it. No mount of the
+restored file system can write before that claim, so the exception is gone.
+
+Two earlier attempts kept the exception. Refusing it for every store with an owner record brought the earlier bug back. Requiring equal
+sizes and a write after the former owner's end left stores without an owner record open.
 
 ## Cost
 
-A file that a mount of the first release writes before the first newer mount of a restore gives `EIO`, if the original's last mount
-crashed or the file ends in a hole.
+The first writable mount of a restored file system must be of this release. One more commit at the load, and one at that mount.
 
 ## Test
 
-`TestRenameBeforeTheFirstMountShowsNoLaterContents`, `TestFirstReleaseWritesAfterTheFormerOwnerAreKept`;
-`TestKnownBugRestoreOverFirstReleaseShowsLaterContents` for what is open.
+`TestRenameBeforeTheFirstMountShowsNoLaterContents`, `TestFirstReleaseWritesAfterTheFormerOwnerAreKept`.

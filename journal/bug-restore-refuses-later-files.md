@@ -15,7 +15,8 @@ The refused interval was extended to the first claim, and the earlier mount make
 ## Fix
 
 A file in the extension is accepted if its inode changed then too. See
-[bug-restore-beside-first-release.md](bug-restore-beside-first-release.md).
+[bug-restore-beside-first-release.md](bug-restore-beside-first-release.md). That exception [was later replaced](bug-rename-before-first-mount.md)
+by a refusal of such mounts.
 
 ## Cost
 

@@ -85,7 +85,10 @@ func (s *Store) Claim(ctx context.Context, cluster *client.Client, fileSystem *c
 	if sizeLock, err := openFile(filepath.Join(s.directory, sizeLockName), os.O_RDWR|os.O_CREATE); err == nil {
 		sizeLock.Close()
 	}
-	if err = s.advanceGeneration(ctx, fileSystem, check); err != nil {
+	if err = s.advanceGeneration(ctx, fileSystem, check); err == nil {
+		err = removeFence(ctx, fileSystem)
+	}
+	if err != nil {
 		s.mountLock.Close()
 	}
 	return err

@@ -10,8 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/mulberry-render-works/rangefs/client"
 )
 
@@ -28,11 +26,8 @@ type restore struct {
 	Owner ownerID `json:"owner"`
 	Start int64   `json:"start"`
 	End   int64   `json:"end"`
-	// LoadTime and ClaimTime are the times of the load and of the first claim, each by the clock of its own machine.
-	LoadTime  int64 `json:"load_time"`
+	// ClaimTime is the time of the first claim, by the clock of its machine.
 	ClaimTime int64 `json:"claim_time,omitempty"`
-	// FormerOwnerEnd follows every write by a mount of the store's former owner, by the storage's clock. It is zero without one.
-	FormerOwnerEnd int64 `json:"former_owner_end,omitempty"`
 	// OriginalID is the result of searchOriginal with the certificate of the load.
 	OriginalID uint64 `json:"original_id,omitempty"`
 }
@@ -49,8 +44,11 @@ func RecordRestore(ctx context.Context, cluster *client.Client, fileSystem *clie
 	if err := errors.Join(idError, ownerError, claimError, err); err != nil {
 		return err
 	}
+	id = trimFence(id)
+	if err := setFence(ctx, fileSystem, id); err != nil {
+		return err
+	}
 	added := restore{Owner: owner, Start: dumpTime.UnixNano(), End: time.Now().UnixNano()}
-	added.LoadTime = added.End
 	if last := len(restores) - 1; last >= 0 && published.Generation > 0 && published.Owner != restores[last].Owner {
 		// The dump is of a restored file system that was never mounted.
 		added.Start, restores = restores[last].Start, restores[:last]
@@ -152,12 +150,6 @@ func (s *Store) completeRestore(ctx context.Context, fileSystem *client.FileSyst
 		}
 	}
 	own.ClaimTime = time.Now().UnixNano()
-	if s.hasOtherOwner(record) {
-		own.FormerOwnerEnd = own.End
-		if releaseTime, err := readModifyTime(s.getOwnerPath()); err == nil && !record.IsMounted {
-			own.FormerOwnerEnd = releaseTime.UnixNano()
-		}
-	}
 	if s.isReadOnly {
 		return nil
 	}
@@ -197,7 +189,7 @@ func (s *Store) OpenCurrent(ctx context.Context, fileSystem *client.FileSystem, 
 	}
 	stored, err := file.file.Stat()
 	if err == nil && s.isNewerThanDump(stored) {
-		err = s.acceptUnclaimedWrite(ctx, fileSystem, number, stored)
+		err = s.refuseLaterContents(ctx, fileSystem, number, stored)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -205,30 +197,13 @@ func (s *Store) OpenCurrent(ctx context.Context, fileSystem *client.FileSystem, 
 	return file, nil
 }
 
-// acceptUnclaimedWrite fails with ErrNewerThanDump unless both the content file and its inode changed between a load and the
-// first claim, after the former owner's end, and have one size. A mount of the first release has then written it, and its new
-// time ends the refusal.
-func (s *Store) acceptUnclaimedWrite(ctx context.Context, fileSystem *client.FileSystem, number uint64, stored os.FileInfo) error {
+// refuseLaterContents fails with ErrNewerThanDump, unless the write follows a first claim that this read-only mount precedes.
+func (s *Store) refuseLaterContents(ctx context.Context, fileSystem *client.FileSystem, number uint64, stored os.FileInfo) error {
 	if own := s.findOwnRestore(); own != nil && own.End == math.MaxInt64 {
-		// A writable mount may have made the first claim since this read-only one started.
 		current, err := fetchRootRecord[[]restore](ctx, fileSystem, RestoresXattr)
 		if last := len(current) - 1; err != nil || last >= 0 && current[last].ClaimTime != 0 && stored.ModTime().UnixNano() >= current[last].End {
 			return err
 		}
 	}
-	info, err := fileSystem.LstatAt(ctx, number, "")
-	if err != nil {
-		return err
-	}
-	if uint64(stored.Size()) != info.Attributes.Size || !slices.ContainsFunc(s.restores, func(r restore) bool {
-		isUnclaimed := func(instant int64) bool { return r.LoadTime < instant && instant < r.ClaimTime }
-		return r.FormerOwnerEnd < stored.ModTime().UnixNano() && isUnclaimed(stored.ModTime().UnixNano()) &&
-			(isUnclaimed(info.Attributes.ModifyTime) || isUnclaimed(info.Attributes.ChangeTime))
-	}) {
-		return fmt.Errorf("inode %d, stored in %q: %w", number, s.getPath(number), ErrNewerThanDump)
-	}
-	if s.isReadOnly {
-		return nil
-	}
-	return unix.Utimes(s.getPath(number), nil)
+	return fmt.Errorf("inode %d, stored in %q: %w", number, s.getPath(number), ErrNewerThanDump)
 }

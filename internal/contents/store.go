@@ -87,7 +87,7 @@ func OpenStore(ctx context.Context, cluster *client.Client, fileSystem *client.F
 	if err != nil {
 		return nil, err
 	}
-	if !storeIDPattern.Match(id) {
+	if id = trimFence(id); !storeIDPattern.Match(id) {
 		return nil, fmt.Errorf("extended attribute %s of the root is %q: expected a store id", StoreIDXattr, id)
 	}
 	store := &Store{directory: filepath.Join(dataDirectory, string(id)), isReadOnly: isReadOnly}

@@ -266,15 +266,16 @@ func TestRestoreOverStoreOfFirstRelease(t *testing.T) {
 	require.Zero(t, original.Stop(syscall.SIGTERM))
 	f.RequireSuccess("fs", "delete", fileSystemName, "--yes")
 	f.removeOwnerRecord(t)
-	// A mount of the first release writes to the restored file system with no claim.
-	writeFile(t, framePath, "restored")
-	f.RequireSuccess("touch", "copy:/frame")
+	require.False(t, f.isMountableByFirstRelease(t, "copy"))
 	waitForStorageClock(t)
 
 	copied := fixture{f.Cluster, t.TempDir()}
 	runScript(t, `cp -r "$1/." "$2"`, f.dataDirectory, copied.dataDirectory)
 	copied.requireMountRefusal("without its modification times", "copy")
 	m := f.StartMount("copy", "--data-dir", f.dataDirectory)
+	// A mount of the first release writes to the restored file system.
+	writeFile(t, framePath, "restored")
+	f.RequireSuccess("touch", "copy:/frame")
 	requireText(t, "restored", m.Path("frame"))
 	later := openFile(t, m.Path("later"), os.O_RDWR)
 	require.NoError(t, syscall.Flock(int(later.Fd()), syscall.LOCK_EX))

@@ -1,9 +1,9 @@
 package mount
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"syscall"
 	"testing"
 
@@ -11,7 +11,6 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/contents"
-	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 )
 
 // readRenamedFrame loads a dump, writes laterText in the original, and renames the restored file before its first mount.
@@ -35,20 +34,12 @@ func readRenamedFrame(t *testing.T, laterText string, isFirstRelease bool) (stri
 }
 
 func TestRenameBeforeTheFirstMountShowsNoLaterContents(t *testing.T) {
-	for laterText, isFirstRelease := range map[string]bool{"replaced": false, "later": true} {
+	for laterText, isFirstRelease := range map[string]bool{"replaced": false, "later": true, "samesize": true} {
 		t.Run(laterText, func(t *testing.T) {
 			_, err := readRenamedFrame(t, laterText, isFirstRelease)
 			require.ErrorIs(t, err, syscall.EIO)
 		})
 	}
-}
-
-func TestKnownBugRestoreOverFirstReleaseShowsLaterContents(t *testing.T) {
-	var violation error
-	if text, err := readRenamedFrame(t, "replaced", true); err == nil {
-		violation = fmt.Errorf("the restored file reads as %q", text)
-	}
-	knownbug.ExpectFailure(t, "rename-before-first-mount", violation)
 }
 
 func TestExtensionAfterRestoreShowsNoUncommittedBytes(t *testing.T) {
@@ -71,13 +62,24 @@ func TestExtensionAfterRestoreShowsNoUncommittedBytes(t *testing.T) {
 	requireText(t, "base!", m.Path("appended"))
 }
 
+// isMountableByFirstRelease applies that release's check of the store id.
+func (f fixture) isMountableByFirstRelease(t *testing.T, name string) bool {
+	fileSystem, err := f.Dial(client.Config{Credentials: &client.Credentials{}}).OpenFileSystem(t.Context(), name)
+	require.NoError(t, err)
+	id, err := fileSystem.GetXattr(t.Context(), "/", contents.StoreIDXattr)
+	require.NoError(t, err)
+	return regexp.MustCompile(`^[A-Z2-7]{26,64}$`).Match(id)
+}
+
 func TestFirstReleaseWritesAfterTheFormerOwnerAreKept(t *testing.T) {
 	f := startFixture(t)
 	original, dumpPath := f.dumpFrame(t)
 	require.Zero(t, original.Stop(syscall.SIGTERM))
 	f.RequireSuccess("fs", "delete", fileSystemName, "--yes")
 	f.RequireSuccess("load", "copy", dumpPath)
-	waitForStorageClock(t)
+	require.False(t, f.isMountableByFirstRelease(t, "copy"))
+	require.Zero(t, f.StartMount("copy", "--data-dir", f.dataDirectory).Stop(syscall.SIGTERM))
+	require.True(t, f.isMountableByFirstRelease(t, "copy"))
 	writeFile(t, f.listContentFiles()[0], "restored")
 	f.RequireSuccess("touch", "copy:/frame")
 	requireText(t, "restored", f.StartMount("copy", "--data-dir", f.dataDirectory).Path("frame"))
