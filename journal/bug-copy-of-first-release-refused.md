@@ -14,8 +14,10 @@ Without `owner.json`, a copy and the original directory are alike.
 
 ## Fix
 
-If the original has published a claim, its directory has `owner.json`, so one without it is accepted as a copy. Otherwise the refusal
-says that it may be a copy, and needs `--adopt-data-dir`.
+If the original has published a claim, its directory has `owner.json`, so one without it is accepted as a copy. So is one
+without a running mount whose subdirectories all have a creation time after both the dump and their own modification time. Change times
+were rejected, since `chown -R` of the original would pass. Storage that reports no creation times cannot show a copy, and the refusal then
+names `--adopt-data-dir`.
 
 ## Cost
 
@@ -23,4 +25,4 @@ None.
 
 ## Test
 
-`TestRestoredCopyClaimsCopyOfFirstRelease`.
+`TestRestoredCopyClaimsCopyOfFirstRelease`, `TestCopyOfFirstReleaseNeedsNoAdoption`.

@@ -24,4 +24,3 @@ Such a copy needs `--adopt-data-dir`.
 ## Test
 
 `TestRestoreOverStoreOfFirstRelease`.
-`TestKnownBugCopyOfFirstReleaseNeedsAdoption` shows that a copy with its times is refused too, while the original has no newer mount.

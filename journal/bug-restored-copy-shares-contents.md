@@ -37,10 +37,3 @@ into another cluster.
 `TestRestoredCopyCannotShareContentsWithOriginal`, `TestRestoredCopyCannotClaimStoreOfFirstRelease`,
 `TestRestoredCopyInAnotherClusterAdoptsContents`, `TestStaleDataDirectoryIsRefused`, `TestRollbackOfDataDirectoryIsDetected`,
 `TestStoreOfFirstReleaseIsProtectedFromLimitedCertificate`.
-
-## What remains
-
-Mounts of the
-first release make no check, and a store that no newer mount has opened is not protected from another cluster.
-
-`TestKnownBugOtherClusterSharesStoreOfFirstRelease` shows what is open.

@@ -31,7 +31,10 @@ type DumpHeader struct {
 	// The time of the cut, in nanoseconds since the Unix epoch.
 	Time int64 `protobuf:"fixed64,3,opt,name=time,proto3" json:"time,omitempty"`
 	// The exclusive end of each range, increasing. The first range starts at 1.
-	RangeLimits   []uint64 `protobuf:"varint,4,rep,packed,name=range_limits,json=rangeLimits,proto3" json:"range_limits,omitempty"`
+	RangeLimits []uint64 `protobuf:"varint,4,rep,packed,name=range_limits,json=rangeLimits,proto3" json:"range_limits,omitempty"`
+	// The dumped file system. cluster_id is zero if the program or the managers were of the first release.
+	ClusterId     uint64 `protobuf:"fixed64,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	FileSystemId  uint64 `protobuf:"varint,6,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +95,20 @@ func (x *DumpHeader) GetRangeLimits() []uint64 {
 		return x.RangeLimits
 	}
 	return nil
+}
+
+func (x *DumpHeader) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *DumpHeader) GetFileSystemId() uint64 {
+	if x != nil {
+		return x.FileSystemId
+	}
+	return 0
 }
 
 // DumpChunk is a part of one range: records, or the summary that follows all its records.
@@ -223,13 +240,16 @@ var File_dump_proto protoreflect.FileDescriptor
 const file_dump_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"dump.proto\x12\arangefs\x1a\rmanager.proto\"\xa6\x01\n" +
+	"dump.proto\x12\arangefs\x1a\rmanager.proto\"\xeb\x01\n" +
 	"\n" +
 	"DumpHeader\x12(\n" +
 	"\x10file_system_name\x18\x01 \x01(\tR\x0efileSystemName\x127\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1b.rangefs.FileSystemSettingsR\bsettings\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x10R\x04time\x12!\n" +
-	"\frange_limits\x18\x04 \x03(\x04R\vrangeLimits\"w\n" +
+	"\frange_limits\x18\x04 \x03(\x04R\vrangeLimits\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x05 \x01(\x06R\tclusterId\x12$\n" +
+	"\x0efile_system_id\x18\x06 \x01(\x04R\ffileSystemId\"w\n" +
 	"\tDumpChunk\x12\x1f\n" +
 	"\vrange_index\x18\x01 \x01(\rR\n" +
 	"rangeIndex\x12\x18\n" +

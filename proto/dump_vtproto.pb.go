@@ -28,6 +28,8 @@ func (m *DumpHeader) CloneVT() *DumpHeader {
 	r.FileSystemName = m.FileSystemName
 	r.Settings = m.Settings.CloneVT()
 	r.Time = m.Time
+	r.ClusterId = m.ClusterId
+	r.FileSystemId = m.FileSystemId
 	if rhs := m.RangeLimits; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -109,6 +111,12 @@ func (this *DumpHeader) EqualVT(that *DumpHeader) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ClusterId != that.ClusterId {
+		return false
+	}
+	if this.FileSystemId != that.FileSystemId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -199,6 +207,17 @@ func (m *DumpHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FileSystemId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FileSystemId))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.ClusterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
+		i--
+		dAtA[i] = 0x29
 	}
 	if len(m.RangeLimits) > 0 {
 		var pksize2 int
@@ -372,6 +391,12 @@ func (m *DumpHeader) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ClusterId != 0 {
+		n += 9
+	}
+	if m.FileSystemId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FileSystemId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -607,6 +632,35 @@ func (m *DumpHeader) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RangeLimits", wireType)
+			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
+			}
+			m.ClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileSystemId", wireType)
+			}
+			m.FileSystemId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FileSystemId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

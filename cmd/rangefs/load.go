@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/contents"
 	"github.com/mulberry-render-works/rangefs/internal/cut"
 	"github.com/mulberry-render-works/rangefs/internal/dump"
+	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
 func newLoadCommand(options *globalOptions) *cobra.Command {
@@ -38,9 +38,11 @@ A truncated or damaged dump is refused and leaves nothing behind.`,
 				return newUsageError("a dump is binary: with FILE -, standard input must not be a terminal")
 			}
 			transferOptions, finish := startTransfer(options, "loaded")
-			transferOptions.OnLoaded = func(dumpTime time.Time) error {
+			var loaded contents.LoadedDump
+			transferOptions.OnLoaded = func(header *pb.DumpHeader) error {
+				loaded.Header = header
 				// The file system is visible, so a signal must not leave it without this record.
-				if err := recordRestore(context.WithoutCancel(ctx), options, name, dumpTime); err != nil {
+				if err := recordRestore(context.WithoutCancel(ctx), options, name, loaded); err != nil {
 					return fmt.Errorf("file system %q was loaded without the time of its dump, which mounts need; delete it and load again: %w", name, err)
 				}
 				return nil
@@ -54,9 +56,9 @@ A truncated or damaged dump is refused and leaves nothing behind.`,
 	}
 }
 
-func recordRestore(ctx context.Context, options *globalOptions, name string, dumpTime time.Time) error {
+func recordRestore(ctx context.Context, options *globalOptions, name string, loaded contents.LoadedDump) error {
 	return options.runAsRoot(ctx, name, func(connection *client.Client, fileSystem *client.FileSystem) error {
-		return contents.RecordRestore(ctx, connection, fileSystem, dumpTime)
+		return contents.RecordRestore(ctx, connection, fileSystem, loaded)
 	})
 }
 

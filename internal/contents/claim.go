@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/mulberry-render-works/rangefs/client"
 )
 
@@ -180,16 +182,39 @@ func findExistingOwner(ctx context.Context, cluster *client.Client, id uint64) (
 
 // findOriginal is findConflict for a store without an owner record. It belongs to the oldest file system with its id.
 func (s *Store) findOriginal(ctx context.Context, cluster *client.Client) (string, error) {
-	if subdirectories, err := fs.Glob(os.DirFS(s.directory), "??"); err != nil || len(subdirectories) == 0 {
+	subdirectories, err := fs.Glob(os.DirFS(s.directory), "??")
+	own := s.findOwnRestore()
+	if err != nil || len(subdirectories) == 0 && own == nil {
 		return "", err // A new store has no contents to protect.
 	}
+	if own != nil && len(subdirectories) > 0 && s.isUnusedCopy(subdirectories, own.Start) {
+		return "", nil
+	}
 	_, conflict, err := s.searchOriginal(ctx, cluster)
-	if own := s.findOwnRestore(); err == nil && conflict == "" && own != nil && own.OriginalID != 0 {
+	switch {
+	case err != nil || conflict != "" || own == nil:
+	case own.OriginalID != 0:
 		if _, err := cluster.Admin().GetRoute(ctx, own.OriginalID, 0); errors.Is(err, fs.ErrPermission) {
 			return findExistingOwner(ctx, cluster, own.OriginalID)
 		}
+	case own.Origin.ClusterID != s.owner.ClusterID:
+		return "it may belong to a file system of another cluster, which may still exist", nil
 	}
 	return conflict, err
+}
+
+// isUnusedCopy reports whether each of subdirectories was created after dumpTime and modified before that, as only one of a
+// copy is, and no writable mount runs.
+func (s *Store) isUnusedCopy(subdirectories []string, dumpTime int64) bool {
+	for _, name := range subdirectories {
+		var status unix.Statx_t
+		err := unix.Statx(unix.AT_FDCWD, filepath.Join(s.directory, name), unix.AT_STATX_FORCE_SYNC, unix.STATX_BTIME|unix.STATX_MTIME, &status)
+		birthTime, modifyTime := time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)), time.Unix(status.Mtime.Sec, int64(status.Mtime.Nsec))
+		if err != nil || status.Mask&unix.STATX_BTIME == 0 || birthTime.UnixNano() <= max(dumpTime, modifyTime.UnixNano()) {
+			return false
+		}
+	}
+	return !s.hasReclaimer()
 }
 
 // searchOriginal searches the file systems that the certificate covers.

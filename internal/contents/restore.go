@@ -1,6 +1,7 @@
 package contents
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -28,12 +29,14 @@ type restore struct {
 	End   int64   `json:"end"`
 	// ClaimTime is the time of the first claim, by the clock of its machine.
 	ClaimTime int64 `json:"claim_time,omitempty"`
+	// Origin is the dumped file system, as far as the dump names it.
+	Origin ownerID `json:"origin"`
 	// OriginalID is the result of searchOriginal with the certificate of the load.
 	OriginalID uint64 `json:"original_id,omitempty"`
 }
 
-// RecordRestore follows the load of fileSystem from a dump of dumpTime. fileSystem must have the credentials of root.
-func RecordRestore(ctx context.Context, cluster *client.Client, fileSystem *client.FileSystem, dumpTime time.Time) error {
+// RecordRestore follows the load of fileSystem from a dump. fileSystem must have the credentials of root.
+func RecordRestore(ctx context.Context, cluster *client.Client, fileSystem *client.FileSystem, loaded LoadedDump) error {
 	id, idError := fileSystem.GetXattr(ctx, "/", StoreIDXattr)
 	if errors.Is(idError, syscall.ENODATA) {
 		return nil
@@ -44,14 +47,15 @@ func RecordRestore(ctx context.Context, cluster *client.Client, fileSystem *clie
 	if err := errors.Join(idError, ownerError, claimError, err); err != nil {
 		return err
 	}
-	id = trimFence(id)
+	id, isFenced := bytes.CutSuffix(id, []byte(fenceSuffix))
 	if err := setFence(ctx, fileSystem, id); err != nil {
 		return err
 	}
-	added := restore{Owner: owner, Start: dumpTime.UnixNano(), End: time.Now().UnixNano()}
-	if last := len(restores) - 1; last >= 0 && published.Generation > 0 && published.Owner != restores[last].Owner {
+	added := restore{Owner: owner, Start: loaded.Header.GetTime(), End: time.Now().UnixNano()}
+	added.Origin = ownerID{loaded.Header.GetClusterId(), loaded.Header.GetFileSystemId()}
+	if last := len(restores) - 1; last >= 0 && (isFenced || published.Generation > 0) && published.Owner != restores[last].Owner {
 		// The dump is of a restored file system that was never mounted.
-		added.Start, restores = restores[last].Start, restores[:last]
+		added.Start, added.Origin, restores = restores[last].Start, restores[last].Origin, restores[:last]
 	}
 	// The search can wait for unavailable file systems, and the process may be killed meanwhile.
 	if err := publishRootRecord(ctx, fileSystem, RestoresXattr, append(restores, added)); err != nil {

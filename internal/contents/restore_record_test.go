@@ -35,7 +35,7 @@ func TestRestoreIsRecordedBeforeTheWaitForOtherFileSystems(t *testing.T) {
 
 		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
 		defer cancel()
-		require.Error(t, contents.RecordRestore(ctx, connection, restored, time.Now()))
+		require.Error(t, contents.RecordRestore(ctx, connection, restored, contents.LoadedDump{}))
 		_, err = restored.GetXattr(t.Context(), "/", contents.RestoresXattr)
 		require.NoError(t, err)
 	})

@@ -56,7 +56,7 @@ func Load(ctx context.Context, cluster cut.Cluster, name string, input io.Reader
 		defer cancel()
 		_, _ = l.sendAction(abortContext, pb.LoadAction_LOAD_ACTION_ABORT, nil)
 	} else if options.OnLoaded != nil {
-		err = options.OnLoaded(time.Unix(0, decoder.header.Time))
+		err = options.OnLoaded(&decoder.header)
 	}
 	return decoder.summary, err
 }

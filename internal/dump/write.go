@@ -23,8 +23,8 @@ type Options struct {
 	OnProgress func(Summary)
 	// RecordCut, if set, returns the time of the dump, whose cut began age ago. The default is the wall clock's.
 	RecordCut func(ctx context.Context, age time.Duration) (time.Time, error)
-	// OnLoaded, if set, is called with the time of the dump once the file system is visible. Load returns its error.
-	OnLoaded func(dumpTime time.Time) error
+	// OnLoaded, if set, is called with the header of the dump once the file system is visible. Load returns its error.
+	OnLoaded func(*pb.DumpHeader) error
 	// Timeout bounds the retries of each request. The default is 30 s.
 	Timeout time.Duration
 }
@@ -60,7 +60,7 @@ func Write(ctx context.Context, cluster cut.Cluster, name string, output io.Writ
 			return Summary{}, err
 		}
 	}
-	header := &pb.DumpHeader{FileSystemName: name, Settings: info.Settings, Time: dumpTime.UnixNano()}
+	header := &pb.DumpHeader{FileSystemName: name, Settings: info.Settings, Time: dumpTime.UnixNano(), ClusterId: info.ClusterId, FileSystemId: info.Id}
 	if header.RangeLimits, err = listRangeLimits(ctx, cluster, name, taken.Parts, options); err != nil {
 		return Summary{}, err
 	}
