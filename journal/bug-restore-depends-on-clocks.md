@@ -35,6 +35,4 @@ or 6 s after a crash of the last mount.
 
 ## What remains
 
-With skewed clocks, the estimate still decides on the writes of first-release mounts, and on those that a mount makes as it resumes, if
-every mount was paused or cut off during the dump. If the last mount crashed and the clock of `dump` is behind, the files that it wrote
-in its last 6 s give `EIO`. `TestKnownBugUnansweredDumpDependsOnClocks` runs the case of the paused mount.
+See [paused mounts](bug-unanswered-dump-depends-on-clocks.md) and [those of the first release](bug-first-release-writes-depend-on-clocks.md).

@@ -33,10 +33,12 @@ type DumpHeader struct {
 	// The exclusive end of each range, increasing. The first range starts at 1.
 	RangeLimits []uint64 `protobuf:"varint,4,rep,packed,name=range_limits,json=rangeLimits,proto3" json:"range_limits,omitempty"`
 	// The dumped file system. cluster_id is zero if the program or the managers were of the first release.
-	ClusterId     uint64 `protobuf:"fixed64,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	FileSystemId  uint64 `protobuf:"varint,6,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterId    uint64 `protobuf:"fixed64,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	FileSystemId uint64 `protobuf:"varint,6,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`
+	// Set if time is by the clock of the mounts' storage, and not an estimate.
+	HasStorageTime bool `protobuf:"varint,7,opt,name=has_storage_time,json=hasStorageTime,proto3" json:"has_storage_time,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DumpHeader) Reset() {
@@ -109,6 +111,13 @@ func (x *DumpHeader) GetFileSystemId() uint64 {
 		return x.FileSystemId
 	}
 	return 0
+}
+
+func (x *DumpHeader) GetHasStorageTime() bool {
+	if x != nil {
+		return x.HasStorageTime
+	}
+	return false
 }
 
 // DumpChunk is a part of one range: records, or the summary that follows all its records.
@@ -240,7 +249,7 @@ var File_dump_proto protoreflect.FileDescriptor
 const file_dump_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"dump.proto\x12\arangefs\x1a\rmanager.proto\"\xeb\x01\n" +
+	"dump.proto\x12\arangefs\x1a\rmanager.proto\"\x95\x02\n" +
 	"\n" +
 	"DumpHeader\x12(\n" +
 	"\x10file_system_name\x18\x01 \x01(\tR\x0efileSystemName\x127\n" +
@@ -249,7 +258,8 @@ const file_dump_proto_rawDesc = "" +
 	"\frange_limits\x18\x04 \x03(\x04R\vrangeLimits\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x05 \x01(\x06R\tclusterId\x12$\n" +
-	"\x0efile_system_id\x18\x06 \x01(\x04R\ffileSystemId\"w\n" +
+	"\x0efile_system_id\x18\x06 \x01(\x04R\ffileSystemId\x12(\n" +
+	"\x10has_storage_time\x18\a \x01(\bR\x0ehasStorageTime\"w\n" +
 	"\tDumpChunk\x12\x1f\n" +
 	"\vrange_index\x18\x01 \x01(\rR\n" +
 	"rangeIndex\x12\x18\n" +

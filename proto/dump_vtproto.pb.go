@@ -30,6 +30,7 @@ func (m *DumpHeader) CloneVT() *DumpHeader {
 	r.Time = m.Time
 	r.ClusterId = m.ClusterId
 	r.FileSystemId = m.FileSystemId
+	r.HasStorageTime = m.HasStorageTime
 	if rhs := m.RangeLimits; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -116,6 +117,9 @@ func (this *DumpHeader) EqualVT(that *DumpHeader) bool {
 		return false
 	}
 	if this.FileSystemId != that.FileSystemId {
+		return false
+	}
+	if this.HasStorageTime != that.HasStorageTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -207,6 +211,16 @@ func (m *DumpHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasStorageTime {
+		i--
+		if m.HasStorageTime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.FileSystemId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FileSystemId))
@@ -397,6 +411,9 @@ func (m *DumpHeader) SizeVT() (n int) {
 	}
 	if m.FileSystemId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FileSystemId))
+	}
+	if m.HasStorageTime {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -662,6 +679,26 @@ func (m *DumpHeader) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasStorageTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasStorageTime = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

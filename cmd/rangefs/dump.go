@@ -54,7 +54,7 @@ matches it, pass --data-dir and --snapshot-command: writes through mounts then w
 					if err != nil {
 						return err
 					}
-					transferOptions.RecordCut = dumpClock.RecordCut
+					transferOptions.RecordCut, transferOptions.HasStorageTime = dumpClock.RecordCut, dumpClock.HasStorageTime()
 					if snapshot.command != "" {
 						resume, err := snapshot.pauseWrites(ctx, options, connection, fileSystem, &transferOptions)
 						if err != nil {

@@ -27,6 +27,7 @@ func (s snapshotFlags) pauseWrites(ctx context.Context, options *globalOptions, 
 	if err != nil {
 		return nil, err
 	}
+	transfer.HasStorageTime = true
 	recordCut := transfer.RecordCut
 	transfer.RecordCut = func(ctx context.Context, age time.Duration) (dumpTime time.Time, err error) {
 		defer pause.Resume()

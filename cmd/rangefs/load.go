@@ -39,6 +39,7 @@ A truncated or damaged dump is refused and leaves nothing behind.`,
 			}
 			transferOptions, finish := startTransfer(options, "loaded")
 			var loaded contents.LoadedDump
+			transferOptions.OnLayout = loaded.AddLayout
 			transferOptions.OnLoaded = func(header *pb.DumpHeader) error {
 				loaded.Header = header
 				// The file system is visible, so a signal must not leave it without this record.

@@ -65,6 +65,9 @@ func StartDumpClock(ctx context.Context, cluster *client.Client, fileSystem *cli
 	return c, clock.Sleep(ctx, time.Second-time.Duration(c.storageTime.Nanosecond())+maxTimerTick)
 }
 
+// HasStorageTime reports whether a mount has responded. Otherwise RecordCut returns an estimate.
+func (c *DumpClock) HasStorageTime() bool { return c.mounted != nil }
+
 // RecordCut returns the storage's time at the start of a cut that began age ago.
 func (c *DumpClock) RecordCut(ctx context.Context, age time.Duration) (time.Time, error) {
 	cutTime := c.storageTime.Add(c.source.Now() - c.sampleTime - age - maxTimerTick)

@@ -7,4 +7,11 @@ import (
 // LoadedDump is what RecordRestore needs of a dump.
 type LoadedDump struct {
 	Header *pb.DumpHeader
+	// lastCommittedTime is the latest time in a layout.
+	lastCommittedTime int64
+}
+
+// AddLayout records a layout of the dump.
+func (d *LoadedDump) AddLayout(layout []byte) {
+	d.lastCommittedTime = max(d.lastCommittedTime, decodeTimedLayout(layout).modifyTime)
 }

@@ -2,6 +2,7 @@ package contents
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,8 @@ type restore struct {
 	Owner ownerID `json:"owner"`
 	Start int64   `json:"start"`
 	End   int64   `json:"end"`
+	// EarliestStart is set if Start is an estimate. It is a time that the storage had before the dump.
+	EarliestStart int64 `json:"earliest_start,omitempty"`
 	// ClaimTime is the time of the first claim, by the clock of its machine.
 	ClaimTime int64 `json:"claim_time,omitempty"`
 	// Origin is the dumped file system, as far as the dump names it.
@@ -42,7 +45,7 @@ func RecordRestore(ctx context.Context, cluster *client.Client, fileSystem *clie
 		return nil
 	}
 	owner, ownerError := fetchOwnerID(ctx, cluster, fileSystem)
-	published, claimError := fetchRootRecord[claim](ctx, fileSystem, ClaimXattr)
+	published, claimError := fetchRootRecord[publishedClaim](ctx, fileSystem, ClaimXattr)
 	restores, err := fetchRootRecord[[]restore](ctx, fileSystem, RestoresXattr)
 	if err := errors.Join(idError, ownerError, claimError, err); err != nil {
 		return err
@@ -53,9 +56,13 @@ func RecordRestore(ctx context.Context, cluster *client.Client, fileSystem *clie
 	}
 	added := restore{Owner: owner, Start: loaded.Header.GetTime(), End: time.Now().UnixNano()}
 	added.Origin = ownerID{loaded.Header.GetClusterId(), loaded.Header.GetFileSystemId()}
+	if published.IsMounted && !loaded.Header.GetHasStorageTime() {
+		added.Start, added.EarliestStart = max(added.Start, loaded.lastCommittedTime), published.StorageTime
+	}
 	if last := len(restores) - 1; last >= 0 && (isFenced || published.Generation > 0) && published.Owner != restores[last].Owner {
 		// The dump is of a restored file system that was never mounted.
-		added.Start, added.Origin, restores = restores[last].Start, restores[last].Origin, restores[:last]
+		added.Start, added.EarliestStart, added.Origin = restores[last].Start, restores[last].EarliestStart, restores[last].Origin
+		restores = restores[:last]
 	}
 	// The search can wait for unavailable file systems, and the process may be killed meanwhile.
 	if err := publishRootRecord(ctx, fileSystem, RestoresXattr, append(restores, added)); err != nil {
@@ -144,7 +151,7 @@ func (s *Store) completeRestore(ctx context.Context, fileSystem *client.FileSyst
 	case own == nil || record.Owner == s.owner || published.Owner == s.owner:
 		return nil
 	case s.findRestoreConflict(published, record) != "":
-		own.End = own.Start // The operator has adopted the contents.
+		own.End, own.EarliestStart = own.Start, 0 // The operator has adopted the contents.
 	case s.isReadOnly:
 		own.End = math.MaxInt64 // This mount cannot read the storage's clock.
 	default:
@@ -163,6 +170,21 @@ func (s *Store) completeRestore(ctx context.Context, fileSystem *client.FileSyst
 // isNewerThanDump reports whether a restore has undone the last modification of a content file.
 func (s *Store) isNewerThanDump(stored os.FileInfo) bool {
 	return slices.ContainsFunc(s.restores, func(r restore) bool { return r.containsTime(stored.ModTime()) })
+}
+
+// mayBeNewerThanDump is isNewerThanDump for the earliest time that each dump can have.
+func (s *Store) mayBeNewerThanDump(stored os.FileInfo) bool {
+	return slices.ContainsFunc(s.restores, func(r restore) bool {
+		r.Start = min(r.Start, cmp.Or(r.EarliestStart, r.Start))
+		return r.containsTime(stored.ModTime())
+	})
+}
+
+// hasLaterContents is isNewerThanDump, but lets the committed time in layout decide where the time of a dump is uncertain.
+func (s *Store) hasLaterContents(stored os.FileInfo, layout []byte) bool {
+	committedTime := decodeTimedLayout(layout).modifyTime
+	return s.isNewerThanDump(stored) ||
+		committedTime != 0 && compareStoredTime(stored.ModTime().UnixNano(), committedTime) > 0 && s.mayBeNewerThanDump(stored)
 }
 
 // containsTime takes a whole second, as tar(1) and some storage keep it, for any instant in that second.
@@ -192,7 +214,7 @@ func (s *Store) OpenCurrent(ctx context.Context, fileSystem *client.FileSystem, 
 		return file, nil
 	}
 	stored, err := file.file.Stat()
-	if err == nil && s.isNewerThanDump(stored) {
+	if err == nil && s.hasLaterContents(stored, layout) {
 		err = s.refuseLaterContents(ctx, fileSystem, number, stored)
 	}
 	if err != nil {

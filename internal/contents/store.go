@@ -223,7 +223,7 @@ func (s *Store) Shrink(number, size uint64) error {
 	info, err := file.file.Stat()
 	switch {
 	case err != nil:
-	case s.isNewerThanDump(info) && size == 0:
+	case s.mayBeNewerThanDump(info) && size == 0:
 		err = s.displaceContents(file, info)
 	case s.isNewerThanDump(info): // It stays unreadable, and a truncation would hide that.
 	case uint64(info.Size()) > size:
@@ -234,7 +234,7 @@ func (s *Store) Shrink(number, size uint64) error {
 
 // Remove deletes the content file of an inode, if it exists. It fails if the storage is not mounted.
 func (s *Store) Remove(number uint64) error {
-	if stored, err := os.Stat(s.getPath(number)); err == nil && s.isNewerThanDump(stored) {
+	if stored, err := os.Stat(s.getPath(number)); err == nil && s.mayBeNewerThanDump(stored) {
 		path, err := s.prepareDisplacedPath(stored)
 		if err != nil {
 			return err

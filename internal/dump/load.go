@@ -15,6 +15,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/admin"
 	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/cut"
+	"github.com/mulberry-render-works/rangefs/internal/namespace"
 	"github.com/mulberry-render-works/rangefs/internal/route"
 	"github.com/mulberry-render-works/rangefs/internal/router"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
@@ -119,6 +120,9 @@ func (l *loader) sendChunks(ctx context.Context, decoder *decoder) error {
 		}
 		if chunk == nil {
 			break
+		}
+		if l.options.OnLayout != nil {
+			namespace.VisitLayouts(chunk.Records, l.options.OnLayout)
 		}
 		previous, committed := lastCommitted[chunk.RangeIndex], make(chan struct{})
 		lastCommitted[chunk.RangeIndex] = committed

@@ -23,6 +23,10 @@ type Options struct {
 	OnProgress func(Summary)
 	// RecordCut, if set, returns the time of the dump, whose cut began age ago. The default is the wall clock's.
 	RecordCut func(ctx context.Context, age time.Duration) (time.Time, error)
+	// HasStorageTime is set if the result of RecordCut is by the clock of the mounts' storage.
+	HasStorageTime bool
+	// OnLayout, if set, is called by Load with each layout, which it must not retain.
+	OnLayout func(layout []byte)
 	// OnLoaded, if set, is called with the header of the dump once the file system is visible. Load returns its error.
 	OnLoaded func(*pb.DumpHeader) error
 	// Timeout bounds the retries of each request. The default is 30 s.
@@ -61,6 +65,7 @@ func Write(ctx context.Context, cluster cut.Cluster, name string, output io.Writ
 		}
 	}
 	header := &pb.DumpHeader{FileSystemName: name, Settings: info.Settings, Time: dumpTime.UnixNano(), ClusterId: info.ClusterId, FileSystemId: info.Id}
+	header.HasStorageTime = options.HasStorageTime
 	if header.RangeLimits, err = listRangeLimits(ctx, cluster, name, taken.Parts, options); err != nil {
 		return Summary{}, err
 	}

@@ -20,20 +20,6 @@ func checkRestoredText(expected, path string) error {
 	return nil
 }
 
-func TestKnownBugUnansweredDumpDependsOnClocks(t *testing.T) {
-	f := startFixture(t)
-	m := f.mount()
-	writeFile(t, m.Path("frame"), "before")
-	m.SendSignal(syscall.SIGSTOP)
-	defer m.SendSignal(syscall.SIGCONT)
-	dumpPath := f.dumpWithClockOffset(t, time.Hour)
-	m.SendSignal(syscall.SIGCONT)
-	writeFile(t, m.Path("frame"), "latest")
-	f.RequireSuccess("fs", "delete", fileSystemName, "--yes")
-	f.RequireSuccess("load", fileSystemName, dumpPath)
-	knownbug.ExpectFailure(t, "restore-depends-on-clocks", checkRestoredText("before", f.mount("-o", "ro").Path("frame")))
-}
-
 func TestKnownBugUnmountedDumpAfterRootResetHasNoStore(t *testing.T) {
 	f := startFixture(t)
 	m := f.mount()
@@ -43,4 +29,14 @@ func TestKnownBugUnmountedDumpAfterRootResetHasNoStore(t *testing.T) {
 	f.RequireSuccess("load", "copy", f.dumpWithClockOffset(t, 0))
 	_, violation := os.ReadFile(f.StartMount("copy", "--data-dir", f.copyDataDirectory(t).dataDirectory).Path("frame"))
 	knownbug.ExpectFailure(t, "dump-after-root-reset-has-no-store", violation)
+}
+
+func TestKnownBugFirstReleaseWritesDependOnClocks(t *testing.T) {
+	f := startFixture(t)
+	f.dumpFirstRelease(t)
+	dumpPath := f.dumpWithClockOffset(t, time.Hour)
+	writeFile(t, f.listContentFiles()[0], "latest") // This is all that a mount of the first release does on the storage.
+	f.RequireSuccess("fs", "delete", fileSystemName, "--yes")
+	f.RequireSuccess("load", fileSystemName, dumpPath)
+	knownbug.ExpectFailure(t, "first-release-writes-depend-on-clocks", checkRestoredText("pixels", f.mount().Path("frame")))
 }

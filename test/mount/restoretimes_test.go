@@ -36,7 +36,7 @@ func (f fixture) dumpWithClockOffset(t *testing.T, offset time.Duration, hooksBe
 		runHook()
 	}
 	output := openFile(t, filepath.Join(t.TempDir(), "dump"), os.O_CREATE|os.O_WRONLY)
-	_, err = dump.Write(t.Context(), cluster, fileSystemName, output, dump.Options{RecordCut: dumpClock.RecordCut})
+	_, err = dump.Write(t.Context(), cluster, fileSystemName, output, dump.Options{RecordCut: dumpClock.RecordCut, HasStorageTime: dumpClock.HasStorageTime()})
 	require.NoError(t, err)
 	return output.Name()
 }
@@ -193,4 +193,31 @@ func TestRestoreOverCopyFromBeforeCutNeedsAdoption(t *testing.T) {
 	f.RequireSuccess("load", "copy", f.dumpWithClockOffset(t, 0, func() { copied = f.copyDataDirectory(t) }))
 	copied.requireMountRefusal("a copy from before the dump", "copy")
 	f.StartMount("copy", "--data-dir", f.copyDataDirectory(t).dataDirectory)
+}
+
+func TestUnansweredDumpToleratesClockSkew(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
+		t.Run(offset.String(), func(t *testing.T) {
+			f := startFixture(t)
+			m := f.mount()
+			// A descriptor of this process could reach the child of a parallel test, which would block in closing it.
+			runScript(t, `printf before > "$1"; printf before > "$2"`, m.Path("changed"), m.Path("unchanged"))
+			m.SendSignal(syscall.SIGSTOP)
+			defer m.SendSignal(syscall.SIGCONT)
+			dumpPath := f.dumpWithClockOffset(t, offset)
+			m.SendSignal(syscall.SIGCONT)
+			writeFile(t, m.Path("changed"), "latest")
+			f.RequireSuccess("fs", "delete", fileSystemName, "--yes")
+			f.RequireSuccess("load", fileSystemName, dumpPath)
+			for _, option := range []string{"ro", "rw"} {
+				m = f.mount("-o", option)
+				requireText(t, "before", m.Path("unchanged"))
+				requireUnreadable(t, m.Path("changed"))
+			}
+			writeFile(t, m.Path("changed"), "restored")
+			requireText(t, "restored", m.Path("changed"))
+			require.Equal(t, "latest", runScript(t, `cat "$1"/*/displaced/*`, f.dataDirectory))
+		})
+	}
 }
