@@ -16,16 +16,13 @@ Only [a new mount](bug-root-reset-splits-store.md) registered `trusted.rangefs.s
 
 A writable mount checks the id every 2 s. If it is missing, the mount publishes the claim, the restores and the id from its store.
 
+If no mount has run since the reset, the dump still lacks the id. `load` sees from its layouts that it has contents, and records the
+dumped file system. The first mount takes the store whose `owner.json` names that one, and refuses a data directory without it.
+
 ## Cost
 
 One more read of the root by each writable mount every 2 s.
 
 ## Test
 
-`TestRunningMountRepublishesStoreIDForDump`
-
-## What remains
-
-A dump lacks the id if no mount has started since the reset, and no writable one has run for 2 s
-(`TestKnownBugUnmountedDumpAfterRootResetHasNoStore`). Only the data directory has the id then, and `dump` cannot tell this file system
-from one without a data directory. The contents stay intact. A marker from `partition recover` could tell them apart; it was not tried.
+`TestRunningMountRepublishesStoreIDForDump`, `TestUnmountedDumpAfterRootResetFindsItsStore`

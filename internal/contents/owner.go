@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/mulberry-render-works/rangefs/client"
@@ -82,6 +83,10 @@ type formerClaim struct {
 // listClaims returns FormerClaims, preceded by the claim of the present owner.
 func (r ownerRecord) listClaims(isCopy bool) []formerClaim {
 	return append([]formerClaim{{claim: r.claim, IsMounted: r.IsMounted, IsCopy: isCopy}}, r.FormerClaims...)
+}
+
+func (r ownerRecord) hasClaimOf(owner ownerID) bool {
+	return owner != ownerID{} && slices.ContainsFunc(r.listClaims(false), func(c formerClaim) bool { return c.Owner == owner })
 }
 
 func (s *Store) getOwnerPath() string     { return filepath.Join(s.directory, "owner.json") }

@@ -41,8 +41,12 @@ type restore struct {
 // RecordRestore follows the load of fileSystem from a dump. fileSystem must have the credentials of root.
 func RecordRestore(ctx context.Context, cluster *client.Client, fileSystem *client.FileSystem, loaded LoadedDump) error {
 	id, idError := fileSystem.GetXattr(ctx, "/", StoreIDXattr)
-	if errors.Is(idError, syscall.ENODATA) {
+	// A recovery of the root's partition can lose the id. The first mount then finds the store by Origin.
+	isIDLost := errors.Is(idError, syscall.ENODATA)
+	if isIDLost && !loaded.hasContents {
 		return nil
+	} else if isIDLost {
+		idError = nil
 	}
 	owner, ownerError := fetchOwnerID(ctx, cluster, fileSystem)
 	published, claimError := fetchRootRecord[publishedClaim](ctx, fileSystem, ClaimXattr)
@@ -51,13 +55,17 @@ func RecordRestore(ctx context.Context, cluster *client.Client, fileSystem *clie
 		return err
 	}
 	id, isFenced := bytes.CutSuffix(id, []byte(fenceSuffix))
-	if err := setFence(ctx, fileSystem, id); err != nil {
-		return err
+	if !isIDLost {
+		if err := setFence(ctx, fileSystem, id); err != nil {
+			return err
+		}
 	}
 	added := restore{Owner: owner, Start: loaded.Header.GetTime(), End: time.Now().UnixNano()}
 	added.Origin = ownerID{loaded.Header.GetClusterId(), loaded.Header.GetFileSystemId()}
 	if published.IsMounted && !loaded.Header.GetHasStorageTime() {
 		added.Start, added.EarliestStart = max(added.Start, loaded.lastCommittedTime), published.StorageTime
+	} else if isIDLost {
+		added.Start, added.EarliestStart = max(added.Start, loaded.lastCommittedTime), loaded.lastCommittedTime
 	}
 	if last := len(restores) - 1; last >= 0 && (isFenced || published.Generation > 0) && published.Owner != restores[last].Owner {
 		// The dump is of a restored file system that was never mounted.
@@ -65,7 +73,7 @@ func RecordRestore(ctx context.Context, cluster *client.Client, fileSystem *clie
 		restores = restores[:last]
 	}
 	// The search can wait for unavailable file systems, and the process may be killed meanwhile.
-	if err := publishRootRecord(ctx, fileSystem, RestoresXattr, append(restores, added)); err != nil {
+	if err := publishRootRecord(ctx, fileSystem, RestoresXattr, append(restores, added)); err != nil || isIDLost {
 		return err
 	}
 	if added.OriginalID, _, err = (&Store{directory: string(id), owner: owner}).searchOriginal(ctx, cluster); err != nil || added.OriginalID == 0 {
@@ -161,6 +169,9 @@ func (s *Store) completeRestore(ctx context.Context, fileSystem *client.FileSyst
 		}
 	}
 	own.ClaimTime = time.Now().UnixNano()
+	if index := slices.IndexFunc(record.Restores, func(r restore) bool { return r.Owner == own.Origin }); index >= 0 && published.Generation == 0 {
+		s.restores = append(slices.Clone(record.Restores[:index+1]), *own) // The dumped root had lost its records.
+	}
 	if s.isReadOnly {
 		return nil
 	}

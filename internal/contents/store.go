@@ -99,11 +99,12 @@ func OpenStore(ctx context.Context, cluster *client.Client, fileSystem *client.F
 	return store, nil
 }
 
-// recoverStoreID registers the store whose owner record names fileSystem, or returns nil. A recovery of the root's
-// partition can lose StoreIDXattr, while files in other partitions keep their contents.
+// recoverStoreID registers the store whose owner record names fileSystem or the origin of its dump, or returns nil. A recovery of
+// the root's partition can lose StoreIDXattr, while files in other partitions keep their contents.
 func recoverStoreID(ctx context.Context, cluster *client.Client, fileSystem *client.FileSystem, dataDirectory string) ([]byte, error) {
-	owner, err := fetchOwnerID(ctx, cluster, fileSystem)
-	if err != nil {
+	owner, ownerError := fetchOwnerID(ctx, cluster, fileSystem)
+	restores, err := fetchRootRecord[[]restore](ctx, fileSystem, RestoresXattr)
+	if err := errors.Join(ownerError, err); err != nil {
 		return nil, err
 	}
 	entries, err := os.ReadDir(dataDirectory)
@@ -115,7 +116,13 @@ func recoverStoreID(ctx context.Context, cluster *client.Client, fileSystem *cli
 		store := &Store{directory: filepath.Join(dataDirectory, entry.Name())}
 		if record, _ := store.readOwnerRecord(); record.Owner == owner && storeIDPattern.MatchString(entry.Name()) {
 			return store.republishRootRecords(ctx, fileSystem, record)
+		} else if len(restores) > 0 && record.hasClaimOf(restores[len(restores)-1].Origin) && storeIDPattern.MatchString(entry.Name()) {
+			return registerStoreID(ctx, fileSystem, []byte(entry.Name()+fenceSuffix))
 		}
+	}
+	if len(restores) > 0 && restores[len(restores)-1].Origin.ClusterID != 0 {
+		return nil, fmt.Errorf("the dump of file system %q has no store id, and no store in data directory %q names the dumped file system",
+			fileSystem.Name(), dataDirectory)
 	}
 	return nil, nil
 }

@@ -3,11 +3,8 @@ package mount
 import (
 	"fmt"
 	"os"
-	"syscall"
 	"testing"
 	"time"
-
-	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 )
@@ -18,17 +15,6 @@ func checkRestoredText(expected, path string) error {
 		return fmt.Errorf("the restored file reads as %q: expected %q or EIO", text, expected)
 	}
 	return nil
-}
-
-func TestKnownBugUnmountedDumpAfterRootResetHasNoStore(t *testing.T) {
-	f := startFixture(t)
-	m := f.mount()
-	writeFile(t, m.Path("frame"), "original")
-	require.Zero(t, m.Stop(syscall.SIGTERM))
-	f.removeRootRecords(t)
-	f.RequireSuccess("load", "copy", f.dumpWithClockOffset(t, 0))
-	_, violation := os.ReadFile(f.StartMount("copy", "--data-dir", f.copyDataDirectory(t).dataDirectory).Path("frame"))
-	knownbug.ExpectFailure(t, "dump-after-root-reset-has-no-store", violation)
 }
 
 func TestKnownBugFirstReleaseWritesDependOnClocks(t *testing.T) {

@@ -75,3 +75,21 @@ func TestRestoresXattrIsNeitherListedNorWritable(t *testing.T) {
 	require.ErrorIs(t, syscall.Setxattr(m.Path(""), contents.RestoresXattr, []byte("[]"), 0), syscall.ENOTSUP)
 	require.NoError(t, syscall.Removexattr(m.Path(""), contents.RestoresXattr))
 }
+
+func TestUnmountedDumpAfterRootResetFindsItsStore(t *testing.T) {
+	f := startFixture(t)
+	m := f.mount()
+	writeFile(t, m.Path("frame"), "original")
+	writeFile(t, m.Path("changed"), "original")
+	require.Zero(t, m.Stop(syscall.SIGTERM))
+	f.removeRootRecords(t)
+	f.RequireSuccess("load", "copy", f.dumpWithClockOffset(t, time.Hour))
+	m = f.mount()
+	writeFile(t, m.Path("changed"), "replaced")
+	require.Zero(t, m.Stop(syscall.SIGTERM))
+	fixture{f.Cluster, t.TempDir()}.requireMountRefusal("no store id", "copy")
+	f.requireMountRefusal("still exists", "copy")
+	m = f.StartMount("copy", "--data-dir", f.copyDataDirectory(t).dataDirectory)
+	requireText(t, "original", m.Path("frame"))
+	requireUnreadable(t, m.Path("changed"))
+}
