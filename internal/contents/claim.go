@@ -191,16 +191,17 @@ func (s *Store) findOriginal(ctx context.Context, cluster *client.Client) (strin
 		return "", nil
 	}
 	_, conflict, err := s.searchOriginal(ctx, cluster)
-	switch {
-	case err != nil || conflict != "" || own == nil:
-	case own.OriginalID != 0:
-		if _, err := cluster.Admin().GetRoute(ctx, own.OriginalID, 0); errors.Is(err, fs.ErrPermission) {
-			return findExistingOwner(ctx, cluster, own.OriginalID)
-		}
-	case own.Origin.ClusterID != s.owner.ClusterID:
+	if err != nil || conflict != "" || own == nil {
+		return conflict, err
+	}
+	if own.Origin.ClusterID != s.owner.ClusterID && (own.Origin.ClusterID != 0 || own.OriginalID == 0) {
 		return "it may belong to a file system of another cluster, which may still exist", nil
 	}
-	return conflict, err
+	originalID := cmp.Or(own.OriginalID, own.Origin.FileSystemID)
+	if _, err := cluster.Admin().GetRoute(ctx, originalID, 0); errors.Is(err, fs.ErrPermission) {
+		return findExistingOwner(ctx, cluster, originalID)
+	}
+	return "", nil
 }
 
 // isUnusedCopy reports whether each of subdirectories was created after dumpTime and modified before that, as only one of a
