@@ -201,6 +201,9 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 			return f.serveWriteback(c, *in, data)
 		}
 		defer f.files.find(in.NodeId).permissions.waitToWrite(c)
+		if f.files.find(in.NodeId).unreportedHandle.CompareAndSwap(in.Fh, 0) {
+			return errWriteUncommitted
+		}
 		current, _ := c.readSystemCall()
 		offset, lockType := in.Offset, int16(syscall.F_RDLCK)
 		isAppend, isKnown := classifyWrite(in, current)
@@ -245,14 +248,14 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 			file.kernelSizes.recordWrite(in.Offset + uint64(writtenCount))
 			// The kernel sends no FSYNC after a direct write. O_SYNC includes O_DSYNC.
 			if in.Flags&syscall.O_DSYNC != 0 {
-				return f.syncFile(c.ctx, file, in.Fh)
+				return file.reportStoredWrite(in.Fh, f.syncFile(c.ctx, file, in.Fh))
 			}
 			if isAmbiguous {
 				return f.recordWritebackError(file, content.Flush())
 			} else if !isAppend {
 				return nil
 			}
-			return f.publishAppend(c.ctx, file, data[:writtenCount])
+			return file.reportStoredWrite(in.Fh, f.publishAppend(c.ctx, file, data[:writtenCount]))
 		})
 		var failed *failedWrite
 		if err != nil && !isKnown {

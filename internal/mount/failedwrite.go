@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"syscall"
 	"time"
 
@@ -74,4 +75,18 @@ func (f *fileSystem) skipTruncation(c call, number uint64, change client.Attribu
 	file.kernelSizes.confirmSize(attributes.Size)
 	f.raiseKernelSize(c.nodeID, attributes.Size)
 	return attributes, syscall.EINTR
+}
+
+var errWriteUncommitted = errors.New("a write is stored, but its commit has timed out or was interrupted; it follows later")
+
+// reportStoredWrite converts the error of the commit after a write to a locked file. A program would repeat the write after
+// ETIMEDOUT or EINTR.
+func (file *openFile) reportStoredWrite(handle uint64, err error) error {
+	if !isTemporaryCommitError(err) {
+		return err
+	}
+	if file.splitAppend != nil { // The kernel returns the count of the earlier parts instead of this error.
+		file.unreportedHandle.Store(handle)
+	}
+	return errWriteUncommitted
 }

@@ -54,6 +54,8 @@ type openFile struct {
 	kernelSizes  kernelSizes
 	// failedWrite is nil unless the last write failed.
 	failedWrite atomic.Pointer[failedWrite]
+	// unreportedHandle is zero, or a handle whose next write fails with errWriteUncommitted.
+	unreportedHandle atomic.Uint64
 	// lastProbe is nil once a WRITE, a FALLOCATE or a SETATTR has followed it.
 	lastProbe atomic.Pointer[capabilityProbe]
 	// padding guards the changes of writeCount, which counts the direct writes, and the next two fields.

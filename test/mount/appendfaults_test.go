@@ -1,13 +1,17 @@
 package mount
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -51,4 +55,32 @@ func TestVectorAppendBesideMappingsEnds(t *testing.T) {
 	defer time.AfterFunc(harness.Timeout, func() { _ = unix.Unmount(m.Directory, unix.MNT_FORCE) }).Stop() // No signal ends the deadlock.
 	require.NoError(t, job.Run())
 	requireText(t, strings.Repeat("ab", vectorAppendCount+1), m.Path("log"))
+}
+
+func TestStoredWriteReportsUnknownOutcome(t *testing.T) {
+	skipUnlessRoot(t)
+	for _, size := range []int{10_000, 200_000} { // The kernel splits the second write.
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			f := startSerialFixture(t)
+			var storage *writebackStorage
+			f.dataDirectory, storage = mountWritebackStorage(t)
+			log := openFile(t, f.mount("--timeout", "2s").Path("log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND|unix.O_DSYNC)
+			applyToNodes := func(action func(name string) error) {
+				for _, node := range f.Nodes() {
+					assert.NoError(t, action(node.Name))
+				}
+			}
+			var pause sync.Once
+			storage.beforeSync.Store(new(func(path string) {
+				if info, err := os.Stat(path); err == nil && info.Size() == int64(size) {
+					pause.Do(func() { applyToNodes(f.Pause) })
+				}
+			}))
+			_, err := log.Write(bytes.Repeat([]byte("x"), size))
+			applyToNodes(f.Resume)
+			require.ErrorIs(t, err, unix.EIO)
+			harness.WaitUntil(t, "the write is committed", func() bool { return log.Sync() == nil })
+			require.EqualValues(t, size, getOpenStatus(t, log).Size)
+		})
+	}
 }

@@ -71,6 +71,8 @@ type writebackStorage struct {
 	syncCount atomic.Int64
 	// afterSizeRead is called once, before the reply to a stat of a file with flushed, uncommitted writes.
 	afterSizeRead atomic.Pointer[func(contentPath string)]
+	// beforeSync is called in each fsync, with the path of the file.
+	beforeSync atomic.Pointer[func(path string)]
 }
 
 type writebackNode struct {
@@ -116,6 +118,9 @@ func (n *writebackNode) Getattr(ctx context.Context, file gofuse.FileHandle, out
 
 func (n *writebackNode) Fsync(context.Context, gofuse.FileHandle, uint32) syscall.Errno {
 	n.storage.syncCount.Add(1)
+	if hook := n.storage.beforeSync.Load(); hook != nil {
+		(*hook)(n.RootData.Path + "/" + n.Path(nil))
+	}
 	return n.takeError()
 }
 
