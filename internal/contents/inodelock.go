@@ -13,7 +13,11 @@ import (
 
 // The mounts' own locks are bytes of separate files, because programs may lock any range of a content file.
 
-const sizeLockName = "size.lock"
+const (
+	sizeLockName = "size.lock"
+	// priorityLockName is held while a mount waits for an exclusive size lock, to which fcntl(2) gives no priority.
+	priorityLockName = "priority.lock"
+)
 
 func getInodeLock(number uint64, lockType int16) syscall.Flock_t {
 	return syscall.Flock_t{Type: lockType, Start: int64(number % math.MaxInt64), Len: 1}
@@ -26,6 +30,17 @@ func (s *Store) LockSize(ctx context.Context, number uint64, lockType int16) (*F
 		return nil, err
 	}
 	s.hasChanges.Store(true)
+	isQueued := lockType == syscall.F_WRLCK
+	if !isQueued {
+		isQueued, _ = s.isInodeLocked(priorityLockName, number)
+	}
+	if isQueued {
+		if lock, err := s.lockInode(ctx, priorityLockName, number, lockType); err == nil {
+			defer lock.Close()
+		} else if ctx.Err() != nil { // Another failure, as on full storage, only loses the priority.
+			return nil, err
+		}
+	}
 	return s.lockInode(ctx, sizeLockName, number, lockType)
 }
 

@@ -6,6 +6,7 @@
 //	DATA_DIRECTORY/STORE_ID/reclaim.lock
 //	DATA_DIRECTORY/STORE_ID/leftover.lock
 //	DATA_DIRECTORY/STORE_ID/size.lock
+//	DATA_DIRECTORY/STORE_ID/priority.lock
 //	DATA_DIRECTORY/STORE_ID/dirty.lock
 //	DATA_DIRECTORY/STORE_ID/mode.lock
 //	DATA_DIRECTORY/STORE_ID/open.lock

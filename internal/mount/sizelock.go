@@ -16,6 +16,9 @@ import (
 // maxLockedWait bounds the time for which a change that waits for the size lock delays the other calls on its file.
 const maxLockedWait = 250 * time.Millisecond
 
+// handoverTimeout bounds the wait for the lock of a file by a change that has the size lock.
+const handoverTimeout = 10 * time.Millisecond
+
 var (
 	errSizeLockBusy    = errors.New("the size lock was not free within maxLockedWait")
 	errSizeLockTimeout = fmt.Errorf("another mount holds the size lock of the file: %w", client.ErrUnavailable)
@@ -84,16 +87,29 @@ func (f *fileSystem) tryLockSize(ctx context.Context, file *openFile, lockType i
 
 // lockFileForChange is lockFile. After errSizeLockBusy it waits for the size lock with the file unlocked, and repeats action.
 func (f *fileSystem) lockFileForChange(ctx context.Context, number uint64, lockType int16, action func(file *openFile) error) error {
-	for {
-		if err := f.lockFile(ctx, number, action); !errors.Is(err, errSizeLockBusy) {
-			return err
+	err := f.lockFile(ctx, number, action)
+	for errors.Is(err, errSizeLockBusy) {
+		lock, waitError := f.waitForSizeLock(ctx, number, lockType)
+		if waitError != nil {
+			return waitError
 		}
-		lock, err := f.waitForSizeLock(ctx, number, lockType)
-		if err != nil {
-			return err
+		// A commit may have locked the file, and wait for the size lock.
+		waitContext, cancel := context.WithTimeout(ctx, handoverTimeout)
+		_ = f.lockFile(waitContext, number, func(file *openFile) error {
+			if file.sizeLock == nil {
+				file.sizeLock, file.sizeLockType = lock, lockType
+			}
+			file.sizeLockCount++
+			defer file.releaseSizeLock()
+			err = action(file)
+			return nil
+		})
+		cancel()
+		if lock.Close(); errors.Is(err, errSizeLockBusy) {
+			err = f.lockFile(ctx, number, action)
 		}
-		lock.Close() // A commit may have locked the file, and wait for the size lock.
 	}
+	return err
 }
 
 func (file *openFile) releaseSizeLock() {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -83,4 +85,28 @@ func TestStoredWriteReportsUnknownOutcome(t *testing.T) {
 			require.EqualValues(t, size, getOpenStatus(t, log).Size)
 		})
 	}
+}
+
+func TestWaitingAppendPrecedesLaterWrites(t *testing.T) {
+	f := startSerialFixture(t)
+	path, otherPath := f.mount().Path("log"), f.mount().Path("log")
+	writeFile(t, path, "a")
+	earlierWrite := f.holdSizeLockInMode(getStatus(t, path).Ino, unix.F_RDLCK)
+	results := make(chan error, 2)
+	go func() { results <- writeDurably(path, os.O_APPEND, "b") }()
+	harness.WaitUntil(t, "the append waits", func() bool { return f.hasLockWaiter("size.lock") })
+	go func() { results <- writeDurably(otherPath, 0, "ccc") }()
+	harness.WaitUntil(t, "the write waits or has ended", func() bool { return len(results) > 0 || f.hasLockWaiter("priority.lock") })
+	require.NoError(t, errors.Join(earlierWrite.Close(), <-results, <-results))
+	requireText(t, "ccc", path)
+}
+
+// hasLockWaiter reports whether a mount waits for a lock on the store's file name.
+func (f fixture) hasLockWaiter(name string) bool {
+	var status unix.Stat_t
+	if paths, _ := filepath.Glob(f.dataDirectory + "/*/" + name); len(paths) == 0 || unix.Stat(paths[0], &status) != nil {
+		return false
+	}
+	locks, _ := os.ReadFile("/proc/locks")
+	return regexp.MustCompile(fmt.Sprintf(`->.*:%d `, status.Ino)).Match(locks)
 }

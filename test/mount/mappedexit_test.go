@@ -135,7 +135,11 @@ func TestDeferredWritebackIsMergedWithOtherMounts(t *testing.T) {
 	}
 	syncs.Wait()
 	for index, c := range cases {
-		require.NoError(t, errors.Join(writeDurably(other.Path(fmt.Sprint(index)), 0, c.written), sizeLocks[index].Close()))
+		syncs.Go(func() { assert.NoError(t, writeDurably(other.Path(fmt.Sprint(index)), 0, c.written)) })
+	}
+	syncs.Wait()
+	for index, c := range cases {
+		require.NoError(t, sizeLocks[index].Close())
 		require.ErrorIs(t, files[index].Sync(), c.syncError)
 		requireText(t, c.expected, other.Path(fmt.Sprint(index)))
 	}

@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -300,12 +299,7 @@ func callBesideBlockedAppend(t *testing.T, timeout time.Duration, call func(path
 	lock, result := f.holdSizeLock(getStatus(t, m.Path("log")).Ino), make(chan error, 1)
 	timer := time.AfterFunc(timeout, func() { lock.Close() })
 	go func() { result <- writeDurably(m.Path("log"), os.O_APPEND, "b") }()
-	lockPath := filepath.Join(f.dataDirectory, listNames(t, f.dataDirectory)[0], "size.lock")
-	waiter := regexp.MustCompile(fmt.Sprintf(`->.*:%d `, getStatus(t, lockPath).Ino))
-	harness.WaitUntil(t, "the append waits for the size lock", func() bool {
-		locks, _ := os.ReadFile("/proc/locks")
-		return waiter.Match(locks)
-	})
+	harness.WaitUntil(t, "the append waits for the size lock", func() bool { return f.hasLockWaiter("size.lock") })
 	require.NoError(t, call(m.Path("log")))
 	hasWaited := !timer.Stop()
 	lock.Close()
