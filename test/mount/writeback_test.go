@@ -128,10 +128,11 @@ func mountWritebackStorage(t *testing.T) (directory string, storage *writebackSt
 	directory, storage = t.TempDir(), &writebackStorage{}
 	root, err := gofuse.NewLoopbackRoot(t.TempDir())
 	require.NoError(t, err)
-	server, err := gofuse.Mount(directory, &writebackNode{LoopbackNode: root.(*gofuse.LoopbackNode), storage: storage},
+	_, err = gofuse.Mount(directory, &writebackNode{LoopbackNode: root.(*gofuse.LoopbackNode), storage: storage},
 		&gofuse.Options{MountOptions: fuse.MountOptions{DirectMount: true, MaxBackground: 512, DisabledCapabilities: fuse.CAP_PASSTHROUGH}})
 	require.NoError(t, err)
-	t.Cleanup(func() { assert.NoError(t, server.Unmount()) })
+	// Server.Unmount would wait for every mount namespace that another process has created meanwhile.
+	t.Cleanup(func() { assert.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
 	return directory, storage
 }
 
