@@ -141,6 +141,7 @@ func (s *Store) advanceGeneration(ctx context.Context, fileSystem *client.FileSy
 	}
 	// Full storage or a full server must not prevent the mount through which files are deleted.
 	if !isTakeover && isFull(err) {
+		s.hasChanges.Store(true) // MonitorGeneration repeats the increase.
 		return nil
 	}
 	return err

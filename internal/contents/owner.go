@@ -116,16 +116,22 @@ func (s *Store) readOwnerRecord() (record ownerRecord, err error) {
 
 // writeOwnerRecord replaces the record atomically and durably. The caller holds the lock of acquireLock.
 func (s *Store) writeOwnerRecord(record ownerRecord) error {
-	temporary, err := os.OpenFile(s.getOwnerPath()+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, fileMode)
+	data, err := json.Marshal(record)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(json.NewEncoder(temporary).Encode(record), temporary.Sync(), temporary.Close()); err != nil {
+	temporary, err := os.OpenFile(s.getOwnerPath()+".tmp", os.O_WRONLY|os.O_CREATE, fileMode)
+	if err != nil {
+		return err
+	}
+	size, err := temporary.Write(append(data, '\n'))
+	if err := errors.Join(err, temporary.Truncate(int64(size)), temporary.Sync(), temporary.Close()); err != nil {
 		return err
 	}
 	if err := os.Rename(temporary.Name(), s.getOwnerPath()); err != nil {
 		return err
 	}
+	_ = os.WriteFile(temporary.Name(), data, fileMode) // This reserves the space of the next record, in case the storage fills.
 	return syncDirectory(s.directory)
 }
 

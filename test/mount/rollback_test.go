@@ -94,3 +94,16 @@ func TestCopyAcrossDumpShowsNoFormerContents(t *testing.T) {
 	requireUnreadable(t, restored.Path("frame"))
 	requireText(t, "original", restored.Path("unchanged"))
 }
+
+func TestGenerationIncreasesOnFullStorage(t *testing.T) {
+	f := startSmallStorageFixture(t)
+	m := f.mount()
+	writeFile(t, m.Path("frame"), "old")
+	require.Zero(t, m.Stop(syscall.SIGTERM))
+	stale := f.copyDataDirectory(t)
+	require.ErrorIs(t, os.WriteFile(filepath.Join(f.dataDirectory, "filler"), make([]byte, 16<<20), 0o600), syscall.ENOSPC)
+	m = f.mount()
+	require.NoError(t, writeDurably(m.Path("frame"), 0, "new"))
+	require.Zero(t, m.Stop(syscall.SIGTERM))
+	stale.requireMountRefusal("is a stale copy", fileSystemName)
+}
