@@ -1,4 +1,4 @@
-# `fsck` does not notice missing contents
+# `fsck` did not notice missing contents
 
 ## Found by
 
@@ -6,21 +6,21 @@ An independent tester, a model.
 
 ## Symptom
 
-After a content file is deleted from the data directory, `fsck` reports 0 problems.
+After a content file was deleted from the data directory, `fsck` reported 0 problems.
 
 ## Cause
 
-`fsck` checks only the servers' metadata. Neither it nor the servers know the data directory, which only mounts can reach.
+`fsck` checked only the servers' metadata, and did not know the data directory.
 
 ## Fix
 
-Open, and not attempted: it needs a new check that runs where the data directory is mounted. A read of such a file through a mount
-fails with `EIO`.
+A claim names its mount's data directory. `fsck` walks each file system whose metadata is intact, and opens every content file as a read-only
+mount would. It changes no contents. On a machine without that directory it warns, and `--data-dir` names another path.
 
 ## Cost
 
-None.
+One server read and one `open` per file with contents. `fsck` waits for storage that hangs, unless `--data-dir` is empty.
 
 ## Test
 
-`TestKnownBugFsckIgnoresMissingContents`
+`TestFsckReportsMissingAndStaleContents`

@@ -20,7 +20,9 @@ import (
 
 func newFsckCommand(options *globalOptions) *cobra.Command {
 	var linksOrphans bool
-	command := &cobra.Command{
+	var dataDirectory string
+	var command *cobra.Command
+	command = &cobra.Command{
 		Use:   "fsck [FS]",
 		Short: "Check one file system, or all, on a live cluster",
 		Long: `Check ranges, dentries, link counts, reachability, replica equality and stray replicas.
@@ -28,6 +30,7 @@ func newFsckCommand(options *globalOptions) *cobra.Command {
 Each file system is checked on one consistent cut, for which its mutations pause for a few
 milliseconds and never for more than a second. The exit code is 1 if the cut has a problem.
 A file system that is unavailable is reported, with exit code 75 and in "errors" of --json, and the others are checked.
+The content files of mounts are checked next, if the metadata is intact and this machine has their data directory.
 
 Nothing is changed without --link-orphans. With it, each inode that lacks a name, as after
 'partition recover', gets one in /lost+found. A file with more names than links gets another
@@ -42,6 +45,9 @@ Run fsck again to see what remains.`,
 				fileSystemName = arguments[0]
 			}
 			report, err := checkWithProgress(ctx, options, cluster, fileSystemName)
+			if report != nil && (dataDirectory != "" || !command.Flags().Changed("data-dir")) {
+				err = errors.Join(err, checkContents(ctx, options, dataDirectory, report))
+			}
 			if report != nil {
 				options.reportError(printFsckReport(options.console, report))
 				if linksOrphans {
@@ -52,7 +58,21 @@ Run fsck again to see what remains.`,
 		}),
 	}
 	command.Flags().BoolVar(&linksOrphans, "link-orphans", false, "give each inode that lacks a name one in "+fsck.OrphanDirectory+", and repair those with a surplus name")
+	command.Flags().StringVar(&dataDirectory, "data-dir", "", "the mounts' data directory `DIR` on this machine (default: their own path); empty skips the contents")
 	return command
+}
+
+func checkContents(ctx context.Context, options *globalOptions, dataDirectory string, report *fsck.Report) (failure error) {
+	for _, name := range report.IntactFileSystems {
+		err := options.runAsRoot(ctx, name, func(connection *client.Client, fileSystem *client.FileSystem) error {
+			return fsck.CheckContents(ctx, connection, fileSystem, dataDirectory, report)
+		})
+		if err != nil {
+			err = fmt.Errorf("check the contents of file system %q: %w", name, err)
+			failure, report.Errors = errors.Join(failure, err), append(report.Errors, err.Error())
+		}
+	}
+	return failure
 }
 
 func checkWithProgress(ctx context.Context, options *globalOptions, cluster cut.Cluster, fileSystemName string) (*fsck.Report, error) {

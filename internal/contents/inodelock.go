@@ -46,7 +46,11 @@ func (s *Store) LockSize(ctx context.Context, number uint64, lockType int16) (*F
 
 // isInodeLocked reports whether any mount holds the lock of an inode in the lock file name.
 func (s *Store) isInodeLocked(name string, number uint64) (bool, error) {
-	file, err := openFile(filepath.Join(s.directory, name), os.O_RDWR|os.O_CREATE)
+	flags := os.O_RDWR | os.O_CREATE
+	if s.isReadOnly {
+		flags = os.O_RDONLY
+	}
+	file, err := openFile(filepath.Join(s.directory, name), flags)
 	if err != nil {
 		return false, err
 	}

@@ -38,10 +38,12 @@ type publishedClaim struct {
 	// IsMounted and StorageTime are the field and the modification time of the owner record.
 	IsMounted   bool  `json:"is_mounted"`
 	StorageTime int64 `json:"storage_time"`
+	// DataDirectory is the path on the machine of the mount.
+	DataDirectory string `json:"data_directory,omitempty"`
 }
 
 func (s *Store) buildPublishedClaim(record ownerRecord) publishedClaim {
-	published := publishedClaim{claim: record.claim, IsMounted: record.IsMounted}
+	published := publishedClaim{claim: record.claim, IsMounted: record.IsMounted, DataDirectory: filepath.Dir(s.directory)}
 	if modifyTime, err := readModifyTime(s.getOwnerPath()); err == nil {
 		published.StorageTime = modifyTime.UnixNano()
 	}

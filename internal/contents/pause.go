@@ -31,6 +31,9 @@ func OpenClaimedStore(ctx context.Context, cluster *client.Client, fileSystem *c
 	if published.Owner != owner {
 		return nil, fmt.Errorf("file system %q needs a writable mount of this release with --data-dir first", fileSystem.Name())
 	}
+	if _, err := fileSystem.GetXattr(ctx, "/", StoreIDXattr); err != nil {
+		return nil, err // OpenStore would register an id.
+	}
 	store, err := OpenStore(ctx, cluster, fileSystem, dataDirectory, true)
 	if err != nil {
 		return nil, err

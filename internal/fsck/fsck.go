@@ -53,12 +53,14 @@ type Report struct {
 	ProblemCount int `json:"problem_count"`
 	// Errors name what could not be checked. The counts omit it, or include it in part.
 	Errors []string `json:"errors,omitempty"`
-	// Warnings name the replicas that could not be compared.
+	// Warnings name the replicas that could not be compared, and the contents that could not be checked.
 	Warnings        []string `json:"warnings"`
 	FileSystemCount int      `json:"file_system_count"`
 	PartitionCount  int      `json:"partition_count"`
 	InodeCount      uint64   `json:"inode_count"`
 	DentryCount     uint64   `json:"dentry_count"`
+	// IntactFileSystems have no problem in their metadata. They are the arguments for CheckContents.
+	IntactFileSystems []string `json:"-"`
 	// Orphans are the arguments for LinkOrphan.
 	Orphans []Orphan `json:"-"`
 	// SurplusNames are the arguments for RepairSurplusName.
@@ -116,13 +118,16 @@ func Check(ctx context.Context, cluster cut.Cluster, options Options) (*Report, 
 		failures, report.Errors = append(failures, err), append(report.Errors, err.Error())
 	}
 	for _, fileSystem := range fileSystems {
+		problemCount := report.ProblemCount
 		switch err := checkFileSystem(ctx, cluster, fileSystem.Id, &findings{fileSystem: fileSystem.Name, fileSystemID: fileSystem.Id, report: report}, options); {
 		case ctx.Err() != nil:
 			return nil, context.Cause(ctx)
 		case err != nil:
 			recordFailure(fmt.Errorf("check file system %q: %w", fileSystem.Name, err))
 		default:
-			report.FileSystemCount++
+			if report.FileSystemCount++; report.ProblemCount == problemCount && !fileSystem.HasUncheckedRecovery {
+				report.IntactFileSystems = append(report.IntactFileSystems, fileSystem.Name)
+			}
 		}
 	}
 	if err := checkStrayReplicas(ctx, cluster, report, options); err != nil {
