@@ -1,6 +1,8 @@
 package server
 
 import (
+	"bytes"
+
 	"github.com/mulberry-render-works/rangefs/internal/inode"
 	"github.com/mulberry-render-works/rangefs/internal/schema"
 	pb "github.com/mulberry-render-works/rangefs/proto"
@@ -25,6 +27,9 @@ func (s *server) setVersionedFields(command *pb.PartitionCommand) {
 	command.RenewsFullSession = command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_RENEW_RETAINED
 	if command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_SET_XATTR {
 		command.MaxXattrBytes = inode.MaxXattrBytes
+		if command.Mutation.Inode == inode.Root && bytes.HasPrefix(command.Mutation.Name, []byte("trusted.rangefs.")) {
+			command.MaxXattrBytes *= 2 // Users' attributes must leave space for the records of mounts, dump and load.
+		}
 		command.Mutation.KeepsChangeTime = string(command.Mutation.Name) == inode.ClaimXattr || string(command.Mutation.Name) == inode.ClockXattr
 	}
 	command.KeepsLaterTimes = command.Decision != nil || command.Resolve != nil

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"fmt"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -92,4 +93,18 @@ func TestUnmountedDumpAfterRootResetFindsItsStore(t *testing.T) {
 	m = f.StartMount("copy", "--data-dir", f.copyDataDirectory(t).dataDirectory)
 	requireText(t, "original", m.Path("frame"))
 	requireUnreadable(t, m.Path("changed"))
+}
+
+func TestRootAtXattrLimitCanBeMountedAndRestored(t *testing.T) {
+	f := startFixture(t)
+	f.waitForClusterVersion2()
+	fileSystem := f.openFileSystem()
+	for index := range 16 {
+		require.NoError(t, fileSystem.SetXattr(t.Context(), "/", fmt.Sprint("user.", index), make([]byte, 64<<10), 0))
+	}
+	require.ErrorIs(t, fileSystem.SetXattr(t.Context(), "/", "user.excess", []byte{0}, 0), syscall.ENOSPC)
+	_, dumpPath := f.dumpFrame(t)
+	f.RequireSuccess("fs", "delete", fileSystemName, "--yes")
+	f.RequireSuccess("load", fileSystemName, dumpPath)
+	requireText(t, "original", f.mount().Path("frame"))
 }
