@@ -1,4 +1,4 @@
-# No copy of a busy data directory matched a dump
+# No copy of a busy data directory matches a dump
 
 ## Found by
 
@@ -7,26 +7,26 @@ A review of the manual, by a model.
 ## Symptom
 
 The first release's manual put the snapshot before the dump, so files that were written in between had former contents or zeros. That
-order now needs `--adopt-data-dir`. In a later copy, changed files give `EIO`. No order restored every file.
+order now needs `--adopt-data-dir`. In a later copy, changed files give `EIO`. No order restores every file.
 
 ## Cause
 
-Contents are overwritten in place, and the dump and the copy were taken at different times.
+Contents are overwritten in place, and the dump and the copy are taken at different times.
 
-## Fix
+## Open
 
-`dump --snapshot-command` takes the cut and runs the copy within one pause of the writes. Only the operator knows how to copy the storage,
-so this needs flags. Mounts need no new protocol: every change of contents takes its inode's byte of `size.lock`, and the reclaimer respects
-`open.lock`, so `dump` locks both files whole. It bisects around the busy bytes and then waits for each, since a wait for the whole
-range could starve. The locks end with the process.
+One attempt worked and was set aside. `dump --data-dir DIR --snapshot-command COMMAND` locked all of `size.lock` and `open.lock`, which stops
+every write and the reclaimer, took the cut, and ran the operator's copy. With four writers on two mounts, every restored file matched in
+20 of 20 runs, and without either lock some gave `EIO`. But it was a new feature that left the default procedure as it is. It also stalled every
+writer for about 3 s plus the copy, or for as long as `dump` was stopped.
 
-Keeping each file's former contents after a dump was rejected: a first write would copy the whole file, and no mount knows when the copy
-has ended.
+The default procedure would have to keep each file's former contents after a dump. A first write would then copy the whole file, and no mount
+knows when the operator's copy has ended.
 
 ## Cost
 
-Writes wait for about 3 s plus the command's duration.
+None.
 
 ## Test
 
-`TestSnapshotOfBusyDataDirectoryMatchesDump`, which fails without either lock; `TestFailedSnapshotFailsDumpAndResumesWrites`.
+`TestKnownBugNoCopyOfBusyDataDirectoryMatchesDump`

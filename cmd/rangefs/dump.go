@@ -26,15 +26,13 @@ import (
 const standardStream = "-"
 
 func newDumpCommand(options *globalOptions) *cobra.Command {
-	var snapshot snapshotFlags
-	command := &cobra.Command{
+	return &cobra.Command{
 		Use:   "dump FS FILE",
 		Short: "Write a live file system to a file",
 		Long: `Write the metadata of a file system, as it was at one instant, to FILE, or with - to standard output.
 
 Mutations pause for a few milliseconds and never for more than a second. FILE appears, or is replaced, only
-when it is complete and synced. The contents of files are not part of a dump. For a copy of them that
-matches it, pass --data-dir and --snapshot-command: writes through mounts then wait until that command ends.`,
+when it is complete and synced. The contents of files are not part of a dump.`,
 		Example: `  rangefs dump show1 /backup/show1.dump
   rangefs dump show1 - | zstd > show1.dump.zst`,
 		Args: cobra.ExactArgs(2),
@@ -55,13 +53,6 @@ matches it, pass --data-dir and --snapshot-command: writes through mounts then w
 						return err
 					}
 					transferOptions.RecordCut, transferOptions.HasStorageTime = dumpClock.RecordCut, dumpClock.HasStorageTime()
-					if snapshot.command != "" {
-						resume, err := snapshot.pauseWrites(ctx, options, connection, fileSystem, &transferOptions)
-						if err != nil {
-							return err
-						}
-						defer resume()
-					}
 					summary, err = dump.Write(ctx, cluster, name, output, transferOptions)
 					return err
 				})
@@ -80,15 +71,6 @@ matches it, pass --data-dir and --snapshot-command: writes through mounts then w
 			return err
 		}),
 	}
-	command.Flags().StringVar(&snapshot.dataDirectory, "data-dir", "", "the mounts' data directory `DIR`, for --snapshot-command")
-	command.Flags().StringVar(&snapshot.command, "snapshot-command", "", "shell `COMMAND` that copies the data directory while writes are paused")
-	command.PreRunE = func(command *cobra.Command, _ []string) error {
-		if flags := command.Flags(); (flags.Changed("data-dir") || flags.Changed("snapshot-command")) && (snapshot.dataDirectory == "" || snapshot.command == "") {
-			return newUsageError("--data-dir is %q and --snapshot-command is %q: expected both or neither", snapshot.dataDirectory, snapshot.command)
-		}
-		return nil
-	}
-	return command
 }
 
 // startTransfer shows the progress of a dump or a load. finish ends that and describes the result.

@@ -21,6 +21,27 @@ func FetchDataDirectory(ctx context.Context, cluster *client.Client, fileSystem 
 	return published.DataDirectory, nil
 }
 
+// OpenClaimedStore opens the current store of fileSystem, which a writable mount must have claimed, and changes nothing.
+// fileSystem must have the credentials of root.
+func OpenClaimedStore(ctx context.Context, cluster *client.Client, fileSystem *client.FileSystem, dataDirectory string) (*Store, error) {
+	owner, ownerError := fetchOwnerID(ctx, cluster, fileSystem)
+	published, err := fetchRootRecord[claim](ctx, fileSystem, ClaimXattr)
+	if err := errors.Join(ownerError, err); err != nil {
+		return nil, err
+	}
+	if published.Owner != owner {
+		return nil, fmt.Errorf("file system %q needs a writable mount of this release with --data-dir first", fileSystem.Name())
+	}
+	if _, err := fileSystem.GetXattr(ctx, "/", StoreIDXattr); err != nil {
+		return nil, err // OpenStore would register an id.
+	}
+	store, err := OpenStore(ctx, cluster, fileSystem, dataDirectory, true)
+	if err != nil {
+		return nil, err
+	}
+	return store, store.Claim(ctx, cluster, fileSystem, "")
+}
+
 // FindDamage returns the reason why mounts cannot read the stored contents of an inode, or an empty string.
 func (s *Store) FindDamage(ctx context.Context, fileSystem *client.FileSystem, number uint64) (damage string, _ error) {
 	layout, err := fileSystem.GetLayoutAt(ctx, number, "")

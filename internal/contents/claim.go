@@ -83,10 +83,6 @@ func (s *Store) Claim(ctx context.Context, cluster *client.Client, fileSystem *c
 	if s.mountLock, err = openFile(s.getMountLockPath(), os.O_RDWR|os.O_CREATE); err != nil {
 		return err
 	}
-	// PauseWrites must not create this file, since it may run as another user. After a failure, the first write does.
-	if sizeLock, err := openFile(filepath.Join(s.directory, sizeLockName), os.O_RDWR|os.O_CREATE); err == nil {
-		sizeLock.Close()
-	}
 	if err = s.advanceGeneration(ctx, fileSystem, check); err == nil {
 		err = removeFence(ctx, fileSystem)
 	}

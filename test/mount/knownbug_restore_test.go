@@ -3,8 +3,11 @@ package mount
 import (
 	"fmt"
 	"os"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 )
@@ -25,4 +28,14 @@ func TestKnownBugFirstReleaseWritesDependOnClocks(t *testing.T) {
 	f.RequireSuccess("fs", "delete", fileSystemName, "--yes")
 	f.RequireSuccess("load", fileSystemName, dumpPath)
 	knownbug.ExpectFailure(t, "first-release-writes-depend-on-clocks", checkRestoredText("pixels", f.mount().Path("frame")))
+}
+
+func TestKnownBugNoCopyOfBusyDataDirectoryMatchesDump(t *testing.T) {
+	f := startFixture(t)
+	m, dumpPath := f.dumpFrame(t)
+	writeFile(t, m.Path("frame"), "replaced")
+	require.Zero(t, m.Stop(syscall.SIGTERM))
+	f.RequireSuccess("load", "copy", dumpPath)
+	_, violation := os.ReadFile(f.StartMount("copy", "--data-dir", f.copyDataDirectory(t).dataDirectory).Path("frame"))
+	knownbug.ExpectFailure(t, "no-copy-matches-a-dump", violation)
 }
