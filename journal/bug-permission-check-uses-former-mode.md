@@ -15,21 +15,24 @@ The kernel checks the mode that it has stored. It drops a reply if it has handle
 
 ## Fix
 
-When a lookup finds new permissions of an open file, its writes and notifications wait until the GETATTR that follows is handled. A directory's
-reply waits if it may have overlapped one with the former mode, so that a later one corrects the kernel first.
+A GETATTR that finds new permissions starts a child process, which calls `stat` on the same kernel inode, and waits for its end. The writes and notifications of
+the file wait too. The kernel has then stored a current reply, and drops every older one. A directory that the same thread has just looked up needs no child: that
+lookup was stored, or dropped for a reply that makes all older ones drop.
 
-| Wrong checks | Before | After, half under CPU load |
-|---|---|---|
-| Written file | 153 of 600 | 0 of 4,000 |
-| Busy directory | 13 of 600 | 2 of 4,000 |
+The first fix delayed replies by a few milliseconds instead, since the mount cannot see when the kernel stores one. It lost under load.
 
-The rest is open, since the mount cannot see when the kernel stores a reply. It could verify the mode by a `statx` of its own mount, but would then
-hang for good if it were killed during that call.
+| Wrong checks | No fix | Delays, under CPU load | Child process, under CPU load |
+|---|---|---|---|
+| Written file | 153 of 600 | 23 of 2,000, all from another PID namespace | 0 of 2,000 |
+| Busy directory | 13 of 600 | 5 of 1,800 | 0 of 2,000 |
+
+The child uses the caller's descriptor in `/proc`, or else the kernel's path. With ordinary lookups, it missed a moved directory (15 of 600), so the mount answers
+its lookups from its copy of the dentries.
 
 ## Cost
 
-After such a change, writes pause for a few milliseconds, or up to three times for 250 ms. A directory reply waits for up to 20 ms.
+One process and three `stat` calls per changed inode, for which its checks and writes wait: usually milliseconds, and at most 5 s. It needs `/bin/sh`, as the watchdog does.
 
 ## Test
 
-`TestWritesDoNotHideModeChange`, `TestKnownBugBusyDirectoryKeepsFormerMode`.
+`TestWritesDoNotHideModeChange`, `TestBusyDirectoryHasCurrentMode`. With the delays, they failed 9 of 10 runs under CPU load, and none of 4 without.

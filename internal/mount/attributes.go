@@ -91,6 +91,9 @@ func (f *fileSystem) fillAttributes(out *fuse.Attr, nodeID uint64, attributes *c
 	if !attributes.IsDirectory() && nodeID == number {
 		f.repliedSizes.put(number, attributes.Size)
 	}
+	if state := f.getPermissionState(nodeID); state != nil {
+		state.recordReply(attributes, false)
+	}
 	*out = fuse.Attr{
 		Ino: number, Size: attributes.Size, Blocks: (attributes.Size + sectorSize - 1) / sectorSize, Blksize: maxTransferSize,
 		Mode: attributes.Mode, Nlink: attributes.LinkCount, Owner: fuse.Owner{Uid: attributes.UID, Gid: attributes.GID},
@@ -247,8 +250,8 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 		}
 		if err == nil {
 			f.fillAttributes(&out.Attr, c.nodeID, &attributes)
-			if file := f.files.find(in.NodeId); file != nil {
-				file.permissions.recordChange(c, &attributes)
+			if state := f.getPermissionState(c.nodeID); state != nil && in.Valid&(fuse.FATTR_MODE|fuse.FATTR_UID|fuse.FATTR_GID) != 0 {
+				state.recordReply(&attributes, true)
 			}
 		}
 		return err

@@ -200,7 +200,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		if c.isWriteback = isWriteback(in); c.isWriteback {
 			return f.serveWriteback(c, *in, data)
 		}
-		defer f.files.find(in.NodeId).permissions.waitToWrite(c)
+		defer f.files.find(in.NodeId).permissions.waitForRefresh(c)
 		if f.files.find(in.NodeId).unreportedHandle.CompareAndSwap(in.Fh, 0) {
 			return errWriteUncommitted
 		}

@@ -54,14 +54,15 @@ func (f *fileSystem) getStatAttributes(c call, number uint64) (client.Attributes
 	if file == nil {
 		return f.getNodeAttributes(c, number)
 	}
-	if endCheck := file.permissions.continueCheck(c); endCheck != nil {
-		attributes, err := f.getNodeAttributes(c, number)
-		endCheck(&attributes, err)
-		return attributes, err
+	if isRefresh := file.permissions.waitForRefresh(c); isRefresh {
+		return f.getNodeAttributes(c, number)
 	}
 	r := &file.reportedSize
 	changeCount := r.getChangeCount()
 	attributes, err := f.getNodeAttributes(c, number)
+	if err == nil {
+		err = f.storePermissions(c, &attributes)
+	}
 	if file.hasPaddingBelow(attributes.Size) {
 		f.waitForPaddedReads(c, file, false)
 	}

@@ -187,11 +187,17 @@ func (f *fileSystem) findDescriptorPath(threadID uint32, number uint64) string {
 	directory := fmt.Sprintf("/proc/%d/fd/", threadID)
 	entries, _ := os.ReadDir(directory)
 	for _, entry := range entries {
-		if status := readCachedStatus(directory + entry.Name()); status.Ino == number && unix.Mkdev(status.Dev_major, status.Dev_minor) == f.device.Load() {
+		if f.isPathOf(directory+entry.Name(), number) {
 			return directory + entry.Name()
 		}
 	}
 	return ""
+}
+
+// isPathOf reports whether a link in /proc refers to the inode number of this mount.
+func (f *fileSystem) isPathOf(path string, number uint64) bool {
+	status := readCachedStatus(path)
+	return status.Ino == number && unix.Mkdev(status.Dev_major, status.Dev_minor) == f.device.Load()
 }
 
 // readCachedStatus makes no FUSE request. Its result is zero after a failure.

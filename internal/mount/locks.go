@@ -127,7 +127,7 @@ func (f *fileSystem) attemptLock(interrupt <-chan struct{}, in *fuse.LkIn, isBlo
 		})
 		if err == nil {
 			err = file.revalidateContents()
-			file.permissions.waitForCheck(c)
+			file.permissions.waitForRefresh(c)
 			f.refreshKernel(c, file)
 		} else if errors.Is(err, syscall.EAGAIN) && isBlocking && request.isProcess && f.locks.addWaiter(in, request) {
 			return syscall.EDEADLK

@@ -20,6 +20,9 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 		if number := parsePrivateName(name); number != 0 {
 			return f.lookUpPrivateName(c, number, out)
 		}
+		if nodeID, isRefresh := f.refreshProcesses.get(uint64(c.threadID)); isRefresh {
+			return f.lookUpForRefresh(c, nodeID, name, out)
+		}
 		lookup := lastLookup{parent: header.NodeId, parentID: c.nodeID, name: name, requestedAt: time.Now(), isRetry: c.thread.isRetrying()}
 		if last := &c.thread.lookup; !last.isHandled && last.parent == lookup.parent && last.name == name {
 			lookup.wasJustFound = last.node.id != 0 || last.wasJustFound
@@ -51,9 +54,6 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 		}
 		if err = cmp.Or(f.checkRenameTarget(c, &lookup), err); err == nil {
 			f.fillEntry(out, lookup.node.id, &attributes)
-			if file := f.files.find(lookup.number); file != nil {
-				file.permissions.beginCheck(c, &attributes)
-			}
 		} else {
 			f.withdrawNode(&lookup)
 		}

@@ -1,24 +1,19 @@
 package mount
 
 import (
+	"os/exec"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
 )
 
 // The kernel checks permissions against the attributes that it has stored. It stores no reply whose request began before
-// it handled a write, a notification or another reply. See journal/bug-permission-check-uses-former-mode.md.
+// it handled a write, a notification or another reply. So a GETATTR that finds new permissions waits until the kernel has
+// stored the reply to a later one, which a child process sends. See journal/bug-permission-check-uses-former-mode.md.
 
-const (
-	// replyDelay is the usual bound on the time until the kernel has handled a reply.
-	replyDelay = 2 * time.Millisecond
-	// checkTimeout bounds the wait for the GETATTR after a LOOKUP, which some system calls omit.
-	checkTimeout = 250 * time.Millisecond
-	// maxCheckAttempts bounds such waits for one change of the permissions.
-	maxCheckAttempts = 3
-)
+// permissionRefreshTimeout bounds the wait for that process, whose path may need a lock that the caller holds.
+const permissionRefreshTimeout = 5 * time.Second
 
 type permissions struct{ mode, uid, gid uint32 }
 
@@ -26,145 +21,110 @@ func getPermissions(attributes *client.Attributes) permissions {
 	return permissions{attributes.Mode, attributes.UID, attributes.GID}
 }
 
-// permissionCheck is a system call that has looked up an open file with new permissions.
-type permissionCheck struct {
-	threadID uint32
-	timer    *time.Timer
-	ended    chan struct{}
-}
-
-// permissionState holds back the writes and notifications of an open file while the kernel learns its new permissions.
+// permissionState tracks the permissions that the kernel has for a directory or an open file.
 type permissionState struct {
-	check atomic.Pointer[permissionCheck]
-	// lastThreadID is the last thread that has passed waitForCheck.
-	lastThreadID atomic.Uint32
-
-	mutex             sync.Mutex
-	latest            permissions
-	remainingAttempts int
+	mutex  sync.Mutex
+	latest permissions
+	// changeCount counts the changes of latest, and storedCount is its value at the start of the last refresh.
+	changeCount, storedCount uint64
+	// refreshEnded is nil unless the process refreshID makes a refresh.
+	refreshEnded chan struct{}
+	refreshID    uint32
 }
 
-// recordStored follows a reply that the kernel has stored.
-func (s *permissionState) recordStored(attributes *client.Attributes) {
+// recordReply returns changeCount. isStored is set for a reply that the kernel never drops.
+func (s *permissionState) recordReply(attributes *client.Attributes, isStored bool) uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.latest, s.remainingAttempts = getPermissions(attributes), 0
+	if s.latest != getPermissions(attributes) && s.latest != (permissions{}) {
+		s.changeCount++
+	}
+	if s.latest = getPermissions(attributes); isStored {
+		s.storedCount = s.changeCount
+	}
+	return s.changeCount
 }
 
-// recordOpen follows the kernel's check for an open. Before the first, no write can have disturbed it.
-func (s *permissionState) recordOpen(attributes *client.Attributes) {
+// waitForRefresh precedes a reply or a notification after which the kernel would drop the reply to a GETATTR. It does not
+// wait if c is a request of the refresh itself.
+func (s *permissionState) waitForRefresh(c call) (isRefresh bool) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.latest == (permissions{}) {
-		s.latest = getPermissions(attributes)
-	}
-}
-
-func (s *permissionState) needsCheck(c call, attributes *client.Attributes) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if current := getPermissions(attributes); s.latest != current && s.latest != (permissions{}) {
-		s.latest, s.remainingAttempts = current, maxCheckAttempts
-	}
-	if s.remainingAttempts == 0 {
-		return false
-	}
-	if current, _ := c.readSystemCall(); current.kind != callWalk && current.kind != callOther {
-		return false
-	}
-	s.remainingAttempts--
-	return true
-}
-
-// waitForCheck precedes a reply or a notification after which the kernel would drop the reply to a GETATTR.
-func (s *permissionState) waitForCheck(c call) {
-	if check := s.check.Load(); check != nil {
+	ended := s.refreshEnded
+	isRefresh = ended != nil && s.refreshID == c.threadID
+	s.mutex.Unlock()
+	if ended != nil && !isRefresh {
 		select {
-		case <-check.ended:
+		case <-ended:
 		case <-c.ctx.Done():
 		}
 	}
+	return isRefresh
 }
 
-// waitToWrite is waitForCheck for the reply to a write.
-func (s *permissionState) waitToWrite(c call) {
-	s.lastThreadID.Store(c.threadID)
-	s.waitForCheck(c)
-}
-
-// beginCheck precedes the reply to a LOOKUP.
-func (s *permissionState) beginCheck(c call, attributes *client.Attributes) {
-	s.waitForCheck(c)
-	if !s.needsCheck(c, attributes) {
-		return
+// startRefresh starts a refresh unless one is running or has started after changeCount changes. It reports whether
+// the end of the current refresh, if any, ensures that the kernel has stored those changes.
+func (s *permissionState) startRefresh(changeCount uint64, startProcess func() (*exec.Cmd, error)) (isSufficient bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.storedCount >= changeCount || s.refreshEnded != nil {
+		return s.storedCount >= changeCount
 	}
-	check := &permissionCheck{threadID: c.threadID, ended: make(chan struct{})}
-	check.timer = time.AfterFunc(checkTimeout, func() { s.endCheck(check) })
-	if !s.check.CompareAndSwap(nil, check) {
-		s.waitForCheck(c)
-		return
+	s.storedCount = s.changeCount
+	command, err := startProcess()
+	if err != nil {
+		return true
 	}
-	time.Sleep(replyDelay)
-	waitUntilScheduled(s.lastThreadID.Load(), check.ended)
+	ended := make(chan struct{})
+	s.refreshEnded, s.refreshID = ended, uint32(command.Process.Pid)
+	endRefresh := sync.OnceFunc(func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.refreshEnded = nil
+		close(ended)
+	})
+	go func() {
+		defer time.AfterFunc(permissionRefreshTimeout, endRefresh).Stop()
+		_ = command.Wait() // A failure leaves the reply of the caller, which the kernel usually stores.
+		endRefresh()
+	}()
+	return true
 }
 
-// continueCheck returns nil unless the GETATTR of c belongs to a check. The caller must then call the result before its reply.
-func (s *permissionState) continueCheck(c call) func(attributes *client.Attributes, err error) {
-	check := s.check.Load()
-	if check == nil || check.threadID != c.threadID || !check.timer.Stop() {
-		s.waitForCheck(c)
+// getPermissionState returns nil for a file that is not open. Each check of that follows a lookup, and no write overlaps it.
+func (f *fileSystem) getPermissionState(nodeID uint64) *permissionState {
+	if nodeID == client.RootInode {
+		return &f.rootPermissions
+	}
+	if state := f.nodes.getPermissionState(nodeID); state != nil {
+		return state
+	}
+	if file := f.files.find(nodeID); file != nil {
+		return &file.permissions
+	}
+	return nil
+}
+
+// storePermissions precedes the reply to a GETATTR. Afterwards the kernel has the permissions of attributes, or later ones.
+func (f *fileSystem) storePermissions(c call, attributes *client.Attributes) error {
+	state, lookup := f.getPermissionState(c.nodeID), &c.thread.lookup
+	// Of two consecutive replies to one thread, only the first can be dropped for an older one.
+	if state == nil || attributes.IsDirectory() && c.threadID != 0 && lookup.node.id == c.nodeID && !lookup.isHandled &&
+		getPermissions(&lookup.attributes) == getPermissions(attributes) {
 		return nil
 	}
-	return func(attributes *client.Attributes, err error) {
-		if err == nil {
-			s.recordStored(attributes)
-		}
-		time.AfterFunc(replyDelay, func() {
-			expired := make(chan struct{})
-			defer time.AfterFunc(checkTimeout, func() { close(expired) }).Stop()
-			waitUntilScheduled(check.threadID, expired)
-			s.endCheck(check)
+	changeCount := state.recordReply(attributes, false)
+	var started *exec.Cmd
+	for c.ctx.Err() == nil {
+		isSufficient := state.startRefresh(changeCount, func() (_ *exec.Cmd, err error) {
+			started, err = f.refreshProcesses.startProcess(c.nodeID, f.findNodePath(c, attributes))
+			return started, err
 		})
+		if state.waitForRefresh(c) || isSufficient {
+			break
+		}
 	}
-}
-
-// recordChange precedes the reply to a SETATTR, which the kernel always stores.
-func (s *permissionState) recordChange(c call, attributes *client.Attributes) {
-	s.recordStored(attributes)
-	if check := s.check.Load(); check != nil && check.threadID == c.threadID && check.timer.Stop() {
-		s.endCheck(check)
+	if started != nil {
+		f.refreshProcesses.remove(uint64(started.Process.Pid))
 	}
-}
-
-func (s *permissionState) endCheck(check *permissionCheck) {
-	close(check.ended)
-	s.check.CompareAndSwap(check, nil)
-}
-
-// directoryReply describes the replies to the GETATTR requests of one directory.
-type directoryReply struct {
-	mutex                sync.Mutex
-	nodeID               uint64
-	latest               permissions
-	repliedAt, changedAt time.Time
-}
-
-// directoryReplyTable has a prime size, since the node ids of different partitions can differ only in their high bits.
-type directoryReplyTable [1021]directoryReply
-
-// delayReply holds back a reply whose request may have begun before the kernel stored one with former permissions, so
-// that the reply to a later request corrects those first.
-func (t *directoryReplyTable) delayReply(nodeID uint64, attributes *client.Attributes, requestedAt time.Time) {
-	const overlapDuration, correctionDelay = 3 * replyDelay, 10 * replyDelay
-	slot, now := &t[nodeID%uint64(len(t))], time.Now()
-	slot.mutex.Lock()
-	if slot.nodeID == nodeID && slot.latest != getPermissions(attributes) {
-		slot.changedAt = slot.repliedAt
-	}
-	slot.nodeID, slot.latest, slot.repliedAt = nodeID, getPermissions(attributes), now
-	age := max(0, requestedAt.Sub(slot.changedAt))
-	slot.mutex.Unlock()
-	if age < overlapDuration {
-		time.Sleep(correctionDelay - 3*age)
-	}
+	return c.ctx.Err()
 }

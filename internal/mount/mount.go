@@ -93,11 +93,13 @@ type fileSystem struct {
 	created      nodeMap[createdFile]
 	latestNames  latestNameTable
 	files        fileTable
-	replies      directoryReplyTable
 	locks        lockTable
 	directories  directoryTable
 	usage        usageCache
 	shutdown     shutdownState
+	// rootPermissions belongs to the root, which is not in nodes.
+	rootPermissions  permissionState
+	refreshProcesses refreshProcessTable
 	// pendingRemovals has a key for each running call of removeUnlessOpen: a channel that is closed at its end.
 	pendingRemovals sync.Map
 	// These limit the log to one explanation each.

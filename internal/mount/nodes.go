@@ -53,7 +53,8 @@ type directoryNode struct {
 	// isTemporary is set if no program can refer to the node.
 	isTemporary bool
 	// isDead is set if the kernel has removed the directory or is about to, after which it refuses every lookup there.
-	isDead bool
+	isDead      bool
+	permissions permissionState
 }
 
 // countReply records the reply to request, and returns it.
@@ -143,6 +144,15 @@ func (t *nodeTable) getNumber(nodeID uint64) uint64 {
 		return node.number
 	}
 	return 0
+}
+
+func (t *nodeTable) getPermissionState(nodeID uint64) *permissionState {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if node := t.byNodeID[nodeID]; node != nil {
+		return &node.permissions
+	}
+	return nil
 }
 
 // acquireUnmoved counts a reply, unless it would need a move or an alias.

@@ -50,7 +50,7 @@ func (f *fileSystem) openInode(c call, number uint64, name string, flags uint32,
 	}
 	if err == nil {
 		f.files.find(number).recordAttributes(attributes)
-		f.files.find(number).permissions.recordOpen(&attributes)
+		f.files.find(number).permissions.recordReply(&attributes, false)
 		f.files.find(number).reportedSize.recordReply(&attributes)
 		repliedSize, _ := f.repliedSizes.get(number)
 		f.files.find(number).kernelSizes.recordOpen(repliedSize)

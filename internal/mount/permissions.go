@@ -3,7 +3,6 @@ package mount
 import (
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/inode"
@@ -15,19 +14,21 @@ import (
 
 // fetchDirectory returns the attributes of a directory for GETATTR.
 func (f *fileSystem) fetchDirectory(c call, number uint64) (client.Attributes, error) {
-	requestedAt := time.Now()
 	attributes, isPending, err := f.root.PeekDirectory(c.ctx, number)
 	if isPending && !f.isPermissionCheck(c) {
-		return f.fetchAttributes(c.ctx, number)
+		attributes, err = f.fetchAttributes(c.ctx, number)
 	}
 	if err == nil {
-		f.replies.delayReply(c.nodeID, &attributes, requestedAt)
+		err = f.storePermissions(c, &attributes)
 	}
 	return attributes, err
 }
 
 // isPermissionCheck reports whether it is certain that no program receives the reply to the GETATTR of a directory.
 func (f *fileSystem) isPermissionCheck(c call) bool {
+	if _, isRefresh := f.refreshProcesses.get(uint64(c.threadID)); isRefresh {
+		return true
+	}
 	current, _ := c.readSystemCall()
 	if current.kind != callStat {
 		return current.kind != callOther

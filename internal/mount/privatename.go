@@ -27,7 +27,7 @@ func (f *fileSystem) openKernelInode(ctx context.Context, number uint64) (*os.Fi
 	result := make(chan error)
 	go func() {
 		var err error
-		descriptor, err = openPath(filepath.Join(f.mountPoint, privateNamePrefix+strconv.FormatUint(number, 10)))
+		descriptor, err = openPath(f.getPrivatePath(number))
 		select {
 		case result <- err:
 		case <-ctx.Done():
@@ -40,6 +40,10 @@ func (f *fileSystem) openKernelInode(ctx context.Context, number uint64) (*os.Fi
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+func (f *fileSystem) getPrivatePath(number uint64) string {
+	return filepath.Join(f.mountPoint, privateNamePrefix+strconv.FormatUint(number, 10))
 }
 
 // openPath returns an O_PATH descriptor, whose close sends no request.

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"fmt"
 	"os"
 	"syscall"
 	"testing"
@@ -9,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/mulberry-render-works/rangefs/internal/knownbug"
+	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
 const modeChangeCount = 200
@@ -32,29 +31,29 @@ func countFormerModes(t *testing.T, path string, access func() error, loops ...f
 	return wrongCount
 }
 
-// A thread that is not scheduled in time can still lose the race, so the test bounds its rate.
 func TestWritesDoNotHideModeChange(t *testing.T) {
 	skipUnlessRoot(t)
 	f := startFixture(t)
-	log := openFile(t, f.mount().Path("log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND)
-	require.Less(t, countFormerModes(t, f.mount().Path("log"), func() error {
-		return unix.Faccessat2(unix.AT_FDCWD, log.Name(), unix.R_OK, unix.AT_EACCESS)
-	}, func() error {
-		_, err := log.WriteString("line\n")
-		return err
-	}), modeChangeCount/20)
+	for _, m := range []*harness.Mount{f.mount(), f.mountInPIDNamespace()} {
+		log := openFile(t, m.Path("log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND)
+		require.Zero(t, countFormerModes(t, f.mount().Path("log"), func() error {
+			return unix.Faccessat2(unix.AT_FDCWD, log.Name(), unix.R_OK, unix.AT_EACCESS)
+		}, func() error {
+			_, err := log.WriteString("line\n")
+			return err
+		}))
+	}
 }
 
-func TestKnownBugBusyDirectoryKeepsFormerMode(t *testing.T) {
+func TestBusyDirectoryHasCurrentMode(t *testing.T) {
 	skipUnlessRoot(t)
 	f := startFixture(t)
-	m := f.mount()
-	runScript(t, `mkdir "$1"; touch "$1/file"`, m.Path("shot"))
-	directory := int(openFile(t, m.Path("shot"), os.O_RDONLY).Fd())
-	stat := func() error { return unix.Fstatat(directory, "file", new(unix.Stat_t), 0) }
-	var violation error
-	if count := countFormerModes(t, f.mount().Path("shot"), stat, stat, stat, stat, stat); count > 0 {
-		violation = fmt.Errorf("%d checks used a former mode", count)
+	other := f.mount()
+	for name, m := range map[string]*harness.Mount{"shot": f.mount(), "moved": f.mountInPIDNamespace()} {
+		runScript(t, `mkdir -p "$1"; touch "$1/file"`, m.Path("shot"))
+		directory := int(openFile(t, m.Path("shot"), os.O_RDONLY).Fd())
+		require.NoError(t, unix.Rename(other.Path("shot"), other.Path(name)))
+		stat := func() error { return unix.Fstatat(directory, "file", new(unix.Stat_t), 0) }
+		require.Zero(t, countFormerModes(t, other.Path(name), stat, stat, stat, stat, stat), name)
 	}
-	knownbug.ExpectFailure(t, "permission-check-uses-former-mode", violation)
 }

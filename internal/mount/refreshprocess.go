@@ -1,0 +1,81 @@
+package mount
+
+import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/inode"
+)
+
+// A child process sends the GETATTR for storePermissions, since a process that is killed while it waits for its own reply never exits.
+
+// refreshProcessTable holds the node id of each such process, by process id.
+type refreshProcessTable struct{ nodeMap[uint64] }
+
+// startProcess starts a process that calls stat(2) on path, which leads to nodeID. The caller must remove its entry.
+func (t *refreshProcessTable) startProcess(nodeID uint64, path string) (*exec.Cmd, error) {
+	// The first replies can be dropped for a write or a reply that was already in progress.
+	command := exec.Command("/bin/sh", "-c", `test -e "$0"; test -e "$0"; test -e "$0"`, path)
+	command.Dir, command.Env = "/", []string{}
+	t.mutex.Lock() // The first request of the process must find the entry.
+	defer t.mutex.Unlock()
+	if err := command.Start(); err != nil {
+		return nil, err
+	}
+	if t.byNumber == nil {
+		t.byNumber = map[uint64]uint64{}
+	}
+	t.byNumber[uint64(command.Process.Pid)] = nodeID
+	return command, nil
+}
+
+// findNodePath returns a path by which a child process reaches the node of c. It makes no FUSE request.
+func (f *fileSystem) findNodePath(c call, attributes *client.Attributes) (path string) {
+	number := f.nodes.getNumber(c.nodeID)
+	workingDirectory := fmt.Sprintf("/proc/%d/cwd", c.threadID)
+	if f.isPathOf(workingDirectory, number) {
+		return workingDirectory
+	}
+	if path = f.findDescriptorPath(c.threadID, number); path != "" {
+		return path
+	}
+	if !attributes.IsDirectory() {
+		return f.getPrivatePath(number)
+	}
+	for _, step := range f.nodes.listStepsToRoot(c.nodeID) {
+		path = filepath.Join(step.name, path)
+	}
+	return filepath.Join(f.mountPoint, path)
+}
+
+// listStepsToRoot returns the lookups that lead to a directory and to its ancestors. Racing moves can make them a cycle.
+func (t *nodeTable) listStepsToRoot(nodeID uint64) (steps []walkStep) {
+	for step, found := t.getStep(nodeID); found && len(steps) < inode.MaxPathLength; step, found = t.getStep(nodeID) {
+		step.nodeID, nodeID = nodeID, step.parentID
+		steps = append(steps, step)
+	}
+	return steps
+}
+
+// lookUpForRefresh serves the process that refreshes nodeID. It follows the kernel's dentries, even if another client has moved them.
+func (f *fileSystem) lookUpForRefresh(c call, nodeID uint64, name string, out *fuse.EntryOut) error {
+	steps := f.nodes.listStepsToRoot(nodeID)
+	index := slices.IndexFunc(steps, func(step walkStep) bool { return step.parentID == c.nodeID && step.name == name })
+	if index < 0 {
+		return syscall.EINTR // The kernel keeps its dentry after this error.
+	}
+	step := steps[index]
+	attributes, _, err := f.root.PeekDirectory(c.ctx, step.number)
+	if attributes, err = f.recoverAttributes(c, step.number, attributes, err); err != nil ||
+		f.nodes.acquireAgain(step.nodeID, nodeRequest{parent: c.nodeID, name: name}).id == 0 {
+		return syscall.EINTR
+	}
+	f.fillEntry(out, step.nodeID, &attributes)
+	return nil
+}
