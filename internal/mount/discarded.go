@@ -20,7 +20,7 @@ func (f *fileSystem) getDiscarded(ctx context.Context, file *openFile) (discarde
 		return discarded, nil
 	}
 	discarded, err = f.root.GetDiscarded(ctx, file.number)
-	if errors.Is(err, syscall.ESTALE) && file.isKnownIntact() {
+	if errors.Is(err, syscall.ESTALE) && file.hasIntactContents() {
 		return discarded, nil
 	}
 	if err == nil && discarded.IsEmpty() {
@@ -34,4 +34,10 @@ func (f *fileSystem) getDiscarded(ctx context.Context, file *openFile) (discarde
 func (file *openFile) isKnownIntact() bool {
 	last, intact := file.lastAttributes.Load(), file.intactAttributes.Load()
 	return last != nil && (!last.HasXattrs || intact != nil && *intact == *last)
+}
+
+// hasIntactContents is isKnownIntact, but ignores later changes other than writes and truncations, such as a rename.
+func (file *openFile) hasIntactContents() bool {
+	last, intact := file.lastAttributes.Load(), file.intactAttributes.Load()
+	return file.isKnownIntact() || last != nil && intact != nil && intact.Size == last.Size && intact.ModifyTime == last.ModifyTime
 }

@@ -186,6 +186,9 @@ func (f *fileSystem) resolveName(c call, lookup *lastLookup) error {
 	if err == nil {
 		lookup.attributes = attributes
 	}
+	if file := f.files.find(entry.Inode); err == nil && lookup.isRetry && file != nil && attributes.HasLayout {
+		_, err = f.getDiscarded(c.ctx, file) // An open may follow the deletion.
+	}
 	return convertStale(err)
 }
 

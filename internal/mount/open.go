@@ -55,6 +55,12 @@ func (f *fileSystem) openInode(c call, number uint64, name string, flags uint32,
 		repliedSize, _ := f.repliedSizes.get(number)
 		f.files.find(number).kernelSizes.recordOpen(repliedSize)
 	}
+	if err == nil && attributes.HasLayout && f.store != nil {
+		// After a deletion no read could learn the range, so the kernel resolves the path again. See resolveName for its retry.
+		if _, err = f.getDiscarded(c.ctx, f.files.find(number)); errors.Is(err, syscall.ESTALE) && c.isPathRetry() {
+			err = nil
+		}
+	}
 	if err == nil && attributes.HasLayout {
 		err = f.lockFile(c.ctx, number, func(file *openFile) error { return f.prepareContents(c.ctx, file, &attributes) })
 	}

@@ -73,3 +73,21 @@ func TestPathDescriptorKeepsFinalAttributesOfRemovedFile(t *testing.T) {
 		require.EqualValues(t, 4, getOpenStatus(t, file).Size)
 	}
 }
+
+// A read of a file with extended attributes needs its discarded range, which the servers delete with the inode.
+func TestReadOfReplacedFileWithXattrsIsNeverStale(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	mounts := []*harness.Mount{f.mount(), f.mount(), f.mount()}
+	writeFile(t, mounts[0].Path("published"), "text")
+	var loops []func() error
+	for index, m := range mounts {
+		draft, published := m.Path(fmt.Sprint(index)), m.Path("published")
+		read := func() error { _, err := os.ReadFile(published); return err }
+		loops = append(loops, read, read, func() error {
+			return errors.Join(os.WriteFile(draft, []byte("text"), 0o666), unix.Setxattr(draft, "user.take", nil, 0), unix.Rename(draft, published))
+		})
+	}
+	defer startLoops(t, loops...)()
+	require.NoError(t, findViolation(func(int64) error { return compareText(t, "text", mounts[0].Path("published")) }))
+}
