@@ -15,9 +15,10 @@ With `default_permissions`, each directory of a path gets a GETATTR.
 ## Open
 
 The mount skips the wait only if the system call shows that no program receives the reply
-([bug-mount-misses-permission-checks.md](bug-mount-misses-permission-checks.md)). A path with `..` or a symbolic link can end at any
-directory on its way, and the request does not say which GETATTR is the last. Skipping the wait there could give a `stat` a time and a link
-count that lack an acknowledged rename, so no change was made.
+([bug-mount-misses-permission-checks.md](bug-mount-misses-permission-checks.md)). It now also follows relative symbolic links, whose targets it has read.
+
+A path with `..` or an absolute link can leave the mount. Its last name may then be a link or a bind mount elsewhere that leads to any directory here, with no lookup,
+so no request says which GETATTR is the last. Skipping the wait there could give a `stat` a time and a link count that lack an acknowledged rename.
 
 ## Cost
 
@@ -25,4 +26,4 @@ None.
 
 ## Test
 
-`TestKnownBugStatWaitsForTransactionOfAncestor`.
+`TestUnfinishedTransactionBlocksOnlyTheStatOfItsDirectory`, `TestKnownBugStatWaitsForTransactionOfAncestor`.

@@ -36,10 +36,10 @@ func (f *fileSystem) isPermissionCheck(c call) bool {
 	// A path that only descends in this mount ends at the directory that has its last name.
 	text := readPath(c.threadID, current.arguments[1])
 	path := parseWalkPath(c.threadID, int32(current.arguments[0]), text)
-	names := append(slices.Clone(path.directories), path.name)
+	lastNames := f.listLastNames(c, path)
 	own, _ := f.nodes.getStep(c.nodeID)
-	if path.name == "" || path.name == own.name || slices.Contains(names, "..") || slices.ContainsFunc(c.thread.steps, func(step walkStep) bool {
-		return step.nodeID == c.nodeID && step.name == path.name || inode.TypeOf(step.mode) == inode.TypeSymlink && slices.Contains(names, step.name)
+	if lastNames == nil || slices.Contains(lastNames, "") || slices.Contains(lastNames, own.name) || slices.ContainsFunc(c.thread.steps, func(step walkStep) bool {
+		return step.nodeID == c.nodeID && slices.Contains(lastNames, step.name)
 	}) {
 		return false
 	}
@@ -48,4 +48,27 @@ func (f *fileSystem) isPermissionCheck(c call) bool {
 	}
 	device, err := getDevice(path.getStartLink())
 	return err == nil && device == f.device.Load()
+}
+
+// listLastNames returns each name with which path can end, given the symbolic links that the thread has looked up. It returns
+// nil if the path may leave the mount.
+func (f *fileSystem) listLastNames(c call, path walkPath) []string {
+	names, lastNames := append(slices.Clone(path.directories), path.name), []string{path.name}
+	for _, step := range c.thread.steps {
+		if inode.TypeOf(step.mode) != inode.TypeSymlink || !slices.Contains(names, step.name) {
+			continue
+		}
+		text, found := f.linkTargets.get(step.number)
+		target := parseWalkPath(c.threadID, 0, text)
+		if !found || target.isAbsolute {
+			return nil
+		}
+		if names = append(append(names, target.directories...), target.name); slices.Contains(lastNames, step.name) {
+			lastNames = append(lastNames, target.name)
+		}
+	}
+	if slices.Contains(names, "..") {
+		return nil
+	}
+	return lastNames
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
@@ -87,12 +88,13 @@ func startWithUnfinishedTransaction(t *testing.T) (*harness.Mount, int) {
 
 func TestKnownBugStatWaitsForTransactionOfAncestor(t *testing.T) {
 	m, _ := startWithUnfinishedTransaction(t)
-	knownbug.ExpectFailure(t, "stat-waits-for-ancestor-transaction", unix.Stat(m.Path("self/file"), &unix.Stat_t{}))
+	knownbug.ExpectFailure(t, "stat-waits-for-ancestor-transaction", unix.Stat(m.Path("../"+filepath.Base(m.Directory)+"/file"), &unix.Stat_t{}))
 }
 
 func TestUnfinishedTransactionBlocksOnlyTheStatOfItsDirectory(t *testing.T) {
 	m, root := startWithUnfinishedTransaction(t)
 	getStatus(t, m.Path("file"))
+	getStatus(t, m.Path("self/file"))
 	require.NoError(t, unix.Fstatat(root, "file", &unix.Stat_t{}, 0))
 	require.NoError(t, unix.Access(m.Path("file"), unix.R_OK))
 	require.NoError(t, tryOpen(m.Path("file"), os.O_RDONLY))
