@@ -90,6 +90,12 @@ func (f *File) GetSize() (uint64, error) {
 	return status.Size, err
 }
 
+// FindExtent is lseek(2) with whence SEEK_DATA or SEEK_HOLE.
+func (f *File) FindExtent(offset uint64, whence int) (uint64, error) {
+	start, err := unix.Seek(f.descriptor, int64(offset), whence)
+	return uint64(start), err
+}
+
 // IsZero reports whether every byte of tested is zero.
 func (f *File) IsZero(tested client.ByteRange) (bool, error) {
 	const chunkSize = 64 << 10

@@ -73,15 +73,19 @@ func TestKnownBugFchmodUsesFormerOwner(t *testing.T) {
 	runAs(t, ownerID, ownerID, nil, func() { knownbug.ExpectFailure(t, "mount-misses-permission-checks", file.Chmod(0o600)) })
 }
 
-func TestKnownBugStatIgnoresHolesAndExceeds32Bits(t *testing.T) {
-	m := startFixture(t).mount()
-	var violations []error
-	file := openFile(t, m.Path("sparse"), os.O_RDWR|os.O_CREATE)
+func TestKnownBugBlockCountIncludesHoles(t *testing.T) {
+	file := openFile(t, startFixture(t).mount().Path("sparse"), os.O_RDWR|os.O_CREATE)
 	writeAt(t, file, "x", 1<<30)
-	if offset, _ := file.Seek(0, unix.SEEK_DATA); offset == 0 || getOpenStatus(t, file).Blocks > 1<<20 {
-		violations = append(violations, errors.New("a hole of 1 GiB counts as data"))
+	var violation error
+	if getOpenStatus(t, file).Blocks > 1<<20 {
+		violation = errors.New("st_blocks includes a hole of 1 GiB")
 	}
-	violations = append(violations, findViolation(func(round int64) error {
+	knownbug.ExpectFailure(t, "holes-count-as-data", violation)
+}
+
+func TestKnownBugInodeNumbersExceed32Bits(t *testing.T) {
+	m := startFixture(t).mount()
+	knownbug.ExpectFailure(t, "inode-numbers-exceed-32-bits", findViolation(func(round int64) error {
 		path := m.Path(fmt.Sprint(round))
 		require.NoError(t, os.Mkdir(path, 0o755))
 		if number := getStatus(t, path).Ino; number > math.MaxUint32 {
@@ -89,5 +93,4 @@ func TestKnownBugStatIgnoresHolesAndExceeds32Bits(t *testing.T) {
 		}
 		return nil
 	}))
-	knownbug.ExpectFailure(t, "holes-and-32-bit-programs", errors.Join(violations...))
 }

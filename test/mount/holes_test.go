@@ -1,0 +1,38 @@
+package mount
+
+import (
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestSeekFindsHolesAndSkipsNoData(t *testing.T) {
+	const dataOffset, size = 1 << 24, 3 << 24
+	f := startFixture(t)
+	writer := openFile(t, f.mount().Path("sparse"), os.O_RDWR|os.O_CREATE)
+	writeAt(t, writer, "x", dataOffset)
+	require.NoError(t, writer.Truncate(size))
+	seek := func(file *os.File, offset int64, whence int) int {
+		result, err := file.Seek(offset, whence)
+		require.NoError(t, err)
+		return int(result)
+	}
+	for _, file := range []*os.File{writer, openFile(t, f.mount().Path("sparse"), os.O_RDONLY)} {
+		require.Zero(t, seek(file, 0, unix.SEEK_HOLE))
+		require.Equal(t, dataOffset, seek(file, 0, unix.SEEK_DATA))
+		require.InDelta(t, dataOffset*3/2, seek(file, dataOffset, unix.SEEK_HOLE), dataOffset/2-1)
+		require.Equal(t, size-1, seek(file, size-1, unix.SEEK_HOLE))
+		_, err := file.Seek(2*dataOffset, unix.SEEK_DATA)
+		require.ErrorIs(t, err, syscall.ENXIO)
+		_, err = file.Seek(size, unix.SEEK_HOLE)
+		require.ErrorIs(t, err, syscall.ENXIO)
+	}
+	mapping, err := unix.Mmap(int(writer.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(t, err)
+	mapping[0] = 'x'
+	require.Zero(t, seek(writer, 0, unix.SEEK_DATA))
+	require.NoError(t, unix.Munmap(mapping))
+}
