@@ -18,6 +18,8 @@ No reply can make the lock right or make it fail: it needs only a descriptor tha
 test confirms this on Linux 7.3. A watch could be refused from the caller's system call, but it is right for this mount's changes, and
 that would break every program that watches them. Lock a regular file.
 
+In an experiment on Linux 7.3, the mount process was stopped with SIGSTOP. An `fstat` waited for it, but `flock` and `fcntl` locks of a directory succeeded in 0.01 ms.
+
 ## Cost
 
 None.

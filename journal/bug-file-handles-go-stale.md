@@ -17,10 +17,12 @@ The kernel could resolve handles only from its cache.
 The mount sets `FUSE_NO_EXPORT_SUPPORT`, so no handle is issued from Linux 6.9. Real handles would need lasting node ids, which the aliases of
 directories are not.
 
+The refusal stays open. The first release's manual promised neither handles nor an export.
+
 ## Cost
 
 The kernel's NFS server cannot export a mount.
 
 ## Test
 
-`TestFileHandlesAreRefused`.
+`TestFileHandlesAreRefused`, `TestKnownBugMountHasNoFileHandles`.

@@ -18,6 +18,8 @@ The mount cannot answer or fail the call. It would have to hold a lease on every
 rename is acknowledged. [mount-kernel-caching.md](mount-kernel-caching.md) shows the deadlock of that, and a paused mount would miss it
 anyway. One case was narrowed, without a test of its own: the alias for a retried `stat` is now temporary, so a later lookup makes the move.
 
+In an experiment on Linux 7.3, the mount process was stopped with SIGSTOP. An `fstat` waited for it, but `getcwd` returned the former path in 0.01 ms.
+
 ## Cost
 
 None.

@@ -22,6 +22,9 @@ FLUSH does not tell whether a `close` is the last, so that wait ends after 250 m
 that wait, still gives `EAGAIN`. With 4,096 background requests instead, the test passed 5 of 5 runs. That was not kept: it only moves the limit,
 lets waiting requests take 1 GiB of buffers, and does not help if the holder's mount stalls.
 
+`fuse_file_release` (Linux 6.12.124) waits for the RELEASE only on virtio-fs. So the `close` of a duplicate, and a last `close` with a late RELEASE, look the same
+for any length of time, and a non-blocking request must return in the first case.
+
 ## Cost
 
 A refused non-blocking request makes two attempts. It takes up to 250 ms just after the holder has closed a duplicate descriptor.

@@ -12,7 +12,7 @@ The command fails on a mount that started read-only.
 
 Its data directory is not claimed for writing, and its content files are open for reading only.
 
-## Not a bug
+## Open
 
 It is a clear refusal at a documented limit: the error says to unmount and mount again, and nothing changes. The first release refused every
 `remount`. Reopening the content files would drop the locks that programs hold through them.
@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`TestMountCommandAppliesOptionsAndRemounts`.
+`TestMountCommandAppliesOptionsAndRemounts`, `TestKnownBugReadOnlyMountStaysReadOnly`.

@@ -19,6 +19,10 @@ mount recognizes the target of a rename only by reading the system call.
 No fix was built. Without the system call, each remedy also hits other calls: hiding the target gives a `stat` a false `ENOENT`, and
 `ESTALE` reaches the program in `mkdir` and `link`, which do not repeat their last lookup.
 
+No reply is right for every caller. A rename of `a` to `b` sends two lookups with thread id 0. So do an `access` of `a` and a concurrent `mkdir` of `b`. If another client moves `a` to `b`
+between them, the `mkdir` must not get `ESTALE`, a concurrent `stat` of `b` must not get `ENOENT`, and the reply that `b` exists makes the kernel refuse the rename.
+The [false success](bug-invisible-rename-is-skipped.md) of such a rename was narrowed.
+
 ## Cost
 
 None.

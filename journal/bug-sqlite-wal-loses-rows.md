@@ -16,10 +16,12 @@ SQLite shares its index through a mapping, which two kernels cannot share.
 
 The lock on byte 128 of the `-shm` file claims it for one mount. See [bug-concurrent-appends.md](bug-concurrent-appends.md).
 
+The refusal stays open. A store to a mapped page sends no request, so no mount can publish it in time. The first release's manual promised only close-to-open consistency.
+
 ## Cost
 
 A connection on a second mount fails.
 
 ## Test
 
-`TestSQLiteIndexIsLockedByOneMount`.
+`TestSQLiteIndexIsLockedByOneMount`, `TestKnownBugSQLiteWALCoversOneMount`.

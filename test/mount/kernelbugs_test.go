@@ -70,7 +70,7 @@ func TestKnownBugFchmodUsesFormerOwner(t *testing.T) {
 	f := startFixture(t)
 	file := openFile(t, f.mount().Path("file"), os.O_RDWR|os.O_CREATE)
 	require.NoError(t, os.Chown(f.mount().Path("file"), ownerID, ownerID))
-	runAs(t, ownerID, ownerID, nil, func() { knownbug.ExpectFailure(t, "mount-misses-permission-checks", file.Chmod(0o600)) })
+	runAs(t, ownerID, ownerID, nil, func() { knownbug.ExpectFailure(t, "fchmod-uses-former-owner", file.Chmod(0o600)) })
 }
 
 func TestKnownBugBlockCountIncludesHoles(t *testing.T) {

@@ -186,6 +186,16 @@ func TestGetLockNamesLocalProcess(t *testing.T) {
 	require.NoError(t, errors.Join(input.Close(), holder.Wait()))
 }
 
+// Linux defines a process id of zero or less for a remote lock.
+func TestGetLockNamesNoProcessOfAnotherMount(t *testing.T) {
+	f := startFixture(t)
+	holder, input := startLockProcess(t, f.mount().Path("lock"))
+	conflict := unix.Flock_t{Type: unix.F_RDLCK, Start: 4}
+	require.NoError(t, unix.FcntlFlock(openFile(t, f.mount().Path("lock"), os.O_RDWR).Fd(), unix.F_GETLK, &conflict))
+	require.Equal(t, unix.Flock_t{Type: unix.F_WRLCK}, conflict)
+	require.NoError(t, errors.Join(input.Close(), holder.Wait()))
+}
+
 // startDeadlock makes two processes lock two files in opposite orders, and returns their exit codes.
 func startDeadlock(t *testing.T, a, b *harness.Mount) <-chan int {
 	first, firstInput := startLockProcess(t, a.Path("first"))
