@@ -137,10 +137,14 @@ func run(ctx context.Context, o *options, logger *slog.Logger) (_ *report, err e
 	return &r.report, nil
 }
 
-// dialClients returns clients whose timeouts are shorter than, about as long as, and longer than a failover.
+// dialClients returns clients whose timeouts are shorter than, about as long as, and longer than a failover. All but
+// the last use the path cache.
 func (r *runner) dialClients(ctx context.Context) (clients []*client.Client, err error) {
-	for _, timeout := range []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second, 10 * time.Second} {
-		dialed, err := client.Dial(ctx, client.Config{Managers: r.managers, TLSDirectory: r.tlsDirectory, Timeout: timeout, Credentials: &client.Credentials{}, EnablePathCache: true})
+	timeouts := []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second, 10 * time.Second, 10 * time.Second}
+	for index, timeout := range timeouts {
+		dialed, err := client.Dial(ctx, client.Config{
+			Managers: r.managers, TLSDirectory: r.tlsDirectory, Timeout: timeout, Credentials: &client.Credentials{}, EnablePathCache: index < len(timeouts)-1,
+		})
 		if err != nil {
 			return clients, err
 		}

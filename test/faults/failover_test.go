@@ -135,14 +135,16 @@ func TestBusyClusterHoldsNoElection(t *testing.T) {
 
 // Scenario 16 as well: every node restarts in turn under load.
 func TestKillOfAnyProcessCausesNoError(t *testing.T) {
-	t.Run("default", func(t *testing.T) { checkKillOfAnyProcess(t, false) })
-	t.Run("leader leases", func(t *testing.T) { checkKillOfAnyProcess(t, true) })
+	t.Run("default", func(t *testing.T) { checkKillOfAnyProcess(t, false, false) })
+	t.Run("path cache", func(t *testing.T) { checkKillOfAnyProcess(t, false, true) })
+	t.Run("leader leases", func(t *testing.T) { checkKillOfAnyProcess(t, true, true) })
 }
 
-func checkKillOfAnyProcess(t *testing.T, usesLeaderLeases bool) {
+func checkKillOfAnyProcess(t *testing.T, usesLeaderLeases, usesPathCache bool) {
 	s := setup{cluster: testcluster.Config{ServerCount: 3}, needsProcesses: true}
 	s.cluster.Manager.EnableLeaderLeases, s.cluster.Server.EnableLeaderLeases = usesLeaderLeases, usesLeaderLeases
 	runWorld(t, s, func(t *testing.T, w *world) {
+		w.clientConfig.DisablePathCache = !usesPathCache
 		w.runUnderLoad(load{frames: bench.Settings{Duration: 12 * time.Second}}, func() {
 			for _, node := range w.processes.Nodes() {
 				w.applyToNodes(w.control.Kill, node.Name)

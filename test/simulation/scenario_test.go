@@ -18,6 +18,7 @@ type scenario struct {
 	Store                    store.Tuning
 	RepairDelay              time.Duration
 	DisableLeaderLeases      bool
+	DisablePathCache         bool
 	KeepDirectoriesTogether  bool
 	NameFilters              server.NameFilterPolicy
 	ClientTimeouts           [clientCount]time.Duration

@@ -45,6 +45,16 @@ func TestSimulation(t *testing.T) {
 	}
 }
 
+// These seeds use neither leader leases nor the path cache.
+func TestDefaultSettings(t *testing.T) {
+	for seed := uint64(61); seed <= 68; seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			runSeed(t, seed)
+		})
+	}
+}
+
 func runSeed(t *testing.T, seed uint64) {
 	var log bytes.Buffer
 	var w *world

@@ -80,6 +80,7 @@ func startWorld(t *testing.T, seed uint64, log io.Writer) *world {
 	if (seed-1)/20%2 == 1 { // Every second block of 20 seeds uses the default, ReadIndex.
 		w.scenario.DisableLeaderLeases = true
 	}
+	w.scenario.DisablePathCache = (seed-1)/40%2 == 1 // Every second block of 40 seeds uses that default.
 	w.scenario.NameFilters = drawNameFilterPolicy(rand.New(rand.NewPCG(seed, 1)))
 	w.scenario.drawSideWorkloads(rand.New(rand.NewPCG(seed, 2)))
 	w.frames.random, w.frames.rules = w.forkRandom(), map[string]*frameRule{}
@@ -105,7 +106,7 @@ func startWorld(t *testing.T, seed uint64, log io.Writer) *world {
 	workloadConfig := history.Config{Seed: seed, GroupCount: 3, BurstInterval: w.scenario.BurstInterval}
 	for _, timeout := range w.scenario.ClientTimeouts {
 		added := &simulatedClient{world: w, clock: newMachineClock(w.forkRandom())}
-		added.connection, added.host = w.cluster.Dial(client.Config{Timeout: timeout, Clock: added.clock})
+		added.connection, added.host = w.cluster.Dial(client.Config{Timeout: timeout, Clock: added.clock, DisablePathCache: w.scenario.DisablePathCache})
 		added.fileSystem, err = added.connection.OpenFileSystem(t.Context(), fileSystemName)
 		require.NoError(t, err)
 		added.target = history.NewClientTarget(added.fileSystem)
