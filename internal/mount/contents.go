@@ -309,7 +309,7 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 		if err := f.waitForWritebacks(c.ctx, file); err != nil {
 			return err
 		}
-		writeCount := file.writeCount.Load()
+		writeCount, truncationCount := file.writeCount.Load(), file.truncations.count.Load()
 		data, err := f.readContents(c.ctx, in, buffer[:in.Size])
 		if err == nil && !isDirectRead(in) {
 			data, err = f.limitToCommitted(c.ctx, file, data, in.Offset)
@@ -323,7 +323,7 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 			return err
 		}
 		if !isDirectRead(in) && file.wasWritable.Load() {
-			f.coverCachedRead(c.nodeID, file, in, data)
+			f.coverCachedRead(c.nodeID, file, in, data, truncationCount)
 			file.writebacks.recordThread(c.threadID)
 			clear(buffer[len(data):in.Size]) // The kernel pads a short reply.
 			file.cleanPages.record(f.store, buffer[:in.Size], in.Offset)

@@ -52,6 +52,7 @@ type openFile struct {
 	reportedSize reportedSize
 	permissions  permissionState
 	kernelSizes  kernelSizes
+	truncations  ownTruncations
 	// failedWrite is nil unless the last write failed.
 	failedWrite atomic.Pointer[failedWrite]
 	// unreportedHandle is zero, or a handle whose next write fails with errWriteUncommitted.

@@ -23,8 +23,8 @@ func (f *fileSystem) limitToCommitted(ctx context.Context, file *openFile, data 
 	return limitBuffer(data, offset, attributes.Size), err
 }
 
-// coverCachedRead raises the kernel's size to the end of data, which is the reply to a read into the page cache.
-func (f *fileSystem) coverCachedRead(nodeID uint64, file *openFile, in *fuse.ReadIn, data []byte) {
+// coverCachedRead raises the kernel's size to the end of data, which was read for the page cache after truncationCount.
+func (f *fileSystem) coverCachedRead(nodeID uint64, file *openFile, in *fuse.ReadIn, data []byte, truncationCount uint64) {
 	end := in.Offset + uint64(len(data))
 	if len(data) < int(in.Size) {
 		file.kernelSizes.recordShortRead(end)
@@ -32,8 +32,14 @@ func (f *fileSystem) coverCachedRead(nodeID uint64, file *openFile, in *fuse.Rea
 	if file.kernelSizes.isCovered(data, in.Offset) {
 		return
 	}
-	file.kernelSizes.recordIncrease(end)
-	// The notification sets the size, and then sleeps until that reply unlocks the page.
+	file.truncations.applyLimitedSize(truncationCount, end, func(size uint64) {
+		file.kernelSizes.recordIncrease(size)
+		f.raiseSizeBesideRead(nodeID, size)
+	})
+}
+
+// raiseSizeBesideRead is raiseSize, but returns once the notification has set the size and sleeps on a locked page.
+func (f *fileSystem) raiseSizeBesideRead(nodeID, size uint64) {
 	threadPath, raised := make(chan string), make(chan struct{})
 	go func() {
 		defer close(raised)
@@ -42,7 +48,7 @@ func (f *fileSystem) coverCachedRead(nodeID uint64, file *openFile, in *fuse.Rea
 		getUnreadableByte() // Its first call can sleep too.
 		name, _ := os.Readlink("/proc/thread-self")
 		threadPath <- "/proc/" + name
-		f.loop.raiseSize(nodeID, end)
+		f.loop.raiseSize(nodeID, size)
 	}()
 	for path, deadline := <-threadPath, time.Now().Add(raiseTimeout); time.Now().Before(deadline); {
 		select {

@@ -26,6 +26,9 @@ func (r *refreshState) waitForWriteGate() {
 // so the holders of a shared lock do not make the kernel discard each other's replies.
 func (f *fileSystem) refreshKernel(c call, file *openFile) {
 	ctx, nodeID := c.ctx, c.nodeID
+	// A truncation that ends after this wait was committed after the lock was granted.
+	_ = f.loop.resizes.waitForKernel(c)
+	truncationCount := file.truncations.count.Load()
 	attributes, err := f.fetchAttributes(ctx, file.number)
 	file.refresh.mutex.Lock()
 	defer file.refresh.mutex.Unlock()
@@ -39,11 +42,11 @@ func (f *fileSystem) refreshKernel(c call, file *openFile) {
 		_ = f.loop.attributeChanges.waitForKernel(c) // Only a termination signal ends the wait early.
 		file.refresh.changeTime = attributes.ChangeTime
 		f.loop.invalidateInode(nodeID, false) // An earlier reply must not lower the size again.
-		f.loop.raiseSize(nodeID, attributes.Size)
+		file.truncations.applyLimitedSize(truncationCount, attributes.Size, func(size uint64) { f.raiseSizeBesideRead(nodeID, size) })
 		f.loop.invalidateInode(nodeID, err != nil || !f.dropStalePages(ctx, nodeID, file, attributes.ChangeTime))
 	}
 	if err == nil {
-		file.kernelSizes.recordLock(attributes.Size)
+		file.truncations.applyLimitedSize(truncationCount, attributes.Size, file.kernelSizes.recordLock)
 		if file.kernelSizes.reduceUpperBound(attributes.Size) {
 			f.lowerKernelSize(ctx, c.threadID, file, &attributes)
 		}

@@ -2,10 +2,37 @@ package mount
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/mulberry-render-works/rangefs/client"
 )
+
+// ownTruncations keeps a notification from restoring the kernel's size from before a truncation by this mount.
+type ownTruncations struct {
+	mutex    sync.Mutex
+	count    atomic.Uint64
+	lastSize uint64
+}
+
+// recordCommit precedes the reply to a truncation to size.
+func (t *ownTruncations) recordCommit(size uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.count.Add(1)
+	t.lastSize = size
+}
+
+// applyLimitedSize calls apply with size, which was read after count truncations, or with the smaller size of a later one.
+func (t *ownTruncations) applyLimitedSize(count, size uint64, apply func(size uint64)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.count.Load() != count {
+		size = min(size, t.lastSize)
+	}
+	apply(size)
+}
 
 // truncateFile applies a change that includes the size.
 func (f *fileSystem) truncateFile(c call, number uint64, change client.AttributeChange) (client.Attributes, error) {
@@ -38,6 +65,7 @@ func (f *fileSystem) truncateFile(c call, number uint64, change client.Attribute
 			return f.tryLockSize(c.ctx, file, syscall.F_WRLCK, func() (err error) {
 				committed, err = f.commitSize(context.WithoutCancel(c.ctx), c.caller, file, change)
 				if err == nil {
+					file.truncations.recordCommit(committed.Size)
 					file.kernelSizes.confirmSize(committed.Size)
 				}
 				return err

@@ -91,6 +91,20 @@ func TestConcurrentLocksKeepLoweredKernelSize(t *testing.T) {
 	}
 }
 
+func TestConcurrentLocksKeepOwnTruncation(t *testing.T) {
+	path := startFixture(t).mount().Path("file")
+	file, reader := openFile(t, path, os.O_CREATE|os.O_RDWR), openFile(t, path, os.O_RDONLY)
+	lock := func() error { return tryFlock(reader, syscall.LOCK_SH) }
+	defer startLoops(t, lock, lock, lock)()
+	for range 200 {
+		writeAt(t, file, "former", 0)
+		require.NoError(t, file.Truncate(0))
+		offset, err := file.Seek(0, unix.SEEK_END)
+		require.NoError(t, err)
+		require.Zero(t, offset)
+	}
+}
+
 func TestLockOutsideThePIDNamespaceLowersKernelSize(t *testing.T) {
 	skipUnlessRoot(t)
 	f := startFixture(t)
