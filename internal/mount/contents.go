@@ -200,6 +200,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		if c.isWriteback = isWriteback(in); c.isWriteback {
 			return f.serveWriteback(c, *in, data)
 		}
+		f.loop.attributeChanges.recordWrite(c.nodeID)
 		defer f.files.find(in.NodeId).permissions.waitForRefresh(c)
 		if f.files.find(in.NodeId).unreportedHandle.CompareAndSwap(in.Fh, 0) {
 			return errWriteUncommitted
@@ -278,6 +279,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 // Fallocate implements fuse.RawFileSystem. The kernel passes only modes that move no data.
 func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
+		f.loop.attributeChanges.recordWrite(c.nodeID)
 		defer f.files.find(in.NodeId).lastProbe.Store(nil)
 		end := in.Offset + in.Length
 		if in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0 {

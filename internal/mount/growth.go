@@ -67,7 +67,7 @@ func (f *fileSystem) getStatAttributes(c call, number uint64) (client.Attributes
 		f.waitForPaddedReads(c, file, false)
 	}
 	if err == nil && file.wasWritable.Load() && r.getRaisedSize() < attributes.Size {
-		err = f.loop.attributeChanges.waitForKernel(c)
+		err = f.waitForAttributeChanges(c, file, attributes.Size)
 	}
 	version := sizeVersion{attributes.Size, attributes.ChangeTime}
 	r.mutex.Lock()

@@ -124,7 +124,7 @@ func (l *requestLoop) serveRequest(w *worker, stallTimer *time.Timer, write func
 		defer l.resizes.end(started)
 	}
 	if started := l.attributeChanges.beginChange(header); started != nil {
-		defer l.attributeChanges.end(started)
+		defer l.attributeChanges.endChange(started, header.Opcode, w.reply)
 	}
 	mayWait := l.mayWait(header)
 	if mayWait {

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -72,4 +73,21 @@ func (f *fileSystem) lookUpPrivateName(c call, number uint64, out *fuse.EntryOut
 		f.fillEntry(out, number, &attributes)
 	}
 	return err
+}
+
+// waitForInodeLock returns once the kernel's lock of an open file has been free, or expired is closed. The caller of a
+// SETATTR or a LINK holds it until it has applied the reply.
+func (f *fileSystem) waitForInodeLock(ctx context.Context, number uint64, expired <-chan struct{}) {
+	unlocked := make(chan struct{})
+	go func() {
+		if descriptor, err := f.openKernelInode(context.WithoutCancel(ctx), number); err == nil {
+			defer close(unlocked)
+			defer descriptor.Close()
+			_ = unix.Removexattr(fmt.Sprint("/proc/self/fd/", descriptor.Fd()), "security.capability") // It takes that lock, and then always fails.
+		}
+	}()
+	select {
+	case <-unlocked:
+	case <-expired:
+	}
 }

@@ -39,7 +39,7 @@ func (f *fileSystem) refreshKernel(c call, file *openFile) {
 		file.lastAttributes.Store(nil)
 	}
 	if err != nil || attributes.ChangeTime != file.refresh.changeTime || f.mayMissAbandonedWrites(ctx, file) {
-		_ = f.loop.attributeChanges.waitForKernel(c) // Only a termination signal ends the wait early.
+		_ = f.waitForAttributeChanges(c, file, attributes.Size) // Only a termination signal ends the wait early.
 		file.refresh.changeTime = attributes.ChangeTime
 		f.loop.invalidateInode(nodeID, false) // An earlier reply must not lower the size again.
 		file.truncations.applyLimitedSize(truncationCount, attributes.Size, func(size uint64) { f.raiseSizeBesideRead(nodeID, size) })

@@ -17,6 +17,8 @@ type resize struct {
 	threadID uint32
 	// replied is closed when the kernel has the reply, and expired after maxReplyDelay more.
 	replied, expired chan struct{}
+	// repliedSize is valid once replied is closed. It is nil after a failure.
+	repliedSize *uint64
 }
 
 // resizeTable holds the latest resize of each node. The kernel makes one at a time.
@@ -33,7 +35,7 @@ func (t *resizeTable) begin(request []byte) *resize {
 	if in.Valid&fuse.FATTR_SIZE == 0 {
 		return nil
 	}
-	started := &resize{in.NodeId, in.Pid, make(chan struct{}), make(chan struct{})}
+	started := &resize{in.NodeId, in.Pid, make(chan struct{}), make(chan struct{}), nil}
 	t.put(in.NodeId, started)
 	return started
 }
@@ -47,9 +49,28 @@ func (t *resizeTable) beginChange(header *fuse.InHeader) *resize {
 	} else if header.Opcode != opcodeSetAttr {
 		return nil
 	}
-	started := &resize{nodeID &^ aliasMask, header.Pid, make(chan struct{}), make(chan struct{})}
+	started := &resize{nodeID &^ aliasMask, header.Pid, make(chan struct{}), make(chan struct{}), nil}
 	t.put(started.nodeID, started)
 	return started
+}
+
+// recordWrite follows the arrival of a WRITE or a FALLOCATE, whose caller has taken the inode's lock after the last change.
+func (t *resizeTable) recordWrite(nodeID uint64) {
+	if last, found := t.get(nodeID); found && last.threadID == 0 {
+		t.removeValue(nodeID, last)
+	}
+}
+
+// endChange is end for beginChange. reply answers a request with opcode.
+func (t *resizeTable) endChange(started *resize, opcode uint32, reply []byte) {
+	switch body := unsafe.Pointer(&reply[unsafe.Sizeof(fuse.OutHeader{})]); {
+	case (*fuse.OutHeader)(unsafe.Pointer(&reply[0])).Status != 0:
+	case opcode == opcodeLink:
+		started.repliedSize = new((*fuse.EntryOut)(body).Size)
+	default:
+		started.repliedSize = new((*fuse.AttrOut)(body).Size)
+	}
+	t.end(started)
 }
 
 func (t *resizeTable) end(started *resize) {
@@ -62,6 +83,21 @@ func (t *resizeTable) end(started *resize) {
 
 // waitForKernel returns when the kernel has no resize of the node of c in progress, or has a size that was committed during c.
 func (t *resizeTable) waitForKernel(c call) error {
+	return t.waitForChanges(c, func(*resize) {})
+}
+
+// waitForAttributeChanges is waitForKernel before the kernel's size of file becomes size. It also covers callers outside the PID namespace.
+func (f *fileSystem) waitForAttributeChanges(c call, file *openFile, size uint64) error {
+	return f.loop.attributeChanges.waitForChanges(c, func(change *resize) {
+		if change.repliedSize != nil && *change.repliedSize != size {
+			f.waitForInodeLock(c.ctx, file.number, change.expired)
+			f.loop.attributeChanges.removeValue(c.nodeID, change)
+		}
+	})
+}
+
+// waitForChanges calls waitForInvisible after the reply to a change without a thread id.
+func (t *resizeTable) waitForChanges(c call, waitForInvisible func(*resize)) error {
 	// The first resize may have been committed before c began, but not the second.
 	for range 2 {
 		current, found := t.get(c.nodeID)
@@ -71,7 +107,11 @@ func (t *resizeTable) waitForKernel(c call) error {
 		if err := current.waitForThread(c.ctx); err != nil {
 			return err
 		}
-		t.removeValue(c.nodeID, current)
+		if current.threadID == 0 {
+			waitForInvisible(current)
+		} else {
+			t.removeValue(c.nodeID, current)
+		}
 	}
 	return nil
 }

@@ -145,28 +145,51 @@ func TestLockKeepsSizeBesideAttributeChanges(t *testing.T) {
 	require.NoError(t, checkSizeBesideAttributeChanges(t, f.mount(), f.mount()))
 }
 
-func TestKnownBugInvisibleTouchDiscardsMappedWrites(t *testing.T) {
+func TestLockKeepsSizeBesideInvisibleAttributeChanges(t *testing.T) {
 	f := startSerialFixture(t)
 	isolated := f.StartMountInPIDNamespace(fileSystemName, "--data-dir", f.dataDirectory)
-	knownbug.ExpectFailure(t, "touch-discards-mapped-writes", checkSizeBesideAttributeChanges(t, isolated, f.mount()))
+	require.NoError(t, checkSizeBesideAttributeChanges(t, isolated, f.mount()))
 }
 
-func checkSizeBesideAttributeChanges(t *testing.T, a, b *harness.Mount) error {
-	file, other := openFile(t, a.Path("file"), os.O_CREATE|os.O_RDWR), openFile(t, b.Path("file"), os.O_WRONLY)
-	// The busy loop delays touch, which applies its reply only when it runs.
+// runOnProcessor returns a function that runs a command on the first processor of the test.
+func runOnProcessor(t *testing.T, arguments ...string) func() error {
 	var allowed unix.CPUSet
 	require.NoError(t, unix.SchedGetaffinity(0, &allowed))
 	processor := 0
 	for !allowed.IsSet(processor) {
 		processor++
 	}
-	runOnProcessor := func(arguments ...string) func() error {
-		return func() error {
-			return exec.Command("taskset", append([]string{"-c", fmt.Sprint(processor)}, arguments...)...).Run()
-		}
+	return func() error {
+		return exec.Command("taskset", append([]string{"-c", fmt.Sprint(processor)}, arguments...)...).Run()
 	}
-	defer startLoops(t, runOnProcessor("sh", "-c", "i=0; while [ $((i+=1)) -lt 200000 ]; do :; done"),
-		runOnProcessor(append([]string{"chrt", "--batch", "0", "touch", "-c"}, slices.Repeat([]string{file.Name()}, 20)...)...))()
+}
+
+func TestKnownBugStarvedCallerRestoresFormerSize(t *testing.T) {
+	f := startSerialFixture(t)
+	file, otherPath := openFile(t, f.mount().Path("file"), os.O_CREATE|os.O_RDWR), f.mount().Path("file")
+	sizeLock, result := f.holdSizeLock(getOpenStatus(t, file).Ino), make(chan error, 1)
+	truncate := runOnProcessor(t, "chrt", "--idle", "0", "truncate", "-s", "1", file.Name())
+	go func() { result <- truncate() }()
+	harness.WaitUntil(t, "the truncation waits", func() bool { return f.hasLockWaiter("size.lock") })
+	stop := startLoops(t, slices.Repeat([]func() error{runOnProcessor(t, "sh", "-c", "i=0; while [ $((i+=1)) -lt 100000 ]; do :; done")}, 12)...)
+	time.Sleep(200 * time.Millisecond)
+	sizeLock.Close()
+	harness.WaitUntil(t, "the truncation is committed", func() bool { return getStatus(t, otherPath).Size == 1 })
+	err := errors.Join(os.Truncate(otherPath, 2), tryFlock(file, syscall.LOCK_EX))
+	stop()
+	var cached unix.Statx_t
+	require.NoError(t, errors.Join(err, <-result, unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &cached)))
+	if cached.Size != 2 {
+		err = fmt.Errorf("the kernel has size %d instead of 2, and discards mapped writes past its size", cached.Size)
+	}
+	knownbug.ExpectFailure(t, "touch-discards-mapped-writes", err)
+}
+
+func checkSizeBesideAttributeChanges(t *testing.T, a, b *harness.Mount) error {
+	file, other := openFile(t, a.Path("file"), os.O_CREATE|os.O_RDWR), openFile(t, b.Path("file"), os.O_WRONLY)
+	// The busy loop delays touch, which applies its reply only when it runs.
+	defer startLoops(t, runOnProcessor(t, "sh", "-c", "i=0; while [ $((i+=1)) -lt 200000 ]; do :; done"),
+		runOnProcessor(t, append([]string{"chrt", "--batch", "0", "touch", "-c"}, slices.Repeat([]string{file.Name()}, 20)...)...))()
 	for size := range int64(100) {
 		require.NoError(t, errors.Join(other.Truncate(size), tryFlock(file, syscall.LOCK_EX)))
 		time.Sleep(10 * time.Millisecond)
