@@ -132,7 +132,7 @@ func (s *Store) advanceGeneration(ctx context.Context, fileSystem *client.FileSy
 	}
 	record.Generation++
 	if err = errors.Join(s.writeOwnerRecord(record), lock.Close()); err == nil {
-		s.minGeneration.Store(record.Generation)
+		s.raiseMinGeneration(record.Generation)
 		err = publishRootRecord(ctx, fileSystem, ClaimXattr, s.buildPublishedClaim(record))
 	}
 	// Full storage or a full server must not prevent the mount through which files are deleted.

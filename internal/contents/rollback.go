@@ -29,7 +29,7 @@ func (s *Store) MonitorGeneration(ctx context.Context, fileSystem *client.FileSy
 		hasChanges, previousGeneration := s.hasChanges.Swap(false), s.minGeneration.Load()
 		record, err := s.readOwnerRecord()
 		if err == nil {
-			err = s.checkGeneration(record, 0)
+			err = s.checkGeneration(record, previousGeneration)
 		}
 		// An increase by another mount covers the writes before the previous check, which bounds the rate of all mounts.
 		isUnchanged := record.Generation <= previousGeneration
@@ -49,21 +49,35 @@ func (s *Store) renewClaim(ctx context.Context, fileSystem *client.FileSystem, u
 	if err != nil {
 		return err
 	}
+	expected := max(s.minGeneration.Load(), published.Generation)
 	return s.advanceGeneration(ctx, fileSystem, func(record *ownerRecord) error {
 		if record.Owner != s.owner {
 			return errOtherOwner
 		}
-		if err := s.checkGeneration(*record, published.Generation); err != nil {
+		if err := s.checkGeneration(*record, expected); err != nil {
 			return err
 		}
 		return update(record)
 	})
 }
 
-// checkGeneration needs a record that was read after publishedGeneration.
-func (s *Store) checkGeneration(record ownerRecord, publishedGeneration uint64) error {
-	expected := max(s.minGeneration.Load(), publishedGeneration, record.Generation)
-	s.minGeneration.Store(expected)
-	s.isRolledBack.Store(record.Generation < expected)
+// checkGeneration needs a record that was read after the store had the generation expected.
+func (s *Store) checkGeneration(record ownerRecord, expected uint64) error {
+	s.raiseMinGeneration(max(expected, record.Generation))
+	if record.Generation < expected {
+		s.isRolledBack.Store(true)
+		return errRolledBack
+	}
+	if record.Generation >= s.minGeneration.Load() {
+		s.isRolledBack.Store(false)
+	}
 	return s.CheckRollback()
+}
+
+func (s *Store) raiseMinGeneration(generation uint64) {
+	for {
+		if current := s.minGeneration.Load(); current >= generation || s.minGeneration.CompareAndSwap(current, generation) {
+			return
+		}
+	}
 }
