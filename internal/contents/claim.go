@@ -33,7 +33,7 @@ func (s *Store) Claim(ctx context.Context, cluster *client.Client, fileSystem *c
 		if err != nil {
 			return err
 		}
-		if err = s.loadRestores(ctx, fileSystem); err != nil {
+		if err = s.loadRestores(ctx, fileSystem, *record); err != nil {
 			return err
 		}
 		isCopy := current.Inode != record.Fingerprint.Inode && current.ChangeTime != record.Fingerprint.ChangeTime

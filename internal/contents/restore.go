@@ -82,8 +82,8 @@ func RecordRestore(ctx context.Context, cluster *client.Client, fileSystem *clie
 	return publishRootRecord(ctx, fileSystem, RestoresXattr, append(restores, added))
 }
 
-func (s *Store) loadRestores(ctx context.Context, fileSystem *client.FileSystem) (err error) {
-	s.restores, err = fetchRootRecord[[]restore](ctx, fileSystem, RestoresXattr)
+func (s *Store) loadRestores(ctx context.Context, fileSystem *client.FileSystem, record ownerRecord) (err error) {
+	s.restores, err = s.fetchOwnRestores(ctx, fileSystem, record)
 	if own := s.findOwnRestore(); err == nil && own != nil && own.ClaimTime == 0 {
 		own.Start, err = s.applyDumpBounds(own.Start)
 	}

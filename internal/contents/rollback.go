@@ -49,7 +49,10 @@ func (s *Store) renewClaim(ctx context.Context, fileSystem *client.FileSystem, u
 	if err != nil {
 		return err
 	}
-	expected := max(s.minGeneration.Load(), published.Generation)
+	expected := s.minGeneration.Load()
+	if published.Owner == s.owner {
+		expected = max(expected, published.Generation)
+	}
 	return s.advanceGeneration(ctx, fileSystem, func(record *ownerRecord) error {
 		if record.Owner != s.owner {
 			return errOtherOwner

@@ -38,6 +38,7 @@ type clockRecord struct {
 func (s *Store) ServeClockRequests(ctx context.Context, fileSystem *client.FileSystem, logger *slog.Logger) {
 	for clock.Sleep(ctx, clockRequestPollInterval) == nil {
 		_ = s.repairRootRecords(ctx, fileSystem) // A dump sends no request without them. The next iteration repeats a failed call.
+		_ = s.replaceForeignClaim(ctx, fileSystem)
 		s.AnswerClockRequest(ctx, fileSystem, logger)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/contents"
+	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
 // A recovery of the root's partition can lose its extended attributes.
@@ -107,4 +108,24 @@ func TestRootAtXattrLimitCanBeMountedAndRestored(t *testing.T) {
 	f.RequireSuccess("fs", "delete", fileSystemName, "--yes")
 	f.RequireSuccess("load", fileSystemName, dumpPath)
 	requireText(t, "original", f.mount().Path("frame"))
+}
+
+// Through mounts of the first release, cp -a copies the records of another root.
+func TestRecordsOfAnotherRootAreReplaced(t *testing.T) {
+	f := startFixture(t)
+	m, fileSystem := f.mount(), f.openFileSystem().WithCredentials(client.Credentials{})
+	writeFile(t, m.Path("frame"), "original")
+	const owner = `"owner": {"cluster_id": 1, "file_system_id": 99}`
+	restores, claim := `[{`+owner+`, "start": 1, "end": 9000000000000000000}]`, `{`+owner+`, "generation": 1000}`
+	require.NoError(t, fileSystem.SetXattr(t.Context(), "/", contents.RestoresXattr, []byte(restores), 0))
+	requireText(t, "original", f.mount("-o", "ro").Path("frame"))
+	require.NoError(t, fileSystem.SetXattr(t.Context(), "/", contents.ClaimXattr, []byte(claim), 0))
+	harness.WaitUntil(t, "the mount replaces the claim", func() bool {
+		value, err := fileSystem.GetXattr(t.Context(), "/", contents.ClaimXattr)
+		return err == nil && string(value) != claim
+	})
+	requireText(t, "original", m.Path("frame"))
+	require.Zero(t, m.Stop(syscall.SIGTERM))
+	f.RequireSuccess("load", "copy", f.dumpWithClockOffset(t, 0))
+	requireText(t, "original", f.StartMount("copy", "--data-dir", f.copyDataDirectory(t).dataDirectory).Path("frame"))
 }
