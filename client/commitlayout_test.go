@@ -25,8 +25,8 @@ func TestOpenFileGetsSmallLayoutAtTheMemoryLimit(t *testing.T) {
 			_, err := u.SetAttr(f.ctx, "frame", client.AttributeChange{Fields: client.FieldLayout | fields, Layout: make([]byte, size)})
 			return err
 		}
-		require.NoError(t, setLayout(client.FieldOpenForWrite, 24))
-		require.ErrorIs(t, setLayout(client.FieldOpenForWrite, 25), syscall.ENOSPC)
-		require.ErrorIs(t, setLayout(0, 24), syscall.ENOSPC)
+		require.NoError(t, setLayout(client.FieldOpenForWrite, 32))
+		require.ErrorIs(t, setLayout(client.FieldOpenForWrite, 33), syscall.ENOSPC)
+		require.ErrorIs(t, setLayout(0, 32), syscall.ENOSPC)
 	})
 }

@@ -27,23 +27,27 @@ func IsMismatch(err error) bool {
 	return errors.Is(err, ErrStaleContents) || errors.Is(err, ErrNewerThanDump)
 }
 
-// timedLayout holds the fields that follow Layout. Both are zero before the first commit.
+// timedLayout holds the fields that follow Layout. They are zero before the first commit.
 type timedLayout struct {
 	// modifyTime is in Unix nanoseconds of the storage's clock.
 	modifyTime int64
 	// adoptionGeneration is that of the claim at the commit.
 	adoptionGeneration uint64
+	sample             contentSample
 }
 
 func (l timedLayout) encode() []byte {
-	return binary.AppendUvarint(binary.BigEndian.AppendUint64([]byte(Layout), uint64(l.modifyTime)), l.adoptionGeneration)
+	layout := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte(Layout), uint64(l.modifyTime)), l.sample.checksum)
+	return binary.AppendUvarint(binary.AppendUvarint(layout, l.sample.size), l.adoptionGeneration)
 }
 
 // decodeTimedLayout returns the zero value for any other layout.
 func decodeTimedLayout(layout []byte) timedLayout {
-	if fields, found := bytes.CutPrefix(layout, []byte(Layout)); found && len(fields) > 8 {
-		generation, _ := binary.Uvarint(fields[8:])
-		if decoded := (timedLayout{int64(binary.BigEndian.Uint64(fields)), generation}); bytes.Equal(decoded.encode(), layout) {
+	if fields, found := bytes.CutPrefix(layout, []byte(Layout)); found && len(fields) > 12 {
+		size, length := binary.Uvarint(fields[12:])
+		generation, _ := binary.Uvarint(fields[12+max(length, 0):])
+		sample := contentSample{size, binary.BigEndian.Uint32(fields[8:])}
+		if decoded := (timedLayout{int64(binary.BigEndian.Uint64(fields)), generation, sample}); bytes.Equal(decoded.encode(), layout) {
 			return decoded
 		}
 	}
@@ -89,9 +93,17 @@ func (s *Store) AddCommittedTime(change *client.AttributeChange, content *File) 
 		}
 		content.syncedTime.Store(modifyTime)
 	}
+	size, err := content.GetSize()
+	if err != nil {
+		return err
+	}
+	sample, err := content.readSample(size)
+	if err != nil {
+		return err
+	}
 	content.committedTime.Store(modifyTime)
 	change.Fields |= client.FieldLayout
-	change.Layout = timedLayout{modifyTime, s.adoptionGeneration}.encode()
+	change.Layout = timedLayout{modifyTime, s.adoptionGeneration, sample}.encode()
 	return nil
 }
 

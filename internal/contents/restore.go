@@ -225,7 +225,11 @@ func (s *Store) OpenCurrent(ctx context.Context, fileSystem *client.FileSystem, 
 		return file, nil
 	}
 	stored, err := file.file.Stat()
-	if err == nil && s.hasLaterContents(stored, layout) {
+	isLater := err == nil && s.hasLaterContents(stored, layout)
+	if err == nil && !isLater {
+		isLater, err = s.differsFromSample(file, stored, layout)
+	}
+	if isLater {
 		err = s.refuseLaterContents(ctx, fileSystem, number, stored)
 	}
 	if err != nil {

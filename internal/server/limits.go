@@ -104,7 +104,7 @@ func (r *replica) attachDentryBound(command *pb.PartitionCommand) {
 }
 
 // maxExemptLayoutSize bounds the layout that a file which is open for writing can get at the memory limit.
-const maxExemptLayoutSize = 24
+const maxExemptLayoutSize = 32
 
 // attachLimits puts what the leader knows about the quota and the memory of the replicas into a command, so
 // that every replica decides alike. It reports whether the partition is going to refuse the command's inode

@@ -1,8 +1,10 @@
 package mount
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -38,4 +40,40 @@ func TestKnownBugNoCopyOfBusyDataDirectoryMatchesDump(t *testing.T) {
 	f.RequireSuccess("load", "copy", dumpPath)
 	_, violation := os.ReadFile(f.StartMount("copy", "--data-dir", f.copyDataDirectory(t).dataDirectory).Path("frame"))
 	knownbug.ExpectFailure(t, "no-copy-matches-a-dump", violation)
+}
+
+// readOverwrittenCopy restores a file of size bytes from a copy that has read its time before an overwrite at offset, and its
+// bytes afterwards.
+func readOverwrittenCopy(t *testing.T, size int, offset int64) error {
+	f := startFixture(t)
+	m := f.mount()
+	writeFile(t, m.Path("frame"), strings.Repeat("a", size))
+	require.Zero(t, m.Stop(syscall.SIGTERM))
+	f.RequireSuccess("load", "copy", f.dumpWithClockOffset(t, 0))
+	listed := getStatus(t, f.listContentFiles()[0])
+	m = f.mount()
+	writer := openFile(t, m.Path("frame"), os.O_WRONLY)
+	writeAt(t, writer, "b", offset)
+	require.NoError(t, writer.Close())
+	require.Zero(t, m.Stop(syscall.SIGTERM))
+	copied := f.copyDataDirectory(t)
+	require.NoError(t, os.Chtimes(copied.listContentFiles()[0], time.Time{}, time.Unix(listed.Mtim.Unix())))
+	_, err := os.ReadFile(f.StartMount("copy", "--data-dir", copied.dataDirectory).Path("frame"))
+	return err
+}
+
+func TestCopyWithEarlierTimeShowsNoLaterBytes(t *testing.T) {
+	t.Parallel()
+	const size = 1 << 20
+	for offset, expected := range map[int64]error{0: syscall.EIO, size - 1: syscall.EIO, size: nil} {
+		t.Run(fmt.Sprint(offset), func(t *testing.T) { require.ErrorIs(t, readOverwrittenCopy(t, size, offset), expected) })
+	}
+}
+
+func TestKnownBugOverwriteDuringCopyIsMissed(t *testing.T) {
+	var violation error
+	if readOverwrittenCopy(t, 1<<20, 1<<19) == nil {
+		violation = errors.New("the restored file has a byte that was written after the dump")
+	}
+	knownbug.ExpectFailure(t, "copy-has-later-bytes-with-earlier-time", violation)
 }
