@@ -36,6 +36,10 @@ func openFile(path string, flags int) (*File, error) {
 	for errors.Is(err, syscall.EINTR) {
 		descriptor, err = unix.Open(path, flags|unix.O_CLOEXEC, fileMode)
 	}
+	// Storage on FUSE can report another host's concurrent create even without O_EXCL.
+	if errors.Is(err, syscall.EEXIST) && flags&(os.O_CREATE|os.O_EXCL) == os.O_CREATE {
+		return openFile(path, flags&^os.O_CREATE)
+	}
 	if err != nil {
 		return nil, &os.PathError{Op: "open", Path: path, Err: err}
 	}

@@ -69,6 +69,9 @@ func TestLockPublishesMappedWrites(t *testing.T) {
 type writebackStorage struct {
 	isFull    atomic.Bool
 	syncCount atomic.Int64
+	// hasCreateConflicts fails each create with EEXIST, as if another host had been first. writeErrno fails each write.
+	hasCreateConflicts atomic.Bool
+	writeErrno         atomic.Uintptr
 	// afterSizeRead is called once, before the reply to a stat of a file with flushed, uncommitted writes.
 	afterSizeRead atomic.Pointer[func(contentPath string)]
 	// beforeSync is called in each fsync, with the path of the file.
@@ -87,6 +90,9 @@ func (n *writebackNode) WrapChild(_ context.Context, child gofuse.InodeEmbedder)
 }
 
 func (n *writebackNode) Write(ctx context.Context, file gofuse.FileHandle, data []byte, offset int64) (uint32, syscall.Errno) {
+	if errno := n.storage.writeErrno.Load(); errno != 0 {
+		return 0, syscall.Errno(errno)
+	}
 	if n.storage.isFull.Load() {
 		n.hasPendingError.Store(true)
 		return uint32(len(data)), 0
