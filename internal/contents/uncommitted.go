@@ -56,6 +56,12 @@ func (s *Store) BeginWrites(ctx context.Context, number uint64, content *File) (
 	return lock, nil
 }
 
+// IsOnlyWriter reports whether no other mount is between BeginWrites and EndWrites. lock is the result of BeginWrites.
+func IsOnlyWriter(number uint64, lock *File) bool {
+	conflict, err := lock.FindRangeLock(getInodeLock(number, syscall.F_WRLCK))
+	return err == nil && conflict.Type == syscall.F_UNLCK
+}
+
 // EndWrites closes lock. Bytes past committedSize do not show a crash: a mount of the first release is not counted.
 func (s *Store) EndWrites(ctx context.Context, number uint64, content, lock *File, committedSize uint64) {
 	defer lock.Close()

@@ -70,7 +70,8 @@ func (f *fileSystem) findEnd(ctx context.Context, file *openFile, content *conte
 
 // publishAppend makes the end of the appended data visible to findEnd on other mounts.
 func (f *fileSystem) publishAppend(ctx context.Context, file *openFile, data []byte) error {
-	if bytes.Count(data, []byte{0}) < len(data) {
+	// After a truncation, the former end of another mount's writes can lie within the trailing zeros.
+	if data[len(data)-1] != 0 || bytes.Count(data, []byte{0}) < len(data) && contents.IsOnlyWriter(file.number, file.dirtyLock) {
 		return f.recordWritebackError(file, file.contents.Load().Flush())
 	}
 	_, _, err := f.commitFile(ctx, file)

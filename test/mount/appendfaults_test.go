@@ -110,3 +110,18 @@ func (f fixture) hasLockWaiter(name string) bool {
 	locks, _ := os.ReadFile("/proc/locks")
 	return regexp.MustCompile(fmt.Sprintf(`->.*:%d `, status.Ino)).Match(locks)
 }
+
+func TestAppendAfterTruncationKeepsPaddingOfOtherMount(t *testing.T) {
+	f := startSerialFixture(t)
+	a, b := f.mount(), f.mount()
+	for name, syncsFirst := range map[string]bool{"uncommitted": false, "committed": true} {
+		const flags = os.O_CREATE | os.O_WRONLY | os.O_APPEND
+		first, second := openFile(t, a.Path(name), flags), openFile(t, b.Path(name), flags)
+		require.NoError(t, errors.Join(appendWithFlag(first, "xx"), second.Truncate(0), appendWithFlag(second, "b\x00\x00\x00")))
+		if syncsFirst {
+			require.NoError(t, first.Sync())
+		}
+		require.NoError(t, errors.Join(appendWithFlag(first, "a"), first.Close(), second.Close()))
+		requireText(t, "b\x00\x00\x00a", b.Path(name))
+	}
+}
