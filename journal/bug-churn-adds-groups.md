@@ -14,7 +14,17 @@ Inode numbers are never reused, and partitions are never merged or retired, even
 
 ## Open
 
-No fix was tried. An empty partition sends no messages (`TestChurnReusesNoNumberAndEmptyPartitionsAreSilent`).
+Twenty rounds each created and removed 500 inodes, with a threshold of 50:
+
+| Range size | Groups after rounds 1, 3, 10 and 20 |
+|---|---|
+| The default, 2^36 | 9, 11, 11, 11 |
+| 100 | 9, 18, 50, 97 |
+
+So an emptied partition is opened again, and the growth continues only where ranges are used up. Retiring such a group would
+remove or extend a range, and `route.Table.Apply` in released clients and servers refuses that change. No retirement was written.
+
+An empty partition sends no messages (`TestChurnReusesNoNumberAndEmptyPartitionsAreSilent`).
 
 ## Cost
 

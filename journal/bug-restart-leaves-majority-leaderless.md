@@ -26,6 +26,7 @@ disks and receive the same messages.
 |---|---|
 | Trust a disk that was shut down cleanly | A backup is usually taken in that state. |
 | Trust it if A was down before the disk's last write | A can have returned later, seen only by B. |
+| Trust a restart that took less than a recovery | The managers allow a recovery as soon as the connections have closed. |
 | Elect after a timeout | It only delays the loss. |
 
 The wait ends when the missing replica returns, in the second case also when the managers do, and in the first with

@@ -20,6 +20,7 @@ checkpoint would take the server past the limit. It stays behind until it has th
 ## Open
 
 A voter that the quorum needs still takes the snapshot. A refusal would stop the partition, including the deletions that free memory.
+That was tried: without the exemption, the proposal in the test neither applied nor failed, although two replicas of three were live.
 
 ## Cost
 
