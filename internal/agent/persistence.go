@@ -9,13 +9,14 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/compression"
+	"github.com/mulberry-render-works/rangefs/internal/node"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
 	"github.com/mulberry-render-works/rangefs/internal/schema"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
 const (
-	controlStateKey = "agent/control/1"
+	controlStateKey = node.ControlStateKey
 	catalogKey      = "agent/catalog/1"
 	routesKey       = "agent/routes/1"
 

@@ -154,6 +154,9 @@ func (c *connection) adopt() error {
 func (c *connection) read() {
 	err := c.stream.ReadFrames(c.handleFrame, c.finishRead)
 	c.finishRead()
+	if query := c.host.config.QueryWitness; query != nil && c.readCount.Load() == 0 {
+		defer query(c.host.ctx, c.stream.Peer())
+	}
 	p := c.peer
 	if p == nil {
 		return

@@ -87,6 +87,8 @@ type Node struct {
 	handOver atomic.Pointer[func(context.Context)]
 	// clusterVersion is the highest version that the managers have stated to this store.
 	clusterVersion atomic.Uint32
+	// queriedPeers has the store ids that queryRefusingPeer is asking, or that have answered it.
+	queriedPeers sync.Map
 }
 
 // Run opens the store, listens, answers witness queries and runs the old-disk check. Then it calls serve,
@@ -218,6 +220,7 @@ func (n *Node) NewHost(factory func(*multiraft.Group, *pb.GroupDescriptor) multi
 		CheckpointBytesPerSecond: int(cmp.Or(n.StoreTuning.CheckpointBytesPerSecond, store.DefaultCheckpointBytesPerSecond)),
 
 		AwaitsMembershipConfirmation: n.role == rpc.RoleServer,
+		QueryWitness:                 n.queryRefusingPeer,
 	})
 }
 

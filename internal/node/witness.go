@@ -1,12 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/mulberry-render-works/rangefs/internal/compression"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -46,13 +48,29 @@ type queryResult struct {
 	err     error
 }
 
+// ControlStateKey is the metadata key of a server's compressed pb.StoredControlState.
+const ControlStateKey = "agent/control/1"
+
+// readMovedAddresses returns, by store id, the addresses that differ from those in the descriptors.
+func (n *Node) readMovedAddresses() map[uint64]string {
+	var control pb.StoredControlState
+	if stored, isFound := n.Store.GetMetadata(ControlStateKey); isFound {
+		_ = compression.Unmarshal(stored, &control) // The agent reports the error.
+	}
+	addresses := map[uint64]string{}
+	for _, moved := range control.MovedStores {
+		addresses[moved.StoreId] = moved.Address
+	}
+	return addresses
+}
+
 // listWitnesses returns the managers and the peers in the stored descriptors, by address.
 func (n *Node) listWitnesses() map[string]*witness {
-	witnesses := map[string]*witness{}
+	witnesses, movedAddresses := map[string]*witness{}, n.readMovedAddresses()
 	for _, replica := range n.Store.Replicas() {
 		for _, member := range replica.Descriptor().GetMembers() {
-			if member.StoreId != n.Store.StoreID() && member.Address != "" && witnesses[member.Address] == nil {
-				witnesses[member.Address] = &witness{}
+			if address := cmp.Or(movedAddresses[member.StoreId], member.Address); member.StoreId != n.Store.StoreID() && address != "" {
+				witnesses[address] = &witness{}
 			}
 		}
 	}
@@ -162,14 +180,32 @@ func (n *Node) logSilentPeers(witnesses map[string]*witness) {
 	}
 }
 
+// QueryWitness asks the node at address once, and fails the store if that node knows a write which the disk lacks.
+func (n *Node) QueryWitness(ctx context.Context, address string) error {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	var response pb.WitnessResponse
+	if err := n.Pool.Call(ctx, address, rpc.Method(pb.Method_METHOD_QUERY_WITNESS), &pb.WitnessRequest{StoreId: n.Store.StoreID()}, &response); err != nil {
+		return err
+	}
+	return n.Store.CheckTestimony(address, response.Sequences)
+}
+
+// queryRefusingPeer reaches a witness that the disk does not list, or lists with a former address.
+func (n *Node) queryRefusingPeer(ctx context.Context, peer *rpc.Peer) {
+	if n.Store.IsNew() {
+		return
+	}
+	if _, isQueried := n.queriedPeers.LoadOrStore(peer.StoreID, true); !isQueried && n.QueryWitness(ctx, peer.Address) != nil {
+		n.queriedPeers.Delete(peer.StoreID)
+	}
+}
+
 // queryUntilAnswered sends the result of each query to results until checked is closed.
 func (n *Node) queryUntilAnswered(ctx context.Context, address string, results chan<- queryResult, checked <-chan struct{}) {
 	for delay := initialQueryDelay; ; delay *= 2 {
-		var response pb.WitnessResponse
-		queryContext, cancel := context.WithTimeout(ctx, queryTimeout)
-		err := n.Pool.Call(queryContext, address, rpc.Method(pb.Method_METHOD_QUERY_WITNESS), &pb.WitnessRequest{StoreId: n.Store.StoreID()}, &response)
-		cancel()
-		if err == nil && n.Store.CheckTestimony(address, response.Sequences) != nil {
+		err := n.QueryWitness(ctx, address)
+		if n.Store.Err() != nil {
 			return
 		}
 		select {
