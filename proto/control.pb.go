@@ -307,8 +307,12 @@ type ServerHeartbeat struct {
 	LacksSnapshotMemory bool `protobuf:"varint,72,opt,name=lacks_snapshot_memory,json=lacksSnapshotMemory,proto3" json:"lacks_snapshot_memory,omitempty"`
 	// The disk may have been rolled back, so the result must have recorded_replicas.
 	NeedsRecordedReplicas bool `protobuf:"varint,75,opt,name=needs_recorded_replicas,json=needsRecordedReplicas,proto3" json:"needs_recorded_replicas,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The server may be unable to reach the managers' leader, so a follower should pass the heartbeat on.
+	AllowsForwarding bool `protobuf:"varint,76,opt,name=allows_forwarding,json=allowsForwarding,proto3" json:"allows_forwarding,omitempty"`
+	// Set by that follower, from the server's handshake.
+	ForwardedStartSequence uint64 `protobuf:"varint,77,opt,name=forwarded_start_sequence,json=forwardedStartSequence,proto3" json:"forwarded_start_sequence,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ServerHeartbeat) Reset() {
@@ -472,6 +476,20 @@ func (x *ServerHeartbeat) GetNeedsRecordedReplicas() bool {
 		return x.NeedsRecordedReplicas
 	}
 	return false
+}
+
+func (x *ServerHeartbeat) GetAllowsForwarding() bool {
+	if x != nil {
+		return x.AllowsForwarding
+	}
+	return false
+}
+
+func (x *ServerHeartbeat) GetForwardedStartSequence() uint64 {
+	if x != nil {
+		return x.ForwardedStartSequence
+	}
+	return 0
 }
 
 // StallReport replaces the heartbeats of a server whose WAL cannot be written. The server does not count as live.
@@ -972,8 +990,10 @@ type ServerHeartbeatResult struct {
 	ClusterVersion uint32 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// See ServerHeartbeat.needs_recorded_replicas.
 	RecordedReplicas []*RecordedReplica `protobuf:"bytes,75,rep,name=recorded_replicas,json=recordedReplicas,proto3" json:"recorded_replicas,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The address of the leader, if the heartbeat was forwarded.
+	ForwardedTo   string `protobuf:"bytes,76,opt,name=forwarded_to,json=forwardedTo,proto3" json:"forwarded_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerHeartbeatResult) Reset() {
@@ -1095,6 +1115,13 @@ func (x *ServerHeartbeatResult) GetRecordedReplicas() []*RecordedReplica {
 		return x.RecordedReplicas
 	}
 	return nil
+}
+
+func (x *ServerHeartbeatResult) GetForwardedTo() string {
+	if x != nil {
+		return x.ForwardedTo
+	}
+	return ""
 }
 
 // HeartbeatRequest is pushed to a server that should send a heartbeat before it is due.
@@ -1969,7 +1996,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11RouteSubscription\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12!\n" +
-	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\xb8\x06\n" +
+	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\x9f\a\n" +
 	"\x0fServerHeartbeat\x12-\n" +
 	"\x06server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordR\x06server\x12!\n" +
 	"\fwal_sequence\x18\x02 \x01(\x04R\vwalSequence\x12\x15\n" +
@@ -1992,7 +2019,9 @@ const file_control_proto_rawDesc = "" +
 	"\fis_disk_full\x18G \x01(\bR\n" +
 	"isDiskFull\x122\n" +
 	"\x15lacks_snapshot_memory\x18H \x01(\bR\x13lacksSnapshotMemory\x126\n" +
-	"\x17needs_recorded_replicas\x18K \x01(\bR\x15needsRecordedReplicas\"J\n" +
+	"\x17needs_recorded_replicas\x18K \x01(\bR\x15needsRecordedReplicas\x12+\n" +
+	"\x11allows_forwarding\x18L \x01(\bR\x10allowsForwarding\x128\n" +
+	"\x18forwarded_start_sequence\x18M \x01(\x04R\x16forwardedStartSequence\"J\n" +
 	"\vStallReport\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12 \n" +
 	"\fis_disk_full\x18\x02 \x01(\bR\n" +
@@ -2032,7 +2061,7 @@ const file_control_proto_rawDesc = "" +
 	"\x10is_route_omitted\x18\x03 \x01(\bR\x0eisRouteOmitted\x12.\n" +
 	"\x04open\x18\x04 \x01(\v2\x1a.rangefs.OpenPartitionListR\x04open\x12)\n" +
 	"\x05quota\x18\n" +
-	" \x01(\v2\x13.rangefs.QuotaStateR\x05quota\"\x83\x05\n" +
+	" \x01(\v2\x13.rangefs.QuotaStateR\x05quota\"\xa6\x05\n" +
 	"\x15ServerHeartbeatResult\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x12\n" +
@@ -2049,7 +2078,8 @@ const file_control_proto_rawDesc = "" +
 	" \x03(\x04R\x10releasedStoreIds\x121\n" +
 	"\acatalog\x18( \x01(\v2\x17.rangefs.ClusterCatalogR\acatalog\x12'\n" +
 	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12E\n" +
-	"\x11recorded_replicas\x18K \x03(\v2\x18.rangefs.RecordedReplicaR\x10recordedReplicas\"/\n" +
+	"\x11recorded_replicas\x18K \x03(\v2\x18.rangefs.RecordedReplicaR\x10recordedReplicas\x12!\n" +
+	"\fforwarded_to\x18L \x01(\tR\vforwardedTo\"/\n" +
 	"\x10HeartbeatRequest\x12\x1b\n" +
 	"\tis_urgent\x18\x01 \x01(\bR\bisUrgent\"\x80\x01\n" +
 	"\x10ManagerBootstrap\x12\x1d\n" +

@@ -89,6 +89,8 @@ func (m *ServerHeartbeat) CloneVT() *ServerHeartbeat {
 	r.IsDiskFull = m.IsDiskFull
 	r.LacksSnapshotMemory = m.LacksSnapshotMemory
 	r.NeedsRecordedReplicas = m.NeedsRecordedReplicas
+	r.AllowsForwarding = m.AllowsForwarding
+	r.ForwardedStartSequence = m.ForwardedStartSequence
 	if rhs := m.Reports; rhs != nil {
 		tmpContainer := make([]*ReplicaReport, len(rhs))
 		for k, v := range rhs {
@@ -298,6 +300,7 @@ func (m *ServerHeartbeatResult) CloneVT() *ServerHeartbeatResult {
 	r.UpdateIntervalNanoseconds = m.UpdateIntervalNanoseconds
 	r.Catalog = m.Catalog.CloneVT()
 	r.ClusterVersion = m.ClusterVersion
+	r.ForwardedTo = m.ForwardedTo
 	if rhs := m.Instructions; rhs != nil {
 		tmpContainer := make([]*Instruction, len(rhs))
 		for k, v := range rhs {
@@ -828,6 +831,12 @@ func (this *ServerHeartbeat) EqualVT(that *ServerHeartbeat) bool {
 	if this.NeedsRecordedReplicas != that.NeedsRecordedReplicas {
 		return false
 	}
+	if this.AllowsForwarding != that.AllowsForwarding {
+		return false
+	}
+	if this.ForwardedStartSequence != that.ForwardedStartSequence {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1178,6 +1187,9 @@ func (this *ServerHeartbeatResult) EqualVT(that *ServerHeartbeatResult) bool {
 				return false
 			}
 		}
+	}
+	if this.ForwardedTo != that.ForwardedTo {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1802,6 +1814,25 @@ func (m *ServerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ForwardedStartSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForwardedStartSequence))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.AllowsForwarding {
+		i--
+		if m.AllowsForwarding {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.NeedsRecordedReplicas {
 		i--
@@ -2485,6 +2516,15 @@ func (m *ServerHeartbeatResult) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ForwardedTo) > 0 {
+		i -= len(m.ForwardedTo)
+		copy(dAtA[i:], m.ForwardedTo)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ForwardedTo)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xe2
 	}
 	if len(m.RecordedReplicas) > 0 {
 		for iNdEx := len(m.RecordedReplicas) - 1; iNdEx >= 0; iNdEx-- {
@@ -3563,6 +3603,12 @@ func (m *ServerHeartbeat) SizeVT() (n int) {
 	if m.NeedsRecordedReplicas {
 		n += 3
 	}
+	if m.AllowsForwarding {
+		n += 3
+	}
+	if m.ForwardedStartSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForwardedStartSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3800,6 +3846,10 @@ func (m *ServerHeartbeatResult) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.ForwardedTo)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5045,6 +5095,45 @@ func (m *ServerHeartbeat) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.NeedsRecordedReplicas = bool(v != 0)
+		case 76:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsForwarding", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsForwarding = bool(v != 0)
+		case 77:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForwardedStartSequence", wireType)
+			}
+			m.ForwardedStartSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForwardedStartSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6733,6 +6822,38 @@ func (m *ServerHeartbeatResult) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if err := m.RecordedReplicas[len(m.RecordedReplicas)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 76:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForwardedTo", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ForwardedTo = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

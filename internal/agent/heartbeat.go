@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -47,6 +48,8 @@ type heartbeatLoop struct {
 	managers       []string
 	quarantinedIDs []uint64
 	isRegistered   bool
+	// allowsForwarding is true from a failed heartbeat until the leader has answered directly.
+	allowsForwarding, isProbingLeader atomic.Bool
 
 	updateInterval time.Duration
 	// sendTime is that of the last heartbeat. The next one is sent at dueTime even without changes.
@@ -144,7 +147,7 @@ func (l *heartbeatLoop) sendHeartbeat(ctx context.Context, heartbeat *pb.ServerH
 	heartbeat.MemoryState, heartbeat.SupportedVersion = l.GetMemoryState(), uint32(schema.CurrentVersion)
 	heartbeat.IsLoading, heartbeat.IsDiskFull, heartbeat.LacksSnapshotMemory = l.Host.IsLoading(), l.Host.IsDiskFull(), l.Host.LacksSnapshotMemory()
 	heartbeat.Term, heartbeat.CatalogVersion = l.term.Load(), l.catalog.Load().GetVersion()
-	heartbeat.Subscriptions = l.reporter.listSubscriptions()
+	heartbeat.Subscriptions, heartbeat.AllowsForwarding = l.reporter.listSubscriptions(), l.allowsForwarding.Load()
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
 	result := new(pb.ServerHeartbeatResult)
@@ -168,6 +171,7 @@ func (l *heartbeatLoop) handleFailure(ctx context.Context, err error) error {
 		l.logTime = now
 		l.Node.Logger.Warn("heartbeat failed", "error", err)
 	}
+	l.allowsForwarding.Store(true)
 	// The manager may not have these reports. The gap in the sequence makes it ask for a reset.
 	l.sequence++
 	l.dueTime = now + unchangedInterval
@@ -175,8 +179,25 @@ func (l *heartbeatLoop) handleFailure(ctx context.Context, err error) error {
 	return nil
 }
 
+// reviewForwarding ends the forwarding once the leader at forwardedTo answers directly. The probe is no heartbeat,
+// since the server would count as down while that timed out.
+func (l *heartbeatLoop) reviewForwarding(ctx context.Context, forwardedTo string) {
+	if forwardedTo == "" {
+		l.allowsForwarding.Store(false)
+	} else if !l.isProbingLeader.Swap(true) {
+		l.tasks.Go(func() {
+			defer l.isProbingLeader.Store(false)
+			if l.Node.QueryWitness(ctx, forwardedTo) == nil {
+				l.allowsForwarding.Store(false)
+				l.setFlag(&l.hasUrgentRequest)
+			}
+		})
+	}
+}
+
 func (l *heartbeatLoop) applyResult(ctx context.Context, heartbeat *pb.ServerHeartbeat, result *pb.ServerHeartbeatResult) error {
 	l.conflictTime, l.logTime = 0, 0
+	l.reviewForwarding(ctx, result.ForwardedTo)
 	if l.Node.Store.ClusterID() != result.ClusterId {
 		if err := l.Node.SetClusterID(result.ClusterId); err != nil {
 			return err

@@ -41,7 +41,7 @@ func (m *manager) registerHandlers(ctx context.Context) {
 	rpc.HandleCall(server, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_MANAGER_HEARTBEAT), managers, m.serveManagerHeartbeat)
 	rpc.HandleCall(server, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_PROBE), observers, m.answerProbe)
 	rpc.HandleCall(server, rpc.Method(pb.Method_METHOD_GET_ROUTE), everyone, m.getRoute)
-	server.Handle(rpc.Method(pb.ManagerMethod_MANAGER_METHOD_SERVER_HEARTBEAT), []rpc.Role{rpc.RoleServer},
+	server.Handle(rpc.Method(pb.ManagerMethod_MANAGER_METHOD_SERVER_HEARTBEAT), rpc.DaemonRoles(),
 		func(conn *rpc.ServerConn, requestID uint64, payload []byte) {
 			m.startHeartbeat(ctx, conn, requestID, payload)
 		})

@@ -36,9 +36,7 @@ func (m *manager) startHeartbeat(ctx context.Context, conn *rpc.ServerConn, requ
 	}
 	go func() {
 		defer func() { <-m.heartbeats }()
-		conn.Reply(requestID, m.serveOnLeader(ctx, func(context.Context) (rpc.Message, error) {
-			return m.handleServerHeartbeat(ctx, conn, heartbeat)
-		}))
+		conn.Reply(requestID, m.serveHeartbeat(ctx, conn, heartbeat))
 	}()
 }
 
@@ -49,11 +47,11 @@ func (m *manager) waitForHeartbeats() {
 	}
 }
 
-func (m *manager) handleServerHeartbeat(ctx context.Context, conn *rpc.ServerConn, heartbeat *pb.ServerHeartbeat) (*pb.ServerHeartbeatResult, error) {
+func (m *manager) handleServerHeartbeat(ctx context.Context, conn connection, sender *rpc.Peer, heartbeat *pb.ServerHeartbeat) (*pb.ServerHeartbeatResult, error) {
 	if err := state.ValidateServer(heartbeat.Server); err != nil {
 		return nil, err
 	}
-	if err := m.observeSequence(conn.Peer(), heartbeat.Server.StoreId, heartbeat.WalSequence); err != nil {
+	if err := m.observeSequence(sender, heartbeat.Server.StoreId, heartbeat.WalSequence); err != nil {
 		return nil, err
 	}
 	clusterID := m.node.Store.ClusterID()
