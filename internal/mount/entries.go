@@ -76,7 +76,8 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 		number := in.Oldnodeid &^ aliasMask
 		attributes, err := f.addLink(c, number, in.NodeId, name)
 		if err == nil {
-			f.fillEntry(out, number, &attributes)
+			// The kernel adopts this size even after a later write, and has locked only the old node against writes.
+			f.fillEntry(out, in.Oldnodeid, &attributes)
 		} else if errors.Is(err, syscall.ESTALE) && c.thread.isRetrying() {
 			return syscall.ENOENT // As on a local disk, when the source is deleted after its lookup.
 		}

@@ -128,6 +128,9 @@ func (f *fileSystem) openExisting(c call, in *fuse.CreateIn, name string, out *f
 	case entry.Attributes.Type() != inode.TypeFile:
 		return syscall.ESTALE // The kernel resolves the path again.
 	}
+	if file := f.files.find(entry.Inode); file != nil && file.wasWritable.Load() && file.hasCachedPages.Load() {
+		return syscall.ESTALE // The kernel would adopt the size in this reply even after a later write, and discard mapped bytes.
+	}
 	// The kernel makes no check after CREATE, and only it knows fs.protected_regular and every caller's groups.
 	if parent, _ := f.lastSeen.get(in.NodeId); entry.Attributes.UID != in.Uid && (parent.Mode&syscall.S_ISVTX != 0 || c.caller.hasUnknownGroups) {
 		return syscall.ESTALE

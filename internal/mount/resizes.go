@@ -49,7 +49,10 @@ func (t *resizeTable) beginChange(header *fuse.InHeader) *resize {
 	} else if header.Opcode != opcodeSetAttr {
 		return nil
 	}
-	started := &resize{nodeID &^ aliasMask, header.Pid, make(chan struct{}), make(chan struct{}), nil}
+	if nodeID&aliasMask != 0 {
+		return nil // An alias has no pages.
+	}
+	started := &resize{nodeID, header.Pid, make(chan struct{}), make(chan struct{}), nil}
 	t.put(started.nodeID, started)
 	return started
 }

@@ -3,6 +3,7 @@ package mount
 import (
 	"errors"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -66,4 +67,60 @@ func TestLinkBesideWritesKeepsItsSource(t *testing.T) {
 func TestKnownBugInvisibleLinkLosesItsSource(t *testing.T) {
 	f := startFixture(t)
 	knownbug.ExpectFailure(t, "stalled-link-loses-source", linkBesideWrites(t, f.mountInPIDNamespace(), f.mount()))
+}
+
+// requireMappedAppends extends a new file byte by byte beside loops, and stores to each byte through a mapping.
+func requireMappedAppends(t *testing.T, path string, loops ...func() error) {
+	const maxSize = 4096
+	file, size := openFile(t, path, os.O_CREATE|os.O_RDWR), 0
+	mapping, err := unix.Mmap(int(file.Fd()), 0, maxSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(t, err)
+	appendByte := func() {
+		writeAt(t, file, ".", int64(size))
+		mapping[size] = 'X'
+		size++
+	}
+	appendByte()
+	stop := startLoops(t, loops...)
+	for deadline := time.Now().Add(4 * time.Second); size < maxSize && time.Now().Before(deadline); time.Sleep(500 * time.Microsecond) {
+		appendByte()
+	}
+	stop()
+	require.NoError(t, errors.Join(unix.Msync(mapping, unix.MS_SYNC), unix.Munmap(mapping)))
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, size, strings.Count(string(data), "X"))
+}
+
+func TestContendedLinksKeepMappedWrites(t *testing.T) {
+	m := startFixture(t).mount()
+	var loops []func() error
+	for _, name := range []string{"a", "b", "c"} {
+		loops = append(loops, func() error { return errors.Join(unix.Link(m.Path("file"), m.Path(name)), unix.Unlink(m.Path(name))) })
+	}
+	requireMappedAppends(t, m.Path("file"), loops...)
+}
+
+// createRemotelyLinkedName requires that no mapped write is lost, and returns any ESTALE of the opens.
+func createRemotelyLinkedName(t *testing.T) (staleError error) {
+	f := startFixture(t)
+	m, other := f.mount(), f.mount()
+	requireMappedAppends(t, m.Path("file"), func() error {
+		return errors.Join(ignoreErrnos(unix.Link(other.Path("file"), other.Path("link")), syscall.EEXIST), unix.Unlink(other.Path("link")))
+	}, func() error {
+		err := tryOpen(m.Path("link"), os.O_CREATE)
+		if errors.Is(err, syscall.ESTALE) {
+			staleError, err = err, nil
+		}
+		return err
+	})
+	return staleError
+}
+
+func TestCreateOfRemotelyLinkedNameKeepsMappedWrites(t *testing.T) {
+	_ = createRemotelyLinkedName(t) // TestKnownBugCreateOfRelinkedNameIsStale reports the result.
+}
+
+func TestKnownBugCreateOfRelinkedNameIsStale(t *testing.T) {
+	knownbug.ExpectFailure(t, "create-discards-mapped-writes", createRemotelyLinkedName(t))
 }
