@@ -14,7 +14,8 @@ A deleted file system has no queue of deleted inodes.
 
 ## Open
 
-Deleting them was rejected, since a restore needs them. See [bug-contents-leak.md](bug-contents-leak.md).
+The manual replaces a file system by `fs delete` and `load` over the same data directory, and a dump holds no contents. Neither the cluster nor
+a mount can know whether a dump still exists, so any automatic deletion could destroy the only copy. See [bug-contents-leak.md](bug-contents-leak.md).
 
 ## Cost
 

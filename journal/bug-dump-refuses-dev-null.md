@@ -14,7 +14,9 @@ The Go runtime opens `/dev/null` in the same mode, `O_RDWR`, on a closed standar
 
 ## Open
 
-Open it for writing only. See [bug-dump-misses-its-output.md](bug-dump-misses-its-output.md).
+The runtime does that before any code of the program runs. In an experiment, `/proc/PID/fdinfo/1` was the same with `subprocess.DEVNULL` and
+with a closed descriptor. Accepting both would again report success for a lost backup. A `/dev/null` that is open only for writing works.
+See [bug-dump-misses-its-output.md](bug-dump-misses-its-output.md).
 
 ## Cost
 

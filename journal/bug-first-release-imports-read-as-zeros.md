@@ -14,7 +14,8 @@ Such an inode has a size and no layout.
 
 ## Open
 
-It cannot be told from a sparse file. See [bug-imported-files-read-as-zeros.md](bug-imported-files-read-as-zeros.md).
+No fix is possible. With that release's program, an imported file and one from `truncate -s 6` and `touch -d` on a mount differed only in name,
+number and change time. Neither has a layout or a content file, and the second must read as zeros. See [bug-imported-files-read-as-zeros.md](bug-imported-files-read-as-zeros.md).
 
 ## Cost
 

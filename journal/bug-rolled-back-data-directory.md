@@ -43,4 +43,4 @@ commit and its next writer crashes, the file gives `EIO` until its content file 
 ## Test
 
 `TestRollbackAfterCrashShowsNoFormerContents`, `TestRollbackOfOpenFileIsDetected`, `TestWriteAfterStepOfStorageClockStaysReadable`,
-`TestOpenFileGetsSmallLayoutAtTheMemoryLimit`.
+`TestShutdownWaitsForSlowSync`, `TestOpenFileGetsSmallLayoutAtTheMemoryLimit`.

@@ -14,7 +14,8 @@ The files keep giving `EIO` after the copy.
 
 ## Open
 
-Use `--ignore-times`. See [bug-imported-files-read-as-zeros.md](bug-imported-files-read-as-zeros.md).
+`rsync` compares only the size and the modification time, and opens no file that it skips. `import` promises to keep both, so a fix would
+have to make `stat` wrong. `--ignore-times` copies the files. See [bug-imported-files-read-as-zeros.md](bug-imported-files-read-as-zeros.md).
 
 ## Cost
 

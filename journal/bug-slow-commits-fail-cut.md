@@ -30,5 +30,5 @@ One more read per partition in a slow cut. An attempt waits 5 s for a freeze, no
 ## What remains
 
 The cut fails if a partition with mutations commits 900 ms sooner than another. Delaying each freeze by the latencies of earlier
-attempts was built and undone: with two slow disks of four, 16 of 20 runs still failed. A longer freeze would break the bound on the
-pause.
+attempts was built and undone: with two slow disks of four, 16 of 20 runs still failed. So did 23 of 30 when the partitions that
+had been slow were frozen first, and the others after their commits. A longer freeze would break the bound on the pause.

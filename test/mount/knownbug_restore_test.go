@@ -77,3 +77,16 @@ func TestKnownBugOverwriteDuringCopyIsMissed(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "copy-has-later-bytes-with-earlier-time", violation)
 }
+
+func TestKnownBugCopyBeforeWriteOfFirstReleaseIsAccepted(t *testing.T) {
+	f := startFixture(t)
+	m := f.mount()
+	writeFile(t, m.Path("frame"), "old")
+	require.Zero(t, m.Stop(syscall.SIGTERM))
+	copied := f.copyDataDirectory(t)
+	writeFile(t, f.listContentFiles()[0], "new") // These two steps are the write of a mount of the first release.
+	f.RequireSuccess("touch", fileSystemName+":/frame")
+	f.RequireSuccess("load", "copy", f.dumpWithClockOffset(t, 0))
+	path := f.StartMount("copy", "--data-dir", copied.dataDirectory).Path("frame")
+	knownbug.ExpectFailure(t, "copy-before-write-of-first-release", checkRestoredText("new", path))
+}

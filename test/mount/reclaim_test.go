@@ -62,5 +62,5 @@ func TestKnownBugDeletedFileSystemKeepsContents(t *testing.T) {
 	if len(f.listContentFiles()) > 0 {
 		violation = errors.New("a content file remains after the deletion of its file system")
 	}
-	knownbug.ExpectFailure(t, "contents-leak", violation)
+	knownbug.ExpectFailure(t, "deleted-file-system-keeps-contents", violation)
 }

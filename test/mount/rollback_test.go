@@ -107,3 +107,15 @@ func TestGenerationIncreasesOnFullStorage(t *testing.T) {
 	require.Zero(t, m.Stop(syscall.SIGTERM))
 	stale.requireMountRefusal("is a stale copy", fileSystemName)
 }
+
+func TestShutdownWaitsForSlowSync(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startSerialFixture(t)
+	var storage *writebackStorage
+	f.dataDirectory, storage = mountWritebackStorage(t)
+	m := f.mount()
+	writeAt(t, openFile(t, m.Path("frame"), os.O_CREATE|os.O_WRONLY), "pixels", 0)
+	storage.syncDelay.Store(int64(7 * time.Second))
+	require.Zero(t, m.Stop(syscall.SIGTERM))
+	requireText(t, "pixels", f.mount().Path("frame"))
+}

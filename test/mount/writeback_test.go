@@ -5,9 +5,11 @@ import (
 	"context"
 	"io"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	gofuse "github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -72,6 +74,8 @@ type writebackStorage struct {
 	// hasCreateConflicts fails each create with EEXIST, as if another host had been first. writeErrno fails each write.
 	hasCreateConflicts atomic.Bool
 	writeErrno         atomic.Uintptr
+	// syncDelay is the duration of the next fsync of a content file.
+	syncDelay atomic.Int64
 	// afterSizeRead is called once, before the reply to a stat of a file with flushed, uncommitted writes.
 	afterSizeRead atomic.Pointer[func(contentPath string)]
 	// beforeSync is called in each fsync, with the path of the file.
@@ -124,6 +128,9 @@ func (n *writebackNode) Getattr(ctx context.Context, file gofuse.FileHandle, out
 
 func (n *writebackNode) Fsync(context.Context, gofuse.FileHandle, uint32) syscall.Errno {
 	n.storage.syncCount.Add(1)
+	if isContent, _ := filepath.Match("*/??/*", n.Path(nil)); isContent {
+		time.Sleep(time.Duration(n.storage.syncDelay.Swap(0)))
+	}
 	if hook := n.storage.beforeSync.Load(); hook != nil {
 		(*hook)(n.RootData.Path + "/" + n.Path(nil))
 	}
