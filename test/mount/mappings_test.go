@@ -79,8 +79,11 @@ func TestHashedPageKeepsWritesOfItsOwnMount(t *testing.T) {
 	large, small := openFile(t, m.Path("large"), os.O_CREATE|os.O_RDWR), openFile(t, m.Path("small"), os.O_CREATE|os.O_RDWR)
 	require.NoError(t, large.Truncate(largeSize))
 	require.NoError(t, unix.Madvise(mapFile(t, large, largeSize), unix.MADV_POPULATE_READ))
-	require.NoError(t, small.Truncate(16))
-	mapping, storeCount := mapFile(t, small, 16), uint64(0)
+	firstPage := string(make([]byte, os.Getpagesize())) // The page that is read first is always in memory.
+	require.NoError(t, small.Truncate(int64(len(firstPage)+16)))
+	pages := mapFile(t, small, len(firstPage)+16)
+	require.Zero(t, pages[0])
+	mapping, storeCount := pages[len(firstPage):], uint64(0)
 	stop := startLoops(t, func() error {
 		storeCount++
 		binary.BigEndian.PutUint64(mapping, binary.BigEndian.Uint64(mapping)+1)
@@ -88,11 +91,11 @@ func TestHashedPageKeepsWritesOfItsOwnMount(t *testing.T) {
 	})
 	defer stop()
 	for index := range uint64(writeCount) {
-		writeAt(t, small, string(binary.BigEndian.AppendUint64(nil, index+1)), 8)
+		writeAt(t, small, string(binary.BigEndian.AppendUint64(nil, index+1)), int64(len(firstPage)+8))
 	}
 	stop()
 	require.NoError(t, small.Sync())
-	requireText(t, string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, storeCount), writeCount)), small.Name())
+	requireText(t, firstPage+string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, storeCount), writeCount)), small.Name())
 }
 
 // readWithSendfile returns the text that one sendfile(2) gets from the start of file.
