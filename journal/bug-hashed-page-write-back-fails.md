@@ -15,7 +15,10 @@ Such a page keeps only a hash, so the mount cannot merge the changes.
 ## Fix
 
 Further copies go to an unnamed file in the data directory. The hash only verifies them. If the storage was full when the page was read,
-a write-back that must merge still fails with `EIO`.
+the mount searches for it by its hash. That succeeds if all changes of one mount precede those of the other, as at the boundary of two ranges.
+
+Interleaved changes still fail with `EIO`, since the candidates grow exponentially. More memory would let a large mapping end the mount. Evicting
+the kernel's pages to free their copies would drop [pinned pages](bug-read-into-mapping.md), and so replace this error with a silent loss.
 
 ## Cost
 
@@ -24,6 +27,6 @@ last close.
 
 ## Test
 
-`TestMappedPagePastTheCopyLimitIsMerged`.
+`TestMappedPagePastTheCopyLimitIsMerged`, `TestPageWithoutACopyIsMergedAtOneBoundary`.
 
 `TestKnownBugPageWithoutACopyIsNotMerged` shows what is open.

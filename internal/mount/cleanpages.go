@@ -161,6 +161,21 @@ func (p *cleanPages) discardAll() {
 	p.byOffset, p.overflow = nil, nil
 }
 
+// reconstructPage returns the page with hash if it is a prefix of one version followed by the rest of the other, or nil.
+func reconstructPage(hash uint64, stored, written []byte) []byte {
+	page := bytes.Clone(stored)
+	for _, prefix := range [...][]byte{written, stored} {
+		for index, value := range prefix {
+			if page[index] != value {
+				if page[index] = value; hashPage(page) == hash {
+					return page
+				}
+			}
+		}
+	}
+	return nil
+}
+
 // mergeChanges copies to stored the bytes of data that differ from the clean pages.
 func (p *cleanPages) mergeChanges(stored, data []byte, offset uint64) error {
 	p.mutex.Lock()
@@ -172,6 +187,9 @@ func (p *cleanPages) mergeChanges(stored, data []byte, offset uint64) error {
 			continue
 		}
 		clean := p.loadPage(offset + start)
+		if clean == nil {
+			clean = reconstructPage(p.byOffset[offset+start].hash, target, data[start:][:len(target)])
+		}
 		if clean == nil {
 			return errPageConflict
 		}

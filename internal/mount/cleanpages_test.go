@@ -27,8 +27,20 @@ func TestCopiesSkipZerosAndLeaveFreeSpace(t *testing.T) {
 	require.Nil(t, pages.loadPage(2*pageSize))
 }
 
+func TestPageWithoutACopyIsMergedAtOneBoundary(t *testing.T) {
+	pages := cleanPages{byOffset: map[uint64]cleanPage{}}
+	pages.savePage([]byte("abcd"), 0)
+	for text, written := range map[string]string{"Abcd": "aBcD", "abCD": "Abcd"} {
+		stored := []byte(text)
+		require.NoError(t, pages.mergeChanges(stored, []byte(written), 0))
+		for index := range stored {
+			require.Equal(t, min(text[index], written[index]), stored[index])
+		}
+	}
+}
+
 func TestKnownBugPageWithoutACopyIsNotMerged(t *testing.T) {
 	pages := cleanPages{byOffset: map[uint64]cleanPage{}}
-	pages.savePage([]byte("ab"), 0)
-	knownbug.ExpectFailure(t, "hashed-page-write-back-fails", pages.mergeChanges([]byte("Ab"), []byte("aB"), 0))
+	pages.savePage([]byte("abc"), 0)
+	knownbug.ExpectFailure(t, "hashed-page-write-back-fails", pages.mergeChanges([]byte("AbC"), []byte("aBc"), 0))
 }
