@@ -10,7 +10,7 @@ A job that exited from its SIGTERM handler, with a written file open, remained u
 
 ## Cause
 
-Its exit waits for FLUSH, which commits the size. The kernel discards signals for an exiting process: after SIGKILL, `SigPnd` and
+Its exit waits for FLUSH, which commits the size. The kernel discards signals for an exiting process (`prepare_signal`): after SIGKILL, `SigPnd` and
 `ShdPnd` in `/proc` were empty. So the mount cannot learn of the signal.
 
 ## Fix

@@ -10,7 +10,7 @@ Without a lock, `lseek(SEEK_CUR)` gives too low an offset.
 
 ## Cause
 
-The kernel computes it from its own size, and sends no request.
+The kernel computes it from its own size, and sends no request. `fuse_direct_io` adds only the count of the reply, which cannot exceed that of the request.
 
 ## Open
 

@@ -27,7 +27,7 @@ faults in any page that was dropped. Cached handles would avoid the pinning, but
 
 One server read at the first fault of such a file. While the mount has cached pages of a file that is open for reading and writing,
 each read inspects its caller with four system calls. A read into a mapping is copied three times; before Linux 6.11, every such read is.
-As during an invalidation, a mount that is killed during that fault can wait for its own reply, until `umount -f`.
+As during an invalidation, a mount that is killed during that fault can wait for its own reply, until its watchdog aborts the connection.
 
 ## Test
 
@@ -37,3 +37,8 @@ As during an invalidation, a mount that is killed during that fault can wait for
 
 A READ request has no address. The mount cannot find the buffer of an asynchronous read, or of a caller that it may not trace, and does
 not look for mappings of other mounts. `TestKnownBugInvisibleReadIntoMappingLosesPages` runs the second case.
+
+With cached handles, that test passed 5 of 5 runs, and `TestReaderOfLogGetsNoZeros` failed 4 of 5. The mount cannot fail only the affected reads
+either: the kernel pins the buffer before it sends the READ, and the write-back of a pinned page equals any other.
+
+Of 20 mounts that were killed in `process_vm_writev` or `process_vm_readv`, none hung. With the [watchdog](bug-killed-mount-never-exits.md) killed too, 3 of 20 did.

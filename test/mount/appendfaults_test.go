@@ -8,8 +8,10 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
@@ -124,4 +127,53 @@ func TestAppendAfterTruncationKeepsPaddingOfOtherMount(t *testing.T) {
 		require.NoError(t, errors.Join(appendWithFlag(first, "a"), first.Close(), second.Close()))
 		requireText(t, "b\x00\x00\x00a", b.Path(name))
 	}
+}
+
+func TestKnownBugStoppedMountBlocksWrites(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startSerialFixture(t)
+	var storage *writebackStorage
+	f.dataDirectory, storage = mountWritebackStorage(t)
+	stopped, other := f.mount(), f.mount()
+	var isStopped atomic.Bool
+	storage.beforeSync.Store(new(func(path string) {
+		if data, _ := os.ReadFile(path); string(data) == "a" && !isStopped.Swap(true) {
+			stopped.SendSignal(unix.SIGSTOP)
+		}
+	}))
+	result := make(chan error, 1)
+	go func() { result <- writeDurably(stopped.Path("log"), os.O_CREATE|os.O_APPEND|unix.O_DSYNC, "a") }()
+	harness.WaitUntil(t, "the mount is stopped in its write", isStopped.Load)
+	timer := time.AfterFunc(2*time.Second, func() { stopped.SendSignal(unix.SIGCONT) })
+	err := writeDurably(other.Path("log"), os.O_APPEND, "b")
+	var violation error
+	if !timer.Stop() {
+		violation = errors.New("the write waited until the other mount was resumed")
+	}
+	stopped.SendSignal(unix.SIGCONT)
+	require.NoError(t, errors.Join(err, <-result))
+	requireText(t, "ab", other.Path("log"))
+	knownbug.ExpectFailure(t, "stopped-mount-blocks-writes", violation)
+}
+
+func TestKnownBugInvisibleVectorAppendIsSplit(t *testing.T) {
+	const vectorCount, recordCount = 40, 100
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	log := openFile(t, f.mountInPIDNamespace().Path("log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND)
+	other := openFile(t, f.mount().Path("log"), os.O_WRONLY|os.O_APPEND)
+	stop := startLoops(t, func() error { return appendWithFlag(other, "b") })
+	defer stop()
+	for range recordCount {
+		_, err := unix.Writev(int(log.Fd()), slices.Repeat([][]byte{[]byte("a")}, vectorCount))
+		require.NoError(t, err)
+	}
+	stop()
+	data, err := os.ReadFile(log.Name())
+	require.NoError(t, err)
+	require.Equal(t, vectorCount*recordCount, bytes.Count(data, []byte("a")))
+	if count := bytes.Count(data, bytes.Repeat([]byte("a"), vectorCount)); count != recordCount {
+		err = fmt.Errorf("%d of %d records are whole", count, recordCount)
+	}
+	knownbug.ExpectFailure(t, "invisible-vector-append-is-split", err)
 }
