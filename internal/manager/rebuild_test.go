@@ -377,3 +377,43 @@ func TestLaterRebuildsRestoreNoOmittedFileSystem(t *testing.T) {
 		require.Len(t, strays, len(lost), "the replicas of the omitted file system must stay on their disks")
 	})
 }
+
+// The servers have tombstones for the ids that the first rebuilt managers issued.
+func TestSecondRebuildIssuesNoIDAgain(t *testing.T) {
+	for name, useAndDiscardIDs := range map[string]func(cluster){
+		"replica": func(c cluster) {
+			require.NoError(c.t, c.Admin.ResumeServer(c.t.Context(), "server-4"))
+			c.waitUntil(10*time.Second, "the root has five replicas", func() bool { return len(c.listHolders("show")) == 5 })
+			for _, replica := range c.listPartitions("show")[0].Replicas[3:] {
+				require.NoError(c.t, c.Admin.DrainServer(c.t.Context(), replica.ServerName))
+			}
+			c.waitUntil(time.Minute, "the root has three replicas", func() bool { return len(c.listHolders("show")) == 3 })
+			require.NoError(c.t, c.Admin.ResumeServer(c.t.Context(), "server-3"))
+		},
+		"partition": func(c cluster) {
+			start := time.Now()
+			c.createFileSystem("temporary", client.FileSystemOptions{})
+			require.Less(c.t, time.Since(start), 4*time.Second)
+			require.NoError(c.t, c.Admin.DeleteFileSystem(c.t.Context(), "temporary"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, testcluster.Config{Manager: manager.Config{DisableBalancing: true}}, func(t *testing.T, c cluster) {
+				c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
+				c.AddServer()
+				time.Sleep(time.Second)
+				require.NoError(t, c.Admin.DrainServer(t.Context(), "server-3"))
+				c.AddServer()
+				time.Sleep(time.Second)
+				require.NoError(t, c.Admin.DrainServer(t.Context(), "server-4"))
+				require.NoError(t, c.Admin.ResumeServer(t.Context(), "server-3"))
+				for range 2 {
+					c.loseManagers()
+					require.NoError(t, c.rebuildManager(c.Servers()[0]))
+					useAndDiscardIDs(c)
+					c.waitUntilSettled(time.Minute)
+				}
+			})
+		})
+	}
+}

@@ -94,6 +94,8 @@ func Rebuild(evidence Evidence) (*pb.ManagerCommand, error) {
 	for _, counter := range []*uint64{&counters.FileSystemId, &counters.PartitionId, &counters.AddressVersion} {
 		*counter += rebuildMargin
 	}
+	// The term offset counts every earlier rebuild, even if nothing that it numbered is left.
+	counters.PartitionId = max(counters.PartitionId, r.GetTermOffset())
 	counters.TermOffset, counters.MaxOmittedFileSystemId = r.GetTermOffset(), r.Catalog.GetCounters().GetMaxOmittedFileSystemId()
 	if len(r.LostServers) > 0 && schema.DecodeVersion(counters.ClusterVersion) >= schema.Version2 {
 		counters.MaxOmittedFileSystemId = counters.FileSystemId
@@ -195,9 +197,9 @@ func (r *rebuilder) addFileSystem(id uint64, records []*pb.PartitionRecord) erro
 			record.AllocationLimit = record.AllocationFloor + rangeSize
 		}
 		record.IsRoot, record.RouteVersion = index == 0, fileSystem.RouteVersion
-		record.AssignmentVersion = r.assignments[record.Id].GetVersion() + rebuildMargin
+		record.AssignmentVersion = max(r.assignments[record.Id].GetVersion()+rebuildMargin, r.GetTermOffset())
 		for _, member := range record.Group.Members {
-			record.NextReplicaId = max(record.NextReplicaId, member.ReplicaId+rebuildMargin)
+			record.NextReplicaId = max(record.NextReplicaId, member.ReplicaId+rebuildMargin, r.GetTermOffset())
 			if r.servers[member.StoreId] == nil {
 				r.servers[member.StoreId] = newUnknownServer(member)
 			}
