@@ -51,7 +51,7 @@ func (m *manager) createFileSystem(ctx context.Context, _ *rpc.Peer, request *pb
 
 func (m *manager) waitUntilServing(ctx context.Context, request *pb.FileSystemRequest) (*pb.FileSystemInfo, error) {
 	var info *pb.FileSystemInfo
-	for waited := time.Duration(0); ; {
+	for deadline := time.Duration(0); ; {
 		isComplete := false
 		err := m.withController(func(c *controller) error {
 			stored := c.state.FileSystemsByName[request.Name]
@@ -64,13 +64,13 @@ func (m *manager) waitUntilServing(ctx context.Context, request *pb.FileSystemRe
 			}
 			return nil
 		})
-		if err != nil || isComplete || waited >= initialOpenTimeout {
+		if info != nil && deadline == 0 {
+			deadline = m.node.Clock.Now() + initialOpenTimeout
+		}
+		if err != nil || isComplete || info != nil && (m.node.Clock.Now() >= deadline || ctx.Err() != nil) {
 			return info, err
 		}
-		if info != nil {
-			waited += creationPollInterval
-		}
-		if clock.Sleep(ctx, creationPollInterval) != nil {
+		if clock.Sleep(ctx, creationPollInterval) != nil && info == nil {
 			return nil, admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY,
 				"file system %q exists, but its root partition does not serve yet; a majority of its servers must be up", request.Name)
 		}
