@@ -18,6 +18,7 @@ that overlaps a write, so it missed both the second link and each correction. Th
 
 The removal of one of several names of a file that is written here uses an alias, so the real count stays. The protection lasts while its thread is in `link`.
 An alias for every `link` would make the kernel discard the source's dentry, which detaches a bind mount on it and marks its open descriptors as deleted.
+A tester found that the removal did so even if the kernel then refused it. Such a call now gets no alias (`TestRefusedRemovalKeepsDentryOfWrittenFile`).
 
 It is open for callers whose system call the mount cannot read. The lookup of an `unlink` then equals that of an `open`, which
 [must not get an alias](bug-hard-link-alias-loses-mapped-write.md), and no notification sets a link count.

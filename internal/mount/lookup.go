@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -87,9 +88,16 @@ func (f *fileSystem) removesLinkOfWrittenFile(c call, lookup *lastLookup) bool {
 	if file := f.files.find(lookup.number); lookup.attributes.LinkCount <= 1 || file == nil || !file.hadWriter.Load() {
 		return false
 	}
+	// An alias makes the kernel discard the dentry, which a call that it refuses must keep.
+	if parent, _ := f.lastSeen.get(lookup.parent); c.caller.checkPermission(&parent, inode.PermissionWrite) != nil ||
+		parent.Mode&syscall.S_ISVTX != 0 && !slices.Contains([]uint32{0, parent.UID, lookup.attributes.UID}, c.caller.identity.Uid) {
+		return false
+	}
 	current, _ := c.readSystemCall()
 	if rename := current.readRename(c.threadID); rename != nil {
-		return rename.flags == 0 && rename.target.name == lookup.name && rename.source.name == c.thread.getOtherStep(lookup).name
+		source := c.thread.getOtherStep(lookup)
+		return rename.flags == 0 && rename.target.name == lookup.name && rename.source.name == source.name &&
+			!source.isDirectory() && !rename.source.hasTrailingSlash && !rename.target.hasTrailingSlash
 	}
 	return current.kind == callUnlink
 }

@@ -3,6 +3,7 @@ package mount
 import (
 	"errors"
 	"os"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -123,4 +124,21 @@ func TestCreateOfRemotelyLinkedNameKeepsMappedWrites(t *testing.T) {
 
 func TestKnownBugCreateOfRelinkedNameIsStale(t *testing.T) {
 	knownbug.ExpectFailure(t, "create-discards-mapped-writes", createRemotelyLinkedName(t))
+}
+
+func TestRefusedRemovalKeepsDentryOfWrittenFile(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	m := f.mount()
+	runScript(t, `cd "$1"; mkdir directory; touch file other; ln file link`, f.mount().Directory)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	file := openFile(t, m.Path("file"), os.O_WRONLY)
+	require.ErrorIs(t, unix.Rename(m.Path("directory"), file.Name()), syscall.ENOTDIR)
+	require.ErrorIs(t, unix.Rename(m.Path("other"), file.Name()+"/"), syscall.ENOTDIR)
+	for mode, expected := range map[uint32]error{0o755: syscall.EACCES, 0o1777: syscall.EPERM} {
+		require.NoError(t, unix.Chmod(m.Directory, mode))
+		runAs(t, otherID, otherID, nil, func() { require.ErrorIs(t, unix.Unlink(file.Name()), expected) })
+	}
+	require.Equal(t, file.Name(), readDescriptorPath(t, file))
 }
