@@ -271,11 +271,30 @@ func (f *fileSystem) setAttributes(c call, number uint64, change client.Attribut
 	if change.Fields&client.FieldSize != 0 {
 		return f.truncateFile(c, number, change)
 	}
-	info, err := f.changeInode(c, number, change)
+	changeInode := f.changeInode
+	if change.Fields == 0 {
+		changeInode = f.applyEmptyChange
+	}
+	info, err := changeInode(c, number, change)
 	if errors.Is(err, syscall.ESTALE) {
 		return f.changeLastSeen(c, number, change)
 	}
 	return info.Attributes, err
+}
+
+// applyEmptyChange is changeInode for a chown(2) with both ids -1, which must clear the set-ID bits. The kernel sends the same
+// request before a write, so it does not fail for a caller other than the owner.
+func (f *fileSystem) applyEmptyChange(c call, number uint64, change client.AttributeChange) (client.FileInfo, error) {
+	for info, err := f.changeInode(c, number, change); ; info, err = f.statInode(c.ctx, number) {
+		attributes, uid := &info.Attributes, c.caller.identity.Uid
+		if err != nil || attributes.Mode&(syscall.S_ISUID|syscall.S_ISGID) == 0 || uid != 0 && uid != attributes.UID {
+			return info, err
+		}
+		info, err = f.changeInode(c, number, client.AttributeChange{Fields: client.FieldUID, UID: attributes.UID, ExpectedChangeTime: attributes.ChangeTime})
+		if !errors.Is(err, syscall.EUCLEAN) {
+			return info, err
+		}
+	}
 }
 
 func convertChange(in *fuse.SetAttrIn) client.AttributeChange {
