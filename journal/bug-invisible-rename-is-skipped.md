@@ -20,6 +20,8 @@ For thread id 0, the mount keeps the latest name of each file. If the file has l
 An `open` [cannot use an alias](bug-hard-link-alias-loses-mapped-write.md), and ends that time. So a rename is still skipped if its thread stalls for 1 s between its lookups,
 or if another opens the new name between them. That belongs to [bug-rename-refused-for-former-state.md](bug-rename-refused-for-former-state.md).
 
+The first version [took some hard links for moves](bug-private-hard-links-are-stale.md).
+
 ## Cost
 
 A table entry for each file that such callers have looked up. In that second, `connect` fails once with `ESTALE`, and an `O_PATH` descriptor or an inotify watch gets the alias.

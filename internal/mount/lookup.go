@@ -74,7 +74,7 @@ func (f *fileSystem) chooseNode(c call, lookup *lastLookup) (attributes client.A
 	if c.threadID == 0 {
 		lookup.node.id = f.chooseAnonymousNode(c, lookup)
 	} else {
-		lookup.node.id = c.chooseFileNode(lookup, isContended || f.removesLinkOfWrittenFile(c, lookup))
+		lookup.node.id = f.chooseFileNode(c, lookup, isContended || f.removesLinkOfWrittenFile(c, lookup))
 	}
 	if isContended {
 		attributes.LinkCount++ // No program receives the attributes of a lookup.
@@ -128,7 +128,7 @@ func (f *fileSystem) chooseDirectoryNode(c call, lookup *lastLookup) nodeReply {
 
 // chooseFileNode returns the node id for the lookup of any other inode. It is an alias only in system calls that
 // leave the program no reference to the contents, or that cannot be read. See checkContentsNode.
-func (c call) chooseFileNode(lookup *lastLookup, isContended bool) (nodeID uint64) {
+func (f *fileSystem) chooseFileNode(c call, lookup *lastLookup, isContended bool) (nodeID uint64) {
 	nodeID = lookup.number
 	other := c.thread.getOtherStep(lookup)
 	if isContended || nodeID == other.nodeID {
@@ -137,7 +137,7 @@ func (c call) chooseFileNode(lookup *lastLookup, isContended bool) (nodeID uint6
 			nodeID |= linkAlias
 		case isContended && (current.kind == callUnlink || current.kind == callRename) && other.nodeID != nodeID|removalAlias:
 			nodeID |= removalAlias
-		case current.kind == callRename || (err != nil || current.number == unix.SYS_IO_URING_ENTER) && nodeID == other.nodeID && !c.hasBothNames(lookup, other):
+		case current.kind == callRename || (err != nil || current.number == unix.SYS_IO_URING_ENTER) && nodeID == other.nodeID && !f.hasBothNames(c, lookup, other):
 			nodeID |= targetAlias // See chooseDirectoryNode.
 		}
 	}

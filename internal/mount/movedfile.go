@@ -50,15 +50,15 @@ func (t *latestNameTable) forgetNode(nodeID uint64) {
 	}
 }
 
-// recordLookup returns the node id for lookup. link is another name that the file has at the same time, or zero.
-func (t *latestNameTable) recordLookup(lookup *lastLookup, link walkStep) uint64 {
+// recordLookup returns the node id for lookup. mayHaveMoved is false if any other name counts as a hard link.
+func (t *latestNameTable) recordLookup(lookup *lastLookup, mayHaveMoved bool) uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	former, current := t.byNumber[lookup.number], latestName{walkStep: lookup.getStep(), repliedAt: time.Now()}
 	current.nodeID = lookup.number
 	if former.hasNameOf(current.walkStep) && lookup.requestedAt.Before(former.aliasExpiresAt) {
 		current.nodeID, current.aliasExpiresAt = former.nodeID, former.aliasExpiresAt
-	} else if former.mayPrecede(lookup) && !former.hasNameOf(link) {
+	} else if former.mayPrecede(lookup) && mayHaveMoved {
 		current.nodeID |= former.nodeID&aliasMask%targetAlias + linkAlias // The three aliases of a file take turns.
 		current.aliasExpiresAt = current.repliedAt.Add(claimDuration)
 	}
@@ -76,19 +76,16 @@ func (n *latestName) mayPrecede(lookup *lastLookup) bool {
 
 // chooseAnonymousNode is chooseFileNode for thread id 0.
 func (f *fileSystem) chooseAnonymousNode(c call, lookup *lastLookup) uint64 {
-	var link walkStep
-	if former := f.latestNames.get(lookup.number); former.mayPrecede(lookup) && c.hasBothNames(lookup, former.walkStep) {
-		link = former.walkStep
-	}
-	return f.latestNames.recordLookup(lookup, link)
+	former := f.latestNames.get(lookup.number)
+	return f.latestNames.recordLookup(lookup, lookup.attributes.LinkCount <= 1 || former.mayPrecede(lookup) && !f.hasBothNames(c, lookup, former.walkStep))
 }
 
 // hasBothNames reports whether the file of lookup also has the name of other. The kernel is right to skip such a rename.
-func (c call) hasBothNames(lookup *lastLookup, other walkStep) bool {
+func (f *fileSystem) hasBothNames(c call, lookup *lastLookup, other walkStep) bool {
 	if lookup.attributes.LinkCount <= 1 {
 		return false
 	}
-	entry, err := c.caller.LookupAt(c.ctx, other.parent, other.name)
+	entry, err := f.root.LookupAt(c.ctx, other.parent, other.name) // Another user may have looked that name up.
 	return err == nil && entry.Inode == lookup.number
 }
 

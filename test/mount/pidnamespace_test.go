@@ -102,6 +102,22 @@ func TestRenameOutsideThePIDNamespaceIsNotSkipped(t *testing.T) {
 	})
 }
 
+func TestPrivateHardLinksOutsideThePIDNamespaceAreNeverStale(t *testing.T) {
+	skipUnlessRoot(t)
+	m := startFixture(t).mountInPIDNamespace()
+	runScript(t, `cd "$1"; mkdir -m 700 private; touch file; for name in a b c; do ln file private/$name; done`, m.Directory)
+	var loops []func() error
+	for _, name := range []string{"a", "b", "c"} {
+		loops = append(loops, func() error { return tryOpen(m.Path("private/"+name), os.O_RDONLY) })
+	}
+	defer startLoops(t, loops...)()
+	runAs(t, otherID, otherID, nil, func() {
+		for range 200 {
+			require.NoError(t, tryOpen(m.Path("file"), os.O_RDONLY))
+		}
+	})
+}
+
 // makeDirectoryInOutage returns the duration and the result of a mkdir(2) that receives timer signals.
 func makeDirectoryInOutage(t *testing.T, timeout string) (time.Duration, error) {
 	f := startFixture(t)
