@@ -18,6 +18,9 @@ const (
 	FieldContentsTruncated Field = 1 << 30
 	// FieldRequireNoDiscarded makes the change fail with EUCLEAN while such a range is recorded.
 	FieldRequireNoDiscarded = Field(pb.AttributeField_ATTRIBUTE_FIELD_REQUIRE_NO_DISCARDED)
+	// FieldAbandonedErased states that the caller has erased the uncommitted bytes of crashed writers. Without it, another of
+	// these fields or [FieldLayout], extending a file that has a layout records a range for [FileSystem.GetExtendedRange].
+	FieldAbandonedErased = Field(pb.AttributeField_ATTRIBUTE_FIELD_ABANDONED_ERASED)
 )
 
 // ByteRange is the offsets from Start up to End, exclusive.
@@ -35,7 +38,17 @@ func encodeFields(fields Field) uint32 {
 // GetDiscarded returns the range of a file that must read as zeros, because truncations have discarded it
 // without the data layer. It is empty unless Attributes.HasXattrs is set. The caller must be root.
 func (f *FileSystem) GetDiscarded(ctx context.Context, number uint64) (ByteRange, error) {
-	value, err := f.GetXattrAt(ctx, number, "", inode.DiscardedXattr)
+	return f.getByteRange(ctx, number, inode.DiscardedXattr)
+}
+
+// GetExtendedRange returns the range that was added to a file since its data layer last changed the size. Bytes that are
+// stored from its start on are uncommitted. It is empty below cluster version 2. The caller must be root.
+func (f *FileSystem) GetExtendedRange(ctx context.Context, number uint64) (ByteRange, error) {
+	return f.getByteRange(ctx, number, inode.ExtendedXattr)
+}
+
+func (f *FileSystem) getByteRange(ctx context.Context, number uint64, xattrName string) (ByteRange, error) {
+	value, err := f.GetXattrAt(ctx, number, "", xattrName)
 	if errors.Is(err, syscall.ENODATA) {
 		err = nil
 	}

@@ -138,6 +138,8 @@ const (
 	AttributeField_ATTRIBUTE_FIELD_RECORD_DISCARDED AttributeField = 2048
 	// The change fails with EUCLEAN while such a range is recorded.
 	AttributeField_ATTRIBUTE_FIELD_REQUIRE_NO_DISCARDED AttributeField = 4096
+	// The data layer has erased its abandoned writes, so PartitionCommand.tracks_contents records nothing.
+	AttributeField_ATTRIBUTE_FIELD_ABANDONED_ERASED AttributeField = 8192
 )
 
 // Enum value maps for AttributeField.
@@ -157,6 +159,7 @@ var (
 		1024: "ATTRIBUTE_FIELD_GROW_ONLY",
 		2048: "ATTRIBUTE_FIELD_RECORD_DISCARDED",
 		4096: "ATTRIBUTE_FIELD_REQUIRE_NO_DISCARDED",
+		8192: "ATTRIBUTE_FIELD_ABANDONED_ERASED",
 	}
 	AttributeField_value = map[string]int32{
 		"ATTRIBUTE_FIELD_NONE":                 0,
@@ -173,6 +176,7 @@ var (
 		"ATTRIBUTE_FIELD_GROW_ONLY":            1024,
 		"ATTRIBUTE_FIELD_RECORD_DISCARDED":     2048,
 		"ATTRIBUTE_FIELD_REQUIRE_NO_DISCARDED": 4096,
+		"ATTRIBUTE_FIELD_ABANDONED_ERASED":     8192,
 	}
 )
 
@@ -1003,7 +1007,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\x1eMUTATION_KIND_RELEASE_RETAINED\x10\n" +
 	"\x12%\n" +
 	"!MUTATION_KIND_ACKNOWLEDGE_DELETED\x10\v\x12\x18\n" +
-	"\x14MUTATION_KIND_CANCEL\x10\f*\xd1\x03\n" +
+	"\x14MUTATION_KIND_CANCEL\x10\f*\xf8\x03\n" +
 	"\x0eAttributeField\x12\x18\n" +
 	"\x14ATTRIBUTE_FIELD_NONE\x10\x00\x12\x18\n" +
 	"\x14ATTRIBUTE_FIELD_MODE\x10\x01\x12\x17\n" +
@@ -1018,7 +1022,8 @@ const file_namespace_proto_rawDesc = "" +
 	"\x1eATTRIBUTE_FIELD_OPEN_FOR_WRITE\x10\x80\x04\x12\x1e\n" +
 	"\x19ATTRIBUTE_FIELD_GROW_ONLY\x10\x80\b\x12%\n" +
 	" ATTRIBUTE_FIELD_RECORD_DISCARDED\x10\x80\x10\x12)\n" +
-	"$ATTRIBUTE_FIELD_REQUIRE_NO_DISCARDED\x10\x80 *\xc6\x02\n" +
+	"$ATTRIBUTE_FIELD_REQUIRE_NO_DISCARDED\x10\x80 \x12%\n" +
+	" ATTRIBUTE_FIELD_ABANDONED_ERASED\x10\x80@*\xc6\x02\n" +
 	"\bReadKind\x12\x19\n" +
 	"\x15READ_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10READ_KIND_LOOKUP\x10\x01\x12\x1c\n" +

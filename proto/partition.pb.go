@@ -59,6 +59,8 @@ type PartitionCommand struct {
 	ServedNanoseconds int64 `protobuf:"varint,42,opt,name=served_nanoseconds,json=servedNanoseconds,proto3" json:"served_nanoseconds,omitempty"`
 	// With mutation: unless zero, bounds the sum of the extended attribute values of the inode. Requires cluster version 2.
 	MaxXattrBytes uint32 `protobuf:"varint,43,opt,name=max_xattr_bytes,json=maxXattrBytes,proto3" json:"max_xattr_bytes,omitempty"`
+	// With mutation: a change of the size maintains the extended attribute trusted.rangefs.extended. Requires cluster version 2.
+	TracksContents bool `protobuf:"varint,80,opt,name=tracks_contents,json=tracksContents,proto3" json:"tracks_contents,omitempty"`
 	// Keeps every leader from granting the keys of `revoked` until they change. Requires cluster version 2.
 	WithholdKeys bool `protobuf:"varint,50,opt,name=withhold_keys,json=withholdKeys,proto3" json:"withhold_keys,omitempty"`
 	// Ends that for the keys that were withheld up to this index.
@@ -250,6 +252,13 @@ func (x *PartitionCommand) GetMaxXattrBytes() uint32 {
 		return x.MaxXattrBytes
 	}
 	return 0
+}
+
+func (x *PartitionCommand) GetTracksContents() bool {
+	if x != nil {
+		return x.TracksContents
+	}
+	return false
 }
 
 func (x *PartitionCommand) GetWithholdKeys() bool {
@@ -875,7 +884,8 @@ var File_partition_proto protoreflect.FileDescriptor
 const file_partition_proto_rawDesc = "" +
 	"\n" +
 	"\x0fpartition.proto\x12\arangefs\x1a\tcut.proto\x1a\n" +
-	"dump.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\xe7\t\n" +
+	"dump.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\x90\n" +
+	"\n" +
 	"\x10PartitionCommand\x12-\n" +
 	"\bmutation\x18\x01 \x01(\v2\x11.rangefs.MutationR\bmutation\x126\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x14.rangefs.CredentialsR\vcredentials\x12*\n" +
@@ -900,7 +910,8 @@ const file_partition_proto_rawDesc = "" +
 	"\x13renews_full_session\x18( \x01(\bR\x11renewsFullSession\x12*\n" +
 	"\x11keeps_later_times\x18) \x01(\bR\x0fkeepsLaterTimes\x12-\n" +
 	"\x12served_nanoseconds\x18* \x01(\x03R\x11servedNanoseconds\x12&\n" +
-	"\x0fmax_xattr_bytes\x18+ \x01(\rR\rmaxXattrBytes\x12#\n" +
+	"\x0fmax_xattr_bytes\x18+ \x01(\rR\rmaxXattrBytes\x12'\n" +
+	"\x0ftracks_contents\x18P \x01(\bR\x0etracksContents\x12#\n" +
 	"\rwithhold_keys\x182 \x01(\bR\fwithholdKeys\x122\n" +
 	"\x15expire_withheld_index\x183 \x01(\x04R\x13expireWithheldIndex\x12,\n" +
 	"\x12withheld_age_index\x186 \x01(\x04R\x10withheldAgeIndex\x128\n" +

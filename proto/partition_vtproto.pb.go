@@ -45,6 +45,7 @@ func (m *PartitionCommand) CloneVT() *PartitionCommand {
 	r.KeepsLaterTimes = m.KeepsLaterTimes
 	r.ServedNanoseconds = m.ServedNanoseconds
 	r.MaxXattrBytes = m.MaxXattrBytes
+	r.TracksContents = m.TracksContents
 	r.WithholdKeys = m.WithholdKeys
 	r.ExpireWithheldIndex = m.ExpireWithheldIndex
 	r.WithheldAgeIndex = m.WithheldAgeIndex
@@ -369,6 +370,9 @@ func (this *PartitionCommand) EqualVT(that *PartitionCommand) bool {
 		return false
 	}
 	if this.WithheldAgeNanoseconds != that.WithheldAgeNanoseconds {
+		return false
+	}
+	if this.TracksContents != that.TracksContents {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -737,6 +741,18 @@ func (m *PartitionCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TracksContents {
+		i--
+		if m.TracksContents {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.WithheldAgeNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WithheldAgeNanoseconds))
@@ -1631,6 +1647,9 @@ func (m *PartitionCommand) SizeVT() (n int) {
 	}
 	if m.WithheldAgeNanoseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WithheldAgeNanoseconds))
+	}
+	if m.TracksContents {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2594,6 +2613,26 @@ func (m *PartitionCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TracksContents", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TracksContents = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -102,7 +102,11 @@ func (s *Store) HasBytesToErase(ctx context.Context, fileSystem *client.FileSyst
 		return false, err
 	}
 	info, err := fileSystem.LstatAt(ctx, number, "")
-	return err == nil && uint64(stored.Size()) > info.Attributes.Size, err
+	if err != nil {
+		return false, err
+	}
+	end, err := fetchCommittedEnd(ctx, fileSystem, number, info.Attributes)
+	return err == nil && uint64(stored.Size()) > end, err
 }
 
 // EraseAbandoned removes such bytes, so that an extension reads as zeros. The size lock must be exclusive.
@@ -122,7 +126,11 @@ func (s *Store) EraseAbandoned(ctx context.Context, fileSystem *client.FileSyste
 	if err != nil {
 		return err
 	}
-	if err := s.Shrink(number, info.Attributes.Size); err != nil {
+	end, err := fetchCommittedEnd(ctx, fileSystem, number, info.Attributes)
+	if err != nil {
+		return err
+	}
+	if err := s.Shrink(number, end); err != nil {
 		return err
 	}
 	return content.file.Chmod(fileMode)

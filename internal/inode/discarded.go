@@ -6,6 +6,10 @@ import "encoding/binary"
 // truncation has discarded and that its data layer still stores.
 const DiscardedXattr = "trusted.rangefs.discarded"
 
+// ExtendedXattr is the unlisted extended attribute that holds the ByteRange which was added to a file without its data layer.
+// The next commit of a write removes it, so no committed byte is in that range.
+const ExtendedXattr = "trusted.rangefs.extended"
+
 // ClaimXattr is the extended attribute of the root directory in which mounts publish the state of their data directory.
 const ClaimXattr = "trusted.rangefs.claim"
 
@@ -17,6 +21,14 @@ type ByteRange struct{ Start, End uint64 }
 
 // IsEmpty reports whether the range has no offset.
 func (r ByteRange) IsEmpty() bool { return r.Start >= r.End }
+
+// MergeRange returns the smallest range that contains r, which must not be empty, and other.
+func (r ByteRange) MergeRange(other ByteRange) ByteRange {
+	if other.IsEmpty() {
+		return r
+	}
+	return ByteRange{min(r.Start, other.Start), max(r.End, other.End)}
+}
 
 // Encode returns Start and End as big-endian integers of 8 bytes.
 func (r ByteRange) Encode() []byte {

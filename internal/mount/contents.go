@@ -136,7 +136,11 @@ func (f *fileSystem) modifyContents(c call, number uint64, lockType int16, chang
 			return err
 		}
 		return f.tryLockSize(c.ctx, file, lockType, func() error {
-			if err := f.prepareWrite(c, file); err != nil {
+			info, err := f.statLocked(c.ctx, file)
+			if err != nil {
+				return err
+			}
+			if err := f.prepareWrite(c, file, info); err != nil {
 				return err
 			}
 			if lockType == syscall.F_WRLCK { // Such a change depends on the stored bytes.
@@ -144,7 +148,7 @@ func (f *fileSystem) modifyContents(c call, number uint64, lockType int16, chang
 					return err
 				}
 			}
-			if err := f.beginWrites(c.ctx, file, content); err != nil {
+			if err := f.beginWrites(c.ctx, file, content, info.Attributes.HasXattrs); err != nil {
 				return err
 			}
 			f.markDirty(file, c.caller)
@@ -155,12 +159,8 @@ func (f *fileSystem) modifyContents(c call, number uint64, lockType int16, chang
 
 // prepareWrite fails with errDiscardPending if a file has a discarded range. It also clears the set-user-ID and
 // set-group-ID bits, with which no other mount may execute the new contents.
-func (f *fileSystem) prepareWrite(c call, file *openFile) error {
+func (f *fileSystem) prepareWrite(c call, file *openFile, info client.FileInfo) (err error) {
 	const setGroupIDBits = syscall.S_ISGID | syscall.S_IXGRP
-	info, err := f.statLocked(c.ctx, file)
-	if err != nil {
-		return err
-	}
 	if info.Attributes.HasXattrs {
 		discarded, err := f.root.GetDiscarded(c.ctx, file.number)
 		if err = f.ignoreExpiry(c.ctx, file, err); err != nil || !discarded.IsEmpty() {

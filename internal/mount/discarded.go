@@ -20,6 +20,12 @@ func (f *fileSystem) getDiscarded(ctx context.Context, file *openFile) (discarde
 		return discarded, nil
 	}
 	discarded, err = f.root.GetDiscarded(ctx, file.number)
+	if err == nil && f.store != nil {
+		var abandoned client.ByteRange
+		if abandoned, err = f.store.FindAbandonedRange(ctx, f.root, file.number, file.contents.Load()); !abandoned.IsEmpty() {
+			discarded = abandoned.MergeRange(discarded)
+		}
+	}
 	if errors.Is(err, syscall.ESTALE) && file.hasIntactContents() {
 		return discarded, nil
 	}

@@ -120,7 +120,7 @@ func (file *openFile) releaseSizeLock() {
 }
 
 // beginWrites precedes each change of the contents, within lockSize.
-func (f *fileSystem) beginWrites(ctx context.Context, file *openFile, content *contents.File) error {
+func (f *fileSystem) beginWrites(ctx context.Context, file *openFile, content *contents.File, hasXattrs bool) error {
 	if file.dirtyLock != nil {
 		return nil
 	}
@@ -130,6 +130,9 @@ func (f *fileSystem) beginWrites(ctx context.Context, file *openFile, content *c
 	isAbandoned, err := f.store.HasBytesToErase(ctx, f.root, file.number, content)
 	if isAbandoned {
 		return errDiscardPending
+	}
+	if err == nil && hasXattrs {
+		err = ignoreStale(contents.RemoveExtendedRange(ctx, f.root, file.number))
 	}
 	if err == nil {
 		file.dirtyLock, err = f.store.BeginWrites(ctx, file.number, content)

@@ -90,6 +90,7 @@ func (f *fileSystem) commitSize(ctx context.Context, caller *caller, file *openF
 	if err := f.store.LogTruncation(number, change.Size); err != nil {
 		return client.Attributes{}, err
 	}
+	change.Fields |= client.FieldAbandonedErased
 	info, err := f.changeLocked(ctx, caller, file, change)
 	if err == nil && info.Attributes.HasLayout {
 		err = f.store.Shrink(number, change.Size) // The range omits the uncommitted writes of other mounts.

@@ -17,7 +17,7 @@ import (
 // writes and ls(1) for each file. After EOPNOTSUPP, ls stops asking.
 func isXattrSupported(name string) bool {
 	switch name {
-	case contents.StoreIDXattr, contents.ClaimXattr, contents.ClockXattr, contents.RestoresXattr, inode.DiscardedXattr, readOnlyXattr,
+	case contents.StoreIDXattr, contents.ClaimXattr, contents.ClockXattr, contents.RestoresXattr, inode.DiscardedXattr, inode.ExtendedXattr, readOnlyXattr,
 		"security.capability", "security.selinux", "system.posix_acl_access", "system.posix_acl_default":
 		return false
 	}

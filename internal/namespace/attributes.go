@@ -51,6 +51,9 @@ func (p *Planner) planSetAttributes(view LocalView) syscall.Errno {
 	if errno := ApplyAttributeChange(&attributes, operation.Change, operation.Caller, operation.Time); errno != 0 {
 		return errno
 	}
+	if operation.TracksContents {
+		p.planExtension(view, number, &attributes, previousSize)
+	}
 	if errno := p.planDiscard(view, number, &attributes, previousSize); errno != 0 {
 		return errno
 	}
@@ -65,6 +68,24 @@ func ApplyAttributeChange(attributes *inode.Attributes, change *pb.AttributeChan
 	return changeAttributes(attributes, change, caller, attributes.ChangeTime, hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_OPEN_FOR_WRITE))
 }
 
+// planExtension widens inode.ExtendedXattr, or removes it if the data layer changes the size.
+func (p *Planner) planExtension(view LocalView, number uint64, attributes *inode.Attributes, previousSize uint64) {
+	const dataLayerFields = pb.AttributeField_ATTRIBUTE_FIELD_LAYOUT | pb.AttributeField_ATTRIBUTE_FIELD_REQUIRE_NO_DISCARDED |
+		pb.AttributeField_ATTRIBUTE_FIELD_ABANDONED_ERASED
+	var earlier inode.ByteRange
+	if attributes.HasXattrs {
+		earlier = inode.DecodeByteRange(view.GetXattr(number, []byte(inode.ExtendedXattr)))
+	}
+	change, extended := p.operation.Change, inode.ByteRange{Start: previousSize, End: attributes.Size}
+	switch isFromDataLayer := hasField(change, dataLayerFields) || !hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_RECORD_DISCARDED); {
+	case isFromDataLayer && !earlier.IsEmpty():
+		p.addStep(pb.StepKind_STEP_KIND_REMOVE_XATTR, number).Name = []byte(inode.ExtendedXattr)
+	case !isFromDataLayer && attributes.HasLayout && !extended.IsEmpty():
+		step := p.addStep(pb.StepKind_STEP_KIND_SET_XATTR, number)
+		step.Name, step.Value, attributes.HasXattrs = []byte(inode.ExtendedXattr), extended.MergeRange(earlier).Encode(), true
+	}
+}
+
 // planDiscard widens the range that the data layer must erase, so that a later extension reads as zeros.
 func (p *Planner) planDiscard(view LocalView, number uint64, attributes *inode.Attributes, previousSize uint64) syscall.Errno {
 	change, discarded := p.operation.Change, inode.ByteRange{Start: attributes.Size, End: previousSize}
@@ -75,7 +96,7 @@ func (p *Planner) planDiscard(view LocalView, number uint64, attributes *inode.A
 			if requiresNone {
 				return syscall.EUCLEAN
 			}
-			discarded = inode.ByteRange{Start: min(discarded.Start, earlier.Start), End: max(discarded.End, earlier.End)}
+			discarded = discarded.MergeRange(earlier)
 		}
 	}
 	if isRecorded {

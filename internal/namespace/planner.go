@@ -32,6 +32,8 @@ type Operation struct {
 	Time int64
 	// MaxXattrBytes bounds the sum of the extended attribute values of an inode, unless it is zero.
 	MaxXattrBytes int
+	// TracksContents makes a change of the size maintain inode.ExtendedXattr.
+	TracksContents bool
 }
 
 // Result is the outcome of a mutation.

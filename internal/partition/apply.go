@@ -195,6 +195,7 @@ func (a *Applier) executeMutation(p *Partition, entry Entry) Outcome {
 
 	planner := &a.planner
 	operation := namespace.Operation{Mutation: &a.mutation, Caller: &a.credentials, ClientID: a.session.ClientId, Time: entry.Time, MaxXattrBytes: int(a.command.MaxXattrBytes)}
+	operation.TracksContents = a.command.TracksContents
 	a.view = p.NewView()
 	if namespace.ChangesEntries(a.mutation.Kind) {
 		planner.PlanEntryChange(&a.view, operation)

@@ -1,0 +1,72 @@
+package mount
+
+import (
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+)
+
+// abandonWrite kills a mount that has written 6 bytes to /frame, and returns the committed ones, which it reads from path.
+func (f fixture) abandonWrite(t *testing.T, path string) string {
+	f.waitForClusterVersion2()
+	victim := f.mount()
+	writeAt(t, openFile(t, victim.Path("frame"), os.O_CREATE|os.O_WRONLY), "former", 0)
+	victim.Stop(syscall.SIGKILL)
+	committed, err := os.ReadFile(path) // It is empty unless the kill took 3 s.
+	require.NoError(t, err)
+	return string(committed)
+}
+
+func TestAPIExtensionHidesAbandonedWrites(t *testing.T) {
+	f := startSerialFixture(t)
+	path, fileSystem := f.mount().Path("frame"), f.openFileSystem()
+	committed := f.abandonWrite(t, path)
+	for _, size := range []int64{7, 9, 8} {
+		require.NoError(t, fileSystem.Truncate(t.Context(), "/frame", size))
+	}
+	expected := committed + strings.Repeat("\x00", 8-len(committed))
+	requireText(t, expected, f.mount("-o", "ro").Path("frame"))
+	requireText(t, expected, path)
+	writer := openFile(t, path, os.O_WRONLY)
+	writeAt(t, writer, "!", 7)
+	require.NoError(t, writer.Close())
+	requireText(t, expected[:7]+"!", path)
+	extended, err := fileSystem.WithCredentials(client.Credentials{}).GetExtendedRange(t.Context(), getStatus(t, path).Ino)
+	require.NoError(t, err)
+	require.True(t, extended.IsEmpty())
+}
+
+func TestAPIExtensionKeepsCommitOfFirstRelease(t *testing.T) {
+	f := startSerialFixture(t)
+	path, fileSystem := f.mount().Path("frame"), f.openFileSystem()
+	f.abandonWrite(t, path)
+	require.NoError(t, fileSystem.Truncate(t.Context(), "/frame", 8))
+	writeFile(t, f.listContentFiles()[0], "released") // These two steps are the write of a mount of the first release.
+	_, err := fileSystem.SetAttr(t.Context(), "/frame", client.AttributeChange{Fields: client.FieldSize | client.FieldGrowOnly, Size: 8})
+	require.NoError(t, err)
+	require.NoError(t, fileSystem.Truncate(t.Context(), "/frame", 9))
+	requireText(t, "released\x00", path)
+	writeAt(t, openFile(t, path, os.O_WRONLY), "!", 8)
+	requireText(t, "released!", path)
+}
+
+func TestAPIExtensionKeepsWritesOfRunningMount(t *testing.T) {
+	f := startSerialFixture(t)
+	f.waitForClusterVersion2()
+	victim, path, fileSystem := f.mount(), f.mount().Path("frame"), f.openFileSystem()
+	writer := openFile(t, victim.Path("frame"), os.O_CREATE|os.O_WRONLY)
+	writeAt(t, writer, "a", 0)
+	require.NoError(t, fileSystem.Truncate(t.Context(), "/frame", 2))
+	requireText(t, "a\x00", path)
+	require.NoError(t, writer.Sync())
+	require.NoError(t, fileSystem.Truncate(t.Context(), "/frame", 3))
+	writeAt(t, writer, "b", 2)
+	require.NoError(t, openFile(t, path, os.O_RDONLY).Sync())
+	victim.Stop(syscall.SIGKILL)
+	requireText(t, "a\x00b", path)
+}
