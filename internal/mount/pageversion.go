@@ -35,6 +35,13 @@ func (v *pageVersion) recordOwnChange(previousChangeTime, changeTime int64) {
 	v.changeTime.CompareAndSwap(previousChangeTime, changeTime)
 }
 
+// markStale follows a failed write-back, whose pages the kernel keeps as clean ones.
+func (v *pageVersion) markStale() {
+	if v.changeTime.Load() != 0 {
+		v.changeTime.Store(-1)
+	}
+}
+
 // dropStalePages drops the pages of a file unless they are as new as changeTime. It returns false, and does nothing, if
 // their version is unknown.
 func (f *fileSystem) dropStalePages(ctx context.Context, nodeID uint64, file *openFile, changeTime int64) bool {

@@ -150,7 +150,10 @@ func (f *fileSystem) retryWriteback(c call, in *fuse.WriteIn, data []byte) error
 		return nil
 	}
 	// The kernel reports the failure only to the first close(2), which may be that of a reader.
-	return f.lockFile(context.WithoutCancel(c.ctx), in.NodeId, func(file *openFile) error { return f.recordWritebackError(file, err) })
+	return f.lockFile(context.WithoutCancel(c.ctx), in.NodeId, func(file *openFile) error {
+		file.pageVersion.markStale()
+		return f.recordWritebackError(file, err)
+	})
 }
 
 // waitForWritebacks waits for the deferred write-backs of a file. Only a ctx that can end has a timeout.

@@ -53,3 +53,21 @@ func TestStorageErrorsReachTheWriter(t *testing.T) {
 		require.NoError(t, errors.Join(writeDurably(otherPath, os.O_APPEND, "new"), compareText(t, "oldnew", otherPath), os.Remove(path)))
 	}
 }
+
+func TestOpenDropsPagesOfFailedWriteback(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startSerialFixture(t)
+	var storage *writebackStorage
+	f.dataDirectory, storage = mountWritebackStorage(t)
+	path := f.mount().Path("file")
+	writeFile(t, path, "old")
+	file := openFile(t, path, os.O_RDWR)
+	storage.writeErrno.Store(uintptr(syscall.ENOSPC))
+	copy(mapFile(t, file, 3), "new")
+	err := file.Sync()
+	storage.writeErrno.Store(0)
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	text, err := readWithSendfile(t, openFile(t, path, os.O_RDONLY))
+	require.NoError(t, err)
+	require.Equal(t, "old", text)
+}
