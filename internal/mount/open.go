@@ -24,6 +24,9 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 			opened.isOpened = true
 			defer f.threads.recordLookup(c.threadID, &opened) // The retry continues with O_TRUNC.
 		}
+		if file := f.files.find(in.NodeId); file != nil {
+			f.clearExcessSize(c.ctx, file)
+		}
 		var name string
 		if c.thread.lookup.number == in.NodeId {
 			name = c.thread.lookup.name

@@ -67,6 +67,25 @@ func (f *fileSystem) waitForPaddedReads(c call, file *openFile, isKernelSizeTooL
 	maps.DeleteFunc(file.paddedReads, func(threadID uint32, read paddedRead) bool { return reads[threadID] == read })
 }
 
+// clearExcessSize ends the refusal of short reads if the kernel has applied each append below its size, and then a smaller size.
+func (f *fileSystem) clearExcessSize(ctx context.Context, file *openFile) {
+	file.padding.Lock()
+	seenAt := file.excessSizeSeenAt
+	file.padding.Unlock()
+	if time.Since(seenAt) >= maxReplyDelay {
+		return
+	}
+	waitContext, cancel := context.WithTimeout(ctx, maxLockedWait)
+	defer cancel()
+	cached := f.waitForInodeLock(ctx, file.number, waitContext.Done())
+	attributes, err := f.fetchAttributes(ctx, file.number)
+	file.padding.Lock()
+	defer file.padding.Unlock()
+	if err == nil && cached.Ino == file.number && cached.Size <= attributes.Size && file.excessSizeSeenAt.Equal(seenAt) {
+		file.excessSizeSeenAt = time.Time{}
+	}
+}
+
 func (file *openFile) hasPaddingBelow(size uint64) bool {
 	file.padding.Lock()
 	defer file.padding.Unlock()

@@ -76,18 +76,21 @@ func (f *fileSystem) lookUpPrivateName(c call, number uint64, out *fuse.EntryOut
 }
 
 // waitForInodeLock returns once the kernel's lock of an open file has been free, or expired is closed. The caller of a
-// SETATTR or a LINK holds it until it has applied the reply.
-func (f *fileSystem) waitForInodeLock(ctx context.Context, number uint64, expired <-chan struct{}) {
-	unlocked := make(chan struct{})
+// SETATTR or a LINK holds it until it has applied the reply. The result is the kernel's status afterwards, or zero.
+func (f *fileSystem) waitForInodeLock(ctx context.Context, number uint64, expired <-chan struct{}) (status unix.Statx_t) {
+	unlocked := make(chan unix.Statx_t, 1)
 	go func() {
 		if descriptor, err := f.openKernelInode(context.WithoutCancel(ctx), number); err == nil {
-			defer close(unlocked)
-			defer descriptor.Close()
-			_ = unix.Removexattr(fmt.Sprint("/proc/self/fd/", descriptor.Fd()), "security.capability") // It takes that lock, and then always fails.
+			path := fmt.Sprint("/proc/self/fd/", descriptor.Fd())
+			_ = unix.Removexattr(path, "security.capability") // It takes that lock, and then always fails.
+			cached := readCachedStatus(path)
+			descriptor.Close()
+			unlocked <- cached
 		}
 	}()
 	select {
-	case <-unlocked:
+	case status = <-unlocked:
 	case <-expired:
 	}
+	return status
 }

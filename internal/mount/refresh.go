@@ -50,5 +50,6 @@ func (f *fileSystem) refreshKernel(c call, file *openFile) {
 		if file.kernelSizes.reduceUpperBound(attributes.Size) {
 			f.lowerKernelSize(ctx, c.threadID, file, &attributes)
 		}
+		f.clearExcessSize(ctx, file)
 	}
 }
