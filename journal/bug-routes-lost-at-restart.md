@@ -18,9 +18,10 @@ Each server stores them in its metadata, in the background. A stale route is saf
 
 ## Cost
 
-A change rewrites all routes of the server, compressed, at most ten times per second and 0.5 MB/s before compression. Above 1 MiB
-after compression they are not saved, and the server logs that.
+A change rewrites all routes of the server, compressed, at most ten times per second and 0.5 MB/s before compression. Above 32 MiB
+after compression they are not saved, and the server logs that. That limit was first 1 MiB, which a review by a model found too low
+for a large cluster.
 
 ## Test
 
-`TestRoutesSurviveARestartWithoutManagers`.
+`TestRoutesSurviveARestartWithoutManagers`, `TestLargeMetadataSurvivesTheReleaseOfItsSegment`.

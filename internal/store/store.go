@@ -37,7 +37,7 @@ var (
 
 const (
 	maxBacklogBytes  = 64 << 20
-	maxMetadataBytes = 1 << 20
+	maxMetadataBytes = maxBacklogBytes / 2
 	// closeTimeout bounds the wait of Close for queued writes on a stalled or full disk.
 	closeTimeout = time.Second
 )
@@ -272,7 +272,7 @@ func (s *Store) GetMetadata(key string) ([]byte, bool) {
 	return value, isFound
 }
 
-// PutMetadata stores a small value and waits until it is durable.
+// PutMetadata stores a value and waits until it is durable.
 func (s *Store) PutMetadata(key string, value []byte) error {
 	if err := s.QueueMetadata(key, value); err != nil {
 		return err
@@ -280,7 +280,7 @@ func (s *Store) PutMetadata(key string, value []byte) error {
 	return s.log.Flush()
 }
 
-// QueueMetadata stores a small value with the next write of the WAL, and does not wait for it.
+// QueueMetadata stores a value with the next write of the WAL, and does not wait for it.
 func (s *Store) QueueMetadata(key string, value []byte) error {
 	if size := len(key) + len(value); size > maxMetadataBytes {
 		return fmt.Errorf("metadata %q has %d bytes; the limit is %d", key, size, maxMetadataBytes)
