@@ -29,3 +29,21 @@ func TestMovedManagersElectALeaderAfterACommonRestart(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+// The moved manager has the longer log, so it leads before any record has its address.
+func TestLeaderAtAnUnlistedAddressServes(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		lagging, moved := c.Managers()[0], c.Managers()[2]
+		lagging.Kill()
+		_, err := c.Admin.CreateFileSystem(t.Context(), "before", nil)
+		require.NoError(t, err)
+		c.Managers()[1].Kill()
+		moved.Kill()
+		lagging.Address, moved.Address = moved.Address, moved.Name+":7001"
+		restartNodes([]*testcluster.Node{lagging, moved})
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		_, err = c.Admin.CreateFileSystem(ctx, "after", nil)
+		require.NoError(t, err)
+	})
+}

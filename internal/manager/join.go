@@ -80,7 +80,7 @@ func (m *manager) deleteQuarantined() {
 }
 
 func (m *manager) learnManagers(members []*pb.GroupMember) {
-	var addresses []string
+	addresses := []string{m.getAddress()} // A leader that has moved must register its address with itself.
 	for _, member := range members {
 		addresses = append(addresses, member.Address)
 	}
