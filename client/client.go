@@ -108,6 +108,9 @@ type Client struct {
 	cache       *lease.Cache // nil if disabled
 	counters    counters
 	isPinned    atomic.Bool
+	// managersHash is that of the configured addresses, or of those last learned. No fetch starts before nextManagersFetchAt.
+	managersHash        atomic.Uint32
+	nextManagersFetchAt atomic.Int64
 
 	// lifetime ends at Close, which then waits for the goroutines in tasks.
 	lifetime    context.Context
@@ -153,6 +156,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		}
 	}
 	poolConfig := rpc.PoolConfig{SharesPolling: !config.DisableSharedPolling}
+	c.managersHash.Store(admin.HashAddresses(config.Managers))
 	if config.EnablePathCache && !config.DisablePathCache {
 		c.cache = lease.NewCache(cmp.Or(config.PathCacheEntries, DefaultPathCacheEntries))
 		poolConfig.OnPush = c.handleRevocation

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mulberry-render-works/rangefs/internal/admin"
 	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
 	pb "github.com/mulberry-render-works/rangefs/proto"
@@ -33,12 +34,32 @@ func (c *Client) discoverManagers(ctx context.Context) {
 			continue
 		}
 		for _, address := range state.chooseRouteServers("") {
-			var reply pb.RouteDelta
-			err := c.pool.Call(ctx, address, rpc.Method(pb.Method_METHOD_GET_ROUTE), &pb.RouteRequest{FileSystemId: state.id, RequestsManagers: true}, &reply)
-			if err == nil && len(reply.ManagerAddresses) > 0 {
-				c.managers.LearnManagers(reply.ManagerAddresses)
+			if c.fetchManagers(ctx, state.id, address) {
 				return
 			}
 		}
 	}
+}
+
+// observeManagersHash learns of replaced managers while a server still answers.
+func (c *Client) observeManagersHash(fileSystemID uint64, address string, hash uint32) {
+	if hash == 0 || hash == c.managersHash.Load() {
+		return
+	}
+	now, next := c.clock.Now(), c.nextManagersFetchAt.Load()
+	if int64(now) >= next && c.nextManagersFetchAt.CompareAndSwap(next, int64(now+managerDiscoveryInterval)) {
+		c.startTask(managerDiscoveryInterval, func(ctx context.Context) { c.fetchManagers(ctx, fileSystemID, address) })
+	}
+}
+
+// fetchManagers reports whether it has learned the managers' addresses from the server at address.
+func (c *Client) fetchManagers(ctx context.Context, fileSystemID uint64, address string) bool {
+	var reply pb.RouteDelta
+	err := c.pool.Call(ctx, address, rpc.Method(pb.Method_METHOD_GET_ROUTE), &pb.RouteRequest{FileSystemId: fileSystemID, RequestsManagers: true}, &reply)
+	if err != nil || len(reply.ManagerAddresses) == 0 {
+		return false
+	}
+	c.managers.LearnManagers(reply.ManagerAddresses)
+	c.managersHash.Store(admin.HashAddresses(reply.ManagerAddresses))
+	return true
 }

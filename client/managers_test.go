@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,6 +20,27 @@ func TestClientLearnsReplacedManagersFromServers(t *testing.T) {
 			defer dialed.Close()
 			fileSystem, err := dialed.OpenFileSystem(f.ctx, fileSystemName)
 			require.NoError(t, err)
+			manager.Kill()
+			require.NoError(t, getError(fileSystem.StatFS(f.ctx)))
+			manager.Start()
+		}
+	})
+}
+
+func TestClientLearnsManagersBeforeItNeedsThem(t *testing.T) {
+	runWithDefaults(t, func(t *testing.T, f *fixture) {
+		for _, manager := range f.Managers() {
+			config := client.Config{Managers: []string{manager.Address}, Network: f.Network.Host("client-of-" + manager.Name), Clock: clock.Virtual{}}
+			dialed, err := client.Dial(f.ctx, config)
+			require.NoError(t, err)
+			defer dialed.Close()
+			fileSystem, err := dialed.OpenFileSystem(f.ctx, fileSystemName)
+			require.NoError(t, err)
+			f.check(fileSystem.Stat(f.ctx, "/"))
+			time.Sleep(time.Second)
+			for _, server := range f.Servers() {
+				f.Network.Cut("client-of-"+manager.Name, server.Name)
+			}
 			manager.Kill()
 			require.NoError(t, getError(fileSystem.StatFS(f.ctx)))
 			manager.Start()

@@ -199,6 +199,7 @@ func (o *operation) waitForPass(x *exchange, deadline time.Duration) (router.Out
 	}
 	if err == nil {
 		c.pinCluster(o.ctx, outcome.Address)
+		c.observeManagersHash(o.id, outcome.Address, x.response.ManagersHash)
 		o.observeResponse(x.entry.PartitionId, outcome.Address, &x.response, x.pass.StartedAt())
 		o.applyLeaseStatus(x, outcome)
 	}

@@ -304,6 +304,8 @@ type Response struct {
 	Deferred []byte `protobuf:"bytes,21,opt,name=deferred,proto3" json:"deferred,omitempty"`
 	// The count of recoveries of the partition. Each can shorten the log, so only indexes with equal counts are comparable.
 	RecoveryCount uint64 `protobuf:"varint,22,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
+	// admin.HashAddresses of the managers' addresses that the server knows, or zero.
+	ManagersHash  uint32 `protobuf:"fixed32,23,opt,name=managers_hash,json=managersHash,proto3" json:"managers_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,6 +494,13 @@ func (x *Response) GetRecoveryCount() uint64 {
 	return 0
 }
 
+func (x *Response) GetManagersHash() uint32 {
+	if x != nil {
+		return x.ManagersHash
+	}
+	return 0
+}
+
 var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
@@ -514,7 +523,7 @@ const file_request_proto_rawDesc = "" +
 	"\vtransaction\x18\t \x01(\v2\x1b.rangefs.TransactionRequestR\vtransaction\x12'\n" +
 	"\x06freeze\x18\n" +
 	" \x01(\v2\x0f.rangefs.FreezeR\x06freeze\x12&\n" +
-	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\x98\x06\n" +
+	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\xbd\x06\n" +
 	"\bResponse\x12'\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x0f.rangefs.StatusR\x06status\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12#\n" +
@@ -541,7 +550,8 @@ const file_request_proto_rawDesc = "" +
 	"\afetched\x18\x13 \x03(\v2\x10.rangefs.FetchedR\afetched\x12)\n" +
 	"\aresults\x18\x14 \x03(\v2\x0f.rangefs.ResultR\aresults\x12\x1a\n" +
 	"\bdeferred\x18\x15 \x01(\fR\bdeferred\x12%\n" +
-	"\x0erecovery_count\x18\x16 \x01(\x04R\rrecoveryCount*\x8e\x02\n" +
+	"\x0erecovery_count\x18\x16 \x01(\x04R\rrecoveryCount\x12#\n" +
+	"\rmanagers_hash\x18\x17 \x01(\aR\fmanagersHash*\x8e\x02\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x01\x12\x15\n" +

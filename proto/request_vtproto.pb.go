@@ -5,6 +5,7 @@
 package proto
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -72,6 +73,7 @@ func (m *Response) CloneVT() *Response {
 	r.Message = m.Message
 	r.IntentIndex = m.IntentIndex
 	r.RecoveryCount = m.RecoveryCount
+	r.ManagersHash = m.ManagersHash
 	if rhs := m.Attributes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -333,6 +335,9 @@ func (this *Response) EqualVT(that *Response) bool {
 	if this.RecoveryCount != that.RecoveryCount {
 		return false
 	}
+	if this.ManagersHash != that.ManagersHash {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -524,6 +529,14 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ManagersHash != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ManagersHash))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xbd
 	}
 	if m.RecoveryCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryCount))
@@ -859,6 +872,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.RecoveryCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryCount))
+	}
+	if m.ManagersHash != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1944,6 +1960,16 @@ func (m *Response) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 23:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ManagersHash", wireType)
+			}
+			m.ManagersHash = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ManagersHash = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,8 +6,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -88,6 +90,11 @@ func (c *Client) LearnManagers(managers []string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.addresses = addresses
+}
+
+// HashAddresses returns a nonzero hash of addresses that does not depend on their order.
+func HashAddresses(addresses []string) uint32 {
+	return max(crc32.ChecksumIEEE([]byte(strings.Join(slices.Sorted(slices.Values(addresses)), ","))), 1)
 }
 
 // chooseAddress returns the address to try next and the count of known addresses.

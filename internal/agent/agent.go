@@ -48,6 +48,7 @@ type Agent struct {
 	// term and addressVersion are the highest that the managers have stated.
 	term, addressVersion atomic.Uint64
 	memoryState          atomic.Int32
+	managersHash         atomic.Uint32
 	catalog              atomic.Pointer[pb.ClusterCatalog]
 	// saveRequests has a value if unsavedKeys may have an element.
 	saveRequests chan struct{}

@@ -64,6 +64,7 @@ func (a *Agent) runHeartbeats(ctx context.Context) error {
 	}
 	l := &heartbeatLoop{Agent: a, reporter: newReporter(a), runID: rand.Uint64() | 1, isReset: true}
 	l.managers = a.Node.ListStoredManagers()
+	l.publishManagersHash()
 	l.loadQuarantinedIDs()
 	limiter := rate.NewLimiter(maxScanRate, maxScanBurst)
 	timer := time.NewTimer(0)
@@ -243,9 +244,19 @@ func (l *heartbeatLoop) applyResult(ctx context.Context, heartbeat *pb.ServerHea
 		if err := l.Node.StoreManagers(l.managers); err != nil {
 			l.Node.Logger.Warn("cannot save the addresses of the managers", "error", err)
 		}
+		l.publishManagersHash()
 	}
 	return nil
 }
+
+func (a *Agent) publishManagersHash() {
+	if addresses := a.Node.ListStoredManagers(); len(addresses) > 0 {
+		a.managersHash.Store(admin.HashAddresses(addresses))
+	}
+}
+
+// GetManagersHash returns the value of pb.Response.ManagersHash.
+func (a *Agent) GetManagersHash() uint32 { return a.managersHash.Load() }
 
 func (l *heartbeatLoop) loadQuarantinedIDs() {
 	reports, err := l.Node.Store.ListQuarantined()

@@ -170,6 +170,7 @@ func (e *exchange) reply() {
 func (e *exchange) queueReply() {
 	if e.replica != nil {
 		e.response.AppliedIndex, e.response.RecoveryCount = e.replica.appliedIndex.Load(), e.replica.countRecoveries()
+		e.response.ManagersHash = e.server.agent.GetManagersHash()
 		if version := e.replica.fileSystem.routes.GetRoute().Version(); version > e.request.RouteVersion {
 			e.response.RouteVersion = version
 		}
