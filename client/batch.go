@@ -84,7 +84,7 @@ func (o *operation) runStatRound(directory uint64, paths []string, indexes []int
 			results[index] = newResult("stat", paths[index], entry, err)
 		}
 	})
-	o.fetchAttributes(remote, false, func(x *exchange, position int) {
+	o.fetchAttributes(remote, func(x *exchange, position int) {
 		_, name := splitLast(paths[remoteIndexes[position]])
 		x.addNameCondition(snapshot, 0, name)
 	}, func(position int, err error) {

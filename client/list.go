@@ -93,19 +93,7 @@ func (o *operation) readPageAt(directory uint64, path string, options ListOption
 	return page, err
 }
 
-// errListingOutdated means that an inode of another partition may have lost its name since the page was read.
-var errListingOutdated = errors.New("the page must be read again")
-
-// readPage may take two rounds, because a partition may refuse a name condition once although the name is intact.
 func (o *operation) readPage(directory resolvedInode, options ListOptions) (Page, error) {
-	page, err := o.tryReadPage(directory, options, false)
-	if errors.Is(err, errListingOutdated) {
-		return o.tryReadPage(directory, options, true)
-	}
-	return page, err
-}
-
-func (o *operation) tryReadPage(directory resolvedInode, options ListOptions, isLastRound bool) (Page, error) {
 	if len(options.After) > inode.MaxNameLength {
 		return Page{}, syscall.ENAMETOOLONG
 	}
@@ -120,7 +108,6 @@ func (o *operation) tryReadPage(directory resolvedInode, options ListOptions, is
 	defer o.client.releaseExchange(x)
 	x.setInodeRead(kind, directory, options.After).Limit = uint32(limit)
 	x.read.IncludesUncheckedNames = options.IncludesUncheckedNames
-	indexes := o.getIndexSnapshot()
 	if err := o.execute(x); err != nil {
 		return Page{}, err
 	}
@@ -130,7 +117,7 @@ func (o *operation) tryReadPage(directory resolvedInode, options ListOptions, is
 	}
 	page := Page{Directory: directory.Inode, Entries: entries, HasMore: x.response.HasMore, Next: entries[len(entries)-1].name}
 	if !options.NamesOnly {
-		if err = o.addRemoteAttributes(&page, indexes, isLastRound); err != nil {
+		if err = o.addRemoteAttributes(&page); err != nil {
 			return Page{}, err
 		}
 	}
@@ -166,8 +153,8 @@ func decodeListing(listing []byte, buffer []DirEntry) ([]DirEntry, error) {
 }
 
 // addRemoteAttributes completes the entries whose inodes are in other partitions, and removes those that
-// were unlinked or renamed meanwhile. indexes precedes the read of page.
-func (o *operation) addRemoteAttributes(page *Page, indexes indexSnapshot, isLastRound bool) error {
+// were unlinked meanwhile.
+func (o *operation) addRemoteAttributes(page *Page) error {
 	var remote []*DirEntry
 	for index := range page.Entries {
 		if !page.Entries[index].HasAttributes {
@@ -186,13 +173,9 @@ func (o *operation) addRemoteAttributes(page *Page, indexes indexSnapshot, isLas
 		}
 	}
 	var firstError error
-	o.fetchAttributes(remote, isLastRound, func(x *exchange, index int) {
-		x.addNameCondition(indexes, page.Directory, remote[index].name)
-	}, func(index int, err error) {
+	o.fetchAttributes(remote, func(*exchange, int) {}, func(index int, err error) {
 		entry := remote[index]
-		if errors.Is(err, errIndirect) && !isLastRound {
-			err = errListingOutdated
-		} else if errors.Is(err, errIndirect) || errors.Is(err, syscall.ESTALE) {
+		if errors.Is(err, syscall.ESTALE) {
 			name := entry.name
 			*entry, err = o.stat(page.Directory, name, keepSymlink)
 			entry.name = name

@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 
 	"github.com/mulberry-render-works/rangefs/internal/inode"
@@ -13,9 +12,8 @@ import (
 const maxInodesPerRead = 1024
 
 // fetchAttributes fills in the attributes of entries, with one request per partition, and reports each failure.
-// addCondition is called for each entry of each request. With splitsRefused, the entries of a request whose condition
-// fails are read one by one, so that only those which have lost their names fail.
-func (o *operation) fetchAttributes(entries []*DirEntry, splitsRefused bool, addCondition func(x *exchange, index int), handleError func(index int, err error)) {
+// addCondition is called for each entry of each request.
+func (o *operation) fetchAttributes(entries []*DirEntry, addCondition func(x *exchange, index int), handleError func(index int, err error)) {
 	groups := o.groupByPartition(entries)
 	var omitted []int
 	o.runPipeline(len(groups), func(position int, x *exchange) error {
@@ -28,10 +26,6 @@ func (o *operation) fetchAttributes(entries []*DirEntry, splitsRefused bool, add
 		}
 		return nil
 	}, func(position int, x *exchange, err error) {
-		if splitsRefused && errors.Is(err, errIndirect) {
-			omitted = append(omitted, groups[position]...)
-			return
-		}
 		rest := x.response.Value
 		for _, index := range groups[position] {
 			var encoded []byte

@@ -1,4 +1,4 @@
-# A listing showed attributes from after a rename
+# A listing shows attributes from after a rename
 
 ## Found by
 
@@ -13,16 +13,22 @@ With no fault, 1,763 of 39,658 listings showed a name with a size that its file 
 A listing read the inodes of other partitions by number, without the condition on the name that
 [other calls by path](bug-call-acts-on-renamed-file.md) have.
 
-## Fix
+## Open
 
-Those reads carry the condition. After a refusal the client reads the page again. After a second one it pipelines a read per inode, and
-looks up the names that are refused then. Looking up every name of a refused request was rejected: one renamed file would cost up to 1,024
-lookups in turn.
+One fix was landed and undone. Those reads carried the condition. After a refusal the client read the page again, and after a second one
+it looked up the refused names. That gave 0 wrong sizes in 44,306 listings, and two worse bugs:
+
+- A file that was renamed within the directory lost its old entry, and the page lacked the new one, so a listing of one page showed neither
+  name. `TestCapsWithDelayedHeartbeatsAndManagerKills` failed in 11 of 51 runs.
+- Listings overflowed a partition's table of 16,384 watched names, on which the conditions of other reads depend.
+
+Reading the page until no condition fails would never end in a busy directory. A fix needs the attributes that an inode had when it lost
+its name, which no partition keeps.
 
 ## Cost
 
-A page takes twice the round trips if a partition of its inodes has had a rename or an unlink that the client has not seen.
+None.
 
 ## Test
 
-`TestListingShowsNoAttributesFromAfterARename`.
+`TestKnownBugListingShowsAttributesFromAfterARename`.
