@@ -13,10 +13,12 @@ import (
 const addressCheckTimeout = 1900 * time.Millisecond
 
 // registerServer commits the record of sender. It can outlast the heartbeat that asks for it, so that a slow handshake
-// only delays the registration to the next one.
-func (m *manager) registerServer(runContext context.Context, sender *pb.ServerRecord) error {
-	if err := m.checkAdvertiseAddress(runContext, sender); err != nil {
-		return err
+// only delays the registration to the next one. A manager that forwards a heartbeat has checked the address.
+func (m *manager) registerServer(runContext context.Context, conn connection, sender *pb.ServerRecord) error {
+	if _, isForwarded := conn.(forwardedConnection); !isForwarded {
+		if err := m.checkAdvertiseAddress(runContext, sender); err != nil {
+			return err
+		}
 	}
 	ctx, cancel := context.WithTimeout(runContext, requestTimeout)
 	defer cancel()

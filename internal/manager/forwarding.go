@@ -3,6 +3,7 @@ package manager
 import (
 	"context"
 
+	"github.com/mulberry-render-works/rangefs/internal/manager/state"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -27,7 +28,7 @@ func (m *manager) serveHeartbeat(ctx context.Context, conn *rpc.ServerConn, hear
 		}
 		return result, err
 	})
-	if reply.LeaderAddress == "" || !heartbeat.AllowsForwarding || conn.Peer().StoreID != storeID {
+	if reply.LeaderAddress == "" || !heartbeat.AllowsForwarding || conn.Peer().StoreID != storeID || !m.hasValidAddress(ctx, heartbeat.Server) {
 		return reply
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
@@ -38,4 +39,16 @@ func (m *manager) serveHeartbeat(ctx context.Context, conn *rpc.ServerConn, hear
 		return reply
 	}
 	return forwarded
+}
+
+// hasValidAddress reports whether sender is registered with its advertise address, or answers there.
+func (m *manager) hasValidAddress(ctx context.Context, sender *pb.ServerRecord) bool {
+	if state.ValidateServer(sender) != nil {
+		return false
+	}
+	m.mutex.Lock()
+	stored := m.state.Servers[sender.StoreId]
+	isRegistered := stored != nil && stored.IsCurrent() && stored.Record.Address == sender.Address
+	m.mutex.Unlock()
+	return isRegistered || m.checkAdvertiseAddress(ctx, sender) == nil
 }

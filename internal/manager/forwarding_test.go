@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 )
 
@@ -26,5 +27,19 @@ func TestGrowthContinuesWhileAServerCannotReachTheLeader(t *testing.T) {
 		server.Kill() // Only the end of a direct connection shows this at once.
 		time.Sleep(time.Second)
 		require.False(t, c.areAllServersLive())
+	})
+}
+
+func TestServerRegistersWhileItCannotReachTheLeader(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		original := c.listServers().Servers[0]
+		c.Network.Host("added")
+		c.Network.Cut("added", c.getManagerLeader().Name)
+		require.NoError(t, c.runMisconfiguredServer("added", original.Name, original.Address, memorydisk.New(7)))
+		require.Equal(t, original.StoreId, c.listServers().Servers[0].StoreId, "a cloned configuration evicted the server")
+		require.NoError(t, c.runMisconfiguredServer("added", "added", "added:7001", memorydisk.New(8)))
+		require.Len(t, c.listServers().Servers, 3, "a wrong advertise address was registered")
+		require.NoError(t, c.runMisconfiguredServer("added", "added", "added:7000", memorydisk.New(9)))
+		require.Len(t, c.listServers().Servers, 4)
 	})
 }
