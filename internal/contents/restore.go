@@ -102,6 +102,8 @@ func (s *Store) findOwnRestore() *restore {
 func (s *Store) findRestoreConflict(published claim, record ownerRecord) string {
 	own := s.findOwnRestore()
 	switch {
+	case record.Owner == s.owner && slices.ContainsFunc(s.restores, func(r restore) bool { return r.Start < r.End && s.hasLostTimes(record, r.End) }):
+		return "it was copied after a restore without its modification times, so contents that are later than the dump cannot be recognized"
 	case record.Owner == s.owner || published.Owner == s.owner:
 	case own == nil && s.hasOtherOwner(record):
 		return "the load did not record the time of its dump, so later contents cannot be recognized"
@@ -141,7 +143,7 @@ func (s *Store) findEarlierCopy(ctx context.Context, fileSystem *client.FileSyst
 
 // hasLostTimes reports whether mounts.lock has a new time, or in a store without an owner record, every entry has.
 func (s *Store) hasLostTimes(record ownerRecord, dumpTime int64) bool {
-	if s.hasOtherOwner(record) {
+	if record.Owner != (ownerID{}) {
 		info, err := os.Stat(s.getMountLockPath())
 		return err == nil && info.ModTime().UnixNano() > max(dumpTime, record.Fingerprint.ChangeTime)
 	}
