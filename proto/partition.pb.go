@@ -59,7 +59,8 @@ type PartitionCommand struct {
 	ServedNanoseconds int64 `protobuf:"varint,42,opt,name=served_nanoseconds,json=servedNanoseconds,proto3" json:"served_nanoseconds,omitempty"`
 	// With mutation: unless zero, bounds the sum of the extended attribute values of the inode. Requires cluster version 2.
 	MaxXattrBytes uint32 `protobuf:"varint,43,opt,name=max_xattr_bytes,json=maxXattrBytes,proto3" json:"max_xattr_bytes,omitempty"`
-	// With mutation: a change of the size maintains the extended attribute trusted.rangefs.extended. Requires cluster version 2.
+	// With mutation: a change of the size or the layout maintains the extended attributes trusted.rangefs.extended and
+	// trusted.rangefs.outdated. Requires cluster version 2.
 	TracksContents bool `protobuf:"varint,80,opt,name=tracks_contents,json=tracksContents,proto3" json:"tracks_contents,omitempty"`
 	// Keeps every leader from granting the keys of `revoked` until they change. Requires cluster version 2.
 	WithholdKeys bool `protobuf:"varint,50,opt,name=withhold_keys,json=withholdKeys,proto3" json:"withhold_keys,omitempty"`

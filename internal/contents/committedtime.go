@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/inode"
 )
 
 // Each commit stores the modification time of the content file in the layout, so a content file with an earlier time lacks
@@ -126,6 +127,14 @@ func (s *Store) commitTruncatedLayout(ctx context.Context, fileSystem *client.Fi
 		return nil // A server of the first release refuses every layout at its memory limit.
 	}
 	return err
+}
+
+// isLayoutCurrent reports whether the layout of an inode is that of its last commit, as far as the servers have recorded.
+func isLayoutCurrent(ctx context.Context, fileSystem *client.FileSystem, number uint64) (bool, error) {
+	if _, err := fileSystem.GetXattrAt(ctx, number, "", inode.OutdatedLayoutXattr); !errors.Is(err, syscall.ENODATA) {
+		return false, err
+	}
+	return true, nil
 }
 
 // getCommittedTime returns the time in layout, or zero if an adoption has accepted the contents since.

@@ -231,6 +231,9 @@ func (s *Store) OpenCurrent(ctx context.Context, fileSystem *client.FileSystem, 
 	if err == nil && !isLater {
 		isLater, err = s.differsFromSample(file, stored, layout)
 	}
+	if isLater && !s.isNewerThanDump(stored) {
+		isLater, err = isLayoutCurrent(ctx, fileSystem, number)
+	}
 	if isLater {
 		err = s.refuseLaterContents(ctx, fileSystem, number, stored)
 	}

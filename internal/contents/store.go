@@ -38,11 +38,12 @@ import (
 	"syscall"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/inode"
 )
 
 const (
 	// Layout marks an inode whose contents are in a Store. It includes the format version. A commit appends a timedLayout.
-	Layout = "file/1"
+	Layout = inode.StoreLayout
 	// StoreIDXattr is the extended attribute of the root directory that holds the store id. It lets a
 	// mount detect a wrong data directory, and lets file systems and clusters share one.
 	StoreIDXattr = "trusted.rangefs.store"

@@ -10,6 +10,18 @@ const DiscardedXattr = "trusted.rangefs.discarded"
 // The next commit of a write removes it, so no committed byte is in that range.
 const ExtendedXattr = "trusted.rangefs.extended"
 
+// OutdatedLayoutXattr is the unlisted extended attribute of a file whose layout has fields after StoreLayout that do not
+// describe its last commit, which a mount of the first release has made. The next layout removes it.
+const OutdatedLayoutXattr = "trusted.rangefs.outdated"
+
+// StoreLayout starts the layouts that mounts set.
+const StoreLayout = "file/1"
+
+// IsUnlistedXattr reports whether the servers maintain the extended attribute name for a file's data layer.
+func IsUnlistedXattr(name string) bool {
+	return name == DiscardedXattr || name == ExtendedXattr || name == OutdatedLayoutXattr
+}
+
 // ClaimXattr is the extended attribute of the root directory in which mounts publish the state of their data directory.
 const ClaimXattr = "trusted.rangefs.claim"
 

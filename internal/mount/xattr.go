@@ -17,11 +17,11 @@ import (
 // writes and ls(1) for each file. After EOPNOTSUPP, ls stops asking.
 func isXattrSupported(name string) bool {
 	switch name {
-	case contents.StoreIDXattr, contents.ClaimXattr, contents.ClockXattr, contents.RestoresXattr, inode.DiscardedXattr, inode.ExtendedXattr, readOnlyXattr,
+	case contents.StoreIDXattr, contents.ClaimXattr, contents.ClockXattr, contents.RestoresXattr, readOnlyXattr,
 		"security.capability", "security.selinux", "system.posix_acl_access", "system.posix_acl_default":
 		return false
 	}
-	return true
+	return !inode.IsUnlistedXattr(name)
 }
 
 // copyValue returns the size of value even if it does not fit, which go-fuse needs for a size query.

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"bytes"
 	"syscall"
 
 	"github.com/mulberry-render-works/rangefs/internal/inode"
@@ -53,6 +54,7 @@ func (p *Planner) planSetAttributes(view LocalView) syscall.Errno {
 	}
 	if operation.TracksContents {
 		p.planExtension(view, number, &attributes, previousSize)
+		p.planOutdatedLayout(view, number, &attributes)
 	}
 	if errno := p.planDiscard(view, number, &attributes, previousSize); errno != 0 {
 		return errno
@@ -78,11 +80,27 @@ func (p *Planner) planExtension(view LocalView, number uint64, attributes *inode
 	}
 	change, extended := p.operation.Change, inode.ByteRange{Start: previousSize, End: attributes.Size}
 	switch isFromDataLayer := hasField(change, dataLayerFields) || !hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_RECORD_DISCARDED); {
+	case !hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_SIZE):
 	case isFromDataLayer && !earlier.IsEmpty():
 		p.addStep(pb.StepKind_STEP_KIND_REMOVE_XATTR, number).Name = []byte(inode.ExtendedXattr)
 	case !isFromDataLayer && attributes.HasLayout && !extended.IsEmpty():
 		step := p.addStep(pb.StepKind_STEP_KIND_SET_XATTR, number)
 		step.Name, step.Value, attributes.HasXattrs = []byte(inode.ExtendedXattr), extended.MergeRange(earlier).Encode(), true
+	}
+}
+
+// planOutdatedLayout maintains inode.OutdatedLayoutXattr for a change of the size or the layout.
+func (p *Planner) planOutdatedLayout(view LocalView, number uint64, attributes *inode.Attributes) {
+	switch change := p.operation.Change; {
+	case hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_LAYOUT):
+		if attributes.HasXattrs && len(view.GetXattr(number, []byte(inode.OutdatedLayoutXattr))) > 0 {
+			p.addStep(pb.StepKind_STEP_KIND_REMOVE_XATTR, number).Name = []byte(inode.OutdatedLayoutXattr)
+		}
+	case attributes.HasLayout && !hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_RECORD_DISCARDED):
+		if fields, found := bytes.CutPrefix(view.GetLayout(number), []byte(inode.StoreLayout)); found && len(fields) > 0 {
+			step := p.addStep(pb.StepKind_STEP_KIND_SET_XATTR, number)
+			step.Name, step.Value, attributes.HasXattrs = []byte(inode.OutdatedLayoutXattr), []byte{1}, true
+		}
 	}
 }
 

@@ -19,6 +19,7 @@ type View interface {
 type LocalView interface {
 	View
 	Owns(number uint64) bool
+	GetLayout(number uint64) []byte
 	GetXattr(number uint64, name []byte) []byte
 	GetXattrUsage(number uint64, name []byte) XattrUsage
 }
@@ -32,7 +33,7 @@ type Operation struct {
 	Time int64
 	// MaxXattrBytes bounds the sum of the extended attribute values of an inode, unless it is zero.
 	MaxXattrBytes int
-	// TracksContents makes a change of the size maintain inode.ExtendedXattr.
+	// TracksContents makes a change of the size or the layout maintain inode.ExtendedXattr and inode.OutdatedLayoutXattr.
 	TracksContents bool
 }
 

@@ -75,6 +75,12 @@ func (t *Tables) GetXattr(number uint64, name []byte) []byte {
 	return value
 }
 
+// GetLayout returns the layout of an inode, or nil.
+func (t *Tables) GetLayout(number uint64) []byte {
+	layout, _ := t.appendValue(nil, number, valueLayout, nil)
+	return layout
+}
+
 // appendXattrNames appends the name of each extended attribute that isListed accepts, followed by NUL.
 func (t *Tables) appendXattrNames(names []byte, number uint64, isListed func(name []byte) bool) []byte {
 	var buffer keyBuffer

@@ -42,7 +42,7 @@ func checkXattrAccess(attributes *inode.Attributes, caller *pb.Credentials, name
 }
 
 func isXattrListed(caller *pb.Credentials, name []byte) bool {
-	return isRoot(caller) && string(name) != inode.DiscardedXattr && string(name) != inode.ExtendedXattr || !bytes.HasPrefix(name, []byte("trusted."))
+	return isRoot(caller) && !inode.IsUnlistedXattr(string(name)) || !bytes.HasPrefix(name, []byte("trusted."))
 }
 
 func (p *Planner) planXattrChange(view LocalView) syscall.Errno {

@@ -91,6 +91,9 @@ func (v *View) GetXattr(number uint64, name []byte) []byte {
 	return v.partition.tables.GetXattr(number, name)
 }
 
+// GetLayout implements namespace.LocalView.
+func (v *View) GetLayout(number uint64) []byte { return v.partition.tables.GetLayout(number) }
+
 // GetXattrUsage implements namespace.LocalView.
 func (v *View) GetXattrUsage(number uint64, name []byte) namespace.XattrUsage {
 	return v.partition.tables.GetXattrUsage(number, name)

@@ -33,6 +33,6 @@ func (s *server) setVersionedFields(command *pb.PartitionCommand) {
 		command.Mutation.KeepsChangeTime = string(command.Mutation.Name) == inode.ClaimXattr || string(command.Mutation.Name) == inode.ClockXattr
 	}
 	command.TracksContents = command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_SET_ATTRIBUTES &&
-		command.Mutation.GetChange().GetFields()&uint32(pb.AttributeField_ATTRIBUTE_FIELD_SIZE) != 0
+		command.Mutation.GetChange().GetFields()&uint32(pb.AttributeField_ATTRIBUTE_FIELD_SIZE|pb.AttributeField_ATTRIBUTE_FIELD_LAYOUT) != 0
 	command.KeepsLaterTimes = command.Decision != nil || command.Resolve != nil
 }

@@ -46,9 +46,7 @@ func TestAPIExtensionKeepsCommitOfFirstRelease(t *testing.T) {
 	path, fileSystem := f.mount().Path("frame"), f.openFileSystem()
 	f.abandonWrite(t, path)
 	require.NoError(t, fileSystem.Truncate(t.Context(), "/frame", 8))
-	writeFile(t, f.listContentFiles()[0], "released") // These two steps are the write of a mount of the first release.
-	_, err := fileSystem.SetAttr(t.Context(), "/frame", client.AttributeChange{Fields: client.FieldSize | client.FieldGrowOnly, Size: 8})
-	require.NoError(t, err)
+	f.writeAsFirstRelease(t, "released")
 	require.NoError(t, fileSystem.Truncate(t.Context(), "/frame", 9))
 	requireText(t, "released\x00", path)
 	writeAt(t, openFile(t, path, os.O_WRONLY), "!", 8)
