@@ -1,8 +1,13 @@
 package contents
 
 import (
+	"context"
+	"errors"
 	"hash/crc32"
 	"os"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/client"
 )
 
 // A copying tool reads the time of a file before its bytes, so a copy can have later bytes with the committed time.
@@ -35,7 +40,24 @@ func (s *Store) differsFromSample(content *File, stored os.FileInfo, layout []by
 	if own == nil || committedTime == 0 || committedTime > min(own.Start, own.End) || compareStoredTime(stored.ModTime().UnixNano(), committedTime) != 0 {
 		return false, nil
 	}
+	// A counted writer may have changed the bytes within the precision of the time.
+	if count, err := content.getWriterCount(); count > 0 || err != nil {
+		return false, err
+	}
 	expected := decodeTimedLayout(layout).sample
 	actual, err := content.readSample(expected.size)
 	return err == nil && actual != expected, err
+}
+
+// renewSample commits the sample of a crashed writer's bytes, if a copy in whole seconds would give them the committed time.
+func (s *Store) renewSample(ctx context.Context, fileSystem *client.FileSystem, number uint64, content *File) error {
+	layout, layoutError := fileSystem.GetLayoutAt(ctx, number, "")
+	size, sizeError := content.GetSize()
+	storedTime, err := content.getModifyTime()
+	committedTime := decodeTimedLayout(layout).modifyTime
+	isAmbiguous := committedTime != 0 && storedTime/int64(time.Second) == committedTime/int64(time.Second) && compareStoredTime(storedTime, committedTime) >= 0
+	if err := errors.Join(layoutError, sizeError, err); err != nil || !isAmbiguous {
+		return err
+	}
+	return s.commitTruncatedLayout(ctx, fileSystem, number, size)
 }

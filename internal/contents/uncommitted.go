@@ -133,5 +133,8 @@ func (s *Store) EraseAbandoned(ctx context.Context, fileSystem *client.FileSyste
 	if err := s.Shrink(number, end); err != nil {
 		return err
 	}
+	if err := s.renewSample(ctx, fileSystem, number, content); err != nil {
+		return err
+	}
 	return content.file.Chmod(fileMode)
 }

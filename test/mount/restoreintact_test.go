@@ -1,8 +1,10 @@
 package mount
 
 import (
+	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,4 +51,30 @@ func TestCommitReplacesOutdatedLayout(t *testing.T) {
 	writeFile(t, path, "third")
 	_, err = fileSystem.GetXattr(t.Context(), "/frame", inode.OutdatedLayoutXattr)
 	require.ErrorIs(t, err, syscall.ENODATA)
+}
+
+func TestRestoreKeepsWriteInTheSecondOfACommit(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"first release", "crash", "crash and truncation"} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			f.waitForClusterVersion2()
+			m := f.mount()
+			writeFile(t, m.Path("frame"), "first")
+			contentPath := f.listContentFiles()[0]
+			committedTime := getStatus(t, contentPath).Mtim
+			if name == "first release" {
+				f.writeAsFirstRelease(t, "later")
+			} else {
+				writeFile(t, contentPath, "later")
+				require.NoError(t, os.Chmod(contentPath, 0o700)) // The mode counts one writer.
+			}
+			require.NoError(t, os.Chtimes(contentPath, time.Time{}, time.Unix(committedTime.Sec, 0)))
+			if name == "crash and truncation" {
+				require.NoError(t, os.Truncate(m.Path("frame"), 5))
+			}
+			require.Zero(t, m.Stop(syscall.SIGTERM))
+			requireText(t, "later", f.mountRestoredDump(t))
+		})
+	}
 }
