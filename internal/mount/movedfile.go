@@ -9,6 +9,10 @@ import (
 // If both lookups of a rename return one node, the kernel reports success without a request. So a file that another client has
 // just moved gets an alias in each system call that may be a rename. See journal/bug-invisible-rename-is-skipped.md.
 
+// aliasSuspension is how long a file with several links gets no alias after checkContentsNode has refused one. Otherwise
+// the moves of one name could also fail the kernel's only retry of another.
+const aliasSuspension = 10 * time.Second
+
 // latestName is the latest lookup of a file by thread id 0, which stands for all threads of other PID namespaces.
 type latestName struct {
 	walkStep
@@ -20,6 +24,8 @@ type latestName struct {
 type latestNameTable struct {
 	mutex    sync.Mutex
 	byNumber map[uint64]latestName
+	// refusedAt holds the files whose alias was refused within aliasSuspension.
+	refusedAt nodeMap[time.Time]
 }
 
 func (t *latestNameTable) get(number uint64) latestName {
@@ -56,9 +62,11 @@ func (t *latestNameTable) recordLookup(lookup *lastLookup, mayHaveMoved bool) ui
 	defer t.mutex.Unlock()
 	former, current := t.byNumber[lookup.number], latestName{walkStep: lookup.getStep(), repliedAt: time.Now()}
 	current.nodeID = lookup.number
+	_, isSuspended := t.refusedAt.get(lookup.number)
+	isSuspended = isSuspended && lookup.attributes.LinkCount > 1
 	if former.hasNameOf(current.walkStep) && lookup.requestedAt.Before(former.aliasExpiresAt) {
 		current.nodeID, current.aliasExpiresAt = former.nodeID, former.aliasExpiresAt
-	} else if former.mayPrecede(lookup) && mayHaveMoved {
+	} else if former.mayPrecede(lookup) && mayHaveMoved && !isSuspended {
 		current.nodeID |= former.nodeID&aliasMask%targetAlias + linkAlias // The three aliases of a file take turns.
 		current.aliasExpiresAt = current.repliedAt.Add(claimDuration)
 	}
@@ -96,6 +104,9 @@ func (f *fileSystem) checkContentsNode(c call) error {
 		return nil
 	}
 	f.threads.endWalk(c.threadID)
-	f.latestNames.remove(c.nodeID &^ aliasMask)
+	number, now := c.nodeID&^aliasMask, time.Now()
+	f.latestNames.refusedAt.put(number, now)
+	time.AfterFunc(aliasSuspension, func() { f.latestNames.refusedAt.removeValue(number, now) })
+	f.latestNames.remove(number)
 	return syscall.ESTALE
 }

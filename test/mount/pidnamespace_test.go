@@ -118,6 +118,22 @@ func TestPrivateHardLinksOutsideThePIDNamespaceAreNeverStale(t *testing.T) {
 	})
 }
 
+func TestUnchangedLinkOutsideThePIDNamespaceIsNeverStale(t *testing.T) {
+	f := startFixture(t)
+	m, other := f.mountInPIDNamespace(), f.openFileSystem()
+	runScript(t, `cd "$1"; touch file; ln file a`, m.Directory)
+	loops := []func() error{func() error {
+		return errors.Join(other.Rename(t.Context(), "a", "b"), other.Rename(t.Context(), "b", "a"))
+	}}
+	for _, name := range []string{"a", "b"} {
+		loops = append(loops, func() error { return ignoreErrnos(unix.Access(m.Path(name), unix.F_OK), syscall.ENOENT) })
+	}
+	defer startLoops(t, loops...)()
+	for range 300 {
+		require.NoError(t, tryOpen(m.Path("file"), os.O_RDONLY))
+	}
+}
+
 // makeDirectoryInOutage returns the duration and the result of a mkdir(2) that receives timer signals.
 func makeDirectoryInOutage(t *testing.T, timeout string) (time.Duration, error) {
 	f := startFixture(t)
