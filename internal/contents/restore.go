@@ -185,13 +185,19 @@ func (s *Store) isNewerThanDump(stored os.FileInfo) bool {
 	return slices.ContainsFunc(s.restores, func(r restore) bool { return r.containsTime(stored.ModTime()) })
 }
 
-// mayBeNewerThanDump is isNewerThanDump for the earliest time that each dump can have.
+// mayBeNewerThanDump is isNewerThanDump for the earliest time that each dump can have, and for a copy from storage whose clock is
+// ahead. Its modification time can follow End, but not its change time.
 func (s *Store) mayBeNewerThanDump(stored os.FileInfo) bool {
 	return slices.ContainsFunc(s.restores, func(r restore) bool {
+		if r.Start != r.End && getChangeTime(stored) < r.End {
+			r.End = math.MaxInt64
+		}
 		r.Start = min(r.Start, cmp.Or(r.EarliestStart, r.Start))
 		return r.containsTime(stored.ModTime())
 	})
 }
+
+func getChangeTime(stored os.FileInfo) int64 { return stored.Sys().(*syscall.Stat_t).Ctim.Nano() }
 
 // hasLaterContents is isNewerThanDump, but lets the committed time in layout decide where the time of a dump is uncertain.
 func (s *Store) hasLaterContents(stored os.FileInfo, layout []byte) bool {
@@ -247,7 +253,8 @@ func (s *Store) OpenCurrent(ctx context.Context, fileSystem *client.FileSystem, 
 func (s *Store) refuseLaterContents(ctx context.Context, fileSystem *client.FileSystem, number uint64, stored os.FileInfo) error {
 	if own := s.findOwnRestore(); own != nil && own.End == math.MaxInt64 {
 		current, err := fetchRootRecord[[]restore](ctx, fileSystem, RestoresXattr)
-		if last := len(current) - 1; err != nil || last >= 0 && current[last].ClaimTime != 0 && stored.ModTime().UnixNano() >= current[last].End {
+		if last := len(current) - 1; err != nil || last >= 0 && current[last].ClaimTime != 0 &&
+			min(stored.ModTime().UnixNano(), getChangeTime(stored)) >= current[last].End {
 			return err
 		}
 	}

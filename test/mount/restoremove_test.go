@@ -1,10 +1,14 @@
 package mount
 
 import (
+	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 )
 
 func TestMoveOfRestoredDataDirectoryWithoutTimesNeedsAdoption(t *testing.T) {
@@ -27,4 +31,32 @@ func TestMoveOfRestoredDataDirectoryWithoutTimesNeedsAdoption(t *testing.T) {
 	token := withoutTimes.requireMountRefusal("without its modification times", "copy")
 	f.StartMount("copy", "--data-dir", withoutTimes.dataDirectory, "--adopt-data-dir", token)
 	requireText(t, "replaced", f.StartMount("copy", "--data-dir", withoutTimes.dataDirectory).Path("frame"))
+}
+
+// loadOverFasterClock restores a dump over a later content file, as copied from storage whose clock is one hour ahead.
+func (f fixture) loadOverFasterClock(t *testing.T) {
+	m, dumpPath := f.dumpFrame(t)
+	writeFile(t, m.Path("frame"), "replaced")
+	require.Zero(t, m.Stop(syscall.SIGTERM))
+	require.NoError(t, os.Chtimes(f.listContentFiles()[0], time.Time{}, time.Now().Add(time.Hour)))
+	f.RequireSuccess("fs", "delete", fileSystemName, "--yes")
+	f.RequireSuccess("load", fileSystemName, dumpPath)
+}
+
+func TestRestoreOnSlowerClockShowsNoLaterBytes(t *testing.T) {
+	f := startFixture(t)
+	f.loadOverFasterClock(t)
+	reader, writer := f.mount("-o", "ro"), f.mount()
+	requireUnreadable(t, reader.Path("frame"))
+	requireUnreadable(t, writer.Path("frame"))
+	writeFile(t, writer.Path("frame"), "restored")
+	requireText(t, "restored", reader.Path("frame"))
+	require.Equal(t, "replaced", runScript(t, `cat "$1"/*/displaced/*`, f.dataDirectory))
+}
+
+func TestKnownBugSecondCopyOnSlowerClockShowsLaterBytes(t *testing.T) {
+	f := startFixture(t)
+	f.loadOverFasterClock(t)
+	require.Zero(t, f.mount().Stop(syscall.SIGTERM))
+	knownbug.ExpectFailure(t, "restore-on-slower-clock", checkRestoredText("original", f.copyDataDirectory(t).mount().Path("frame")))
 }
