@@ -37,8 +37,8 @@ A commit waits for an `fsync`, as it already does on NFS. On a local disk and 3 
 | With `fsync` | 1,314, 995, 1,006 | 901, 834, 1,023 |
 | Without | 1,326, 1,239, 1,515 | 1,056, 1,154, 1,370 |
 
-The time adds 9 bytes to a layout, and a truncation that discards bytes one more commit. If the storage's clock steps back to before a file's last
-commit and its next writer crashes, the file gives `EIO` until its content file is touched.
+The time adds 9 bytes to a layout, and a truncation that discards bytes one more commit. A [step of the storage's clock](bug-slower-storage-clock.md)
+can look like a rollback.
 
 ## Test
 

@@ -165,6 +165,9 @@ func (s *Store) CheckCommittedTime(ctx context.Context, fileSystem *client.FileS
 			return err
 		}
 		if s.getCommittedTime(layout) == committedTime {
+			if isCurrent, err := isLayoutCurrent(ctx, fileSystem, number); !isCurrent {
+				return err
+			}
 			return fmt.Errorf("inode %d, stored in %q: %w", number, s.getPath(number), ErrStaleContents)
 		}
 		content.committedTime.Store(s.getCommittedTime(layout))

@@ -17,6 +17,9 @@ func (s *Store) EraseDiscarded(ctx context.Context, fileSystem *client.FileSyste
 		if err != nil || discarded.IsEmpty() {
 			return err
 		}
+		if err := s.PrepareShrink(ctx, fileSystem, number); err != nil {
+			return err
+		}
 		if err := s.LogTruncation(number, discarded.Start); err != nil {
 			return err
 		}

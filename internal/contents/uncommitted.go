@@ -130,6 +130,9 @@ func (s *Store) EraseAbandoned(ctx context.Context, fileSystem *client.FileSyste
 	if err != nil {
 		return err
 	}
+	if err := s.PrepareShrink(ctx, fileSystem, number); err != nil {
+		return err
+	}
 	if err := s.Shrink(number, end); err != nil {
 		return err
 	}

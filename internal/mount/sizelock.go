@@ -137,5 +137,12 @@ func (f *fileSystem) beginWrites(ctx context.Context, file *openFile, content *c
 	if err == nil {
 		file.dirtyLock, err = f.store.BeginWrites(ctx, file.number, content)
 	}
+	if err != nil {
+		return err
+	}
+	if err = f.store.ClearFutureTime(ctx, f.root, file.number, content); err != nil {
+		f.store.EndWrites(ctx, file.number, content, file.dirtyLock, 0)
+		file.dirtyLock = nil
+	}
 	return err
 }

@@ -87,6 +87,9 @@ func (f *fileSystem) commitSize(ctx context.Context, caller *caller, file *openF
 	if err := f.store.EraseAbandoned(ctx, f.root, number); err != nil {
 		return client.Attributes{}, err
 	}
+	if err := f.store.PrepareShrink(ctx, f.root, number); err != nil {
+		return client.Attributes{}, err
+	}
 	if err := f.store.LogTruncation(number, change.Size); err != nil {
 		return client.Attributes{}, err
 	}
