@@ -38,21 +38,26 @@ func encodeFields(fields Field) uint32 {
 // GetDiscarded returns the range of a file that must read as zeros, because truncations have discarded it
 // without the data layer. It is empty unless Attributes.HasXattrs is set. The caller must be root.
 func (f *FileSystem) GetDiscarded(ctx context.Context, number uint64) (ByteRange, error) {
-	return f.getByteRange(ctx, number, inode.DiscardedXattr)
+	value, err := f.getOptionalXattr(ctx, number, inode.DiscardedXattr)
+	return inode.DecodeByteRange(value), err
 }
+
+// ExtendedRange is a [ByteRange] with the ChangeTime that the first extension has set.
+type ExtendedRange = inode.ExtendedRange
 
 // GetExtendedRange returns the range that was added to a file since its data layer last changed the size. Bytes that are
 // stored from its start on are uncommitted. It is empty below cluster version 2. The caller must be root.
-func (f *FileSystem) GetExtendedRange(ctx context.Context, number uint64) (ByteRange, error) {
-	return f.getByteRange(ctx, number, inode.ExtendedXattr)
+func (f *FileSystem) GetExtendedRange(ctx context.Context, number uint64) (ExtendedRange, error) {
+	value, err := f.getOptionalXattr(ctx, number, inode.ExtendedXattr)
+	return inode.DecodeExtendedRange(value), err
 }
 
-func (f *FileSystem) getByteRange(ctx context.Context, number uint64, xattrName string) (ByteRange, error) {
-	value, err := f.GetXattrAt(ctx, number, "", xattrName)
+func (f *FileSystem) getOptionalXattr(ctx context.Context, number uint64, name string) ([]byte, error) {
+	value, err := f.GetXattrAt(ctx, number, "", name)
 	if errors.Is(err, syscall.ENODATA) {
 		err = nil
 	}
-	return inode.DecodeByteRange(value), err
+	return value, err
 }
 
 // AcknowledgeDiscarded deletes the result of [FileSystem.GetDiscarded] once the data layer has erased it. It

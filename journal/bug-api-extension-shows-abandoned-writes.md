@@ -16,7 +16,7 @@ Only [a mount's extension](bug-extension-shows-abandoned-writes.md) erased them 
 
 From cluster version 2 on, the servers record the added range in `trusted.rangefs.extended`. Each commit of a write removes it, that of a
 mount of the first release too, so no committed byte is ever in the range. If the content file has abandoned writes, readers mask the range,
-and the next writer erases from its start.
+and the next writer erases from its start, unless the file was [written after the extension](bug-extension-erases-write-of-first-release.md).
 
 A writer removes the range before its first write. Otherwise its crash would undo bytes that another mount's `fsync` had covered.
 

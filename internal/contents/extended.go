@@ -25,7 +25,21 @@ func (s *Store) FindAbandonedRange(ctx context.Context, fileSystem *client.FileS
 		return client.ByteRange{}, err
 	}
 	// A concurrent commit can look like a crash, but has then removed the range.
-	return fileSystem.GetExtendedRange(ctx, number)
+	// A reader cannot measure the offset between the clocks.
+	return fetchUnwrittenRange(ctx, fileSystem, number, content, 0)
+}
+
+// fetchUnwrittenRange returns the extended range, unless content may have been written since, as by a mount of the first release,
+// which takes no lock. clockOffset is a lower bound of the storage's time minus that of the servers.
+func fetchUnwrittenRange(ctx context.Context, fileSystem *client.FileSystem, number uint64, content *File, clockOffset int64) (client.ByteRange, error) {
+	extended, err := fileSystem.GetExtendedRange(ctx, number)
+	if extended.IsEmpty() {
+		return client.ByteRange{}, err
+	}
+	if storedTime, err := content.getModifyTime(); err != nil || compareStoredTime(storedTime, extended.ChangeTime+clockOffset-int64(maxTimerTick)) >= 0 {
+		return client.ByteRange{}, err
+	}
+	return extended.ByteRange, nil
 }
 
 // fetchCommittedEnd returns an offset from which an inode with attributes has no committed bytes.

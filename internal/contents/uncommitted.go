@@ -121,19 +121,27 @@ func (s *Store) EraseAbandoned(ctx context.Context, fileSystem *client.FileSyste
 	if isAbandoned, err := s.HasBytesToErase(ctx, fileSystem, number, content); !isAbandoned {
 		return err
 	}
+	if err := s.PrepareShrink(ctx, fileSystem, number); err != nil {
+		return err
+	}
+	storageTime, _ := s.readStorageTime() // After a failure, as on full storage, zero is a lower bound.
 	// The new change time fences a commit that is still in flight.
 	info, err := fileSystem.LsetAttrAt(ctx, number, "", client.AttributeChange{Fields: client.FieldOpenForWrite})
 	if err != nil {
 		return err
 	}
-	end, err := fetchCommittedEnd(ctx, fileSystem, number, info.Attributes)
+	unwritten, err := fetchUnwrittenRange(ctx, fileSystem, number, content, storageTime-info.Attributes.ChangeTime)
 	if err != nil {
 		return err
 	}
-	if err := s.PrepareShrink(ctx, fileSystem, number); err != nil {
-		return err
+	end := info.Attributes.Size
+	if !unwritten.IsEmpty() {
+		end = min(end, unwritten.Start)
 	}
 	if err := s.Shrink(number, end); err != nil {
+		return err
+	}
+	if err := RemoveExtendedRange(ctx, fileSystem, number); err != nil {
 		return err
 	}
 	if err := s.renewSample(ctx, fileSystem, number, content); err != nil {

@@ -6,7 +6,7 @@ import "encoding/binary"
 // truncation has discarded and that its data layer still stores.
 const DiscardedXattr = "trusted.rangefs.discarded"
 
-// ExtendedXattr is the unlisted extended attribute that holds the ByteRange which was added to a file without its data layer.
+// ExtendedXattr is the unlisted extended attribute that holds the ExtendedRange of a file.
 // The next commit of a write removes it, so no committed byte is in that range.
 const ExtendedXattr = "trusted.rangefs.extended"
 
@@ -53,4 +53,24 @@ func DecodeByteRange(value []byte) ByteRange {
 		return ByteRange{}
 	}
 	return ByteRange{binary.BigEndian.Uint64(value), binary.BigEndian.Uint64(value[8:])}
+}
+
+// ExtendedRange is the range that was added to a file without its data layer.
+type ExtendedRange struct {
+	ByteRange
+	// ChangeTime is that of the inode at the first extension.
+	ChangeTime int64
+}
+
+// Encode returns the encoding of ByteRange, followed by ChangeTime as a big-endian integer of 8 bytes.
+func (r ExtendedRange) Encode() []byte {
+	return binary.BigEndian.AppendUint64(r.ByteRange.Encode(), uint64(r.ChangeTime))
+}
+
+// DecodeExtendedRange returns an empty range unless value is the result of Encode.
+func DecodeExtendedRange(value []byte) ExtendedRange {
+	if len(value) != 24 {
+		return ExtendedRange{}
+	}
+	return ExtendedRange{DecodeByteRange(value[:16]), int64(binary.BigEndian.Uint64(value[16:]))}
 }

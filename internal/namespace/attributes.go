@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"bytes"
+	"cmp"
 	"syscall"
 
 	"github.com/mulberry-render-works/rangefs/internal/inode"
@@ -74,9 +75,9 @@ func ApplyAttributeChange(attributes *inode.Attributes, change *pb.AttributeChan
 func (p *Planner) planExtension(view LocalView, number uint64, attributes *inode.Attributes, previousSize uint64) {
 	const dataLayerFields = pb.AttributeField_ATTRIBUTE_FIELD_LAYOUT | pb.AttributeField_ATTRIBUTE_FIELD_REQUIRE_NO_DISCARDED |
 		pb.AttributeField_ATTRIBUTE_FIELD_ABANDONED_ERASED
-	var earlier inode.ByteRange
+	var earlier inode.ExtendedRange
 	if attributes.HasXattrs {
-		earlier = inode.DecodeByteRange(view.GetXattr(number, []byte(inode.ExtendedXattr)))
+		earlier = inode.DecodeExtendedRange(view.GetXattr(number, []byte(inode.ExtendedXattr)))
 	}
 	change, extended := p.operation.Change, inode.ByteRange{Start: previousSize, End: attributes.Size}
 	switch isFromDataLayer := hasField(change, dataLayerFields) || !hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_RECORD_DISCARDED); {
@@ -84,8 +85,9 @@ func (p *Planner) planExtension(view LocalView, number uint64, attributes *inode
 	case isFromDataLayer && !earlier.IsEmpty():
 		p.addStep(pb.StepKind_STEP_KIND_REMOVE_XATTR, number).Name = []byte(inode.ExtendedXattr)
 	case !isFromDataLayer && attributes.HasLayout && !extended.IsEmpty():
+		merged := inode.ExtendedRange{ByteRange: extended.MergeRange(earlier.ByteRange), ChangeTime: cmp.Or(earlier.ChangeTime, attributes.ChangeTime)}
 		step := p.addStep(pb.StepKind_STEP_KIND_SET_XATTR, number)
-		step.Name, step.Value, attributes.HasXattrs = []byte(inode.ExtendedXattr), extended.MergeRange(earlier).Encode(), true
+		step.Name, step.Value, attributes.HasXattrs = []byte(inode.ExtendedXattr), merged.Encode(), true
 	}
 }
 
