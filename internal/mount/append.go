@@ -90,6 +90,6 @@ func (f *fileSystem) checkAmbiguousWrite(c call, file *openFile, content *conten
 		return err
 	}
 	file.kernelSizes.confirmSize(storedSize)
-	f.raiseKernelSize(c.nodeID, storedSize)
+	f.raiseSizeBesideRead(c.nodeID, storedSize)
 	return syscall.EINTR
 }

@@ -63,6 +63,10 @@ func (t *nodeMap[Value]) removeValue(number uint64, value Value) {
 // fillEntry leaves both timeouts at zero.
 func (f *fileSystem) fillEntry(out *fuse.EntryOut, nodeID uint64, attributes *client.Attributes) {
 	out.NodeId = nodeID
+	if file := f.files.find(nodeID); file != nil {
+		attributes = new(*attributes)
+		attributes.Size, _ = file.sizeLimit.limitSize(attributes)
+	}
 	f.fillAttributes(&out.Attr, nodeID, attributes)
 }
 
@@ -180,6 +184,8 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		getAttributes := f.getNodeAttributes
 		if in.Flags()&fuse.FUSE_GETATTR_FH == 0 {
 			getAttributes = f.getStatAttributes
+		} else if f.loop.canMapDirectHandles.Load() { // Only lseek(2) names a direct handle.
+			f.recordInodeLock(c.nodeID)
 		}
 		attributes, err := getAttributes(c, in.NodeId)
 		if err == nil && (attributes.Type() == inode.TypeFIFO || attributes.Type() == inode.TypeSocket) { // Their use sends no other request.
@@ -195,6 +201,9 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 			if err := f.loop.resizes.waitForKernel(c); err != nil {
 				return err
 			}
+		}
+		if file := f.files.find(c.nodeID); file != nil {
+			f.waitForSizeLimit(c, file, &attributes)
 		}
 		f.protectLinkCount(c, in, &attributes)
 		f.fillAttributes(&out.Attr, c.nodeID, &attributes)
@@ -224,6 +233,7 @@ func (f *fileSystem) protectLinkCount(c call, in *fuse.GetAttrIn, attributes *cl
 // SetAttr implements fuse.RawFileSystem.
 func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
+		f.recordInodeLock(c.nodeID)
 		if in.Valid&fuse.FATTR_SIZE != 0 {
 			if err := f.checkContentsNode(c); err != nil {
 				return err
@@ -249,6 +259,7 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 			err = nil // The kernel has permitted the change, which counts as the last before the deletion.
 		}
 		if err == nil {
+			f.equalizeKernelSize(c, &attributes, in.Valid&fuse.FATTR_SIZE != 0)
 			f.fillAttributes(&out.Attr, c.nodeID, &attributes)
 			if state := f.getPermissionState(c.nodeID); state != nil && in.Valid&(fuse.FATTR_MODE|fuse.FATTR_UID|fuse.FATTR_GID) != 0 {
 				state.recordReply(&attributes, true)

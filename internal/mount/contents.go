@@ -201,6 +201,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 			return f.serveWriteback(c, *in, data)
 		}
 		f.loop.attributeChanges.recordWrite(c.nodeID)
+		f.recordInodeLock(c.nodeID)
 		defer f.files.find(in.NodeId).permissions.waitForRefresh(c)
 		if f.files.find(in.NodeId).unreportedHandle.CompareAndSwap(in.Fh, 0) {
 			return errWriteUncommitted
@@ -280,6 +281,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
 		f.loop.attributeChanges.recordWrite(c.nodeID)
+		f.recordInodeLock(c.nodeID)
 		defer f.files.find(in.NodeId).lastProbe.Store(nil)
 		end := in.Offset + in.Length
 		if in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0 {
@@ -296,6 +298,9 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 			}
 			file.writtenEnd = max(file.writtenEnd, end)
 			file.kernelSizes.recordWrite(end)
+			if file.wasWritable.Load() {
+				f.raiseSizeBesideRead(c.nodeID, end) // The caller would zero the cached page from the former size on.
+			}
 			return nil
 		})
 	})

@@ -77,6 +77,8 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 		attributes, err := f.addLink(c, number, in.NodeId, name)
 		if err == nil {
 			// The kernel adopts this size even after a later write, and has locked only the old node against writes.
+			c.nodeID = in.Oldnodeid
+			f.equalizeKernelSize(c, &attributes, false)
 			f.fillEntry(out, in.Oldnodeid, &attributes)
 		} else if errors.Is(err, syscall.ESTALE) && c.thread.isRetrying() {
 			return syscall.ENOENT // As on a local disk, when the source is deleted after its lookup.

@@ -53,6 +53,7 @@ type openFile struct {
 	permissions  permissionState
 	kernelSizes  kernelSizes
 	truncations  ownTruncations
+	sizeLimit    sizeLimit
 	// failedWrite is nil unless the last write failed.
 	failedWrite atomic.Pointer[failedWrite]
 	// unreportedHandle is zero, or a handle whose next write fails with errWriteUncommitted.

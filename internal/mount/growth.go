@@ -63,6 +63,7 @@ func (f *fileSystem) getStatAttributes(c call, number uint64) (client.Attributes
 	if err == nil {
 		err = f.storePermissions(c, &attributes)
 	}
+	f.waitForSizeLimit(c, file, &attributes)
 	if file.hasPaddingBelow(attributes.Size) {
 		f.waitForPaddedReads(c, file, false)
 	}

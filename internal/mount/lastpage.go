@@ -20,7 +20,11 @@ func (f *fileSystem) limitToCommitted(ctx context.Context, file *openFile, data 
 	}
 	attributes, err := f.fetchAttributes(ctx, file.number)
 	attributes, err = f.recoverDeleted(file.number, attributes, err)
-	return limitBuffer(data, offset, attributes.Size), err
+	size, change := file.sizeLimit.limitSize(&attributes)
+	if change != nil {
+		file.pageVersion.markStale()
+	}
+	return limitBuffer(data, offset, size), err
 }
 
 // coverCachedRead raises the kernel's size to the end of data, which was read for the page cache after truncationCount.

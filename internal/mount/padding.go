@@ -25,6 +25,9 @@ func (file *openFile) completePaddedRead(c call, data, buffer []byte, offset, wr
 	file.padding.Lock()
 	defer file.padding.Unlock()
 	if content := file.contents.Load(); content != nil && file.writeCount.Load() != writeCount {
+		if file.wasWritable.Load() { // coverCachedRead must not raise the kernel's size to other mounts' uncommitted bytes.
+			buffer = limitBuffer(buffer, offset, max(offset+uint64(len(data)), file.kernelSizes.getUpperBound()))
+		}
 		storedCount, err := content.ReadAt(buffer[len(data):], offset+uint64(len(data)))
 		if data = buffer[:len(data)+storedCount]; err != nil {
 			return nil, err

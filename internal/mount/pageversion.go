@@ -35,7 +35,7 @@ func (v *pageVersion) recordOwnChange(previousChangeTime, changeTime int64) {
 	v.changeTime.CompareAndSwap(previousChangeTime, changeTime)
 }
 
-// markStale follows a failed write-back, whose pages the kernel keeps as clean ones.
+// markStale follows a failed write-back or a shortened read, after which clean pages differ from the file.
 func (v *pageVersion) markStale() {
 	if v.changeTime.Load() != 0 {
 		v.changeTime.Store(-1)

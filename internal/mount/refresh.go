@@ -40,6 +40,7 @@ func (f *fileSystem) refreshKernel(c call, file *openFile) {
 	}
 	if err != nil || attributes.ChangeTime != file.refresh.changeTime || f.mayMissAbandonedWrites(ctx, file) {
 		_ = f.waitForAttributeChanges(c, file, attributes.Size) // Only a termination signal ends the wait early.
+		f.waitForSizeLimit(c, file, &attributes)
 		file.refresh.changeTime = attributes.ChangeTime
 		f.loop.invalidateInode(nodeID, false) // An earlier reply must not lower the size again.
 		file.truncations.applyLimitedSize(truncationCount, attributes.Size, func(size uint64) { f.raiseSizeBesideRead(nodeID, size) })

@@ -3,6 +3,7 @@ package mount
 import (
 	"errors"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -45,4 +46,31 @@ func TestSendfileOfTruncatedLogSucceedsAfterOpen(t *testing.T) {
 	text, err := readWithSendfile(t, openFile(t, log.Name(), os.O_RDONLY))
 	require.NoError(t, err)
 	require.Equal(t, "new", text)
+}
+
+func TestPageFaultBesideAttributeChangesKeepsAppends(t *testing.T) {
+	const recordCount = 150
+	f := startSerialFixture(t)
+	a, b := f.mount(), f.mount()
+	for name, change := range map[string]func(*os.File) error{
+		"fchmod": func(file *os.File) error { return file.Chmod(0o664) },
+		"fallocate": func(file *os.File) error {
+			return unix.Fallocate(int(file.Fd()), 0, 0, getStatus(t, b.Path("fallocate")).Size)
+		},
+		"futimens": func(file *os.File) error { return unix.Futimes(int(file.Fd()), nil) },
+	} {
+		writeFile(t, a.Path(name), "h")
+		file := openFile(t, a.Path(name), os.O_RDWR)
+		mapping := mapFile(t, file, 1)
+		stop := startLoops(t, func() error { return change(file) }, func() error {
+			mapping[0] = 'H'
+			return nil
+		}, func() error { return tryMap(a.Path(name)) })
+		for range recordCount {
+			assert.NoError(t, writeDurably(b.Path(name), os.O_APPEND, "b"))
+		}
+		stop()
+		require.NoError(t, file.Sync())
+		requireText(t, "H"+strings.Repeat("b", recordCount), b.Path(name))
+	}
 }

@@ -1,0 +1,93 @@
+package mount
+
+import (
+	"sync"
+
+	"github.com/mulberry-render-works/rangefs/client"
+)
+
+// If the size in the reply to a SETATTR or a LINK differs from the kernel's, its caller zeroes the cached page from the smaller
+// one on. So the two are made equal, until that caller has run. See journal/bug-fault-beside-touch-zeroes-appends.md.
+
+// sizeLimit bounds the kernel's size of a file that may be mapped for writing.
+type sizeLimit struct {
+	mutex sync.Mutex
+	// newest is the latest state whose size the kernel may have received.
+	newest sizeVersion
+	// change is nil unless the kernel may not have applied its reply, which has size.
+	change *resize
+	size   uint64
+}
+
+// limitSize returns the size of attributes, or the smaller size of a change that the kernel may not have applied.
+func (l *sizeLimit) limitSize(attributes *client.Attributes) (uint64, *resize) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if attributes.ChangeTime > l.newest.changeTime {
+		l.newest = sizeVersion{attributes.Size, attributes.ChangeTime}
+	}
+	if l.change != nil && l.size < attributes.Size {
+		select {
+		case <-l.change.expired:
+		default:
+			return l.size, l.change
+		}
+	}
+	return attributes.Size, nil
+}
+
+// beginLimit returns the size for the reply to change, whose result is attributes.
+func (l *sizeLimit) beginLimit(change *resize, attributes *client.Attributes) uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.change, l.size = change, attributes.Size; l.newest.changeTime > attributes.ChangeTime {
+		l.size = l.newest.size
+	}
+	return l.size
+}
+
+// endLimit follows the application of change. With nil, it follows a request whose caller has the kernel's lock of the inode.
+func (l *sizeLimit) endLimit(change *resize) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if change == nil || change == l.change {
+		l.change = nil
+	}
+}
+
+// equalizeKernelSize precedes the reply to a SETATTR or a LINK, and may update the size in attributes, which no program receives.
+func (f *fileSystem) equalizeKernelSize(c call, attributes *client.Attributes, isTruncation bool) {
+	file := f.files.find(c.nodeID)
+	change, found := f.loop.attributeChanges.get(c.nodeID)
+	if !found || file == nil || !file.wasWritable.Load() {
+		return
+	}
+	attributes.Size = file.sizeLimit.beginLimit(change, attributes)
+	switch {
+	case !file.hasPaddingBelow(attributes.Size):
+	case isTruncation: // The kernel blocks the write-back of that page until the reply.
+		go f.waitForPaddedReads(c, file, false)
+	default:
+		f.waitForPaddedReads(c, file, false)
+	}
+	f.raiseSizeBesideRead(c.nodeID, attributes.Size)
+}
+
+// waitForSizeLimit returns once the kernel may have the size of attributes.
+func (f *fileSystem) waitForSizeLimit(c call, file *openFile, attributes *client.Attributes) {
+	_, change := file.sizeLimit.limitSize(attributes)
+	if change == nil {
+		return
+	}
+	if change.waitForThread(c.ctx) == nil && change.threadID == 0 {
+		f.waitForInodeLock(c.ctx, file.number, change.expired)
+	}
+	file.sizeLimit.endLimit(change)
+}
+
+// recordInodeLock follows the arrival of a request whose caller has taken the kernel's lock of the inode.
+func (f *fileSystem) recordInodeLock(nodeID uint64) {
+	if file := f.files.find(nodeID); file != nil {
+		file.sizeLimit.endLimit(nil)
+	}
+}
