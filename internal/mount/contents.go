@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -292,7 +293,11 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 			defer f.loop.invalidateRange(c.nodeID, int64(in.Offset), int64(in.Length))
 		}
 		return f.modifyContents(c, in.NodeId, syscall.F_WRLCK, func(file *openFile, content *contents.File) error {
-			defer f.store.LogWrite(file.number, content, in.Offset, in.Length)()
+			changedOffset, changedLength := in.Offset, in.Length
+			if in.Mode&^unix.FALLOC_FL_KEEP_SIZE == 0 { // Only the version changes, so the range is past every file.
+				changedOffset, changedLength = math.MaxInt64, 1
+			}
+			defer f.store.LogWrite(file.number, content, changedOffset, changedLength)()
 			if err := content.Allocate(in.Mode, in.Offset, in.Length); err != nil {
 				return err
 			}

@@ -147,3 +147,17 @@ func TestDeferredWritebackIsMergedWithOtherMounts(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, logs)
 }
+
+func TestDeferredWritebackSurvivesAllocation(t *testing.T) {
+	f := startSerialFixture(t)
+	m, otherPath := f.mount("--timeout", "2s"), f.mount().Path("file")
+	writeFile(t, otherPath, "old")
+	file, other := openFile(t, m.Path("file"), os.O_RDWR), openFile(t, otherPath, os.O_WRONLY)
+	sizeLock, result := f.holdSizeLock(getOpenStatus(t, file).Ino), make(chan error, 1)
+	mapFile(t, file, 3)[2] = 'D'
+	go func() { result <- unix.Fallocate(int(other.Fd()), 0, 0, 4) }()
+	harness.WaitUntil(t, "the allocation waits first", func() bool { return f.hasLockWaiter("size.lock") })
+	require.ErrorIs(t, file.Sync(), unix.ETIMEDOUT)
+	require.NoError(t, errors.Join(sizeLock.Close(), <-result, file.Sync()))
+	requireText(t, "olD\x00", otherPath)
+}
