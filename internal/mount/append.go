@@ -89,6 +89,7 @@ func (f *fileSystem) checkAmbiguousWrite(c call, file *openFile, content *conten
 	if isZero, err := content.IsZero(client.ByteRange{Start: in.Offset, End: min(storedSize, in.Offset+uint64(in.Size))}); err != nil || isZero {
 		return err
 	}
+	file.writtenEnd = max(file.writtenEnd, storedSize) // A later, smaller size would make the kernel zero cached bytes.
 	file.kernelSizes.confirmSize(storedSize)
 	f.raiseSizeBesideRead(c.nodeID, storedSize)
 	return syscall.EINTR

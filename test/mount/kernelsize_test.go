@@ -320,3 +320,27 @@ func TestInvisibleExtensionAfterFailedWriteSucceeds(t *testing.T) {
 	require.ErrorIs(t, err, syscall.EINTR)
 	require.NoError(t, unix.Ftruncate(int(file.Fd()), 100))
 }
+
+func TestInterruptedInvisibleAppendKeepsRaisedSize(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startSerialFixture(t)
+	file := openFile(t, f.mountInPIDNamespace().Path("log"), os.O_CREATE|os.O_RDWR)
+	writeAt(t, openFile(t, f.mount().Path("log"), os.O_WRONLY), "old", 0)
+	_, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("new")}, -1, unix.RWF_APPEND)
+	require.ErrorIs(t, err, syscall.EINTR)
+	require.EqualValues(t, len("old"), getOpenStatus(t, file).Size)
+}
+
+func TestKnownBugInvisibleSetxattrStalls(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	file, otherPath := openFile(t, f.mountInPIDNamespace().Path("file"), os.O_CREATE|os.O_RDWR), f.mount().Path("file")
+	require.NoError(t, errors.Join(file.Chmod(0o664), writeDurably(otherPath, os.O_APPEND, "x")))
+	start := time.Now()
+	require.NoError(t, unix.Fsetxattr(int(file.Fd()), "user.a", nil, 0))
+	var violation error
+	if elapsed := time.Since(start); elapsed > time.Second {
+		violation = fmt.Errorf("fsetxattr took %v", elapsed.Round(time.Second))
+	}
+	knownbug.ExpectFailure(t, "setxattr-waits-for-own-lock", violation)
+}
