@@ -383,6 +383,8 @@ type Mutation struct {
 	ProtectedInodes []uint64 `protobuf:"varint,75,rep,packed,name=protected_inodes,json=protectedInodes,proto3" json:"protected_inodes,omitempty"`
 	// For the setting of trusted.rangefs.claim: the change time stays. The leader sets it from cluster version 2 on.
 	KeepsChangeTime bool `protobuf:"varint,61,opt,name=keeps_change_time,json=keepsChangeTime,proto3" json:"keeps_change_time,omitempty"`
+	// For the creation of /lost+found by uid 0: the inode quota does not apply. The leader sets it from cluster version 2 on.
+	IgnoresQuota bool `protobuf:"varint,81,opt,name=ignores_quota,json=ignoresQuota,proto3" json:"ignores_quota,omitempty"`
 	// For a rename: the path of name, or of new_name, ends in a slash.
 	NameHasTrailingSlash    bool `protobuf:"varint,21,opt,name=name_has_trailing_slash,json=nameHasTrailingSlash,proto3" json:"name_has_trailing_slash,omitempty"`
 	NewNameHasTrailingSlash bool `protobuf:"varint,22,opt,name=new_name_has_trailing_slash,json=newNameHasTrailingSlash,proto3" json:"new_name_has_trailing_slash,omitempty"`
@@ -536,6 +538,13 @@ func (x *Mutation) GetProtectedInodes() []uint64 {
 func (x *Mutation) GetKeepsChangeTime() bool {
 	if x != nil {
 		return x.KeepsChangeTime
+	}
+	return false
+}
+
+func (x *Mutation) GetIgnoresQuota() bool {
+	if x != nil {
+		return x.IgnoresQuota
 	}
 	return false
 }
@@ -935,7 +944,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\vCredentials\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xfb\x06\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xa0\a\n" +
 	"\bMutation\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.rangefs.MutationKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -953,7 +962,8 @@ const file_namespace_proto_rawDesc = "" +
 	"\fretain_inode\x18\f \x01(\x04R\vretainInode\x124\n" +
 	"\x16expected_removed_inode\x18< \x01(\x04R\x14expectedRemovedInode\x12)\n" +
 	"\x10protected_inodes\x18K \x03(\x04R\x0fprotectedInodes\x12*\n" +
-	"\x11keeps_change_time\x18= \x01(\bR\x0fkeepsChangeTime\x125\n" +
+	"\x11keeps_change_time\x18= \x01(\bR\x0fkeepsChangeTime\x12#\n" +
+	"\rignores_quota\x18Q \x01(\bR\fignoresQuota\x125\n" +
 	"\x17name_has_trailing_slash\x18\x15 \x01(\bR\x14nameHasTrailingSlash\x12<\n" +
 	"\x1bnew_name_has_trailing_slash\x18\x16 \x01(\bR\x17newNameHasTrailingSlash\x124\n" +
 	"\tcondition\x18\x17 \x01(\v2\x16.rangefs.NameConditionR\tcondition\x12#\n" +

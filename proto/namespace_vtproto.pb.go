@@ -59,6 +59,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.RetainInode = m.RetainInode
 	r.ExpectedRemovedInode = m.ExpectedRemovedInode
 	r.KeepsChangeTime = m.KeepsChangeTime
+	r.IgnoresQuota = m.IgnoresQuota
 	r.NameHasTrailingSlash = m.NameHasTrailingSlash
 	r.NewNameHasTrailingSlash = m.NewNameHasTrailingSlash
 	r.Condition = m.Condition.CloneVT()
@@ -320,6 +321,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 			return false
 		}
 	}
+	if this.IgnoresQuota != that.IgnoresQuota {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -564,6 +568,18 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IgnoresQuota {
+		i--
+		if m.IgnoresQuota {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.ProtectedInodes) > 0 {
 		var pksize2 int
@@ -1145,6 +1161,9 @@ func (m *Mutation) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.IgnoresQuota {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2063,6 +2082,26 @@ func (m *Mutation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ProtectedInodes", wireType)
 			}
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresQuota", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoresQuota = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -125,8 +125,10 @@ type Step struct {
 	Retainer   uint64 `protobuf:"varint,13,opt,name=retainer,proto3" json:"retainer,omitempty"`
 	// Mutation.keeps_change_time. No transaction has such a step.
 	KeepsChangeTime bool `protobuf:"varint,30,opt,name=keeps_change_time,json=keepsChangeTime,proto3" json:"keeps_change_time,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Mutation.ignores_quota.
+	IgnoresQuota  bool `protobuf:"varint,31,opt,name=ignores_quota,json=ignoresQuota,proto3" json:"ignores_quota,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
@@ -239,6 +241,13 @@ func (x *Step) GetRetainer() uint64 {
 func (x *Step) GetKeepsChangeTime() bool {
 	if x != nil {
 		return x.KeepsChangeTime
+	}
+	return false
+}
+
+func (x *Step) GetIgnoresQuota() bool {
+	if x != nil {
+		return x.IgnoresQuota
 	}
 	return false
 }
@@ -1019,7 +1028,7 @@ var File_transaction_proto protoreflect.FileDescriptor
 
 const file_transaction_proto_rawDesc = "" +
 	"\n" +
-	"\x11transaction.proto\x12\arangefs\x1a\vlease.proto\"\xd5\x02\n" +
+	"\x11transaction.proto\x12\arangefs\x1a\vlease.proto\"\xfa\x02\n" +
 	"\x04Step\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.rangefs.StepKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1037,7 +1046,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\n" +
 	"has_layout\x18\f \x01(\bR\thasLayout\x12\x1a\n" +
 	"\bretainer\x18\r \x01(\x04R\bretainer\x12*\n" +
-	"\x11keeps_change_time\x18\x1e \x01(\bR\x0fkeepsChangeTime\"_\n" +
+	"\x11keeps_change_time\x18\x1e \x01(\bR\x0fkeepsChangeTime\x12#\n" +
+	"\rignores_quota\x18\x1f \x01(\bR\fignoresQuota\"_\n" +
 	"\rTransactionID\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\x04R\vcoordinator\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +

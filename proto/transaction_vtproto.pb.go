@@ -33,6 +33,7 @@ func (m *Step) CloneVT() *Step {
 	r.HasLayout = m.HasLayout
 	r.Retainer = m.Retainer
 	r.KeepsChangeTime = m.KeepsChangeTime
+	r.IgnoresQuota = m.IgnoresQuota
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -367,6 +368,9 @@ func (this *Step) EqualVT(that *Step) bool {
 		return false
 	}
 	if this.KeepsChangeTime != that.KeepsChangeTime {
+		return false
+	}
+	if this.IgnoresQuota != that.IgnoresQuota {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -797,6 +801,18 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IgnoresQuota {
+		i--
+		if m.IgnoresQuota {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.KeepsChangeTime {
 		i--
@@ -1641,6 +1657,9 @@ func (m *Step) SizeVT() (n int) {
 	if m.KeepsChangeTime {
 		n += 3
 	}
+	if m.IgnoresQuota {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2244,6 +2263,26 @@ func (m *Step) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.KeepsChangeTime = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresQuota", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoresQuota = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

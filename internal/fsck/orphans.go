@@ -7,10 +7,11 @@ import (
 	"syscall"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/inode"
 )
 
 // OrphanDirectory is the directory in which LinkOrphan creates names.
-const OrphanDirectory = "/lost+found"
+const OrphanDirectory = "/" + inode.OrphanDirectoryName
 
 // Orphan is an inode that had fewer dentries than links in a cut.
 type Orphan struct {
@@ -38,8 +39,12 @@ func LinkOrphan(ctx context.Context, connection *client.Client, orphan Orphan) (
 	if !directory.IsDir() || directory.Attributes.UID != 0 {
 		return "", fmt.Errorf("%s is not a directory of uid 0: %w", OrphanDirectory, syscall.EEXIST)
 	}
-	name := fmt.Sprintf("%d-%d", orphan.Inode, orphan.MissingLinkCount)
-	return OrphanDirectory + "/" + name, fileSystem.LinkOrphan(ctx, orphan.Inode, orphan.ChangeTime, directory.Inode, name)
+	for suffix := orphan.MissingLinkCount; ; suffix++ {
+		name := fmt.Sprintf("%d-%d", orphan.Inode, suffix)
+		if err := fileSystem.LinkOrphan(ctx, orphan.Inode, orphan.ChangeTime, directory.Inode, name); !errors.Is(err, syscall.EEXIST) {
+			return OrphanDirectory + "/" + name, err
+		}
+	}
 }
 
 // openAsRoot fails with ESTALE unless the file system name has expectedID.

@@ -103,3 +103,6 @@ func (a *Attributes) Permits(caller *pb.Credentials, required Permission) bool {
 func IsGroupMember(caller *pb.Credentials, gid uint32) bool {
 	return caller.GetGid() == gid || slices.Contains(caller.GetGroups(), gid)
 }
+
+// OrphanDirectoryName is the subdirectory of the root in which fsck links orphans.
+const OrphanDirectoryName = "lost+found"

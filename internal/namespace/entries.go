@@ -160,7 +160,8 @@ func (p *Planner) planCreate() syscall.Errno {
 			return errno
 		}
 	}
-	p.addInodeStep(pb.StepKind_STEP_KIND_CREATE_INODE, 0).Value = p.operation.Value
+	creation := p.addInodeStep(pb.StepKind_STEP_KIND_CREATE_INODE, 0)
+	creation.Value, creation.IgnoresQuota = p.operation.Value, p.operation.IgnoresQuota
 	p.setDentry(unused.parentNumber, unused.name, inode.Reference{Number: unallocated, Type: attributes.Type()})
 	p.touchDirectory(unused.parentNumber, countSubdirectory(attributes.Type()))
 	return 0

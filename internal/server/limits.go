@@ -115,7 +115,8 @@ func (r *replica) attachLimits(command *pb.PartitionCommand) (isRefused bool) {
 	change := command.Mutation.GetChange()
 	isCommit := change.GetFields()&uint32(pb.AttributeField_ATTRIBUTE_FIELD_OPEN_FOR_WRITE) != 0 && len(change.GetLayout()) <= maxExemptLayoutSize
 	isExempt := command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_SET_ATTRIBUTES && (len(change.GetLayout()) == 0 || isCommit)
-	command.IsMemoryExhausted = r.group.IsMemoryExhausted() && !isExempt
+	// The repair of a surplus name adds nothing, and deletions wait for it.
+	command.IsMemoryExhausted = r.group.IsMemoryExhausted() && !isExempt && !command.Mutation.GetRepairsSurplusName()
 	r.attachDentryBound(command)
 	isCreation := command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_CREATE
 	// A new directory may go to another partition, which costs this one only a dentry.

@@ -14,7 +14,7 @@ func (s *server) setVersionedFields(command *pb.PartitionCommand) {
 		if mutation := command.Mutation; mutation != nil {
 			mutation.Condition, mutation.TargetParent, mutation.TargetName = nil, 0, nil
 			mutation.RemovesDanglingName, mutation.ProtectedInodes = false, nil
-			mutation.ExpectedRemovedInode, mutation.KeepsChangeTime = 0, false
+			mutation.ExpectedRemovedInode, mutation.KeepsChangeTime, mutation.IgnoresQuota = 0, false, false
 			if mutation.Change != nil {
 				mutation.Change.ExpectedChangeTime, mutation.Change.ExpectedModifyTime = 0, 0
 			}
@@ -23,6 +23,10 @@ func (s *server) setVersionedFields(command *pb.PartitionCommand) {
 	}
 	if kind := command.Mutation.GetKind(); kind == pb.MutationKind_MUTATION_KIND_UNLINK || kind == pb.MutationKind_MUTATION_KIND_RMDIR {
 		command.Mutation.RemovesDanglingName = true
+	}
+	if mutation := command.Mutation; mutation.GetKind() == pb.MutationKind_MUTATION_KIND_CREATE {
+		mutation.IgnoresQuota = mutation.Inode == inode.Root && string(mutation.Name) == inode.OrphanDirectoryName &&
+			inode.TypeOf(mutation.Mode) == inode.TypeDirectory && command.Credentials.GetUid() == 0
 	}
 	command.RenewsFullSession = command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_RENEW_RETAINED
 	if command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_SET_XATTR {
