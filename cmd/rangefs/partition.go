@@ -164,7 +164,8 @@ A partition whose servers have all been removed or have new disks restarts empty
 		}),
 	}
 	recoverPartition, checkFileSystem := command.RunE, options.runWithCluster(func(ctx context.Context, cluster cut.Cluster, arguments []string) error {
-		return checkAfterRecovery(ctx, options, cluster, arguments[0])
+		id, _ := strconv.ParseUint(arguments[1], 10, 64) // recoverPartition has validated it.
+		return checkAfterRecovery(ctx, options, cluster, arguments[0], id)
 	})
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if err := recoverPartition(command, arguments); err != nil || !acceptsDataLoss {

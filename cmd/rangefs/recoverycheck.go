@@ -13,7 +13,7 @@ import (
 )
 
 // checkAfterRecovery calls finishRecoveries, unless another partition of the file system has yet to be recovered.
-func checkAfterRecovery(ctx context.Context, options *globalOptions, cluster cut.Cluster, fileSystemName string) error {
+func checkAfterRecovery(ctx context.Context, options *globalOptions, cluster cut.Cluster, fileSystemName string, recoveredID uint64) error {
 	listContext, cancel := context.WithTimeout(ctx, options.timeout)
 	defer cancel()
 	status, err := cluster.Admin.GetStatus(listContext)
@@ -29,7 +29,7 @@ func checkAfterRecovery(ctx context.Context, options *globalOptions, cluster cut
 	if err != nil {
 		return err
 	}
-	if index := slices.IndexFunc(list.Partitions, lacksMajority); index >= 0 {
+	if index := findOtherLostPartition(list.Partitions, recoveredID); index >= 0 {
 		options.printNotice("Partition %d lacks its majority too. Removals and renames in the recovered partitions wait until it is recovered. "+
 			"If its servers return instead, run 'rangefs fsck %s --link-orphans'.", list.Partitions[index].Id, fileSystemName)
 		return nil
@@ -40,6 +40,11 @@ func checkAfterRecovery(ctx context.Context, options *globalOptions, cluster cut
 	}
 	defer connection.Close()
 	return finishRecoveries(ctx, options, cluster, connection, fileSystemName)
+}
+
+// findOtherLostPartition returns an index or -1. The new replicas of recoveredID may not have reported yet.
+func findOtherLostPartition(partitions []*pb.PartitionInfo, recoveredID uint64) int {
+	return slices.IndexFunc(partitions, func(info *pb.PartitionInfo) bool { return info.Id != recoveredID && lacksMajority(info) })
 }
 
 func lacksMajority(info *pb.PartitionInfo) bool {

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/internal/fsck"
+	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
 func TestCheckDoesNotEndAfterASkippedRepair(t *testing.T) {
@@ -32,4 +33,11 @@ func TestCheckContinuesWhileRepairsSucceed(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Zero(t, count)
+}
+
+func TestRecoveredPartitionDoesNotPostponeItsOwnCheck(t *testing.T) {
+	replicas := []*pb.ReplicaInfo{{ServerName: "server-1"}}
+	partitions := []*pb.PartitionInfo{{Id: 7, Start: 1, Replicas: replicas}, {Id: 8, Start: 100, Replicas: replicas}}
+	require.Equal(t, -1, findOtherLostPartition(partitions[:1], 7))
+	require.Equal(t, 1, findOtherLostPartition(partitions, 7))
 }
