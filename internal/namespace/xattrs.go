@@ -68,9 +68,11 @@ func (p *Planner) planXattrChange(view LocalView) syscall.Errno {
 // checkXattrValue applies the flags and the limits of setxattr(2).
 func checkXattrValue(operation *Operation, usage XattrUsage) syscall.Errno {
 	exists, growth := usage.Exists, len(operation.Value)-usage.ValueSize
+	// The root's records, which mounts do not list, have a multiple of both limits.
+	maxListSize := maxXattrListSize * max(1, operation.MaxXattrBytes/inode.MaxXattrBytes)
 	return getFirstErrno(
 		errnoUnless(!exists || operation.Flags&unix.XATTR_CREATE == 0, syscall.EEXIST),
 		errnoUnless(exists || operation.Flags&unix.XATTR_REPLACE == 0, syscall.ENODATA),
-		errnoUnless(exists || usage.ListSize+len(operation.Name) < maxXattrListSize, syscall.ENOSPC),
+		errnoUnless(exists || usage.ListSize+len(operation.Name) < maxListSize, syscall.ENOSPC),
 		errnoUnless(operation.MaxXattrBytes == 0 || growth <= 0 || usage.TotalSize+growth <= operation.MaxXattrBytes, syscall.ENOSPC))
 }
