@@ -18,6 +18,11 @@ The copy precedes the write, so only the dump could show it. There it is a new s
 through the Go API, for which those same bytes are right. The test builds its dump with `touch`. Refusing each file whose inode changed
 after the last claim would refuse those too.
 
+An experiment with the released mount confirmed that. After a copy, one file was overwritten and another truncated to its own size. Both had
+the same size, a new modification time equal to the change time, and the same bytes in the copy, which were right only for the second.
+Servers at cluster version 2 can [mark such a commit](bug-restore-refuses-commits-of-first-release.md), but it has no time of the storage, so
+the mark does not show whether a copy precedes it.
+
 ## Cost
 
 None.

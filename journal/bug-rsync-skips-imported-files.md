@@ -17,6 +17,8 @@ The files keep giving `EIO` after the copy.
 `rsync` compares only the size and the modification time, and opens no file that it skips. `import` promises to keep both, so a fix would
 have to make `stat` wrong. `--ignore-times` copies the files. See [bug-imported-files-read-as-zeros.md](bug-imported-files-read-as-zeros.md).
 
+Under `strace`, the only call of `rsync -a` on the imported file was one `lstat`. Failing that call would also fail `ls -l` and `du`.
+
 ## Cost
 
 None.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mulberry-render-works/rangefs/internal/contents"
 	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 )
 
@@ -89,4 +90,37 @@ func TestKnownBugCopyBeforeWriteOfFirstReleaseIsAccepted(t *testing.T) {
 	f.RequireSuccess("load", "copy", f.dumpWithClockOffset(t, 0))
 	path := f.StartMount("copy", "--data-dir", copied.dataDirectory).Path("frame")
 	knownbug.ExpectFailure(t, "copy-before-write-of-first-release", checkRestoredText("new", path))
+}
+
+func TestKnownBugCopyWithoutCreationTimesIsRefused(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	dumpPath, copied := f.dumpFirstRelease(t), fixture{f.Cluster, t.TempDir()}
+	require.NoError(t, syscall.Mount("ramfs", copied.dataDirectory, "ramfs", 0, ""))
+	t.Cleanup(func() { require.NoError(t, syscall.Unmount(copied.dataDirectory, syscall.MNT_DETACH)) })
+	waitForStorageClock(t)
+	runScript(t, `cp -a "$1/." "$2"`, f.dataDirectory, copied.dataDirectory)
+	knownbug.ExpectFailure(t, "copy-without-creation-times", copied.claimRestore(t, dumpPath))
+}
+
+func TestKnownBugRewriteOfFirstReleaseFileDuringCopyIsMissed(t *testing.T) {
+	f := startFixture(t)
+	dumpPath := f.dumpWithoutChecksum(t)
+	contentPath := f.listContentFiles()[0]
+	listed := getStatus(t, contentPath)
+	writeFile(t, contentPath, "new") // A copying tool has read the time before these bytes.
+	require.NoError(t, os.Chtimes(contentPath, time.Time{}, time.Unix(listed.Mtim.Unix())))
+	f.RequireSuccess("fs", "delete", fileSystemName, "--yes")
+	f.RequireSuccess("load", fileSystemName, dumpPath)
+	knownbug.ExpectFailure(t, "first-release-file-has-no-checksum", checkRestoredText("pixels", f.mount().Path("frame")))
+}
+
+// dumpWithoutChecksum dumps /frame with the layout of the first release.
+func (f fixture) dumpWithoutChecksum(t *testing.T) (dumpPath string) {
+	m := f.mount()
+	writeFile(t, m.Path("frame"), "pixels")
+	number := getStatus(t, m.Path("frame")).Ino
+	require.Zero(t, m.Stop(syscall.SIGTERM))
+	require.NoError(t, contents.SetLayout(t.Context(), f.openFileSystem(), number))
+	return f.dumpWithClockOffset(t, 0)
 }
