@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -46,8 +47,11 @@ func startTinyFixture(t *testing.T) fixture {
 	return startFixture(t, "--partition-threshold", "8", "--range-size", "32")
 }
 
-// mount starts a mount with the data directory.
+// mount starts a mount with the data directory. In a subtest of TestWithPathCache, it enables the path cache.
 func (f fixture) mount(flags ...string) *harness.Mount {
+	if strings.HasPrefix(f.T.Name(), "TestWithPathCache/") {
+		flags = append(flags, "--disable-path-cache=false")
+	}
 	return f.StartMount(fileSystemName, append(flags, "--data-dir", f.dataDirectory)...)
 }
 

@@ -33,3 +33,21 @@ func TestRenameDoesNotWaitForPausedMountWithoutPathCache(t *testing.T) {
 	}
 	t.Fatalf("each of %d renames waited for the paused mount", maxAttemptCount)
 }
+
+// TestWithPathCache repeats tests of path resolution with the path cache, which fixture.mount enables for these subtests.
+func TestWithPathCache(t *testing.T) {
+	t.Parallel()
+	t.Run("OtherMountSeesEachChangeAtOnce", TestOtherMountSeesEachChangeAtOnce)
+	t.Run("RacingCreates", TestRacingCreates)
+	t.Run("StatOfRemotelyReplacedNameIsNeverStale", TestStatOfRemotelyReplacedNameIsNeverStale)
+	t.Run("StatNeverReusesEarlierLookup", TestStatNeverReusesEarlierLookup)
+	t.Run("RenameOfRemotelyMovedDirectoryIsNotStale", TestRenameOfRemotelyMovedDirectoryIsNotStale)
+	t.Run("EachSuccessfulRenameMovesTheName", TestEachSuccessfulRenameMovesTheName)
+	t.Run("LookupOfFormerAncestorIsNotALoop", TestLookupOfFormerAncestorIsNotALoop)
+	t.Run("RenameHasTheResultOfOneInstant", TestRenameHasTheResultOfOneInstant)
+	t.Run("RenameIsNotStaleWhileTheTargetLeavesTheSource", TestRenameIsNotStaleWhileTheTargetLeavesTheSource)
+	t.Run("FailedRenameDoesNotAffectTheNextOne", TestFailedRenameDoesNotAffectTheNextOne)
+	t.Run("RefusedRenameKeepsBothDentries", TestRefusedRenameKeepsBothDentries)
+	t.Run("LookupDuringRenameOfItsDirectoryToItself", TestLookupDuringRenameOfItsDirectoryToItself)
+	t.Run("Permissions", TestPermissions)
+}
