@@ -1,8 +1,10 @@
 package manager
 
 import (
+	"context"
 	"time"
 
+	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/compression"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
@@ -13,6 +15,7 @@ const (
 	catalogBurstDuration = 100 * time.Millisecond
 	// catalogAgePerRecord is how long an outdated catalog is kept, per record, so that encoding takes a bounded share of the time.
 	catalogAgePerRecord = 50 * time.Microsecond
+	catalogPollInterval = 10 * time.Millisecond
 )
 
 // catalogPublisher is the leader's soft state about the ClusterCatalog. See journal/bug-incomplete-rebuild.md.
@@ -50,7 +53,7 @@ func (c *controller) collectCatalog(sinceVersion uint64) *pb.ClusterCatalog {
 			c.logger.Error("cannot encode the catalog", "error", err)
 			return nil
 		}
-		publisher.current = &pb.ClusterCatalog{Version: max(publisher.current.GetVersion(), c.term<<24) + 1, Checkpoint: encoded}
+		publisher.current = &pb.ClusterCatalog{Version: c.getNextCatalogVersion(), Checkpoint: encoded}
 		publisher.isChanged, publisher.encodeTime = false, now+time.Duration(len(c.servers)+len(c.fileSystems))*catalogAgePerRecord
 	}
 	if publisher.current.GetVersion() <= sinceVersion || publisher.sendTime > now+catalogBurstDuration {
@@ -58,4 +61,36 @@ func (c *controller) collectCatalog(sinceVersion uint64) *pb.ClusterCatalog {
 	}
 	publisher.sendTime = max(publisher.sendTime, now) + time.Duration(len(publisher.current.Checkpoint))*catalogDelayPerByte
 	return publisher.current
+}
+
+func (c *controller) getNextCatalogVersion() uint64 {
+	return max(c.catalog.current.GetVersion(), c.term<<24) + 1
+}
+
+// waitForCatalogDelivery returns once every live server has reported a catalog with all changes applied so far.
+func (m *manager) waitForCatalogDelivery(ctx context.Context) error {
+	var version uint64
+	for {
+		var isDelivered bool
+		err := m.withController(func(c *controller) error {
+			if version == 0 {
+				version, c.catalog.isChanged = c.getNextCatalogVersion(), true
+			}
+			isDelivered = c.isInformed // A new leader does not know yet which servers are live.
+			for _, s := range c.servers {
+				if s.isLive && !s.ignoresCatalog && s.catalogVersion < version {
+					isDelivered = false
+					c.requestHeartbeat(s, urgencyUpdate)
+				}
+			}
+			return nil
+		})
+		if err != nil || isDelivered {
+			return err
+		}
+		m.wakeReconciler()
+		if err := clock.Sleep(ctx, catalogPollInterval); err != nil {
+			return err
+		}
+	}
 }

@@ -163,6 +163,29 @@ func TestRebuildFinishesTheDeletionOfAFileSystem(t *testing.T) {
 	})
 }
 
+func TestRebuildKeepsAJustAcknowledgedDeletion(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		c.createFileSystem("show", client.FileSystemOptions{})
+		c.createFileSystem("finished", client.FileSystemOptions{})
+		c.waitUntilSettled(20 * time.Second)
+		dialed, _ := c.Dial(client.Config{})
+		time.Sleep(2 * time.Second)
+		for _, server := range c.Servers() {
+			c.Network.Isolate(server.Name)
+		}
+		healTimer := time.AfterFunc(500*time.Millisecond, c.Network.HealAll)
+		require.NoError(t, dialed.DeleteFileSystem(t.Context(), "finished"))
+		healTimer.Stop()
+		for _, node := range c.Managers() {
+			node.Kill()
+			node.Disk = memorydisk.New(7)
+		}
+		c.Network.HealAll()
+		require.NoError(t, c.rebuildManager(c.Servers()[0]))
+		require.EqualValues(t, 1, c.getStatus().FileSystemCount)
+	})
+}
+
 func TestRoutesSurviveARestartWithoutManagers(t *testing.T) {
 	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
 		fileSystem := c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 6})
