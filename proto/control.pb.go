@@ -1934,10 +1934,12 @@ func (x *StoredRoutes) GetRoutes() []*RouteDelta {
 
 // RecoveredGroupList holds the current members of a server's groups that have been recovered from one replica.
 type RecoveredGroupList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Groups        []*GroupDescriptor     `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Groups []*GroupDescriptor     `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The members of the RecoveryQuery that rule out a recovery.
+	ConfirmingMembers []*QueriedMember `protobuf:"bytes,2,rep,name=confirming_members,json=confirmingMembers,proto3" json:"confirming_members,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RecoveredGroupList) Reset() {
@@ -1975,6 +1977,127 @@ func (x *RecoveredGroupList) GetGroups() []*GroupDescriptor {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *RecoveredGroupList) GetConfirmingMembers() []*QueriedMember {
+	if x != nil {
+		return x.ConfirmingMembers
+	}
+	return nil
+}
+
+// RecoveryQuery lists the members that store_id has in the groups whose replica on the sender may be discarded.
+type RecoveryQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreId       uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Members       []*QueriedMember       `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryQuery) Reset() {
+	*x = RecoveryQuery{}
+	mi := &file_control_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryQuery) ProtoMessage() {}
+
+func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryQuery.ProtoReflect.Descriptor instead.
+func (*RecoveryQuery) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *RecoveryQuery) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *RecoveryQuery) GetMembers() []*QueriedMember {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+// QueriedMember is a member of the configuration that the sender of a RecoveryQuery has applied.
+type QueriedMember struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	GroupId              uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	ReplicaId            uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	ConfigurationVersion uint64                 `protobuf:"varint,3,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *QueriedMember) Reset() {
+	*x = QueriedMember{}
+	mi := &file_control_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueriedMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueriedMember) ProtoMessage() {}
+
+func (x *QueriedMember) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueriedMember.ProtoReflect.Descriptor instead.
+func (*QueriedMember) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *QueriedMember) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *QueriedMember) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *QueriedMember) GetConfigurationVersion() uint64 {
+	if x != nil {
+		return x.ConfigurationVersion
+	}
+	return 0
 }
 
 var File_control_proto protoreflect.FileDescriptor
@@ -2149,9 +2272,18 @@ const file_control_proto_rawDesc = "" +
 	"\fmoved_stores\x18\x02 \x03(\v2\x14.rangefs.GroupMemberR\vmovedStores\x12'\n" +
 	"\x0fcluster_version\x18\x03 \x01(\rR\x0eclusterVersion\";\n" +
 	"\fStoredRoutes\x12+\n" +
-	"\x06routes\x18\x01 \x03(\v2\x13.rangefs.RouteDeltaR\x06routes\"F\n" +
+	"\x06routes\x18\x01 \x03(\v2\x13.rangefs.RouteDeltaR\x06routes\"\x8d\x01\n" +
 	"\x12RecoveredGroupList\x120\n" +
-	"\x06groups\x18\x01 \x03(\v2\x18.rangefs.GroupDescriptorR\x06groups*\xd1\x02\n" +
+	"\x06groups\x18\x01 \x03(\v2\x18.rangefs.GroupDescriptorR\x06groups\x12E\n" +
+	"\x12confirming_members\x18\x02 \x03(\v2\x16.rangefs.QueriedMemberR\x11confirmingMembers\"\\\n" +
+	"\rRecoveryQuery\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x120\n" +
+	"\amembers\x18\x02 \x03(\v2\x16.rangefs.QueriedMemberR\amembers\"~\n" +
+	"\rQueriedMember\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\x123\n" +
+	"\x15configuration_version\x18\x03 \x01(\x04R\x14configurationVersion*\xd1\x02\n" +
 	"\x0fInstructionKind\x12 \n" +
 	"\x1cINSTRUCTION_KIND_UNSPECIFIED\x10\x00\x12#\n" +
 	"\x1fINSTRUCTION_KIND_CREATE_REPLICA\x10\x01\x12\x1f\n" +
@@ -2176,7 +2308,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_control_proto_goTypes = []any{
 	(InstructionKind)(0),           // 0: rangefs.InstructionKind
 	(*ReplicaReport)(nil),          // 1: rangefs.ReplicaReport
@@ -2203,58 +2335,62 @@ var file_control_proto_goTypes = []any{
 	(*StoredControlState)(nil),     // 22: rangefs.StoredControlState
 	(*StoredRoutes)(nil),           // 23: rangefs.StoredRoutes
 	(*RecoveredGroupList)(nil),     // 24: rangefs.RecoveredGroupList
-	nil,                            // 25: rangefs.ManagerHeartbeatResult.ServerSequencesEntry
-	(*GroupDescriptor)(nil),        // 26: rangefs.GroupDescriptor
-	(*PartitionReport)(nil),        // 27: rangefs.PartitionReport
-	(*ServerRecord)(nil),           // 28: rangefs.ServerRecord
-	(*ReplicaDeletion)(nil),        // 29: rangefs.ReplicaDeletion
-	(MemoryState)(0),               // 30: rangefs.MemoryState
-	(*GroupMember)(nil),            // 31: rangefs.GroupMember
-	(*PartitionAssignment)(nil),    // 32: rangefs.PartitionAssignment
-	(*RouteDelta)(nil),             // 33: rangefs.RouteDelta
-	(*ManagerRecord)(nil),          // 34: rangefs.ManagerRecord
+	(*RecoveryQuery)(nil),          // 25: rangefs.RecoveryQuery
+	(*QueriedMember)(nil),          // 26: rangefs.QueriedMember
+	nil,                            // 27: rangefs.ManagerHeartbeatResult.ServerSequencesEntry
+	(*GroupDescriptor)(nil),        // 28: rangefs.GroupDescriptor
+	(*PartitionReport)(nil),        // 29: rangefs.PartitionReport
+	(*ServerRecord)(nil),           // 30: rangefs.ServerRecord
+	(*ReplicaDeletion)(nil),        // 31: rangefs.ReplicaDeletion
+	(MemoryState)(0),               // 32: rangefs.MemoryState
+	(*GroupMember)(nil),            // 33: rangefs.GroupMember
+	(*PartitionAssignment)(nil),    // 34: rangefs.PartitionAssignment
+	(*RouteDelta)(nil),             // 35: rangefs.RouteDelta
+	(*ManagerRecord)(nil),          // 36: rangefs.ManagerRecord
 }
 var file_control_proto_depIdxs = []int32{
-	26, // 0: rangefs.ReplicaReport.group:type_name -> rangefs.GroupDescriptor
-	27, // 1: rangefs.ReplicaReport.partition:type_name -> rangefs.PartitionReport
-	28, // 2: rangefs.ServerHeartbeat.server:type_name -> rangefs.ServerRecord
+	28, // 0: rangefs.ReplicaReport.group:type_name -> rangefs.GroupDescriptor
+	29, // 1: rangefs.ReplicaReport.partition:type_name -> rangefs.PartitionReport
+	30, // 2: rangefs.ServerHeartbeat.server:type_name -> rangefs.ServerRecord
 	1,  // 3: rangefs.ServerHeartbeat.reports:type_name -> rangefs.ReplicaReport
 	2,  // 4: rangefs.ServerHeartbeat.subscriptions:type_name -> rangefs.RouteSubscription
-	29, // 5: rangefs.ServerHeartbeat.completed_deletions:type_name -> rangefs.ReplicaDeletion
-	30, // 6: rangefs.ServerHeartbeat.memory_state:type_name -> rangefs.MemoryState
-	29, // 7: rangefs.StallReportResult.deletions:type_name -> rangefs.ReplicaDeletion
+	31, // 5: rangefs.ServerHeartbeat.completed_deletions:type_name -> rangefs.ReplicaDeletion
+	32, // 6: rangefs.ServerHeartbeat.memory_state:type_name -> rangefs.MemoryState
+	31, // 7: rangefs.StallReportResult.deletions:type_name -> rangefs.ReplicaDeletion
 	0,  // 8: rangefs.Instruction.kind:type_name -> rangefs.InstructionKind
-	26, // 9: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
-	31, // 10: rangefs.Instruction.member:type_name -> rangefs.GroupMember
-	32, // 11: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
-	33, // 12: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
+	28, // 9: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
+	33, // 10: rangefs.Instruction.member:type_name -> rangefs.GroupMember
+	34, // 11: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
+	35, // 12: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
 	8,  // 13: rangefs.FileSystemUpdate.open:type_name -> rangefs.OpenPartitionList
 	9,  // 14: rangefs.FileSystemUpdate.quota:type_name -> rangefs.QuotaState
 	7,  // 15: rangefs.ServerHeartbeatResult.instructions:type_name -> rangefs.Instruction
 	10, // 16: rangefs.ServerHeartbeatResult.file_systems:type_name -> rangefs.FileSystemUpdate
-	31, // 17: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
+	33, // 17: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
 	21, // 18: rangefs.ServerHeartbeatResult.catalog:type_name -> rangefs.ClusterCatalog
 	6,  // 19: rangefs.ServerHeartbeatResult.recorded_replicas:type_name -> rangefs.RecordedReplica
-	26, // 20: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
+	28, // 20: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
 	13, // 21: rangefs.ManagerProbe.bootstrap:type_name -> rangefs.ManagerBootstrap
-	34, // 22: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
-	26, // 23: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
-	31, // 24: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
-	25, // 25: rangefs.ManagerHeartbeatResult.server_sequences:type_name -> rangefs.ManagerHeartbeatResult.ServerSequencesEntry
-	32, // 26: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
-	26, // 27: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
-	32, // 28: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
-	28, // 29: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
+	36, // 22: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
+	28, // 23: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
+	33, // 24: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
+	27, // 25: rangefs.ManagerHeartbeatResult.server_sequences:type_name -> rangefs.ManagerHeartbeatResult.ServerSequencesEntry
+	34, // 26: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
+	28, // 27: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
+	34, // 28: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
+	30, // 29: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
 	19, // 30: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
 	21, // 31: rangefs.ServerInventory.catalog:type_name -> rangefs.ClusterCatalog
-	31, // 32: rangefs.StoredControlState.moved_stores:type_name -> rangefs.GroupMember
-	33, // 33: rangefs.StoredRoutes.routes:type_name -> rangefs.RouteDelta
-	26, // 34: rangefs.RecoveredGroupList.groups:type_name -> rangefs.GroupDescriptor
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	33, // 32: rangefs.StoredControlState.moved_stores:type_name -> rangefs.GroupMember
+	35, // 33: rangefs.StoredRoutes.routes:type_name -> rangefs.RouteDelta
+	28, // 34: rangefs.RecoveredGroupList.groups:type_name -> rangefs.GroupDescriptor
+	26, // 35: rangefs.RecoveredGroupList.confirming_members:type_name -> rangefs.QueriedMember
+	26, // 36: rangefs.RecoveryQuery.members:type_name -> rangefs.QueriedMember
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -2272,7 +2408,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -68,7 +68,7 @@ const (
 	ManagerMethod_MANAGER_METHOD_RECOVER_REPLICA ManagerMethod = 80
 	// PageRequest and ServerInventory.
 	ManagerMethod_MANAGER_METHOD_GET_INVENTORY ManagerMethod = 81
-	// Empty and RecoveredGroupList. Served by servers, to servers.
+	// RecoveryQuery and RecoveredGroupList. Served by servers, to servers.
 	ManagerMethod_MANAGER_METHOD_LIST_RECOVERED_GROUPS ManagerMethod = 77
 	// StoredControlState, with only the term, and Empty. Served by servers, to a manager that rebuilds its state.
 	ManagerMethod_MANAGER_METHOD_STORE_TERM ManagerMethod = 78

@@ -25,8 +25,20 @@ const (
 	maxRecoveryQueries    = 64
 )
 
-func (a *Agent) listRecoveredGroups(context.Context, *rpc.Peer, *pb.Empty) (*pb.RecoveredGroupList, error) {
+// memberKey is a comparable pb.QueriedMember.
+type memberKey struct{ groupID, replicaID, configurationVersion uint64 }
+
+func getMemberKey(descriptor *pb.GroupDescriptor, member *pb.GroupMember) memberKey {
+	return memberKey{descriptor.GroupId, member.ReplicaId, descriptor.ConfigurationVersion}
+}
+
+func (a *Agent) listRecoveredGroups(_ context.Context, _ *rpc.Peer, query *pb.RecoveryQuery) (*pb.RecoveredGroupList, error) {
 	list := new(pb.RecoveredGroupList)
+	for _, member := range query.Members {
+		if query.StoreId == a.Node.Store.StoreID() && a.Host.RulesOutRecovery(member) {
+			list.ConfirmingMembers = append(list.ConfirmingMembers, member)
+		}
+	}
 	for _, replica := range a.Node.Store.Replicas() {
 		if descriptor := replica.Descriptor(); multiraft.CountRecoveries(descriptor) > 0 {
 			list.Groups = append(list.Groups, descriptor)
@@ -38,23 +50,26 @@ func (a *Agent) listRecoveredGroups(context.Context, *rpc.Peer, *pb.Empty) (*pb.
 // runRecoveryChecks queries each peer that may have been recovered without this server: all of them after a start
 // or a pause of the process, and otherwise those that have been unreachable. It is idle while heartbeats succeed.
 func (a *Agent) runRecoveryChecks(ctx context.Context) {
-	pending, answerTimes := map[uint64]bool{}, map[uint64]time.Duration{}
+	pending, answerTimes := map[uint64]bool{}, map[memberKey]time.Duration{}
+	getQueryTime := func(key memberKey) time.Duration { return answerTimes[key] }
 	for wasStopped := true; ; {
 		if contactTime := a.Host.GetManagerContactTime(); contactTime != 0 && a.Node.Clock.Now()-contactTime < multiraft.ManagerContactTimeout {
 			clear(pending)
+			clear(answerTimes)
 		} else {
 			addresses, queryTime := a.listPeerAddresses(), a.Node.Clock.Now()
-			isUnconfirmed := slices.ContainsFunc(a.Host.Groups(), (*multiraft.Group).MayBeDiscarded)
+			members := a.collectQueriedMembers(getQueryTime)
 			maps.DeleteFunc(addresses, func(storeID uint64, _ string) bool {
-				return !wasStopped && (!isUnconfirmed || answerTimes[storeID] > a.Host.GetSuspicionTime()) && !pending[storeID] && !a.Host.IsPeerDown(storeID)
+				return !wasStopped && len(members[storeID]) == 0 && !pending[storeID] && !a.Host.IsPeerDown(storeID)
 			})
-			pending = a.queryRecoveries(ctx, addresses)
-			for storeID, hasFailed := range pending {
-				if !hasFailed {
-					answerTimes[storeID] = queryTime
+			clear(pending)
+			for storeID, answer := range a.queryRecoveries(ctx, addresses, members) {
+				pending[storeID] = answer == nil
+				for _, member := range answer.GetConfirmingMembers() {
+					answerTimes[memberKey{member.GroupId, member.ReplicaId, member.ConfigurationVersion}] = queryTime
 				}
 			}
-			a.confirmMemberships(func(storeID uint64) time.Duration { return answerTimes[storeID] })
+			a.confirmMemberships(getQueryTime)
 		}
 		sleepTime := a.Node.Clock.Now()
 		if clock.Sleep(ctx, recoveryCheckInterval) != nil {
@@ -64,14 +79,34 @@ func (a *Agent) runRecoveryChecks(ctx context.Context) {
 	}
 }
 
-// confirmMemberships lets each replica campaign whose group has no silent member. getQueryTime returns the send time of
-// the last request whose answer ruled out a recovery from storeID, or 0.
-func (a *Agent) confirmMemberships(getQueryTime func(storeID uint64) time.Duration) {
-	isSilent := func(member *pb.GroupMember) bool {
-		return member.StoreId != a.Node.Store.StoreID() && getQueryTime(member.StoreId) <= a.Host.GetSuspicionTime()
-	}
+// listSilentMembers returns the other members that have not ruled out a recovery. getQueryTime returns the send time of
+// the last request whose answer did so, or 0.
+func (a *Agent) listSilentMembers(descriptor *pb.GroupDescriptor, getQueryTime func(memberKey) time.Duration) []*pb.GroupMember {
+	return slices.DeleteFunc(slices.Clone(descriptor.GetMembers()), func(member *pb.GroupMember) bool {
+		return member.StoreId == a.Node.Store.StoreID() || getQueryTime(getMemberKey(descriptor, member)) > a.Host.GetSuspicionTime()
+	})
+}
+
+// collectQueriedMembers returns the silent members of the unconfirmed replicas' groups, by store id.
+func (a *Agent) collectQueriedMembers(getQueryTime func(memberKey) time.Duration) map[uint64][]*pb.QueriedMember {
+	members := map[uint64][]*pb.QueriedMember{}
 	for _, group := range a.Host.Groups() {
-		if group.MayBeDiscarded() && !slices.ContainsFunc(group.Status().Descriptor.GetMembers(), isSilent) {
+		if !group.MayBeDiscarded() {
+			continue
+		}
+		descriptor := group.GetLatestDescriptor()
+		for _, member := range a.listSilentMembers(descriptor, getQueryTime) {
+			members[member.StoreId] = append(members[member.StoreId],
+				&pb.QueriedMember{GroupId: descriptor.GroupId, ReplicaId: member.ReplicaId, ConfigurationVersion: descriptor.ConfigurationVersion})
+		}
+	}
+	return members
+}
+
+// confirmMemberships lets each replica campaign whose group has no silent member.
+func (a *Agent) confirmMemberships(getQueryTime func(memberKey) time.Duration) {
+	for _, group := range a.Host.Groups() {
+		if group.MayBeDiscarded() && len(a.listSilentMembers(group.GetLatestDescriptor(), getQueryTime)) == 0 {
 			group.ConfirmMembership()
 		}
 	}
@@ -85,7 +120,7 @@ func isDeletion(instruction *pb.Instruction) bool {
 func (a *Agent) listPeerAddresses() map[uint64]string {
 	addresses := map[uint64]string{}
 	for _, group := range a.Host.Groups() {
-		for _, member := range group.Status().Descriptor.GetMembers() {
+		for _, member := range group.GetLatestDescriptor().GetMembers() {
 			addresses[member.StoreId] = member.Address
 		}
 	}
@@ -98,33 +133,33 @@ func (a *Agent) listPeerAddresses() map[uint64]string {
 	return addresses
 }
 
-// queryRecoveries applies the answers of the stores in addresses, and returns the ids of those to query again.
-func (a *Agent) queryRecoveries(ctx context.Context, addresses map[uint64]string) map[uint64]bool {
+// queryRecoveries applies and returns the answers of the stores in addresses, by store id. That of a failed query is nil.
+func (a *Agent) queryRecoveries(ctx context.Context, addresses map[uint64]string, members map[uint64][]*pb.QueriedMember) map[uint64]*pb.RecoveredGroupList {
 	var mutex sync.Mutex
 	var calls errgroup.Group
 	calls.SetLimit(maxRecoveryQueries)
-	failed := map[uint64]bool{}
+	answers := map[uint64]*pb.RecoveredGroupList{}
 	for storeID, address := range addresses {
 		calls.Go(func() error {
-			err := a.deleteDiscardedReplicas(ctx, address)
+			ctx, cancel := context.WithTimeout(ctx, recoveryQueryTimeout)
+			defer cancel()
+			query, answer := &pb.RecoveryQuery{StoreId: storeID, Members: members[storeID]}, new(pb.RecoveredGroupList)
+			err := a.Node.Pool.Call(ctx, address, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_LIST_RECOVERED_GROUPS), query, answer)
+			if err != nil || a.deleteDiscardedReplicas(address, answer) != nil {
+				answer = nil
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			failed[storeID] = err != nil
+			answers[storeID] = answer
 			return nil
 		})
 	}
-	_ = calls.Wait() // failed has the errors
-	return failed
+	_ = calls.Wait() // answers has the failures
+	return answers
 }
 
 // deleteDiscardedReplicas deletes each local replica whose group the server at address has recovered without it.
-func (a *Agent) deleteDiscardedReplicas(ctx context.Context, address string) error {
-	ctx, cancel := context.WithTimeout(ctx, recoveryQueryTimeout)
-	defer cancel()
-	var list pb.RecoveredGroupList
-	if err := a.Node.Pool.Call(ctx, address, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_LIST_RECOVERED_GROUPS), &pb.Empty{}, &list); err != nil {
-		return err
-	}
+func (a *Agent) deleteDiscardedReplicas(address string, list *pb.RecoveredGroupList) error {
 	for _, recovered := range list.Groups {
 		local := a.Node.Store.GetReplica(recovered.GroupId)
 		if local == nil || multiraft.CountRecoveries(recovered) <= multiraft.CountRecoveries(local.Descriptor()) ||

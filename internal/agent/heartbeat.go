@@ -235,7 +235,7 @@ func (l *heartbeatLoop) applyResult(ctx context.Context, heartbeat *pb.ServerHea
 	}
 	l.startInstructions(ctx, result.Instructions)
 	if !slices.ContainsFunc(result.Instructions, isDeletion) { // Every discarded replica has been deleted.
-		l.confirmMemberships(func(uint64) time.Duration { return l.sendTime })
+		l.confirmMemberships(func(memberKey) time.Duration { return l.sendTime })
 	}
 	l.releaseQuarantined(result.ReleasedStoreIds)
 	if !slices.Equal(l.managers, result.ManagerAddresses) {

@@ -2,6 +2,7 @@ package manager_test
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -38,6 +39,90 @@ func TestRestartedDiscardedReplicasDoNotServeInIsolation(t *testing.T) {
 		_, err := stale.Create(t.Context(), "/lost", 0o644)
 		require.ErrorIs(t, err, client.ErrUnavailable)
 	})
+}
+
+func TestDrainedSurvivorConfirmsNoDiscardedReplica(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		stale, survivor, discarded := c.recoverRootOnFollower((*testcluster.Node).Kill)
+		for range 3 {
+			c.AddServer()
+		}
+		c.drainAndWait(survivor)
+		c.loseManagers()
+		c.requireUnavailableAfterRestart(stale, discarded)
+	})
+}
+
+func TestNewDiskOfSurvivorConfirmsNoDiscardedReplica(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		stale, survivor, discarded := c.recoverRootOnFollower((*testcluster.Node).Kill)
+		wipeNode(survivor)
+		time.Sleep(5 * time.Second)
+		c.loseManagers()
+		c.requireUnavailableAfterRestart(stale, discarded)
+	})
+}
+
+func TestLaggingCandidateConfirmsNoDiscardedReplica(t *testing.T) {
+	runCluster(t, testcluster.Config{PrepareNode: useSingleZone}, func(t *testing.T, c cluster) {
+		stale := c.moveRootWithOneServerDown()
+		id := c.listPartitions("show")[0].Id
+		c.Servers()[1].Kill()
+		c.Network.Isolate("client-0")
+		time.Sleep(5 * time.Second)
+		_, err := c.Admin.RecoverPartition(t.Context(), "show", id, true)
+		require.NoError(t, err)
+		c.loseManagers()
+		c.Servers()[3].Kill()
+		c.requireUnavailableAfterRestart(stale, c.Servers()[1:3])
+	})
+}
+
+func TestLaggingReplicaRestartsWithoutManagers(t *testing.T) {
+	runCluster(t, testcluster.Config{PrepareNode: useSingleZone}, func(t *testing.T, c cluster) {
+		fileSystem := c.moveRootWithOneServerDown()
+		c.loseManagers()
+		for _, server := range c.Servers() {
+			server.Kill()
+		}
+		restartNodes(c.Servers())
+		makeDirectories(t, fileSystem, "all", 5)
+		c.Servers()[3].Kill()
+		makeDirectories(t, fileSystem, "majority", 5)
+	})
+}
+
+// useSingleZone makes a move use a joint configuration, which finishes while another member is down.
+func useSingleZone(node *testcluster.Node) { node.Zone = "zone" }
+
+// moveRootWithOneServerDown kills server 2, and then replaces server 0 with server 3.
+func (c cluster) moveRootWithOneServerDown() *client.FileSystem {
+	fileSystem := c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
+	c.waitUntilSettled(time.Minute)
+	c.waitForCurrentVersion()
+	makeDirectories(c.t, fileSystem, "initial", 1)
+	time.Sleep(2 * time.Second)
+	c.Servers()[2].Kill()
+	c.AddServer()
+	c.drainAndWait(c.Servers()[0])
+	makeDirectories(c.t, fileSystem, "before", 5)
+	time.Sleep(2 * time.Second)
+	return fileSystem
+}
+
+func (c cluster) drainAndWait(server *testcluster.Node) {
+	time.Sleep(5 * time.Second) // New servers register.
+	require.NoError(c.t, c.Admin.DrainServer(c.t.Context(), server.Name))
+	ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
+	defer cancel()
+	require.NoError(c.t, c.Admin.WaitDrained(ctx, server.Name, nil))
+}
+
+func (c cluster) requireUnavailableAfterRestart(stale *client.FileSystem, discarded []*testcluster.Node) {
+	restartNodes(discarded)
+	c.Network.Rejoin("client-0")
+	_, err := stale.Create(c.t.Context(), "/lost", 0o644)
+	require.ErrorIs(c.t, err, client.ErrUnavailable)
 }
 
 func TestCutOffDiscardedReplicasDoNotServe(t *testing.T) {
@@ -131,6 +216,12 @@ func TestRestartedServersServeWithoutManagers(t *testing.T) {
 
 // recoverRootAndLoseManagers returns an isolated client with the old route, the survivor, and the discarded servers.
 func (c cluster) recoverRootAndLoseManagers(loseServer func(*testcluster.Node)) (*client.FileSystem, *testcluster.Node, []*testcluster.Node) {
+	stale, survivor, discarded := c.recoverRootOnFollower(loseServer)
+	c.loseManagers()
+	return stale, survivor, discarded
+}
+
+func (c cluster) recoverRootOnFollower(loseServer func(*testcluster.Node)) (*client.FileSystem, *testcluster.Node, []*testcluster.Node) {
 	t := c.t
 	stale := c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
 	makeDirectories(t, stale, "before", 1)
@@ -145,7 +236,6 @@ func (c cluster) recoverRootAndLoseManagers(loseServer func(*testcluster.Node)) 
 	time.Sleep(5 * time.Second)
 	_, err := c.Admin.RecoverPartition(t.Context(), "show", root.Id, true)
 	require.NoError(t, err)
-	c.loseManagers()
 	return stale, survivor, discarded
 }
 
