@@ -14,8 +14,8 @@ The kernel leaves those bits to the mount, and sends a SETATTR without fields. T
 
 ## Fix
 
-For the owner or root, the mount then sets the same owner, on condition of the change time. Another user changes no bit and gets success, where ext4 gives `EPERM`,
-since that user's write can send the same request.
+For the owner or root, the mount then sets the same owner, on condition of the change time.
+[Another user](bug-empty-chown-ignores-ownership.md) changes no bit.
 
 ## Cost
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/inode"
+	"github.com/mulberry-render-works/rangefs/internal/namespace"
 )
 
 const (
@@ -294,8 +295,11 @@ func (f *fileSystem) setAttributes(c call, number uint64, change client.Attribut
 }
 
 // applyEmptyChange is changeInode for a chown(2) with both ids -1, which must clear the set-ID bits. The kernel sends the same
-// request before a write, so it does not fail for a caller other than the owner.
+// request before a write, so it fails for a caller other than the owner only if the system call is known to be a chown.
 func (f *fileSystem) applyEmptyChange(c call, number uint64, change client.AttributeChange) (client.FileInfo, error) {
+	if err := f.checkEmptyChown(c, number); err != nil {
+		return client.FileInfo{}, err
+	}
 	for info, err := f.changeInode(c, number, change); ; info, err = f.statInode(c.ctx, number) {
 		attributes, uid := &info.Attributes, c.caller.identity.Uid
 		if err != nil || attributes.Mode&(syscall.S_ISUID|syscall.S_ISGID) == 0 || uid != 0 && uid != attributes.UID {
@@ -306,6 +310,22 @@ func (f *fileSystem) applyEmptyChange(c call, number uint64, change client.Attri
 			return info, err
 		}
 	}
+}
+
+// checkEmptyChown returns EPERM if c is a chown(2) that would clear a set-ID bit of another user's file.
+func (f *fileSystem) checkEmptyChown(c call, number uint64) error {
+	uid := c.caller.identity.Uid
+	if uid == 0 {
+		return nil
+	}
+	if current, _ := c.readSystemCall(); !current.isChown() {
+		return nil
+	}
+	info, err := f.statInode(c.ctx, number)
+	if err == nil && uid != info.Attributes.UID && namespace.IsModeChangedByChown(info.Attributes, c.caller.encodeCredentials()) {
+		return syscall.EPERM
+	}
+	return err
 }
 
 func convertChange(in *fuse.SetAttrIn) client.AttributeChange {

@@ -183,6 +183,11 @@ func (s *systemCall) isRemoval() bool {
 	return s.kind == callUnlink || runtime.GOARCH == "amd64" && s.number == amd64Rmdir
 }
 
+func (s *systemCall) isChown() bool {
+	return s.number == unix.SYS_FCHOWN || s.number == unix.SYS_FCHOWNAT ||
+		runtime.GOARCH == "amd64" && (s.number == amd64Chown || s.number == amd64Lchown)
+}
+
 // readRename returns nil unless the system call is a rename.
 func (s *systemCall) readRename(threadID uint32) *renameCall {
 	if s.kind != callRename {

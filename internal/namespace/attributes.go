@@ -216,6 +216,13 @@ func maySetGroupID(caller *pb.Credentials, gid uint32) bool {
 	return isRoot(caller) || inode.IsGroupMember(caller, gid)
 }
 
+// IsModeChangedByChown reports whether a chown by caller would clear a set-ID bit of attributes.
+func IsModeChangedByChown(attributes inode.Attributes, caller *pb.Credentials) bool {
+	mode := attributes.Mode
+	dropPrivileges(&attributes, caller)
+	return !attributes.IsDirectory() && attributes.Mode != mode
+}
+
 // dropPrivileges clears the set-user-ID and set-group-ID bits as Linux does after a write or a chown.
 func dropPrivileges(attributes *inode.Attributes, caller *pb.Credentials) {
 	attributes.Mode &^= syscall.S_ISUID
