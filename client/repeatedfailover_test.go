@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 )
 
 // runDuringFailovers pauses the leader of the root partition every 3 s until call returns. It calls observe in each term.
@@ -110,5 +112,24 @@ func TestRepeatedPowerLossesDoNotStarveExchangeOfDirectories(t *testing.T) {
 		require.NoError(t, <-result)
 		require.Greater(t, duration, leaseDuration)
 		require.Equal(t, second, f.check(u.Stat(f.ctx, "first")).Inode)
+	})
+}
+
+func TestKnownBugFailoversStarveContendedDirectoryChanges(t *testing.T) {
+	runWithDefaults(t, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		remote := f.createRemoteDirectory(u, "remote").Inode
+		f.check(u.Mkdir(f.ctx, "first", 0o755))
+		f.check(u.Mkdir(f.ctx, "remote/second", 0o755))
+		violation := f.runDuringFailovers(func() error {
+			var exchanges errgroup.Group
+			for range 9 {
+				exchanges.Go(func() error {
+					return u.RenameAt(f.ctx, client.RootInode, "first", remote, "second", client.RenameOptions{Exchange: true})
+				})
+			}
+			return exchanges.Wait()
+		}, func() {})
+		knownbug.ExpectFailure(t, "failovers-starve-contended-directory-changes", violation)
 	})
 }

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
+	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 )
 
 func TestTransactionFinishesOnSlowDisk(t *testing.T) {
@@ -47,4 +50,42 @@ func TestOpposedExchangesDoNotAbortEachOtherOnSlowDisks(t *testing.T) {
 			time.Sleep(2 * time.Second)
 		}
 	})
+}
+
+// runExchangesOnDegradedDisks repeats an exchange between two partitions for each element of names, concurrently and in both
+// directions. One disk of three is full, and another takes syncLatency per sync. An error is the open bug slug.
+func runExchangesOnDegradedDisks(t *testing.T, slug string, syncLatency time.Duration, names []string) {
+	runWithCluster(t, testcluster.Config{ServerCount: 3}, client.FileSystemOptions{}, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		directories := []uint64{client.RootInode, f.createRemoteDirectory(u, "remote").Inode}
+		for _, name := range slices.Compact(slices.Clone(names)) {
+			for _, directory := range directories {
+				f.check(u.CreateAt(f.ctx, directory, name, 0o644))
+			}
+		}
+		f.Network.SetDelay(time.Millisecond, time.Millisecond)
+		fullDisk, slowDisk := f.Servers()[0].Disk, f.Servers()[1].Disk
+		fullDisk.SetCapacity(1)
+		defer fullDisk.SetCapacity(0)
+		slowDisk.SetSyncLatency(syncLatency)
+		defer slowDisk.SetSyncLatency(0)
+		var exchanges errgroup.Group
+		for index, name := range names {
+			exchanges.Go(func() (err error) {
+				for startTime := time.Now(); err == nil && time.Since(startTime) < time.Minute; time.Sleep(50 * time.Millisecond) {
+					err = u.RenameAt(f.ctx, directories[index%2], name, directories[1-index%2], name, client.RenameOptions{Exchange: true})
+				}
+				return err
+			})
+		}
+		knownbug.ExpectFailure(t, slug, exchanges.Wait())
+	})
+}
+
+func TestKnownBugContendedTransactionsStarveOnSlowDisks(t *testing.T) {
+	runExchangesOnDegradedDisks(t, "contended-transactions-starve", 300*time.Millisecond, slices.Repeat([]string{"file"}, 4))
+}
+
+func TestKnownBugSlowMajorityFailsTransactions(t *testing.T) {
+	runExchangesOnDegradedDisks(t, "slow-majority-fails-transactions", 1500*time.Millisecond, generateNames("file", 4))
 }
