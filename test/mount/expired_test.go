@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
@@ -106,4 +108,32 @@ func TestPausedMountKeepsUnlinkedFiles(t *testing.T) {
 		_, err := dirty.WriteString("x")
 		return errors.Is(err, syscall.ESTALE)
 	})
+}
+
+func TestKnownBugExpiredFileHasFormerXattrs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("waits for a session to expire")
+	}
+	if runInChildProcess(t) { // The children of parallel tests would block in closing the descriptors of the paused mount.
+		return
+	}
+	f := startFixture(t)
+	m, other, fileSystem := f.mount(), f.mount(), f.openFileSystem()
+	file, remote := openFile(t, m.Path("file"), os.O_CREATE|os.O_RDWR), openFile(t, other.Path("file"), os.O_RDONLY)
+	number := getOpenStatus(t, file).Ino
+	require.NoError(t, errors.Join(unix.Setxattr(file.Name(), "user.name", []byte("former"), 0), os.Remove(file.Name())))
+	require.NoError(t, unix.Fsetxattr(int(remote.Fd()), "user.name", []byte("later"), 0))
+	m.SendSignal(syscall.SIGSTOP)
+	defer m.SendSignal(syscall.SIGCONT)
+	harness.WaitUntil(t, "the servers have deleted the inode", func() bool {
+		_, err := fileSystem.LstatAt(t.Context(), number, "")
+		return errors.Is(err, syscall.ESTALE)
+	})
+	m.SendSignal(syscall.SIGCONT)
+
+	var violation error
+	if value := readXattrs(t, file)["user.name"]; value != "later" {
+		violation = fmt.Errorf("user.name is %q after another mount set it to \"later\"", value)
+	}
+	knownbug.ExpectFailure(t, "expired-file-has-former-xattrs", violation)
 }

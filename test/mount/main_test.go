@@ -151,6 +151,9 @@ func runInChildProcess(t *testing.T, prefix ...string) bool {
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.Contains(t, string(output), "--- PASS: "+t.Name())
+	if strings.HasPrefix(t.Name(), "TestKnownBug") {
+		t.Logf("%s", output)
+	}
 	return true
 }
 
