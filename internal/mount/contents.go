@@ -210,6 +210,9 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		current, _ := c.readSystemCall()
 		offset, lockType := in.Offset, int16(syscall.F_RDLCK)
 		isAppend, isKnown := classifyWrite(in, current)
+		if !isKnown {
+			f.files.find(in.NodeId).hadUnknownWrite.Store(true)
+		}
 		isAmbiguous := !isKnown && !isAppend && f.files.find(in.NodeId).kernelSizes.mayBeEnd(in.Offset, in.Pid)
 		if isDirectWrite(in) { // A cached write has locked its pages, for which lowerKernelSize may wait.
 			f.files.find(in.NodeId).refresh.waitForWriteGate()

@@ -54,6 +54,8 @@ type openFile struct {
 	kernelSizes  kernelSizes
 	truncations  ownTruncations
 	sizeLimit    sizeLimit
+	// hadUnknownWrite is set once the flags of a write were unknown.
+	hadUnknownWrite atomic.Bool
 	// failedWrite is nil unless the last write failed.
 	failedWrite atomic.Pointer[failedWrite]
 	// unreportedHandle is zero, or a handle whose next write fails with errWriteUncommitted.

@@ -39,6 +39,7 @@ func (k *kernelSizes) recordReply(attributes *client.Attributes, isDirty *atomic
 	size := attributes.Size
 	k.coveredSize = min(k.coveredSize, size)
 	if size == k.current || size < k.current && (isDirty.Load() || attributes.ChangeTime < k.commitTime.Load()) {
+		k.recordIntermediate(size)
 		return
 	}
 	k.replaceCurrent(size)
@@ -85,12 +86,41 @@ func (k *kernelSizes) recordOpen(size uint64) {
 	})
 }
 
-// recordLock follows a lock that has raised the kernel's size to size. Its holder may overwrite the bytes below.
+// recordLock records a size that a lock gives the kernel or finds there. It keeps the former ones.
 func (k *kernelSizes) recordLock(size uint64) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	clear(k.replacedAt)
-	k.current = max(k.current, size)
+	k.upperBound = max(k.upperBound, size)
+	if k.recordIntermediate(size); size > k.current {
+		k.replaceCurrent(size)
+	}
+}
+
+// recordIntermediate keeps a size below current to which the kernel may still rise from a former one.
+func (k *kernelSizes) recordIntermediate(size uint64) {
+	for former := range k.replacedAt {
+		if former < size && size < k.current {
+			k.replacedAt[size] = time.Now()
+			return
+		}
+	}
+}
+
+// forgetFormerSizes lets the new holder of a lock overwrite the bytes below size. An append with unknown flags
+// may have taken a former size for its offset, so it must end first.
+func (f *fileSystem) forgetFormerSizes(c call, file *openFile, size uint64) {
+	k, start := &file.kernelSizes, time.Now()
+	k.mutex.Lock()
+	hasFormerSizes := len(k.replacedAt) > 0
+	k.mutex.Unlock()
+	if hasFormerSizes && (file.hadUnknownWrite.Load() || c.threadID == 0 && file.hadWriter.Load()) {
+		ctx, cancel := context.WithTimeout(c.ctx, maxReplyDelay)
+		defer cancel()
+		f.waitForInodeLock(ctx, file.number, ctx.Done())
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	maps.DeleteFunc(k.replacedAt, func(former uint64, replacedAt time.Time) bool { return former < size && replacedAt.Before(start) })
 }
 
 // recordWrite follows a write that ends at end. The kernel makes one at a time, so the next one sees at least that size.
@@ -176,7 +206,7 @@ func (f *fileSystem) lowerKernelSize(ctx context.Context, threadID uint32, file 
 			attributes = last
 		}
 		if size <= attributes.Size || attempt == maxAttempts || command.Run() != nil {
-			file.kernelSizes.recordWrite(size)
+			file.kernelSizes.recordLock(size)
 			return
 		}
 	}

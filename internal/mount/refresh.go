@@ -43,11 +43,14 @@ func (f *fileSystem) refreshKernel(c call, file *openFile) {
 		f.waitForSizeLimit(c, file, &attributes)
 		file.refresh.changeTime = attributes.ChangeTime
 		f.loop.invalidateInode(nodeID, false) // An earlier reply must not lower the size again.
-		file.truncations.applyLimitedSize(truncationCount, attributes.Size, func(size uint64) { f.raiseSizeBesideRead(nodeID, size) })
+		file.truncations.applyLimitedSize(truncationCount, attributes.Size, func(size uint64) {
+			file.kernelSizes.recordLock(size)
+			f.raiseSizeBesideRead(nodeID, size)
+		})
 		f.loop.invalidateInode(nodeID, err != nil || !f.dropStalePages(ctx, nodeID, file, attributes.ChangeTime))
 	}
 	if err == nil {
-		file.truncations.applyLimitedSize(truncationCount, attributes.Size, file.kernelSizes.recordLock)
+		f.forgetFormerSizes(c, file, attributes.Size)
 		if file.kernelSizes.reduceUpperBound(attributes.Size) {
 			f.lowerKernelSize(ctx, c.threadID, file, &attributes)
 		}

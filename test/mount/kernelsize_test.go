@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -343,4 +344,24 @@ func TestKnownBugInvisibleSetxattrStalls(t *testing.T) {
 		violation = fmt.Errorf("fsetxattr took %v", elapsed.Round(time.Second))
 	}
 	knownbug.ExpectFailure(t, "setxattr-waits-for-own-lock", violation)
+}
+
+func TestInvisibleAppendBesideLocksKeepsOtherAppends(t *testing.T) {
+	const recordCount = 300
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	file := openFile(t, f.mountInPIDNamespace().Path("log"), os.O_CREATE|os.O_WRONLY)
+	locked, other := openFile(t, file.Name(), os.O_RDONLY), openFile(t, f.mount().Path("log"), os.O_WRONLY|os.O_APPEND|unix.O_DSYNC)
+	stop := startLoops(t, func() error { return appendWithFlag(file, "a") }, func() error { return tryFlock(locked, syscall.LOCK_SH) }, func() error {
+		_, err := locked.Seek(0, unix.SEEK_END)
+		return err
+	})
+	defer stop()
+	for range recordCount {
+		require.NoError(t, appendWithFlag(other, "b"))
+	}
+	stop()
+	data, err := os.ReadFile(other.Name())
+	require.NoError(t, err)
+	require.Equal(t, recordCount, bytes.Count(data, []byte("b")))
 }
