@@ -10,7 +10,7 @@ While a mount is stopped in a write, other mounts' writes to that file wait unti
 
 ## Cause
 
-It holds the file's [size lock](size-protocol.md).
+It holds the file's [size lock](size-protocol.md), or the [priority](bug-writes-starve-append.md) with which it waits for that lock.
 
 ## Open
 
