@@ -4,6 +4,8 @@ import (
 	"os"
 	"slices"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 func (c *Cluster) applyToProcess(name string, action func(*process) error) error {
@@ -23,9 +25,14 @@ func (c *Cluster) KillAll() error { return c.applyToAll((*process).kill) }
 // Terminate stops a node with SIGTERM. It returns an error unless the process exits with code 0.
 func (c *Cluster) Terminate(name string) error { return c.applyToProcess(name, (*process).terminate) }
 
-// Pause suspends a node with SIGSTOP.
+// Pause sends SIGSTOP to a node and waits until all of its threads have stopped.
 func (c *Cluster) Pause(name string) error {
-	return c.applyToProcess(name, func(p *process) error { return p.handle.Signal(syscall.SIGSTOP) })
+	return c.applyToProcess(name, func(p *process) error {
+		if err := p.handle.Signal(syscall.SIGSTOP); err != nil {
+			return err
+		}
+		return unix.Waitid(unix.P_PID, p.handle.Pid, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
+	})
 }
 
 // Resume continues a paused node.
