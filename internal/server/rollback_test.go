@@ -150,7 +150,8 @@ func TestRolledBackDiskDoesNotRecreateAVotingReplica(t *testing.T) {
 func rollBackBeforeCreation(t *testing.T, delay time.Duration) (*testcluster.Cluster, *client.FileSystem) {
 	cluster := testcluster.Start(t, testcluster.Config{})
 	faulty, witness, absent := cluster.Servers()[0], cluster.Servers()[1], cluster.Servers()[2]
-	time.Sleep(2 * time.Second)
+	// The creation falls between two heartbeats of the following managers, whose results would make them witnesses.
+	time.Sleep(2500 * time.Millisecond)
 	absent.Kill()
 	status, err := cluster.Admin.GetStatus(t.Context())
 	require.NoError(t, err)
