@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/server"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 	pb "github.com/mulberry-render-works/rangefs/proto"
@@ -104,5 +105,21 @@ func TestMovesToAnotherServerContinueWhileItHasMemory(t *testing.T) {
 		require.NoError(t, moveAtUsage(94, names[:200]))
 		require.ErrorIs(t, getError(u.CreateAt(f.ctx, directory, "new", 0o644)), syscall.ENOSPC)
 		require.ErrorIs(t, moveAtUsage(95, names[200:]), syscall.ENOSPC)
+	})
+}
+
+func TestKnownBugGrowingRenamesFailAtTheMemoryLimit(t *testing.T) {
+	runWithCluster(t, testcluster.Config{Server: server.Config{MemoryLimit: 100 << 30}}, client.FileSystemOptions{}, func(t *testing.T, f *fixture) {
+		u, names := f.open(client.Config{}), generateNames("frame", 100)
+		for _, name := range names {
+			f.check(u.Create(f.ctx, name, 0o644))
+		}
+		f.Servers()[0].MemoryUsage.Store(95 << 30)
+		time.Sleep(time.Second)
+		var violation error
+		for _, name := range names {
+			violation = cmp.Or(violation, u.Rename(f.ctx, name, name+strings.Repeat("a", 240)))
+		}
+		knownbug.ExpectFailure(t, "growing-renames-fail-at-memory-limit", violation)
 	})
 }

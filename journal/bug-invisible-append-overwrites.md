@@ -29,8 +29,4 @@ A plain write at such a size can get that `EINTR` too. Without the flag, either 
 
 ## What remains
 
-Such an append stays at the kernel's size if it overwrites only zeros, or lies past another mount's truncation. `EINTR` there would fail
-plain writes to disjoint ranges. `TestKnownBugInvisibleAppendMissesTruncation` shows the second case.
-
-`fuse_write_flags` passes only the descriptor's flags, `O_SYNC` and `O_DSYNC`, and `fuse_direct_write_iter` sends nothing before the WRITE. So an
-append and a `pwrite` at the kernel's size cause the same requests, and need different results. No reply is right for both.
+Such an append [can miss a truncation](bug-invisible-append-misses-truncation.md).

@@ -16,8 +16,7 @@ The deletion was acknowledged before any server had a [catalog](bug-rebuild-rest
 
 The leader answers once every live server has reported such a catalog. Servers of the first release keep none, and are not awaited.
 
-A server saves the catalog in the background. So the deletion is still lost if no server was live, or if every server crashes before
-that write while the managers' disks are destroyed.
+A deletion that no server has saved is [still undone](bug-rebuild-undoes-deletion-without-servers.md).
 
 ## Cost
 

@@ -13,6 +13,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/admin"
 	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/manager"
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
 	"github.com/mulberry-render-works/rangefs/internal/node"
@@ -163,26 +164,40 @@ func TestRebuildFinishesTheDeletionOfAFileSystem(t *testing.T) {
 	})
 }
 
+// checkDeletionBeforeRebuild deletes a file system while the servers are isolated, and then erases and rebuilds the managers.
+func checkDeletionBeforeRebuild(t *testing.T, c cluster, isolationDuration time.Duration) error {
+	c.createFileSystem("show", client.FileSystemOptions{})
+	c.createFileSystem("finished", client.FileSystemOptions{})
+	c.waitUntilSettled(20 * time.Second)
+	dialed, _ := c.Dial(client.Config{})
+	time.Sleep(2 * time.Second)
+	for _, server := range c.Servers() {
+		c.Network.Isolate(server.Name)
+	}
+	healTimer := time.AfterFunc(isolationDuration, c.Network.HealAll)
+	require.NoError(t, dialed.DeleteFileSystem(t.Context(), "finished"))
+	healTimer.Stop()
+	for _, node := range c.Managers() {
+		node.Kill()
+		node.Disk = memorydisk.New(7)
+	}
+	c.Network.HealAll()
+	require.NoError(t, c.rebuildManager(c.Servers()[0]))
+	if count := c.getStatus().FileSystemCount; count != 1 {
+		return fmt.Errorf("%d file systems exist after the rebuild, expected 1", count)
+	}
+	return nil
+}
+
 func TestRebuildKeepsAJustAcknowledgedDeletion(t *testing.T) {
 	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
-		c.createFileSystem("show", client.FileSystemOptions{})
-		c.createFileSystem("finished", client.FileSystemOptions{})
-		c.waitUntilSettled(20 * time.Second)
-		dialed, _ := c.Dial(client.Config{})
-		time.Sleep(2 * time.Second)
-		for _, server := range c.Servers() {
-			c.Network.Isolate(server.Name)
-		}
-		healTimer := time.AfterFunc(500*time.Millisecond, c.Network.HealAll)
-		require.NoError(t, dialed.DeleteFileSystem(t.Context(), "finished"))
-		healTimer.Stop()
-		for _, node := range c.Managers() {
-			node.Kill()
-			node.Disk = memorydisk.New(7)
-		}
-		c.Network.HealAll()
-		require.NoError(t, c.rebuildManager(c.Servers()[0]))
-		require.EqualValues(t, 1, c.getStatus().FileSystemCount)
+		require.NoError(t, checkDeletionBeforeRebuild(t, c, 500*time.Millisecond))
+	})
+}
+
+func TestKnownBugRebuildUndoesDeletionWithoutServers(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		knownbug.ExpectFailure(t, "rebuild-undoes-deletion-without-servers", checkDeletionBeforeRebuild(t, c, time.Minute))
 	})
 }
 

@@ -309,7 +309,7 @@ func TestKnownBugInvisibleAppendMissesTruncation(t *testing.T) {
 	f := startFixture(t)
 	file, otherPath := openFile(t, f.mountInPIDNamespace().Path("log"), os.O_CREATE|os.O_WRONLY), f.mount().Path("log")
 	require.NoError(t, errors.Join(appendWithFlag(file, "old"), file.Sync(), os.Truncate(otherPath, 0), appendWithFlag(file, "new"), file.Sync()))
-	knownbug.ExpectFailure(t, "invisible-append-overwrites", compareText(t, "new", otherPath))
+	knownbug.ExpectFailure(t, "invisible-append-misses-truncation", compareText(t, "new", otherPath))
 }
 
 func TestInvisibleExtensionAfterFailedWriteSucceeds(t *testing.T) {
