@@ -21,4 +21,4 @@ a record of the inode after the session has expired.
 
 ## Test
 
-`TestKnownBugExpiredFileHasFormerXattrs`.
+`TestKnownBugCopyOfExpiredInodeIsIncomplete`.

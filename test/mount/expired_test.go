@@ -110,7 +110,8 @@ func TestPausedMountKeepsUnlinkedFiles(t *testing.T) {
 	})
 }
 
-func TestKnownBugExpiredFileHasFormerXattrs(t *testing.T) {
+// Two bugs share this test, since each needs a session to expire.
+func TestKnownBugCopyOfExpiredInodeIsIncomplete(t *testing.T) {
 	if testing.Short() {
 		t.Skip("waits for a session to expire")
 	}
@@ -119,7 +120,7 @@ func TestKnownBugExpiredFileHasFormerXattrs(t *testing.T) {
 	}
 	f := startFixture(t)
 	m, other, fileSystem := f.mount(), f.mount(), f.openFileSystem()
-	file, remote := openFile(t, m.Path("file"), os.O_CREATE|os.O_RDWR), openFile(t, other.Path("file"), os.O_RDONLY)
+	file, remote := openFile(t, m.Path("file"), os.O_CREATE|os.O_RDONLY), openFile(t, other.Path("file"), os.O_RDONLY)
 	number := getOpenStatus(t, file).Ino
 	require.NoError(t, errors.Join(unix.Setxattr(file.Name(), "user.name", []byte("former"), 0), os.Remove(file.Name())))
 	require.NoError(t, unix.Fsetxattr(int(remote.Fd()), "user.name", []byte("later"), 0))
@@ -136,4 +137,6 @@ func TestKnownBugExpiredFileHasFormerXattrs(t *testing.T) {
 		violation = fmt.Errorf("user.name is %q after another mount set it to \"later\"", value)
 	}
 	knownbug.ExpectFailure(t, "expired-file-has-former-xattrs", violation)
+	_, reopenError := os.ReadFile(fmt.Sprintf("/proc/self/fd/%d", file.Fd()))
+	knownbug.ExpectFailure(t, "expired-read-only-file-is-stale", errors.Join(file.Chmod(0o600), reopenError))
 }
