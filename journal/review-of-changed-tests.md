@@ -15,8 +15,8 @@ bug was committed.
 | `TestDepthAddsNoServerRequest` | Renamed, and allows two requests per directory. | **Looser, not restorable.** It is the cost in `bug-mount-misses-permission-checks.md`. 300 stats at depth 8 take 5,100 requests with or without the path cache, so the test no longer detects a mount without one. |
 | `TestWarmCacheMakesEachCallOneRequest` | An uncached client repeats its first walk. | The cost of a fix. The counts are still exact. |
 | `TestServerThatWasSlowIsNotProbedWithinItsLatency` | A fast response keeps the peak. | As strict; the old assertion required the bug. The failover limit is unchanged. |
-| `TestRenameHasTheResultOfOneInstant` | Five scenarios run as root. | **Narrower.** The errnos are unchanged, but a caller without write permission can now get `EACCES` there, which the same journal file records. The released test was [restored](bug-forbidden-rename-gets-eacces.md) later. |
-| `TestBurstStaysWithinTheMemoryLimit` | Layouts replace extended attributes. | Same sizes, concurrency and limit, and similar peaks. The case "large requests" missed three planted admission bugs, both before and after the change. |
+| `TestRenameHasTheResultOfOneInstant` | Five scenarios run as root. | As strict again: the released test is [restored](bug-forbidden-rename-gets-eacces.md). |
+| `TestBurstStaysWithinTheMemoryLimit` | Layouts replace extended attributes. | Same sizes, concurrency and limit, and similar peaks. The case "large requests" missed three planted admission bugs, both before and after the change. The extended attributes have since been restored. |
 | `TestPermissions` and the FIFO tests | One mode of the mount remains, and gives `EACCES`. | As strict. They fail without `default_permissions`. |
 | `TestIncompatibleVersionsAreRefused` | The identity gets a valid checksum. | As strict. |
 | `TestCountersStayLinearizableUnderRandomFaults` | Eight more seeds, with joint configurations. | Stricter; the first twelve are unchanged. |
@@ -42,7 +42,7 @@ A second independent reviewer, also a model, read `git diff d5f92b9 -- FILE` for
 | `internal/router/router_test.go` | One assertion is inverted, as above. One new test. | As strict. The former probe is still required, after 10 s. The failover limit stays 1.5 s. |
 | `test/harness/cluster.go` | A new cluster must leave version 1 before its test begins. | **Slightly narrower.** No limit or assertion changes, but its tests no longer meet version 1 by chance (3 of 150 starts, below). |
 | `test/harness/mount.go` | The wait for the mount is extracted. Two new ways to start one. | Stricter: CI fails without FUSE. The new `StartMountInPIDNamespace` can still skip in CI. |
-| `test/mount/coherence_test.go` | `TestEachDirectoryOfAPathAddsTwoServerRequests` replaces `TestDepthAddsNoServerRequest`. | **Looser**, as above: the limit on additional requests rises from 150 to 4,350. |
+| `test/mount/coherence_test.go` | `TestEachDirectoryOfAPathAddsTwoServerRequests` replaces `TestDepthAddsNoServerRequest`. | **Looser**, as above: the limit on additional requests rises from 150 to 4,350. The margin is still 150, and a later reviewer's planted duplicate lookup fails it. |
 | `test/mount/isolation_test.go` | The FIFO and sticky directory tests, above. Two new tests. | **Weaker** for sticky directories where the `fs.protected_*` settings are off. Otherwise as strict, though the permitted FIFO reader now opens through `/proc/self/fd`, not by name. CI fails without `fusermount3`. |
 | `test/mount/metadata_test.go` | `TestPermissions` runs on one mount, not two. | As strict. All four subtests remain, and the other mode no longer exists. |
 | `test/scale/virtual/growth_test.go` | `createWithSlowPathSetup` is extracted. One new expected failure. | As strict: 40 file systems, at least 160 servers, 200 paths per second, no abandoned group, under 10 s. An odd `-server-count` above 400 rounds the rate down, which is harder. |
@@ -59,7 +59,7 @@ A third independent reviewer, also a model, read each changed or deleted test an
 
 | Test | Change | Verdict |
 |---|---|---|
-| Every test of a whole cluster | Leader leases are off by default. | **Narrower, partly restored.** No test in `test/faults` had leases any more. `TestFailoverStallWithLeaderLeases` runs its eight faults with them, under the same limits and history check. No test of real processes has them. |
+| Every test of a whole cluster | Leader leases are off by default. | **Narrower, partly restored.** No test in `test/faults` had leases any more. `TestFailoverStallWithLeaderLeases` runs its eight faults with them, under the same limits and history check. It and `TestKillOfAnyProcessCausesNoError` now enable them on real processes too. The other fault tests have none. |
 | `TestSimulation` | Half of the seeds ran without leases, not a sixth. | **Changed seeds, restored.** Seeds 1 to 20 have their former draw, and the added seeds 21 to 28 run without leases. |
 | `TestReadIntoMappingSurvivesOtherMappings` | It copied 512 KiB, where the expected failure had copied 4 MiB. | **Weaker, restored** to 4 MiB. It also compares every byte, and uses three kinds of read. |
 | `TestFrames` | It runs with and without leases. | As strict with leases. **Looser for the default, not restorable:** a median read may take 3.2 round trips, not 1.1. It is the cost in `bug-stopped-clock-extends-leases.md`. |
@@ -91,28 +91,84 @@ A third independent reviewer, also a model, read each changed or deleted test an
 | Slow checkpoints | `TestSlowCheckpointsDoNotDefeatTheLogBound` | Fixed, by refusing proposals. |
 | Slow path setup | `TestSlowPathSetupAbandonsNoGroup` | Fixed, with the same workload. |
 | Renames at the memory limit | `TestGrowthByRenamesIsBoundedAtTheMemoryLimit` | Bounded. The old test's single rename still succeeds. |
-| A stopped clock extends a leader lease | `TestLeaderServesNoStaleReadAfterItsClockHasStopped` | Fixed for the default. It stays with `--disable-leader-leases=false`, with no test. |
+| A stopped clock extends a leader lease | `TestLeaderServesNoStaleReadAfterItsClockHasStopped` | Fixed for the default. It stays with `--disable-leader-leases=false`: `TestKnownBugStoppedClockExtendsLeaderLease`. |
 | A failover delays directory changes and a filtered create | `TestRepeatedFailoversDoNotStarveChangeOfLeasedData` | **Only the starvation is fixed.** The two old tests allowed 2 s, and the wait is still 5 s, as `docs/limits.md` has stated since the first release. |
 | A silent client loses a retained inode | `TestPausedMountKeepsUnlinkedFiles` | **Fixed only for mounts.** The old scenario, in the Go API, is unchanged; the first release's `UnlinkAndRetain` documents it. |
 | A read into a mapping, a duplicate name after a recovery, slow commits in a cut | `TestReadIntoMappingSurvivesOtherMappings`, `TestRemovalsWaitForTheCheckAfterARecovery`, `TestCutWithSlowCommits` | The old scenarios are fixed. Each has a new expected failure for its remainder. |
 
 ## Further files, against `d5f92b9`
 
-A fourth independent reviewer, also a model, read only the differences. What it found looser has not been restored.
+A fourth independent reviewer, also a model, read only the differences. The reviewer of the next section compared the looser files again, and updated
+their rows. A verdict rests on reading unless it names a planted bug.
 
 | File | Change | Verdict |
 |---|---|---|
-| `client/pathcache_test.go` | The first uncached stat expects 2 walks, not 1. | **Looser**, but still exact. |
-| `internal/dump/dump_test.go` | The same attributes go on 7 files, not one. | **Lighter per inode.** An older inode above 1 MiB is not covered here. |
+| `client/pathcache_test.go` | The first uncached stat expects 2 walks, not 1. | **Looser** by that walk, but still exact. The test fails on a planted duplicate lookup. |
+| `internal/dump/dump_test.go` | One inode gets the 100 attributes from a load, not from `SetXattr`. | Restored, as strict. |
 | `internal/manager/mutation_test.go` | The test of an interrupted recovery is removed. | As strict: `TestInterruptedRecoveryReportsItsEffect` asserts both messages. |
-| `internal/server/deposed_test.go` | Two tests enable leases. | Those are as strict. **Possibly looser:** `TestLeaderWithoutLeaseServesNoRead` and `TestDeposedLeaderDoesNotRefuseWhatItsSuccessorApplies` now run without leases. |
-| `test/e2e/backup_test.go`, `dev_test.go` | A chosen base port. | The same assertions. A restart after `--base-port 0` is not covered. |
+| `internal/server/deposed_test.go` | Two tests enable leases, and two run with and without. | Restored, as strict. |
+| `test/e2e/backup_test.go`, `dev_test.go` | A chosen base port. | The same assertions. **Slightly narrower:** `TestDevReusesPortsThatTheKernelChose` shows that a restart after `--base-port 0` needs the same port, but not that it succeeds. |
 | `test/e2e/daemon_test.go` | A longer expected message. | Stricter. |
-| `test/e2e/memory_test.go` | Large requests carry a layout, not an attribute. | The same limit, size and concurrency. The reviewer could not tell whether the memory pressure is equal. |
+| `test/e2e/memory_test.go` | Large requests set attributes again, 16 per file. Layouts are a third case. | Restored, with the same limit, size and concurrency. With a planted exemption of `SetXattr` from the limit, only the restored case fails, at 564 MiB. Without the growth budget and the bound on large requests, no case fails on 3 cores, including the unchanged one. |
 | `test/e2e/upgrade_test.go` | The edited identity gets a valid checksum. | As strict. |
 | `test/faults/disk_test.go` | Damaged checkpoints cost only their replicas. | As strict. It does not check that the other replicas stay. |
-| `test/faults/failover_test.go` | It runs with and without leases. | The same limits. **Narrower:** no leases with real processes. |
-| `test/faults/overload_test.go` | It runs alone. | The same limits and workload, in **easier conditions**. |
+| `test/faults/failover_test.go` | It runs with and without leases. | Restored, as strict: the same limits, and leases with real processes too. |
+| `test/faults/overload_test.go` | It runs alone. | **Looser**, with the same limits and workload. A planted client with no backoff, no record of latency and a `SilenceTimeout` of 10 ms failed 1 of 4 runs alone, and 3 of 4 beside CPU load. With only the first two bugs, it passed its one run alone. Not restored: its comment says that load can halve the throughput of correct code too, though that passed 4 of 4 runs beside load. |
 | `test/mount/lifecycle_test.go`, `main_test.go` | Skips fail in CI. | Stricter. |
-| `test/mount/renames_test.go` | 5 of 9 scenarios run as root. | **Looser:** they catch no false `EACCES` of an unprivileged caller. |
-| `test/scale/virtual/frames_test.go` | It runs with and without leases. | **Looser by default:** 3.2 round trips, not 1.1. Its overload test keeps its limit, but has no leases. |
+| `test/mount/renames_test.go` | One new test. No released line differs. | Restored, as strict. With `checkForbiddenRename` disabled as a planted bug, 4 of 9 scenarios fail. |
+| `test/scale/virtual/frames_test.go` | It runs with and without leases. | **Looser by default:** 3.2 round trips, not 1.1. As strict with leases, which its overload test has again. |
+
+## Changes after `0bcaa41`
+
+An independent reviewer, a model, read each removed or altered line of a test or helper up to `2be697c`. It wrote only `TestWithPathCache`.
+Files with only new tests are omitted. No planted bug was committed.
+
+| File | Change | Verdict | Method |
+|---|---|---|---|
+| `test/mount/main_test.go`, `test/mount/pathcache_test.go` | Mounts have no path cache by default. | **Narrower, partly restored.** 13 tests of paths, renames and permissions all passed with a client that ignores revoked keys. `TestWithPathCache` repeats them with the cache, and three then fail. Most other mount tests, and the file commands, run without it. | Planted bug |
+| `test/mount/history_test.go` | It runs with and without the path cache. | Stricter. | Reading |
+| `internal/testcluster/cluster.go` | `Dial` enables the path cache. | As strict. Its tests keep their former client, so few of them cover the new default. | Reading |
+| `test/harness/cluster.go` | `Dial` enables the path cache. | As strict. | Reading |
+| `test/faults/world_test.go` | Its clients enable the path cache. | As strict. | Reading |
+| `internal/bench/cluster.go` | Its clients enable the path cache. | As strict. No limit on throughput is checked for the new default. | Reading |
+| `test/scale/probe/main.go` | Its clients enable the path cache. | As strict. | Reading |
+| `test/faultrunner/run.go` | Four clients keep the path cache, and a fifth has none. | As strict, with one more client. | Reading |
+| `test/simulation/world_test.go` | Every second block of 40 seeds has no path cache. | Stricter: the 28 default seeds are unchanged, and 61 to 68 are added. | Reading |
+| `test/faults/failover_test.go` | Real processes run with leases, and without the path cache. | Stricter. | Reading |
+| `test/e2e/memory_test.go` | Extended attributes again. | Stricter; see above. | Planted bug |
+| `test/mount/renames_test.go` | Every scenario is unprivileged again. | Stricter; see above. | Planted bug |
+| `internal/dump/dump_test.go` | One large inode again. | Stricter. | Reading |
+| `internal/dump/largeinode_test.go` | Two helpers are extracted. | As strict. | Reading |
+| `internal/server/deposed_test.go` | Two tests also run with leases. | Stricter. | Reading |
+| `test/scale/virtual/frames_test.go` | The overload test also runs with leases. | Stricter. | Reading |
+| `client/namegrowth_test.go` | The expected failure of moves is an ordinary test. | Stricter: all 100 must succeed. | Reading |
+| `client/recoveredlog_test.go` | The recovery at version 1 is an ordinary test. | As strict: it must be refused, and the removal must wait after the upgrade. | Reading |
+| `internal/btree/knownbug_test.go` | Deleted for `TestDumpHoldsNoDeletedPagesAtTheMemoryLimit`. | **A weaker property.** Deletions during a dump still add memory. The server must free it at 99% of its limit. | Reading |
+| `internal/contents/restore_record_test.go` | A changed signature. | As strict. | Reading |
+| `internal/manager/discarded_replicas_test.go` | A helper is split. | As strict. | Reading |
+| `internal/manager/known_recovery_bugs_test.go` | The two isolated servers keep their link. | As strict. `TestCutOffDiscardedReplicasDoNotServe` has the former scenario. | Reading |
+| `internal/manager/stall_test.go` | The refusing server is an ordinary test. | Stricter: it must be both named and repaired. | Reading |
+| `internal/mount/cleanpages_test.go` | The expected failure has interleaved changes. | As strict. `TestPageWithoutACopyIsMergedAtOneBoundary` has the former kind. | Reading |
+| `internal/mount/threads_test.go` | A changed signature. | As strict. | Reading |
+| `internal/server/suspension_test.go` | Two expected failures have new slugs. | As strict. | Reading |
+| `test/e2e/recovery_repair_test.go` | The move below itself must fail. | Stricter. `TestCycleIsRepaired` keeps the repair of a cycle. | Reading |
+| `test/mount/contents_knownbugs_test.go` | `TestRollbackAfterCrashShowsNoFormerContents` replaces the rollback. | **Another result:** it requires `EIO`, not the bytes that the rollback destroyed. It has three kinds of change, and no early return. | Reading |
+| `test/mount/expired_test.go` | One more file, and extended attributes. | Stricter. | Reading |
+| `test/mount/fsck_test.go` | Missing contents are an ordinary test. | Stricter. | Reading |
+| `test/mount/kernelbugs_test.go` | The stalled link moves, and one expected failure is split. | As strict. `TestStalledLinkKeepsItsSource` has the same steps, but needs root. `TestSeekFindsHolesAndSkipsNoData` has `SEEK_DATA`. | Reading |
+| `test/mount/kernelsize_test.go` | Three expected failures are ordinary tests. | As strict for the lock and `touch`. The asynchronous fault now follows a truncation. Its former setup, with one more `fgetxattr`, is **still an expected failure**. | Reading |
+| `test/mount/knownbug_import_test.go` | Two expected failures are ordinary tests in `firstreleasestore_test.go`. | As strict, except that the copy first waits for the storage's clock to advance. | Reading |
+| `test/mount/knownbug_restore_test.go` | Three expected failures are ordinary tests. | As strict: `TestUnansweredDumpToleratesClockSkew`, `TestCopyAcrossDumpShowsNoFormerContents`, `TestUnmountedDumpAfterRootResetFindsItsStore`. The second stops its mount before the copy. | Reading |
+| `test/mount/lostpartition_test.go` | The expected failure uses `..`. | Stricter: its former path must succeed. | Reading |
+| `test/mount/mappedexit_test.go` | `TestDeferredWritebackIsMergedWithOtherMounts` replaces the disjoint write. | **Narrower.** The same bytes, but from a current mount. The former direct write, as from a mount of the first release, [still gives `EIO`](bug-disjoint-write-discards-deferred-pages.md), and has no expected failure. | Reading |
+| `test/mount/mappings_test.go` | It writes the second page. | Stricter: the first is not hashed. | Reading |
+| `test/mount/modechange_test.go` | No former mode is allowed, on two kinds of mount. | Stricter. | Reading |
+| `test/mount/reclaim_test.go` | A new slug. | As strict. | Reading |
+| `test/mount/restore_test.go` | The first release writes after the first claim, not before. | As strict: it asserts that the store id fails that release's check until then, with a copy of the check. | Reading |
+| `test/mount/restoreunclaimed_test.go` | The same. An expected failure is the case `samesize`. | As strict; that case requires `EIO`. | Reading |
+| `test/mount/restoretimes_test.go` | The helper passes a new option. | As strict. | Reading |
+| `test/mount/seekdir_test.go` | The exact entry replaces `ESTALE`. | Stricter. | Reading |
+| `test/mount/shutdown_test.go` | A helper is extracted. | As strict. | Reading |
+| `test/mount/sizes_test.go` | A helper is extracted. | As strict. | Reading |
+| `test/mount/writeback_test.go` | The fake storage has more hooks, and is detached lazily. | The same assertions, but its cleanup no longer fails on a file that is still open. | Reading |
+| `internal/server/rollback_test.go` | `rollBackBeforeCreation` waits 2.5 s of virtual time, not 2 s. | **Changed timing**, with the same assertions. It leaves fewer witnesses of the rollback, but no longer covers a creation at a heartbeat of the following managers. The former timing was not rerun. | Reading |
