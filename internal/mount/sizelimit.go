@@ -81,6 +81,12 @@ func (f *fileSystem) waitForSizeLimit(c call, file *openFile, attributes *client
 	}
 	if change.waitForThread(c.ctx) == nil && change.threadID == 0 {
 		f.waitForInodeLock(c.ctx, file.number, change.expired)
+		// Its lookup had the limited size, and makes the kernel discard the reply to c. So another follows endLimit.
+		defer func() {
+			if descriptor, err := f.openKernelInode(c.ctx, file.number); err == nil {
+				descriptor.Close()
+			}
+		}()
 	}
 	file.sizeLimit.endLimit(change)
 }
