@@ -21,8 +21,7 @@ So a mount with a deferred write-back holds a byte of `watch.lock`, and while it
 truncation to `changes/INODE`. The write-back stores its bytes outside those ranges, and reports `EIO` only if it had to omit one.
 
 Each record of a write has the size and the modification time before and after it. A write without a record leaves a gap, after which the whole
-write-back is discarded with `EIO`, as before. That takes a mount of the first release, a crash, full storage, a truncation of stored bytes, or
-a write that is in progress at the deferral.
+write-back is [still discarded](bug-unlogged-write-discards-deferred-pages.md).
 
 ## Cost
 

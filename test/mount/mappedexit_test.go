@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
@@ -160,4 +161,9 @@ func TestDeferredWritebackSurvivesAllocation(t *testing.T) {
 	require.ErrorIs(t, file.Sync(), unix.ETIMEDOUT)
 	require.NoError(t, errors.Join(sizeLock.Close(), <-result, file.Sync()))
 	requireText(t, "olD\x00", otherPath)
+}
+
+func TestKnownBugUnloggedWriteDiscardsDeferredWriteback(t *testing.T) {
+	path, err := writeDuringDeferral(t, "O")
+	knownbug.ExpectFailure(t, "unlogged-write-discards-deferred-pages", errors.Join(err, compareText(t, "OlD", path)))
 }
