@@ -12,15 +12,15 @@ Without write permission on the directory it gave `EACCES`. Linux and the first 
 
 The target got an alias, so that the servers decide the rename. The kernel then saw two inodes, and checked the permissions.
 
-## Fix
+## Open
 
-If the caller may not remove one of the names, and the file has both, the target gets no alias.
+A fix gave the target no alias if both names were links of the file. It was undone: on two cores, its test still got `EACCES` once, for
+a reason that was not traced. Its two lookups were also not atomic, which could have given a false success.
 
 ## Cost
 
-Such a rename reads the source again. The reads are not atomic: if another client moves a file with several links to the target and back
-between them, the call reports success and changes nothing, as in the first release. That race was not reproduced.
+None.
 
 ## Test
 
-`TestRenameBetweenLinksOfOneFileNeedsNoWritePermission`.
+`TestKnownBugRenameBetweenLinksNeedsWritePermission`.

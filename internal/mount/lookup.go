@@ -89,7 +89,8 @@ func (f *fileSystem) removesLinkOfWrittenFile(c call, lookup *lastLookup) bool {
 		return false
 	}
 	// An alias makes the kernel discard the dentry, which a call that it refuses must keep.
-	if !f.mayRemoveName(c, lookup.parent, lookup.attributes.UID) {
+	if parent, _ := f.lastSeen.get(lookup.parent); c.caller.checkPermission(&parent, inode.PermissionWrite) != nil ||
+		parent.Mode&syscall.S_ISVTX != 0 && !slices.Contains([]uint32{0, parent.UID, lookup.attributes.UID}, c.caller.identity.Uid) {
 		return false
 	}
 	current, _ := c.readSystemCall()
@@ -99,13 +100,6 @@ func (f *fileSystem) removesLinkOfWrittenFile(c call, lookup *lastLookup) bool {
 			!source.isDirectory() && !rename.source.hasTrailingSlash && !rename.target.hasTrailingSlash
 	}
 	return current.kind == callUnlink
-}
-
-// mayRemoveName reports whether the last seen attributes of directory let the caller remove a name of a file of ownerUID.
-func (f *fileSystem) mayRemoveName(c call, directory uint64, ownerUID uint32) bool {
-	parent, _ := f.lastSeen.get(directory)
-	return c.caller.checkPermission(&parent, inode.PermissionWrite) == nil &&
-		(parent.Mode&syscall.S_ISVTX == 0 || slices.Contains([]uint32{0, parent.UID, ownerUID}, c.caller.identity.Uid))
 }
 
 // chooseDirectoryNode returns the node for the lookup of a directory.
@@ -139,9 +133,6 @@ func (f *fileSystem) chooseFileNode(c call, lookup *lastLookup, isContended bool
 	other := c.thread.getOtherStep(lookup)
 	if isContended || nodeID == other.nodeID {
 		switch current, err := c.readSystemCall(); {
-		case current.kind == callRename && nodeID == other.nodeID &&
-			(!f.mayRemoveName(c, other.parent, lookup.attributes.UID) || !f.mayRemoveName(c, lookup.parent, lookup.attributes.UID)) && f.hasBothNames(c, lookup, other):
-			// For one node under both names, the kernel reports success before its permission check.
 		case isContended && current.kind == callLink:
 			nodeID |= linkAlias
 		case isContended && (current.kind == callUnlink || current.kind == callRename) && other.nodeID != nodeID|removalAlias:
