@@ -97,7 +97,8 @@ func (f *fileSystem) lockFileForChange(ctx context.Context, number uint64, lockT
 		waitContext, cancel := context.WithTimeout(ctx, handoverTimeout)
 		_ = f.lockFile(waitContext, number, func(file *openFile) error {
 			if file.sizeLock == nil {
-				file.sizeLock, file.sizeLockType = lock, lockType
+				// Only releaseSizeLock closes it, since a splitAppend keeps it after action.
+				file.sizeLock, file.sizeLockType, lock = lock, lockType, nil
 			}
 			file.sizeLockCount++
 			defer file.releaseSizeLock()
@@ -105,7 +106,10 @@ func (f *fileSystem) lockFileForChange(ctx context.Context, number uint64, lockT
 			return nil
 		})
 		cancel()
-		if lock.Close(); errors.Is(err, errSizeLockBusy) {
+		if lock != nil {
+			lock.Close()
+		}
+		if errors.Is(err, errSizeLockBusy) {
 			err = f.lockFile(ctx, number, action)
 		}
 	}

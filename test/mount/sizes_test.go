@@ -328,3 +328,27 @@ func TestAppendFlagOfInvisibleCallerKeepsOtherAppends(t *testing.T) {
 	require.NoError(t, file.Close())
 	requireText(t, expected+"new", otherPath)
 }
+
+func TestDelayedLargeAppendKeepsSizeLock(t *testing.T) {
+	const recordSize = 16 << 20
+	f := startFixture(t)
+	path, otherPath := f.mount().Path("log"), f.mount().Path("log")
+	writeFile(t, path, "h")
+	other, appendCount := openFile(t, otherPath, os.O_WRONLY|os.O_APPEND), 0
+	lock, result := f.holdSizeLock(getStatus(t, path).Ino), make(chan error, 1)
+	go func() { result <- writeDurably(path, os.O_APPEND, strings.Repeat("a", recordSize)) }()
+	harness.WaitUntil(t, "the append waits for the size lock", func() bool { return f.hasLockWaiter("size.lock") })
+	openFile(t, path, os.O_RDONLY) // It returns once the append waits with the file unlocked.
+	stop := startLoops(t, func() error {
+		appendCount++
+		return appendWithFlag(other, "b")
+	})
+	err := errors.Join(lock.Close(), <-result)
+	stop()
+	require.NoError(t, errors.Join(err, other.Sync()))
+	data, err := os.ReadFile(otherPath)
+	require.NoError(t, err)
+	require.Equal(t, appendCount, strings.Count(string(data), "b"))
+	require.Equal(t, recordSize, strings.Count(string(data), "a"))
+	require.Equal(t, recordSize-1, strings.LastIndex(string(data), "a")-strings.Index(string(data), "a"), "the record is not contiguous")
+}
