@@ -11,12 +11,13 @@ first release has no such stall.
 
 ## Cause
 
-Not traced. Probably the mount's own `removexattr`, with which it [waits for the inode's lock](bug-setxattr-waits-for-own-lock.md), holds that
-lock while its GETATTR waits for it again.
+A goroutine dump showed a cycle. A lock delayed the writes while its child process [lowered the kernel's size](bug-kernel-size-misses-truncation.md).
+The GETATTR of that process [waited for the inode's lock](bug-touch-discards-mapped-writes.md), which a delayed write held. The first guess, a
+GETATTR of the mount's own `removexattr`, was wrong.
 
-## Open
+## Fix
 
-No fix was tried. Requests of the mount's own threads could skip that wait.
+A request whose caller holds the inode's lock proves that the kernel has applied the last change. So its arrival ends every wait for that change.
 
 ## Cost
 
@@ -24,4 +25,4 @@ None.
 
 ## Test
 
-`TestKnownBugInvisibleLocksStallTruncation`.
+`TestInvisibleLocksDoNotStallTruncation`.

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"sync"
 	"time"
 	"unsafe"
 
@@ -15,10 +16,15 @@ import (
 type resize struct {
 	nodeID   uint64
 	threadID uint32
-	// replied is closed when the kernel has the reply, and expired after maxReplyDelay more.
+	// replied is closed when the kernel has the reply, and expired once it has applied it, or after maxReplyDelay more.
 	replied, expired chan struct{}
+	expireOnce       sync.Once
 	// repliedSize is valid once replied is closed. It is nil after a failure.
 	repliedSize *uint64
+}
+
+func newResize(nodeID uint64, threadID uint32) *resize {
+	return &resize{nodeID: nodeID, threadID: threadID, replied: make(chan struct{}), expired: make(chan struct{})}
 }
 
 // resizeTable holds the latest resize of each node. The kernel makes one at a time.
@@ -35,7 +41,7 @@ func (t *resizeTable) begin(request []byte) *resize {
 	if in.Valid&fuse.FATTR_SIZE == 0 {
 		return nil
 	}
-	started := &resize{in.NodeId, in.Pid, make(chan struct{}), make(chan struct{}), nil}
+	started := newResize(in.NodeId, in.Pid)
 	t.put(in.NodeId, started)
 	return started
 }
@@ -52,16 +58,23 @@ func (t *resizeTable) beginChange(header *fuse.InHeader) *resize {
 	if nodeID&aliasMask != 0 {
 		return nil // An alias has no pages.
 	}
-	started := &resize{nodeID, header.Pid, make(chan struct{}), make(chan struct{}), nil}
+	t.recordWrite(nodeID)
+	started := newResize(nodeID, header.Pid)
 	t.put(started.nodeID, started)
 	return started
 }
 
-// recordWrite follows the arrival of a WRITE or a FALLOCATE, whose caller has taken the inode's lock after the last change.
+// recordWrite follows the arrival of a request whose caller has taken the inode's lock after the last change. It ends the
+// waits for that lock, since the request may itself wait for one of them.
 func (t *resizeTable) recordWrite(nodeID uint64) {
 	if last, found := t.get(nodeID); found && last.threadID == 0 {
-		t.removeValue(nodeID, last)
+		t.expireChange(last)
 	}
+}
+
+func (t *resizeTable) expireChange(change *resize) {
+	change.expireOnce.Do(func() { close(change.expired) })
+	t.removeValue(change.nodeID, change)
 }
 
 // endChange is end for beginChange. reply answers a request with opcode.
@@ -78,10 +91,7 @@ func (t *resizeTable) endChange(started *resize, opcode uint32, reply []byte) {
 
 func (t *resizeTable) end(started *resize) {
 	close(started.replied)
-	time.AfterFunc(maxReplyDelay, func() {
-		t.removeValue(started.nodeID, started)
-		close(started.expired)
-	})
+	time.AfterFunc(maxReplyDelay, func() { t.expireChange(started) })
 }
 
 // waitForKernel returns when the kernel has no resize of the node of c in progress, or has a size that was committed during c.
@@ -94,7 +104,7 @@ func (f *fileSystem) waitForAttributeChanges(c call, file *openFile, size uint64
 	return f.loop.attributeChanges.waitForChanges(c, func(change *resize) {
 		if change.repliedSize != nil && *change.repliedSize != size {
 			f.waitForInodeLock(c.ctx, file.number, change.expired)
-			f.loop.attributeChanges.removeValue(c.nodeID, change)
+			f.loop.attributeChanges.expireChange(change)
 		}
 	})
 }

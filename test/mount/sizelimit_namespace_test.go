@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 )
 
 func TestInvisibleFstatAfterTruncationRaisesKernelSize(t *testing.T) {
@@ -30,7 +28,7 @@ func TestInvisibleFstatAfterTruncationRaisesKernelSize(t *testing.T) {
 	requireText(t, text, copyPath)
 }
 
-func TestKnownBugInvisibleLocksStallTruncation(t *testing.T) {
+func TestInvisibleLocksDoNotStallTruncation(t *testing.T) {
 	skipUnlessRoot(t)
 	file := openFile(t, startFixture(t).mountInPIDNamespace().Path("file"), os.O_CREATE|os.O_RDWR)
 	locked := openFile(t, file.Name(), os.O_RDONLY)
@@ -44,5 +42,5 @@ func TestKnownBugInvisibleLocksStallTruncation(t *testing.T) {
 			violation = fmt.Errorf("a pwrite and an ftruncate took %v", time.Since(start).Round(time.Second))
 		}
 	}
-	knownbug.ExpectFailure(t, "invisible-locks-stall-truncation", violation)
+	require.NoError(t, violation)
 }
