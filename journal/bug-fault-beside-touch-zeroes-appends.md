@@ -21,8 +21,7 @@ a GETATTR or a lock with a larger one waits. That wait has the [same bound](bug-
 
 ## Cost
 
-One notification for each such call. Bytes that a program stored past the end of the file, in its last mapped page, can become part of the file when
-`ftruncate` extends it.
+One notification for each such call. The mount must [itself zero](bug-extension-keeps-mapped-bytes-past-end.md) the rest of the last page in an extension.
 
 ## Test
 

@@ -106,6 +106,14 @@ func (p *cleanPages) loadPage(offset uint64) []byte {
 	return data
 }
 
+// hasZeroTail reports whether the page that contains offset is recorded, and has only zeros from there on.
+func (p *cleanPages) hasZeroTail(offset uint64) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	page := p.loadPage(offset - offset%pageSize)
+	return page != nil && hashPage(page[offset%pageSize:]) == zeroPageHash
+}
+
 // visitPages calls visit with the offset of each recorded page that overlaps the bytes from start to end.
 func (p *cleanPages) visitPages(start, end uint64, visit func(offset uint64)) {
 	if start -= start % pageSize; (end-start)/pageSize <= uint64(len(p.byOffset)) {

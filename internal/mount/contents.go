@@ -296,6 +296,7 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 			defer f.loop.invalidateRange(c.nodeID, int64(in.Offset), int64(in.Length))
 		}
 		return f.modifyContents(c, in.NodeId, syscall.F_WRLCK, func(file *openFile, content *contents.File) error {
+			formerEnd := f.findMappedEnd(c.ctx, file)
 			changedOffset, changedLength := in.Offset, in.Length
 			if in.Mode&^unix.FALLOC_FL_KEEP_SIZE == 0 { // Only the version changes, so the range is past every file.
 				changedOffset, changedLength = math.MaxInt64, 1
@@ -307,6 +308,7 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 			file.writtenEnd = max(file.writtenEnd, end)
 			file.kernelSizes.recordWrite(end)
 			if file.wasWritable.Load() {
+				f.clearPageTail(file, formerEnd, end)
 				f.raiseSizeBesideRead(c.nodeID, end) // The caller would zero the cached page from the former size on.
 			}
 			return nil

@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/client"
 )
 
 // The kernel zeroes a cached page past its size in a write-back, and when it extends the file. Those zeros would pass for a
@@ -42,8 +45,56 @@ func (f *fileSystem) coverCachedRead(nodeID uint64, file *openFile, in *fuse.Rea
 	})
 }
 
+// findMappedEnd is findEnd for clearPageTail. It returns zero for a file without writable pages, and after a failure.
+func (f *fileSystem) findMappedEnd(ctx context.Context, file *openFile) (end uint64) {
+	if !file.wasWritable.Load() || !file.hasCachedPages.Load() || file.revalidateContents() != nil {
+		return 0
+	}
+	var err error
+	if content := file.contents.Load(); content != nil {
+		end, err = f.findEnd(ctx, file, content)
+	} else {
+		var info client.FileInfo
+		info, err = f.statLocked(ctx, file)
+		end = info.Attributes.Size
+	}
+	if err != nil {
+		return 0
+	}
+	return end
+}
+
+// clearPageTail zeroes what a program has stored past formerEnd in the last page of a file that now extends to size. The
+// size lock must have been exclusive since findMappedEnd, so that no write has reached those bytes.
+func (f *fileSystem) clearPageTail(file *openFile, formerEnd, size uint64) {
+	start := formerEnd % pageSize
+	if start == 0 || size <= formerEnd || !file.cleanPages.hasZeroTail(formerEnd) {
+		return
+	}
+	zeros, err := unix.Mmap(-1, 0, int(min(pageSize-start, size-formerEnd)), unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return
+	}
+	stored := make(chan struct{})
+	notifyUntilBlocked(func() {
+		defer close(stored)
+		f.loop.storeCachedBytes(file.number, formerEnd, zeros)
+	})
+	// A notification that still waits for the page must fail, since it could erase later stores.
+	_ = unix.Mprotect(zeros, unix.PROT_NONE)
+	go func() {
+		<-stored
+		_ = unix.Munmap(zeros)
+	}()
+}
+
 // raiseSizeBesideRead is raiseSize, but returns once the notification has set the size and sleeps on a locked page.
 func (f *fileSystem) raiseSizeBesideRead(nodeID, size uint64) {
+	notifyUntilBlocked(func() { f.loop.raiseSize(nodeID, size) })
+}
+
+// notifyUntilBlocked calls notify, and returns once that has ended or sleeps.
+func notifyUntilBlocked(notify func()) {
 	threadPath, raised := make(chan string), make(chan struct{})
 	go func() {
 		defer close(raised)
@@ -52,7 +103,7 @@ func (f *fileSystem) raiseSizeBesideRead(nodeID, size uint64) {
 		getUnreadableByte() // Its first call can sleep too.
 		name, _ := os.Readlink("/proc/thread-self")
 		threadPath <- "/proc/" + name
-		f.loop.raiseSize(nodeID, size)
+		notify()
 	}()
 	for path, deadline := <-threadPath, time.Now().Add(raiseTimeout); time.Now().Before(deadline); {
 		select {

@@ -195,20 +195,24 @@ func (l *requestLoop) invalidateRange(nodeID uint64, offset, length int64) {
 // raiseSize makes the kernel's size of a node at least size. It stores the last byte from unreadable memory: the kernel
 // raises the size before the copy fails, and no cached byte changes.
 func (l *requestLoop) raiseSize(nodeID, size uint64) {
-	if size == 0 {
-		return
+	if size > 0 {
+		l.storeCachedBytes(nodeID, size-1, getUnreadableByte())
 	}
+}
+
+// storeCachedBytes raises the kernel's size of a node to the end of data, and then copies data to its pages.
+func (l *requestLoop) storeCachedBytes(nodeID, offset uint64, data []byte) {
 	var message struct {
 		fuse.OutHeader
 		fuse.NotifyStoreOut
 	}
-	message.OutHeader = fuse.OutHeader{Length: uint32(unsafe.Sizeof(message)) + 1, Status: -fuse.NOTIFY_STORE_CACHE}
-	message.Nodeid, message.Offset, message.Size = nodeID, size-1, 1
-	l.sendNotification(unsafe.Slice((*byte)(unsafe.Pointer(&message)), unsafe.Sizeof(message)), getUnreadableByte())
+	message.OutHeader = fuse.OutHeader{Length: uint32(unsafe.Sizeof(message)) + uint32(len(data)), Status: -fuse.NOTIFY_STORE_CACHE}
+	message.Nodeid, message.Offset, message.Size = nodeID, offset, uint32(len(data))
+	l.sendNotification(unsafe.Slice((*byte)(unsafe.Pointer(&message)), unsafe.Sizeof(message)), data)
 }
 
 var getUnreadableByte = sync.OnceValue(func() []byte {
-	mapping, _ := unix.Mmap(-1, 0, 1, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS) // The kernel refuses a short message.
+	mapping, _ := unix.Mmap(-1, 0, 1, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS) // A store of no bytes has no effect.
 	return mapping
 })
 

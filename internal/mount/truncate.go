@@ -63,10 +63,14 @@ func (f *fileSystem) truncateFile(c call, number uint64, change client.Attribute
 	go func() {
 		result <- f.lockFileForChange(c.ctx, number, syscall.F_WRLCK, func(file *openFile) error {
 			return f.tryLockSize(c.ctx, file, syscall.F_WRLCK, func() (err error) {
+				formerEnd := f.findMappedEnd(c.ctx, file)
 				committed, err = f.commitSize(context.WithoutCancel(c.ctx), c.caller, file, change)
 				if err == nil {
 					file.truncations.recordCommit(committed.Size)
 					file.kernelSizes.confirmSize(committed.Size)
+				}
+				if err == nil && number == c.nodeID && c.ctx.Err() == nil {
+					f.clearPageTail(file, formerEnd, committed.Size)
 				}
 				return err
 			})
