@@ -247,6 +247,8 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 		if f.mayBeKernelTruncation(c, in) {
 			setAttributes = f.skipTruncation
 		}
+		file, isTruncation := f.files.find(c.nodeID), in.Valid&fuse.FATTR_SIZE != 0
+		mayShrink := isTruncation && file != nil && in.Size < file.kernelSizes.getUpperBound()
 		// The reply describes the inode of the request, even if the change goes to its replacement.
 		attributes := c.thread.lookup.attributes
 		err := f.applyToInode(c, in.NodeId, func(number uint64) error {
@@ -260,7 +262,7 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 			err = nil // The kernel has permitted the change, which counts as the last before the deletion.
 		}
 		if err == nil {
-			f.equalizeKernelSize(c, &attributes, in.Valid&fuse.FATTR_SIZE != 0)
+			f.equalizeKernelSize(c, &attributes, isTruncation, mayShrink)
 			f.fillAttributes(&out.Attr, c.nodeID, &attributes)
 			if state := f.getPermissionState(c.nodeID); state != nil && in.Valid&(fuse.FATTR_MODE|fuse.FATTR_UID|fuse.FATTR_GID) != 0 {
 				state.recordReply(&attributes, true)

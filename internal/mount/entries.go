@@ -78,7 +78,7 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 		if err == nil {
 			// The kernel adopts this size even after a later write, and has locked only the old node against writes.
 			c.nodeID = in.Oldnodeid
-			f.equalizeKernelSize(c, &attributes, false)
+			f.equalizeKernelSize(c, &attributes, false, false)
 			f.fillEntry(out, in.Oldnodeid, &attributes)
 		} else if errors.Is(err, syscall.ESTALE) && c.thread.isRetrying() {
 			return syscall.ENOENT // As on a local disk, when the source is deleted after its lookup.

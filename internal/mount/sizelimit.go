@@ -36,11 +36,12 @@ func (l *sizeLimit) limitSize(attributes *client.Attributes) (uint64, *resize) {
 	return attributes.Size, nil
 }
 
-// beginLimit returns the size for the reply to change, whose result is attributes.
-func (l *sizeLimit) beginLimit(change *resize, attributes *client.Attributes) uint64 {
+// beginLimit returns the size for the reply to change, whose result is attributes. With mayShrink it is never a later,
+// larger size, at which the kernel would keep the truncated pages.
+func (l *sizeLimit) beginLimit(change *resize, attributes *client.Attributes, mayShrink bool) uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.change, l.size = change, attributes.Size; l.newest.changeTime > attributes.ChangeTime {
+	if l.change, l.size = change, attributes.Size; l.newest.changeTime > attributes.ChangeTime && (!mayShrink || l.newest.size < l.size) {
 		l.size = l.newest.size
 	}
 	return l.size
@@ -56,13 +57,13 @@ func (l *sizeLimit) endLimit(change *resize) {
 }
 
 // equalizeKernelSize precedes the reply to a SETATTR or a LINK, and may update the size in attributes, which no program receives.
-func (f *fileSystem) equalizeKernelSize(c call, attributes *client.Attributes, isTruncation bool) {
+func (f *fileSystem) equalizeKernelSize(c call, attributes *client.Attributes, isTruncation, mayShrink bool) {
 	file := f.files.find(c.nodeID)
 	change, found := f.loop.attributeChanges.get(c.nodeID)
 	if !found || file == nil || !file.wasWritable.Load() {
 		return
 	}
-	attributes.Size = file.sizeLimit.beginLimit(change, attributes)
+	attributes.Size = file.sizeLimit.beginLimit(change, attributes, mayShrink)
 	switch {
 	case !file.hasPaddingBelow(attributes.Size):
 	case isTruncation: // The kernel blocks the write-back of that page until the reply.
