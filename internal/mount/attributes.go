@@ -90,6 +90,7 @@ func (f *fileSystem) fillAttributes(out *fuse.Attr, nodeID uint64, attributes *c
 	} else if fileType != inode.TypeFile && fileType != inode.TypeSymlink {
 		f.lastSeen.put(nodeID, *attributes)
 	} else if file := f.files.find(number); file != nil {
+		file.sizeLimit.recordVersion(attributes)
 		file.reportedSize.recordReply(attributes)
 		file.kernelSizes.recordReply(attributes, &file.isDirty)
 	}

@@ -75,7 +75,10 @@ func (f *fileSystem) getStatAttributes(c call, number uint64) (client.Attributes
 	defer r.mutex.Unlock()
 	// Any other reply during the read may have had a later, smaller size.
 	isLatest := r.changeCount == changeCount || r.changeCount == changeCount+1 && r.latest == version
-	if err == nil && isLatest && r.raised != version {
+	if !isLatest {
+		version.size = min(version.size, file.sizeLimit.getNewestSize())
+	}
+	if err == nil && r.raised != version {
 		r.raised = version
 		f.raiseKernelSize(c.nodeID, version.size)
 	}

@@ -19,13 +19,25 @@ type sizeLimit struct {
 	size   uint64
 }
 
-// limitSize returns the size of attributes, or the smaller size of a change that the kernel may not have applied.
-func (l *sizeLimit) limitSize(attributes *client.Attributes) (uint64, *resize) {
+func (l *sizeLimit) recordVersion(attributes *client.Attributes) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if attributes.ChangeTime > l.newest.changeTime {
 		l.newest = sizeVersion{attributes.Size, attributes.ChangeTime}
 	}
+}
+
+func (l *sizeLimit) getNewestSize() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.newest.size
+}
+
+// limitSize returns the size of attributes, or the smaller size of a change that the kernel may not have applied.
+func (l *sizeLimit) limitSize(attributes *client.Attributes) (uint64, *resize) {
+	l.recordVersion(attributes)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	if l.change != nil && l.size < attributes.Size {
 		select {
 		case <-l.change.expired:

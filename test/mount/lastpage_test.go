@@ -3,6 +3,7 @@ package mount
 import (
 	"errors"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -72,5 +73,21 @@ func TestPageFaultBesideAttributeChangesKeepsAppends(t *testing.T) {
 		stop()
 		require.NoError(t, file.Sync())
 		requireText(t, "H"+strings.Repeat("b", recordCount), b.Path(name))
+	}
+}
+
+func TestFstatBesideTouchRaisesKernelSize(t *testing.T) {
+	f := startFixture(t)
+	file := openFile(t, f.mount().Path("file"), os.O_CREATE|os.O_RDWR)
+	other := openFile(t, f.mount().Path("file"), os.O_WRONLY|os.O_APPEND|unix.O_DSYNC)
+	// The busy loop delays touch, which applies its reply only when it runs.
+	defer startLoops(t, func() error { return appendWithFlag(other, "b") },
+		runOnProcessor(t, "sh", "-c", "i=0; while [ $((i+=1)) -lt 200000 ]; do :; done"),
+		runOnProcessor(t, append([]string{"touch", "-c"}, slices.Repeat([]string{file.Name()}, 100)...)...))()
+	for range 1000 {
+		size := getOpenStatus(t, file).Size
+		var cached unix.Statx_t
+		require.NoError(t, unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &cached))
+		require.GreaterOrEqual(t, int64(cached.Size), size, "a mapping gives SIGBUS past the kernel's size")
 	}
 }
