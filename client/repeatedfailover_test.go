@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 )
 
 // runDuringFailovers pauses the leader of the root partition every 3 s until call returns. It calls observe in each term.
@@ -115,13 +114,13 @@ func TestRepeatedPowerLossesDoNotStarveExchangeOfDirectories(t *testing.T) {
 	})
 }
 
-func TestKnownBugFailoversStarveContendedDirectoryChanges(t *testing.T) {
+func TestRepeatedFailoversDoNotStarveContendedDirectoryChanges(t *testing.T) {
 	runWithDefaults(t, func(t *testing.T, f *fixture) {
 		u := f.open(client.Config{})
 		remote := f.createRemoteDirectory(u, "remote").Inode
 		f.check(u.Mkdir(f.ctx, "first", 0o755))
 		f.check(u.Mkdir(f.ctx, "remote/second", 0o755))
-		violation := f.runDuringFailovers(func() error {
+		err := f.runDuringFailovers(func() error {
 			var exchanges errgroup.Group
 			for range 9 {
 				exchanges.Go(func() error {
@@ -130,6 +129,6 @@ func TestKnownBugFailoversStarveContendedDirectoryChanges(t *testing.T) {
 			}
 			return exchanges.Wait()
 		}, func() {})
-		knownbug.ExpectFailure(t, "failovers-starve-contended-directory-changes", violation)
+		require.NoError(t, err)
 	})
 }

@@ -29,6 +29,15 @@ type withholdingState struct {
 	// require the replica's mutex.
 	startTimes    map[uint64]time.Duration
 	recoveryCount uint64
+	// termStartTimes keeps the start time of a key for the rest of the term, since a change that releases the key gives no
+	// earlier leader a chance to grant it. It requires the replica's mutex.
+	termStartTimes map[termLeaseKey]time.Duration
+}
+
+// termLeaseKey is a pb.LeaseKey that the leader of term has found withheld.
+type termLeaseKey struct {
+	term, parent uint64
+	name         string
 }
 
 // publishWithheldKeys updates startTimes. The caller holds r.mutex.
@@ -50,27 +59,43 @@ func (r *replica) publishWithheldKeys() {
 	state.hasKeys.Store(true)
 }
 
-// observeRecoveryCount restarts the times after a recovery, since the lost log may have released the keys.
+// observeRecoveryCount begins a term. It restarts the times after a recovery, since the lost log may have released the keys.
 func (r *replica) observeRecoveryCount(recoveryCount uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.withholding.termStartTimes = nil
 	if state := &r.withholding; state.recoveryCount != recoveryCount {
 		state.startTimes, state.recoveryCount = nil, recoveryCount
 		r.publishWithheldKeys()
 	}
 }
 
+// findWithholdingStart returns a time after which no leader before term has granted key.
+func (r *replica) findWithholdingStart(term uint64, key *pb.LeaseKey) (startTime time.Duration, isKnown bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	state, termKey := &r.withholding, termLeaseKey{term, key.Parent, string(key.Name)}
+	if startTime, isKnown = state.termStartTimes[termKey]; isKnown {
+		return startTime, true
+	}
+	if startTime, isKnown = state.startTimes[r.state.GetWithholdingIndex(key.Parent, key.Name)]; isKnown {
+		if state.termStartTimes == nil {
+			state.termStartTimes = map[termLeaseKey]time.Duration{}
+		}
+		state.termStartTimes[termKey] = startTime
+	}
+	return startTime, isKnown
+}
+
 // withholdKeys shortens the inherited wait of block if its keys are withheld, and otherwise withholds them for the next leader.
 func (r *replica) withholdKeys(ctx context.Context, block *lease.Block, keys []*pb.LeaseKey) {
 	var startTime time.Duration
 	isWithheld, canWithhold := true, false
-	r.Inspect(func(state *partition.Partition) {
-		for _, key := range keys {
-			keyStartTime, isKnown := r.withholding.startTimes[state.GetWithholdingIndex(key.Parent, key.Name)]
-			startTime, isWithheld = max(startTime, keyStartTime), isWithheld && isKnown
-		}
-		canWithhold = slices.ContainsFunc(keys, state.CanWithholdKey)
-	})
+	for _, key := range keys {
+		keyStartTime, isKnown := r.findWithholdingStart(block.Term, key)
+		startTime, isWithheld = max(startTime, keyStartTime), isWithheld && isKnown
+	}
+	r.Inspect(func(state *partition.Partition) { canWithhold = slices.ContainsFunc(keys, state.CanWithholdKey) })
 	if isWithheld {
 		block.LimitInheritedWait(startTime + r.server.grantor.GetFullWait())
 	} else if canWithhold && ctx.Err() == nil && r.server.node.GetClusterVersion() >= schema.Version2 {
