@@ -53,8 +53,8 @@ func TestOpposedExchangesDoNotAbortEachOtherOnSlowDisks(t *testing.T) {
 }
 
 // runExchangesOnDegradedDisks repeats an exchange between two partitions for each element of names, concurrently and in both
-// directions. One disk of three is full, and another takes syncLatency per sync. An error is the open bug slug.
-func runExchangesOnDegradedDisks(t *testing.T, slug string, syncLatency time.Duration, names []string) {
+// directions. One disk of three takes syncLatency per sync, and another is full or as slow. It passes the first error to check.
+func runExchangesOnDegradedDisks(t *testing.T, syncLatency time.Duration, isOtherDiskFull bool, names []string, check func(*testing.T, error)) {
 	runWithCluster(t, testcluster.Config{ServerCount: 3}, client.FileSystemOptions{}, func(t *testing.T, f *fixture) {
 		u := f.open(client.Config{})
 		directories := []uint64{client.RootInode, f.createRemoteDirectory(u, "remote").Inode}
@@ -64,9 +64,14 @@ func runExchangesOnDegradedDisks(t *testing.T, slug string, syncLatency time.Dur
 			}
 		}
 		f.Network.SetDelay(time.Millisecond, time.Millisecond)
-		fullDisk, slowDisk := f.Servers()[0].Disk, f.Servers()[1].Disk
-		fullDisk.SetCapacity(1)
-		defer fullDisk.SetCapacity(0)
+		otherDisk, slowDisk := f.Servers()[0].Disk, f.Servers()[1].Disk
+		if isOtherDiskFull {
+			otherDisk.SetCapacity(1)
+			defer otherDisk.SetCapacity(0)
+		} else {
+			otherDisk.SetSyncLatency(syncLatency)
+			defer otherDisk.SetSyncLatency(0)
+		}
 		slowDisk.SetSyncLatency(syncLatency)
 		defer slowDisk.SetSyncLatency(0)
 		var exchanges errgroup.Group
@@ -78,14 +83,16 @@ func runExchangesOnDegradedDisks(t *testing.T, slug string, syncLatency time.Dur
 				return err
 			})
 		}
-		knownbug.ExpectFailure(t, slug, exchanges.Wait())
+		check(t, exchanges.Wait())
 	})
 }
 
 func TestKnownBugContendedTransactionsStarveOnSlowDisks(t *testing.T) {
-	runExchangesOnDegradedDisks(t, "contended-transactions-starve", 300*time.Millisecond, slices.Repeat([]string{"file"}, 4))
+	runExchangesOnDegradedDisks(t, 300*time.Millisecond, true, slices.Repeat([]string{"file"}, 4), func(t *testing.T, err error) {
+		knownbug.ExpectFailure(t, "contended-transactions-starve", err)
+	})
 }
 
-func TestKnownBugSlowMajorityFailsTransactions(t *testing.T) {
-	runExchangesOnDegradedDisks(t, "slow-majority-fails-transactions", 1500*time.Millisecond, generateNames("file", 4))
+func TestTransactionsFinishOnSlowMajority(t *testing.T) {
+	runExchangesOnDegradedDisks(t, 1500*time.Millisecond, false, generateNames("file", 4), func(t *testing.T, err error) { require.NoError(t, err) })
 }

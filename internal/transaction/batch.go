@@ -134,8 +134,10 @@ func (d *Driver) enqueue(key queueKey, mutation queuedMutation) bool {
 	table.queuedCount++
 	queue.waiting, queue.arrivalCount = append(queue.waiting, mutation), queue.arrivalCount+1
 	// A nonempty queue always has a runner that will return to it. A small batch costs as many messages as a large
-	// one, so a further runner starts only for half a batch, or for two mutations that overlap by chance.
-	if queue.arrivalCount <= 2 || len(queue.waiting)%(maxBatchLength/2) == 0 && queue.runningCount < maxRunningBatches {
+	// one, so a further runner starts only for half a batch, or for two mutations that overlap by chance. A batch with a
+	// slow participant takes too long to wait for.
+	_, isSlow := d.slowParticipants.Load(key.participantID)
+	if queue.arrivalCount <= 2 || (isSlow || len(queue.waiting)%(maxBatchLength/2) == 0) && queue.runningCount < maxRunningBatches {
 		queue.runningCount++
 		d.spawn(func(ctx context.Context) { d.runBatches(ctx, key) })
 	}
@@ -172,10 +174,18 @@ type batchRunner struct {
 func (d *Driver) runBatches(ctx context.Context, key queueKey) {
 	runner := batchRunner{Driver: d, key: key}
 	var err error
+	var startTime time.Time
 	for batch := d.batches.takeBatch(key); len(batch) > 0; batch = d.batches.takeBatch(key) {
-		if err == nil || errors.Is(err, errConflict) {
+		switch {
+		case err == nil || errors.Is(err, errConflict):
+			startTime = time.Now()
 			err = runner.executeBatch(ctx, batch)
-		} else {
+		case errors.Is(err, ErrRetry) && time.Since(startTime) > 2*batchTimeout:
+			// A further slowPrepareTimeout would outlast the client's wait, which then reports an unknown outcome.
+			for _, member := range batch {
+				member.proposal.Fail(err)
+			}
+		default:
 			// The participant is closed or unreachable. Asking it once per batch would add up the timeouts.
 			d.completeBatch(batch, getRetryDisposition(err))
 		}

@@ -269,12 +269,16 @@ func (d *Driver) commit(ctx context.Context, txn *transaction, revoked *pb.Revok
 		}
 	}
 	d.endTransaction(key)
-	abortContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
-	defer cancel()
-	runInParallel(len(participants), func(index int) {
-		_, _ = d.call(abortContext, participants[index].PartitionId, &pb.TransactionRequest{Resolve: &pb.Resolve{Id: key.ID()}})
-	})
+	runInParallel(len(participants), func(index int) { d.abortIntent(context.WithoutCancel(ctx), participants[index].PartitionId, key) })
 	return outcome, err
+}
+
+// abortIntent discards the intent of a transaction that cannot commit. It bypasses call, since a participant that exceeds
+// abortTimeout may be only slow.
+func (d *Driver) abortIntent(ctx context.Context, partitionID uint64, key partition.TransactionKey) {
+	ctx, cancel := context.WithTimeout(ctx, abortTimeout)
+	defer cancel()
+	_, _ = d.peers.Call(ctx, partitionID, &pb.TransactionRequest{Resolve: &pb.Resolve{Id: key.ID()}})
 }
 
 // prepare asks each participant for an intent, and returns those that were granted.
@@ -300,6 +304,10 @@ func (d *Driver) prepare(ctx context.Context, txn *transaction, key partition.Tr
 	txn.unresolved = nil
 	for _, remote := range txn.shares {
 		allocates := remote.partitionID == txn.placement.PartitionID
+		if remote.err != nil && remote.response == nil {
+			// A slow participant still commits the intent, which would lock the next attempt until its recovery.
+			d.spawn(func(ctx context.Context) { d.abortIntent(ctx, remote.partitionID, key) })
+		}
 		switch {
 		case remote.err == nil:
 			participants = append(participants, &pb.Participant{PartitionId: remote.partitionID, IntentIndex: remote.response.IntentIndex})

@@ -9,8 +9,9 @@ import (
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
-// slowPrepareTimeout covers three writes of the slowest disk that keeps its leaderships.
-const slowPrepareTimeout = 3 * time.Second
+// slowPrepareTimeout covers several syncs of a slow disk that a majority needs, and is below the client's wait for a slow
+// leader. The router gives up sooner on a leader that no other replica names.
+const slowPrepareTimeout = 8 * time.Second
 
 // A plan that has read minLongPlanReads inodes when its context ends is repeated with longPlanTimeout, which is below the
 // client's wait for a slow leader.
@@ -53,8 +54,8 @@ func (d *Driver) callPrepare(ctx context.Context, partitionID uint64, request *p
 	return response, err
 }
 
-// participantSkipDuration exceeds slowPrepareTimeout, the interval of the timeouts while a lost participant is retried.
-const participantSkipDuration = slowPrepareTimeout + time.Second
+// participantSkipDuration exceeds the interval of the router's timeouts while a lost participant is retried.
+const participantSkipDuration = 4 * time.Second
 
 // CheckParticipant fails if the last prepare at the partition of the inode that mutation changes has timed out
 // within participantSkipDuration.

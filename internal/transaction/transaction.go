@@ -89,7 +89,8 @@ type Driver struct {
 	now       func() time.Time
 	batches   batchTable
 	keyQueues keyQueueTable
-	// slowParticipants maps the partition ids for which callPrepare extends the timeout to the time.Time of their last timeout.
+	// slowParticipants maps the partition ids for which callPrepare extends the timeout to the time.Time of the last timeout of
+	// a prepare, which is zero if only a fetch has timed out.
 	slowParticipants sync.Map
 	// unreachablePartitions has the ids of the partitions whose last call got no response.
 	unreachablePartitions sync.Map

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/inode"
 	"github.com/mulberry-render-works/rangefs/internal/namespace"
@@ -80,6 +81,9 @@ func (v *recordingView) fetchRemote(number uint64, name []byte) *pb.Fetched {
 	}
 	var response *pb.Response
 	if response, v.err = v.driver.call(v.ctx, owner, &pb.TransactionRequest{Fetch: key}); v.err != nil {
+		if v.ctx.Err() != nil {
+			v.driver.slowParticipants.LoadOrStore(owner, time.Time{}) // It may have waited for a slow commit.
+		}
 		return nil
 	}
 	return &pb.Fetched{Attributes: response.Attributes, HasEntries: response.HasMore, Inode: response.Inode, Type: response.Type}
