@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 )
 
@@ -53,8 +52,8 @@ func TestOpposedExchangesDoNotAbortEachOtherOnSlowDisks(t *testing.T) {
 }
 
 // runExchangesOnDegradedDisks repeats an exchange between two partitions for each element of names, concurrently and in both
-// directions. One disk of three takes syncLatency per sync, and another is full or as slow. It passes the first error to check.
-func runExchangesOnDegradedDisks(t *testing.T, syncLatency time.Duration, isOtherDiskFull bool, names []string, check func(*testing.T, error)) {
+// directions. One disk of three takes syncLatency per sync, and another is full or as slow.
+func runExchangesOnDegradedDisks(t *testing.T, syncLatency time.Duration, isOtherDiskFull bool, names []string) {
 	runWithCluster(t, testcluster.Config{ServerCount: 3}, client.FileSystemOptions{}, func(t *testing.T, f *fixture) {
 		u := f.open(client.Config{})
 		directories := []uint64{client.RootInode, f.createRemoteDirectory(u, "remote").Inode}
@@ -83,16 +82,14 @@ func runExchangesOnDegradedDisks(t *testing.T, syncLatency time.Duration, isOthe
 				return err
 			})
 		}
-		check(t, exchanges.Wait())
+		require.NoError(t, exchanges.Wait())
 	})
 }
 
-func TestKnownBugContendedTransactionsStarveOnSlowDisks(t *testing.T) {
-	runExchangesOnDegradedDisks(t, 300*time.Millisecond, true, slices.Repeat([]string{"file"}, 4), func(t *testing.T, err error) {
-		knownbug.ExpectFailure(t, "contended-transactions-starve", err)
-	})
+func TestContendedTransactionsFinishOnSlowDisks(t *testing.T) {
+	runExchangesOnDegradedDisks(t, 300*time.Millisecond, true, slices.Repeat([]string{"file"}, 4))
 }
 
 func TestTransactionsFinishOnSlowMajority(t *testing.T) {
-	runExchangesOnDegradedDisks(t, 1500*time.Millisecond, false, generateNames("file", 4), func(t *testing.T, err error) { require.NoError(t, err) })
+	runExchangesOnDegradedDisks(t, 1500*time.Millisecond, false, generateNames("file", 4))
 }

@@ -325,6 +325,9 @@ type Prepare struct {
 	// What the transaction frees in the coordinator's partition. That much is exempt from bounds_dentry_growth.
 	// Cluster version 2.
 	FreedDentryBytes uint64 `protobuf:"varint,70,opt,name=freed_dentry_bytes,json=freedDentryBytes,proto3" json:"freed_dentry_bytes,omitempty"`
+	// When the mutation first reached its coordinator, or zero for `time`. Only leaders read it, to choose the winner of a
+	// conflict. Cluster version 2.
+	FirstAttemptTime int64 `protobuf:"fixed64,71,opt,name=first_attempt_time,json=firstAttemptTime,proto3" json:"first_attempt_time,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -390,6 +393,13 @@ func (x *Prepare) GetTime() int64 {
 func (x *Prepare) GetFreedDentryBytes() uint64 {
 	if x != nil {
 		return x.FreedDentryBytes
+	}
+	return 0
+}
+
+func (x *Prepare) GetFirstAttemptTime() int64 {
+	if x != nil {
+		return x.FirstAttemptTime
 	}
 	return 0
 }
@@ -1051,13 +1061,14 @@ const file_transaction_proto_rawDesc = "" +
 	"\rTransactionID\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\x04R\vcoordinator\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
-	"\acounter\x18\x03 \x01(\x04R\acounter\"\xc4\x01\n" +
+	"\acounter\x18\x03 \x01(\x04R\acounter\"\xf2\x01\n" +
 	"\aPrepare\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.rangefs.TransactionIDR\x02id\x12#\n" +
 	"\x05steps\x18\x02 \x03(\v2\r.rangefs.StepR\x05steps\x12*\n" +
 	"\x11exceed_size_limit\x18\x03 \x01(\bR\x0fexceedSizeLimit\x12\x12\n" +
 	"\x04time\x18\x04 \x01(\x10R\x04time\x12,\n" +
-	"\x12freed_dentry_bytes\x18F \x01(\x04R\x10freedDentryBytes\"g\n" +
+	"\x12freed_dentry_bytes\x18F \x01(\x04R\x10freedDentryBytes\x12,\n" +
+	"\x12first_attempt_time\x18G \x01(\x10R\x10firstAttemptTime\"g\n" +
 	"\aResolve\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.rangefs.TransactionIDR\x02id\x124\n" +
 	"\x16committed_intent_index\x18\x02 \x01(\x04R\x14committedIntentIndex\"S\n" +

@@ -93,6 +93,7 @@ func (m *Prepare) CloneVT() *Prepare {
 	r.ExceedSizeLimit = m.ExceedSizeLimit
 	r.Time = m.Time
 	r.FreedDentryBytes = m.FreedDentryBytes
+	r.FirstAttemptTime = m.FirstAttemptTime
 	if rhs := m.Steps; rhs != nil {
 		tmpContainer := make([]*Step, len(rhs))
 		for k, v := range rhs {
@@ -441,6 +442,9 @@ func (this *Prepare) EqualVT(that *Prepare) bool {
 		return false
 	}
 	if this.FreedDentryBytes != that.FreedDentryBytes {
+		return false
+	}
+	if this.FirstAttemptTime != that.FirstAttemptTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -974,6 +978,14 @@ func (m *Prepare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstAttemptTime != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FirstAttemptTime))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb9
 	}
 	if m.FreedDentryBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FreedDentryBytes))
@@ -1707,6 +1719,9 @@ func (m *Prepare) SizeVT() (n int) {
 	}
 	if m.FreedDentryBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FreedDentryBytes))
+	}
+	if m.FirstAttemptTime != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2577,6 +2592,16 @@ func (m *Prepare) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 71:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstAttemptTime", wireType)
+			}
+			m.FirstAttemptTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstAttemptTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -42,12 +42,17 @@ func (p *Partition) GetDecision(key TransactionKey) []*pb.Participant { return p
 // HasTransactions reports whether the partition has an intent or a decision.
 func (p *Partition) HasTransactions() bool { return len(p.intents)+len(p.decisions) > 0 }
 
-// FindOldestConflict returns the prepare with the lowest time whose intent conflicts with steps, or nil.
+// GetPriorityTime returns the time by which the earlier of two conflicting transactions is chosen.
+func GetPriorityTime(prepare *pb.Prepare) int64 {
+	return cmp.Or(prepare.FirstAttemptTime, prepare.Time)
+}
+
+// FindOldestConflict returns the prepare with the lowest GetPriorityTime whose intent conflicts with steps, or nil.
 func (p *Partition) FindOldestConflict(steps []*pb.Step) (oldest *pb.Prepare) {
 	var locks lockTable
 	locks.adjust(steps, 1)
 	for _, intent := range p.intents {
-		if (oldest == nil || intent.Prepare.Time < oldest.Time) && slices.ContainsFunc(intent.Prepare.Steps, locks.conflictsWith) {
+		if (oldest == nil || GetPriorityTime(intent.Prepare) < GetPriorityTime(oldest)) && slices.ContainsFunc(intent.Prepare.Steps, locks.conflictsWith) {
 			oldest = intent.Prepare
 		}
 	}

@@ -48,7 +48,7 @@ func (f *fileSystem) Call(ctx context.Context, partitionID uint64, request *pb.T
 		}
 	}
 	if request.Prepare != nil && f.server.node.GetClusterVersion() < schema.Version2 {
-		request.Prepare.FreedDentryBytes = 0
+		request.Prepare.FreedDentryBytes, request.Prepare.FirstAttemptTime = 0, 0
 	}
 	response := &pb.Response{}
 	_, err := f.server.caller.CallUntilDeadline(ctx, entry, pb.Method_METHOD_TRANSACTION, &pb.Request{FileSystemId: f.id, Transaction: request}, response)

@@ -75,6 +75,10 @@ func (d *Driver) Submit(ctx context.Context, command *pb.PartitionCommand, propo
 		return Individual, nil
 	}
 	mutation := queuedMutation{transaction: d.newTransaction(command), command: command, proposal: proposal, size: command.Mutation.SizeVT()}
+	mutation.firstAttemptTime = d.retries.getFirstAttemptTime(command.Session)
+	if d.hasOlderContender(command.Mutation, mutation.transaction) {
+		return Individual, nil
+	}
 	view := &recordingView{ctx: ctx, driver: d, isNonBlocking: true}
 	var key queueKey
 	switch err := d.plan(view, mutation.transaction, command); {

@@ -37,6 +37,19 @@ var (
 // Execute runs the mutation of a command until it has an outcome for the client, or until ctx ends. The
 // error matches ErrRetry or is that of a proposal.
 func (d *Driver) Execute(ctx context.Context, command *pb.PartitionCommand) (partition.Outcome, error) {
+	recordedTime := d.retries.getFirstAttemptTime(command.Session)
+	firstAttemptTime := cmp.Or(recordedTime, d.now().UnixNano())
+	outcome, err := d.runAttempts(ctx, command, firstAttemptTime)
+	// The queue of a key is fair by itself.
+	if errors.Is(err, ErrRetry) && isPlannable(command.Mutation) && (recordedTime != 0 || !errors.Is(err, errKeyContended)) {
+		d.retries.putRecord(command.Session, d.listContendedKeys(command.Mutation), firstAttemptTime)
+	} else if recordedTime != 0 {
+		d.retries.removeRecord(command.Session)
+	}
+	return outcome, err
+}
+
+func (d *Driver) runAttempts(ctx context.Context, command *pb.PartitionCommand, firstAttemptTime int64) (partition.Outcome, error) {
 	if outcome, isAnswered := d.findAnswer(command); isAnswered {
 		return outcome, nil
 	}
@@ -53,10 +66,10 @@ func (d *Driver) Execute(ctx context.Context, command *pb.PartitionCommand) (par
 	defer guard.close()
 	for backoff, lockCount, hasRefreshedRoute := minConflictBackoff, 0, false; ; {
 		appliedIndex := d.replica.GetAppliedIndex()
-		outcome, err := d.attempt(ctx, command, guard)
+		outcome, err := d.attempt(ctx, command, guard, firstAttemptTime)
 		if errors.Is(err, errLongPlan) {
 			extended, cancel := extendDeadline(ctx, longPlanTimeout)
-			outcome, err = d.attempt(extended, command, guard)
+			outcome, err = d.attempt(extended, command, guard, firstAttemptTime)
 			cancel()
 		}
 		if err == nil {
@@ -106,10 +119,12 @@ type transaction struct {
 	// members are the transactions whose sessions and results this one commits: itself, or those of a batch.
 	members []*transaction
 	// isBatch keeps the participant from waiting for leases, which would delay the other mutations of the queue.
-	isBatch    bool
-	isRepair   bool
-	time       int64
-	localSteps []*pb.Step
+	isBatch  bool
+	isRepair bool
+	time     int64
+	// firstAttemptTime is when the mutation first reached this coordinator, or zero for time.
+	firstAttemptTime int64
+	localSteps       []*pb.Step
 	// leaseKeys is the leasable data that localSteps change.
 	leaseKeys []*pb.LeaseKey
 	// shares are the steps of the other participants.
@@ -130,6 +145,7 @@ type committedTransaction struct {
 type share struct {
 	partitionID uint64
 	steps       []*pb.Step
+	prepare     *pb.Prepare
 	response    *pb.Response
 	err         error
 }
@@ -168,7 +184,7 @@ func isPlannable(mutation *pb.Mutation) bool {
 	return namespace.ChangesEntries(mutation.Kind) && namespace.ValidateMutation(mutation) == 0
 }
 
-func (d *Driver) attempt(ctx context.Context, command *pb.PartitionCommand, guard *leaseGuard) (partition.Outcome, error) {
+func (d *Driver) attempt(ctx context.Context, command *pb.PartitionCommand, guard *leaseGuard, firstAttemptTime int64) (partition.Outcome, error) {
 	if outcome, isAnswered := d.findAnswer(command); isAnswered {
 		return outcome, nil
 	}
@@ -190,7 +206,10 @@ func (d *Driver) attempt(ctx context.Context, command *pb.PartitionCommand, guar
 		command.Revoked, command.ExceedSizeLimit = guard.revoked, txn.placement.ExceedSizeLimit
 		return d.replica.Commit(command)
 	}
-	txn.members = []*transaction{txn}
+	txn.members, txn.firstAttemptTime = []*transaction{txn}, firstAttemptTime
+	if d.hasOlderContender(command.Mutation, txn) && clock.Sleep(ctx, min(time.Duration(d.lastDuration.Load()), maxPriorityDelay)) != nil {
+		return partition.Outcome{}, errConflict
+	}
 	outcome, err := d.commit(ctx, txn, guard.revoked)
 	d.resolveInBackground(txn.unresolved)
 	if outcome.Disposition == partition.NotOpen || errors.Is(err, errNoDentrySpace) {
@@ -249,7 +268,7 @@ func (d *Driver) commit(ctx context.Context, txn *transaction, revoked *pb.Revok
 	if term == 0 {
 		return outcome, errNotServing
 	}
-	key := d.beginTransaction(term)
+	key, startTime := d.beginTransaction(term), time.Now()
 	participants, err := d.prepare(ctx, txn, key)
 	if err == nil {
 		first := txn.members[0]
@@ -257,7 +276,8 @@ func (d *Driver) commit(ctx context.Context, txn *transaction, revoked *pb.Revok
 		for _, member := range txn.members[1:] {
 			decision.BatchedResults = append(decision.BatchedResults, &pb.BatchedResult{Session: member.session, Result: member.planner.Result.Encode()})
 		}
-		outcome, err = d.commitDecision(ctx, &pb.PartitionCommand{Session: first.session, Revoked: revoked, Decision: decision})
+		outcome, err = d.commitDecision(ctx, &pb.PartitionCommand{Session: first.session, Revoked: revoked, Decision: decision}, txn.shares[0].prepare)
+		d.lastDuration.Store(int64(time.Since(startTime)))
 		if err != nil {
 			// The decision may still apply, so only a leader that has applied past it may abort.
 			d.endTransaction(key)
@@ -289,6 +309,7 @@ func (d *Driver) prepare(ctx context.Context, txn *transaction, key partition.Tr
 			call = d.call // Another partition can take the new inode.
 		}
 		prepare := &pb.Prepare{Id: key.ID(), Steps: remote.steps, ExceedSizeLimit: txn.placement.ExceedSizeLimit, Time: txn.time}
+		remote.prepare, prepare.FirstAttemptTime = prepare, txn.getFirstAttemptTime()
 		if slices.ContainsFunc(remote.steps, func(step *pb.Step) bool { return step.Kind == pb.StepKind_STEP_KIND_SET_DENTRY }) {
 			d.inspect(func(state *partition.Partition) { prepare.FreedDentryBytes = state.GetFreedDentryBytes(txn.localSteps) })
 		}

@@ -16,6 +16,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/multiraft"
@@ -89,6 +90,9 @@ type Driver struct {
 	now       func() time.Time
 	batches   batchTable
 	keyQueues keyQueueTable
+	retries   retryTable
+	// lastDuration is the time.Duration of both phases of the last transaction that reached its decision.
+	lastDuration atomic.Int64
 	// slowParticipants maps the partition ids for which callPrepare extends the timeout to the time.Time of the last timeout of
 	// a prepare, which is zero if only a fetch has timed out.
 	slowParticipants sync.Map
