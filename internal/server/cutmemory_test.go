@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/btree"
 	"github.com/mulberry-render-works/rangefs/internal/dump"
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/server"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
 )
@@ -54,4 +56,22 @@ func TestDumpHoldsNoDeletedPagesAtTheMemoryLimit(t *testing.T) {
 			require.ErrorIs(t, err, expected)
 		})
 	}
+}
+
+func TestKnownBugDumpFailsAtTheMemoryLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := testcluster.Config{Server: server.Config{MemoryLimit: 100 << 30}}
+		cluster, _ := startWithDirectories(t, config, client.FileSystemOptions{}, 1)
+		raiseUsage := func(context.Context, time.Duration) (time.Time, error) {
+			for _, percent := range []uint64{90, 99} {
+				for _, node := range cluster.Servers() {
+					node.MemoryUsage.Store(percent << 30)
+				}
+				time.Sleep(time.Second)
+			}
+			return time.Now(), nil
+		}
+		_, violation := dump.Write(t.Context(), cluster.ConnectAdministrator(), "show", io.Discard, dump.Options{RecordCut: raiseUsage})
+		knownbug.ExpectFailure(t, "dump-fails-at-memory-limit", violation)
+	})
 }
