@@ -200,7 +200,7 @@ func (f *fileSystem) lowerKernelSize(ctx context.Context, threadID uint32, file 
 	defer file.refresh.writeGate.Unlock()
 	for attempt := 0; ; attempt++ {
 		size := readCachedStatus(fmt.Sprint("/proc/self/fd/", descriptor.Fd())).Size
-		command := exec.CommandContext(ctx, "/bin/sh", "-c", "test -s /proc/self/fd/3 || true")
+		command := exec.CommandContext(ctx, shellPath, "-c", "test -s /proc/self/fd/3 || true")
 		command.ExtraFiles = []*os.File{descriptor}
 		if last := file.lastAttributes.Load(); last != nil && last.ChangeTime > attributes.ChangeTime {
 			attributes = last

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -106,6 +107,9 @@ type fileSystem struct {
 	noStoreWarning, sqliteWarning sync.Once
 }
 
+// shellPath runs the watchdog, and the children that make the kernel read attributes.
+const shellPath = "/bin/sh"
+
 // Start mounts a file system and returns once it serves. ctx bounds only the start.
 func Start(ctx context.Context, config Config) (*Mount, error) {
 	m := &Mount{unmounted: make(chan struct{}), stopReclaimer: func() {}}
@@ -117,6 +121,9 @@ func Start(ctx context.Context, config Config) (*Mount, error) {
 }
 
 func (m *Mount) start(ctx context.Context, config Config) (err error) {
+	if _, err := exec.LookPath(shellPath); err != nil {
+		return fmt.Errorf("the mount needs %s to keep sizes and permissions current: %w", shellPath, err)
+	}
 	if m.mountPoint, err = prepareMountPoint(config.MountPoint); err != nil {
 		return err
 	}

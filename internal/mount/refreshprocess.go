@@ -21,7 +21,7 @@ type refreshProcessTable struct{ nodeMap[uint64] }
 // startProcess starts a process that calls stat(2) on path, which leads to nodeID. The caller must remove its entry.
 func (t *refreshProcessTable) startProcess(nodeID uint64, path string) (*exec.Cmd, error) {
 	// The first replies can be dropped for a write or a reply that was already in progress.
-	command := exec.Command("/bin/sh", "-c", `test -e "$0"; test -e "$0"; test -e "$0"`, path)
+	command := exec.Command(shellPath, "-c", `test -e "$0"; test -e "$0"; test -e "$0"`, path)
 	command.Dir, command.Env = "/", []string{}
 	t.mutex.Lock() // The first request of the process must find the entry.
 	defer t.mutex.Unlock()

@@ -24,7 +24,7 @@ func runWatchdog(device uint64, ended <-chan struct{}) error {
 	defer abortFile.Close()
 	runtime.LockOSThread() // The child receives Pdeathsig when this thread ends.
 	defer runtime.UnlockOSThread()
-	command := exec.Command("/bin/sh", "-c", watchdogScript)
+	command := exec.Command(shellPath, "-c", watchdogScript)
 	command.Dir, command.Stdout, command.SysProcAttr = "/", abortFile, &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGUSR1}
 	input, err := command.StdinPipe()
 	if err == nil {
