@@ -36,4 +36,4 @@ replica is still slow. A dead connection to a server that was slow is noticed 6 
 ## Test
 
 `TestServerThatWasSlowIsNotProbedWithinItsLatency`, which had required the erasure, and
-`TestClientKeepsItsConnectionToASlowServer`. `TestThreeTimesTheCapacityCausesNoCollapse` is unchanged.
+`TestClientKeepsItsConnectionToASlowServer`. `TestThreeTimesTheCapacityCausesNoCollapse` keeps its limits.

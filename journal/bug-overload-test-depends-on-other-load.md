@@ -19,6 +19,9 @@ The servers' cost per frame depends on how many requests arrive together. With t
 The test waits until the other packages with processes have finished. Its limits, timing and workload are unchanged. Load from outside
 `go test` can still disturb it.
 
+Alone, the test mostly missed a planted client with no backoff, no record of latency and a `SilenceTimeout` of 10 ms. So it now also
+limits the requests per frame to 24. At load averages of 35 to 80, that client sent 26 to 42, and the real one 13 to 16.
+
 ## Cost
 
 The whole suite takes longer.

@@ -50,6 +50,8 @@ func getPeakRSSMebibytes(t *testing.T, nodes []localcluster.Node) (peak int) {
 // clients lack CPU time, since the batches then shrink, so no other package may run meanwhile.
 func TestThreeTimesTheCapacityCausesNoCollapse(t *testing.T) {
 	const maxRSSMebibytes = 256
+	// A frame needs 13 to 15 requests. Needless probes and retries add to that, whatever the speed of the machine.
+	const maxRequestsPerFrame = 24.0
 	harness.RunExclusively(t)
 	cluster := harness.StartCluster(t, localcluster.Config{ServerCount: 3, ManagerCount: 1, CPUs: []int{getLastAllowedCPU(t)}, MaxProcs: 1,
 		ManagerFlags: []string{"--disable-balancing"}})
@@ -60,11 +62,12 @@ func TestThreeTimesTheCapacityCausesNoCollapse(t *testing.T) {
 		report, err := bench.Run(t.Context(), bench.Config{Settings: settings, ProcessCount: 1,
 			Client: client.Config{Managers: cluster.Managers(), Timeout: 5 * time.Minute}})
 		require.NoError(t, err)
+		requestsPerFrame := float64(report.RequestCount) / report.TasksPerSecond / settings.Duration.Seconds()
 		t.Logf("%s: offered %.0f frames/s, completed %.0f, %.0f per server core; %.1f requests per frame, %d elections, peak RSS %d MiB",
-			name, rate, report.TasksPerSecond, report.TasksPerServerCore, float64(report.RequestCount)/report.TasksPerSecond/settings.Duration.Seconds(),
-			report.ElectionCount, getPeakRSSMebibytes(t, cluster.Nodes()))
+			name, rate, report.TasksPerSecond, report.TasksPerServerCore, requestsPerFrame, report.ElectionCount, getPeakRSSMebibytes(t, cluster.Nodes()))
 		require.NoError(t, report.GetFailure())
 		require.Zero(t, report.ElectionCount)
+		require.Less(t, requestsPerFrame, maxRequestsPerFrame)
 		return report
 	}
 	capacity := runFrames("closed-loop", 0, *overloadDuration)
