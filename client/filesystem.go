@@ -64,7 +64,9 @@ func (f *FileSystem) Credentials() Credentials {
 // WithCredentials returns a handle whose calls are made with other credentials. It shares everything
 // else with f, and costs one small allocation.
 func (f *FileSystem) WithCredentials(credentials Credentials) *FileSystem {
-	return newFileSystem(f.state, credentials)
+	other := newFileSystem(f.state, credentials)
+	other.protectedInodes = f.protectedInodes
+	return other
 }
 
 // StatFS returns the size of the file system. It asks the managers.
