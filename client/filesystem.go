@@ -103,6 +103,8 @@ type operation struct {
 	// entryParent is zero otherwise, and for a cached entry.
 	needsEntryParent bool
 	entryParent      uint64
+	// entryTarget is the target of the symbolic link that walk has returned, if its lookup had it.
+	entryTarget []byte
 	// hasMetSilentServer shortens the wait for each further one.
 	hasMetSilentServer bool
 	// lastParent is reused for the next path with the same parent, in a rename or a batch.

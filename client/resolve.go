@@ -13,7 +13,7 @@ import (
 const (
 	// maxSymlinkCount bounds the symbolic links that one path may follow, as on Linux.
 	maxSymlinkCount = 40
-	// maxStaleCount bounds the lookups of a name whose inode is deleted each time before it can be used.
+	// maxStaleCount bounds the lookups of a name that has lost its inode. If each finds another inode, the timeout does.
 	maxStaleCount = 100
 )
 
@@ -33,6 +33,7 @@ func (o *operation) applyToInode(directory uint64, path string, policy symlinkPo
 	}
 	defer func() { o.bypassCache, o.needsEntryParent = false, false }()
 	var deadline time.Duration
+	var staleInode uint64
 	for staleCount, refusalCount := 0, 0; ; {
 		o.symlinkCount = 0
 		indexes := o.getIndexSnapshot()
@@ -45,17 +46,26 @@ func (o *operation) applyToInode(directory uint64, path string, policy symlinkPo
 			// The first refusal starts a watch. Another may come from a link of the same name in another directory.
 			refusalCount++
 			o.needsEntryParent = refusalCount > 1
-			now := o.client.clock.Now()
-			if deadline = cmp.Or(deadline, now+o.client.timeout); now >= deadline {
+			if o.hasRepetitionTimedOut(&deadline) {
 				return newAbandonedError(false, errNameUnstable, nil)
 			}
-		case errors.Is(err, syscall.ESTALE) && !errors.Is(err, errUnissued) && staleCount < maxStaleCount:
+		case errors.Is(err, syscall.ESTALE) && !errors.Is(err, errUnissued) && (staleCount < maxStaleCount || entry.Inode != staleInode):
 			staleCount++
-			o.bypassCache = true
+			staleInode, o.bypassCache = entry.Inode, true
+			if o.hasRepetitionTimedOut(&deadline) && staleCount > maxStaleCount {
+				return newAbandonedError(false, errNameUnstable, nil)
+			}
 		default:
 			return err
 		}
 	}
+}
+
+// hasRepetitionTimedOut reports whether deadline has passed. If that is zero, it first starts the client's timeout.
+func (o *operation) hasRepetitionTimedOut(deadline *time.Duration) bool {
+	now := o.client.clock.Now()
+	*deadline = cmp.Or(*deadline, now+o.client.timeout)
+	return now >= *deadline
 }
 
 // resolve returns the inode of path. It has attributes only if the last lookup returned them.
@@ -80,6 +90,8 @@ func (o *operation) walkToDirectory(directory uint64, components string) (DirEnt
 
 // walk alternates between the cache and lookups, each of which resolves the components of one partition.
 func (o *operation) walk(directory uint64, components string, policy symlinkPolicy) (DirEntry, error) {
+	var deadline time.Duration
+	var staleLink uint64
 	for {
 		prefix := o.resolveCached(directory, components)
 		_, name := splitLast(components)
@@ -120,15 +132,24 @@ func (o *operation) walk(directory uint64, components string, policy symlinkPoli
 				directory, components = entry.Inode, components[len(parent)+1:]
 				continue
 			}
+			symlinkCount := o.symlinkCount
 			entry, err = o.resolveSymlink(directory, step)
 			if errors.Is(err, syscall.ESTALE) && !o.isDeleted.Load() {
-				continue // the link was deleted after the lookup; symlinkCount bounds the repetitions
+				// The link was deleted after the lookup. symlinkCount bounds only the repetitions with the same link.
+				if step.entry.Inode != staleLink {
+					staleLink, o.symlinkCount = step.entry.Inode, symlinkCount
+					if o.hasRepetitionTimedOut(&deadline) {
+						return DirEntry{}, newAbandonedError(false, errNameUnstable, nil)
+					}
+				}
+				continue
 			}
 			if err != nil {
 				return DirEntry{}, err
 			}
 		}
 		if rest == "" {
+			o.entryTarget = step.target
 			return entry, nil
 		}
 		if !entry.IsDir() {

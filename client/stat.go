@@ -88,7 +88,9 @@ func (f *FileSystem) ReadlinkAt(ctx context.Context, directory uint64, path stri
 		if path != "" && entry.Attributes.Type() != inode.TypeSymlink {
 			return syscall.EINVAL
 		}
-		target, err = o.readValue(pb.ReadKind_READ_KIND_READ_LINK, entry.Inode, "")
+		if target = o.entryTarget; len(target) == 0 {
+			target, err = o.readValue(pb.ReadKind_READ_KIND_READ_LINK, entry.Inode, "")
+		}
 		return err
 	})
 	return string(target), wrapPathError("readlink", path, err)

@@ -1,0 +1,69 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
+)
+
+// runBesideLinkReplacements replaces the symbolic link /latest twice in each round trip of reader. With isRemote, its inode
+// is in another partition than its name.
+func runBesideLinkReplacements(t *testing.T, isRemote bool, test func(t *testing.T, reader user)) {
+	runWithDefaults(t, func(t *testing.T, f *fixture) {
+		writer, reader := f.open(client.Config{}), f.open(client.Config{Timeout: 2 * time.Second})
+		f.check(writer.Create(f.ctx, "target", 0o644))
+		f.check(writer.Symlink(f.ctx, "/target", "latest"))
+		directory := client.RootInode
+		if isRemote {
+			directory = f.createRemoteDirectory(writer, "remote").Inode
+		}
+		for _, server := range f.Servers() {
+			f.Network.SetLinkDelay(reader.host, server.Name, 50*time.Millisecond, 50*time.Millisecond)
+		}
+		ctx, cancel := context.WithCancel(f.ctx)
+		var replacements errgroup.Group
+		defer func() {
+			cancel()
+			require.NoError(t, replacements.Wait())
+		}()
+		replacements.Go(func() (err error) {
+			for ; err == nil && ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+				err = errors.Join(getError(writer.SymlinkAt(f.ctx, "/target", directory, "new")),
+					writer.RenameAt(f.ctx, directory, "new", client.RootInode, "latest", client.RenameOptions{}))
+			}
+			return err
+		})
+		test(t, reader)
+	})
+}
+
+func TestReadlinkSucceedsBesideReplacements(t *testing.T) {
+	runBesideLinkReplacements(t, false, func(t *testing.T, reader user) {
+		target, err := reader.Readlink(t.Context(), "latest")
+		require.NoError(t, err)
+		require.Equal(t, "/target", target)
+	})
+}
+
+func TestReplacementsOfRemoteSymlinkCauseNoErrno(t *testing.T) {
+	runBesideLinkReplacements(t, true, func(t *testing.T, reader user) {
+		for _, err := range []error{getError(reader.Stat(t.Context(), "latest")), getError(reader.Readlink(t.Context(), "latest"))} {
+			if err != nil && !errors.Is(err, client.ErrUnavailable) {
+				t.Error(err)
+			}
+		}
+	})
+}
+
+func TestKnownBugReplacementsStarveDistantReader(t *testing.T) {
+	runBesideLinkReplacements(t, true, func(t *testing.T, reader user) {
+		knownbug.ExpectFailure(t, "replacements-starve-distant-reader", getError(reader.Lstat(t.Context(), "latest")))
+	})
+}
