@@ -107,6 +107,8 @@ type operation struct {
 	entryTarget []byte
 	// hasMetSilentServer shortens the wait for each further one.
 	hasMetSilentServer bool
+	// hasCheckedRoute is set once findNewerRoute has asked for the route, so that a batch waits for that only once.
+	hasCheckedRoute bool
 	// lastParent is reused for the next path with the same parent, in a rename or a batch.
 	lastParent resolvedParent
 	// failures holds the partitions on which the call has given up, so that a batch waits for each only once.

@@ -146,7 +146,7 @@ func (o *operation) waitForResult(x *exchange) error {
 				return errUnissued
 			}
 			cause = fmt.Errorf("partition %d at %s: %s", x.entry.PartitionId, outcome.Address, describeRefusal(&x.response))
-		} else if outcome.Address == "" && !x.mayApply && rpc.IsConfigurationError(cause) {
+		} else if outcome.Address == "" && !x.mayApply && rpc.IsConfigurationError(cause) && !o.findNewerRoute(x.request.RouteVersion) {
 			return cause
 		} else {
 			x.response.Status = pb.Status_STATUS_NOT_LEADER // stands for every failed pass

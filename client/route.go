@@ -103,6 +103,19 @@ func (s *fileSystemState) refreshRoute(ctx context.Context, staleVersion uint64,
 	return isFresh()
 }
 
+// findNewerRoute reports whether the route of staleVersion is out of date. A configuration error then proves nothing, since
+// another cluster may have the address of a removed server.
+func (o *operation) findNewerRoute(staleVersion uint64) bool {
+	if !o.hasCheckedRoute && !o.refreshRoute(o.ctx, staleVersion, reasonFailed, "") {
+		ctx, cancel := context.WithTimeout(o.ctx, min(managerTimeout, o.client.timeout))
+		defer cancel()
+		defer context.AfterFunc(o.client.lifetime, cancel)()
+		o.askManagers(ctx)
+	}
+	o.hasCheckedRoute = true
+	return o.route.Load().Version() > staleVersion || o.isDeleted.Load()
+}
+
 // endRefresh reports whether the caller must start askManagers.
 func (s *fileSystemState) endRefresh(isFresh bool, reason refreshReason) (asksManagers bool) {
 	now := s.client.clock.Now()
