@@ -13,10 +13,14 @@ had its former bytes, padded with zeros.
 
 The content file has its [committed time](bug-rolled-back-data-directory.md), and the generation had not risen yet.
 
-## Open
+## Fix
 
-[A check of the size](bug-short-content-file.md) found this case, but refused an intact file. Comparing the checksum at every `open` was not
-tried: within a restore, it has [refused intact files](bug-checksum-refuses-intact-file.md) at that precision.
+Partial. [The check of the size](bug-short-content-file.md) refuses the file if it is shorter than at its commit, as in the original case.
+
+Open: former bytes that are at least as many. An attempt compared the checksum at every `open` of a file with its committed time and no counted
+writer. It refused an intact file that the released mount had overwritten in that second and not yet committed. Such a write leaves the same
+content file and inode as the rollback, so no check at `open` can separate them. Raising the generation in each commit was
+[tried earlier](bug-rolled-back-data-directory.md): every `close` of the file system then needs one lock and the root partition.
 
 ## Cost
 
@@ -24,4 +28,4 @@ None.
 
 ## Test
 
-`TestKnownBugRollbackWithinOneTimestampIsMissed`
+`TestRollbackToShorterFileWithinOneTimestampIsDetected`; `TestKnownBugRollbackWithinOneTimestampIsMissed` for what is open.

@@ -84,6 +84,9 @@ func RecordRestore(ctx context.Context, cluster *client.Client, fileSystem *clie
 
 func (s *Store) loadRestores(ctx context.Context, fileSystem *client.FileSystem, record ownerRecord) (err error) {
 	s.restores, err = s.fetchOwnRestores(ctx, fileSystem, record)
+	if index := len(s.restores); record.Owner == s.owner && index < len(record.FormerClaims) {
+		s.acceptedTime = record.FormerClaims[index].EndTime
+	}
 	if own := s.findOwnRestore(); err == nil && own != nil && own.ClaimTime == 0 {
 		own.Start, err = s.applyDumpBounds(own.Start)
 	}
@@ -226,12 +229,21 @@ func (s *Store) OpenCurrent(ctx context.Context, fileSystem *client.FileSystem, 
 	}
 	file.hasForeignLayout = isForeignLayout(layout)
 	file.committedTime.Store(s.getCommittedTime(layout))
-	if err := s.CheckCommittedTime(ctx, fileSystem, number, file); err != nil {
+	err = s.CheckCommittedTime(ctx, fileSystem, number, file)
+	if err == nil && len(s.restores) > 0 {
+		err = s.checkRestoredContents(ctx, fileSystem, number, file, layout)
+	}
+	if err == nil {
+		err = s.checkCommittedSize(ctx, fileSystem, number, file, layout)
+	}
+	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	if len(s.restores) == 0 {
-		return file, nil
-	}
+	return file, nil
+}
+
+// checkRestoredContents fails with ErrNewerThanDump for such a file.
+func (s *Store) checkRestoredContents(ctx context.Context, fileSystem *client.FileSystem, number uint64, file *File, layout []byte) error {
 	stored, err := file.file.Stat()
 	isLater := err == nil && s.hasLaterContents(stored, layout)
 	if err == nil && !isLater {
@@ -243,10 +255,7 @@ func (s *Store) OpenCurrent(ctx context.Context, fileSystem *client.FileSystem, 
 	if isLater {
 		err = s.refuseLaterContents(ctx, fileSystem, number, stored)
 	}
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
+	return err
 }
 
 // refuseLaterContents fails with ErrNewerThanDump, unless the write follows a first claim that this read-only mount precedes.
