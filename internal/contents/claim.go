@@ -16,6 +16,9 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 )
 
+// ErrClaimRefused means that a data directory has the store of a file system, in a state that needs an adoption.
+var ErrClaimRefused = errors.New("cannot serve")
+
 // Claim fails unless the store is the current one of fileSystem, or fileSystem is a restored dump and no other file
 // system uses the store. adoptionToken overrides the refusal that named it. Unless the store is read-only, Claim records
 // fileSystem as the owner, and the caller must call Release. See journal/bug-restored-copy-shares-contents.md.
@@ -52,8 +55,8 @@ func (s *Store) Claim(ctx context.Context, cluster *client.Client, fileSystem *c
 		case err != nil:
 			return err
 		case conflict != "" && adoptionToken != record.formatToken():
-			return fmt.Errorf("data directory %q cannot serve file system %q: %s. If this directory is the right one, and no other "+
-				"file system needs it, mount once with --adopt-data-dir %s", filepath.Dir(s.directory), fileSystem.Name(), conflict, record.formatToken())
+			return fmt.Errorf("data directory %q %w file system %q: %s. If this directory is the right one, and no other "+
+				"file system needs it, mount once with --adopt-data-dir %s", filepath.Dir(s.directory), ErrClaimRefused, fileSystem.Name(), conflict, record.formatToken())
 		case s.isReadOnly:
 			return s.completeRestore(ctx, fileSystem, published, *record)
 		case conflict != "":

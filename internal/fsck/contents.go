@@ -16,7 +16,7 @@ import (
 const KindContents Kind = "contents"
 
 // CheckContents adds to report the files of fileSystem that mounts cannot read. fileSystem must have the credentials
-// of root. The default of dataDirectory is that of the mounts, and only a warning if this process cannot use it.
+// of root. The default of dataDirectory is that of the mounts, and only a warning if this process cannot read it.
 func CheckContents(ctx context.Context, connection *client.Client, fileSystem *client.FileSystem, dataDirectory string, report *Report) error {
 	name := fileSystem.Name()
 	published, err := contents.FetchDataDirectory(ctx, connection, fileSystem)
@@ -24,13 +24,17 @@ func CheckContents(ctx context.Context, connection *client.Client, fileSystem *c
 		return err
 	}
 	store, err := contents.OpenClaimedStore(ctx, connection, fileSystem, cmp.Or(dataDirectory, published))
-	if err != nil && dataDirectory == "" {
+	findings := &findings{fileSystem: name, report: report}
+	switch {
+	case errors.Is(err, contents.ErrClaimRefused):
+		findings.addProblem(KindContents, "%v", err)
+		return nil
+	case err != nil && dataDirectory == "":
 		report.Warnings = append(report.Warnings, fmt.Sprintf("the contents of file system %q were not checked: %v", name, err))
 		return nil
-	} else if err != nil {
+	case err != nil:
 		return err
 	}
-	findings := &findings{fileSystem: name, report: report}
 	var failure error
 	recordFailure := func(err error) {
 		if err != nil && !errors.Is(err, syscall.ESTALE) && !errors.Is(err, syscall.ENOENT) { // Clients delete files meanwhile.

@@ -35,3 +35,15 @@ func TestFsckReportsMissingAndStaleContents(t *testing.T) {
 	f.RequireFailure(1, "2 problems", "fsck", "--data-dir", movedPath)
 	f.RequireFailure(1, "does not hold the contents", "fsck", "--data-dir", t.TempDir())
 }
+
+func TestFsckReportsRolledBackDataDirectory(t *testing.T) {
+	f := startFixture(t)
+	require.Zero(t, f.mount().Stop(syscall.SIGTERM))
+	snapshot, m := f.copyDataDirectory(t), f.mount()
+	writeFile(t, m.Path("frame"), "pixels")
+	require.Zero(t, m.Stop(syscall.SIGTERM))
+	runScript(t, `rm -r "$2"/*; cp -a "$1/." "$2"`, snapshot.dataDirectory, f.dataDirectory)
+	result := f.Run("fsck")
+	require.Equal(t, 1, result.ExitCode)
+	require.Contains(t, result.Stdout, "is a stale copy")
+}
