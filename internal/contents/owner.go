@@ -55,10 +55,11 @@ func (c claim) formatToken() string {
 	return fmt.Sprintf("%x-%d-%d", c.Owner.ClusterID, c.Owner.FileSystemID, c.Generation)
 }
 
-// fingerprint describes mounts.lock, which is never modified. A copy of the file differs in both fields.
+// fingerprint describes mounts.lock, which is never modified. A copy of the file differs in Inode and ChangeTime.
 type fingerprint struct {
 	Inode      uint64 `json:"inode"`
 	ChangeTime int64  `json:"change_time"`
+	ModifyTime int64  `json:"modify_time,omitempty"`
 }
 
 // ownerRecord is the content of owner.json. It is zero for a store that has no such file yet.
@@ -99,7 +100,7 @@ func (s *Store) readFingerprint() (fingerprint, error) {
 	if err := syscall.Stat(s.getMountLockPath(), &status); err != nil && !errors.Is(err, syscall.ENOENT) {
 		return fingerprint{}, &os.PathError{Op: "stat", Path: s.getMountLockPath(), Err: err}
 	}
-	return fingerprint{status.Ino, status.Ctim.Nano()}, nil
+	return fingerprint{status.Ino, status.Ctim.Nano(), status.Mtim.Nano()}, nil
 }
 
 func (s *Store) readOwnerRecord() (record ownerRecord, err error) {

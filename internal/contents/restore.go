@@ -105,12 +105,12 @@ func (s *Store) findOwnRestore() *restore {
 func (s *Store) findRestoreConflict(published claim, record ownerRecord) string {
 	own := s.findOwnRestore()
 	switch {
-	case record.Owner == s.owner && slices.ContainsFunc(s.restores, func(r restore) bool { return r.Start < r.End && s.hasLostTimes(record, r.End) }):
+	case record.Owner == s.owner && slices.ContainsFunc(s.restores, func(r restore) bool { return r.Start < r.End && s.hasLostTimes(record, r.End, true) }):
 		return "it was copied after a restore without its modification times, so contents that are later than the dump cannot be recognized"
 	case record.Owner == s.owner || published.Owner == s.owner:
 	case own == nil && s.hasOtherOwner(record):
 		return "the load did not record the time of its dump, so later contents cannot be recognized"
-	case own != nil && s.hasLostTimes(record, own.Start):
+	case own != nil && s.hasLostTimes(record, own.Start, record.claim != published):
 		return "it was copied after the dump without its modification times, so later contents cannot be recognized"
 	}
 	return ""
@@ -144,11 +144,14 @@ func (s *Store) findEarlierCopy(ctx context.Context, fileSystem *client.FileSyst
 	return "", nil
 }
 
-// hasLostTimes reports whether mounts.lock has a new time, or in a store without an owner record, every entry has.
-func (s *Store) hasLostTimes(record ownerRecord, dumpTime int64) bool {
+// hasLostTimes reports whether mounts.lock has a new time, or in a store without an owner record, every entry has. If wasUsedLater, the copy
+// follows the dump whatever its time, which can be by a slower clock.
+func (s *Store) hasLostTimes(record ownerRecord, dumpTime int64, wasUsedLater bool) bool {
+	const maxRoundingError = 2 * time.Second
 	if record.Owner != (ownerID{}) {
 		info, err := os.Stat(s.getMountLockPath())
-		return err == nil && info.ModTime().UnixNano() > max(dumpTime, record.Fingerprint.ChangeTime)
+		return err == nil && (info.ModTime().UnixNano() > max(dumpTime, record.Fingerprint.ChangeTime) ||
+			wasUsedLater && record.Fingerprint.ModifyTime != 0 && info.ModTime().Sub(time.Unix(0, record.Fingerprint.ModifyTime)).Abs() > maxRoundingError)
 	}
 	entries, _ := os.ReadDir(s.directory) // The mount reports storage that is unreadable.
 	return slices.ContainsFunc(entries, os.DirEntry.IsDir) && !slices.ContainsFunc(entries, func(entry os.DirEntry) bool {

@@ -33,6 +33,21 @@ func TestMoveOfRestoredDataDirectoryWithoutTimesNeedsAdoption(t *testing.T) {
 	requireText(t, "replaced", f.StartMount("copy", "--data-dir", withoutTimes.dataDirectory).Path("frame"))
 }
 
+func TestCopyWithoutTimesOnSlowerClockNeedsAdoption(t *testing.T) {
+	f := startFixture(t)
+	m, dumpPath := f.dumpFrame(t)
+	writeFile(t, m.Path("frame"), "replaced")
+	require.Zero(t, m.Stop(syscall.SIGTERM))
+	f.RequireSuccess("load", "copy", dumpPath)
+	for range 2 { // The second copy follows the first claim.
+		withoutTimes := f.copyDataDirectory(t)
+		runScript(t, `find "$1" -exec touch -d '1 hour ago' {} +`, withoutTimes.dataDirectory)
+		withoutTimes.requireMountRefusal("without its modification times", "copy")
+		f = f.copyDataDirectory(t)
+		require.Zero(t, f.StartMount("copy", "--data-dir", f.dataDirectory).Stop(syscall.SIGTERM))
+	}
+}
+
 // loadOverFasterClock restores a dump over a later content file, as copied from storage whose clock is one hour ahead.
 func (f fixture) loadOverFasterClock(t *testing.T) {
 	m, dumpPath := f.dumpFrame(t)
