@@ -22,11 +22,14 @@ func (s *Store) ClearFutureTime(ctx context.Context, fileSystem *client.FileSyst
 	return s.clearTimeAfter(ctx, fileSystem, number, content, getChangeTime(stored))
 }
 
-// PrepareShrink is ClearFutureTime before Shrink.
+// PrepareShrink is renewRestoredTime and ClearFutureTime before Shrink.
 func (s *Store) PrepareShrink(ctx context.Context, fileSystem *client.FileSystem, number uint64) error {
 	// Shrink reports storage that fails, and full storage must not prevent it.
 	if content, err := s.Open(number); err == nil {
 		defer content.Close()
+		if err := s.renewRestoredTime(ctx, fileSystem, number, content); err != nil {
+			return err
+		}
 		if storageTime, err := s.readStorageTime(); err == nil {
 			return s.clearTimeAfter(ctx, fileSystem, number, content, storageTime)
 		}

@@ -127,6 +127,9 @@ func (s *Store) commitTruncatedLayout(ctx context.Context, fileSystem *client.Fi
 		return err
 	}
 	defer content.Close()
+	if stored, err := content.file.Stat(); err != nil || stored.Size() > 0 && s.isNewerThanDump(stored) {
+		return err // Shrink has kept the later contents, which their own time in the layout would make readable.
+	}
 	info, statError := fileSystem.LstatAt(ctx, number, "")
 	end, err := fetchCommittedEnd(ctx, fileSystem, number, info.Attributes)
 	if err := cmp.Or(statError, err); err != nil {

@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/mulberry-render-works/rangefs/client"
 )
 
@@ -208,8 +210,33 @@ func getChangeTime(stored os.FileInfo) int64 { return stored.Sys().(*syscall.Sta
 // hasLaterContents is isNewerThanDump, but lets the committed time in layout decide where the time of a dump is uncertain.
 func (s *Store) hasLaterContents(stored os.FileInfo, layout []byte) bool {
 	committedTime := decodeTimedLayout(layout).modifyTime
-	return s.isNewerThanDump(stored) ||
+	return s.isNewerThanDump(stored) && !hasCommittedVersion(stored, layout) ||
 		committedTime != 0 && compareStoredTime(stored.ModTime().UnixNano(), committedTime) > 0 && s.mayBeNewerThanDump(stored)
+}
+
+// hasCommittedVersion reports whether a content file has the size and the precise time in layout. The time of a dump precedes its
+// cut, which can therefore include the commit of a later write. See journal/bug-restore-refuses-last-commits.md.
+func hasCommittedVersion(stored os.FileInfo, layout []byte) bool {
+	decoded, storedTime := decodeTimedLayout(layout), stored.ModTime().UnixNano()
+	return stored.ModTime().Nanosecond() != 0 && compareStoredTime(storedTime, decoded.modifyTime) == 0 &&
+		decoded.modifyTime-storedTime < int64(time.Millisecond) && uint64(stored.Size()) == decoded.sample.size
+}
+
+// renewRestoredTime gives the storage's time to a content file that is current despite isNewerThanDump, since Shrink has no layout.
+func (s *Store) renewRestoredTime(ctx context.Context, fileSystem *client.FileSystem, number uint64, content *File) error {
+	if stored, err := content.file.Stat(); err != nil || !s.isNewerThanDump(stored) {
+		return err
+	}
+	layout, err := fileSystem.GetLayoutAt(ctx, number, "")
+	if err == nil {
+		err = s.checkRestoredContents(ctx, fileSystem, number, content, layout)
+	}
+	if err == nil {
+		return unix.Utimes(content.file.Name(), nil)
+	} else if IsMismatch(err) || errors.Is(err, syscall.ESTALE) {
+		return nil
+	}
+	return err
 }
 
 // containsTime takes a whole second, as tar(1) and some storage keep it, for any instant in that second.

@@ -37,7 +37,8 @@ func (f *File) readSample(size uint64) (contentSample, error) {
 // differsFromSample reports whether a content file has the time of a commit before a restored dump, but not its bytes.
 func (s *Store) differsFromSample(content *File, stored os.FileInfo, layout []byte) (bool, error) {
 	own, committedTime := s.findOwnRestore(), decodeTimedLayout(layout).modifyTime
-	if own == nil || committedTime == 0 || committedTime > min(own.Start, own.End) || compareStoredTime(stored.ModTime().UnixNano(), committedTime) != 0 {
+	if own == nil || committedTime == 0 || committedTime > min(own.Start, own.End) && !s.isNewerThanDump(stored) ||
+		compareStoredTime(stored.ModTime().UnixNano(), committedTime) != 0 {
 		return false, nil
 	}
 	// A counted writer may have changed the bytes within the precision of the time.

@@ -1,7 +1,11 @@
 package mount
 
 import (
+	"context"
+	"errors"
+	"log/slog"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -9,7 +13,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/clock"
+	"github.com/mulberry-render-works/rangefs/internal/cut"
+	"github.com/mulberry-render-works/rangefs/internal/dump"
 	"github.com/mulberry-render-works/rangefs/internal/inode"
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
+	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
 // writeAsFirstRelease writes and commits the only file, /frame, as a mount of the first release does.
@@ -77,4 +87,48 @@ func TestRestoreKeepsWriteInTheSecondOfACommit(t *testing.T) {
 			requireText(t, "later", f.mountRestoredDump(t))
 		})
 	}
+}
+
+// restoreLastCommits restores a dump whose time precedes commitFiles, and whose cut follows it. It returns the restored mount.
+func (f fixture) restoreLastCommits(t *testing.T, commitFiles, changeFiles func(*harness.Mount)) *harness.Mount {
+	m, dumpTime := f.mount(), time.Now()
+	waitForStorageClock(t)
+	commitFiles(m)
+	cluster := cut.Connect(rpc.TransportConfig{Logger: slog.New(slog.DiscardHandler)}, f.Managers(), clock.System{})
+	defer cluster.Pool.Close()
+	output := openFile(t, filepath.Join(t.TempDir(), "dump"), os.O_CREATE|os.O_WRONLY)
+	options := dump.Options{HasStorageTime: true, RecordCut: func(context.Context, time.Duration) (time.Time, error) { return dumpTime, nil }}
+	_, err := dump.Write(t.Context(), cluster, fileSystemName, output, options)
+	require.NoError(t, err)
+	waitForStorageClock(t)
+	changeFiles(m)
+	require.Zero(t, m.Stop(syscall.SIGTERM))
+	f.RequireSuccess("fs", "delete", fileSystemName, "--yes")
+	f.RequireSuccess("load", fileSystemName, output.Name())
+	return f.mount()
+}
+
+func TestRestoreKeepsCommitsJustBeforeCut(t *testing.T) {
+	f := startFixture(t)
+	m := f.restoreLastCommits(t, func(m *harness.Mount) {
+		for _, name := range []string{"appended", "truncated", "changed"} {
+			writeFile(t, m.Path(name), "pixels")
+		}
+	}, func(m *harness.Mount) { writeFile(t, m.Path("changed"), "latest") })
+	requireText(t, "pixels", m.Path("appended"))
+	requireUnreadable(t, m.Path("changed"))
+	require.NoError(t, writeDurably(m.Path("appended"), os.O_APPEND, "!"))
+	requireText(t, "pixels!", m.Path("appended"))
+	require.NoError(t, errors.Join(os.Truncate(m.Path("truncated"), 3), os.Truncate(m.Path("truncated"), 4)))
+	requireText(t, "pix\x00", m.Path("truncated"))
+}
+
+func TestKnownBugRestoreRefusesLastCommitOfFirstRelease(t *testing.T) {
+	f := startFixture(t)
+	m := f.restoreLastCommits(t, func(m *harness.Mount) {
+		writeFile(t, m.Path("frame"), "first")
+		f.writeAsFirstRelease(t, "pixels")
+	}, func(*harness.Mount) {})
+	_, violation := os.ReadFile(m.Path("frame"))
+	knownbug.ExpectFailure(t, "restore-refuses-last-commits", violation)
 }
