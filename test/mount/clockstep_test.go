@@ -51,14 +51,57 @@ func TestTruncationAfterStepOfStorageClockKeepsFileReadable(t *testing.T) {
 	}
 }
 
-func TestKnownBugClockStepBeforeCommitRefusesFile(t *testing.T) {
-	f := startSerialFixture(t)
+// crashAfterClockStep commits "old" to /frame, and kills a mount that has written "new" while the storage's clock stepped back.
+func (f fixture) crashAfterClockStep(t *testing.T) {
 	victim := f.mount()
 	writeFile(t, victim.Path("frame"), "old")
 	writeAt(t, openFile(t, victim.Path("frame"), os.O_WRONLY), "new", 0)
 	victim.Stop(syscall.SIGKILL)
 	// This is the time of a second write, after the step.
 	require.NoError(t, os.Chtimes(f.listContentFiles()[0], time.Time{}, time.Now().Add(-time.Hour)))
+}
+
+func TestClockStepBeforeCommitKeepsFileReadable(t *testing.T) {
+	f := startSerialFixture(t)
+	if err := syscall.Setxattr(f.dataDirectory, "user.probe", []byte{1}, 0); err != nil {
+		t.Skipf("the temporary directory lacks extended attributes: %v", err)
+	}
+	f.crashAfterClockStep(t)
+	for getStatus(t, f.listContentFiles()[0]).Mode&0o111 == 0 { // The commit after 3 s has preceded the kill.
+		f.crashAfterClockStep(t)
+	}
+	path := f.mount().Path("frame")
+	requireText(t, "new", path)
+	require.NoError(t, os.Truncate(path, 3)) // This clears the count of writers.
+	require.NoError(t, writeDurably(path, os.O_APPEND, "!"))
+	requireText(t, "new!", path)
+}
+
+func TestRollbackToUncommittedWriteIsDetected(t *testing.T) {
+	f := startSerialFixture(t)
+	m := f.mount()
+	writeFile(t, m.Path("frame"), "one")
+	contentPath, snapshotPath := f.listContentFiles()[0], t.TempDir()+"/snapshot"
+	writer := openFile(t, m.Path("frame"), os.O_WRONLY)
+	writeAt(t, writer, "two", 0)
+	copyContentFile(t, contentPath, snapshotPath)
+	waitForStorageClock(t)
+	writeAt(t, writer, "end", 0)
+	require.NoError(t, writer.Close())
+	m.Stop(syscall.SIGKILL)
+	require.NoError(t, os.Rename(snapshotPath, contentPath))
+	requireUnreadable(t, f.mount().Path("frame"))
+}
+
+// copyContentFile copies a file with uncommitted writes. It restores the mode, since the start of a process commits them.
+func copyContentFile(t *testing.T, sourcePath, targetPath string) {
+	runScript(t, `cp -a "$1" "$2"; chmod 700 "$2"`, sourcePath, targetPath)
+}
+
+func TestKnownBugClockStepBeforeCommitRefusesFile(t *testing.T) {
+	f := startSerialFixture(t)
+	f.crashAfterClockStep(t)
+	_ = syscall.Removexattr(f.listContentFiles()[0], "user.rangefs.base_time") // Storage such as NFSv3 has none.
 	_, violation := os.ReadFile(f.mount().Path("frame"))
 	knownbug.ExpectFailure(t, "slower-storage-clock", violation)
 }
