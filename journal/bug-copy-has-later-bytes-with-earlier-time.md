@@ -17,7 +17,11 @@ After `dump` and then `rsync -a` beside running jobs, 32 of 400 restored files h
 Partial. Each commit records a checksum of the first and the last 64 KiB, and a restored file system compares it when it opens a file of the
 dump. That finds a replaced or truncated file, and any change to one of up to 128 KiB. A later append is harmless, and is accepted.
 
-Open: an overwrite between those ends. A whole checksum would read the entire file at each commit after a write in place, and at each open.
+Open: an overwrite between those ends. An attempt took the checksum of the whole file. A write of one byte and an `fsync` of a cached 1 GiB
+file then took 183 ms instead of 2.4 ms. It was discarded, since a commit runs every 3 s under the size lock: writing a file would take
+quadratic time, and each `open` of a restored one would read all of it. A copying tool reads the time and the mode before the bytes, so no
+mark on the file can replace the checksum.
+
 Refusing every copy beside a running mount would refuse the manual's procedure, and an adoption would show the same bytes.
 
 ## Cost

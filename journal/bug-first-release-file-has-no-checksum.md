@@ -14,9 +14,17 @@ Such a file gets its [checksum](bug-copy-has-later-bytes-with-earlier-time.md) o
 
 ## Open
 
-The dump has nothing about its bytes but the size. A content file of another size is also what a hole, or a harmless later append, leaves;
-[a stricter check of the size](bug-short-content-file.md) already refused an intact file. Adding checksums to existing files would change
-the change time of each, and needs a scan of the whole file system; it was not tried. A snapshot has no such race.
+The dump has nothing about its bytes but the size, and a content file of another size is also what a hole, or a harmless later append, leaves.
+
+An attempt scanned the file system before the dump, and gave each such file a checksum. It ran beside the released mount:
+
+| File | Result |
+|---|---|
+| Unchanged from the scan to the dump | Its rewrite during the copy gave `EIO`. The scan had replaced its change time. |
+| Written by that mount in between | It still showed the later bytes. |
+
+It was discarded. It misses the files that are being written, a backup would alter the change time of every file, and `dump` would need the
+storage. A snapshot has no such race.
 
 ## Cost
 

@@ -21,6 +21,10 @@ Open: a further copy or `chown -R` renews the change time, and a file that only 
 the mount until its clock passes the copy's latest time was rejected: `owner.json` is not the latest file of a copy that ran beside
 mounts, and a scan takes hours.
 
+An attempt ignored the change time, and refused each file without a counted writer that is later than both the dump and its committed time.
+It gave `EIO` for an intact file that the released mount had written after the restore and not yet committed, on storage with a right clock.
+After a second copy, such a file and one from after the dump differ in nothing, so the attempt was discarded.
+
 ## Cost
 
 None.
