@@ -20,8 +20,7 @@ The query names the store, the replica and the configuration version, and the an
 replica confirms nothing. A replica with a later configuration confirms only once it is confirmed itself. Both sides use the stored
 configuration while the log is replayed.
 
-By reading, one window remains: all former members fail before any has stored the addition of a learner as applied, that learner
-becomes the survivor, and all of them return without managers. It was not reproduced.
+A window in which no member had stored the addition of a learner [was closed later](bug-voters-forget-surviving-learner.md).
 
 ## Cost
 

@@ -26,11 +26,15 @@ type snapshotJob struct {
 	group     *Group
 	recipient *member
 	term      uint64
+	// awaitsSync is true if a restart of this leader could forget the recipient, which a recovery may choose as the
+	// survivor once it has the snapshot. See journal/bug-voters-forget-surviving-learner.md.
+	awaitsSync bool
 }
 
 func (g *Group) queueSnapshot(recipient *member) {
+	awaitsSync := !recipient.isVoter() && g.durableVersion < g.descriptor.ConfigurationVersion
 	select {
-	case g.host.snapshotJobs <- snapshotJob{g, recipient, g.term}:
+	case g.host.snapshotJobs <- snapshotJob{g, recipient, g.term, awaitsSync}:
 	default:
 		g.raw.ReportSnapshot(recipient.id, raft.SnapshotFailure)
 	}
@@ -78,6 +82,11 @@ func (j snapshotJob) run() {
 
 func (j snapshotJob) send() error {
 	g, h, recipient := j.group, j.group.host, j.recipient
+	if j.awaitsSync {
+		if err := h.store.Flush(); err != nil {
+			return err
+		}
+	}
 	defer recipient.peer.outgoingSnapshotCount.Add(-1)
 	isConcurrent := recipient.peer.outgoingSnapshotCount.Add(1) > 1
 	if isConcurrent && recipient.peer.isDiskSlow.Load() {
