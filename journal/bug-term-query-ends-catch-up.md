@@ -16,7 +16,7 @@ without a leader sends the same request every second, [to read the term](bug-old
 
 ## Fix
 
-Only a request for the first page, which only a rebuild sends, has that effect.
+Only a request for the first page, which only a rebuild sends, kept that effect. It was [later removed](bug-rebuild-ends-catch-up.md) too.
 
 ## Cost
 

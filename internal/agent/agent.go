@@ -74,9 +74,6 @@ func New(config Config) *Agent {
 		fileSystems: map[uint64]*FileSystem{}, running: map[instructionKey]struct{}{},
 		saveRequests: make(chan struct{}, 1), movedStores: map[uint64]*pb.GroupMember{}, unsavedKeys: map[string]struct{}{}}
 	a.loadError = a.loadState()
-	if a.Node.SkipManagerWitnesses {
-		a.Host.SetRecordedReplicas(nil)
-	}
 	rpc.HandleCall(a.Node.Server, rpc.Method(pb.Method_METHOD_GET_ROUTE), rpc.AllRoles(), a.getRoute)
 	managers := []rpc.Role{rpc.RoleManager}
 	rpc.HandleCall(a.Node.Server, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_RECOVER_REPLICA), managers, a.recoverReplica)

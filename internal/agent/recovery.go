@@ -44,10 +44,6 @@ func (a *Agent) getInventory(ctx context.Context, _ *rpc.Peer, request *pb.PageR
 	if err := a.Host.WaitLoaded(ctx); err != nil {
 		return nil, err
 	}
-	// Only a rebuild asks for the first page. Other managers ask for an empty one, to read the term.
-	if request.FirstId == 0 && a.Host.GetManagerContactTime() == 0 {
-		a.Host.SetRecordedReplicas(nil) // The records are lost, and the rebuild needs leaders.
-	}
 	inventory := &pb.ServerInventory{Server: a.describeServer(), ClusterId: a.Node.Store.ClusterID(),
 		Term: a.term.Load(), AddressVersion: a.addressVersion.Load()}
 	if request.FirstId == 0 {

@@ -37,11 +37,16 @@ func (g *Group) mayVoteFor(request *message) bool {
 }
 
 // isErased reports whether m has lost its store. Another store at its address is no proof, since addresses change. That
-// store must also be no member, and the managers must not record the store of m as current.
+// store must also be no member. On a server, the managers' record of this replica must not list the store of m as current.
 func (g *Group) isErased(m *member) bool {
 	occupantID, recorded := m.peer.occupantStoreID.Load(), g.host.recordedReplicas.Load()
-	return occupantID != 0 && findMemberByStore(g.descriptor, occupantID) == nil &&
-		recorded != nil && !slices.Contains((*recorded)[g.id].GetCurrentMemberIds(), m.id)
+	if occupantID == 0 || findMemberByStore(g.descriptor, occupantID) != nil || recorded == nil {
+		return false
+	}
+	if record := (*recorded)[g.id]; record != nil {
+		return !slices.Contains(record.CurrentMemberIds, m.id)
+	}
+	return !g.host.config.AwaitsMembershipConfirmation
 }
 
 // canReportLogEnd excludes a store that was erased, and one of the first release, which cannot answer. The latter has

@@ -214,3 +214,22 @@ func TestRolledBackDiskAwaitsAVoterWhoseAddressAnotherMemberHas(t *testing.T) {
 		require.Zero(t, countElections(lagging, restored))
 	})
 }
+
+// The managers record no replica of the group on this store, as after a removal that the disk lacks.
+func TestRolledBackDiskWithoutARecordAwaitsAVoterWhoseAddressIsReused(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		leader, lagging, restored, occupant := c.nodes[0], c.nodes[1], c.nodes[2], c.nodes[3]
+		c.createGroups(1, c.nodes[:3]...)
+		lagging.crash()
+		backup := restored.disk.Clone()
+		c.mustIncrement(leader, 10)
+		leader.crash()
+		restored.rebootWithUnwitnessedDisk(backup)
+		restored.host.Load().SetAddress(leader.storeID, occupant.describe(4).Address)
+		restored.host.Load().SetRecordedReplicas(nil)
+		lagging.start()
+		lagging.group().ConfirmMembership()
+		time.Sleep(10 * time.Second)
+		require.Zero(t, countElections(lagging, restored))
+	}, awaitManagers)
+}

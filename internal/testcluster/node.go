@@ -23,8 +23,8 @@ type Node struct {
 	Clock clock.Clock
 	// MemoryUsage is what a server compares with its MemoryLimit.
 	MemoryUsage atomic.Uint64
-	// SkipPeerWitnesses is that of node.Config, for the next Start.
-	SkipPeerWitnesses bool
+	// SkipPeerWitnesses and SkipManagerWitnesses are those of node.Config, for the next Start.
+	SkipPeerWitnesses, SkipManagerWitnesses bool
 
 	cluster *Cluster
 	role    rpc.Role
@@ -45,7 +45,7 @@ func (n *Node) Start() {
 	for _, config := range []*node.Config{&template.Manager.Config, &template.Server.Config} {
 		config.Name, config.ListenAddress, config.DataDirectory = n.Name, n.Address, "/data"
 		config.Managers, config.Insecure = n.cluster.ManagerAddresses, true
-		config.SkipPeerWitnesses = n.SkipPeerWitnesses
+		config.SkipPeerWitnesses, config.SkipManagerWitnesses = n.SkipPeerWitnesses, n.SkipManagerWitnesses
 	}
 	template.Server.Host, template.Server.Zone = n.Name, cmp.Or(n.Zone, template.Server.Zone)
 	template.Server.SpreadDirectories = !template.KeepDirectoriesWithParent
