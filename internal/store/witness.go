@@ -102,6 +102,11 @@ func (s *Store) MarkVerified() {
 	}
 	if !s.clearFormerCatchUpLimit() { // Otherwise the sync of that record sets the counter.
 		s.own.publish(getFrameSequence(s.SyncedSequence()))
+		if !s.own.hasCounter && !s.isNew {
+			// The directory may have come from a machine whose counter still vouches for its copy. One frame lets every
+			// witness of this run refuse that copy, even if the store stays idle.
+			_ = s.QueueMetadata(catchUpKey, nil) // It fails only for a large value.
+		}
 	}
 	signal(s.wakeUpCleaner)
 	s.background.Go(s.runCleaner)
