@@ -47,6 +47,9 @@ func (m *manager) sendHeartbeats(ctx context.Context) error {
 			for _, member := range result.Managers {
 				m.host.SetAddress(member.StoreId, member.Address)
 			}
+			if err := m.node.StoreMovedManagers(result.Managers); err != nil {
+				m.node.Logger.Warn("cannot save the addresses of the managers", "error", err)
+			}
 		}
 		if result.MustReplaceStore {
 			return fmt.Errorf("%w: the replica of the managers' group has failed %d times", store.ErrDamaged, heartbeat.FailureCount)

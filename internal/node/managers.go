@@ -1,9 +1,13 @@
 package node
 
 import (
+	"cmp"
+	"maps"
 	"strings"
 
+	"github.com/mulberry-render-works/rangefs/internal/compression"
 	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
 const managersKey = "agent/managers/1"
@@ -20,12 +24,37 @@ func (n *Node) ListStoredManagers() (addresses []string) {
 		stored, _ := n.Store.GetMetadata(managersKey)
 		return strings.Fields(string(stored))
 	}
+	movedAddresses := n.readMovedAddresses()
 	for _, replica := range n.Store.Replicas() {
 		for _, member := range replica.Descriptor().GetMembers() {
 			if !member.IsLearner {
-				addresses = append(addresses, member.Address)
+				addresses = append(addresses, cmp.Or(movedAddresses[member.StoreId], member.Address))
 			}
 		}
 	}
 	return addresses
+}
+
+// StoreMovedManagers records, on a manager, the addresses in managers that differ from those in its group's descriptor.
+// It does not wait for the disk.
+func (n *Node) StoreMovedManagers(managers []*pb.GroupMember) error {
+	control, movedAddresses := new(pb.StoredControlState), map[uint64]string{}
+	for _, replica := range n.Store.Replicas() {
+		for _, member := range replica.Descriptor().GetMembers() {
+			for _, manager := range managers {
+				if manager.StoreId == member.StoreId && manager.Address != member.Address {
+					control.MovedStores = append(control.MovedStores, &pb.GroupMember{StoreId: manager.StoreId, Address: manager.Address})
+					movedAddresses[manager.StoreId] = manager.Address
+				}
+			}
+		}
+	}
+	if maps.Equal(movedAddresses, n.readMovedAddresses()) {
+		return nil
+	}
+	encoded, err := compression.Marshal(control)
+	if err != nil {
+		return err
+	}
+	return n.Store.QueueMetadata(ControlStateKey, encoded)
 }

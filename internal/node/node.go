@@ -208,7 +208,7 @@ func checkAdvertiseAddress(address string) error {
 
 // NewHost returns a Raft host, not yet started, on the node's store and transport.
 func (n *Node) NewHost(factory func(*multiraft.Group, *pb.GroupDescriptor) multiraft.StateMachine) *multiraft.Host {
-	return multiraft.NewHost(multiraft.Config{
+	host := multiraft.NewHost(multiraft.Config{
 		Store:                    n.Store,
 		Transport:                n.Transport,
 		Server:                   n.Server,
@@ -222,6 +222,10 @@ func (n *Node) NewHost(factory func(*multiraft.Group, *pb.GroupDescriptor) multi
 		AwaitsMembershipConfirmation: n.role == rpc.RoleServer,
 		QueryWitness:                 n.queryRefusingPeer,
 	})
+	for storeID, address := range n.readMovedAddresses() {
+		host.SetAddress(storeID, address)
+	}
+	return host
 }
 
 // SetClusterID durably binds the store, and then the transport, to a cluster.

@@ -37,6 +37,8 @@ func (n *Node) handleWitnessQuery(conn *rpc.ServerConn, requestID uint64, payloa
 
 // witness is the state of the queries to one address.
 type witness struct {
+	// storeID is that of a peer, and 0 if isManager is true.
+	storeID     uint64
 	isManager   bool
 	hasAnswered bool
 	lastErr     error
@@ -48,7 +50,7 @@ type queryResult struct {
 	err     error
 }
 
-// ControlStateKey is the metadata key of a server's compressed pb.StoredControlState.
+// ControlStateKey is the metadata key of a compressed pb.StoredControlState. That of a manager has only MovedStores.
 const ControlStateKey = "agent/control/1"
 
 // readMovedAddresses returns, by store id, the addresses that differ from those in the descriptors.
@@ -70,7 +72,7 @@ func (n *Node) listWitnesses() map[string]*witness {
 	for _, replica := range n.Store.Replicas() {
 		for _, member := range replica.Descriptor().GetMembers() {
 			if address := cmp.Or(movedAddresses[member.StoreId], member.Address); member.StoreId != n.Store.StoreID() && address != "" {
-				witnesses[address] = &witness{}
+				witnesses[address] = &witness{storeID: member.StoreId}
 			}
 		}
 	}
@@ -90,7 +92,7 @@ func (n *Node) checkDisk(ctx context.Context, background *sync.WaitGroup) (isVer
 		witnesses, results, checked := n.listWitnesses(), make(chan queryResult), make(chan struct{})
 		for address, w := range witnesses {
 			if !w.hasAnswered {
-				background.Go(func() { n.queryUntilAnswered(ctx, address, results, checked) })
+				background.Go(func() { n.queryUntilAnswered(ctx, address, w.storeID, results, checked) })
 			}
 		}
 		n.waitForWitnesses(ctx, witnesses, results)
@@ -201,8 +203,15 @@ func (n *Node) queryRefusingPeer(ctx context.Context, peer *rpc.Peer) {
 	}
 }
 
+// isFormerAddress reports whether the witness with storeID has left address. What answers there later may run on a copy
+// of its store, beside a copy of this one. See journal/bug-former-machines-quarantine-moved-cluster.md.
+func (n *Node) isFormerAddress(address string, storeID uint64) bool {
+	hasPeerMoved := cmp.Or(n.readMovedAddresses()[storeID], address) != address
+	return (storeID == 0 || hasPeerMoved) && n.listWitnesses()[address] == nil
+}
+
 // queryUntilAnswered sends the result of each query to results until checked is closed.
-func (n *Node) queryUntilAnswered(ctx context.Context, address string, results chan<- queryResult, checked <-chan struct{}) {
+func (n *Node) queryUntilAnswered(ctx context.Context, address string, storeID uint64, results chan<- queryResult, checked <-chan struct{}) {
 	for delay := initialQueryDelay; ; delay *= 2 {
 		err := n.QueryWitness(ctx, address)
 		if n.Store.Err() != nil {
@@ -220,6 +229,9 @@ func (n *Node) queryUntilAnswered(ctx context.Context, address string, results c
 		select {
 		case <-time.After(delay):
 		case <-ctx.Done():
+			return
+		}
+		if delay > maxCheckingQueryDelay && n.isFormerAddress(address, storeID) { // No address changes during the check.
 			return
 		}
 	}
