@@ -95,7 +95,8 @@ func runDevCluster(ctx context.Context, options *globalOptions, config localclus
 		return err
 	}
 	if err := printDevCluster(options, cluster, time.Since(start)); err != nil {
-		options.reportError(err)
+		// err is not wrapped, since reportError prints nothing for a closed pipe.
+		options.reportError(fmt.Errorf("stopping the cluster, since its description cannot be printed: %s", err.Error()))
 	} else {
 		<-ctx.Done()
 	}

@@ -140,3 +140,18 @@ func TestDevReportsWhyItCannotStart(t *testing.T) {
 	cli.RequireFailure(1, "invalid --log-level", "dev", "--dir", directory, "--base-port", "0", "--server-flag=--log-level=loud")
 	require.NoFileExists(t, filepath.Join(directory, "cluster.json"))
 }
+
+func TestDevReportsAClosedStandardOutput(t *testing.T) {
+	t.Parallel()
+	cli, directory := harness.CLI{T: t}, t.TempDir()
+	t.Cleanup(func() { require.NoError(t, localcluster.RemoveCounters(directory)) })
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer writer.Close()
+	require.NoError(t, reader.Close())
+	command := cli.NewCommand("dev", "--dir", directory, "--server-count", "3", "--manager-count", "1", "--base-port", "0")
+	command.Stdout = writer
+	result := cli.RunCommand(command)
+	require.Equal(t, 1, result.ExitCode)
+	require.Contains(t, result.Stderr, "broken pipe")
+}
