@@ -16,7 +16,7 @@ The deletion was acknowledged before any server had a [catalog](bug-rebuild-rest
 
 The leader answers once every live server has reported such a catalog. Servers of the first release keep none, and are not awaited.
 
-A deletion that no server has saved is [still undone](bug-rebuild-undoes-deletion-without-servers.md).
+A deletion that no server had saved needed [a second fix](bug-rebuild-undoes-deletion-without-servers.md).
 
 ## Cost
 

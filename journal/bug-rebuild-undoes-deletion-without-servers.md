@@ -1,4 +1,4 @@
-# A rebuild undoes a deletion that no server has saved
+# A rebuild undid a deletion that no server had saved
 
 ## Found by
 
@@ -6,20 +6,26 @@ A developer, a model.
 
 ## Symptom
 
-`fs delete` succeeds while no server is live. If the managers' disks are then destroyed, the rebuild restores the file system.
+`fs delete` succeeded while no server was live, or just before a power loss. If the managers' disks were then destroyed, the rebuild
+restored the file system.
 
 ## Cause
 
-A deletion [waits only for live servers](bug-rebuild-restores-just-deleted-file-system.md), and they save the catalog in the background.
+A deletion [waited only for live servers](bug-rebuild-restores-just-deleted-file-system.md), and they save the catalog in the background.
 
-## Open
+## Fix
 
-No fix was tried. The deletion could wait until a majority of the servers has synced the catalog, and so fail during their outage.
+Heartbeats report the catalog that is on the disk, and the deletion also waits until two servers have synced it. A rebuild without
+`--lost-servers` tolerates one silent server, so it reads one of the two. A majority of all servers would only add outages.
+
+With fewer than two live servers the deletion does not begin, since its effect would be visible long before it is safe.
+A cluster of one server needs only that one. Servers of the first release keep no catalog, and count as synced.
 
 ## Cost
 
-None.
+One field in each heartbeat, and one sync per deletion. `fs delete` times out while fewer than two servers are up.
 
 ## Test
 
-`TestKnownBugRebuildUndoesDeletionWithoutServers`.
+`TestDeletionIsNotAcknowledgedWithoutServers`, which replaces the expected failure, `TestDeletionDoesNotBeginWithOneLiveServer` and
+`TestRebuildKeepsADeletionAfterAPowerLoss`.

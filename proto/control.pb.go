@@ -297,6 +297,8 @@ type ServerHeartbeat struct {
 	Term uint64 `protobuf:"varint,40,opt,name=term,proto3" json:"term,omitempty"`
 	// The version of the sender's ClusterCatalog.
 	CatalogVersion uint64 `protobuf:"varint,41,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	// The version of the ClusterCatalog that is durable on the sender's disk.
+	SyncedCatalogVersion uint64 `protobuf:"varint,42,opt,name=synced_catalog_version,json=syncedCatalogVersion,proto3" json:"synced_catalog_version,omitempty"`
 	// The highest cluster version that the sender supports. Zero means 1.
 	SupportedVersion uint32 `protobuf:"varint,60,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
 	// The server has yet to load some of the replicas that it had at its start.
@@ -439,6 +441,13 @@ func (x *ServerHeartbeat) GetTerm() uint64 {
 func (x *ServerHeartbeat) GetCatalogVersion() uint64 {
 	if x != nil {
 		return x.CatalogVersion
+	}
+	return 0
+}
+
+func (x *ServerHeartbeat) GetSyncedCatalogVersion() uint64 {
+	if x != nil {
+		return x.SyncedCatalogVersion
 	}
 	return 0
 }
@@ -2119,7 +2128,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11RouteSubscription\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12!\n" +
-	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\x9f\a\n" +
+	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\xd5\a\n" +
 	"\x0fServerHeartbeat\x12-\n" +
 	"\x06server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordR\x06server\x12!\n" +
 	"\fwal_sequence\x18\x02 \x01(\x04R\vwalSequence\x12\x15\n" +
@@ -2135,7 +2144,8 @@ const file_control_proto_rawDesc = "" +
 	"\x15quarantined_store_ids\x18\v \x03(\x04R\x13quarantinedStoreIds\x127\n" +
 	"\fmemory_state\x18\x14 \x01(\x0e2\x14.rangefs.MemoryStateR\vmemoryState\x12\x12\n" +
 	"\x04term\x18( \x01(\x04R\x04term\x12'\n" +
-	"\x0fcatalog_version\x18) \x01(\x04R\x0ecatalogVersion\x12+\n" +
+	"\x0fcatalog_version\x18) \x01(\x04R\x0ecatalogVersion\x124\n" +
+	"\x16synced_catalog_version\x18* \x01(\x04R\x14syncedCatalogVersion\x12+\n" +
 	"\x11supported_version\x18< \x01(\rR\x10supportedVersion\x12\x1d\n" +
 	"\n" +
 	"is_loading\x18F \x01(\bR\tisLoading\x12 \n" +

@@ -84,6 +84,7 @@ func (m *ServerHeartbeat) CloneVT() *ServerHeartbeat {
 	r.MemoryState = m.MemoryState
 	r.Term = m.Term
 	r.CatalogVersion = m.CatalogVersion
+	r.SyncedCatalogVersion = m.SyncedCatalogVersion
 	r.SupportedVersion = m.SupportedVersion
 	r.IsLoading = m.IsLoading
 	r.IsDiskFull = m.IsDiskFull
@@ -864,6 +865,9 @@ func (this *ServerHeartbeat) EqualVT(that *ServerHeartbeat) bool {
 		return false
 	}
 	if this.CatalogVersion != that.CatalogVersion {
+		return false
+	}
+	if this.SyncedCatalogVersion != that.SyncedCatalogVersion {
 		return false
 	}
 	if this.SupportedVersion != that.SupportedVersion {
@@ -2016,6 +2020,13 @@ func (m *ServerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.SyncedCatalogVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncedCatalogVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.CatalogVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CatalogVersion))
@@ -3826,6 +3837,9 @@ func (m *ServerHeartbeat) SizeVT() (n int) {
 	if m.CatalogVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CatalogVersion))
 	}
+	if m.SyncedCatalogVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SyncedCatalogVersion))
+	}
 	if m.SupportedVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SupportedVersion))
 	}
@@ -5274,6 +5288,25 @@ func (m *ServerHeartbeat) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CatalogVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncedCatalogVersion", wireType)
+			}
+			m.SyncedCatalogVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SyncedCatalogVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -50,6 +50,8 @@ type Agent struct {
 	memoryState          atomic.Int32
 	managersHash         atomic.Uint32
 	catalog              atomic.Pointer[pb.ClusterCatalog]
+	// syncedCatalogVersion is that of the last catalog which is durable.
+	syncedCatalogVersion atomic.Uint64
 	// saveRequests has a value if unsavedKeys may have an element.
 	saveRequests chan struct{}
 	// loadError is the result of loadState, which Run returns.

@@ -147,7 +147,7 @@ func (l *heartbeatLoop) sendHeartbeat(ctx context.Context, heartbeat *pb.ServerH
 	heartbeat.AddressVersion, heartbeat.QuarantinedStoreIds = l.addressVersion.Load(), l.quarantinedIDs
 	heartbeat.MemoryState, heartbeat.SupportedVersion = l.GetMemoryState(), uint32(schema.CurrentVersion)
 	heartbeat.IsLoading, heartbeat.IsDiskFull, heartbeat.LacksSnapshotMemory = l.Host.IsLoading(), l.Host.IsDiskFull(), l.Host.LacksSnapshotMemory()
-	heartbeat.Term, heartbeat.CatalogVersion = l.term.Load(), l.catalog.Load().GetVersion()
+	heartbeat.Term, heartbeat.CatalogVersion, heartbeat.SyncedCatalogVersion = l.term.Load(), l.catalog.Load().GetVersion(), l.syncedCatalogVersion.Load()
 	heartbeat.Subscriptions, heartbeat.AllowsForwarding = l.reporter.listSubscriptions(), l.allowsForwarding.Load()
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()

@@ -37,6 +37,7 @@ func (a *Agent) loadState() error {
 	}
 	a.updateControlState(control.Term, control.ClusterVersion, control.MovedStores)
 	a.catalog.Store(catalog)
+	a.syncedCatalogVersion.Store(catalog.Version)
 	for _, delta := range routes.Routes {
 		a.GetFileSystem(delta.FileSystemId).applyDelta(delta)
 	}
@@ -101,6 +102,7 @@ func (a *Agent) runSaves(ctx context.Context) {
 		clear(a.unsavedKeys)
 		a.mutex.Unlock()
 		var delay time.Duration
+		var queuedCatalog *pb.ClusterCatalog
 		for _, key := range keys {
 			message := a.buildStoredMessage(key)
 			encoded, err := compression.Marshal(message)
@@ -109,8 +111,13 @@ func (a *Agent) runSaves(ctx context.Context) {
 			}
 			if err != nil {
 				a.Node.Logger.Warn("cannot save the state that the managers have sent", "key", key, "error", err)
+			} else if catalog, isCatalog := message.(*pb.ClusterCatalog); isCatalog {
+				queuedCatalog = catalog
 			}
 			delay = max(delay, minSaveInterval) + time.Duration(message.SizeVT())*saveDelayPerByte
+		}
+		if queuedCatalog != nil {
+			a.Node.Store.NotifyDurable(func() { a.syncedCatalogVersion.Store(queuedCatalog.Version) })
 		}
 		// On a stalled disk, further versions would only accumulate in memory.
 		for isStalled := true; isStalled; isStalled = a.Node.Store.GetSyncStall() > maxSyncStall {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"time"
 
+	"github.com/mulberry-render-works/rangefs/internal/admin"
 	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/compression"
+	"github.com/mulberry-render-works/rangefs/internal/manager/state"
 	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
@@ -67,22 +69,43 @@ func (c *controller) getNextCatalogVersion() uint64 {
 	return max(c.catalog.current.GetVersion(), c.term<<24) + 1
 }
 
-// waitForCatalogDelivery returns once every live server has reported a catalog with all changes applied so far.
+// getCatalogQuorum returns a count of servers of which a rebuild reaches at least one, unless it is told that they are lost.
+func (c *controller) getCatalogQuorum() int {
+	return min(state.ReplicaCount/2+1, len(c.state.ServersByName))
+}
+
+// checkCatalogQuorum delays a deletion that would be visible long before it is safe from a rebuild.
+func (c *controller) checkCatalogQuorum(request *pb.FileSystemRequest) error {
+	if _, err := c.state.FindDeletionTarget(request); err == nil && c.liveServerCount < c.getCatalogQuorum() {
+		return admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY, "the deletion of a file system needs %d live servers, and the cluster has %d; start or add servers",
+			c.getCatalogQuorum(), c.liveServerCount)
+	}
+	return nil
+}
+
+// waitForCatalogDelivery returns once every live server has reported a catalog with all changes applied so far, and
+// getCatalogQuorum servers have synced it.
 func (m *manager) waitForCatalogDelivery(ctx context.Context) error {
 	var version uint64
 	for {
 		var isDelivered bool
 		err := m.withController(func(c *controller) error {
-			if version == 0 {
-				version, c.catalog.isChanged = c.getNextCatalogVersion(), true
+			if version == 0 { // A repeated attempt awaits the same version, since a sync can outlast one attempt.
+				if version = c.catalog.current.GetVersion(); version == 0 || c.catalog.isChanged {
+					version, c.catalog.isChanged = c.getNextCatalogVersion(), true
+				}
 			}
 			isDelivered = c.isInformed // A new leader does not know yet which servers are live.
+			syncedCount := 0
 			for _, s := range c.servers {
-				if s.isLive && !s.ignoresCatalog && s.catalogVersion < version {
-					isDelivered = false
+				if s.IsCurrent() && (s.ignoresCatalog || s.syncedCatalogVersion >= version) {
+					syncedCount++
+				} else if s.isLive {
+					isDelivered = isDelivered && (s.ignoresCatalog || s.catalogVersion >= version)
 					c.requestHeartbeat(s, urgencyUpdate)
 				}
 			}
+			isDelivered = isDelivered && syncedCount >= c.getCatalogQuorum()
 			return nil
 		})
 		if err != nil || isDelivered {

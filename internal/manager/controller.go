@@ -68,9 +68,9 @@ type server struct {
 	*state.Server
 	// catalogEntry is the record that the catalog has.
 	catalogEntry *pb.ServerRecord
-	// catalogVersion is that of the last heartbeat. ignoresCatalog is true for the first release.
-	catalogVersion uint64
-	ignoresCatalog bool
+	// The catalog versions are those of the last heartbeat. ignoresCatalog is true for the first release.
+	catalogVersion, syncedCatalogVersion uint64
+	ignoresCatalog                       bool
 	// conn carried the last heartbeat. It is nil until the first one.
 	conn connection
 	// requested is the most urgent HeartbeatRequest since the last heartbeat.

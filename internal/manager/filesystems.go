@@ -92,6 +92,9 @@ func (m *manager) deleteFileSystem(ctx context.Context, _ *rpc.Peer, request *pb
 		return nil, err
 	}
 	if err := m.withController(func(c *controller) (err error) {
+		if err := c.checkCatalogQuorum(request); err != nil {
+			return err
+		}
 		// A manager of the first release cannot apply ExpectedId, so the leader alone checks it.
 		if c.state.GetClusterVersion() < schema.Version2 && request.ExpectedId != 0 {
 			if !c.state.IsRequestCompleted(request.RequestId) {

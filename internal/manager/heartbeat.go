@@ -135,7 +135,7 @@ func (c *controller) processHeartbeat(conn connection, heartbeat *pb.ServerHeart
 	c.updateLiveness(s)
 	c.updateMemoryState(s, heartbeat.MemoryState)
 	s.isLoading, s.isDiskFull, s.lacksSnapshotMemory = heartbeat.IsLoading, heartbeat.IsDiskFull, heartbeat.LacksSnapshotMemory
-	s.catalogVersion, s.ignoresCatalog = heartbeat.CatalogVersion, heartbeat.SupportedVersion == 0
+	s.catalogVersion, s.syncedCatalogVersion, s.ignoresCatalog = heartbeat.CatalogVersion, heartbeat.SyncedCatalogVersion, heartbeat.SupportedVersion == 0
 	s.hasQuarantinedStore = len(heartbeat.QuarantinedStoreIds) > 0
 	c.updatePlacement(s)
 	c.applyReports(s, heartbeat)

@@ -13,7 +13,6 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/admin"
 	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
-	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/manager"
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
 	"github.com/mulberry-render-works/rangefs/internal/node"
@@ -192,12 +191,6 @@ func checkDeletionBeforeRebuild(t *testing.T, c cluster, isolationDuration time.
 func TestRebuildKeepsAJustAcknowledgedDeletion(t *testing.T) {
 	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
 		require.NoError(t, checkDeletionBeforeRebuild(t, c, 500*time.Millisecond))
-	})
-}
-
-func TestKnownBugRebuildUndoesDeletionWithoutServers(t *testing.T) {
-	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
-		knownbug.ExpectFailure(t, "rebuild-undoes-deletion-without-servers", checkDeletionBeforeRebuild(t, c, time.Minute))
 	})
 }
 

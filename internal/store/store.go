@@ -252,6 +252,9 @@ func (s *Store) SetCompletionHook(hook func()) { s.completionHook.Store(&hook) }
 // Flush waits until every earlier write is durable, or the store has failed.
 func (s *Store) Flush() error { return s.log.Flush() }
 
+// NotifyDurable runs done, which must not block, once every earlier write is durable. It does not wait.
+func (s *Store) NotifyDurable(done func()) { s.log.Notify(done) }
+
 // PaceSyncs starts a sync of the queued records. If isPaced, later records wait for the next call.
 func (s *Store) PaceSyncs(isPaced bool) { s.log.Pace(isPaced) }
 

@@ -1,0 +1,67 @@
+package manager_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+)
+
+func (c cluster) prepareDeletion() *client.Client {
+	c.createFileSystem("show", client.FileSystemOptions{})
+	c.createFileSystem("finished", client.FileSystemOptions{})
+	c.waitUntilSettled(20 * time.Second)
+	dialed, _ := c.Dial(client.Config{})
+	time.Sleep(2 * time.Second)
+	return dialed
+}
+
+func TestDeletionIsNotAcknowledgedWithoutServers(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		dialed := c.prepareDeletion()
+		for _, server := range c.Servers() {
+			c.Network.Isolate(server.Name)
+		}
+		require.ErrorIs(t, dialed.DeleteFileSystem(t.Context(), "finished"), client.ErrUnknownOutcome)
+	})
+}
+
+func TestDeletionDoesNotBeginWithOneLiveServer(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		dialed := c.prepareDeletion()
+		for _, server := range c.Servers()[1:] {
+			server.Kill()
+		}
+		time.Sleep(5 * time.Second)
+		require.ErrorContains(t, dialed.DeleteFileSystem(t.Context(), "finished"), "needs 2 live servers")
+		require.EqualValues(t, 2, c.getStatus().FileSystemCount)
+		c.AddServer()
+		require.NoError(t, dialed.DeleteFileSystem(t.Context(), "finished"))
+	})
+}
+
+// The longer latency exceeds the timeout of one attempt.
+func TestRebuildKeepsADeletionAfterAPowerLoss(t *testing.T) {
+	for _, latency := range []time.Duration{300 * time.Millisecond, 1600 * time.Millisecond} {
+		t.Run(latency.String(), func(t *testing.T) {
+			runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+				dialed := c.prepareDeletion()
+				setWriteLatency(c.Servers(), latency)
+				require.NoError(t, dialed.DeleteFileSystem(t.Context(), "finished"))
+				runConcurrently(c.Nodes(), (*testcluster.Node).LosePower)
+				c.loseManagers()
+				setWriteLatency(c.Servers(), 0)
+				for _, server := range c.Servers() {
+					server.SkipManagerWitnesses = true
+				}
+				restartNodes(c.Servers())
+				time.Sleep(25 * time.Second) // The wait for silent witnesses ends.
+				require.NoError(t, c.rebuildManager(c.Servers()[0]))
+				require.EqualValues(t, 1, c.getStatus().FileSystemCount)
+			})
+		})
+	}
+}
