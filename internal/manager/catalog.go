@@ -18,6 +18,7 @@ const (
 	// catalogAgePerRecord is how long an outdated catalog is kept, per record, so that encoding takes a bounded share of the time.
 	catalogAgePerRecord = 50 * time.Microsecond
 	catalogPollInterval = 10 * time.Millisecond
+	maxAwaitedVersions  = 1 << 14
 )
 
 // catalogPublisher is the leader's soft state about the ClusterCatalog. See journal/bug-incomplete-rebuild.md.
@@ -26,6 +27,8 @@ type catalogPublisher struct {
 	isChanged bool
 	// encodeTime is the earliest time of the next encoding. sendTime is when the catalogs sent so far are within the rate.
 	encodeTime, sendTime time.Duration
+	// awaitedVersions maps the request id of a recent deletion to a version that includes it.
+	awaitedVersions map[uint64]uint64
 }
 
 // updateCatalogEntry marks the catalog as changed if its record of f is out of date.
@@ -69,6 +72,18 @@ func (c *controller) getNextCatalogVersion() uint64 {
 	return max(c.catalog.current.GetVersion(), c.term<<24) + 1
 }
 
+// getAwaitedCatalogVersion returns the same version for each attempt of a request, since a delivery can outlast one attempt.
+func (c *controller) getAwaitedCatalogVersion(requestID uint64) uint64 {
+	publisher := &c.catalog
+	if requestID == 0 || publisher.awaitedVersions[requestID] == 0 {
+		if publisher.awaitedVersions == nil || len(publisher.awaitedVersions) >= maxAwaitedVersions {
+			publisher.awaitedVersions = map[uint64]uint64{}
+		}
+		publisher.awaitedVersions[requestID], publisher.isChanged = c.getNextCatalogVersion(), true
+	}
+	return publisher.awaitedVersions[requestID]
+}
+
 // getCatalogQuorum returns a count of servers of which a rebuild reaches at least one, unless it is told that they are lost.
 func (c *controller) getCatalogQuorum() int {
 	return min(state.ReplicaCount/2+1, len(c.state.ServersByName))
@@ -85,15 +100,13 @@ func (c *controller) checkCatalogQuorum(request *pb.FileSystemRequest) error {
 
 // waitForCatalogDelivery returns once every live server has reported a catalog with all changes applied so far, and
 // getCatalogQuorum servers have synced it.
-func (m *manager) waitForCatalogDelivery(ctx context.Context) error {
+func (m *manager) waitForCatalogDelivery(ctx context.Context, requestID uint64) error {
 	var version uint64
 	for {
 		var isDelivered bool
 		err := m.withController(func(c *controller) error {
-			if version == 0 { // A repeated attempt awaits the same version, since a sync can outlast one attempt.
-				if version = c.catalog.current.GetVersion(); version == 0 || c.catalog.isChanged {
-					version, c.catalog.isChanged = c.getNextCatalogVersion(), true
-				}
+			if version == 0 {
+				version = c.getAwaitedCatalogVersion(requestID)
 			}
 			isDelivered = c.isInformed // A new leader does not know yet which servers are live.
 			syncedCount := 0

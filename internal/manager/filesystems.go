@@ -109,7 +109,7 @@ func (m *manager) deleteFileSystem(ctx context.Context, _ *rpc.Peer, request *pb
 	if err := m.commitCommands(ctx, &pb.ManagerCommand{Operation: &pb.ManagerCommand_DeleteFileSystem{DeleteFileSystem: request}}); err != nil {
 		return nil, err
 	}
-	return &pb.Empty{}, m.waitForCatalogDelivery(ctx) // A rebuild from an earlier catalog would restore the file system.
+	return &pb.Empty{}, m.waitForCatalogDelivery(ctx, request.RequestId) // A rebuild from an earlier catalog would restore the file system.
 }
 
 // withFileSystem calls use with the mutex held, if this manager leads and peer may access the file system.

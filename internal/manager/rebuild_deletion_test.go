@@ -65,3 +65,25 @@ func TestRebuildKeepsADeletionAfterAPowerLoss(t *testing.T) {
 		})
 	}
 }
+
+// A server whose heartbeats are forwarded gets no push, so it can need longer than one attempt to report a catalog.
+func TestDeletionFinishesWithForwardedHeartbeatsAndAChangingCatalog(t *testing.T) {
+	runCluster(t, testcluster.Config{ServerCount: 16}, func(t *testing.T, c cluster) {
+		c.createFileSystem("finished", client.FileSystemOptions{OpenPartitions: 1})
+		dialed, _ := c.Dial(client.Config{})
+		leader, spare := c.getManagerLeader(), c.AddServer()
+		for _, server := range c.Servers()[:16] {
+			c.Network.Cut(leader.Name, server.Name)
+			time.Sleep(time.Second / 16)
+		}
+		time.Sleep(20 * time.Second)
+		result := make(chan error, 1)
+		go func() { result <- dialed.DeleteFileSystem(t.Context(), "finished") }()
+		for len(result) == 0 {
+			require.NoError(t, c.Admin.DrainServer(t.Context(), spare.Name))
+			require.NoError(t, c.Admin.ResumeServer(t.Context(), spare.Name))
+			time.Sleep(50 * time.Millisecond)
+		}
+		require.NoError(t, <-result)
+	})
+}
