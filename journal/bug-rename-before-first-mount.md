@@ -14,7 +14,7 @@ The original rewrote a file after the `load`. After `rangefs mv` in the restored
 
 ## Fix
 
-`load` appends a suffix to the root's store id, which a mount of the first release refuses, and the first claim removes it. No mount of the
+`load` appends a suffix to the root's store id, which a mount of the first release refuses, and [a claim](bug-first-release-mounts-restore.md) removes it. No mount of the
 restored file system can write before that claim, so the exception is gone.
 
 Two earlier attempts kept the exception. Refusing it for every store with an owner record brought the earlier bug back. Requiring equal

@@ -86,7 +86,7 @@ func (s *Store) Claim(ctx context.Context, cluster *client.Client, fileSystem *c
 	if s.mountLock, err = openFile(s.getMountLockPath(), os.O_RDWR|os.O_CREATE); err != nil {
 		return err
 	}
-	if err = s.advanceGeneration(ctx, fileSystem, check); err == nil {
+	if err = s.advanceGeneration(ctx, fileSystem, check); err == nil && !s.mayHaveLaterContents() {
 		err = removeFence(ctx, fileSystem)
 	}
 	if err != nil {

@@ -56,7 +56,7 @@ func RecordRestore(ctx context.Context, cluster *client.Client, fileSystem *clie
 	if err := errors.Join(idError, ownerError, claimError, err); err != nil {
 		return err
 	}
-	id, isFenced := bytes.CutSuffix(id, []byte(fenceSuffix))
+	id, _, isFenced := bytes.Cut(id, []byte(fencePrefix))
 	if !isIDLost {
 		if err := setFence(ctx, fileSystem, id); err != nil {
 			return err

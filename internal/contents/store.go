@@ -146,13 +146,15 @@ func (s *Store) repairRootRecords(ctx context.Context, fileSystem *client.FileSy
 // republishRootRecords returns the result of registerStoreID. The id is last, so an interrupted call is repeated.
 func (s *Store) republishRootRecords(ctx context.Context, fileSystem *client.FileSystem, record ownerRecord) ([]byte, error) {
 	err := createRootRecord(ctx, fileSystem, ClaimXattr, s.buildPublishedClaim(record))
+	id := filepath.Base(s.directory)
 	if err == nil && len(record.Restores) > 0 {
+		id += fenceSuffix
 		err = createRootRecord(ctx, fileSystem, RestoresXattr, record.Restores)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return registerStoreID(ctx, fileSystem, []byte(filepath.Base(s.directory)))
+	return registerStoreID(ctx, fileSystem, []byte(id))
 }
 
 // registerStoreID returns id, or the one that another mount registered first.

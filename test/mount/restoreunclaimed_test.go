@@ -85,6 +85,24 @@ func TestFirstReleaseWritesAfterTheFormerOwnerAreKept(t *testing.T) {
 	requireText(t, "restored", f.StartMount("copy", "--data-dir", f.dataDirectory).Path("frame"))
 }
 
+func TestFirstReleaseCannotMountLaterContents(t *testing.T) {
+	f := startFixture(t)
+	original, dumpPath := f.dumpFrame(t)
+	writeFile(t, original.Path("frame"), "later")
+	require.Zero(t, original.Stop(syscall.SIGTERM))
+	f.RequireSuccess("fs", "delete", fileSystemName, "--yes")
+	f.RequireSuccess("load", fileSystemName, dumpPath)
+	root := f.openFileSystem().WithCredentials(client.Credentials{})
+	// A recovery can lose the first attribute, and an operator removes the second to accept the later contents.
+	for _, name := range []string{contents.StoreIDXattr, contents.RestoresXattr} {
+		require.Zero(t, f.mount().Stop(syscall.SIGTERM))
+		require.False(t, f.isMountableByFirstRelease(t, fileSystemName))
+		require.NoError(t, root.RemoveXattr(t.Context(), "/", name))
+	}
+	f.mount()
+	require.True(t, f.isMountableByFirstRelease(t, fileSystemName))
+}
+
 func TestLockedImportStaysUnreadableInACopy(t *testing.T) {
 	f := startFixture(t)
 	f.importFrame(t)
