@@ -1,0 +1,43 @@
+package mount
+
+import (
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
+	"github.com/mulberry-render-works/rangefs/internal/localcluster"
+)
+
+func TestKnownBugRestoredClusterShowsLaterContents(t *testing.T) {
+	f := startFixture(t)
+	writeAndRestart := func(text, script string) {
+		m := f.mount()
+		writeFile(t, m.Path("frame"), text)
+		require.Zero(t, m.Stop(syscall.SIGTERM))
+		require.NoError(t, f.KillAll())
+		require.NoError(t, localcluster.RemoveCounters(f.Directory()))
+		for _, node := range f.Nodes() {
+			runScript(t, script, node.DataDirectory)
+		}
+		f.RestartNodes()
+	}
+	writeAndRestart("pixels", `cp -a "$1" "$1.copy"`)
+	writeAndRestart("later work", `rm -r "$1"; mv "$1.copy" "$1"`)
+	knownbug.ExpectFailure(t, "restored-cluster-shows-later-contents", checkRestoredText("pixels", f.mount().Path("frame")))
+}
+
+func TestKnownBugExtensionBesideWriterShowsAbandonedWrites(t *testing.T) {
+	f := startSerialFixture(t)
+	path, otherPath, victim := f.mount().Path("frame"), f.mount().Path("frame"), f.mount()
+	writeFile(t, path, "a")
+	writeAt(t, openFile(t, otherPath, os.O_WRONLY), "a", 0)
+	writeAt(t, openFile(t, victim.Path("frame"), os.O_WRONLY), "b", 1)
+	victim.Stop(syscall.SIGKILL)
+	committed, err := os.ReadFile(path) // It has one byte unless the kill took 3 s.
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(path, int64(len(committed))+1))
+	knownbug.ExpectFailure(t, "extension-beside-writer-shows-abandoned-writes", compareText(t, string(committed)+"\x00", path))
+}
