@@ -21,6 +21,8 @@ type Partitions interface {
 	GetReport(partitionID uint64) *pb.PartitionReport
 	// GetAssignment returns the assignment that the local replica has applied, or nil.
 	GetAssignment(partitionID uint64) *pb.PartitionAssignment
+	// RefuseRequests makes the local replica take no further request, if its id is at most replicaID.
+	RefuseRequests(partitionID, replicaID uint64)
 	// Assign commits assignment in a partition that this server leads.
 	Assign(ctx context.Context, partitionID uint64, assignment *pb.PartitionAssignment) error
 	// TransferLeadership revokes the partition's leases and passes its leadership to replicaID.

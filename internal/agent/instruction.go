@@ -30,6 +30,12 @@ func (a *Agent) startInstructions(ctx context.Context, instructions []*pb.Instru
 	var creations []*pb.Instruction
 	var descriptors []*pb.GroupDescriptor
 	var activeIDs []uint64
+	// The managers acknowledge the deletion of a file system after the next heartbeat, which may precede that of its replicas.
+	for _, instruction := range instructions {
+		if isDeletion(instruction) {
+			a.Partitions.RefuseRequests(instruction.PartitionId, instruction.Member.GetReplicaId())
+		}
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, instruction := range instructions {

@@ -71,6 +71,10 @@ func (m *manager) handleServerHeartbeat(ctx context.Context, conn connection, se
 				if !result.NeedsReset && heartbeat.SupportedVersion != 0 { // The first release stores no catalog.
 					result.Catalog = c.collectCatalog(heartbeat.CatalogVersion)
 				}
+				// A server that reports this catalog must have stopped every replica of a file system that it lacks.
+				if s := c.servers[heartbeat.Server.StoreId]; result.Catalog != nil && len(s.Deletions) > maxInstructions {
+					result.Instructions = c.collectInstructions(s, maxDeletionsWithCatalog)
+				}
 				for _, record := range m.listManagers() {
 					result.ManagerAddresses = append(result.ManagerAddresses, record.Address)
 				}
@@ -146,7 +150,7 @@ func (c *controller) processHeartbeat(conn connection, heartbeat *pb.ServerHeart
 				ConfirmDeletion: &pb.ReplicaDeletion{StoreId: s.getID(), PartitionId: deletion.PartitionId, ReplicaId: deletion.ReplicaId}}})
 		}
 	}
-	result.Instructions = c.collectInstructions(s)
+	result.Instructions = c.collectInstructions(s, maxInstructions)
 	if heartbeat.NeedsRecordedReplicas {
 		result.RecordedReplicas = c.listRecordedReplicas(s)
 	}

@@ -14,6 +14,9 @@ import (
 // maxInstructions bounds, separately, the deletions and the other instructions in one reply.
 const maxInstructions = 256
 
+// maxDeletionsWithCatalog is the bound on the deletions in a reply with a catalog. They take at most 300 KiB.
+const maxDeletionsWithCatalog = 16384
+
 // confirmationTimeout bounds the wait for the commit of a completed deletion. That commit may fail, so the
 // deletion is then ordered, and reported, again.
 const confirmationTimeout = time.Second
@@ -57,7 +60,7 @@ func (c *controller) announceInstructions(p *partition) {
 	}
 }
 
-func (c *controller) collectInstructions(s *server) (instructions []*pb.Instruction) {
+func (c *controller) collectInstructions(s *server, maxDeletionCount int) (instructions []*pb.Instruction) {
 	for id := range s.instructed {
 		var instruction *pb.Instruction
 		p := c.partitions[id]
@@ -81,7 +84,7 @@ func (c *controller) collectInstructions(s *server) (instructions []*pb.Instruct
 			delete(s.confirmed, id)
 		}
 	}
-	limit := len(instructions) + maxInstructions
+	limit := len(instructions) + maxDeletionCount
 	for id, replicaID := range s.Deletions {
 		if len(instructions) == limit {
 			break

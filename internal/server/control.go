@@ -32,6 +32,13 @@ func (s *server) GetAssignment(partitionID uint64) (assignment *pb.PartitionAssi
 	return assignment
 }
 
+// RefuseRequests implements agent.Partitions.
+func (s *server) RefuseRequests(partitionID, replicaID uint64) {
+	if target := s.getReplica(partitionID); target != nil && target.group.ReplicaID() <= replicaID {
+		target.isDeletionPending.Store(true)
+	}
+}
+
 // Assign implements agent.Partitions. It returns when ctx ends, since the agent stops before the host does.
 func (s *server) Assign(ctx context.Context, partitionID uint64, assignment *pb.PartitionAssignment) error {
 	target := s.getReplica(partitionID)

@@ -65,7 +65,7 @@ func (s *server) acceptOnReplica(conn *rpc.ServerConn, requestID uint64, payload
 	}
 	target := s.getReplica(e.request.PartitionId)
 	switch {
-	case target == nil:
+	case target == nil || target.isDeletionPending.Load():
 		e.refuse(pb.Status_STATUS_NO_REPLICA, "")
 	case target.fileSystem.id != e.request.FileSystemId || !conn.Peer().CanAccessFileSystem(target.fileSystem.name):
 		e.refuse(pb.Status_STATUS_INVALID, fmt.Sprintf(

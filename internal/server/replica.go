@@ -55,6 +55,8 @@ type replica struct {
 	sessionTimer        atomic.Pointer[sessionTimer]
 	sessionWatermark    atomic.Uint64
 	requestCount        atomic.Uint64
+	// isDeletionPending is set by server.RefuseRequests.
+	isDeletionPending atomic.Bool
 	// targetLookupBudget is the number of mutations for which isTargetRemote still looks up the name.
 	targetLookupBudget atomic.Int32
 }

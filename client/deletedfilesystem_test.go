@@ -1,0 +1,60 @@
+package client_test
+
+import (
+	"errors"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
+	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+)
+
+// Each server has more replicas than an ordinary heartbeat result has deletions.
+func TestNoCallSucceedsAfterDeletionOfItsFileSystem(t *testing.T) {
+	runWithCluster(t, testcluster.Config{}, client.FileSystemOptions{OpenPartitions: 300}, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		var directories []uint64
+		for _, name := range generateNames("directory", 100) {
+			directories = append(directories, f.check(u.Mkdir(f.ctx, name, 0o755)).Inode)
+		}
+		for _, server := range f.Servers() {
+			server.Disk.SetSyncLatency(20 * time.Millisecond)
+			defer server.Disk.SetSyncLatency(0)
+		}
+		require.NoError(t, f.Admin.DeleteFileSystem(f.ctx, fileSystemName))
+		var calls sync.WaitGroup
+		for _, directory := range directories {
+			calls.Go(func() { assert.ErrorIs(t, getError(u.StatAt(f.ctx, directory, "")), syscall.ESTALE) })
+		}
+		calls.Wait()
+	})
+}
+
+func TestKnownBugIsolatedServersServeDeletedFileSystem(t *testing.T) {
+	runWithDefaults(t, func(t *testing.T, f *fixture) {
+		u, isolated := f.open(client.Config{}), f.Servers()
+		for _, manager := range f.Managers() {
+			for _, server := range isolated {
+				f.Network.Cut(server.Name, manager.Name)
+			}
+		}
+		for range 2 {
+			added := f.AddServer()
+			for _, server := range isolated {
+				f.Network.Cut(server.Name, added.Name)
+			}
+		}
+		time.Sleep(15 * time.Second)
+		var violation error
+		if f.Admin.DeleteFileSystem(f.ctx, fileSystemName) == nil && getError(u.Create(f.ctx, "file", 0o644)) == nil {
+			violation = errors.New("a create succeeded in a deleted file system")
+		}
+		knownbug.ExpectFailure(t, "isolated-servers-serve-deleted-file-system", violation)
+	})
+}
