@@ -20,6 +20,9 @@ Reading up to 512 consecutive ancestors of one partition in one request was buil
 is spread over the partitions, and a move to depth 1,200 with round trips of 20 ms still failed. Some bound must remain, since a move locks
 every ancestor and a log command has at most 4 MiB.
 
+A prototype that kept the reads of a timed-out plan for the next attempt completed the move of the test in 22 s, which exceeds that test's timeout.
+It was dropped: it needs a cache with its own bound and invalidation, and the bound on the command would remain.
+
 ## Cost
 
 Such a request can occupy its server for 8 s.

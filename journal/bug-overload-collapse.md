@@ -28,6 +28,9 @@ in virtual time. A prototype that allowed a client two requests per server raise
 per frame instead of 55. It was dropped: it also throttles clients of a slow disk or link, and calls that wait for a lost partition
 would block those of healthy ones.
 
+A prototype without any probe for a new leader, and without repetitions to a silent one, reached 23 frames/s instead of 15, at 33 requests per frame
+instead of 51. So no rule for probes alone brings that test down to its 26.
+
 ## Cost
 
 For 10 s after a slow response, the first probe for a new leader can wait for up to 1.05 s instead of 0.25 s, or longer if every

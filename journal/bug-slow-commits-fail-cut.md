@@ -32,3 +32,7 @@ One more read per partition in a slow cut. An attempt waits 5 s for a freeze, no
 The cut fails if a partition with mutations commits 900 ms sooner than another. Delaying each freeze by the latencies of earlier
 attempts was built and undone: with two slow disks of four, 16 of 20 runs still failed. So did 23 of 30 when the partitions that
 had been slow were frozen first, and the others after their commits. A longer freeze would break the bound on the pause.
+
+Accepting freezes that were merely proposed at the same time was rejected without a prototype. The snapshot of a slow partition can then have a mutation
+that a reader saw missing after a later one in a fast partition, so the dump would be no state of one instant. Blocking those reads breaks the promise
+that they continue.

@@ -19,6 +19,9 @@ The bound per partition applies only at the memory limit.
 Clients that stay idle or exit without `Close` still leave theirs. A server cannot drop a result that a retry may need, and two
 attempts to refuse new ones earlier were undone: see `bug-finished-batches-block-creates.md`.
 
+Any refusal below 90% of the limit fails mutations that the first release accepts, and dropping a result early breaks the promise that a retry gets it.
+What is left is a smaller encoding of results, which would only move the bound, and was not built.
+
 ## Cost
 
 Such a `Close` waits for one commit, at most 250 ms.
