@@ -1574,6 +1574,9 @@ type ClusterStatus struct {
 	ClusterVersion uint32 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Partitions with a PartitionAssignment.unchecked_recovery_version.
 	UncheckedPartitionCount uint64 `protobuf:"varint,70,opt,name=unchecked_partition_count,json=uncheckedPartitionCount,proto3" json:"unchecked_partition_count,omitempty"`
+	// Partitions whose voters share a host or a zone although the cluster has more. It is 0 if every server is up and
+	// no move can improve one.
+	ColocatedPartitionCount uint64 `protobuf:"varint,71,opt,name=colocated_partition_count,json=colocatedPartitionCount,proto3" json:"colocated_partition_count,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -1723,6 +1726,13 @@ func (x *ClusterStatus) GetClusterVersion() uint32 {
 func (x *ClusterStatus) GetUncheckedPartitionCount() uint64 {
 	if x != nil {
 		return x.UncheckedPartitionCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetColocatedPartitionCount() uint64 {
+	if x != nil {
+		return x.ColocatedPartitionCount
 	}
 	return 0
 }
@@ -2230,7 +2240,7 @@ const file_manager_proto_rawDesc = "" +
 	"\n" +
 	"ServerList\x12-\n" +
 	"\aservers\x18\x01 \x03(\v2\x13.rangefs.ServerInfoR\aservers\x120\n" +
-	"\bmanagers\x18\x02 \x03(\v2\x14.rangefs.ManagerInfoR\bmanagers\"\xbc\x06\n" +
+	"\bmanagers\x18\x02 \x03(\v2\x14.rangefs.ManagerInfoR\bmanagers\"\xf8\x06\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x120\n" +
@@ -2252,7 +2262,8 @@ const file_manager_proto_rawDesc = "" +
 	"size_bytes\x18\x0e \x01(\x04R\tsizeBytes\x12.\n" +
 	"\x13requests_per_second\x18\x0f \x01(\x01R\x11requestsPerSecond\x12'\n" +
 	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12:\n" +
-	"\x19unchecked_partition_count\x18F \x01(\x04R\x17uncheckedPartitionCount\"s\n" +
+	"\x19unchecked_partition_count\x18F \x01(\x04R\x17uncheckedPartitionCount\x12:\n" +
+	"\x19colocated_partition_count\x18G \x01(\x04R\x17colocatedPartitionCount\"s\n" +
 	"\x12ServerStateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.rangefs.ServerStateR\x05state\x12\x1d\n" +

@@ -385,6 +385,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.RequestsPerSecond = m.RequestsPerSecond
 	r.ClusterVersion = m.ClusterVersion
 	r.UncheckedPartitionCount = m.UncheckedPartitionCount
+	r.ColocatedPartitionCount = m.ColocatedPartitionCount
 	if rhs := m.Managers; rhs != nil {
 		tmpContainer := make([]*ManagerInfo, len(rhs))
 		for k, v := range rhs {
@@ -1132,6 +1133,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 		return false
 	}
 	if this.UncheckedPartitionCount != that.UncheckedPartitionCount {
+		return false
+	}
+	if this.ColocatedPartitionCount != that.ColocatedPartitionCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2385,6 +2389,13 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ColocatedPartitionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ColocatedPartitionCount))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.UncheckedPartitionCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncheckedPartitionCount))
 		i--
@@ -3289,6 +3300,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	}
 	if m.UncheckedPartitionCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncheckedPartitionCount))
+	}
+	if m.ColocatedPartitionCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ColocatedPartitionCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6490,6 +6504,25 @@ func (m *ClusterStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UncheckedPartitionCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ColocatedPartitionCount", wireType)
+			}
+			m.ColocatedPartitionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ColocatedPartitionCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

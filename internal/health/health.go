@@ -124,6 +124,10 @@ func Diagnose(status *pb.ClusterStatus, servers []*pb.ServerInfo, unavailableFil
 		}
 		addProblem(LevelDegraded, action, "Partitions with too few live replicas: %d.", count)
 	}
+	if count := status.ColocatedPartitionCount; count != 0 {
+		addProblem(LevelDegraded, "The managers move the replicas apart once the servers are up. Stop no other machine until then.",
+			"Partitions with too many replicas on one host or in one zone: %d.", count)
+	}
 	if names := listQuarantiningNodes(status.Managers, servers); len(names) != 0 {
 		addProblem(LevelDegraded, "Check each one's disk; quarantine/*/quarantine.json in its data directory has the reason. "+
 			"The files are deleted after the repair. Delete any that remain when no other problem is listed.",

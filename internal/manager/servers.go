@@ -95,6 +95,7 @@ func (m *manager) getStatus(context.Context, *rpc.Peer, *pb.Empty) (*pb.ClusterS
 		for _, p := range c.partitions {
 			c.countPartition(status, p)
 		}
+		status.ColocatedPartitionCount = c.countColocatedPartitions()
 		return nil
 	})
 }
@@ -119,6 +120,37 @@ func (c *controller) countPartition(status *pb.ClusterStatus, p *partition) {
 	if p.isMoving() {
 		status.MovingPartitionCount++
 	}
+}
+
+// countColocatedPartitions returns pb.ClusterStatus.ColocatedPartitionCount.
+func (c *controller) countColocatedPartitions() (count uint64) {
+	const maxSearchCount = 256 // Each search reads every server. The sweep queues the partitions that this limit omits.
+	canImprove := false
+	for _, s := range c.servers { // A server that has just returned is no target yet.
+		canImprove = canImprove || s.isActive() && (!s.isLive || s.isDead)
+	}
+	for _, p := range c.partitions {
+		if liveCount, voterCount := c.countLiveVoters(p, 0); p.isCreating() || liveCount < voterCount {
+			continue
+		}
+		var storeIDs []uint64
+		for _, voter := range state.ListVoters(p.record.Group) {
+			storeIDs = append(storeIDs, voter.StoreId)
+		}
+		if p.record.OutgoingReplicaId != 0 && len(storeIDs)%2 == 0 { // The newest voter helps only after that removal.
+			storeIDs = storeIDs[:len(storeIDs)-1]
+		}
+		if !c.placement.HasUnusedDomain(storeIDs) {
+			continue
+		}
+		if count++; !canImprove && (count <= maxSearchCount || p.isQueued || p.isMoving()) {
+			_, canImprove = c.placement.ImproveDiversity(storeIDs)
+		}
+	}
+	if !canImprove {
+		return 0
+	}
+	return count
 }
 
 func (m *manager) setServerState(ctx context.Context, _ *rpc.Peer, request *pb.ServerStateRequest) (*pb.Empty, error) {
