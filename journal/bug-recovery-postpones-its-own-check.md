@@ -22,4 +22,5 @@ None.
 
 ## Test
 
-`TestRecoveredPartitionDoesNotPostponeItsOwnCheck`. The race was not reproduced with processes.
+`TestRecoveredPartitionDoesNotPostponeItsOwnCheck`, and `TestRecoverCommandPostponesItsCheckOnlyForAnotherPartition`, which runs the
+command against a mock manager. Both were seen to fail with the fix reverted. The race was not reproduced with processes.

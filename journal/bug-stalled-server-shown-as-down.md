@@ -24,4 +24,5 @@ One more method, which managers of the first release refuse.
 
 ## Test
 
-`TestStatusNamesTheDiskOfAStalledServer`, `TestStalledServerIsNotShownAsDown`.
+`TestStatusNamesTheDiskOfAStalledServer`, `TestStalledServerIsNotShownAsDown` and `TestServerListMarksAStalledServerInJSON`.
+The last two were seen to fail with the fix reverted. No test runs the dashboard's script.
