@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/mulberry-render-works/rangefs/internal/compression"
+	"github.com/mulberry-render-works/rangefs/internal/multiraft"
 	"github.com/mulberry-render-works/rangefs/internal/route"
 	"github.com/mulberry-render-works/rangefs/internal/schema"
 	pb "github.com/mulberry-render-works/rangefs/proto"
@@ -191,6 +192,10 @@ func (r *rebuilder) addFileSystem(id uint64, records []*pb.PartitionRecord) erro
 	for index, record := range records {
 		if index+1 < len(records) {
 			record.End, record.AllocationLimit = records[index+1].Start, records[index+1].Start
+			// A group that has restarted empty may lack its floor. One that no server has reported may be such a group.
+			if _, isReported := r.nonEmptyIDs[record.Id]; !isReported || multiraft.CountRecoveries(record.Group) > 0 {
+				record.AllocationFloor = record.AllocationLimit
+			}
 		} else {
 			rangeSize := fileSystem.Settings.RangeSize
 			record.AllocationFloor = min(max(record.AllocationLimit, record.Start, r.catalogEntries[id].GetTailLimit())+rebuildSkippedGrants*rangeSize, maxInode-rangeSize)

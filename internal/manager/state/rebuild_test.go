@@ -1,0 +1,50 @@
+package state
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/internal/multiraft"
+	"github.com/mulberry-render-works/rangefs/internal/route"
+	pb "github.com/mulberry-render-works/rangefs/proto"
+)
+
+// newTwoRangeEvidence returns the evidence of three servers that each have both replicas, of which the second is the tail.
+func newTwoRangeEvidence(t *testing.T) (evidence Evidence, first, tail *pb.InventoryReplica) {
+	s := newTestState(t)
+	first = &pb.InventoryReplica{Group: s.Partitions[1].Group.CloneVT(), Assignment: &pb.PartitionAssignment{Version: 1, Start: 1, AllocationLimit: 100}}
+	tail = &pb.InventoryReplica{Group: first.Group.CloneVT(), Assignment: &pb.PartitionAssignment{Version: 1, Start: 100, AllocationLimit: 200}}
+	tail.Group.GroupId = 2
+	table, err := (*route.Table)(nil).Apply(&pb.RouteDelta{FileSystemId: 1, Version: 2, Entries: []*pb.RouteEntry{
+		{PartitionId: 1, Start: 1, End: 100, Replicas: first.Group.Members, Version: 2}, {PartitionId: 2, Start: 100, Replicas: tail.Group.Members, Version: 2}}})
+	require.NoError(t, err)
+	evidence = Evidence{IsComplete: true, Routes: map[uint64]*route.Table{1: table}}
+	for _, member := range first.Group.Members {
+		evidence.Inventories = append(evidence.Inventories,
+			&pb.ServerInventory{Server: s.Servers[member.StoreId].Record, Replicas: []*pb.InventoryReplica{first, tail}})
+	}
+	return evidence, first, tail
+}
+
+func applyRebuild(t *testing.T, evidence Evidence) *State {
+	command, err := Rebuild(evidence)
+	require.NoError(t, err)
+	rebuilt := New()
+	_, err = rebuilt.Apply(command)
+	require.NoError(t, err)
+	return rebuilt
+}
+
+func TestRebuildSkipsTheRangeOfAPartitionThatMayHaveRestartedEmpty(t *testing.T) {
+	evidence, first, _ := newTwoRangeEvidence(t)
+	require.Zero(t, applyRebuild(t, evidence).Partitions[1].AllocationFloor)
+
+	first.Group.ConfigurationVersion, first.Assignment, first.IsEmpty = multiraft.GetNextRecoveryVersion(first.Group), nil, true
+	require.EqualValues(t, 100, applyRebuild(t, evidence).Partitions[1].AllocationFloor, "the new replica has no assignment")
+
+	for _, inventory := range evidence.Inventories {
+		inventory.Replicas = inventory.Replicas[1:]
+	}
+	require.EqualValues(t, 100, applyRebuild(t, evidence).Partitions[1].AllocationFloor, "no server has reported the new replica")
+}
