@@ -34,6 +34,7 @@ type catalogPublisher struct {
 // updateCatalogEntry marks the catalog as changed if its record of f is out of date.
 func (c *controller) updateCatalogEntry(f *fileSystem) {
 	entry := &pb.FileSystemRecord{Id: f.Record.Id, Name: f.Record.Name, Settings: f.Record.Settings, TailLimit: c.state.GetRoundedTailLimit(f.FileSystem)}
+	entry.LoadLimits = f.Record.LoadLimits
 	if f.Route != nil && !f.IsLoading() {
 		entry.RouteVersion = 1
 	}

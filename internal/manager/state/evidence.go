@@ -182,6 +182,18 @@ func (r *rebuilder) findDeletedFileSystems() map[uint64]bool {
 			deleted[record.FileSystemId] = true
 		}
 	}
+	nonEmptyCounts := map[uint64]int{}
+	for partitionID, isNonEmpty := range r.nonEmptyIDs {
+		if isNonEmpty {
+			nonEmptyCounts[r.partitions[partitionID].FileSystemId]++
+		}
+	}
+	for id, entry := range r.catalogEntries {
+		// Each range of a finished load is on a majority. Without LostServers, checkCompleteness lets no majority be silent.
+		if len(r.LostServers) == 0 && nonEmptyCounts[id] < len(entry.LoadLimits) {
+			deleted[id] = true
+		}
+	}
 	return deleted
 }
 

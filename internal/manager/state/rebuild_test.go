@@ -48,3 +48,19 @@ func TestRebuildSkipsTheRangeOfAPartitionThatMayHaveRestartedEmpty(t *testing.T)
 	}
 	require.EqualValues(t, 100, applyRebuild(t, evidence).Partitions[1].AllocationFloor, "no server has reported the new replica")
 }
+
+func TestRebuildAbortsALoadWithAMissingRange(t *testing.T) {
+	evidence, _, tail := newTwoRangeEvidence(t)
+	entry := &pb.FileSystemRecord{Id: 1, LoadLimits: []uint64{100, 200}}
+	evidence.Catalog = &pb.ManagerCheckpoint{FileSystems: []*pb.FileSystemRecord{entry}}
+	require.Len(t, applyRebuild(t, evidence).FileSystems, 1, "the load may have finished after the catalog")
+
+	entry.LoadLimits = []uint64{100, 200, 300}
+	require.Empty(t, applyRebuild(t, evidence).FileSystems, "a range has no partition")
+
+	evidence.LostServers = []string{"lost"}
+	require.Len(t, applyRebuild(t, evidence).FileSystems, 1, "the lost servers may have had that partition")
+
+	evidence.LostServers, entry.LoadLimits, tail.Assignment, tail.IsEmpty = nil, []uint64{100, 200}, nil, true
+	require.Empty(t, applyRebuild(t, evidence).FileSystems, "a partition has no assignment")
+}
