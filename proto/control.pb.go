@@ -114,8 +114,10 @@ type ReplicaReport struct {
 	FailureCount uint32 `protobuf:"varint,8,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
 	// The voters that have not caught up, and so cannot acknowledge a new entry.
 	LaggingReplicaIds []uint64 `protobuf:"varint,60,rep,packed,name=lagging_replica_ids,json=laggingReplicaIds,proto3" json:"lagging_replica_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set if term is zero.
+	FileSystemId  uint64 `protobuf:"varint,61,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -209,6 +211,13 @@ func (x *ReplicaReport) GetLaggingReplicaIds() []uint64 {
 		return x.LaggingReplicaIds
 	}
 	return nil
+}
+
+func (x *ReplicaReport) GetFileSystemId() uint64 {
+	if x != nil {
+		return x.FileSystemId
+	}
+	return 0
 }
 
 // RouteSubscription states what a server knows about a file system of which it has a replica.
@@ -2113,7 +2122,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\arangefs\x1a\vgroup.proto\x1a\rmanager.proto\x1a\x13manager_state.proto\x1a\vroute.proto\"\x8c\x03\n" +
+	"\rcontrol.proto\x12\arangefs\x1a\vgroup.proto\x1a\rmanager.proto\x1a\x13manager_state.proto\x1a\vroute.proto\"\xb2\x03\n" +
 	"\rReplicaReport\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x1d\n" +
 	"\n" +
@@ -2124,7 +2133,8 @@ const file_control_proto_rawDesc = "" +
 	"\tpartition\x18\x06 \x01(\v2\x18.rangefs.PartitionReportR\tpartition\x12.\n" +
 	"\x13requests_per_second\x18\a \x01(\x02R\x11requestsPerSecond\x12#\n" +
 	"\rfailure_count\x18\b \x01(\rR\ffailureCount\x12.\n" +
-	"\x13lagging_replica_ids\x18< \x03(\x04R\x11laggingReplicaIds\"\x81\x01\n" +
+	"\x13lagging_replica_ids\x18< \x03(\x04R\x11laggingReplicaIds\x12$\n" +
+	"\x0efile_system_id\x18= \x01(\x04R\ffileSystemId\"\x81\x01\n" +
 	"\x11RouteSubscription\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12!\n" +

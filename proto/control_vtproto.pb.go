@@ -34,6 +34,7 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.Partition = m.Partition.CloneVT()
 	r.RequestsPerSecond = m.RequestsPerSecond
 	r.FailureCount = m.FailureCount
+	r.FileSystemId = m.FileSystemId
 	if rhs := m.LaggingReplicaIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -735,6 +736,9 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.FileSystemId != that.FileSystemId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1787,6 +1791,13 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FileSystemId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FileSystemId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
 	}
 	if len(m.LaggingReplicaIds) > 0 {
 		var pksize2 int
@@ -3752,6 +3763,9 @@ func (m *ReplicaReport) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.FileSystemId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FileSystemId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4738,6 +4752,25 @@ func (m *ReplicaReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LaggingReplicaIds", wireType)
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileSystemId", wireType)
+			}
+			m.FileSystemId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FileSystemId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

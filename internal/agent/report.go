@@ -108,7 +108,7 @@ func (r *reporter) reportChange(replica *replicaState, now time.Duration, isPeri
 		if sent.GetReplicaId() == group.ReplicaID() && sent.Term == 0 && sent.FailureCount == failureCount {
 			return nil
 		}
-		replica.sent = &pb.ReplicaReport{PartitionId: group.ID(), ReplicaId: group.ReplicaID(), FailureCount: failureCount}
+		replica.sent = &pb.ReplicaReport{PartitionId: group.ID(), ReplicaId: group.ReplicaID(), FailureCount: failureCount, FileSystemId: replica.fileSystem.id}
 		replica.sampleTime, replica.requestRate = 0, 0
 		return replica.sent
 	}

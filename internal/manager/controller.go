@@ -89,7 +89,8 @@ type server struct {
 	// hosted maps a partition id to the id of the replica that the server has.
 	hosted map[uint64]uint64
 	// strays holds the keys of hosted whose partition did not list this server at the time of the report.
-	strays map[uint64]struct{}
+	// The value is true if a rebuild found the file system deleted.
+	strays map[uint64]bool
 	// failureCounts has the partitions whose replica on the server is out of service.
 	failureCounts map[uint64]uint32
 	led           partitionSet
@@ -228,7 +229,7 @@ func (c *controller) mirrorServer(id uint64) {
 	s := c.servers[id]
 	if s == nil {
 		s = &server{Server: c.state.Servers[id], heartbeatTime: c.clock.Now(), livenessTime: c.clock.Now(), hosted: map[uint64]uint64{}, failureCounts: map[uint64]uint32{},
-			strays: map[uint64]struct{}{},
+			strays: map[uint64]bool{},
 			led:    partitionSet{}, instructed: map[uint64]instructionKey{}, confirmed: map[uint64]confirmation{}}
 		c.servers[id] = s
 	}

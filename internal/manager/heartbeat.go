@@ -2,6 +2,7 @@ package manager
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/admin"
@@ -220,10 +221,13 @@ func (c *controller) applyReport(s *server, report *pb.ReplicaReport) {
 		delete(s.hosted, id)
 	}
 	if p == nil {
+		if slices.Contains(c.state.Counters.DeletedFileSystemIds, report.FileSystemId) {
+			s.strays[id] = true
+		}
 		return
 	}
 	if _, isListed := s.Partitions[id]; !isListed {
-		s.strays[id] = struct{}{}
+		s.strays[id] = false
 	}
 	if c.isLeaderReport(s, p, report) {
 		isChanged = isChanged || p.leader != s || report.Group != nil || p.isDurable != report.IsConfigurationDurable ||

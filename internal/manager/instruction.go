@@ -93,11 +93,11 @@ func (c *controller) collectInstructions(s *server, maxDeletionCount int) (instr
 			instructions = append(instructions, newDeletion(id, replicaID))
 		}
 	}
-	for id := range s.strays {
+	for id, isDeleted := range s.strays {
 		p := c.partitions[id]
-		if _, isListed := s.Partitions[id]; p == nil || isListed || s.hosted[id] <= s.Deletions[id] {
+		if _, isListed := s.Partitions[id]; p == nil && !isDeleted || isListed || s.hosted[id] <= s.Deletions[id] {
 			delete(s.strays, id)
-		} else if len(instructions) < limit && p.hasExcluded(s.hosted[id]) {
+		} else if len(instructions) < limit && (p == nil || p.hasExcluded(s.hosted[id])) {
 			instructions = append(instructions, newDeletion(id, s.hosted[id]))
 		}
 	}

@@ -87,3 +87,17 @@ func TestDeletionFinishesWithForwardedHeartbeatsAndAChangingCatalog(t *testing.T
 		require.NoError(t, <-result)
 	})
 }
+
+func TestServerThatMissedADeletionAndARebuildDeletesItsReplicas(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		c.waitForCurrentVersion()
+		dialed := c.prepareDeletion()
+		c.Servers()[2].Kill()
+		require.NoError(t, dialed.DeleteFileSystem(t.Context(), "finished"))
+		c.loseManagers()
+		require.NoError(t, c.rebuildManager(c.Servers()[0]))
+		restartNodes(c.Servers()[2:])
+		c.waitUntilSettled(time.Minute)
+		require.EqualValues(t, 1, c.getStatus().FileSystemCount)
+	})
+}
