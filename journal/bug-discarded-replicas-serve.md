@@ -41,6 +41,13 @@ survivor, and B and C are the others.
 | Recover only if the address of each discarded server refuses connections or has a new store | It stops the second, since a destroyed machine is silent. |
 | Also doubt a pause or a split that begins later in the managers' outage | It stops a partition that served without managers, and leaves the third execution. |
 
+The first option was then tried in two forms, and undone:
+
+| A group that lacks any member stops | Result |
+|---|---|
+| If it does so within 3 s of losing the managers | The test's loss was gone, but returned once B and C lost the managers 10 s before they lost A. |
+| At any time without managers | Both losses were gone. So was all fault tolerance in an outage of the managers: `TestPausedServersServeWithoutManagers` failed. |
+
 ## Cost
 
 One small request per peer at each start, and up to five per second to each unreachable peer while the managers are down. If the

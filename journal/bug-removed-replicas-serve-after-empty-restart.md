@@ -15,7 +15,10 @@ No former member knows of the recovery, so they [confirm each other](bug-former-
 
 ## Open
 
-No fix was attempted. The three have the same disks and messages as after an ordinary restart without managers, in which they must
+Letting only the managers confirm a restarted replica was tried. It removed the loss, but no partition served after a restart or a pause
+without managers, and a rebuild from restarted servers failed. Ten tests of `internal/manager` failed, and it was undone.
+
+No narrower rule is complete. The three have the same disks and messages as after an ordinary restart without managers, in which they must
 serve (`TestRestartedServersServeWithoutManagers`). Asking the other servers of the catalog would narrow the case, but the new replica
 may be on a server that was added later.
 

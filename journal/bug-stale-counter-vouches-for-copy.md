@@ -20,9 +20,14 @@ quarantine the store, which may belong to a copied cluster.
 
 ## Open
 
-A counter on another machine cannot be read. The former machine then has the inputs of an ordinary restart while the managers and one
-replica are down, after which `TestRestartedServersServeWithoutManagers` requires service. A catch-up at every start would forbid that.
-Any manager or peer that saw a later write still causes a quarantine.
+A counter on another machine cannot be read. Every manager or peer that has met the moved store
+[refuses the copy](bug-idle-moved-store-has-no-witness.md). That leaves a peer that never met it, which takes `--skip-peer-witnesses`, or one
+that crashed within about 100 ms of it. That peer and the former machine then have the disks and messages of an ordinary restart while
+the managers and one replica are down, so no rule can treat the two differently.
+
+A catch-up at every start was tried. It removed the loss, but a majority then stopped serving after an ordinary restart beside a replica
+that was down, in the managers' group too. `TestRestartedServersServeWithoutManagers`, `TestLeaderAtAnUnlistedAddressServes` and
+`TestLostPartitionDoesNotProlongTheCatchUpOfOthers` failed, and it was undone.
 
 ## Cost
 
