@@ -26,3 +26,5 @@ None beyond that of storing routes.
 
 `TestRebuildFromARestartedSurvivorKeepsIdlePartitions`.
 The original script passes only with `--lost-servers` added, which a rebuild from one server of three [needs](bug-incomplete-rebuild.md).
+The rebuild cannot show completeness there: while the survivor was stopped, the other two may have created a partition and filled it.
+Unchanged, the script ends at that refusal, which names the flag. With the flag, 2 of 2 file systems are restored.

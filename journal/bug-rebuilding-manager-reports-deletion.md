@@ -24,3 +24,7 @@ None.
 ## Test
 
 `TestRebuildingManagerReportsNoDeletion`.
+
+The original script pauses two of five servers, so its rebuild is now [refused](bug-incomplete-rebuild.md). The two may have the majority of a
+new partition, and the others cannot show that their catalog and routes were the managers' last. With `--lost-servers` added, the
+script passes: 0 of 100 stats give `ESTALE`.
