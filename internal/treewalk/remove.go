@@ -18,6 +18,7 @@ const maxPendingUnlinks = 4 * pageSize
 // removedCount. It reports whether no removal failed. The ancestors of an entry that cannot be removed
 // stay, without an error of their own. A directory that
 // is moved away meanwhile keeps its remaining entries; if that is the start, the error is ENOENT.
+// A start that is empty but unreadable is removed itself, and isComplete is then false.
 func RemoveContents(ctx context.Context, tree Tree, removedCount *atomic.Uint64) (isComplete bool, err error) {
 	w := &walker{Tree: tree, Options: Options{NamesOnly: true}, forksPages: true}
 	recordResult := func(directory *Directory, name string, err error) error {
@@ -65,6 +66,18 @@ func RemoveContents(ctx context.Context, tree Tree, removedCount *atomic.Uint64)
 			err = tree.FileSystem.RmdirAt(ctx, directory.Parent.Inode, directory.Name)
 		}
 		return recordResult(directory.Parent, directory.Name, err)
+	}
+	w.removeUnreadable = func(directory *Directory) bool {
+		err := tree.checkLocation(ctx, directory)
+		if err == nil && directory.Parent == nil {
+			err = tree.FileSystem.Rmdir(ctx, tree.StartPath)
+		} else if err == nil {
+			err = tree.FileSystem.RmdirAt(ctx, directory.Parent.Inode, directory.Name)
+		}
+		if err == nil {
+			removedCount.Add(1)
+		}
+		return err == nil
 	}
 	err = w.walkTree(ctx)
 	return isComplete, err

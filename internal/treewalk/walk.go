@@ -95,6 +95,8 @@ type walker struct {
 	enterDirectory func(*Directory) bool
 	// leaveDirectory, if set, runs after all else in the directory's subtree.
 	leaveDirectory func(*Directory) error
+	// removeUnreadable, if set, runs after a listing has failed with EACCES. It returns true if the directory is gone.
+	removeUnreadable func(*Directory) bool
 }
 
 func (w *walker) walkTree(ctx context.Context) error {
@@ -109,6 +111,9 @@ func (w *walker) walkDirectory(task *forkjoin.Task, directory *Directory) error 
 	}
 	options := client.ListOptions{Limit: pageSize, NamesOnly: w.NamesOnly}
 	for entries, err := range ReadPages(task.Context(), w.FileSystem, directory.Inode, options) {
+		if errors.Is(err, syscall.EACCES) && w.removeUnreadable != nil && w.removeUnreadable(directory) {
+			return nil
+		}
 		if err != nil {
 			if err := w.reportError(task.Context(), "list", directory, "", err); err != nil {
 				return err
