@@ -192,8 +192,7 @@ func (r *rebuilder) addFileSystem(id uint64, records []*pb.PartitionRecord) erro
 	for index, record := range records {
 		if index+1 < len(records) {
 			record.End, record.AllocationLimit = records[index+1].Start, records[index+1].Start
-			// A group that has restarted empty may lack its floor. One that no server has reported may be such a group.
-			if _, isReported := r.nonEmptyIDs[record.Id]; !isReported || multiraft.CountRecoveries(record.Group) > 0 {
+			if r.mayBeRecovered(record) { // A group that has restarted empty may lack its floor.
 				record.AllocationFloor = record.AllocationLimit
 			}
 		} else {
@@ -203,6 +202,10 @@ func (r *rebuilder) addFileSystem(id uint64, records []*pb.PartitionRecord) erro
 		}
 		record.IsRoot, record.RouteVersion = index == 0, fileSystem.RouteVersion
 		record.AssignmentVersion = max(r.assignments[record.Id].GetVersion()+rebuildMargin, r.GetTermOffset())
+		// Only the assignment of the survivor shows whether the check after a recovery has finished.
+		if r.assignments[record.Id] == nil && r.mayBeRecovered(record) && schema.DecodeVersion(r.checkpoint.Counters.ClusterVersion) >= schema.Version2 {
+			record.UncheckedRecoveryVersion = record.AssignmentVersion
+		}
 		for _, member := range record.Group.Members {
 			record.NextReplicaId = max(record.NextReplicaId, member.ReplicaId+rebuildMargin, r.GetTermOffset())
 			if r.servers[member.StoreId] == nil {
@@ -213,6 +216,12 @@ func (r *rebuilder) addFileSystem(id uint64, records []*pb.PartitionRecord) erro
 	}
 	r.checkpoint.FileSystems, r.checkpoint.Partitions = append(r.checkpoint.FileSystems, fileSystem), append(r.checkpoint.Partitions, records...)
 	return nil
+}
+
+// mayBeRecovered reports whether the group of record counts a recovery, or no server has reported a replica of it.
+func (r *rebuilder) mayBeRecovered(record *pb.PartitionRecord) bool {
+	_, isReported := r.nonEmptyIDs[record.Id]
+	return !isReported || multiraft.CountRecoveries(record.Group) > 0
 }
 
 // GetRoundedTailLimit returns FileSystemRecord.TailLimit. It is rounded by half of what a rebuild skips, so that growth

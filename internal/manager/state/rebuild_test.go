@@ -64,3 +64,21 @@ func TestRebuildAbortsALoadWithAMissingRange(t *testing.T) {
 	evidence.LostServers, entry.LoadLimits, tail.Assignment, tail.IsEmpty = nil, []uint64{100, 200}, nil, true
 	require.Empty(t, applyRebuild(t, evidence).FileSystems, "a partition has no assignment")
 }
+
+func TestRebuildRequiresACheckOfAPartitionWhoseSurvivorMayBeSilent(t *testing.T) {
+	evidence, first, _ := newTwoRangeEvidence(t)
+	evidence.Catalog = &pb.ManagerCheckpoint{Counters: &pb.ManagerCounters{ClusterVersion: 2}}
+	first.Group.ConfigurationVersion = multiraft.GetNextRecoveryVersion(first.Group)
+	require.Zero(t, applyRebuild(t, evidence).Partitions[1].UncheckedRecoveryVersion, "the assignment shows a finished check")
+
+	first.Assignment, first.IsEmpty = nil, true
+	require.NotZero(t, applyRebuild(t, evidence).Partitions[1].UncheckedRecoveryVersion, "only empty replicas have answered")
+
+	for _, inventory := range evidence.Inventories {
+		inventory.Replicas = inventory.Replicas[1:]
+	}
+	require.NotZero(t, applyRebuild(t, evidence).Partitions[1].UncheckedRecoveryVersion, "no replica has answered")
+
+	evidence.Catalog = nil
+	require.Zero(t, applyRebuild(t, evidence).Partitions[1].UncheckedRecoveryVersion, "the first release stops at that field")
+}
