@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/localcluster"
 )
@@ -40,4 +41,18 @@ func TestKnownBugExtensionBesideWriterShowsAbandonedWrites(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.Truncate(path, int64(len(committed))+1))
 	knownbug.ExpectFailure(t, "extension-beside-writer-shows-abandoned-writes", compareText(t, string(committed)+"\x00", path))
+}
+
+func TestKnownBugRecoveryShowsLaterContents(t *testing.T) {
+	f := startFixture(t)
+	path, fileSystem := f.mount().Path("frame"), f.openFileSystem()
+	writeFile(t, path, "pixels")
+	layout, err := fileSystem.GetLayoutAt(t.Context(), client.RootInode, "frame")
+	require.NoError(t, err)
+	writeFile(t, path, "later work")
+	// This is the inode of a survivor that lacks the second write.
+	change := client.AttributeChange{Fields: client.FieldLayout | client.FieldSize | client.FieldContentsTruncated, Layout: layout, Size: 6}
+	_, err = fileSystem.SetAttr(t.Context(), "/frame", change)
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "recovery-shows-later-contents", checkRestoredText("pixels", f.mount().Path("frame")))
 }
