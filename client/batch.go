@@ -87,7 +87,7 @@ func (o *operation) runStatRound(directory uint64, paths []string, indexes []int
 	o.fetchAttributes(remote, func(x *exchange, position int) {
 		_, name := splitLast(paths[remoteIndexes[position]])
 		x.addNameCondition(snapshot, 0, name)
-	}, func(position int, err error) {
+	}, func(*exchange, error) {}, func(position int, err error) {
 		if index := remoteIndexes[position]; errors.Is(err, syscall.ESTALE) || errors.Is(err, errIndirect) {
 			staleIndexes = append(staleIndexes, index)
 		} else {

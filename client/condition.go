@@ -8,7 +8,11 @@ import (
 )
 
 // logPosition is an applied index that a response has shown, with its pb.Response.RecoveryCount.
-type logPosition struct{ index, recoveryCount uint64 }
+type logPosition struct {
+	index, recoveryCount uint64
+	// isFromListing is set if the response belongs to the page that is being read. See pb.Read.AcceptsFormerAttributes.
+	isFromListing bool
+}
 
 // indexSnapshot is an immutable map from partition ids to applied indexes that responses have shown.
 type indexSnapshot map[uint64]logPosition
@@ -24,7 +28,7 @@ func (s *fileSystemState) getIndexSnapshot() indexSnapshot {
 // updateIndexSnapshot records the index of a partition that has refused a condition. It is lower after a
 // recovery, and a lower index is always safe. It requires s.mutex.
 func (s *fileSystemState) updateIndexSnapshot(partitionID uint64, response *pb.Response) {
-	position := logPosition{response.AppliedIndex, response.RecoveryCount}
+	position := logPosition{index: response.AppliedIndex, recoveryCount: response.RecoveryCount}
 	if current := s.getIndexSnapshot(); response.Status == pb.Status_STATUS_INDIRECT && position != current[partitionID] {
 		next := make(indexSnapshot, len(current)+1)
 		maps.Copy(next, current)

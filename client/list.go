@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
 	"slices"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"github.com/mulberry-render-works/rangefs/internal/inode"
@@ -93,7 +95,26 @@ func (o *operation) readPageAt(directory uint64, path string, options ListOption
 	return page, err
 }
 
+// errListingOutdated means that a partition cannot tell which attributes its inodes had under the names of a page.
+var errListingOutdated = errors.New("a partition of the listed inodes removed too many names after each read of the page")
+
+// readPage repeats the read with the indexes of the previous attempt. Those fail only if a partition has since changed its
+// leader, started its history of removals, or overflowed it.
 func (o *operation) readPage(directory resolvedInode, options ListOptions) (Page, error) {
+	var deadline time.Duration
+	for indexes := o.getIndexSnapshot(); ; {
+		page, err := o.tryReadPage(directory, options, &indexes)
+		if !errors.Is(err, errListingOutdated) {
+			return page, err
+		}
+		now := o.client.clock.Now()
+		if deadline = cmp.Or(deadline, now+o.client.timeout); now >= deadline {
+			return Page{}, newAbandonedError(false, err, nil)
+		}
+	}
+}
+
+func (o *operation) tryReadPage(directory resolvedInode, options ListOptions, indexes *indexSnapshot) (Page, error) {
 	if len(options.After) > inode.MaxNameLength {
 		return Page{}, syscall.ENAMETOOLONG
 	}
@@ -117,7 +138,7 @@ func (o *operation) readPage(directory resolvedInode, options ListOptions) (Page
 	}
 	page := Page{Directory: directory.Inode, Entries: entries, HasMore: x.response.HasMore, Next: entries[len(entries)-1].name}
 	if !options.NamesOnly {
-		if err = o.addRemoteAttributes(&page); err != nil {
+		if err = o.addRemoteAttributes(&page, indexes); err != nil {
 			return Page{}, err
 		}
 	}
@@ -152,9 +173,9 @@ func decodeListing(listing []byte, buffer []DirEntry) ([]DirEntry, error) {
 	return entries, nil
 }
 
-// addRemoteAttributes completes the entries whose inodes are in other partitions, and removes those that
-// were unlinked meanwhile.
-func (o *operation) addRemoteAttributes(page *Page) error {
+// addRemoteAttributes completes the entries whose inodes are in other partitions, and removes those for which no
+// attributes exist. indexes must precede the read of page, and is replaced for the next attempt.
+func (o *operation) addRemoteAttributes(page *Page, indexes *indexSnapshot) error {
 	var remote []*DirEntry
 	for index := range page.Entries {
 		if !page.Entries[index].HasAttributes {
@@ -173,9 +194,19 @@ func (o *operation) addRemoteAttributes(page *Page) error {
 		}
 	}
 	var firstError error
-	o.fetchAttributes(remote, func(*exchange, int) {}, func(index int, err error) {
+	nextIndexes := indexSnapshot{}
+	o.fetchAttributes(remote, func(x *exchange, index int) {
+		x.addNameCondition(*indexes, page.Directory, remote[index].name)
+		x.read.UsesRemovalHistory = true
+	}, func(x *exchange, err error) {
+		if err == nil || errors.Is(err, errIndirect) {
+			nextIndexes[x.entry.PartitionId] = logPosition{x.response.AppliedIndex, x.response.RecoveryCount, true}
+		}
+	}, func(index int, err error) {
 		entry := remote[index]
-		if errors.Is(err, syscall.ESTALE) {
+		if errors.Is(err, errIndirect) {
+			err = errListingOutdated
+		} else if errors.Is(err, syscall.ESTALE) {
 			name := entry.name
 			*entry, err = o.stat(page.Directory, name, keepSymlink)
 			entry.name = name
@@ -184,6 +215,12 @@ func (o *operation) addRemoteAttributes(page *Page) error {
 			firstError = err
 		}
 	})
+	if errors.Is(firstError, errListingOutdated) {
+		for partitionID, position := range *indexes {
+			nextIndexes[partitionID] = cmp.Or(nextIndexes[partitionID], position)
+		}
+		*indexes = nextIndexes
+	}
 	page.Entries = slices.DeleteFunc(page.Entries, func(entry DirEntry) bool { return !entry.HasAttributes })
 	return firstError
 }

@@ -12,8 +12,10 @@ import (
 const maxInodesPerRead = 1024
 
 // fetchAttributes fills in the attributes of entries, with one request per partition, and reports each failure.
-// addCondition is called for each entry of each request.
-func (o *operation) fetchAttributes(entries []*DirEntry, addCondition func(x *exchange, index int), handleError func(index int, err error)) {
+// addCondition is called for each entry of each request, and observeResult for the result of each request.
+func (o *operation) fetchAttributes(entries []*DirEntry, addCondition func(x *exchange, index int), observeResult func(*exchange, error),
+	handleError func(index int, err error),
+) {
 	groups := o.groupByPartition(entries)
 	var omitted []int
 	o.runPipeline(len(groups), func(position int, x *exchange) error {
@@ -26,6 +28,7 @@ func (o *operation) fetchAttributes(entries []*DirEntry, addCondition func(x *ex
 		}
 		return nil
 	}, func(position int, x *exchange, err error) {
+		observeResult(x, err)
 		rest := x.response.Value
 		for _, index := range groups[position] {
 			var encoded []byte
@@ -47,6 +50,7 @@ func (o *operation) fetchAttributes(entries []*DirEntry, addCondition func(x *ex
 		addCondition(x, omitted[position])
 		return nil
 	}, func(position int, x *exchange, err error) {
+		observeResult(x, err)
 		setAttributes(entries, omitted[position], x.response.Attributes, err, handleError)
 	})
 }

@@ -93,6 +93,7 @@ func (o *operation) send(x *exchange, isQueued bool) error {
 	x.request.SkipsSlowParticipant = o.hasAbandonedDeferred
 	observed := x.conditionIndexes[entry.PartitionId]
 	x.condition.ObservedIndex, x.request.ObservedRecoveryCount = observed.index, observed.recoveryCount
+	x.read.AcceptsFormerAttributes = observed.isFromListing
 	now := c.clock.Now()
 	if x.firstSentAt == 0 {
 		x.firstSentAt = now

@@ -17,8 +17,7 @@ tests then showed the same for chmod, extended attributes, `Link`, `Stat`, `Stat
 
 The request by number carries a `NameCondition`: a log index of the inode's partition from before the lookup, and a hash of the
 name. The partition refuses it if the inode may have lost that name since, and the client starts again. A link checks the source's
-dentry in its plan. Mutations need cluster version 2. The attributes in a listing are still those of an inode that had the name at
-some instant of the call.
+dentry in its plan. Mutations need cluster version 2. Listings were [fixed later](bug-listing-shows-renamed-file.md).
 
 Rejected designs: a condition on the change time starves beside writers; a second lookup misses a rename away and back; a
 condition without the name starves beside links and unlinks of the same file.

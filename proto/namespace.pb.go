@@ -794,8 +794,13 @@ type Read struct {
 	Condition     *NameCondition `protobuf:"bytes,7,opt,name=condition,proto3" json:"condition,omitempty"`
 	// The read does not wait for the check after a recovery.
 	IncludesUncheckedNames bool `protobuf:"varint,8,opt,name=includes_unchecked_names,json=includesUncheckedNames,proto3" json:"includes_unchecked_names,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The read is for the entries of a listing. Its condition, whose hashes include the directory, starts no watch of a name.
+	UsesRemovalHistory bool `protobuf:"varint,9,opt,name=uses_removal_history,json=usesRemovalHistory,proto3" json:"uses_removal_history,omitempty"`
+	// With uses_removal_history: the index of the condition was observed during this listing, so an inode that has lost its
+	// name since gets the attributes that it had just before, and the condition holds.
+	AcceptsFormerAttributes bool `protobuf:"varint,10,opt,name=accepts_former_attributes,json=acceptsFormerAttributes,proto3" json:"accepts_former_attributes,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
@@ -880,6 +885,20 @@ func (x *Read) GetCondition() *NameCondition {
 func (x *Read) GetIncludesUncheckedNames() bool {
 	if x != nil {
 		return x.IncludesUncheckedNames
+	}
+	return false
+}
+
+func (x *Read) GetUsesRemovalHistory() bool {
+	if x != nil {
+		return x.UsesRemovalHistory
+	}
+	return false
+}
+
+func (x *Read) GetAcceptsFormerAttributes() bool {
+	if x != nil {
+		return x.AcceptsFormerAttributes
 	}
 	return false
 }
@@ -990,7 +1009,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\x06layout\x18\b \x01(\fR\x06layout\x120\n" +
 	"\x14expected_change_time\x18\t \x01(\x10R\x12expectedChangeTime\x120\n" +
 	"\x14expected_modify_time\x18\n" +
-	" \x01(\x10R\x12expectedModifyTime\"\x9c\x02\n" +
+	" \x01(\x10R\x12expectedModifyTime\"\x8a\x03\n" +
 	"\x04Read\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.rangefs.ReadKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -999,7 +1018,10 @@ const file_namespace_proto_rawDesc = "" +
 	"\x0erequest_grants\x18\x05 \x01(\bR\rrequestGrants\x12\x16\n" +
 	"\x06inodes\x18\x06 \x03(\x06R\x06inodes\x124\n" +
 	"\tcondition\x18\a \x01(\v2\x16.rangefs.NameConditionR\tcondition\x128\n" +
-	"\x18includes_unchecked_names\x18\b \x01(\bR\x16includesUncheckedNames\"<\n" +
+	"\x18includes_unchecked_names\x18\b \x01(\bR\x16includesUncheckedNames\x120\n" +
+	"\x14uses_removal_history\x18\t \x01(\bR\x12usesRemovalHistory\x12:\n" +
+	"\x19accepts_former_attributes\x18\n" +
+	" \x01(\bR\x17acceptsFormerAttributes\"<\n" +
 	"\fDeletedInode\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\fR\x06layout*\x92\x03\n" +

@@ -166,6 +166,8 @@ func (m *Read) CloneVT() *Read {
 	r.RequestGrants = m.RequestGrants
 	r.Condition = m.Condition.CloneVT()
 	r.IncludesUncheckedNames = m.IncludesUncheckedNames
+	r.UsesRemovalHistory = m.UsesRemovalHistory
+	r.AcceptsFormerAttributes = m.AcceptsFormerAttributes
 	if rhs := m.Path; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -442,6 +444,12 @@ func (this *Read) EqualVT(that *Read) bool {
 		return false
 	}
 	if this.IncludesUncheckedNames != that.IncludesUncheckedNames {
+		return false
+	}
+	if this.UsesRemovalHistory != that.UsesRemovalHistory {
+		return false
+	}
+	if this.AcceptsFormerAttributes != that.AcceptsFormerAttributes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -945,6 +953,26 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsFormerAttributes {
+		i--
+		if m.AcceptsFormerAttributes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.UsesRemovalHistory {
+		i--
+		if m.UsesRemovalHistory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.IncludesUncheckedNames {
 		i--
 		if m.IncludesUncheckedNames {
@@ -1256,6 +1284,12 @@ func (m *Read) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IncludesUncheckedNames {
+		n += 2
+	}
+	if m.UsesRemovalHistory {
+		n += 2
+	}
+	if m.AcceptsFormerAttributes {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2738,6 +2772,46 @@ func (m *Read) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IncludesUncheckedNames = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsesRemovalHistory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UsesRemovalHistory = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsFormerAttributes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsFormerAttributes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

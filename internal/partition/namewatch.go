@@ -77,6 +77,7 @@ func (p *Partition) restoreNameWatches(state *pb.PartitionCheckpoint) {
 
 func (p *Partition) recordNameRemoval(step *pb.Step, index uint64) {
 	p.readWatches.recordRemoval(step, index)
+	p.recordFormerAttributes(step, index)
 	if p.mutationWatches.lastRemovalIndex != 0 {
 		p.mutationWatches.recordRemoval(step, index)
 	}

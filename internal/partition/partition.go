@@ -48,6 +48,8 @@ type Partition struct {
 	// mutationWatches is replicated. readWatches is local to the replica, and concurrent readers hold readWatchMutex.
 	mutationWatches, readWatches nameWatchTable
 	readWatchMutex               sync.Mutex
+	// removalHistory is nil unless listings use it. It is locked like readWatches.
+	removalHistory *removalHistory
 }
 
 // New returns a partition without a range.

@@ -23,11 +23,21 @@ func (v *View) Read(caller *pb.Credentials, read *pb.Read, response *pb.Response
 	if disposition := v.partition.CheckOwnership(read.Inode); disposition != Done {
 		return disposition
 	}
-	if !v.partition.checkReadCondition(read) {
+	var formerAttributes map[int][]byte
+	var isAccepted bool
+	if read.UsesRemovalHistory {
+		formerAttributes, isAccepted = v.partition.findFormerAttributes(read)
+	} else {
+		isAccepted = v.partition.checkReadCondition(read)
+	}
+	if !isAccepted {
 		response.Status = pb.Status_STATUS_INDIRECT
 		return Done
 	}
 	v.partition.tables.Read(v, caller, read, response)
+	if v.Disposition == Done {
+		setFormerAttributes(read, response, formerAttributes)
+	}
 	if read.Kind == pb.ReadKind_READ_KIND_GET_INDEX {
 		response.IntentIndex = v.partition.freeze.GetIndex()
 	}
