@@ -16,12 +16,12 @@ If the name appears after its lookup, CREATE opens the existing file. The kernel
 
 For a file that may be mapped for writing, CREATE fails with `ESTALE`, and the kernel resolves the path again.
 
-It does that once, so the program gets the error if the name vanishes and returns again. That is open: CREATE must return a size, and holds no lock against writes.
+It does that once, so the program got the error if the name vanished and returned again. That was [fixed later](bug-create-of-relinked-name-is-stale.md).
 
 ## Cost
 
-That error.
+A second walk of the path.
 
 ## Test
 
-`TestCreateOfRemotelyLinkedNameKeepsMappedWrites`, which failed 4 of 5 runs without the fix, and `TestKnownBugCreateOfRelinkedNameIsStale`.
+`TestCreateOfRemotelyLinkedNameKeepsMappedWrites`, which failed 4 of 5 runs without the fix.

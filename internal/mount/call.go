@@ -40,6 +40,7 @@ const (
 	opcodeFlush       = 25
 	opcodeInit        = 26
 	opcodeReleaseDir  = 29
+	opcodeCreate      = 35
 	opcodeInterrupt   = 36
 	opcodeBatchForget = 42
 	opcodeRename2     = 45

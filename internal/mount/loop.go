@@ -35,6 +35,8 @@ type requestLoop struct {
 	logger                    *slog.Logger
 	tuner                     processorTuner
 	resizes, attributeChanges resizeTable
+	// creations holds the requests of fillMappedEntry by their ids.
+	creations nodeMap[*resize]
 	// canMapDirectHandles is set if the kernel allows shared mappings with FOPEN_DIRECT_IO, as Linux 6.6 does.
 	canMapDirectHandles atomic.Bool
 
@@ -125,6 +127,9 @@ func (l *requestLoop) serveRequest(w *worker, stallTimer *time.Timer, write func
 	}
 	if started := l.attributeChanges.beginChange(header); started != nil {
 		defer l.attributeChanges.endChange(started, header.Opcode, w.reply)
+	}
+	if header.Opcode == opcodeCreate {
+		defer l.endCreation(header.Unique)
 	}
 	mayWait := l.mayWait(header)
 	if mayWait {

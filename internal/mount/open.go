@@ -131,7 +131,9 @@ func (f *fileSystem) openExisting(c call, in *fuse.CreateIn, name string, out *f
 	case entry.Attributes.Type() != inode.TypeFile:
 		return syscall.ESTALE // The kernel resolves the path again.
 	}
-	if file := f.files.find(entry.Inode); file != nil && file.wasWritable.Load() && file.hasCachedPages.Load() {
+	file := f.files.find(entry.Inode)
+	mayBeMapped := file != nil && file.wasWritable.Load() && file.hasCachedPages.Load()
+	if mayBeMapped && !c.mayOpenMappedFile() {
 		return syscall.ESTALE // The kernel would adopt the size in this reply even after a later write, and discard mapped bytes.
 	}
 	// The kernel makes no check after CREATE, and only it knows fs.protected_regular and every caller's groups.
@@ -146,11 +148,17 @@ func (f *fileSystem) openExisting(c call, in *fuse.CreateIn, name string, out *f
 		if err == nil && in.Flags&syscall.O_TRUNC != 0 {
 			attributes, err = f.setAttributes(c, entry.Inode, client.AttributeChange{Fields: client.FieldSize})
 		}
-		if err == nil {
+		if err == nil && !mayBeMapped {
 			f.fillCreatedEntry(c, &out.EntryOut, entry.Inode, &attributes)
 		}
 		return attributes, err
 	})
+	if err == nil && mayBeMapped {
+		if err = f.fillMappedEntry(c, in.Unique, f.files.find(entry.Inode), &out.EntryOut); err != nil {
+			go f.dropHandle(entry.Inode, 0)
+			out.OpenOut = fuse.OpenOut{}
+		}
+	}
 	return convertStale(err)
 }
 

@@ -17,6 +17,9 @@ type sizeLimit struct {
 	// change is nil unless the kernel may not have applied its reply, which has size.
 	change *resize
 	size   uint64
+	// creation and creationSize are the same for a CREATE. See fillMappedEntry.
+	creation     *resize
+	creationSize uint64
 }
 
 func (l *sizeLimit) recordVersion(attributes *client.Attributes) {
@@ -38,14 +41,21 @@ func (l *sizeLimit) limitSize(attributes *client.Attributes) (uint64, *resize) {
 	l.recordVersion(attributes)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.change != nil && l.size < attributes.Size {
+	return l.limitLocked(attributes.Size)
+}
+
+func (l *sizeLimit) limitLocked(size uint64) (limit uint64, change *resize) {
+	if limit = size; l.creation != nil && l.creationSize < size {
+		limit, change = l.creationSize, l.creation
+	}
+	if l.change != nil && l.size < size {
 		select {
 		case <-l.change.expired:
 		default:
-			return l.size, l.change
+			return min(limit, l.size), l.change
 		}
 	}
-	return attributes.Size, nil
+	return limit, change
 }
 
 // beginLimit returns the size for the reply to change, whose result is attributes. With mayShrink it is never a later,
@@ -76,6 +86,7 @@ func (f *fileSystem) equalizeKernelSize(c call, attributes *client.Attributes, i
 		return
 	}
 	attributes.Size = file.sizeLimit.beginLimit(change, attributes, mayShrink)
+	file.sizeLimit.waitForCreation()
 	switch {
 	case !file.hasPaddingBelow(attributes.Size):
 	case isTruncation: // The kernel blocks the write-back of that page until the reply.
@@ -88,6 +99,7 @@ func (f *fileSystem) equalizeKernelSize(c call, attributes *client.Attributes, i
 
 // waitForSizeLimit returns once the kernel may have the size of attributes.
 func (f *fileSystem) waitForSizeLimit(c call, file *openFile, attributes *client.Attributes) {
+	defer file.sizeLimit.waitForCreation()
 	_, change := file.sizeLimit.limitSize(attributes)
 	if change == nil {
 		return
