@@ -12,15 +12,21 @@ Without write permission on the directory it gave `EACCES`. Linux and the first 
 
 The target got an alias, so that the servers decide the rename. The kernel then saw two inodes, and checked the permissions.
 
-## Open
+## Failed attempt
 
-A fix gave the target no alias if both names were links of the file. It was undone: on two cores, its test still got `EACCES` once, for
-a reason that was not traced. Its two lookups were also not atomic, which could have given a false success.
+A fix gave the target no alias if both names were links of the file. It was undone, since its test still got `EACCES` now and then. If another
+thread had looked up another name of the file within a second, the source had an alias too, which protects the link count. The test's own `stat` was
+that lookup whenever its goroutine had changed threads. With such a thread added to the test, that fix fails every run. Its two lookups were also not atomic.
+
+## Fix
+
+The target gets the node of the source, alias or not, if two consecutive reads of the names show one inode with one change time.
+If that time changes between each of 100 reads, the servers decide as before.
 
 ## Cost
 
-None.
+At least two more reads in such a rename.
 
 ## Test
 
-`TestKnownBugRenameBetweenLinksNeedsWritePermission`.
+`TestRenameBetweenLinksOfOneFileNeedsNoWritePermission`.

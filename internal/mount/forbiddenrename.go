@@ -68,3 +68,28 @@ func (f *fileSystem) keepNodeOfSource(c call, lookup *lastLookup, former walkSte
 	}
 	return lookup.node.id != 0
 }
+
+// isRenameBetweenLinks reports whether source and lookup are the names of a rename, and were links of one file at one instant.
+// It reads them in turn until two reads have the same change time, which every move of a name changes.
+func (f *fileSystem) isRenameBetweenLinks(c call, source walkStep, lookup *lastLookup) bool {
+	if source.nodeID == 0 || source.number != lookup.number || lookup.attributes.LinkCount <= 1 {
+		return false
+	}
+	current, _ := c.readSystemCall()
+	if rename := current.readRename(c.threadID); rename == nil || rename.source.name != source.name || rename.target.name != lookup.name {
+		return false
+	}
+	var changeTime int64
+	for attempt := range maxRefusalAttempts {
+		step := [...]walkStep{source, lookup.getStep()}[attempt%2]
+		entry, err := f.root.LookupAt(c.ctx, step.parent, step.name)
+		if err != nil || entry.Inode != lookup.number {
+			break
+		}
+		if attempt > 0 && entry.Attributes.ChangeTime == changeTime {
+			return true
+		}
+		changeTime = entry.Attributes.ChangeTime
+	}
+	return false
+}

@@ -131,6 +131,9 @@ func (f *fileSystem) chooseDirectoryNode(c call, lookup *lastLookup) nodeReply {
 func (f *fileSystem) chooseFileNode(c call, lookup *lastLookup, isContended bool) (nodeID uint64) {
 	nodeID = lookup.number
 	other := c.thread.getOtherStep(lookup)
+	if f.isRenameBetweenLinks(c, other, lookup) {
+		return other.nodeID // For one node under both names, the kernel reports success before its permission check.
+	}
 	if isContended || nodeID == other.nodeID {
 		switch current, err := c.readSystemCall(); {
 		case isContended && current.kind == callLink:
