@@ -162,6 +162,9 @@ func (f *fileSystem) getNodeAttributes(c call, number uint64) (client.Attributes
 	if _, isDirectory := f.nodes.getStep(c.nodeID); isDirectory || number == inode.Root {
 		attributes, err := f.fetchDirectory(c, number)
 		if err == nil {
+			if err := f.checkPathAscent(c, &attributes); err != nil {
+				return attributes, err
+			}
 			err = f.checkForbiddenRename(c, &attributes)
 		}
 		return f.recoverAttributes(c, number, attributes, err)

@@ -48,14 +48,21 @@ func (f *fileSystem) Readlink(interrupt <-chan struct{}, header *fuse.InHeader) 
 	status = f.serve(interrupt, header, func(c call) error {
 		if lookup := &c.thread.lookup; lookup.number == header.NodeId && lookup.linkTarget != "" {
 			target = []byte(lookup.linkTarget)
-			return nil
+			return f.checkLinkAscent(c, lookup.linkTarget)
 		}
-		return f.applyToInode(c, header.NodeId, func(number uint64) error {
+		err := f.applyToInode(c, header.NodeId, func(number uint64) error {
 			text, err := f.readTarget(c, number)
 			target = []byte(text)
 			return err
 		})
+		if err != nil {
+			return err
+		}
+		return f.checkLinkAscent(c, string(target))
 	})
+	if !status.Ok() {
+		return nil, status // The kernel refuses an error with a payload.
+	}
 	return target, status
 }
 
@@ -124,6 +131,8 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
 		newParent := f.nodes.getNumber(in.Newdir)
 		source, target := f.threads.findNode(c, c.nodeID, oldName), f.threads.findNode(c, in.Newdir, newName)
+		defer f.nodes.beginRename(source)()
+		defer f.nodes.beginRename(target)()
 		c.caller = f.inferGroups(c, newParent, f.nodes.getNumber(source), f.nodes.getNumber(target))
 		rename := func(handle *client.FileSystem, expectedNumber, retainedNumber uint64) error {
 			err := handle.RenameAt(c.ctx, in.NodeId, oldName, newParent, newName, client.RenameOptions{

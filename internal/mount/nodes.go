@@ -48,6 +48,8 @@ type directoryNode struct {
 	leftAt map[uint64]time.Time
 	// moveCount counts the lookups that have changed parent.
 	moveCount uint64
+	// begunRenameCount and endedRenameCount count the RENAME requests that name the node.
+	begunRenameCount, endedRenameCount uint64
 	// isUncertain is set from a reply that makes the kernel move the dentry until the move is known to have succeeded.
 	isUncertain bool
 	// isTemporary is set if no program can refer to the node.

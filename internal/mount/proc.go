@@ -82,3 +82,17 @@ func isExitingAfterSignal(threadID uint32) bool {
 	signal := max(int(status.Signal()), status.ExitStatus()-signalExitBase)
 	return signal > 0 && uint64(terminationSignals)>>(signal-1)&1 != 0
 }
+
+// threadMount is a line of /proc/ID/mountinfo, in whose paths the kernel escapes white space and backslashes.
+type threadMount struct{ id, root, mountPoint string }
+
+func readThreadMounts(threadID uint32) (mounts []threadMount) {
+	const rootIndex, mountPointIndex = 3, 4
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/mountinfo", threadID))
+	for line := range strings.Lines(string(text)) {
+		if fields := strings.Split(line, " "); len(fields) > mountPointIndex {
+			mounts = append(mounts, threadMount{fields[0], fields[rootIndex], fields[mountPointIndex]})
+		}
+	}
+	return mounts
+}

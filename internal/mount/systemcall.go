@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -41,6 +42,7 @@ const (
 	amd64Open, amd64Rename, amd64Mkdir, amd64Creat, amd64Link    = 2, 82, 83, 85, 86
 	amd64Unlink, amd64Symlink, amd64Readlink, amd64Mknod         = 87, 88, 89, 133
 	amd64Access, amd64Rmdir, amd64Chmod, amd64Chown, amd64Lchown = 21, 84, 90, 92, 94
+	amd64Stat, amd64Lstat, amd64Utime, amd64Utimes               = 4, 6, 132, 235
 )
 
 // systemCall is the system call in which a thread waits.
@@ -186,6 +188,57 @@ func (s *systemCall) isRemoval() bool {
 func (s *systemCall) isChown() bool {
 	return s.number == unix.SYS_FCHOWN || s.number == unix.SYS_FCHOWNAT ||
 		runtime.GOARCH == "amd64" && (s.number == amd64Chown || s.number == amd64Lchown)
+}
+
+func (s *systemCall) isReadlink() bool {
+	return s.number == unix.SYS_READLINKAT || runtime.GOARCH == "amd64" && s.number == amd64Readlink
+}
+
+// listPathArguments returns the indexes of the paths that the call resolves. With hasDescriptors, a directory precedes each.
+func (s *systemCall) listPathArguments() (indexes []int, hasDescriptors bool) {
+	switch s.number {
+	case unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_READLINKAT, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_FCHMODAT, unix.SYS_FCHMODAT2,
+		unix.SYS_FCHOWNAT, unix.SYS_UTIMENSAT, unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_UNLINKAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_EXECVEAT:
+		return []int{1}, true
+	case unix.SYS_SYMLINKAT:
+		return []int{2}, true
+	case unix.SYS_LINKAT, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2:
+		return []int{1, 3}, true
+	case unix.SYS_CHDIR, unix.SYS_CHROOT, unix.SYS_EXECVE, unix.SYS_TRUNCATE, unix.SYS_STATFS, unix.SYS_GETXATTR, unix.SYS_LGETXATTR,
+		unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR, unix.SYS_REMOVEXATTR, unix.SYS_LREMOVEXATTR:
+		return []int{0}, false
+	case unix.SYS_INOTIFY_ADD_WATCH:
+		return []int{1}, false
+	}
+	if runtime.GOARCH != "amd64" {
+		return nil, false
+	}
+	switch s.number {
+	case amd64Open, amd64Creat, amd64Readlink, amd64Access, amd64Rmdir, amd64Chmod, amd64Chown, amd64Lchown, amd64Mkdir, amd64Mknod,
+		amd64Unlink, amd64Stat, amd64Lstat, amd64Utime, amd64Utimes:
+		return []int{0}, false
+	case amd64Symlink:
+		return []int{1}, false
+	case amd64Link, amd64Rename:
+		return []int{0, 1}, false
+	}
+	return nil, false
+}
+
+func (s *systemCall) readRelativePaths(threadID uint32) (paths []walkPath) {
+	return slices.DeleteFunc(s.readPaths(threadID), func(path walkPath) bool { return path.isAbsolute })
+}
+
+func (s *systemCall) readPaths(threadID uint32) (paths []walkPath) {
+	indexes, hasDescriptors := s.listPathArguments()
+	for _, index := range indexes {
+		descriptor := int32(unix.AT_FDCWD)
+		if hasDescriptors {
+			descriptor = int32(s.arguments[index-1])
+		}
+		paths = append(paths, parseWalkPath(threadID, descriptor, readPath(threadID, s.arguments[index])))
+	}
+	return paths
 }
 
 // readRename returns nil unless the system call is a rename.

@@ -1,0 +1,123 @@
+package mount
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/client"
+)
+
+// The kernel resolves ".." from its dentries, which keep the former parent of a working directory that another client has
+// moved. The mount refuses such a path. See journal/bug-dotdot-resolves-to-former-parent.md.
+
+// countAscents returns how many levels above its start the path leads, if it has no symbolic link.
+func (p *walkPath) countAscents() (ascentCount int) {
+	height := 0
+	for _, name := range append(slices.Clip(p.directories), p.name) {
+		if height--; name == ".." {
+			height += 2
+		}
+		ascentCount = max(ascentCount, height)
+	}
+	return ascentCount
+}
+
+// checkPathAscent precedes the reply to the GETATTR of a directory, which may be the permission check for "..".
+func (f *fileSystem) checkPathAscent(c call, attributes *client.Attributes) error {
+	if step, found := f.nodes.getStep(c.nodeID); !found || step.parent == attributes.Parent {
+		return nil
+	}
+	current, _ := c.readSystemCall()
+	for _, path := range current.readRelativePaths(c.threadID) {
+		if height, found := f.nodes.findHeight(c.nodeID, path.readStart()); found && height < path.countAscents() && f.hasFormerParent(c, c.nodeID, &path) {
+			return syscall.ESTALE
+		}
+	}
+	return nil
+}
+
+// checkLinkAscent is checkPathAscent for the target of the symbolic link of c.
+func (f *fileSystem) checkLinkAscent(c call, text string) error {
+	target, lookup := parseWalkPath(c.threadID, 0, text), &c.thread.lookup
+	if target.isAbsolute || target.countAscents() == 0 || lookup.node.id != c.nodeID {
+		return nil
+	}
+	current, _ := c.readSystemCall()
+	steps := f.nodes.listStepsToRoot(lookup.parentID)
+	for _, path := range current.readRelativePaths(c.threadID) {
+		if current.isReadlink() && (path.name == lookup.name || path.name == "") {
+			continue
+		}
+		start := path.readStart()
+		for _, step := range steps[:min(len(steps), target.countAscents())] {
+			// The call itself has looked up the directories below its start.
+			if _, found := f.nodes.findHeight(step.nodeID, start); found && f.hasFormerParent(c, step.nodeID, &path) {
+				return syscall.ESTALE
+			}
+		}
+	}
+	return nil
+}
+
+// hasFormerParent reports whether ".." in nodeID, which is at or above the start of path, certainly leads to a former parent.
+func (f *fileSystem) hasFormerParent(c call, nodeID uint64, path *walkPath) bool {
+	version, isStable := f.nodes.getParentVersion(nodeID)
+	step, _ := f.nodes.getStep(nodeID)
+	attributes, _, err := f.root.PeekDirectory(c.ctx, step.number)
+	if later, _ := f.nodes.getParentVersion(nodeID); err != nil || attributes.Parent == step.parent || !isStable || later != version {
+		return false
+	}
+	// The root of a process or of a bind mount does not use the parent of its dentry.
+	var start unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path.getStartLink(), unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &start) != nil ||
+		unix.Mkdev(start.Dev_major, start.Dev_minor) != f.device.Load() || f.isPathOf(fmt.Sprintf("/proc/%d/root", c.threadID), step.number) {
+		return false
+	}
+	return !slices.ContainsFunc(readThreadMounts(c.threadID), func(mount threadMount) bool {
+		return mount.id == fmt.Sprint(start.Mnt_id) && strings.Count(strings.TrimSuffix(mount.root, "/"), "/") >= len(f.nodes.listStepsToRoot(nodeID))
+	})
+}
+
+// findHeight returns how many levels the kernel has ancestorID above a node of the directory number.
+func (t *nodeTable) findHeight(ancestorID, number uint64) (height int, found bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, node := range t.byNumber[number] {
+		for height = 0; node != nil && height < len(t.byNodeID); node, height = t.byNodeID[node.parent], height+1 {
+			if node.id == ancestorID {
+				return height, true
+			}
+		}
+	}
+	return 0, false
+}
+
+// getParentVersion returns a number that each move of nodeID increases. isStable is false while this mount renames it.
+func (t *nodeTable) getParentVersion(nodeID uint64) (version uint64, isStable bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if node := t.byNodeID[nodeID]; node != nil {
+		return node.moveCount + node.begunRenameCount, node.begunRenameCount == node.endedRenameCount
+	}
+	return 0, false
+}
+
+// beginRename returns the function that ends a rename of nodeID. It ignores a node that is not a directory.
+func (t *nodeTable) beginRename(nodeID uint64) (endRename func()) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	node := t.byNodeID[nodeID]
+	if node == nil {
+		return func() {}
+	}
+	node.begunRenameCount++
+	return func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		node.endedRenameCount++
+	}
+}

@@ -1,0 +1,66 @@
+package mount
+
+import (
+	"errors"
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
+)
+
+func TestDotDotDoesNotReachFormerParent(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	m := f.mount()
+	runScript(t, `cd "$1"; mkdir -p old/work/sub new; touch old/x new/x old/work/x; ln -s ../x old/work/link`, m.Directory)
+	work, sub := int(openFile(t, m.Path("old/work"), os.O_RDONLY).Fd()), int(openFile(t, m.Path("old/work/sub"), os.O_RDONLY).Fd())
+	require.NoError(t, f.openFileSystem().Rename(t.Context(), "old/work", "new/work"))
+	var status unix.Stat_t
+	for _, path := range []string{"..", "../x", "sub/../../x", "link"} {
+		require.ErrorIs(t, unix.Fstatat(work, path, &status, 0), syscall.ESTALE, path)
+		require.ErrorIs(t, unix.Fstatat(sub, "../"+path, &status, 0), syscall.ESTALE, path)
+	}
+	require.ErrorIs(t, unix.Unlinkat(work, "../x", 0), syscall.ESTALE)
+	require.ErrorIs(t, unix.Renameat(work, "x", work, "../x"), syscall.ESTALE)
+	_, err := unix.Readlinkat(work, "link", make([]byte, 16))
+	require.NoError(t, errors.Join(err, unix.Fstatat(work, "link", &status, unix.AT_SYMLINK_NOFOLLOW), unix.Fstat(work, &status),
+		unix.Fstatat(work, "sub/../x", &status, 0), unix.Fstatat(sub, "../x", &status, 0), unix.Symlinkat("../x", work, "second")))
+
+	expected := getStatus(t, m.Path("new/work/../x")).Ino // This lookup moves the dentry.
+	require.NoError(t, unix.Fstatat(work, "../x", &status, 0))
+	require.Equal(t, expected, status.Ino)
+}
+
+func TestDotDotLeavesMovedBindMount(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	runScript(t, `mkdir -p "$1/old/work" "$1/new" "$3/bound"; touch "$3/outside"
+		unshare -m sh -ec 'mount --bind "$1/old/work" "$3/bound"; cd "$3/bound"; mv "$2/old/work" "$2/new"; cat ../outside' sh "$@"`,
+		f.mount().Directory, f.mount().Directory, t.TempDir())
+}
+
+func TestDotDotSucceedsBesideRenamesOfTheSameMount(t *testing.T) {
+	m := startFixture(t).mount()
+	runScript(t, `cd "$1"; mkdir -p old/work new; touch old/x new/x`, m.Directory)
+	work := int(openFile(t, m.Path("old/work"), os.O_RDONLY).Fd())
+	statSibling := func() error { return unix.Fstatat(work, "../x", &unix.Stat_t{}, 0) }
+	defer startLoops(t, statSibling, statSibling)()
+	for range 50 {
+		require.NoError(t, errors.Join(unix.Rename(m.Path("old/work"), m.Path("new/work")), unix.Rename(m.Path("new/work"), m.Path("old/work"))))
+	}
+}
+
+func TestKnownBugDotDotOfMovedDirectoryMissesNewParent(t *testing.T) {
+	f := startFixture(t)
+	m, invisible := f.mount(), f.mountInPIDNamespace()
+	runScript(t, `cd "$1"; mkdir -p old/work new; touch new/x`, m.Directory)
+	directories := []*os.File{openFile(t, m.Path("old/work"), os.O_RDONLY), openFile(t, invisible.Path("old/work"), os.O_RDONLY)}
+	require.NoError(t, f.openFileSystem().Rename(t.Context(), "old/work", "new/work"))
+	for _, directory := range directories {
+		knownbug.ExpectFailure(t, "dotdot-resolves-to-former-parent", unix.Fstatat(int(directory.Fd()), "../x", &unix.Stat_t{}, 0))
+	}
+}
