@@ -30,6 +30,8 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 		var name string
 		if c.thread.lookup.number == in.NodeId {
 			name = c.thread.lookup.name
+		} else if c.threadID == 0 { // Another caller's lookup may have replaced that state.
+			name = f.latestNames.get(in.NodeId).name
 		}
 		return f.openInode(c, in.NodeId, name, in.Flags, out, func() (client.Attributes, error) {
 			attributes, err := f.getAttributes(c, in.NodeId)

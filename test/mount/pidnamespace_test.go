@@ -157,3 +157,15 @@ func TestKnownBugAnySignalInterruptsOutsideThePIDNamespace(t *testing.T) {
 	_, err := makeDirectoryInOutage(t, "15s")
 	knownbug.ExpectFailure(t, "any-signal-interrupts-invisible-caller", ignoreErrnos(err, syscall.ETIMEDOUT))
 }
+
+func TestInvisibleOpenAfterOtherLookupIsNoSQLiteIndex(t *testing.T) {
+	f := startFixture(t)
+	writeFile(t, f.mount().Path("file"), "")
+	for range 2 {
+		m := f.mountInPIDNamespace()
+		original := openFile(t, m.Path("file"), unix.O_PATH)
+		require.ErrorIs(t, unix.Access(m.Path("other"), unix.F_OK), unix.ENOENT)
+		file := openFile(t, fmt.Sprint("/proc/self/fd/", original.Fd()), os.O_RDWR)
+		require.NoError(t, setRangeLock(file, unix.F_OFD_SETLK, unix.F_RDLCK, 128, 1))
+	}
+}
