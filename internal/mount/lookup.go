@@ -89,17 +89,37 @@ func (f *fileSystem) removesLinkOfWrittenFile(c call, lookup *lastLookup) bool {
 		return false
 	}
 	// An alias makes the kernel discard the dentry, which a call that it refuses must keep.
-	if parent, _ := f.lastSeen.get(lookup.parent); c.caller.checkPermission(&parent, inode.PermissionWrite) != nil ||
-		parent.Mode&syscall.S_ISVTX != 0 && !slices.Contains([]uint32{0, parent.UID, lookup.attributes.UID}, c.caller.identity.Uid) {
+	if !f.mayRemoveName(c, lookup.parent, lookup.attributes.UID) {
 		return false
 	}
 	current, _ := c.readSystemCall()
 	if rename := current.readRename(c.threadID); rename != nil {
 		source := c.thread.getOtherStep(lookup)
 		return rename.flags == 0 && rename.target.name == lookup.name && rename.source.name == source.name &&
-			!source.isDirectory() && !rename.source.hasTrailingSlash && !rename.target.hasTrailingSlash
+			!source.isDirectory() && !rename.source.hasTrailingSlash && !rename.target.hasTrailingSlash &&
+			f.mayMoveSource(c, source) && !mayBeMountPoint(c.threadID, lookup.name)
 	}
-	return current.kind == callUnlink
+	if current.kind != callUnlink || current.number == unix.SYS_UNLINKAT && current.arguments[2]&unix.AT_REMOVEDIR != 0 {
+		return false
+	}
+	path := current.readPaths(c.threadID)[0]
+	return path.name == lookup.name && !path.hasTrailingSlash && !mayBeMountPoint(c.threadID, lookup.name)
+}
+
+// mayRemoveName reports whether the last seen attributes of directory let the caller remove a name of a file of ownerUID.
+func (f *fileSystem) mayRemoveName(c call, directory uint64, ownerUID uint32) bool {
+	parent, _ := f.lastSeen.get(directory)
+	return c.caller.checkPermission(&parent, inode.PermissionWrite) == nil &&
+		(parent.Mode&syscall.S_ISVTX == 0 || slices.Contains([]uint32{0, parent.UID, ownerUID}, c.caller.identity.Uid))
+}
+
+// mayMoveSource is mayRemoveName for the source of a rename. It reads the owner only if that can matter.
+func (f *fileSystem) mayMoveSource(c call, source walkStep) bool {
+	if f.mayRemoveName(c, source.parent, 0) {
+		return true
+	}
+	info, err := f.root.LstatAt(c.ctx, source.number, "")
+	return err == nil && f.mayRemoveName(c, source.parent, info.Attributes.UID)
 }
 
 // chooseDirectoryNode returns the node for the lookup of a directory.

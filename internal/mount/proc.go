@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -95,4 +96,12 @@ func readThreadMounts(threadID uint32) (mounts []threadMount) {
 		}
 	}
 	return mounts
+}
+
+var mountPathEscaper = strings.NewReplacer(" ", `\040`, "\t", `\011`, "\n", `\012`, `\`, `\134`)
+
+// mayBeMountPoint reports whether the last component of any mount point of a thread is name.
+func mayBeMountPoint(threadID uint32, name string) bool {
+	suffix := "/" + mountPathEscaper.Replace(name)
+	return slices.ContainsFunc(readThreadMounts(threadID), func(mount threadMount) bool { return strings.HasSuffix(mount.mountPoint, suffix) })
 }

@@ -132,3 +132,22 @@ func TestRefusedRemovalKeepsDentryOfWrittenFile(t *testing.T) {
 	}
 	require.Equal(t, file.Name(), readDescriptorPath(t, file))
 }
+
+func TestRemovalRefusedForItsArgumentsKeepsDentryOfWrittenFile(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	m := f.mount()
+	runScript(t, `cd "$1"; mkdir -m 777 shared; mkdir -m 1777 sticky; touch source sticky/source shared/file "a b"; ln shared/file link; ln "a b" c`, f.mount().Directory)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	file := openFile(t, m.Path("shared/file"), os.O_WRONLY)
+	require.ErrorIs(t, unix.Unlink(file.Name()+"/"), syscall.ENOTDIR)
+	require.ErrorIs(t, unix.Unlink(file.Name()+"/child"), syscall.ENOTDIR)
+	require.ErrorIs(t, unix.Unlinkat(unix.AT_FDCWD, file.Name(), unix.AT_REMOVEDIR), syscall.ENOTDIR)
+	runAs(t, otherID, otherID, nil, func() {
+		require.ErrorIs(t, unix.Rename(m.Path("source"), file.Name()), syscall.EACCES)
+		require.ErrorIs(t, unix.Rename(m.Path("sticky/source"), file.Name()), syscall.EPERM)
+	})
+	require.Equal(t, file.Name(), readDescriptorPath(t, file))
+	runScript(t, `exec unshare --mount sh -ec 'exec 3>"$1"; mount --bind "$2" "$1"; ! unlink "$1"' sh "$@"`, m.Path("a b"), m.Path("source"))
+}
