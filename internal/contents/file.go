@@ -105,11 +105,21 @@ func (f *File) FindExtent(offset uint64, whence int) (uint64, error) {
 // IsZero reports whether every byte of tested is zero.
 func (f *File) IsZero(tested client.ByteRange) (bool, error) {
 	const chunkSize = 64 << 10
-	for offset := tested.Start; offset < tested.End; offset += chunkSize {
+	for offset := tested.Start; offset < tested.End; {
 		chunk := make([]byte, min(chunkSize, tested.End-offset))
 		if _, err := f.ReadAt(chunk, offset); err != nil || bytes.Count(chunk, []byte{0}) < len(chunk) {
 			return false, err
 		}
+		if offset += chunkSize; offset >= tested.End {
+			break
+		}
+		dataOffset, err := f.FindExtent(offset, unix.SEEK_DATA)
+		if errors.Is(err, syscall.ENXIO) { // Only a hole follows.
+			break
+		} else if err != nil {
+			return false, err
+		}
+		offset = dataOffset
 	}
 	return true, nil
 }
