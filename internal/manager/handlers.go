@@ -53,6 +53,9 @@ func handleOnLeader[Request any, Pointer interface {
 	rpc.Decodable
 }, Result rpc.Message](m *manager, method pb.ManagerMethod, allowed []rpc.Role, handler func(context.Context, *rpc.Peer, Pointer) (Result, error)) {
 	rpc.HandleCall(m.node.Server, rpc.Method(method), allowed, func(ctx context.Context, peer *rpc.Peer, request Pointer) (*pb.ManagerReply, error) {
+		if m.isRebuilding.Load() {
+			return m.newErrorReply(errNotLeader), nil
+		}
 		return m.serveOnLeader(ctx, func(ctx context.Context) (rpc.Message, error) { return handler(ctx, peer, request) }), nil
 	})
 }

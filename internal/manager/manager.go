@@ -73,6 +73,8 @@ type manager struct {
 	// heartbeats is a semaphore for the goroutines that handle the servers' heartbeats.
 	heartbeats   chan struct{}
 	requestCount atomic.Uint64
+	// isRebuilding is true while the state may still be the empty one from before a rebuild.
+	isRebuilding atomic.Bool
 
 	// mutex guards the fields below and the controller. It is never held across a call that may run
 	// the Raft group.
@@ -118,6 +120,7 @@ func serveNode(ctx context.Context, n *node.Node, config Config) error {
 	}
 	usage.Register(n, m.host, m.requestCount.Load)
 	tasks, ctx := errgroup.WithContext(ctx)
+	m.isRebuilding.Store(len(config.RebuildFrom) > 0 || m.bootstrap.GetIsRebuild())
 	m.registerHandlers(ctx)
 	defer m.waitForHeartbeats()
 	if err := m.host.Start(); err != nil {
@@ -129,6 +132,7 @@ func serveNode(ctx context.Context, n *node.Node, config Config) error {
 	if err := m.finishRebuild(ctx); err != nil {
 		return err
 	}
+	m.isRebuilding.Store(false)
 	n.SetHandover(func(ctx context.Context) {
 		m.host.HandOverLeaderships(ctx, func(ctx context.Context, group *multiraft.Group, replicaID uint64) error {
 			return group.TransferLeadership(ctx, replicaID, nil)
