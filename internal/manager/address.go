@@ -2,6 +2,7 @@ package manager
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/admin"
@@ -12,9 +13,10 @@ import (
 // addressCheckTimeout is below the transport's own timeout of a dial, whose error looks like any other failure.
 const addressCheckTimeout = 1900 * time.Millisecond
 
-// registerServer commits the record of sender. It can outlast the heartbeat that asks for it, so that a slow handshake
+// registerServer commits the record of a heartbeat's sender. It can outlast the heartbeat that asks for it, so that a slow handshake
 // only delays the registration to the next one. A manager that forwards a heartbeat has checked the address.
-func (m *manager) registerServer(runContext context.Context, conn connection, sender *pb.ServerRecord) error {
+func (m *manager) registerServer(runContext context.Context, conn connection, heartbeat *pb.ServerHeartbeat) error {
+	sender := heartbeat.Server
 	if _, isForwarded := conn.(forwardedConnection); !isForwarded {
 		if err := m.checkAdvertiseAddress(runContext, sender); err != nil {
 			return err
@@ -22,7 +24,21 @@ func (m *manager) registerServer(runContext context.Context, conn connection, se
 	}
 	ctx, cancel := context.WithTimeout(runContext, requestTimeout)
 	defer cancel()
-	return m.commitCommands(ctx, &pb.ManagerCommand{Operation: &pb.ManagerCommand_RegisterServer{RegisterServer: sender}})
+	commands := []*pb.ManagerCommand{{Operation: &pb.ManagerCommand_RegisterServer{RegisterServer: sender}}}
+	if m.hasQuarantinedDrainedStore(heartbeat) {
+		commands = append(commands, &pb.ManagerCommand{Operation: &pb.ManagerCommand_SetServerState{
+			SetServerState: &pb.ServerStateChange{StoreId: sender.StoreId, State: pb.ServerState_SERVER_STATE_DRAINING}}})
+	}
+	return m.commitCommands(ctx, commands...)
+}
+
+// hasQuarantinedDrainedStore reports whether the sender's new store is in the data directory of one that must get no replica.
+func (m *manager) hasQuarantinedDrainedStore(heartbeat *pb.ServerHeartbeat) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	holder := m.state.ServersByName[heartbeat.Server.Name]
+	return holder != nil && holder.Record.State != pb.ServerState_SERVER_STATE_ACTIVE &&
+		slices.Contains(heartbeat.QuarantinedStoreIds, holder.Record.StoreId)
 }
 
 // checkAdvertiseAddress refuses a registration if a connection to the sender's address fails or reaches another store.

@@ -88,7 +88,7 @@ func (m *manager) handleServerHeartbeat(ctx context.Context, conn connection, se
 		if err != nil || result != nil {
 			return result, err
 		}
-		if err := m.registerServer(ctx, conn, heartbeat.Server); err != nil {
+		if err := m.registerServer(ctx, conn, heartbeat); err != nil {
 			return nil, err
 		}
 		m.node.Logger.Info("server registered", "server", heartbeat.Server.Name, "address", heartbeat.Server.Address, "store_id", heartbeat.Server.StoreId)

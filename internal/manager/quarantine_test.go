@@ -2,6 +2,7 @@ package manager_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -14,6 +15,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
 	"github.com/mulberry-render-works/rangefs/internal/health"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
 func TestStatusNamesNodesWithQuarantinedStores(t *testing.T) {
@@ -68,5 +70,26 @@ func TestQuarantinedFilesDoNotBlockTheRepair(t *testing.T) {
 			return len(problems) == 0
 		})
 		requireInodes(t, fileSystem, inodes)
+	})
+}
+
+func TestDrainOutlastsAQuarantine(t *testing.T) {
+	runCluster(t, testcluster.Config{ServerCount: 6}, func(t *testing.T, c cluster) {
+		c.createFileSystem("show", client.FileSystemOptions{})
+		c.waitUntilSettled(time.Minute)
+		node := c.Servers()[0]
+		require.NoError(t, c.Admin.DrainServer(t.Context(), node.Name))
+		node.Kill()
+		require.NoError(t, node.Disk.RemoveAll("/data/store/wal"))
+		getServer := func() *pb.ServerInfo {
+			servers := c.listServers().Servers
+			return servers[slices.IndexFunc(servers, func(server *pb.ServerInfo) bool {
+				return server.Name == node.Name && server.State != pb.ServerState_SERVER_STATE_REPLACED
+			})]
+		}
+		formerStoreID := getServer().StoreId
+		node.Start()
+		c.waitUntil(time.Minute, "the new store is live", func() bool { return getServer().StoreId != formerStoreID && getServer().IsLive })
+		require.Equal(t, pb.ServerState_SERVER_STATE_DRAINING, getServer().State)
 	})
 }
