@@ -10,13 +10,21 @@ After the mount has paused for 90 s, `fchmod` of such an unlinked file, and an `
 
 ## Cause
 
-The mount [copies the inode](bug-paused-mount-loses-unlinked-file.md) only of a file that it has opened for writing.
+The mount [copied the inode](bug-paused-mount-loses-unlinked-file.md) only of a file that it had opened for writing.
 
-## Attempts
+## Fix
 
-Open, and no fix was tried. The copy needs a content file, so the removal of a never-written file that is only being read would have to
-create one and commit a layout.
+The mount copies the inode of every open file that it unlinks. A copy without a content file is valid while no mount has stored bytes for it.
+
+## Open
+
+A never-written file that is reopened for writing after the expiry gives `ESTALE`. Its removal would have to commit a layout, after which the descriptors
+of other mounts, which have no content file open, could give `ESTALE` without any pause.
+
+## Cost
+
+Two more reads in the removal of a file that is open only for reading.
 
 ## Test
 
-`TestKnownBugCopyOfExpiredInodeIsIncomplete`.
+`TestPausedMountKeepsUnlinkedFiles`, `TestKnownBugCopyOfExpiredInodeIsIncomplete`.

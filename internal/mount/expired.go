@@ -40,11 +40,14 @@ func (f *fileSystem) removeLastLink(ctx context.Context, file *openFile, hasXatt
 
 // copyInode precedes the removal of the last name of a locked, open file. It reports only a timeout.
 func (f *fileSystem) copyInode(ctx context.Context, file *openFile) error {
-	if f.store == nil || !file.hadWriter.Load() {
+	if f.store == nil {
 		return nil
 	}
 	var discarded client.ByteRange
-	_, err := f.ensureContents(ctx, file)
+	var err error
+	if file.hadWriter.Load() {
+		_, err = f.ensureContents(ctx, file)
+	}
 	if err == nil {
 		discarded, err = f.root.GetDiscarded(ctx, file.number)
 	}
@@ -117,7 +120,10 @@ func (t *fileTable) isRetained(number uint64) bool {
 
 func (file *openFile) updateCopy(attributes client.Attributes) {
 	if file.inodeCopy != nil {
-		storedSize, _ := file.contents.Load().GetSize() // A failure only weakens the test for a truncation in ignoreExpiry.
+		var storedSize uint64
+		if content := file.contents.Load(); content != nil {
+			storedSize, _ = content.GetSize() // A failure only weakens the test for a truncation in ignoreExpiry.
+		}
 		file.inodeCopy = newInodeCopy(attributes, storedSize)
 	}
 }
@@ -136,8 +142,12 @@ func (f *fileSystem) ignoreExpiry(ctx context.Context, file *openFile, err error
 	if last := file.lastAttributes.Load(); last != nil && last.ChangeTime > file.inodeCopy.attributes.ChangeTime {
 		file.inodeCopy = newInodeCopy(*last, file.inodeCopy.storedSize)
 	}
-	storedSize, sizeError := file.contents.Load().GetSize()
-	if sizeError != nil || storedSize < max(file.inodeCopy.storedSize, file.writtenEnd) || storedSize > max(file.inodeCopy.attributes.Size, file.writtenEnd) {
+	if content := file.contents.Load(); content == nil {
+		if file.inodeCopy.attributes.HasLayout || !f.store.IsUnwritten(file.number) {
+			return err
+		}
+	} else if storedSize, sizeError := content.GetSize(); sizeError != nil ||
+		storedSize < max(file.inodeCopy.storedSize, file.writtenEnd) || storedSize > max(file.inodeCopy.attributes.Size, file.writtenEnd) {
 		return err
 	}
 	_, _, err = f.root.PeekDirectory(ctx, client.RootInode)

@@ -73,7 +73,7 @@ type openFile struct {
 	// lock guards the fields below. It is a channel so that a wait for it can be interrupted.
 	lock        chan struct{}
 	handleCount int
-	// inodeCopy is nil unless this mount has removed the last name, and contents is open.
+	// inodeCopy is nil unless this mount has removed the last name.
 	inodeCopy *inodeCopy
 	// xattrCopy is nil unless this mount has removed the last name.
 	xattrCopy map[string][]byte

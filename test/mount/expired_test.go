@@ -49,8 +49,10 @@ func TestPausedMountKeepsUnlinkedFiles(t *testing.T) {
 	empty, dirty, sparse, shrunk, shared := create("empty", os.O_APPEND), create("dirty", 0), create("sparse", 0), create("shrunk", 0), create("shared", 0)
 	remote := openFile(t, other.Path("shared"), os.O_WRONLY|os.O_SYNC)
 	readOnly := openFile(t, m.Path("read-only"), os.O_CREATE|os.O_RDONLY)
+	writeFile(t, other.Path("input"), "text")
+	input := openFile(t, m.Path("input"), os.O_RDONLY)
 	var numbers []uint64
-	for _, file := range []*os.File{empty, dirty, sparse, shrunk, shared, readOnly} {
+	for _, file := range []*os.File{empty, dirty, sparse, shrunk, shared, readOnly, input} {
 		if file == dirty || file == readOnly {
 			require.NoError(t, errors.Join(unix.Setxattr(file.Name(), "user.kept", []byte("value"), 0), unix.Setxattr(file.Name(), "user.removed", nil, 0)))
 		}
@@ -100,8 +102,15 @@ func TestPausedMountKeepsUnlinkedFiles(t *testing.T) {
 		require.NoError(t, errors.Join(unix.Fsetxattr(descriptor, "user.new", []byte("later"), 0), unix.Fremovexattr(descriptor, "user.kept")))
 		require.Equal(t, map[string]string{"user.new": "later"}, readXattrs(t, file))
 	}
+	for file, expected := range map[*os.File]string{readOnly: "", input: "text"} {
+		require.NoError(t, file.Chmod(0o600))
+		require.EqualValues(t, syscall.S_IFREG|0o600, getOpenStatus(t, file).Mode)
+		data, err := os.ReadFile(fmt.Sprintf("/proc/self/fd/%d", file.Fd()))
+		require.NoError(t, err)
+		require.Equal(t, expected, string(data))
+	}
 
-	require.NoError(t, errors.Join(readOnly.Close(), empty.Close(), sparse.Close(), shrunk.Close(), shared.Close(), remote.Close()))
+	require.NoError(t, errors.Join(input.Close(), readOnly.Close(), empty.Close(), sparse.Close(), shrunk.Close(), shared.Close(), remote.Close()))
 	harness.WaitUntil(t, "the closed files are reclaimed", func() bool { return len(f.listContentFiles()) == 1 })
 	f.RequireSuccess("fs", "delete", fileSystemName, "--yes")
 	harness.WaitUntil(t, "a write fails with ESTALE", func() bool {
@@ -137,6 +146,5 @@ func TestKnownBugCopyOfExpiredInodeIsIncomplete(t *testing.T) {
 		violation = fmt.Errorf("user.name is %q after another mount set it to \"later\"", value)
 	}
 	knownbug.ExpectFailure(t, "expired-file-has-former-xattrs", violation)
-	_, reopenError := os.ReadFile(fmt.Sprintf("/proc/self/fd/%d", file.Fd()))
-	knownbug.ExpectFailure(t, "expired-read-only-file-is-stale", errors.Join(file.Chmod(0o600), reopenError))
+	knownbug.ExpectFailure(t, "expired-read-only-file-is-stale", os.WriteFile(fmt.Sprintf("/proc/self/fd/%d", file.Fd()), []byte("text"), 0))
 }
