@@ -256,7 +256,16 @@ func (f *fileSystem) releaseRetained(ctx context.Context, file *openFile) error 
 func (f *fileSystem) pinFile(ctx context.Context, number uint64, duration time.Duration) error {
 	err := f.addHandle(ctx, number)
 	if err == nil {
-		time.AfterFunc(duration, func() { f.dropHandle(number, 0) })
+		if f.store != nil {
+			f.store.Pin(number)
+		}
+		go func() {
+			const intervalCount = 10 // A pause of this process ends only one.
+			for range intervalCount {
+				time.Sleep(duration / intervalCount)
+			}
+			f.dropHandle(number, 0)
+		}()
 	}
 	return err
 }
