@@ -14,21 +14,22 @@ The kernel adopts the size in a SETATTR or LINK reply when its caller wakes, eve
 
 ## Fix
 
-Before a lock or a `stat` raises the kernel's size, it waits until that caller has run. Like the [other such waits](mount-kernel-races.md), that
-ends 2 s after the reply. A caller outside the mount's PID namespace cannot be observed, but holds the kernel's lock of the inode until it has
+Before a lock or a `stat` raises the kernel's size, it waits until that caller has run. At first that ended 2 s after the reply, like the
+[other such waits](mount-kernel-races.md), and a caller that got no processor for that long restored the former size. It now has no bound. A caller outside the mount's PID namespace cannot be observed, but holds the kernel's lock of the inode until it has
 applied the reply. So the mount opens that inode [through its own mount point](bug-kernel-size-misses-truncation.md), and makes a call that takes
 the lock and fails.
 
 ## Cost
 
-Such a lock or `stat` can wait for two of those calls, and a scheduler tick each. A call from outside the PID namespace that itself holds the lock
+Such a lock or `stat` can wait for two of those calls, and a scheduler tick each, however long their callers need for that. A call from outside the PID namespace that itself holds the lock
 of that inode or of the root, such as `fsetxattr`, waits for the rest of the 2 s if another mount has changed the size meanwhile.
 
 ## Test
 
-`TestLockKeepsSizeBesideAttributeChanges`, `TestLockKeepsSizeBesideInvisibleAttributeChanges`.
+`TestLockKeepsSizeBesideAttributeChanges`, `TestLockKeepsSizeBesideInvisibleAttributeChanges`,
+`TestLockKeepsSizeBesideStarvedTruncation`, which failed 2 of 3 runs with the bound.
 
 ## What remains
 
-A caller that gets no processor for 2 s still restores the former size: `TestKnownBugStarvedCallerRestoresFormerSize`, in 2 of 5 runs. Without
-the bound, the calls just named would deadlock, since their GETATTR equals that of a `stat`.
+Outside the PID namespace the bound of 2 s stays: `TestKnownBugStarvedCallerRestoresFormerSize`, in 2 of 5 runs. Without it, the calls just named
+would deadlock, since their GETATTR equals that of a `stat`. An [attempt](bug-setxattr-waits-for-own-lock.md) to get the lock ahead of them failed.

@@ -16,7 +16,7 @@ import (
 type resize struct {
 	nodeID   uint64
 	threadID uint32
-	// replied is closed when the kernel has the reply, and expired once it has applied it, or after maxReplyDelay more.
+	// replied is closed when the kernel has the reply, and expired once no request needs to wait for its caller.
 	replied, expired chan struct{}
 	expireOnce       sync.Once
 	// repliedSize is valid once replied is closed. It is nil after a failure.
@@ -67,7 +67,7 @@ func (t *resizeTable) beginChange(header *fuse.InHeader) *resize {
 // recordWrite follows the arrival of a request whose caller has taken the inode's lock after the last change. It ends the
 // waits for that lock, since the request may itself wait for one of them.
 func (t *resizeTable) recordWrite(nodeID uint64) {
-	if last, found := t.get(nodeID); found && last.threadID == 0 {
+	if last, found := t.get(nodeID); found {
 		t.expireChange(last)
 	}
 }
@@ -86,7 +86,14 @@ func (t *resizeTable) endChange(started *resize, opcode uint32, reply []byte) {
 	default:
 		started.repliedSize = new((*fuse.AttrOut)(body).Size)
 	}
-	t.end(started)
+	close(started.replied)
+	time.AfterFunc(maxReplyDelay, func() {
+		// A caller that gets no processor applies its reply later than maxReplyDelay.
+		if current, _ := t.get(started.nodeID); current == started {
+			waitUntilScheduled(started.threadID, started.expired)
+		}
+		t.expireChange(started)
+	})
 }
 
 func (t *resizeTable) end(started *resize) {
@@ -136,8 +143,17 @@ func (r *resize) waitForThread(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	waitUntilScheduled(r.threadID, r.expired)
-	return nil
+	scheduled := make(chan struct{})
+	go func() {
+		defer close(scheduled)
+		waitUntilScheduled(r.threadID, r.expired)
+	}()
+	select {
+	case <-scheduled:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func waitUntilScheduled(threadID uint32, expired <-chan struct{}) {

@@ -165,14 +165,32 @@ func runOnProcessor(t *testing.T, arguments ...string) func() error {
 	}
 }
 
-func TestKnownBugStarvedCallerRestoresFormerSize(t *testing.T) {
+func TestLockKeepsSizeBesideStarvedTruncation(t *testing.T) {
 	f := startSerialFixture(t)
-	file, otherPath := openFile(t, f.mount().Path("file"), os.O_CREATE|os.O_RDWR), f.mount().Path("file")
+	require.NoError(t, checkSizeBesideStarvedTruncation(t, f, f.mount()))
+}
+
+func TestKnownBugStarvedCallerRestoresFormerSize(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startSerialFixture(t)
+	knownbug.ExpectFailure(t, "touch-discards-mapped-writes", checkSizeBesideStarvedTruncation(t, f, f.mountInPIDNamespace()))
+}
+
+func checkSizeBesideStarvedTruncation(t *testing.T, f fixture, m *harness.Mount) error {
+	file, otherPath := openFile(t, m.Path("file"), os.O_CREATE|os.O_RDWR), f.mount().Path("file")
 	sizeLock, result := f.holdSizeLock(getOpenStatus(t, file).Ino), make(chan error, 1)
 	truncate := runOnProcessor(t, "chrt", "--idle", "0", "truncate", "-s", "1", file.Name())
 	go func() { result <- truncate() }()
 	harness.WaitUntil(t, "the truncation waits", func() bool { return f.hasLockWaiter("size.lock") })
-	stop := startLoops(t, slices.Repeat([]func() error{runOnProcessor(t, "sh", "-c", "i=0; while [ $((i+=1)) -lt 100000 ]; do :; done")}, 12)...)
+	// The load ends by itself, since a lock that waits for the truncation returns only afterwards.
+	runBusyLoop, deadline := runOnProcessor(t, "sh", "-c", "i=0; while [ $((i+=1)) -lt 100000 ]; do :; done"), time.Now().Add(4*time.Second)
+	stop := startLoops(t, slices.Repeat([]func() error{func() error {
+		if time.Now().Before(deadline) {
+			return runBusyLoop()
+		}
+		time.Sleep(10 * time.Millisecond)
+		return nil
+	}}, 12)...)
 	time.Sleep(200 * time.Millisecond)
 	sizeLock.Close()
 	harness.WaitUntil(t, "the truncation is committed", func() bool { return getStatus(t, otherPath).Size == 1 })
@@ -183,7 +201,7 @@ func TestKnownBugStarvedCallerRestoresFormerSize(t *testing.T) {
 	if cached.Size != 2 {
 		err = fmt.Errorf("the kernel has size %d instead of 2, and discards mapped writes past its size", cached.Size)
 	}
-	knownbug.ExpectFailure(t, "touch-discards-mapped-writes", err)
+	return err
 }
 
 func checkSizeBesideAttributeChanges(t *testing.T, a, b *harness.Mount) error {
