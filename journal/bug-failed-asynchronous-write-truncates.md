@@ -23,6 +23,11 @@ mount skips each truncation of an unknown call that may be to the kernel's size 
 All callers outside the PID namespace have thread id 0. If one of them probes the same file, as its own `truncate` or `chown` does, within 2 s
 before another's write fails, the mount still applies the kernel's truncation.
 
+A program's own `getxattr` sends a probe too, and then a request with its buffer, which now cancels that probe. With an empty buffer, it sends two
+probes, as two concurrent `ftruncate` calls do. An attempt that accepted only an odd count passed the test, but failed 84 of 200 such
+`ftruncate` calls. It also missed a `chown` that the kernel refuses, whose only request is one probe. The requests then equal those of an `ftruncate`,
+so no reply is right for both.
+
 ## Cost
 
 A real `ftruncate` without a probe [can fail](bug-truncation-after-failed-write-is-interrupted.md).
@@ -30,4 +35,5 @@ A real `ftruncate` without a probe [can fail](bug-truncation-after-failed-write-
 ## Test
 
 `TestFailedAsynchronousWriteKeepsOtherWrites`, `TestInvisibleAsynchronousFaultKeepsOtherChanges`,
-`TestInvisibleAsynchronousFaultAfterFallocateKeepsOtherWrites`; `TestKnownBugInvisibleFaultAfterProbeTruncates` for what is open.
+`TestInvisibleAsynchronousFaultAfterFallocateKeepsOtherWrites`, `TestInvisibleFaultAfterCapabilityReadKeepsOtherWrites`;
+`TestKnownBugInvisibleFaultAfterProbeTruncates` for what is open.

@@ -22,15 +22,25 @@ type failedWrite struct{ handle, minSize uint64 }
 type capabilityProbe struct {
 	threadID   uint32
 	receivedAt time.Time
+	// count includes the earlier probes of threadID that may still precede a truncation.
+	count int
 }
 
 // recordCapabilityProbe follows a GETXATTR with a buffer of bufferSize bytes.
 func (f *fileSystem) recordCapabilityProbe(header *fuse.InHeader, name string, bufferSize int) {
-	if name != "security.capability" || bufferSize > 0 {
+	file := f.files.find(header.NodeId)
+	if name != "security.capability" || file == nil {
 		return
 	}
-	if file := f.files.find(header.NodeId); file != nil {
-		file.lastProbe.Store(&capabilityProbe{header.Pid, time.Now()})
+	last := file.lastProbe.Load()
+	isPending := last != nil && last.threadID == header.Pid && time.Since(last.receivedAt) < maxReplyDelay
+	switch {
+	case bufferSize == 0 && isPending:
+		file.lastProbe.Store(&capabilityProbe{header.Pid, time.Now(), last.count + 1})
+	case bufferSize == 0:
+		file.lastProbe.Store(&capabilityProbe{header.Pid, time.Now(), 1})
+	case isPending && last.count > 0: // getxattr(2) sends a probe of its own before this request.
+		file.lastProbe.CompareAndSwap(last, &capabilityProbe{header.Pid, last.receivedAt, last.count - 1})
 	}
 }
 
@@ -51,7 +61,7 @@ func (f *fileSystem) mayBeKernelTruncation(c call, in *fuse.SetAttrIn) bool {
 		return false
 	case current.number == unix.SYS_IO_SUBMIT:
 		return true
-	case probe != nil && probe.threadID == in.Pid && time.Since(probe.receivedAt) < maxReplyDelay:
+	case probe != nil && probe.count > 0 && probe.threadID == in.Pid && time.Since(probe.receivedAt) < maxReplyDelay:
 		return false
 	case failed != nil && failed.handle == in.Fh:
 		return isKernelSize || in.Size >= failed.minSize &&

@@ -260,6 +260,24 @@ func TestInvisibleAsynchronousFaultKeepsOtherChanges(t *testing.T) {
 	}
 }
 
+func TestInvisibleFaultAfterCapabilityReadKeepsOtherWrites(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	file, otherPath := openFile(t, f.mountInPIDNamespace().Path("log"), os.O_CREATE|os.O_WRONLY), f.mount().Path("log")
+	writeFile(t, otherPath, "synced")
+	readCapability := func() {
+		_, err := unix.Fgetxattr(int(file.Fd()), "security.capability", make([]byte, 24))
+		require.ErrorIs(t, err, syscall.EOPNOTSUPP)
+	}
+	readCapability()
+	submitUnreadableAppend(t, file)
+	requireText(t, "synced", otherPath)
+	require.NoError(t, writeDurably(otherPath, os.O_APPEND, " and truncated"))
+	readCapability()
+	require.NoError(t, unix.Ftruncate(int(file.Fd()), int64(len("synced"))))
+	requireText(t, "synced", otherPath)
+}
+
 func TestKnownBugInvisibleFaultAfterProbeTruncates(t *testing.T) {
 	skipUnlessRoot(t)
 	f := startFixture(t)
