@@ -19,7 +19,7 @@ import (
 // fillMappedBuffer stores data in the caller's buffer, if that is known and may be a shared mapping. Without CAP_ASYNC_DIO,
 // the thread of a direct read stays in its system call until the reply, so the buffer stays valid.
 func (f *fileSystem) fillMappedBuffer(c call, in *fuse.ReadIn, data []byte) error {
-	if len(data) == 0 || f.files.cleanPageCount.Load() == 0 {
+	if len(data) == 0 || f.files.cleanPageCount.Load() == 0 && !hasSharedMapping(in.Pid) {
 		return nil
 	}
 	current, _ := c.readSystemCall()
@@ -77,25 +77,57 @@ type mappingQuery struct {
 	_                                [3]uint64
 }
 
-// mayBeMapped reports whether a buffer overlaps a shared, writable mapping of this mount, or the kernel cannot tell.
-func (f *fileSystem) mayBeMapped(threadID uint32, buffers []unix.RemoteIovec) bool {
+func openMappings(threadID uint32) (descriptor int, err error) {
+	return unix.Open(fmt.Sprintf("/proc/%d/maps", threadID), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+}
+
+// findSharedMapping returns the first shared, writable mapping that ends after address. descriptor is from openMappings.
+func findSharedMapping(descriptor int, address uint64) (mappingQuery, unix.Errno) {
 	const procmapQuery, writable, shared, coveringOrNext = 0xc0686611, 0x02, 0x08, 0x10
-	descriptor, err := unix.Open(fmt.Sprintf("/proc/%d/maps", threadID), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	query := mappingQuery{size: uint64(unsafe.Sizeof(mappingQuery{})), flags: writable | shared | coveringOrNext, address: address}
+	_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), procmapQuery, uintptr(unsafe.Pointer(&query)))
+	return query, errno
+}
+
+// hasSharedMapping reports whether findSharedMapping finds any mapping of threadID. It does not wait until that thread sleeps.
+func hasSharedMapping(threadID uint32) bool {
+	descriptor, err := openMappings(threadID)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(descriptor)
+	_, errno := findSharedMapping(descriptor, 0)
+	return errno == 0
+}
+
+// mayBeMapped reports whether a buffer overlaps a shared, writable mapping of a rangefs mount, or the kernel cannot tell.
+func (f *fileSystem) mayBeMapped(threadID uint32, buffers []unix.RemoteIovec) bool {
+	descriptor, err := openMappings(threadID)
 	if err != nil {
 		return false
 	}
 	defer unix.Close(descriptor)
 	for _, buffer := range buffers {
 		for address, end := uint64(buffer.Base), uint64(buffer.Base)+uint64(buffer.Len); address < end; {
-			query := mappingQuery{size: uint64(unsafe.Sizeof(mappingQuery{})), flags: writable | shared | coveringOrNext, address: address}
-			_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), procmapQuery, uintptr(unsafe.Pointer(&query)))
+			query, errno := findSharedMapping(descriptor, address)
 			if errno == unix.ENOENT || query.start >= end {
 				break
 			}
-			if errno != 0 || unix.Mkdev(query.deviceMajor, query.deviceMinor) == f.device.Load() {
+			if errno != 0 || unix.Mkdev(query.deviceMajor, query.deviceMinor) == f.device.Load() || isMountDevice(threadID, query.deviceMajor, query.deviceMinor) {
 				return true
 			}
 			address = query.end
+		}
+	}
+	return false
+}
+
+// isMountDevice reports whether the mount namespace of threadID has a rangefs mount with that device number.
+func isMountDevice(threadID, major, minor uint32) bool {
+	mounts, _ := os.ReadFile(fmt.Sprintf("/proc/%d/mountinfo", threadID))
+	for line := range bytes.Lines(mounts) {
+		if bytes.Contains(line, []byte(" - fuse.rangefs ")) && bytes.Contains(line, fmt.Appendf(nil, " %d:%d ", major, minor)) {
+			return true
 		}
 	}
 	return false

@@ -26,6 +26,15 @@ func TestReadIntoMappingSurvivesOtherMappings(t *testing.T) {
 	require.NoError(t, readIntoMappings(t, startSerialFixture(t).mount(), 4<<20, tryMap))
 }
 
+func TestReadIntoMappingOfOtherMountSurvivesOtherMappings(t *testing.T) {
+	const procmapQuery = 0xc0686611
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, openFile(t, "/proc/self/maps", os.O_RDONLY).Fd(), procmapQuery, 0); errno == unix.ENOTTY {
+		t.Skip("PROCMAP_QUERY needs Linux 6.11")
+	}
+	f := startSerialFixture(t)
+	require.NoError(t, readBetweenMounts(t, f.mount(), f.mount(), 1<<20, tryMap))
+}
+
 func TestKnownBugInvisibleReadIntoMappingLosesPages(t *testing.T) {
 	skipUnlessRoot(t)
 	knownbug.ExpectFailure(t, "read-into-mapping", readIntoMappings(t, startSerialFixture(t).mountInPIDNamespace(), 4<<20, tryMap))
@@ -42,9 +51,14 @@ func tryMap(path string) error {
 
 // readIntoMappings returns an error if a read into a mapping loses bytes while observe is called with its path.
 func readIntoMappings(t *testing.T, m *harness.Mount, size int, observe func(path string) error) error {
+	return readBetweenMounts(t, m, m, size, observe)
+}
+
+// readBetweenMounts is readIntoMappings with the source on sourceMount.
+func readBetweenMounts(t *testing.T, sourceMount, m *harness.Mount, size int, observe func(path string) error) error {
 	expected := bytes.Repeat([]byte("1234567"), size/7+1)[:size]
-	require.NoError(t, os.WriteFile(m.Path("source"), append([]byte("header"), expected...), 0o666))
-	source := openFile(t, m.Path("source"), os.O_RDONLY)
+	require.NoError(t, os.WriteFile(sourceMount.Path("source"), append([]byte("header"), expected...), 0o666))
+	source := openFile(t, sourceMount.Path("source"), os.O_RDONLY)
 	for index := range 10 {
 		target := openFile(t, m.Path(strconv.Itoa(index)), os.O_CREATE|os.O_RDWR)
 		require.NoError(t, target.Truncate(int64(size)))
