@@ -17,7 +17,8 @@ Such a page keeps only a hash, so the mount cannot merge the changes.
 Further copies go to an unnamed file in the data directory. The hash only verifies them. If the storage was full when the page was read,
 the mount searches for it by its hash. That succeeds if all changes of one mount precede those of the other, as at the boundary of two ranges.
 
-Interleaved changes still fail with `EIO`, since the candidates grow exponentially. More memory would let a large mapping end the mount. Evicting
+Interleaved changes still fail with `EIO`, since the candidates grow exponentially: each byte in which the two versions differ belongs to either
+writer. The merge thus needs up to 4,096 bits about the clean page, which no hash of 64 bits holds. More memory would let a large mapping end the mount. Evicting
 the kernel's pages to free their copies would drop [pinned pages](bug-read-into-mapping.md), and so replace this error with a silent loss.
 
 ## Cost

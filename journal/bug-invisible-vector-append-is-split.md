@@ -16,8 +16,8 @@ Outside the mount's PID namespace, another mount's appends split about 31% of th
 ## Open
 
 A WRITE does not tell whether it is the last of its call, so any append of 32 bytes may have a further part. Keeping the size lock after each
-would delay other mounts by 5 s per log line, and its release could still fall within a call. More pages per request would only move the limit,
-to 256 of the 1,024 vectors that a call may have. Neither was built.
+was tried. The test passed, but one line of 40 bytes delayed another mount's append by 5.0 s, and the release can still fall within a call. More pages per request would only move the limit,
+to 256 of the 1,024 vectors that a call may have.
 
 ## Test
 

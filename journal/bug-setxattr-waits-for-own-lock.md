@@ -17,6 +17,10 @@ Its GETATTR [waits for the kernel's lock](bug-touch-discards-mapped-writes.md) o
 The request equals that of a `stat`, and the mount cannot tell who holds the lock. A shorter wait would lose mapped writes more often. The kernel's
 change time does not show that the `futimens` has ended, since a lookup sets it too.
 
+An attempt queued for the lock 10 ms before each reply to such a `futimens`, to get it ahead of any later call. The test then passed. But beside a loop
+of appends, 5 of 10 `fsetxattr` calls that directly followed an `fchmod` still stalled: a running thread takes the lock before the one that is woken.
+The attempt was discarded.
+
 ## Cost
 
 None.

@@ -15,7 +15,10 @@ full storage, a truncation of stored bytes, or a write that is in progress at th
 
 ## Open
 
-Without the range, the write-back could replace synced data. The linked file has the rejected alternative.
+An attempt merged the page despite the gap. The test passed, and `TestDeferredWritebackKeepsLaterWrites` failed.
+
+No comparison of bytes can repair that. Let the deferred page change `old` to `olD`, and the other mount write either `O` or `Old`. Both leave `Old`
+and a new modification time on the storage. The first needs the result `OlD`, and the second, whose `d` is synced, `Old`.
 
 ## Cost
 
