@@ -19,6 +19,7 @@ func (f *fileSystem) writePages(c call, in *fuse.WriteIn, data []byte) error {
 		}
 		laterChanges, isComplete := file.writebacks.readLaterChanges(content)
 		if !isComplete {
+			file.cleanPages.record(f.store, data, in.Offset) // The kernel keeps the pages, and would write those bytes again.
 			return errWritebackSuperseded
 		}
 		defer file.writebacks.recordOwnChange(content)

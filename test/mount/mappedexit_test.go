@@ -110,6 +110,22 @@ func TestDeferredWritebackKeepsLaterWrites(t *testing.T) {
 	requireText(t, "two", path)
 }
 
+func TestDiscardedWritebackStaysDiscarded(t *testing.T) {
+	f := startSerialFixture(t)
+	path, otherPath := f.mount("--timeout", "2s").Path("file"), f.mount().Path("file")
+	writeFile(t, otherPath, "old.")
+	file := openFile(t, path, os.O_RDWR)
+	mapping := mapFile(t, file, 4)
+	copy(mapping, "OLD")
+	sizeLock := f.holdSizeLock(getStatus(t, otherPath).Ino)
+	require.ErrorIs(t, file.Sync(), unix.ETIMEDOUT)
+	require.NoError(t, errors.Join(writeDurably(f.listContentFiles()[0], 0, "new"), sizeLock.Close()))
+	require.ErrorIs(t, file.Sync(), unix.EIO)
+	mapping[3] = '!'
+	require.ErrorIs(t, file.Sync(), unix.EIO) // The descriptor keeps its error.
+	requireText(t, "new!", otherPath)
+}
+
 func TestDeferredWritebackIsMergedWithOtherMounts(t *testing.T) {
 	f := startSerialFixture(t)
 	m, other := f.mount("--timeout", "2s"), f.mount()
