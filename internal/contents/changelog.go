@@ -57,6 +57,12 @@ func (s *Store) appendChange(number uint64, record changeRecord) error {
 	return errors.Join(log.file.Truncate(int64(size)), log.file.Truncate(int64(size+changeRecordSize)))
 }
 
+// MayBeWatched returns false only if no mount has a ChangeWatcher of the inode number.
+func (s *Store) MayBeWatched(number uint64) bool {
+	isWatched, err := s.isInodeLocked(watchLockName, number)
+	return isWatched || err != nil
+}
+
 // LogWrite precedes a write of length bytes at offset, under the size lock. The caller must call finish right after it.
 func (s *Store) LogWrite(number uint64, content *File, offset, length uint64) (finish func()) {
 	if isWatched, _ := s.isInodeLocked(watchLockName, number); !isWatched || length == 0 {

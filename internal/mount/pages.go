@@ -3,6 +3,7 @@ package mount
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -10,8 +11,9 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/contents"
 )
 
-// writePages stores the changes of a shared mapping, which never extend the file.
-func (f *fileSystem) writePages(c call, in *fuse.WriteIn, data []byte) error {
+// writePages stores the changes of a shared mapping, which never extend the file. mayFollowDeferral is false if they were
+// made before the deferral of every pending write-back, which they then do not supersede.
+func (f *fileSystem) writePages(c call, in *fuse.WriteIn, data []byte, mayFollowDeferral bool) error {
 	return f.modifyContents(c, in.NodeId, syscall.F_WRLCK, func(file *openFile, content *contents.File) error {
 		end, err := f.findEnd(c.ctx, file, content)
 		if err != nil {
@@ -39,7 +41,11 @@ func (f *fileSystem) writePages(c call, in *fuse.WriteIn, data []byte) error {
 				conflict = errWritebackSuperseded
 			}
 		}
-		defer f.store.LogWrite(file.number, content, in.Offset, uint64(len(merged)))()
+		changedOffset := in.Offset
+		if !mayFollowDeferral { // As in Fallocate, only the version counts.
+			changedOffset = math.MaxInt64
+		}
+		defer f.store.LogWrite(file.number, content, changedOffset, uint64(len(merged)))()
 		if _, err := content.WriteAt(merged, in.Offset); err != nil {
 			return err
 		}

@@ -115,10 +115,11 @@ func (f *fileSystem) serveWriteback(c call, in fuse.WriteIn, data []byte) error 
 	go func() {
 		defer close(ended)
 		defer f.shutdown.progressCount.Add(1)
+		mayFollowDeferral := f.store == nil || f.store.MayBeWatched(file.number)
 		if previous != nil {
 			<-previous
 		}
-		err = f.retryWriteback(c, &in, data)
+		err = f.retryWriteback(c, &in, data, mayFollowDeferral)
 	}()
 	for start := time.Now(); ; {
 		elapsed := time.Since(start)
@@ -141,10 +142,10 @@ func (f *fileSystem) serveWriteback(c call, in fuse.WriteIn, data []byte) error 
 	return nil
 }
 
-func (f *fileSystem) retryWriteback(c call, in *fuse.WriteIn, data []byte) error {
-	err := f.writePages(c, in, data)
+func (f *fileSystem) retryWriteback(c call, in *fuse.WriteIn, data []byte, mayFollowDeferral bool) error {
+	err := f.writePages(c, in, data, mayFollowDeferral)
 	for isTemporaryCommitError(err) && clock.Sleep(c.ctx, interruptInterval) == nil {
-		err = f.writePages(c, in, data)
+		err = f.writePages(c, in, data, mayFollowDeferral)
 	}
 	if err == nil {
 		return nil

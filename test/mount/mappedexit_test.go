@@ -183,3 +183,31 @@ func TestKnownBugUnloggedWriteDiscardsDeferredWriteback(t *testing.T) {
 	path, err := writeDuringDeferral(t, "O")
 	knownbug.ExpectFailure(t, "unlogged-write-discards-deferred-pages", errors.Join(err, compareText(t, "OlD", path)))
 }
+
+// deferTwoWritebacks changes "ab" to "AB" through the mappings of two mounts, whose write-backs are both deferred. With
+// isSequential, the second store follows the first deferral.
+func deferTwoWritebacks(t *testing.T, isSequential bool) (violation error) {
+	f := startSerialFixture(t)
+	paths := []string{f.mount("--timeout", "3s").Path("file"), f.mount("--timeout", "3s").Path("file")}
+	writeFile(t, paths[0], "ab")
+	files := []*os.File{openFile(t, paths[0], os.O_RDWR), openFile(t, paths[1], os.O_RDWR)}
+	sizeLock := f.holdSizeLock(getStatus(t, paths[0]).Ino)
+	var syncs sync.WaitGroup
+	for index, file := range files {
+		mapFile(t, file, 2)[index] = "AB"[index]
+		if syncs.Go(func() { assert.ErrorIs(t, file.Sync(), unix.ETIMEDOUT) }); isSequential {
+			syncs.Wait()
+		}
+	}
+	syncs.Wait()
+	require.NoError(t, sizeLock.Close())
+	return errors.Join(files[0].Sync(), files[1].Sync(), compareText(t, "AB", paths[0]))
+}
+
+func TestConcurrentDeferredWritebacksAreMerged(t *testing.T) {
+	require.NoError(t, deferTwoWritebacks(t, false))
+}
+
+func TestKnownBugLaterStoreDiscardsDeferredPage(t *testing.T) {
+	knownbug.ExpectFailure(t, "deferred-pages-of-two-mounts", deferTwoWritebacks(t, true))
+}
