@@ -63,12 +63,14 @@ func IsOnlyWriter(number uint64, lock *File) bool {
 }
 
 // EndWrites closes lock. Bytes past committedSize do not show a crash: a mount of the first release is not counted.
-func (s *Store) EndWrites(ctx context.Context, number uint64, content, lock *File, committedSize uint64) {
+// It reports whether it has removed a crashed mount from the count.
+func (s *Store) EndWrites(ctx context.Context, number uint64, content, lock *File, committedSize uint64) (hadCrash bool) {
 	defer lock.Close()
 	// After a failure, the next writer erases what is past the size.
 	_ = s.updateWriterCount(ctx, number, content, func(count int) int {
 		if count > 1 && lock.SetRangeLock(getInodeLock(number, syscall.F_WRLCK)) == nil {
 			if size, err := content.GetSize(); err == nil && size <= committedSize {
+				hadCrash = true
 				return 0
 			}
 		}
@@ -77,6 +79,14 @@ func (s *Store) EndWrites(ctx context.Context, number uint64, content, lock *Fil
 		}
 		return max(0, count-1)
 	})
+	return hadCrash
+}
+
+// HasOtherWriters reports whether another mount, running or crashed, may have uncommitted writes. ownLock is nil, or the
+// result of the caller's BeginWrites.
+func (f *File) HasOtherWriters(ownLock *File) (bool, error) {
+	count, err := f.getWriterCount()
+	return count > 1 || count == 1 && ownLock == nil, err
 }
 
 // HasAbandonedWrites reports whether content may have bytes that no running mount will commit.

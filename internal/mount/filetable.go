@@ -359,7 +359,9 @@ func (f *fileSystem) commitWrittenEnd(ctx context.Context, file *openFile, conte
 			file.recordOwnSize(attributes)
 		}
 		if err == nil && file.dirtyLock != nil {
-			f.store.EndWrites(ctx, file.number, content, file.dirtyLock, attributes.Size)
+			if f.store.EndWrites(ctx, file.number, content, file.dirtyLock, attributes.Size) {
+				file.pageVersion.markStale()
+			}
 			file.dirtyLock = nil
 		}
 		return err

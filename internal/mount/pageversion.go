@@ -35,7 +35,7 @@ func (v *pageVersion) recordOwnChange(previousChangeTime, changeTime int64) {
 	v.changeTime.CompareAndSwap(previousChangeTime, changeTime)
 }
 
-// markStale follows a failed write-back or a shortened read, after which clean pages differ from the file.
+// markStale follows a failed write-back, a shortened read or a writer's crash, after which clean pages differ from the file.
 func (v *pageVersion) markStale() {
 	if v.changeTime.Load() != 0 {
 		v.changeTime.Store(-1)
@@ -68,15 +68,16 @@ func (f *fileSystem) dropStalePages(ctx context.Context, nodeID uint64, file *op
 }
 
 // mayMissAbandonedWrites reports whether cached pages may lack the writes of a crashed mount, which kept the change time.
+// Beside a running writer a crash is undetectable, so any other writer counts.
 func (f *fileSystem) mayMissAbandonedWrites(ctx context.Context, file *openFile) bool {
 	content := file.contents.Load()
 	if content == nil || !file.hasCachedPages.Load() {
 		return false
 	}
-	isAbandoned, err := f.store.HasAbandonedWrites(file.number, content)
-	if isAbandoned { // A concurrent commit of this mount can look the same.
+	isAbandoned, err := content.HasOtherWriters(nil)
+	if isAbandoned { // The writer may be this mount.
 		err = f.lockFile(ctx, file.number, func(*openFile) (err error) {
-			isAbandoned, err = f.store.HasAbandonedWrites(file.number, content)
+			isAbandoned, err = content.HasOtherWriters(file.dirtyLock)
 			return err
 		})
 	}

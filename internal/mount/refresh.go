@@ -28,6 +28,10 @@ func (f *fileSystem) refreshKernel(c call, file *openFile) {
 	ctx, nodeID := c.ctx, c.nodeID
 	// A truncation that ends after this wait was committed after the lock was granted.
 	_ = f.loop.resizes.waitForKernel(c)
+	mayMissWrites := f.mayMissAbandonedWrites(ctx, file) // After the next read, another mount's commit could hide them.
+	if mayMissWrites {
+		file.pageVersion.markStale()
+	}
 	truncationCount := file.truncations.count.Load()
 	attributes, err := f.fetchAttributes(ctx, file.number)
 	file.refresh.mutex.Lock()
@@ -38,7 +42,7 @@ func (f *fileSystem) refreshKernel(c call, file *openFile) {
 	if ignoreStale(err) != nil {
 		file.lastAttributes.Store(nil)
 	}
-	if err != nil || attributes.ChangeTime != file.refresh.changeTime || f.mayMissAbandonedWrites(ctx, file) {
+	if err != nil || attributes.ChangeTime != file.refresh.changeTime || mayMissWrites {
 		_ = f.waitForAttributeChanges(c, file, attributes.Size) // Only a termination signal ends the wait early.
 		f.waitForSizeLimit(c, file, &attributes)
 		file.refresh.changeTime = attributes.ChangeTime

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -173,6 +174,24 @@ func TestMappingSeesWritesOfKilledMount(t *testing.T) {
 		victim.Stop(syscall.SIGKILL)
 		require.NoError(t, refresh(file))
 		require.Equal(t, "new", string(mapping), name)
+	}
+}
+
+func TestLockSeesWritesOfKilledMountBesideOtherWriter(t *testing.T) {
+	f := startSerialFixture(t)
+	survivor := f.mount()
+	for name, writer := range map[string]*harness.Mount{"own": survivor, "third": f.mount()} {
+		victim := f.mount()
+		writeFile(t, survivor.Path(name), "old"+string(make([]byte, 3*os.Getpagesize())))
+		file, written := openFile(t, survivor.Path(name), os.O_RDWR), openFile(t, writer.Path(name), os.O_WRONLY)
+		require.NoError(t, errors.Join(tryFlock(file, syscall.LOCK_SH), tryFlock(file, syscall.LOCK_UN)))
+		mapping := mapFile(t, file, 3)
+		require.Equal(t, "old", string(mapping))
+		writeAt(t, openFile(t, victim.Path(name), os.O_WRONLY), "new", 0)
+		writeAt(t, written, "!", 2*int64(os.Getpagesize()))
+		victim.Stop(syscall.SIGKILL)
+		require.NoError(t, tryFlock(file, syscall.LOCK_EX))
+		assert.Equal(t, "new", string(mapping), name)
 	}
 }
 
