@@ -11,7 +11,7 @@ A deferred write-back fails with `EIO` after another mount has written a differe
 ## Cause
 
 That write left a gap in the [change log](bug-disjoint-write-discards-deferred-pages.md). That takes a mount of the first release, a crash,
-full storage, a truncation of stored bytes, or a write that is in progress at the deferral.
+full storage, a truncation of stored bytes, or a write that stalls for 250 ms at the deferral.
 
 ## Open
 

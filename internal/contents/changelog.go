@@ -22,6 +22,8 @@ const (
 	changeLockName = "change.lock"
 	// changeLockTimeout bounds the wait for it, after which a write is not logged.
 	changeLockTimeout = time.Second
+	// pendingWriteTimeout bounds each wait of a new watcher for the writes in progress.
+	pendingWriteTimeout = 250 * time.Millisecond
 )
 
 // changeRecord is an entry of a change log. One whose Range is empty stands for a record that could not be written.
@@ -105,7 +107,7 @@ type ChangeWatcher struct {
 	ranges    []client.ByteRange
 }
 
-// WatchChanges never waits for another mount. The caller must close the result.
+// WatchChanges waits at most twice pendingWriteTimeout for other mounts. The caller must close the result.
 func (s *Store) WatchChanges(number uint64) *ChangeWatcher {
 	w := &ChangeWatcher{store: s, number: number}
 	if log, err := s.openChangeLog(number); err == nil {
@@ -113,8 +115,29 @@ func (s *Store) WatchChanges(number uint64) *ChangeWatcher {
 		w.skipRecords()
 		w.lock, _ = s.lockInode(context.Background(), watchLockName, number, syscall.F_RDLCK)
 	}
+	if w.lock != nil {
+		s.waitForUnloggedWrites(number)
+		ctx, cancel := context.WithTimeout(context.Background(), pendingWriteTimeout)
+		defer cancel()
+		if lock, err := s.lockInode(ctx, changeLockName, number, syscall.F_RDLCK); err == nil {
+			defer lock.Close()
+		}
+		_ = w.log.Revalidate() // A failure leaves a gap.
+		w.skipRecords()
+	}
 	w.version = s.GetVersion(number)
 	return w
+}
+
+// waitForUnloggedWrites returns once the size lock has been free, or after pendingWriteTimeout. Its holder may have called
+// LogWrite before the inode was watched.
+func (s *Store) waitForUnloggedWrites(number uint64) {
+	const pollInterval = 5 * time.Millisecond
+	for deadline := time.Now().Add(pendingWriteTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		if isLocked, _ := s.isInodeLocked(sizeLockName, number); !isLocked {
+			return
+		}
+	}
 }
 
 func (w *ChangeWatcher) skipRecords() {

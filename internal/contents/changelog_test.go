@@ -2,7 +2,9 @@ package contents
 
 import (
 	"math"
+	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -39,6 +41,32 @@ func TestWatcherSeesTruncatedHoleAndUnloggedWrite(t *testing.T) {
 	writeByte(3, true)
 	_, isComplete = watcher.ReadChanges(content)
 	require.False(t, isComplete)
+}
+
+func TestWatcherWaitsForWriteInProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, result := &Store{directory: t.TempDir()}, make(chan *ChangeWatcher, 1)
+		content, err := store.create(1)
+		require.NoError(t, err)
+		defer content.Close()
+		sizeLock, err := store.lockInode(t.Context(), sizeLockName, 1, syscall.F_RDLCK)
+		require.NoError(t, err)
+		for offset := range uint64(2) {
+			finishLogging := store.LogWrite(1, content, offset, 1)
+			if offset == 0 {
+				go func() { result <- store.WatchChanges(1) }()
+				synctest.Wait()
+			}
+			_, err = content.WriteAt([]byte("x"), offset)
+			require.NoError(t, err)
+			finishLogging()
+		}
+		require.NoError(t, sizeLock.Close())
+		watcher := <-result
+		defer watcher.Close()
+		_, isComplete := watcher.ReadChanges(content)
+		require.True(t, isComplete)
+	})
 }
 
 func FuzzReadChanges(f *testing.F) {
