@@ -23,3 +23,4 @@ The pages at both ends are read again.
 ## Test
 
 `TestWritebackKeepsPunchedHole`. It fails 6 of 6 runs with the former code, which zeroed the copy and dropped no page.
+Code that does neither fails `TestMappedPageWithHoleKeepsWritesOfOtherMount` instead.
