@@ -56,7 +56,7 @@ func (o *lsOptions) listPath(ctx context.Context, s *session, target remotePath,
 	if info.Attributes.Type() == inode.TypeSymlink && !o.isLong && !o.listsDirectoryItself {
 		if resolved, err := statPath(ctx, target, true); err == nil && resolved.IsDir() {
 			info = resolved
-		} else if err != nil && !isErrno(err) {
+		} else if err != nil && !errors.Is(err, syscall.ENOENT) {
 			return err
 		}
 	}
