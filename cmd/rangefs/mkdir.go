@@ -30,7 +30,8 @@ func newMkdirCommand(options *globalOptions) *cobra.Command {
 					return newUsageError("invalid --mode %q: expected an octal number up to 7777", octalMode)
 				}
 				node.Mode = syscall.S_IFDIR | uint32(mode)
-				if mode&(syscall.S_ISUID|syscall.S_ISGID) != 0 { // mkdir(2) ignores these bits.
+				// mkdir(2) ignores these bits. Five digits also clear an inherited set-group-ID bit.
+				if mode&(syscall.S_ISUID|syscall.S_ISGID) != 0 || len(octalMode) >= 5 {
 					node.Initial = client.AttributeChange{Fields: client.FieldMode, Mode: uint32(mode)}
 				}
 			}
