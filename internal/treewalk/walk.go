@@ -82,7 +82,7 @@ type Options struct {
 // Walk calls visit with each page of each directory, concurrently. A directory appears in a page of
 // its parent before its own pages are visited. visit must not retain a page. Its error ends the traversal.
 func Walk(ctx context.Context, tree Tree, options Options, visit func(*Directory, []client.DirEntry) error) error {
-	return (&walker{Tree: tree, Options: options, visitPage: visit}).walkTree(ctx)
+	return (&walker{Tree: tree, Options: options, visitPage: visit, checksSearch: options.NamesOnly}).walkTree(ctx)
 }
 
 type walker struct {
@@ -91,6 +91,8 @@ type walker struct {
 	visitPage func(*Directory, []client.DirEntry) error
 	// forksPages runs visitPage in parallel with the rest of its directory, subdirectories included.
 	forksPages bool
+	// checksSearch enters a subdirectory only if its parent is searchable, which a listing of names does not show.
+	checksSearch bool
 	// enterDirectory, if set, returns false to skip a directory and its subtree.
 	enterDirectory func(*Directory) bool
 	// leaveDirectory, if set, runs after all else in the directory's subtree.
@@ -110,6 +112,10 @@ func (w *walker) walkDirectory(task *forkjoin.Task, directory *Directory) error 
 		return nil
 	}
 	options := client.ListOptions{Limit: pageSize, NamesOnly: w.NamesOnly}
+	isUnsearchable := sync.OnceValue(func() bool {
+		_, err := w.FileSystem.StatAt(task.Context(), directory.Inode, ".")
+		return errors.Is(err, syscall.EACCES)
+	})
 	for entries, err := range ReadPages(task.Context(), w.FileSystem, directory.Inode, options) {
 		if errors.Is(err, syscall.EACCES) && w.removeUnreadable != nil && w.removeUnreadable(directory) {
 			return nil
@@ -132,7 +138,11 @@ func (w *walker) walkDirectory(task *forkjoin.Task, directory *Directory) error 
 		for index := range entries {
 			if entry := &entries[index]; entry.Attributes.IsDirectory() {
 				child := &Directory{Parent: directory, Name: entry.Name(), Inode: entry.Inode, Depth: directory.Depth + 1}
-				task.Fork(func(task *forkjoin.Task) error { return w.walkDirectory(task, child) })
+				if !w.checksSearch || !isUnsearchable() {
+					task.Fork(func(task *forkjoin.Task) error { return w.walkDirectory(task, child) })
+				} else if err := w.reportError(task.Context(), "list", child, "", syscall.EACCES); err != nil {
+					return err
+				}
 			}
 		}
 	}
