@@ -1412,8 +1412,10 @@ type ManagerHeartbeatResult struct {
 	IsGroupWhole bool `protobuf:"varint,4,opt,name=is_group_whole,json=isGroupWhole,proto3" json:"is_group_whole,omitempty"`
 	// The last ServerHeartbeat.wal_sequence of each server, by store id, so that every manager is its witness.
 	ServerSequences map[uint64]uint64 `protobuf:"bytes,80,rep,name=server_sequences,json=serverSequences,proto3" json:"server_sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The nanoseconds since the last heartbeat of each server that is down, by store id, for the next leader's repair delay.
+	ServerSilenceNanoseconds map[uint64]int64 `protobuf:"bytes,81,rep,name=server_silence_nanoseconds,json=serverSilenceNanoseconds,proto3" json:"server_silence_nanoseconds,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *ManagerHeartbeatResult) Reset() {
@@ -1477,6 +1479,13 @@ func (x *ManagerHeartbeatResult) GetIsGroupWhole() bool {
 func (x *ManagerHeartbeatResult) GetServerSequences() map[uint64]uint64 {
 	if x != nil {
 		return x.ServerSequences
+	}
+	return nil
+}
+
+func (x *ManagerHeartbeatResult) GetServerSilenceNanoseconds() map[uint64]int64 {
+	if x != nil {
+		return x.ServerSilenceNanoseconds
 	}
 	return nil
 }
@@ -2241,16 +2250,20 @@ const file_control_proto_rawDesc = "" +
 	"\fwal_sequence\x18\x02 \x01(\x04R\vwalSequence\x12#\n" +
 	"\rfailure_count\x18\x03 \x01(\rR\ffailureCount\x12+\n" +
 	"\x11supported_version\x18< \x01(\rR\x10supportedVersion\x122\n" +
-	"\x15has_quarantined_store\x18P \x01(\bR\x13hasQuarantinedStore\"\xf3\x02\n" +
+	"\x15has_quarantined_store\x18P \x01(\bR\x13hasQuarantinedStore\"\xbd\x04\n" +
 	"\x16ManagerHeartbeatResult\x12.\n" +
 	"\x05group\x18\x01 \x01(\v2\x18.rangefs.GroupDescriptorR\x05group\x120\n" +
 	"\bmanagers\x18\x02 \x03(\v2\x14.rangefs.GroupMemberR\bmanagers\x12,\n" +
 	"\x12must_replace_store\x18\x03 \x01(\bR\x10mustReplaceStore\x12$\n" +
 	"\x0eis_group_whole\x18\x04 \x01(\bR\fisGroupWhole\x12_\n" +
-	"\x10server_sequences\x18P \x03(\v24.rangefs.ManagerHeartbeatResult.ServerSequencesEntryR\x0fserverSequences\x1aB\n" +
+	"\x10server_sequences\x18P \x03(\v24.rangefs.ManagerHeartbeatResult.ServerSequencesEntryR\x0fserverSequences\x12{\n" +
+	"\x1aserver_silence_nanoseconds\x18Q \x03(\v2=.rangefs.ManagerHeartbeatResult.ServerSilenceNanosecondsEntryR\x18serverSilenceNanoseconds\x1aB\n" +
 	"\x14ServerSequencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x98\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aK\n" +
+	"\x1dServerSilenceNanosecondsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x98\x01\n" +
 	"\x16ReplicaRecoveryRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x1d\n" +
 	"\n" +
@@ -2328,7 +2341,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_control_proto_goTypes = []any{
 	(InstructionKind)(0),           // 0: rangefs.InstructionKind
 	(*ReplicaReport)(nil),          // 1: rangefs.ReplicaReport
@@ -2358,59 +2371,61 @@ var file_control_proto_goTypes = []any{
 	(*RecoveryQuery)(nil),          // 25: rangefs.RecoveryQuery
 	(*QueriedMember)(nil),          // 26: rangefs.QueriedMember
 	nil,                            // 27: rangefs.ManagerHeartbeatResult.ServerSequencesEntry
-	(*GroupDescriptor)(nil),        // 28: rangefs.GroupDescriptor
-	(*PartitionReport)(nil),        // 29: rangefs.PartitionReport
-	(*ServerRecord)(nil),           // 30: rangefs.ServerRecord
-	(*ReplicaDeletion)(nil),        // 31: rangefs.ReplicaDeletion
-	(MemoryState)(0),               // 32: rangefs.MemoryState
-	(*GroupMember)(nil),            // 33: rangefs.GroupMember
-	(*PartitionAssignment)(nil),    // 34: rangefs.PartitionAssignment
-	(*RouteDelta)(nil),             // 35: rangefs.RouteDelta
-	(*ManagerRecord)(nil),          // 36: rangefs.ManagerRecord
+	nil,                            // 28: rangefs.ManagerHeartbeatResult.ServerSilenceNanosecondsEntry
+	(*GroupDescriptor)(nil),        // 29: rangefs.GroupDescriptor
+	(*PartitionReport)(nil),        // 30: rangefs.PartitionReport
+	(*ServerRecord)(nil),           // 31: rangefs.ServerRecord
+	(*ReplicaDeletion)(nil),        // 32: rangefs.ReplicaDeletion
+	(MemoryState)(0),               // 33: rangefs.MemoryState
+	(*GroupMember)(nil),            // 34: rangefs.GroupMember
+	(*PartitionAssignment)(nil),    // 35: rangefs.PartitionAssignment
+	(*RouteDelta)(nil),             // 36: rangefs.RouteDelta
+	(*ManagerRecord)(nil),          // 37: rangefs.ManagerRecord
 }
 var file_control_proto_depIdxs = []int32{
-	28, // 0: rangefs.ReplicaReport.group:type_name -> rangefs.GroupDescriptor
-	29, // 1: rangefs.ReplicaReport.partition:type_name -> rangefs.PartitionReport
-	30, // 2: rangefs.ServerHeartbeat.server:type_name -> rangefs.ServerRecord
+	29, // 0: rangefs.ReplicaReport.group:type_name -> rangefs.GroupDescriptor
+	30, // 1: rangefs.ReplicaReport.partition:type_name -> rangefs.PartitionReport
+	31, // 2: rangefs.ServerHeartbeat.server:type_name -> rangefs.ServerRecord
 	1,  // 3: rangefs.ServerHeartbeat.reports:type_name -> rangefs.ReplicaReport
 	2,  // 4: rangefs.ServerHeartbeat.subscriptions:type_name -> rangefs.RouteSubscription
-	31, // 5: rangefs.ServerHeartbeat.completed_deletions:type_name -> rangefs.ReplicaDeletion
-	32, // 6: rangefs.ServerHeartbeat.memory_state:type_name -> rangefs.MemoryState
-	31, // 7: rangefs.StallReportResult.deletions:type_name -> rangefs.ReplicaDeletion
+	32, // 5: rangefs.ServerHeartbeat.completed_deletions:type_name -> rangefs.ReplicaDeletion
+	33, // 6: rangefs.ServerHeartbeat.memory_state:type_name -> rangefs.MemoryState
+	32, // 7: rangefs.StallReportResult.deletions:type_name -> rangefs.ReplicaDeletion
 	0,  // 8: rangefs.Instruction.kind:type_name -> rangefs.InstructionKind
-	28, // 9: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
-	33, // 10: rangefs.Instruction.member:type_name -> rangefs.GroupMember
-	34, // 11: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
-	35, // 12: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
+	29, // 9: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
+	34, // 10: rangefs.Instruction.member:type_name -> rangefs.GroupMember
+	35, // 11: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
+	36, // 12: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
 	8,  // 13: rangefs.FileSystemUpdate.open:type_name -> rangefs.OpenPartitionList
 	9,  // 14: rangefs.FileSystemUpdate.quota:type_name -> rangefs.QuotaState
 	7,  // 15: rangefs.ServerHeartbeatResult.instructions:type_name -> rangefs.Instruction
 	10, // 16: rangefs.ServerHeartbeatResult.file_systems:type_name -> rangefs.FileSystemUpdate
-	33, // 17: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
+	34, // 17: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
 	21, // 18: rangefs.ServerHeartbeatResult.catalog:type_name -> rangefs.ClusterCatalog
 	6,  // 19: rangefs.ServerHeartbeatResult.recorded_replicas:type_name -> rangefs.RecordedReplica
-	28, // 20: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
+	29, // 20: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
 	13, // 21: rangefs.ManagerProbe.bootstrap:type_name -> rangefs.ManagerBootstrap
-	36, // 22: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
-	28, // 23: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
-	33, // 24: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
+	37, // 22: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
+	29, // 23: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
+	34, // 24: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
 	27, // 25: rangefs.ManagerHeartbeatResult.server_sequences:type_name -> rangefs.ManagerHeartbeatResult.ServerSequencesEntry
-	34, // 26: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
-	28, // 27: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
-	34, // 28: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
-	30, // 29: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
-	19, // 30: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
-	21, // 31: rangefs.ServerInventory.catalog:type_name -> rangefs.ClusterCatalog
-	33, // 32: rangefs.StoredControlState.moved_stores:type_name -> rangefs.GroupMember
-	35, // 33: rangefs.StoredRoutes.routes:type_name -> rangefs.RouteDelta
-	28, // 34: rangefs.RecoveredGroupList.groups:type_name -> rangefs.GroupDescriptor
-	26, // 35: rangefs.RecoveredGroupList.confirming_members:type_name -> rangefs.QueriedMember
-	26, // 36: rangefs.RecoveryQuery.members:type_name -> rangefs.QueriedMember
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	28, // 26: rangefs.ManagerHeartbeatResult.server_silence_nanoseconds:type_name -> rangefs.ManagerHeartbeatResult.ServerSilenceNanosecondsEntry
+	35, // 27: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
+	29, // 28: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
+	35, // 29: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
+	31, // 30: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
+	19, // 31: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
+	21, // 32: rangefs.ServerInventory.catalog:type_name -> rangefs.ClusterCatalog
+	34, // 33: rangefs.StoredControlState.moved_stores:type_name -> rangefs.GroupMember
+	36, // 34: rangefs.StoredRoutes.routes:type_name -> rangefs.RouteDelta
+	29, // 35: rangefs.RecoveredGroupList.groups:type_name -> rangefs.GroupDescriptor
+	26, // 36: rangefs.RecoveredGroupList.confirming_members:type_name -> rangefs.QueriedMember
+	26, // 37: rangefs.RecoveryQuery.members:type_name -> rangefs.QueriedMember
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -2428,7 +2443,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -451,6 +451,13 @@ func (m *ManagerHeartbeatResult) CloneVT() *ManagerHeartbeatResult {
 		}
 		r.ServerSequences = tmpContainer
 	}
+	if rhs := m.ServerSilenceNanoseconds; rhs != nil {
+		tmpContainer := make(map[uint64]int64, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v
+		}
+		r.ServerSilenceNanoseconds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1399,6 +1406,18 @@ func (this *ManagerHeartbeatResult) EqualVT(that *ManagerHeartbeatResult) bool {
 	}
 	for i, vx := range this.ServerSequences {
 		vy, ok := that.ServerSequences[i]
+		if !ok {
+			return false
+		}
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.ServerSilenceNanoseconds) != len(that.ServerSilenceNanoseconds) {
+		return false
+	}
+	for i, vx := range this.ServerSilenceNanoseconds {
+		vy, ok := that.ServerSilenceNanoseconds[i]
 		if !ok {
 			return false
 		}
@@ -3077,6 +3096,23 @@ func (m *ManagerHeartbeatResult) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ServerSilenceNanoseconds) > 0 {
+		for k := range m.ServerSilenceNanoseconds {
+			v := m.ServerSilenceNanoseconds[k]
+			baseI := i
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(v))
+			i--
+			dAtA[i] = 0x10
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(k))
+			i--
+			dAtA[i] = 0x8
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(baseI-i))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
 	if len(m.ServerSequences) > 0 {
 		for k := range m.ServerSequences {
 			v := m.ServerSequences[k]
@@ -4228,6 +4264,14 @@ func (m *ManagerHeartbeatResult) SizeVT() (n int) {
 	}
 	if len(m.ServerSequences) > 0 {
 		for k, v := range m.ServerSequences {
+			_ = k
+			_ = v
+			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
+			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
+		}
+	}
+	if len(m.ServerSilenceNanoseconds) > 0 {
+		for k, v := range m.ServerSilenceNanoseconds {
 			_ = k
 			_ = v
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
@@ -8021,6 +8065,105 @@ func (m *ManagerHeartbeatResult) unmarshalVTDepth(dAtA []byte, dEpTh int) error 
 				}
 			}
 			m.ServerSequences[mapkey] = mapvalue
+			iNdEx = postIndex
+		case 81:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServerSilenceNanoseconds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ServerSilenceNanoseconds == nil {
+				m.ServerSilenceNanoseconds = make(map[uint64]int64)
+			}
+			var mapkey uint64
+			var mapvalue int64
+			for iNdEx < postIndex {
+				entryPreIndex := iNdEx
+				var wire uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					wire |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				fieldNum := int32(wire >> 3)
+				if fieldNum == 1 {
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						mapkey |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+				} else if fieldNum == 2 {
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						mapvalue |= int64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+				} else {
+					iNdEx = entryPreIndex
+					skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+					if err != nil {
+						return err
+					}
+					if (skippy < 0) || (iNdEx+skippy) < 0 {
+						return protohelpers.ErrInvalidLength
+					}
+					if (iNdEx + skippy) > postIndex {
+						return io.ErrUnexpectedEOF
+					}
+					iNdEx += skippy
+				}
+			}
+			m.ServerSilenceNanoseconds[mapkey] = mapvalue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

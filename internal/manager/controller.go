@@ -71,6 +71,8 @@ type server struct {
 	// The catalog versions are those of the last heartbeat. ignoresCatalog is true for the first release.
 	catalogVersion, syncedCatalogVersion uint64
 	ignoresCatalog                       bool
+	// inheritedSilence is how long earlier leaders had no heartbeat. It is zero after the first one of this term.
+	inheritedSilence time.Duration
 	// conn carried the last heartbeat. It is nil until the first one.
 	conn connection
 	// requested is the most urgent HeartbeatRequest since the last heartbeat.

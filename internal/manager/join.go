@@ -40,6 +40,9 @@ func (m *manager) sendHeartbeats(ctx context.Context) error {
 			return err
 		}
 		if err == nil {
+			m.mutex.Lock()
+			m.serverSilences = result.ServerSilenceNanoseconds
+			m.mutex.Unlock()
 			for storeID, sequence := range result.ServerSequences {
 				m.node.Store.ObserveSequence(storeID, sequence)
 			}

@@ -73,7 +73,7 @@ func (c *controller) updateLiveness(s *server) {
 	now := c.clock.Now()
 	isLive := s.conn != nil && s.IsCurrent() && now-s.heartbeatTime < serverTimeout && !s.conn.IsClosed()
 	isCrashing := s.restarts.runCount > crashLoopRunCount && now-s.restarts.startTime >= c.config.RepairDelay
-	if isDead := isCrashing || !isLive && c.isInformed && now-s.heartbeatTime >= c.config.RepairDelay; isDead != s.isDead {
+	if isDead := isCrashing || !isLive && c.isInformed && now-s.heartbeatTime+s.inheritedSilence >= c.config.RepairDelay; isDead != s.isDead {
 		if s.isDead = isDead; isDead && len(s.Partitions) > 0 {
 			c.logger.Warn("rebuilding the replicas of a silent server", "server", s.Record.Name, "is_crashing", isCrashing, "replica_count", len(s.Partitions))
 			c.examineServer(s)
@@ -97,6 +97,24 @@ func (c *controller) updateLiveness(s *server) {
 			c.startGrace(p)
 		}
 		c.classifyPartition(p)
+	}
+}
+
+// listServerSilences returns ManagerHeartbeatResult.ServerSilenceNanoseconds.
+func (c *controller) listServerSilences() map[uint64]int64 {
+	silences := map[uint64]int64{}
+	for storeID, s := range c.servers {
+		if s.IsCurrent() && !s.isLive {
+			silences[storeID] = int64(c.clock.Now() - s.heartbeatTime + s.inheritedSilence)
+		}
+	}
+	return silences
+}
+
+// restoreServerSilences makes a new leader continue the repair delays of its predecessor.
+func (c *controller) restoreServerSilences(silences map[uint64]int64) {
+	for storeID, s := range c.servers {
+		s.inheritedSilence = time.Duration(silences[storeID])
 	}
 }
 

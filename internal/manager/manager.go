@@ -84,6 +84,8 @@ type manager struct {
 	status    multiraft.Status
 	// heartbeatSenders holds the servers that have contacted this manager, by store id. It is nil except during a rebuild.
 	heartbeatSenders map[uint64]*pb.ServerRecord
+	// serverSilences is the last ManagerHeartbeatResult.ServerSilenceNanoseconds.
+	serverSilences map[uint64]int64
 	// controller is nil unless this manager is the serving leader.
 	controller *controller
 }

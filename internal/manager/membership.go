@@ -160,7 +160,7 @@ func (m *manager) handleManagerHeartbeat(ctx context.Context, peer *rpc.Peer, he
 		c.managerReports[sender.StoreId] = report
 		// A learner has its state from the leader, so another new store would fail in the same way.
 		result.MustReplaceStore = heartbeat.FailureCount >= maxFailureCount && m.isVoter(sender.StoreId) && m.hasStableMajority(c)
-		result.ServerSequences = map[uint64]uint64{}
+		result.ServerSequences, result.ServerSilenceNanoseconds = map[uint64]uint64{}, c.listServerSilences()
 		for _, stored := range m.state.ServersByName {
 			result.ServerSequences[stored.Record.StoreId] = m.node.Store.GetTestimony(stored.Record.StoreId).Highest
 		}

@@ -68,6 +68,7 @@ func (m *manager) planPass(isTick bool) (commands []*pb.ManagerCommand, pushes [
 		}
 		m.node.Logger.Info("leading the managers", "term", m.status.Term, "partition_count", len(m.state.Partitions))
 		m.controller = newController(&m.config, m.state, m.node.Clock, m.node.Logger, m.state.Counters.TermOffset+m.status.Term)
+		m.controller.restoreServerSilences(m.serverSilences)
 	}
 	c := m.controller
 	c.planVersionRaise(m.status.Descriptor)
