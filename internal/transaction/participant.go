@@ -32,12 +32,17 @@ func (d *Driver) Query(ctx context.Context, id *pb.TransactionID) (participants 
 	d.mutex.Lock()
 	_, isActive := d.active[key]
 	d.mutex.Unlock()
+	term := d.replica.GetServingTerm()
 	if err := d.replica.WaitReadBarrier(ctx); err != nil {
 		return nil, err
 	}
 	d.inspect(func(state *partition.Partition) { participants = state.GetDecision(key) })
 	if participants == nil && isActive {
 		return nil, errPending
+	}
+	// A replica that has stopped serving after the barrier may have discarded its state.
+	if participants == nil && (term == 0 || d.replica.GetServingTerm() != term) {
+		return nil, fmt.Errorf("%w: the coordinator's leader has changed", ErrRetry)
 	}
 	return participants, nil
 }
