@@ -19,7 +19,7 @@ A replica with unapplied entries is no evidence of an unfinished load. If its ra
 
 ## Cost
 
-With `--lost-servers`, such a partition is still omitted. Its replicas are kept.
+With `--lost-servers`, such a partition was omitted until [a second fix](bug-rebuild-drops-unapplied-ranges.md).
 
 ## Test
 

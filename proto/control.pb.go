@@ -1617,9 +1617,11 @@ type InventoryReplica struct {
 	// The replica has restarted, and cannot rule out that a recovery has discarded it.
 	MayBeDiscarded bool `protobuf:"varint,5,opt,name=may_be_discarded,json=mayBeDiscarded,proto3" json:"may_be_discarded,omitempty"`
 	// The replica is loaded, and has applied its whole log without an assignment.
-	IsEmpty       bool `protobuf:"varint,70,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsEmpty bool `protobuf:"varint,70,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`
+	// Without an applied assignment, the newest one in the rest of the log. The managers have committed it.
+	UnappliedAssignment *PartitionAssignment `protobuf:"bytes,71,opt,name=unapplied_assignment,json=unappliedAssignment,proto3" json:"unapplied_assignment,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *InventoryReplica) Reset() {
@@ -1692,6 +1694,13 @@ func (x *InventoryReplica) GetIsEmpty() bool {
 		return x.IsEmpty
 	}
 	return false
+}
+
+func (x *InventoryReplica) GetUnappliedAssignment() *PartitionAssignment {
+	if x != nil {
+		return x.UnappliedAssignment
+	}
+	return nil
 }
 
 // ServerInventory is one page of what a server knows, from which the managers' state can be rebuilt.
@@ -2274,7 +2283,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0fReplicaRecovery\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1b\n" +
-	"\tlast_term\x18\x03 \x01(\x04R\blastTermJ\x04\b\x01\x10\x02\"\x9a\x02\n" +
+	"\tlast_term\x18\x03 \x01(\x04R\blastTermJ\x04\b\x01\x10\x02\"\xeb\x02\n" +
 	"\x10InventoryReplica\x12.\n" +
 	"\x05group\x18\x01 \x01(\v2\x18.rangefs.GroupDescriptorR\x05group\x12<\n" +
 	"\n" +
@@ -2284,7 +2293,8 @@ const file_control_proto_rawDesc = "" +
 	"awaitsLoad\x122\n" +
 	"\x15has_unapplied_entries\x18\x04 \x01(\bR\x13hasUnappliedEntries\x12(\n" +
 	"\x10may_be_discarded\x18\x05 \x01(\bR\x0emayBeDiscarded\x12\x19\n" +
-	"\bis_empty\x18F \x01(\bR\aisEmpty\"\xcc\x02\n" +
+	"\bis_empty\x18F \x01(\bR\aisEmpty\x12O\n" +
+	"\x14unapplied_assignment\x18G \x01(\v2\x1c.rangefs.PartitionAssignmentR\x13unappliedAssignment\"\xcc\x02\n" +
 	"\x0fServerInventory\x12-\n" +
 	"\x06server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordR\x06server\x12\x1d\n" +
 	"\n" +
@@ -2413,19 +2423,20 @@ var file_control_proto_depIdxs = []int32{
 	35, // 27: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
 	29, // 28: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
 	35, // 29: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
-	31, // 30: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
-	19, // 31: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
-	21, // 32: rangefs.ServerInventory.catalog:type_name -> rangefs.ClusterCatalog
-	34, // 33: rangefs.StoredControlState.moved_stores:type_name -> rangefs.GroupMember
-	36, // 34: rangefs.StoredRoutes.routes:type_name -> rangefs.RouteDelta
-	29, // 35: rangefs.RecoveredGroupList.groups:type_name -> rangefs.GroupDescriptor
-	26, // 36: rangefs.RecoveredGroupList.confirming_members:type_name -> rangefs.QueriedMember
-	26, // 37: rangefs.RecoveryQuery.members:type_name -> rangefs.QueriedMember
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	35, // 30: rangefs.InventoryReplica.unapplied_assignment:type_name -> rangefs.PartitionAssignment
+	31, // 31: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
+	19, // 32: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
+	21, // 33: rangefs.ServerInventory.catalog:type_name -> rangefs.ClusterCatalog
+	34, // 34: rangefs.StoredControlState.moved_stores:type_name -> rangefs.GroupMember
+	36, // 35: rangefs.StoredRoutes.routes:type_name -> rangefs.RouteDelta
+	29, // 36: rangefs.RecoveredGroupList.groups:type_name -> rangefs.GroupDescriptor
+	26, // 37: rangefs.RecoveredGroupList.confirming_members:type_name -> rangefs.QueriedMember
+	26, // 38: rangefs.RecoveryQuery.members:type_name -> rangefs.QueriedMember
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

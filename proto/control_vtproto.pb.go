@@ -517,6 +517,7 @@ func (m *InventoryReplica) CloneVT() *InventoryReplica {
 	r.HasUnappliedEntries = m.HasUnappliedEntries
 	r.MayBeDiscarded = m.MayBeDiscarded
 	r.IsEmpty = m.IsEmpty
+	r.UnappliedAssignment = m.UnappliedAssignment.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1504,6 +1505,9 @@ func (this *InventoryReplica) EqualVT(that *InventoryReplica) bool {
 		return false
 	}
 	if this.IsEmpty != that.IsEmpty {
+		return false
+	}
+	if !this.UnappliedAssignment.EqualVT(that.UnappliedAssignment) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3301,6 +3305,18 @@ func (m *InventoryReplica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnappliedAssignment != nil {
+		size, err := m.UnappliedAssignment.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xba
+	}
 	if m.IsEmpty {
 		i--
 		if m.IsEmpty {
@@ -4343,6 +4359,10 @@ func (m *InventoryReplica) SizeVT() (n int) {
 	}
 	if m.IsEmpty {
 		n += 3
+	}
+	if m.UnappliedAssignment != nil {
+		l = m.UnappliedAssignment.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8606,6 +8626,42 @@ func (m *InventoryReplica) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsEmpty = bool(v != 0)
+		case 71:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnappliedAssignment", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.UnappliedAssignment == nil {
+				m.UnappliedAssignment = &PartitionAssignment{}
+			}
+			if err := m.UnappliedAssignment.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

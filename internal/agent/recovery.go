@@ -61,7 +61,25 @@ func (a *Agent) getInventory(ctx context.Context, _ *rpc.Peer, request *pb.PageR
 		report := a.Partitions.GetReport(group.ID())
 		replica.AwaitsLoad = report.GetAssignmentVersion() != 0 && report.State == pb.PartitionState_PARTITION_STATE_CREATING
 		replica.IsEmpty = report != nil && replica.Assignment == nil && progress.AppliedIndex == progress.LastIndex
+		if replica.Assignment == nil && progress.AppliedIndex < progress.LastIndex {
+			replica.UnappliedAssignment = findUnappliedAssignment(ctx, group)
+		}
 		inventory.Replicas = append(inventory.Replicas, replica)
 	}
 	return inventory, nil
+}
+
+// findUnappliedAssignment returns InventoryReplica.UnappliedAssignment, or nil if the log has none or cannot be read.
+func findUnappliedAssignment(ctx context.Context, group *multiraft.Group) *pb.PartitionAssignment {
+	var newest *pb.PartitionAssignment
+	err := group.VisitUnappliedCommands(ctx, func(encoded []byte) {
+		var command pb.PartitionCommand
+		if command.UnmarshalVT(encoded) == nil && command.Assignment.GetVersion() > newest.GetVersion() {
+			newest = command.Assignment
+		}
+	})
+	if err != nil {
+		return nil
+	}
+	return newest
 }

@@ -217,6 +217,23 @@ func (g *Group) GetProgress() Progress {
 	return progress
 }
 
+// VisitUnappliedCommands calls visit, which must not block, with the commands in the first readAheadBytes of the log after
+// the applied index. They may be uncommitted.
+func (g *Group) VisitUnappliedCommands(ctx context.Context, visit func(command []byte)) error {
+	return g.execute(ctx, func(*burst) error {
+		if g.appliedIndex >= g.lastIndex {
+			return nil
+		}
+		entries, err := g.replica.Entries(g.appliedIndex+1, g.lastIndex+1, readAheadBytes)
+		for _, entry := range entries {
+			if err == nil && !isMemberChange(entry) {
+				_, err = decodeCommands(entry.Data, visit)
+			}
+		}
+		return err
+	})
+}
+
 // ForceMembers recovers a group that has lost its majority permanently: the local replica commits its
 // whole log and becomes the only member. Acknowledged commands that it never received are lost, so
 // choose the survivor with the highest Progress.LastTerm and then LastIndex. All other replicas must be

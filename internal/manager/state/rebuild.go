@@ -138,8 +138,12 @@ func (r *rebuilder) addInventory(inventory *pb.ServerInventory) error {
 		} else if replica.AwaitsLoad {
 			r.awaitingLoadCounts[group.GroupId]++
 		}
-		if replica.Assignment.GetVersion() > r.assignments[group.GroupId].GetVersion() {
-			r.assignments[group.GroupId] = replica.Assignment
+		assignment := replica.Assignment
+		if assignment == nil && len(r.LostServers) > 0 { // The group may elect no leader before the rebuild.
+			assignment = replica.UnappliedAssignment
+		}
+		if assignment.GetVersion() > r.assignments[group.GroupId].GetVersion() {
+			r.assignments[group.GroupId] = assignment
 		}
 	}
 	return nil
