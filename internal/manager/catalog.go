@@ -92,9 +92,16 @@ func (c *controller) getCatalogQuorum() int {
 
 // checkCatalogQuorum delays a deletion that would be visible long before it is safe from a rebuild.
 func (c *controller) checkCatalogQuorum(request *pb.FileSystemRequest) error {
-	if _, err := c.state.FindDeletionTarget(request); err == nil && c.liveServerCount < c.getCatalogQuorum() {
+	runningCount := 0
+	for _, s := range c.servers {
+		// A full disk may need this deletion before it can sync the catalog.
+		if s.isLive || s.IsCurrent() && s.stall.isDiskFull && c.clock.Now() < s.stall.expiry {
+			runningCount++
+		}
+	}
+	if _, err := c.state.FindDeletionTarget(request); err == nil && runningCount < c.getCatalogQuorum() {
 		return admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY, "the deletion of a file system needs %d live servers, and the cluster has %d; start or add servers",
-			c.getCatalogQuorum(), c.liveServerCount)
+			c.getCatalogQuorum(), runningCount)
 	}
 	return nil
 }

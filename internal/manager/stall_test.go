@@ -202,3 +202,33 @@ func TestFullDiskReceivesFewSnapshots(t *testing.T) {
 		c.waitUntilSettled(time.Minute)
 	})
 }
+
+func TestDeletionFreesFullDisks(t *testing.T) {
+	config := testcluster.Config{}
+	config.Server.StoreTuning.CheckpointLogBytes = 256
+	runCluster(t, config, func(t *testing.T, c cluster) {
+		kept, scratch := c.createFileSystem("show", client.FileSystemOptions{}), c.createFileSystem("scratch", client.FileSystemOptions{})
+		makeDirectories(t, scratch, "a", 50)
+		c.waitUntilSettled(time.Minute)
+		var isDeleting atomic.Bool
+		for _, node := range c.Servers() {
+			var isFreed atomic.Bool
+			node.Disk.SetFault(func(operation memorydisk.Operation, path string) error {
+				if isDeleting.Load() && operation == memorydisk.OperationRemove && strings.HasSuffix(path, ".checkpoint") {
+					isFreed.Store(true)
+				}
+				if operation == memorydisk.OperationWrite && strings.Contains(path, ".wal") && !isFreed.Load() {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+		}
+		_, err := scratch.Mkdir(t.Context(), "/full", 0o755)
+		require.Error(t, err)
+		c.waitUntil(time.Minute, "every server has stalled", func() bool { return c.getStatus().LiveServerCount == 0 })
+		isDeleting.Store(true)
+		dialed, _ := c.Dial(client.Config{})
+		require.NoError(t, dialed.DeleteFileSystem(t.Context(), "scratch"))
+		makeDirectories(t, kept, "b", 1)
+	})
+}
