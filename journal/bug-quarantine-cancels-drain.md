@@ -19,7 +19,7 @@ registration. The log has no new kind of entry. An emptied data directory still 
 
 ## Cost
 
-After such a quarantine, `server remove` must be run again.
+The wait for the drain then ended early, until [a second fix](bug-drain-ends-early-after-quarantine.md).
 
 ## Test
 

@@ -25,20 +25,22 @@ func (m *manager) registerServer(runContext context.Context, conn connection, he
 	ctx, cancel := context.WithTimeout(runContext, requestTimeout)
 	defer cancel()
 	commands := []*pb.ManagerCommand{{Operation: &pb.ManagerCommand_RegisterServer{RegisterServer: sender}}}
-	if m.hasQuarantinedDrainedStore(heartbeat) {
+	if inherited := m.getInheritedServerState(heartbeat); inherited != pb.ServerState_SERVER_STATE_ACTIVE {
 		commands = append(commands, &pb.ManagerCommand{Operation: &pb.ManagerCommand_SetServerState{
-			SetServerState: &pb.ServerStateChange{StoreId: sender.StoreId, State: pb.ServerState_SERVER_STATE_DRAINING}}})
+			SetServerState: &pb.ServerStateChange{StoreId: sender.StoreId, State: inherited}}})
 	}
 	return m.commitCommands(ctx, commands...)
 }
 
-// hasQuarantinedDrainedStore reports whether the sender's new store is in the data directory of one that must get no replica.
-func (m *manager) hasQuarantinedDrainedStore(heartbeat *pb.ServerHeartbeat) bool {
+// getInheritedServerState returns the state of the store that the sender has quarantined, or else SERVER_STATE_ACTIVE.
+func (m *manager) getInheritedServerState(heartbeat *pb.ServerHeartbeat) pb.ServerState {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	holder := m.state.ServersByName[heartbeat.Server.Name]
-	return holder != nil && holder.Record.State != pb.ServerState_SERVER_STATE_ACTIVE &&
-		slices.Contains(heartbeat.QuarantinedStoreIds, holder.Record.StoreId)
+	if holder != nil && slices.Contains(heartbeat.QuarantinedStoreIds, holder.Record.StoreId) {
+		return holder.Record.State
+	}
+	return pb.ServerState_SERVER_STATE_ACTIVE
 }
 
 // checkAdvertiseAddress refuses a registration if a connection to the sender's address fails or reaches another store.

@@ -171,7 +171,7 @@ func (c *controller) checkServers(pause time.Duration) {
 		s.heartbeatTime = min(s.heartbeatTime+pause, c.clock.Now())
 		c.updateLiveness(s)
 		isEmpty := len(s.Partitions) == 0 && (len(s.Deletions) == 0 || !s.isLive)
-		if s.Record.State == pb.ServerState_SERVER_STATE_REMOVING && isEmpty && c.isInformed {
+		if s.Record.State == pb.ServerState_SERVER_STATE_REMOVING && isEmpty && c.isInformed && c.countReplacedReplicas(s.Record.Name) == 0 {
 			c.addCommand(&pb.ManagerCommand{Operation: &pb.ManagerCommand_SetServerState{
 				SetServerState: &pb.ServerStateChange{StoreId: s.getID(), State: pb.ServerState_SERVER_STATE_REMOVED}}})
 		}

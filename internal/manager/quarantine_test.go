@@ -93,3 +93,34 @@ func TestDrainOutlastsAQuarantine(t *testing.T) {
 		require.Equal(t, pb.ServerState_SERVER_STATE_DRAINING, getServer().State)
 	})
 }
+
+func TestDrainAndRemovalWaitForTheReplicasOfAQuarantinedStore(t *testing.T) {
+	for name, isRemoval := range map[string]bool{"drain": false, "remove": true} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, testcluster.Config{ServerCount: 4}, func(t *testing.T, c cluster) {
+				c.createFileSystem("show", client.FileSystemOptions{})
+				c.waitUntilSettled(time.Minute)
+				node, target := c.Servers()[0], c.Servers()[1]
+				target.Kill()
+				node.Kill()
+				changeState, expectedCount := c.Admin.DrainServer, 4
+				if isRemoval {
+					changeState, expectedCount = c.Admin.RemoveServer, 3
+				}
+				require.NoError(t, changeState(t.Context(), node.Name))
+				require.NoError(t, node.Disk.RemoveAll("/data/store/wal"))
+				node.Start()
+				time.Sleep(30 * time.Second)
+				result := make(chan error, 1)
+				go func() { result <- c.Admin.WaitDrained(t.Context(), node.Name, nil) }()
+				time.Sleep(5 * time.Second)
+				require.Empty(t, result, "the wait ended before any replica was rebuilt")
+				target.Start()
+				c.waitUntil(5*time.Minute, "the wait has ended", func() bool { return len(result) > 0 })
+				require.NoError(t, <-result)
+				require.Zero(t, c.getStatus().UnderReplicatedPartitionCount)
+				require.Len(t, c.listServers().Servers, expectedCount)
+			})
+		})
+	}
+}

@@ -54,6 +54,9 @@ func (m *manager) listServers(context.Context, *rpc.Peer, *pb.Empty) (*pb.Server
 			record, s := stored.Record, c.servers[stored.Record.StoreId]
 			info := &pb.ServerInfo{Name: record.Name, StoreId: record.StoreId, Address: record.Address, Zone: record.Zone, Host: record.Host,
 				State: record.State, IsLive: s.isLive, ReplicaCount: uint64(len(s.Partitions)), SilenceNanoseconds: int64(c.clock.Now() - s.heartbeatTime)}
+			if record.State != pb.ServerState_SERVER_STATE_ACTIVE {
+				info.ReplicaCount += c.countReplacedReplicas(record.Name)
+			}
 			if s.isLive {
 				info.MemoryState, info.IsDiskFull, info.HasQuarantinedStore = s.memoryState, s.isDiskFull, s.hasQuarantinedStore
 				info.LacksSnapshotMemory = s.lacksSnapshotMemory
@@ -68,6 +71,16 @@ func (m *manager) listServers(context.Context, *rpc.Peer, *pb.Empty) (*pb.Server
 	})
 	slices.SortFunc(list.Servers, func(a, b *pb.ServerInfo) int { return cmp.Compare(a.Name, b.Name) })
 	return list, err
+}
+
+// countReplacedReplicas returns the count of replicas of the server's earlier stores that have yet to be rebuilt.
+func (c *controller) countReplacedReplicas(serverName string) (count uint64) {
+	for _, s := range c.servers {
+		if s.Record.State == pb.ServerState_SERVER_STATE_REPLACED && s.Record.Name == serverName {
+			count += uint64(len(s.Partitions))
+		}
+	}
+	return count
 }
 
 func (m *manager) getStatus(context.Context, *rpc.Peer, *pb.Empty) (*pb.ClusterStatus, error) {
