@@ -44,3 +44,27 @@ func (f *fixture) restartServersPaused() {
 		}
 	}
 }
+
+func TestStalledParticipantFailsOnlyItsBatchElementsWithAShortTimeout(t *testing.T) {
+	runWithTwoPartitions(t, func(t *testing.T, f *fixture, healthy, lost uint64, _ func()) {
+		u, names := f.open(client.Config{Timeout: 5 * time.Second}), generateNames("frame", 1000)
+		f.check(u.LinkAt(f.ctx, f.check(u.CreateAt(f.ctx, lost, "file", 0o644)).Inode, "", healthy, "remote"))
+		f.requireCreated(u.CreateBatch(f.ctx, healthy, getCreateRequests(names)))
+		time.Sleep(time.Second)
+		isRequired := map[string]bool{}
+		for _, replica := range f.getPartition(healthy).Replicas {
+			isRequired[replica.ServerName] = true
+		}
+		for _, replica := range f.getPartition(lost).Replicas {
+			device := f.GetNode(replica.ServerName).Disk
+			device.SetStalled(!isRequired[replica.ServerName])
+			defer device.SetStalled(false)
+		}
+		require.Error(t, u.UnlinkAt(f.ctx, healthy, "remote"))
+		results := u.UnlinkBatch(f.ctx, healthy, append([]string{"remote"}, names...))
+		require.Error(t, results[0])
+		for _, err := range results[1:] {
+			require.NoError(t, err)
+		}
+	})
+}

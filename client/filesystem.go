@@ -116,6 +116,8 @@ type operation struct {
 	// hasAbandonedDeferred is set once a leader has deferred a request for the whole timeout. The later requests of a
 	// batch are still sent, but not repeated if they are deferred too.
 	hasAbandonedDeferred bool
+	// isBatch is set for a call with several mutations.
+	isBatch bool
 }
 
 func (o *operation) getSilenceTimeout() time.Duration {

@@ -45,6 +45,7 @@ type encodedMutation struct {
 
 // runMutations is runPipeline for mutations of one kind.
 func (o *operation) runMutations(count int, prepare func(index int, x *exchange) error, finish func(index int, x *exchange, err error)) {
+	o.isBatch = count > 1
 	if count < minBatchLength {
 		o.runPipeline(count, prepare, finish)
 		return

@@ -183,8 +183,9 @@ func (o *operation) waitForPass(x *exchange, deadline time.Duration) (router.Out
 	c := o.client
 	x.pass.SetSilenceTimeout(o.getSilenceTimeout())
 	timeout := min(deadline-x.pass.StartedAt(), slowLeaderTimeout)
-	if x.isDeferred {
+	if x.isDeferred || o.isBatch && x.isMutation() && !x.wasRetried && o.failures[x.entry.PartitionId] == nil {
 		// The leader may wait for a slow participant for seconds, and an unread refusal would count as an unknown outcome.
+		// In a batch, it would also fail the other elements of that leader.
 		timeout = slowLeaderTimeout
 	}
 	outcome, err := x.pass.Wait(o.ctx, timeout)
