@@ -56,12 +56,6 @@ func (s *Store) BeginWrites(ctx context.Context, number uint64, content *File) (
 	return lock, nil
 }
 
-// IsOnlyWriter reports whether no other mount is between BeginWrites and EndWrites. lock is the result of BeginWrites.
-func IsOnlyWriter(number uint64, lock *File) bool {
-	conflict, err := lock.FindRangeLock(getInodeLock(number, syscall.F_WRLCK))
-	return err == nil && conflict.Type == syscall.F_UNLCK
-}
-
 // EndWrites closes lock. Bytes past committedSize do not show a crash: a mount of the first release is not counted.
 // It reports whether it has removed a crashed mount from the count.
 func (s *Store) EndWrites(ctx context.Context, number uint64, content, lock *File, committedSize uint64) (hadCrash bool) {

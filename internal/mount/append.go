@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"syscall"
@@ -70,8 +69,8 @@ func (f *fileSystem) findEnd(ctx context.Context, file *openFile, content *conte
 
 // publishAppend makes the end of the appended data visible to findEnd on other mounts.
 func (f *fileSystem) publishAppend(ctx context.Context, file *openFile, data []byte) error {
-	// After a truncation, the former end of another mount's writes can lie within the trailing zeros.
-	if data[len(data)-1] != 0 || bytes.Count(data, []byte{0}) < len(data) && contents.IsOnlyWriter(file.number, file.dirtyLock) {
+	// findEnd would ignore trailing zeros within which a write or a fallocate(2) of another mount ends.
+	if data[len(data)-1] != 0 {
 		return f.recordWritebackError(file, file.contents.Load().Flush())
 	}
 	_, _, err := f.commitFile(ctx, file)

@@ -129,6 +129,16 @@ func TestAppendAfterTruncationKeepsPaddingOfOtherMount(t *testing.T) {
 	}
 }
 
+func TestAppendAfterAllocationKeepsPaddingOfOtherMount(t *testing.T) {
+	const flags = os.O_CREATE | os.O_WRONLY | os.O_APPEND
+	f := startSerialFixture(t)
+	a, b := f.mount(), f.mount()
+	first, second := openFile(t, a.Path("log"), flags), openFile(t, b.Path("log"), flags)
+	require.NoError(t, errors.Join(appendWithFlag(first, "a\x00\x00\x00"), unix.Fallocate(int(second.Fd()), 0, 0, 2)))
+	require.NoError(t, errors.Join(appendWithFlag(second, "b"), first.Close(), second.Close()))
+	requireText(t, "a\x00\x00\x00b", b.Path("log"))
+}
+
 func TestKnownBugStoppedMountBlocksWrites(t *testing.T) {
 	skipUnlessRoot(t)
 	f := startSerialFixture(t)
