@@ -64,16 +64,17 @@ func (f *fileSystem) findMappedEnd(ctx context.Context, file *openFile) (end uin
 	return end
 }
 
-// clearPageTail zeroes what a program has stored past formerEnd in the last page of a file that now extends to size. The
-// size lock must have been exclusive since findMappedEnd, so that no write has reached those bytes.
-func (f *fileSystem) clearPageTail(file *openFile, formerEnd, size uint64) {
+// clearPageTail zeroes what a program has stored past formerEnd in the last page of a file that is extended to size. The
+// size lock must have been exclusive since findMappedEnd, so that no write has reached those bytes. It returns the size to
+// which it has raised that of the kernel, or zero.
+func (f *fileSystem) clearPageTail(file *openFile, formerEnd, size uint64) (raisedSize uint64) {
 	start := formerEnd % pageSize
 	if start == 0 || size <= formerEnd || !file.cleanPages.hasZeroTail(formerEnd) {
-		return
+		return 0
 	}
 	zeros, err := unix.Mmap(-1, 0, int(min(pageSize-start, size-formerEnd)), unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
-		return
+		return 0
 	}
 	stored := make(chan struct{})
 	notifyUntilBlocked(func() {
@@ -86,6 +87,7 @@ func (f *fileSystem) clearPageTail(file *openFile, formerEnd, size uint64) {
 		<-stored
 		_ = unix.Munmap(zeros)
 	}()
+	return formerEnd + uint64(len(zeros))
 }
 
 // raiseSizeBesideRead is raiseSize, but returns once the notification has set the size and sleeps on a locked page.

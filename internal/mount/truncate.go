@@ -63,14 +63,15 @@ func (f *fileSystem) truncateFile(c call, number uint64, change client.Attribute
 	go func() {
 		result <- f.lockFileForChange(c.ctx, number, syscall.F_WRLCK, func(file *openFile) error {
 			return f.tryLockSize(c.ctx, file, syscall.F_WRLCK, func() (err error) {
-				formerEnd := f.findMappedEnd(c.ctx, file)
+				if number == c.nodeID { // Once the size is committed, a store to the added bytes is valid.
+					if raisedSize := f.clearPageTail(file, f.findMappedEnd(c.ctx, file), change.Size); raisedSize > 0 {
+						file.kernelSizes.recordLock(raisedSize) // The kernel keeps it if the commit fails.
+					}
+				}
 				committed, err = f.commitSize(context.WithoutCancel(c.ctx), c.caller, file, change)
 				if err == nil {
 					file.truncations.recordCommit(committed.Size)
 					file.kernelSizes.confirmSize(committed.Size)
-				}
-				if err == nil && number == c.nodeID && c.ctx.Err() == nil {
-					f.clearPageTail(file, formerEnd, committed.Size)
 				}
 				return err
 			})

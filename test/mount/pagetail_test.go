@@ -35,3 +35,25 @@ func TestExtensionZeroesMappedBytesPastEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestExtensionKeepsStoreAfterItsCommit(t *testing.T) {
+	const finalSize = 300
+	f := startSerialFixture(t)
+	path, fileSystem := f.mount().Path("file"), f.openFileSystem()
+	writeFile(t, path, "X")
+	file := openFile(t, path, os.O_RDWR)
+	mapping, result := mapFile(t, file, finalSize), make(chan error, 1)
+	for size := uint64(2); size <= finalSize; size++ {
+		mapping[0] = 'X'
+		go func() { result <- file.Truncate(int64(size)) }()
+		for isCommitted := false; !isCommitted && len(result) == 0; {
+			info, err := fileSystem.Stat(t.Context(), "/file")
+			require.NoError(t, err)
+			isCommitted = info.Attributes.Size == size
+		}
+		mapping[size-1] = 'X'
+		require.NoError(t, <-result)
+	}
+	require.NoError(t, file.Sync())
+	requireText(t, strings.Repeat("X", finalSize), path)
+}
