@@ -2,6 +2,7 @@ package manager_test
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"time"
 
@@ -9,7 +10,10 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/dump"
+	"github.com/mulberry-render-works/rangefs/internal/knownbug"
+	"github.com/mulberry-render-works/rangefs/internal/manager/state"
 	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+	pb "github.com/mulberry-render-works/rangefs/proto"
 )
 
 func TestRebuildWithALostServerKeepsEveryRangeOfAFinishedLoad(t *testing.T) {
@@ -30,5 +34,22 @@ func TestRebuildWithALostServerKeepsEveryRangeOfAFinishedLoad(t *testing.T) {
 		restored, err := dialed.OpenFileSystem(t.Context(), "restored")
 		require.NoError(t, err)
 		requireInodes(t, restored, inodes)
+	})
+}
+
+func TestKnownBugRebuildWithLostServersExposesPartialLoad(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		_, err := c.Admin.ControlLoad(t.Context(), &pb.LoadRequest{Action: pb.LoadAction_LOAD_ACTION_BEGIN, RangeLimits: []uint64{1 << 20, 1 << 21},
+			FileSystem: &pb.FileSystemRequest{Name: "restored", RequestId: 1, Settings: state.GetDefaultSettings()}})
+		require.NoError(t, err)
+		c.loseManagers()
+		servers := c.Servers()
+		runConcurrently(servers[1:], (*testcluster.Node).Kill)
+		require.NoError(t, c.rebuildManager(servers[0], servers[1].Name, servers[2].Name))
+		var violation error
+		if c.getStatus().FileSystemCount > 0 {
+			violation = errors.New("the file system of an unfinished load exists after the rebuild")
+		}
+		knownbug.ExpectFailure(t, "rebuild-with-lost-servers-exposes-partial-load", violation)
 	})
 }
