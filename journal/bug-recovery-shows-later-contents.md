@@ -15,7 +15,7 @@ The recovery takes the inode back, but not its content file, and records no [int
 
 ## Open
 
-[The check of the size](bug-short-content-file.md) refuses the shorter file, and `fsck` names it. The longer one is like a file with an
+[The check of the size](bug-short-content-file.md) refused the shorter file, but was undone. Each is like a file with an
 uncommitted write of the first release, so [an attempt](bug-restore-on-slower-clock.md) to refuse each file that is later than its committed
 time gave `EIO` for an intact one.
 

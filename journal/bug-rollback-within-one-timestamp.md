@@ -13,11 +13,11 @@ had its former bytes, padded with zeros.
 
 The content file has its [committed time](bug-rolled-back-data-directory.md), and the generation had not risen yet.
 
-## Fix
+## Open
 
-Partial. [The check of the size](bug-short-content-file.md) refuses the file if it is shorter than at its commit, as in the original case.
+[A check of the size](bug-short-content-file.md) found this case, but was undone, since it refused intact files.
 
-Open: former bytes that are at least as many. An attempt compared the checksum at every `open` of a file with its committed time and no counted
+Another attempt compared the checksum at every `open` of a file with its committed time and no counted
 writer. It refused an intact file that the released mount had overwritten in that second and not yet committed. Such a write leaves the same
 content file and inode as the rollback, so no check at `open` can separate them. Raising the generation in each commit was
 [tried earlier](bug-rolled-back-data-directory.md): every `close` of the file system then needs one lock and the root partition.
@@ -28,4 +28,4 @@ None.
 
 ## Test
 
-`TestRollbackToShorterFileWithinOneTimestampIsDetected`; `TestKnownBugRollbackWithinOneTimestampIsMissed` for what is open.
+`TestKnownBugRollbackWithinOneTimestampIsMissed`

@@ -23,9 +23,9 @@ import (
 var ErrStaleContents = errors.New("its content file lacks committed writes, as in a data directory that was rolled back or " +
 	"copied too early. Replace the file; or, to accept the former contents, touch the content file")
 
-// IsMismatch reports whether err refuses a content file that is older, newer or shorter than its inode.
+// IsMismatch reports whether err refuses a content file that is older or newer than its inode.
 func IsMismatch(err error) bool {
-	return errors.Is(err, ErrStaleContents) || errors.Is(err, ErrNewerThanDump) || errors.Is(err, errShortContents)
+	return errors.Is(err, ErrStaleContents) || errors.Is(err, ErrNewerThanDump)
 }
 
 // timedLayout holds the fields that follow Layout. They are zero before the first commit.
@@ -35,17 +35,11 @@ type timedLayout struct {
 	// adoptionGeneration is that of the claim at the commit.
 	adoptionGeneration uint64
 	sample             contentSample
-	// hasCommittedSize is set if the servers record each later truncation below sample.size.
-	hasCommittedSize bool
 }
 
 func (l timedLayout) encode() []byte {
 	layout := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte(Layout), uint64(l.modifyTime)), l.sample.checksum)
-	layout = binary.AppendUvarint(binary.AppendUvarint(layout, l.sample.size), l.adoptionGeneration)
-	if l.hasCommittedSize {
-		layout = append(layout, inode.CommittedSizeSuffix...)
-	}
-	return layout
+	return binary.AppendUvarint(binary.AppendUvarint(layout, l.sample.size), l.adoptionGeneration)
 }
 
 // decodeTimedLayout returns the zero value for any other layout.
@@ -54,8 +48,7 @@ func decodeTimedLayout(layout []byte) timedLayout {
 		size, length := binary.Uvarint(fields[12:])
 		generation, _ := binary.Uvarint(fields[12+max(length, 0):])
 		sample := contentSample{size, binary.BigEndian.Uint32(fields[8:])}
-		decoded := timedLayout{int64(binary.BigEndian.Uint64(fields)), generation, sample, bytes.HasSuffix(fields, []byte(inode.CommittedSizeSuffix))}
-		if bytes.Equal(decoded.encode(), layout) {
+		if decoded := (timedLayout{int64(binary.BigEndian.Uint64(fields)), generation, sample}); bytes.Equal(decoded.encode(), layout) {
 			return decoded
 		}
 	}
@@ -89,30 +82,29 @@ func (f *File) getModifyTime() (int64, error) {
 }
 
 // AddCommittedTime adds the layout with the present time of content to change. It syncs content first: a time that a power
-// failure could undo would make the earlier, durable bytes unreadable. Bytes from committedEnd on may be erased without a new layout.
-func (s *Store) AddCommittedTime(change *client.AttributeChange, content *File, committedEnd uint64) error {
+// failure could undo would make the earlier, durable bytes unreadable.
+func (s *Store) AddCommittedTime(change *client.AttributeChange, content *File) error {
 	modifyTime, err := content.getModifyTime()
 	if err != nil || modifyTime == 0 || content.hasForeignLayout {
 		return err
+	}
+	if content.syncedTime.Load() != modifyTime {
+		if err := content.file.Sync(); err != nil {
+			return err
+		}
+		content.syncedTime.Store(modifyTime)
 	}
 	size, err := content.GetSize()
 	if err != nil {
 		return err
 	}
-	if content.syncedTime.Load() != modifyTime || content.syncedSize.Load() != size {
-		if err := content.file.Sync(); err != nil {
-			return err
-		}
-		content.syncedTime.Store(modifyTime)
-		content.syncedSize.Store(size)
-	}
-	sample, err := content.readSample(min(size, committedEnd))
+	sample, err := content.readSample(size)
 	if err != nil {
 		return err
 	}
 	content.committedTime.Store(modifyTime)
 	change.Fields |= client.FieldLayout
-	change.Layout = timedLayout{modifyTime, s.adoptionGeneration, sample, false}.encode()
+	change.Layout = timedLayout{modifyTime, s.adoptionGeneration, sample}.encode()
 	return nil
 }
 
@@ -130,23 +122,11 @@ func (s *Store) commitTruncatedLayout(ctx context.Context, fileSystem *client.Fi
 	if stored, err := content.file.Stat(); err != nil || stored.Size() > 0 && s.isNewerThanDump(stored) {
 		return err // Shrink has kept the later contents, which their own time in the layout would make readable.
 	}
-	info, statError := fileSystem.LstatAt(ctx, number, "")
-	end, err := fetchCommittedEnd(ctx, fileSystem, number, info.Attributes)
-	if err := cmp.Or(statError, err); err != nil {
+	change := client.AttributeChange{Fields: client.FieldLayout | client.FieldOpenForWrite, Layout: []byte(Layout)}
+	if err := s.AddCommittedTime(&change, content); err != nil {
 		return err
 	}
-	change := client.AttributeChange{
-		Fields: client.FieldLayout | client.FieldOpenForWrite, Layout: []byte(Layout), ExpectedModifyTime: info.Attributes.ModifyTime,
-	}
-	if err := s.AddCommittedTime(&change, content, end); err != nil {
-		return err
-	}
-	_, err = fileSystem.LsetAttrAt(ctx, number, "", MarkCommittedSize(change))
-	if errors.Is(err, syscall.EUCLEAN) || errors.Is(err, syscall.EINVAL) { // A server of the first release refuses the condition.
-		change.ExpectedModifyTime = 0
-		_, err = fileSystem.LsetAttrAt(ctx, number, "", change)
-	}
-	if errors.Is(err, syscall.ENOSPC) && IsStoredLayout(layout) {
+	if _, err = fileSystem.LsetAttrAt(ctx, number, "", change); errors.Is(err, syscall.ENOSPC) && IsStoredLayout(layout) {
 		return nil // A server of the first release refuses every layout at its memory limit.
 	}
 	return err

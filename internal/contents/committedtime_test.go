@@ -8,8 +8,7 @@ import (
 
 func FuzzDecodeTimedLayout(f *testing.F) {
 	f.Add([]byte(Layout))
-	f.Add(timedLayout{1 << 60, 300, contentSample{1 << 40, 7}, false}.encode())
-	f.Add(timedLayout{1 << 60, 300, contentSample{1 << 40, 7}, true}.encode())
+	f.Add(timedLayout{1 << 60, 300, contentSample{1 << 40, 7}}.encode())
 	f.Fuzz(func(t *testing.T, layout []byte) {
 		if decoded := decodeTimedLayout(layout); decoded != (timedLayout{}) {
 			require.Equal(t, layout, decoded.encode())

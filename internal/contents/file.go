@@ -23,8 +23,6 @@ type File struct {
 	isNameSynced atomic.Bool
 	// syncedTime is a modification time that is durable, and committedTime the last one that is known of the layout.
 	syncedTime, committedTime atomic.Int64
-	// syncedSize is the size at syncedTime. A change can keep the time, so each one through this File clears syncedTime.
-	syncedSize atomic.Uint64
 	// hasForeignLayout keeps commits from replacing the layout.
 	hasForeignLayout bool
 	// hadRangeLock and hadFileLock select the unlocks of Close.
@@ -126,7 +124,6 @@ func (f *File) IsZero(tested client.ByteRange) (bool, error) {
 
 // WriteAt writes all of data, or fails. Unlike that of os.File, its count includes a partial write.
 func (f *File) WriteAt(data []byte, offset uint64) (writtenCount int, err error) {
-	defer f.syncedTime.Store(0)
 	for writtenCount < len(data) {
 		count, err := unix.Pwrite(f.descriptor, data[writtenCount:], int64(offset)+int64(writtenCount))
 		if err == nil && count == 0 {
@@ -146,7 +143,6 @@ func (f *File) Allocate(mode uint32, offset, length uint64) error {
 	if err != nil {
 		return err
 	}
-	defer f.syncedTime.Store(0)
 	err = unix.Fallocate(f.descriptor, mode, int64(offset), int64(length))
 	if isFull(err) {
 		return errors.Join(err, f.file.Truncate(int64(size)))
@@ -161,11 +157,9 @@ func isFull(err error) bool {
 // Sync makes the contents and the name of the file durable.
 func (f *File) Sync() error {
 	modifyTime, err := f.getModifyTime()
-	size, sizeError := f.GetSize()
-	if err = cmp.Or(f.file.Sync(), err, sizeError); err != nil {
+	if err = cmp.Or(f.file.Sync(), err); err != nil {
 		return err
 	}
-	f.syncedSize.Store(size)
 	if f.syncedTime.Store(modifyTime); f.isNameSynced.Load() {
 		return nil
 	}

@@ -86,9 +86,6 @@ func RecordRestore(ctx context.Context, cluster *client.Client, fileSystem *clie
 
 func (s *Store) loadRestores(ctx context.Context, fileSystem *client.FileSystem, record ownerRecord) (err error) {
 	s.restores, err = s.fetchOwnRestores(ctx, fileSystem, record)
-	if index := len(s.restores); record.Owner == s.owner && index < len(record.FormerClaims) {
-		s.acceptedTime = record.FormerClaims[index].EndTime
-	}
 	if own := s.findOwnRestore(); err == nil && own != nil && own.ClaimTime == 0 {
 		own.Start, err = s.applyDumpBounds(own.Start)
 	}
@@ -262,9 +259,6 @@ func (s *Store) OpenCurrent(ctx context.Context, fileSystem *client.FileSystem, 
 	err = s.CheckCommittedTime(ctx, fileSystem, number, file)
 	if err == nil && len(s.restores) > 0 {
 		err = s.checkRestoredContents(ctx, fileSystem, number, file, layout)
-	}
-	if err == nil {
-		err = s.checkCommittedSize(ctx, fileSystem, number, file, layout)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())

@@ -21,7 +21,7 @@
 //	DATA_DIRECTORY/STORE_ID/dumps/ESTIMATE-BOUND
 //	DATA_DIRECTORY/STORE_ID/XX/INODE       both in hexadecimal; XX is the low byte of INODE
 //
-// The size in the inode is authoritative. A content file may end before a hole does, which reads as zeros.
+// The size in the inode is authoritative. A content file may be shorter, and the rest reads as zeros.
 // A content file is created before its inode gets the layout, and written only afterwards, so whatever
 // holds data reaches the queue of deleted inodes.
 package contents
@@ -65,8 +65,6 @@ type Store struct {
 	restores  []restore
 	// adoptionGeneration is that of the claim.
 	adoptionGeneration uint64
-	// acceptedTime is zero, or the storage's time at the end of the last restore that an operator has removed from RestoresXattr.
-	acceptedTime int64
 	// minGeneration is a generation that the store has had.
 	minGeneration atomic.Uint64
 	// hasChanges is set if this mount has taken a size lock since it last raised the generation.

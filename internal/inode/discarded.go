@@ -10,10 +10,6 @@ const DiscardedXattr = "trusted.rangefs.discarded"
 // The next commit of a write removes it, so no committed byte is in that range.
 const ExtendedXattr = "trusted.rangefs.extended"
 
-// CommittedSizeSuffix ends a layout with the prefix StoreLayout whose size field is a lower bound for the content file. That needs
-// a conditional change and OutdatedLayoutXattr, so servers remove the suffix before cluster version 2.
-const CommittedSizeSuffix = "\xff"
-
 // OutdatedLayoutXattr is the unlisted extended attribute of a file whose layout has fields after StoreLayout that do not
 // describe its last commit, which a mount of the first release has made. The next layout removes it.
 const OutdatedLayoutXattr = "trusted.rangefs.outdated"

@@ -328,9 +328,7 @@ func (f *fileSystem) commitWrittenEnd(ctx context.Context, file *openFile, conte
 		if end := min(file.writtenEnd, storedSize); end > info.Attributes.Size {
 			change.Size = end
 		}
-		if err := f.shutdown.runSync(func() error {
-			return f.store.AddCommittedTime(&change, content, max(change.Size, info.Attributes.Size))
-		}); err != nil {
+		if err := f.shutdown.runSync(func() error { return f.store.AddCommittedTime(&change, content) }); err != nil {
 			return f.recordWritebackError(file, err)
 		}
 		attemptCount++
@@ -340,7 +338,7 @@ func (f *fileSystem) commitWrittenEnd(ctx context.Context, file *openFile, conte
 		default:
 			change.ExpectedModifyTime = info.Attributes.ModifyTime
 		}
-		info, err = f.changeLocked(ctx, file.writer, file, contents.MarkCommittedSize(change))
+		info, err = f.changeLocked(ctx, file.writer, file, change)
 		if errors.Is(err, syscall.EINVAL) { // A server of the first release refuses the condition.
 			change.ExpectedChangeTime, change.ExpectedModifyTime = 0, 0
 			info, err = f.changeLocked(ctx, file.writer, file, change)

@@ -15,11 +15,8 @@ func (s *server) setVersionedFields(command *pb.PartitionCommand) {
 			mutation.Condition, mutation.TargetParent, mutation.TargetName = nil, 0, nil
 			mutation.RemovesDanglingName, mutation.ProtectedInodes = false, nil
 			mutation.ExpectedRemovedInode, mutation.KeepsChangeTime, mutation.IgnoresQuota = 0, false, false
-			if change := mutation.Change; change.GetExpectedChangeTime() != 0 || change.GetExpectedModifyTime() != 0 {
-				change.ExpectedChangeTime, change.ExpectedModifyTime = 0, 0
-				if bytes.HasPrefix(change.Layout, []byte(inode.StoreLayout)) {
-					change.Layout = bytes.TrimSuffix(change.Layout, []byte(inode.CommittedSizeSuffix))
-				}
+			if mutation.Change != nil {
+				mutation.Change.ExpectedChangeTime, mutation.Change.ExpectedModifyTime = 0, 0
 			}
 		}
 		return
