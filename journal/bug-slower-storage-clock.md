@@ -18,23 +18,17 @@ Each of them lowers the time of the content file without a commit, as [a rollbac
 Partial. Before its first write or a truncation, a mount removes a committed time that is ahead of the storage's clock. A file whose
 [layout is outdated](bug-restore-refuses-commits-of-first-release.md) is accepted.
 
-After a step within the 3 s from the first write to the commit, and a crash in the same interval, the file has an earlier time and a counted
-writer, exactly like one in a snapshot from an earlier write. So the first write stores the committed time in an extended attribute of the
-content file. A file with a counted writer is accepted if that is still the time in its layout; in a snapshot it is an earlier one. Whoever
-clears the count commits the new time first.
-
-Open: that attempt fails on storage without such attributes, as NFSv3, and after another mount's commit or an erasure in between.
-A write of the first release
-likewise gives `EIO` until its commit. The mode has no bits left for the time, and a record in another file would survive a rollback of the
-content file alone. Undoing the check would show former bytes after every such rollback, which is worse than an error.
+Open: a step within the 3 s from the first write to the commit, and a crash in the same interval. A write of the first release likewise gives
+`EIO` until its commit. The file then has an earlier time and a counted writer, exactly like one in a snapshot from an earlier write, so
+accepting it would accept that rollback. An attempt stored the committed time in an extended attribute before the first write, and accepted
+such a file if that was still the time in its layout. It was undone, since it [accepted a stale copy](bug-copied-base-time-hides-stale-contents.md).
 
 ## Cost
 
-One `stat` per commit, and one `setxattr` from the second commit of a file on; an `open`, a `utimes` and two `stat` calls per truncation and per erasure. The rollback of a file that a mount of the
+One `stat` per commit; an `open`, a `utimes` and two `stat` calls per truncation and per erasure. The rollback of a file that a mount of the
 first release committed last is found only by the generation.
 
 ## Test
 
 `TestCrashAfterStepOfStorageClockKeepsFileReadable`, `TestTruncationAfterStepOfStorageClockKeepsFileReadable`,
-`TestWriteOfFirstReleaseAfterStepOfStorageClockIsReadable`, `TestClockStepBeforeCommitKeepsFileReadable`,
-`TestRollbackToUncommittedWriteIsDetected`; `TestKnownBugClockStepBeforeCommitRefusesFile` for what is open.
+`TestWriteOfFirstReleaseAfterStepOfStorageClockIsReadable`; `TestKnownBugClockStepBeforeCommitRefusesFile` for what is open.

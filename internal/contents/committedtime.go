@@ -168,7 +168,7 @@ func (s *Store) CheckCommittedTime(ctx context.Context, fileSystem *client.FileS
 			return err
 		}
 		if s.getCommittedTime(layout) == committedTime {
-			if isCurrent, err := isLayoutCurrent(ctx, fileSystem, number); !isCurrent || content.hasWritesAfterCommit(committedTime) {
+			if isCurrent, err := isLayoutCurrent(ctx, fileSystem, number); !isCurrent {
 				return err
 			}
 			return fmt.Errorf("inode %d, stored in %q: %w", number, s.getPath(number), ErrStaleContents)

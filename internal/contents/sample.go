@@ -50,16 +50,14 @@ func (s *Store) differsFromSample(content *File, stored os.FileInfo, layout []by
 	return err == nil && actual != expected, err
 }
 
-// renewSample commits the sample of a crashed writer's bytes, if a copy in whole seconds would give them the committed time,
-// or if a step of the storage's clock has given them an earlier one.
+// renewSample commits the sample of a crashed writer's bytes, if a copy in whole seconds would give them the committed time.
 func (s *Store) renewSample(ctx context.Context, fileSystem *client.FileSystem, number uint64, content *File) error {
 	layout, layoutError := fileSystem.GetLayoutAt(ctx, number, "")
 	size, sizeError := content.GetSize()
 	storedTime, err := content.getModifyTime()
 	committedTime := decodeTimedLayout(layout).modifyTime
 	isAmbiguous := committedTime != 0 && storedTime/int64(time.Second) == committedTime/int64(time.Second) && compareStoredTime(storedTime, committedTime) >= 0
-	hasClockStep := compareStoredTime(storedTime, committedTime) < 0 && content.hasWritesAfterCommit(committedTime)
-	if err := errors.Join(layoutError, sizeError, err); err != nil || !isAmbiguous && !hasClockStep {
+	if err := errors.Join(layoutError, sizeError, err); err != nil || !isAmbiguous {
 		return err
 	}
 	return s.commitTruncatedLayout(ctx, fileSystem, number, size)

@@ -61,22 +61,6 @@ func (f fixture) crashAfterClockStep(t *testing.T) {
 	require.NoError(t, os.Chtimes(f.listContentFiles()[0], time.Time{}, time.Now().Add(-time.Hour)))
 }
 
-func TestClockStepBeforeCommitKeepsFileReadable(t *testing.T) {
-	f := startSerialFixture(t)
-	if err := syscall.Setxattr(f.dataDirectory, "user.probe", []byte{1}, 0); err != nil {
-		t.Skipf("the temporary directory lacks extended attributes: %v", err)
-	}
-	f.crashAfterClockStep(t)
-	for getStatus(t, f.listContentFiles()[0]).Mode&0o111 == 0 { // The commit after 3 s has preceded the kill.
-		f.crashAfterClockStep(t)
-	}
-	path := f.mount().Path("frame")
-	requireText(t, "new", path)
-	require.NoError(t, os.Truncate(path, 3)) // This clears the count of writers.
-	require.NoError(t, writeDurably(path, os.O_APPEND, "!"))
-	requireText(t, "new!", path)
-}
-
 func TestRollbackToUncommittedWriteIsDetected(t *testing.T) {
 	f := startSerialFixture(t)
 	m := f.mount()
@@ -93,6 +77,21 @@ func TestRollbackToUncommittedWriteIsDetected(t *testing.T) {
 	requireUnreadable(t, f.mount().Path("frame"))
 }
 
+// TestCopyWithLaterXattrsIsDetected has the result of cp(1), which reads the extended attributes after the bytes.
+func TestCopyWithLaterXattrsIsDetected(t *testing.T) {
+	f := startSerialFixture(t)
+	m := f.mount()
+	writeFile(t, m.Path("frame"), "one")
+	contentPath, copyPath := f.listContentFiles()[0], t.TempDir()+"/copy"
+	copyContentFile(t, contentPath, copyPath)
+	waitForStorageClock(t)
+	require.NoError(t, writeDurably(m.Path("frame"), 0, "two"))
+	writeAt(t, openFile(t, m.Path("frame"), os.O_WRONLY), "t", 0)
+	m.Stop(syscall.SIGKILL)
+	runScript(t, `touch -r "$2" "$2.time"; cp -a --attributes-only "$1" "$2"; touch -r "$2.time" "$2"; mv "$2" "$1"`, contentPath, copyPath)
+	requireUnreadable(t, f.mount().Path("frame"))
+}
+
 // copyContentFile copies a file with uncommitted writes. It restores the mode, since the start of a process commits them.
 func copyContentFile(t *testing.T, sourcePath, targetPath string) {
 	runScript(t, `cp -a "$1" "$2"; chmod 700 "$2"`, sourcePath, targetPath)
@@ -101,7 +100,6 @@ func copyContentFile(t *testing.T, sourcePath, targetPath string) {
 func TestKnownBugClockStepBeforeCommitRefusesFile(t *testing.T) {
 	f := startSerialFixture(t)
 	f.crashAfterClockStep(t)
-	_ = syscall.Removexattr(f.listContentFiles()[0], "user.rangefs.base_time") // Storage such as NFSv3 has none.
 	_, violation := os.ReadFile(f.mount().Path("frame"))
 	knownbug.ExpectFailure(t, "slower-storage-clock", violation)
 }
