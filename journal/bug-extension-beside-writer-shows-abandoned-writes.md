@@ -15,11 +15,17 @@ bytes instead of zeros. The first release does the same.
 
 ## Open
 
-No fix was tried. A partial one needs two more locks. One, before each first write past the size, would show that no running mount owns those
-bytes. One per writer would show a crash beside running writers; without it, [writes of the first release](bug-erased-writes-of-first-release.md)
-would be erased again. If the running mount also writes past the size, the bytes cannot be separated without a record of each write.
+An attempt added two locks: one per writer, whose count shows a crash beside running writers, and one for a mount that has written past the
+size. An extension erased the bytes past the size after a crash, unless the second was held. It ran beside the first release's program:
 
-A mistake there would erase acknowledged writes, whereas these bytes are of a `write` that succeeded. No time was left to test it.
+| The running writers | Result |
+|---|---|
+| One below the size | Zeros, as expected |
+| One past the size | The crashed mount's bytes still show, since nothing records each write |
+| One below the size, and one of the first release past it | That mount's three bytes were erased, and its `fsync` succeeded |
+
+Those bytes stay without the change, so it was discarded. Such a mount [leaves no lock or record](bug-erased-writes-of-first-release.md), and
+losing its synced bytes is worse than showing those of a `write` that succeeded.
 
 ## Cost
 

@@ -19,9 +19,7 @@ The range has the time of the extension, and applies only to a content file that
 between the clocks of the storage and the servers at its fence, with an error that can only keep bytes. A write of the first release
 between that `stat` and the truncation that follows it is still erased, like one past the size, since nothing can lock that mount out.
 
-That race was reproduced with the released mount, by delaying the newer mount's `ftruncate` for 2 s with `strace`: three synced bytes read as
-zeros, and stayed when they were written after the erasure. It is a case of [the open bug](bug-erased-writes-of-first-release.md) of such
-writes, since no system call truncates a file only if it is unchanged.
+That race is [an open bug](bug-erasure-races-write-of-first-release.md).
 
 Open: a reader makes no commit and may not write to the storage, so it assumes that the clocks agree. An attempt applied the range regardless
 of the time, and erased seven bytes whose `fsync` on the released mount then succeeded. Doing so only for readers would show zeros for bytes

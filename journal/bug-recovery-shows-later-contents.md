@@ -19,7 +19,10 @@ The recovery takes the inode back, but not its content file, and records no [int
 uncommitted write of the first release, so [an attempt](bug-restore-on-slower-clock.md) to refuse each file that is later than its committed
 time gave `EIO` for an intact one.
 
-Not tried, for lack of time: recording the storage's time at a recovery, and applying that check only to files from before it.
+Another attempt stored a hash of the size and time of each acknowledged commit in an extended attribute of the content file. An `open` refused
+a file that still matched it, if the inode had a smaller size and an earlier layout with another checksum. That found the longer file, and
+refused none in 10,029 random calls beside a mount of the first release. It missed a rewrite that kept the first and last 64 KiB, and needs
+storage with such attributes. It is not included: it was built on the check of the size, and no time was left for an independent test.
 
 ## Cost
 

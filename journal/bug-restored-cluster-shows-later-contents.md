@@ -19,8 +19,12 @@ An attempt refused a data directory whose [generation](bug-restored-copy-shares-
 still showed both results, since the generation rises only some seconds after a write. It also refused 15 of 20 mounts that started together
 on an intact cluster. Refusing each content file that is later than its committed time [failed too](bug-restore-on-slower-clock.md).
 
-Not tried: a client that remembers the index of each partition, and refuses a lower one. It would have to tell this case from
-`partition recover`, and would not help a new mount. The manual's procedure now includes the clients and the contents.
+A second attempt made a client fail for good once a partition answered with a lower index than before, at the same count of recoveries. It
+passed the tester's script, but the overwrite returned when the mount was paused until 100 other mutations had followed the restore. It was
+discarded: it helps only while the cluster is idle, and a false alarm would end every client. Telling the two logs apart needs a random id
+per term in the log and in each response. The manual's procedure now includes the clients and the contents.
+
+[A record of each commit](bug-recovery-shows-later-contents.md) found the rewritten file, but not the overwrite.
 
 ## Cost
 
@@ -28,4 +32,4 @@ None.
 
 ## Test
 
-`TestKnownBugRestoredClusterShowsLaterContents`, for the later bytes.
+`TestKnownBugRestoredClusterShowsLaterContents`, for the later bytes; `TestKnownBugRunningMountOverwritesRestoredCluster`.

@@ -12,21 +12,45 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/localcluster"
 )
 
+const (
+	copyNodeScript    = `cp -a "$1" "$1.copy"`
+	restoreNodeScript = `rm -r "$1"; mv "$1.copy" "$1"`
+)
+
+// restartAfterScript runs script on the data directory of each node while the cluster is stopped.
+func (f fixture) restartAfterScript(t *testing.T, script string) {
+	require.NoError(t, f.KillAll())
+	require.NoError(t, localcluster.RemoveCounters(f.Directory()))
+	for _, node := range f.Nodes() {
+		runScript(t, script, node.DataDirectory)
+	}
+	f.RestartNodes()
+}
+
+func TestKnownBugRunningMountOverwritesRestoredCluster(t *testing.T) {
+	f := startSerialFixture(t)
+	f.waitForClusterVersion2()
+	m := f.mount()
+	f.restartAfterScript(t, copyNodeScript)
+	log := openFile(t, m.Path("log"), os.O_CREATE|os.O_WRONLY)
+	f.restartAfterScript(t, restoreNodeScript)
+	path := f.mount().Path("frame")
+	require.NoError(t, writeDurably(path, os.O_CREATE, "pixels"))
+	_, _ = log.WriteString("LOG") // The right result is an error.
+	_ = log.Close()
+	knownbug.ExpectFailure(t, "restored-cluster-shows-later-contents", compareText(t, "pixels", path))
+}
+
 func TestKnownBugRestoredClusterShowsLaterContents(t *testing.T) {
 	f := startFixture(t)
 	writeAndRestart := func(text, script string) {
 		m := f.mount()
 		writeFile(t, m.Path("frame"), text)
 		require.Zero(t, m.Stop(syscall.SIGTERM))
-		require.NoError(t, f.KillAll())
-		require.NoError(t, localcluster.RemoveCounters(f.Directory()))
-		for _, node := range f.Nodes() {
-			runScript(t, script, node.DataDirectory)
-		}
-		f.RestartNodes()
+		f.restartAfterScript(t, script)
 	}
-	writeAndRestart("pixels", `cp -a "$1" "$1.copy"`)
-	writeAndRestart("later work", `rm -r "$1"; mv "$1.copy" "$1"`)
+	writeAndRestart("pixels", copyNodeScript)
+	writeAndRestart("later work", restoreNodeScript)
 	knownbug.ExpectFailure(t, "restored-cluster-shows-later-contents", checkRestoredText("pixels", f.mount().Path("frame")))
 }
 

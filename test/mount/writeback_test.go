@@ -78,6 +78,8 @@ type writebackStorage struct {
 	syncDelay atomic.Int64
 	// afterSizeRead is called once, before the reply to a stat of a file with flushed, uncommitted writes.
 	afterSizeRead atomic.Pointer[func(contentPath string)]
+	// beforeTruncate is called once, before a content file is truncated.
+	beforeTruncate atomic.Pointer[func(contentPath string)]
 	// beforeSync is called in each fsync, with the path of the file.
 	beforeSync atomic.Pointer[func(path string)]
 }
