@@ -124,7 +124,7 @@ func (f *fileSystem) mayMoveSource(c call, source walkStep) bool {
 
 // chooseDirectoryNode returns the node for the lookup of a directory.
 func (f *fileSystem) chooseDirectoryNode(c call, lookup *lastLookup) nodeReply {
-	request := nodeRequest{number: lookup.number, parent: c.nodeID, name: lookup.name, threadID: c.threadID}
+	request := nodeRequest{number: lookup.number, parent: c.nodeID, name: lookup.name, requestedAt: lookup.requestedAt, threadID: c.threadID}
 	if retry := lookup.systemCall.readRename(c.threadID); retry != nil && retry.source.name == lookup.name {
 		request.isTemporary = true // A new node is no ancestor of the target. See checkRenameTarget.
 		return f.nodes.acquireNew(request)

@@ -46,6 +46,8 @@ type directoryNode struct {
 	// leftAt holds when the node left each recent parent. A lookup there may be the revalidation of its former
 	// dentry, which the kernel would accept without moving it back.
 	leftAt map[uint64]time.Time
+	// renamedAt holds when a RENAME moved the node out of each recent parent.
+	renamedAt map[uint64]time.Time
 	// moveCount counts the lookups that have changed parent.
 	moveCount uint64
 	// begunRenameCount and endedRenameCount count the RENAME requests that name the node.
@@ -110,6 +112,7 @@ type nodeTable struct {
 type nodeRequest struct {
 	number, parent uint64
 	name           string
+	requestedAt    time.Time
 	// threadID is zero if no later request will confirm the reply.
 	threadID uint32
 	// excludedID is a node id that the lookup must not return.
@@ -175,6 +178,13 @@ func (t *nodeTable) acquireUnmoved(request nodeRequest) (reply nodeReply, isAcqu
 func (t *nodeTable) acquire(request nodeRequest) (reply nodeReply) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	for _, node := range t.byNumber[request.number] {
+		// A RENAME locks the parent, so a lookup that spans it is a revalidation, for which the kernel moves nothing.
+		if node.renamedAt[request.parent].After(request.requestedAt) && request.allows(node) {
+			request.name = node.name
+			return node.countReply(&request)
+		}
+	}
 	node, isMove := t.findUnmoved(request, false), false
 	if node == nil && request.mayMove {
 		if node = t.findMovable(request); node != nil && !node.mayMoveTo(request.parent) {
@@ -326,6 +336,12 @@ func (t *nodeTable) recordRename(nodeID, parent uint64, name string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if node := t.byNodeID[nodeID]; node != nil {
+		if node.renamedAt == nil {
+			node.renamedAt = map[uint64]time.Time{}
+		}
+		now := time.Now()
+		maps.DeleteFunc(node.renamedAt, func(_ uint64, renamedAt time.Time) bool { return now.Sub(renamedAt) > maxReplyDelay })
+		node.renamedAt[node.parent] = now
 		node.parent, node.name = parent, name
 	}
 }

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"syscall"
 	"testing"
@@ -63,4 +64,30 @@ func TestKnownBugDotDotOfMovedDirectoryMissesNewParent(t *testing.T) {
 	for _, directory := range directories {
 		knownbug.ExpectFailure(t, "dotdot-resolves-to-former-parent", unix.Fstatat(int(directory.Fd()), "../x", &unix.Stat_t{}, 0))
 	}
+}
+
+// renameBesideStat moves directories from old to new while other threads stat their former paths, and returns the first error of check.
+func renameBesideStat(t *testing.T, check func(directory *os.File) error) (err error) {
+	m := startFixture(t).mount()
+	runScript(t, `cd "$1"; mkdir old new; touch new/x`, m.Directory)
+	old := int(openFile(t, m.Path("old"), os.O_RDONLY).Fd())
+	for index := 0; index < 40 && err == nil; index++ {
+		name := fmt.Sprint(index)
+		require.NoError(t, unix.Mkdirat(old, name, 0o755))
+		directory := openFile(t, m.Path("old/"+name), os.O_RDONLY)
+		statFormerPath := func() error {
+			_ = unix.Fstatat(old, name, &unix.Stat_t{}, 0)
+			return nil
+		}
+		stop := startLoops(t, statFormerPath, statFormerPath)
+		err = unix.Renameat(old, name, unix.AT_FDCWD, m.Path("new/"+name))
+		stop()
+		require.NoError(t, err)
+		err = check(directory)
+	}
+	return err
+}
+
+func TestDotDotSucceedsAfterRenameBesideStat(t *testing.T) {
+	require.NoError(t, renameBesideStat(t, func(directory *os.File) error { return unix.Fstatat(int(directory.Fd()), "../x", &unix.Stat_t{}, 0) }))
 }
