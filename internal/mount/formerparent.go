@@ -33,11 +33,46 @@ func (f *fileSystem) checkPathAscent(c call, attributes *client.Attributes) erro
 	}
 	current, _ := c.readSystemCall()
 	for _, path := range current.readRelativePaths(c.threadID) {
-		if height, found := f.nodes.findHeight(c.nodeID, path.readStart()); found && height < path.countAscents() && f.hasFormerParent(c, c.nodeID, &path) {
+		height, found := f.nodes.findHeight(c.nodeID, path.readStart())
+		if found && height < f.expandLinks(c, &path).countAscents() && f.hasFormerParent(c, c.nodeID, &path) {
 			return syscall.ESTALE
 		}
 	}
 	return nil
+}
+
+// expandLinks replaces each symbolic link before a ".." of path with its target. It returns path if a lookup fails or a target is absolute.
+func (f *fileSystem) expandLinks(c call, path *walkPath) *walkPath {
+	const maxLinkCount = 40 // MAXSYMLINKS
+	names, directory := append(slices.Clone(path.directories), path.name), path.readStart()
+	for index, linkCount := 0, 0; index < len(names) && slices.Contains(names[index+1:], ".."); {
+		switch names[index] {
+		case "", ".":
+			names = slices.Delete(names, index, index+1)
+		case "..":
+			attributes, _, err := f.root.PeekDirectory(c.ctx, directory)
+			if err != nil {
+				return path
+			}
+			directory, index = attributes.Parent, index+1
+		default:
+			entry, err := c.caller.LookupAt(c.ctx, directory, names[index])
+			if err != nil {
+				return path
+			}
+			if entry.IsDir() {
+				directory, index = entry.Inode, index+1
+				continue
+			}
+			text, err := f.root.ReadlinkAt(c.ctx, entry.Inode, "")
+			if linkCount++; err != nil || linkCount > maxLinkCount || strings.HasPrefix(text, "/") {
+				return path
+			}
+			names = slices.Replace(names, index, index+1, strings.Split(text, "/")...)
+		}
+	}
+	expanded := parseWalkPath(c.threadID, 0, strings.Join(names, "/"))
+	return &expanded
 }
 
 // checkLinkAscent is checkPathAscent for the target of the symbolic link of c.
