@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // SetAttr changes the attributes of path atomically, following a symbolic link, and returns the result.

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"syscall"
 
-	"github.com/mulberry-render-works/rangefs/internal/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
 // statBatchRoundCount is 2 because a partition may refuse a name condition once although the name is intact.

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"syscall"
 
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 var errOwnerChanged = errors.New("the sequence to cancel belongs to the session of another partition")

@@ -15,13 +15,13 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/admin"
-	"github.com/mulberry-render-works/rangefs/internal/clock"
+	"github.com/mulberry-render-works/rangefs/internal/access/admin"
+	"github.com/mulberry-render-works/rangefs/internal/access/router"
 	"github.com/mulberry-render-works/rangefs/internal/lease"
-	"github.com/mulberry-render-works/rangefs/internal/route"
-	"github.com/mulberry-render-works/rangefs/internal/router"
-	"github.com/mulberry-render-works/rangefs/internal/rpc"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/route"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 // Defaults of [Config].

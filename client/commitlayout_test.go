@@ -9,7 +9,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/server"
-	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
 func TestOpenFileGetsSmallLayoutAtTheMemoryLimit(t *testing.T) {

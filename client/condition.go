@@ -3,8 +3,8 @@ package client
 import (
 	"maps"
 
-	"github.com/mulberry-render-works/rangefs/internal/inode"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // logPosition is an applied index that a response has shown, with its pb.Response.RecoveryCount.

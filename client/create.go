@@ -7,8 +7,8 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/mulberry-render-works/rangefs/internal/inode"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // Create creates an empty regular file. Like open(2) with O_CREAT and O_EXCL, it fails with EEXIST if

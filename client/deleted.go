@@ -6,7 +6,7 @@ import (
 	"iter"
 	"syscall"
 
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // deletedPageLimit keeps a page of the largest layouts within one frame.

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
 func TestListDeletedDoesNotEndAtStaleTail(t *testing.T) {

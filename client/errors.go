@@ -7,7 +7,7 @@ import (
 	"os"
 	"syscall"
 
-	"github.com/mulberry-render-works/rangefs/internal/admin"
+	"github.com/mulberry-render-works/rangefs/internal/access/admin"
 )
 
 var (

@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // CancelAfterOneAttempt sends one attempt of a mutation of number, and returns the result of cancelSequence for it.

@@ -3,7 +3,7 @@ package client
 import (
 	"slices"
 
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // unfencedMutation is a mutation with an unknown outcome. It can apply until its partition has committed another one

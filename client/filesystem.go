@@ -8,9 +8,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/route"
-	"github.com/mulberry-render-works/rangefs/internal/router"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/access/router"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/route"
 )
 
 // FileSystem is a handle on one file system, with the credentials of one caller. It needs no Close.

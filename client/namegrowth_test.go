@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/knownbug"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/server"
-	"github.com/mulberry-render-works/rangefs/internal/testcluster"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
+	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
 func TestGrowthByRenamesIsBoundedAtTheMemoryLimit(t *testing.T) {

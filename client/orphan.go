@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // LinkOrphan is the request of "rangefs fsck --link-orphans". It gives the inode number, which must have fewer names

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/mulberry-render-works/rangefs/internal/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
 // parsedPath is a path without its redundant slashes. Its "." and ".." remain, since each needs search

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
+	"github.com/mulberry-render-works/rangefs/internal/access/router"
 	"github.com/mulberry-render-works/rangefs/internal/lease"
-	"github.com/mulberry-render-works/rangefs/internal/router"
-	"github.com/mulberry-render-works/rangefs/internal/rpc"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 // leaseRequestTimeout bounds a renewal or an acknowledgement. Later, the lease has expired anyway.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"syscall"
 
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // Unlink removes a name that is not a directory.

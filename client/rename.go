@@ -5,7 +5,7 @@ import (
 	"errors"
 	"syscall"
 
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // The flags of renameat2(2).

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // retainedRenewalInterval is a quarter of the time after which a partition releases a silent client's inodes.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/router"
+	"github.com/mulberry-render-works/rangefs/internal/access/router"
 )
 
 // A release names only the inode, so it would also end a later retention. See journal/bug-release-ends-later-retention.md.

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 func TestStaleRouteIsRefreshedIfAnotherClusterHasItsAddresses(t *testing.T) {

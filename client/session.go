@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // sessionWindow is the count of results that a partition stores for one client: those from its lowest

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
 // startWriters calls write in a loop on writerCount clients, until stop is called.

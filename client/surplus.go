@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // CountSurplusName is a request of "rangefs fsck --link-orphans". It raises the link count of the file number, which

@@ -5,8 +5,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/inode"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // RootInode is the inode number of the root directory of every file system.

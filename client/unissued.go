@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"syscall"
 
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 var errUnissued = fmt.Errorf("the inode number has not been issued: %w", syscall.ESTALE)

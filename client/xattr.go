@@ -5,8 +5,8 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/mulberry-render-works/rangefs/internal/inode"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // GetXattr returns the value of an extended attribute, or fails with ENODATA. Like the other calls on

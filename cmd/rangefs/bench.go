@@ -16,8 +16,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/mulberry-render-works/rangefs/internal/bench"
-	"github.com/mulberry-render-works/rangefs/internal/localcluster"
+	"github.com/mulberry-render-works/rangefs/internal/tool/bench"
+	"github.com/mulberry-render-works/rangefs/internal/tool/localcluster"
 )
 
 // benchOptions holds the flags of `rangefs bench`.

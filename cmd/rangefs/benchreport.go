@@ -8,7 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/mulberry-render-works/rangefs/internal/bench"
+	"github.com/mulberry-render-works/rangefs/internal/tool/bench"
 )
 
 // maxWindowRows bounds the table of windows. A longer run shows evenly spaced ones.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/mulberry-render-works/rangefs/internal/certificate"
+	"github.com/mulberry-render-works/rangefs/internal/transport/certificate"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/mulberry-render-works/rangefs/internal/localcluster"
+	"github.com/mulberry-render-works/rangefs/internal/tool/localcluster"
 )
 
 // devStartTimeout bounds the start of a cluster, which includes loading its data.

@@ -16,10 +16,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/contents"
-	"github.com/mulberry-render-works/rangefs/internal/cut"
-	"github.com/mulberry-render-works/rangefs/internal/disk"
-	"github.com/mulberry-render-works/rangefs/internal/dump"
+	"github.com/mulberry-render-works/rangefs/internal/mount/contents"
+	"github.com/mulberry-render-works/rangefs/internal/platform/disk"
+	"github.com/mulberry-render-works/rangefs/internal/tool/cut"
+	"github.com/mulberry-render-works/rangefs/internal/tool/dump"
 )
 
 // standardStream is the FILE argument that stands for standard input or output.

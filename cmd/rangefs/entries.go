@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
 // inodeType holds the names of an inode type: in JSON, for find --type, and in the mode of ls -l.

@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/clock"
-	"github.com/mulberry-render-works/rangefs/internal/cut"
-	"github.com/mulberry-render-works/rangefs/internal/fsck"
-	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
+	"github.com/mulberry-render-works/rangefs/internal/tool/cut"
+	"github.com/mulberry-render-works/rangefs/internal/tool/fsck"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 func newFsckCommand(options *globalOptions) *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/mulberry-render-works/rangefs/internal/importer"
+	"github.com/mulberry-render-works/rangefs/internal/tool/importer"
 )
 
 type importDocument struct {

@@ -8,10 +8,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/contents"
-	"github.com/mulberry-render-works/rangefs/internal/cut"
-	"github.com/mulberry-render-works/rangefs/internal/dump"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/mount/contents"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/tool/cut"
+	"github.com/mulberry-render-works/rangefs/internal/tool/dump"
 )
 
 func newLoadCommand(options *globalOptions) *cobra.Command {

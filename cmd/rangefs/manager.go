@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/mulberry-render-works/rangefs/internal/admin"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/access/admin"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 const managerPollInterval = 200 * time.Millisecond

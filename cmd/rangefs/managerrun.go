@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/mulberry-render-works/rangefs/internal/daemon/node"
 	"github.com/mulberry-render-works/rangefs/internal/manager"
-	"github.com/mulberry-render-works/rangefs/internal/node"
 )
 
 func newManagerRunCommand(options *globalOptions) *cobra.Command {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/mulberry-render-works/rangefs/internal/admin"
-	"github.com/mulberry-render-works/rangefs/internal/cut"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/access/admin"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/tool/cut"
 )
 
 type partitionListDocument struct {

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/treewalk"
+	"github.com/mulberry-render-works/rangefs/internal/tool/treewalk"
 )
 
 type rmOptions struct {

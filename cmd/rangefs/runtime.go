@@ -4,7 +4,7 @@ import (
 	"os"
 	"runtime/debug"
 
-	"github.com/mulberry-render-works/rangefs/internal/usage"
+	"github.com/mulberry-render-works/rangefs/internal/daemon/resources"
 )
 
 const (
@@ -30,7 +30,7 @@ func tuneRuntime() {
 // tuneServerHeap gives the heap of a busy server huge pages.
 func tuneServerHeap(memoryLimit uint64) {
 	if memoryLimit >= minMemoryLimitForHugeHeap {
-		usage.AdviseHugeHeapPages(smallHeapSize, hugePageHeapSize)
+		resources.AdviseHugeHeapPages(smallHeapSize, hugePageHeapSize)
 	}
 }
 

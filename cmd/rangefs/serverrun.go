@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/mulberry-render-works/rangefs/internal/node"
+	"github.com/mulberry-render-works/rangefs/internal/daemon/node"
+	"github.com/mulberry-render-works/rangefs/internal/daemon/resources"
 	"github.com/mulberry-render-works/rangefs/internal/server"
-	"github.com/mulberry-render-works/rangefs/internal/usage"
 )
 
 func newServerRunCommand(options *globalOptions) *cobra.Command {
@@ -35,10 +35,10 @@ func newServerRunCommand(options *globalOptions) *cobra.Command {
 			}
 		}
 		if config.MemoryLimit = uint64(memoryLimit); memoryLimit == 0 {
-			config.MemoryLimit = usage.GetMemoryLimit()
+			config.MemoryLimit = resources.GetMemoryLimit()
 		}
 		tuneServerHeap(config.MemoryLimit)
-		config.GetMemoryUsage = usage.NewMemoryMeter(config.MemoryLimit).Measure
+		config.GetMemoryUsage = resources.NewMemoryMeter(config.MemoryLimit).Measure
 		return server.Run(ctx, environment, config)
 	})
 }

@@ -10,10 +10,10 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/mulberry-render-works/rangefs/internal/admin"
-	"github.com/mulberry-render-works/rangefs/internal/health"
-	"github.com/mulberry-render-works/rangefs/internal/schema"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/access/admin"
+	"github.com/mulberry-render-works/rangefs/internal/manager/health"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 )
 
 type statusDocument struct {

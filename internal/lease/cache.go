@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/inode"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // renewalBackoff is how long the expired entries of a server count as absent after it failed to

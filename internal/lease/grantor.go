@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/clock"
-	"github.com/mulberry-render-works/rangefs/internal/inode"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // Table is the record of one partition's grants.

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/inode"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // minShortcutLength is the least number of components for which a shortcut saves time.

@@ -3,7 +3,7 @@ package lease
 import (
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/clock"
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 )
 
 // maxWallClockStep is the forward step of the wall clock that counts as a delay between two readings.

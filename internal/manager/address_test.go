@@ -8,11 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mulberry-render-works/rangefs/internal/clock"
-	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
-	"github.com/mulberry-render-works/rangefs/internal/node"
+	"github.com/mulberry-render-works/rangefs/internal/daemon/node"
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
+	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
 	"github.com/mulberry-render-works/rangefs/internal/server"
-	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
 // runMisconfiguredServer runs a server on host for at most 30 s, and returns its error.

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mulberry-render-works/rangefs/internal/manager/placement"
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
-	"github.com/mulberry-render-works/rangefs/internal/placement"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 const (

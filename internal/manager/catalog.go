@@ -4,11 +4,11 @@ import (
 	"context"
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/admin"
-	"github.com/mulberry-render-works/rangefs/internal/clock"
-	"github.com/mulberry-render-works/rangefs/internal/compression"
+	"github.com/mulberry-render-works/rangefs/internal/access/admin"
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
+	"github.com/mulberry-render-works/rangefs/internal/platform/compression"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // catalogDelayPerByte limits the catalogs in all heartbeat results to 10 MB/s, after a burst of catalogBurstDuration.

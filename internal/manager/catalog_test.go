@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
-	"github.com/mulberry-render-works/rangefs/internal/rpc"
-	"github.com/mulberry-render-works/rangefs/internal/testcluster"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 func TestCatalogHasTheRangesOfALoad(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/mulberry-render-works/rangefs/internal/clock"
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 )
 
 // runAddressDiscovery finds the other managers while no leader is known. The group's descriptor has only their first

@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
-	"github.com/mulberry-render-works/rangefs/internal/rpc"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 // This file stops a manager whose state a rebuild has replaced. See journal/bug-old-managers-return.md.

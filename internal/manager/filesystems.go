@@ -8,12 +8,12 @@ import (
 	"sort"
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/admin"
-	"github.com/mulberry-render-works/rangefs/internal/clock"
+	"github.com/mulberry-render-works/rangefs/internal/access/admin"
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
-	"github.com/mulberry-render-works/rangefs/internal/rpc"
-	"github.com/mulberry-render-works/rangefs/internal/schema"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 const (

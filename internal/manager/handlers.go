@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/mulberry-render-works/rangefs/internal/admin"
+	"github.com/mulberry-render-works/rangefs/internal/access/admin"
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
-	"github.com/mulberry-render-works/rangefs/internal/multiraft"
-	"github.com/mulberry-render-works/rangefs/internal/rpc"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 // requestTimeout leaves time for a MANAGER_CODE_RETRY to reach the caller within its attempt.

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/admin"
+	"github.com/mulberry-render-works/rangefs/internal/access/admin"
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
-	"github.com/mulberry-render-works/rangefs/internal/route"
-	"github.com/mulberry-render-works/rangefs/internal/rpc"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/route"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 const (

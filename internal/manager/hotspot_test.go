@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mulberry-render-works/rangefs/internal/placement"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/manager/placement"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // The studio's peak, per tick.

@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/admin"
-	"github.com/mulberry-render-works/rangefs/internal/clock"
-	"github.com/mulberry-render-works/rangefs/internal/schema"
-	"github.com/mulberry-render-works/rangefs/internal/store"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/access/admin"
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
+	"github.com/mulberry-render-works/rangefs/internal/replication/store"
 )
 
 const managerHeartbeatInterval = time.Second

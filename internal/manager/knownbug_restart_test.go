@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/knownbug"
-	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
+	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
 func TestKnownBugRestartedMajorityHasNoLeader(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/knownbug"
-	"github.com/mulberry-render-works/rangefs/internal/schema"
-	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
+	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
 // A new cluster stays at version 1 only if a manager stops between the bootstrap and its first heartbeat.

@@ -3,7 +3,7 @@ package manager
 import (
 	"slices"
 
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // getQuotaState returns nil without a quota, and while the inode count of the file system is incomplete.

@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
-	"github.com/mulberry-render-works/rangefs/internal/rpc"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 func newLoadCommand(request *pb.LoadRequest) *pb.ManagerCommand {

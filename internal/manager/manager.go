@@ -18,14 +18,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/mulberry-render-works/rangefs/internal/admin"
+	"github.com/mulberry-render-works/rangefs/internal/access/admin"
+	"github.com/mulberry-render-works/rangefs/internal/daemon/node"
+	"github.com/mulberry-render-works/rangefs/internal/daemon/resources"
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
-	"github.com/mulberry-render-works/rangefs/internal/multiraft"
-	"github.com/mulberry-render-works/rangefs/internal/node"
-	"github.com/mulberry-render-works/rangefs/internal/route"
-	"github.com/mulberry-render-works/rangefs/internal/rpc"
-	"github.com/mulberry-render-works/rangefs/internal/usage"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/route"
+	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 // DefaultRepairDelay is long enough for a server to restart.
@@ -120,7 +120,7 @@ func serveNode(ctx context.Context, n *node.Node, config Config) error {
 	if err := m.loadBootstrap(); err != nil {
 		return err
 	}
-	usage.Register(n, m.host, m.requestCount.Load)
+	resources.Register(n, m.host, m.requestCount.Load)
 	tasks, ctx := errgroup.WithContext(ctx)
 	m.isRebuilding.Store(len(config.RebuildFrom) > 0 || m.bootstrap.GetIsRebuild())
 	m.registerHandlers(ctx)

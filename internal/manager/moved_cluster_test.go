@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/disk"
-	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+	"github.com/mulberry-render-works/rangefs/internal/platform/disk"
+	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
 func readIdentities(t *testing.T, nodes []*testcluster.Node) (identities []string) {

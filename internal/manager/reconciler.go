@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/clock"
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 const (

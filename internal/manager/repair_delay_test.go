@@ -8,7 +8,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/manager"
-	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
 func TestFailoversOfTheManagersKeepTheRepairDelay(t *testing.T) {

@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
-	"github.com/mulberry-render-works/rangefs/internal/health"
 	"github.com/mulberry-render-works/rangefs/internal/manager"
-	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+	"github.com/mulberry-render-works/rangefs/internal/manager/health"
+	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
+	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
 func TestBalancingContinuesWhileAZoneIsDead(t *testing.T) {

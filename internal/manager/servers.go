@@ -7,10 +7,10 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/mulberry-render-works/rangefs/internal/admin"
+	"github.com/mulberry-render-works/rangefs/internal/access/admin"
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
-	"github.com/mulberry-render-works/rangefs/internal/rpc"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 // checkReportsComplete keeps a new leader from describing servers as down before they could report.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/rpc"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 // stallState is the last StallReport of a server. Only its status depends on it.

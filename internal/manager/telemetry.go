@@ -6,11 +6,11 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/mulberry-render-works/rangefs/internal/admin"
-	"github.com/mulberry-render-works/rangefs/internal/dashboard"
-	"github.com/mulberry-render-works/rangefs/internal/monitor"
-	"github.com/mulberry-render-works/rangefs/internal/rpc"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/access/admin"
+	"github.com/mulberry-render-works/rangefs/internal/daemon/monitor"
+	"github.com/mulberry-render-works/rangefs/internal/manager/dashboard"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 // maxFillLevel is the fill level of a partition at its threshold.

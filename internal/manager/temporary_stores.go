@@ -3,8 +3,8 @@ package manager
 import (
 	"slices"
 
-	"github.com/mulberry-render-works/rangefs/internal/inode"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // listTemporaryStores returns the stores that have replaced one without which a partition has no majority. Their

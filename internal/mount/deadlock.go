@@ -9,7 +9,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/mulberry-render-works/rangefs/internal/contents"
+	"github.com/mulberry-render-works/rangefs/internal/mount/contents"
 )
 
 // A process that holds locks and waits for another publishes both in the data directory. See journal/bug-no-deadlock-detection.md.

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/namespace"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // The servers cannot tell a paused mount from a crashed one, and delete the unlinked inodes of both. The pin of a paused

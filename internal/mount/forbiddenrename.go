@@ -5,7 +5,7 @@ import (
 	"syscall"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
 // The mount leaves a rename whose lookups disagree to the servers. But if the caller may not write a parent, the kernel

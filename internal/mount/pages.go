@@ -8,7 +8,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/mulberry-render-works/rangefs/internal/contents"
+	"github.com/mulberry-render-works/rangefs/internal/mount/contents"
 )
 
 // writePages stores the changes of a shared mapping, which never extend the file. mayFollowDeferral is false if they were

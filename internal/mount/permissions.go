@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
 // Before each permission check the kernel sends the same GETATTR as for stat(2). A stat of a directory must wait for

@@ -10,7 +10,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
 // A child process sends the GETATTR for storePermissions, since a process that is killed while it waits for its own reply never exits.

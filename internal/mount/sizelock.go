@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/contents"
+	"github.com/mulberry-render-works/rangefs/internal/mount/contents"
 )
 
 // Every change of a content file or of a size is made under the inode's size lock. See journal/size-protocol.md.

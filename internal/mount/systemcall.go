@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/mulberry-render-works/rangefs/internal/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
 // callKind groups the system calls that the kernel's requests do not tell apart.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/contents"
+	"github.com/mulberry-render-works/rangefs/internal/mount/contents"
 )
 
 // releaseTimeout bounds the wait of a lock request for the RELEASE that may follow a close(2) by the holder.

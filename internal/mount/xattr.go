@@ -8,9 +8,9 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/contents"
-	"github.com/mulberry-render-works/rangefs/internal/inode"
-	"github.com/mulberry-render-works/rangefs/internal/namespace"
+	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
+	"github.com/mulberry-render-works/rangefs/internal/mount/contents"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
 // isXattrSupported excludes the attributes of the data layer, and those that the kernel asks for before

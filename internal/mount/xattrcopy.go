@@ -8,7 +8,7 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/mulberry-render-works/rangefs/internal/namespace"
+	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
 )
 
 // The extended attributes of an unlinked file expire with its inode. See expired.go.

@@ -9,12 +9,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/agent"
-	"github.com/mulberry-render-works/rangefs/internal/inode"
-	"github.com/mulberry-render-works/rangefs/internal/partition"
-	"github.com/mulberry-render-works/rangefs/internal/placement"
-	"github.com/mulberry-render-works/rangefs/internal/transaction"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/manager/placement"
+	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/server/agent"
+	"github.com/mulberry-render-works/rangefs/internal/server/transaction"
 )
 
 const (

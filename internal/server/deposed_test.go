@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/inode"
-	"github.com/mulberry-render-works/rangefs/internal/rpc"
-	"github.com/mulberry-render-works/rangefs/internal/testcluster"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 // rootPartition sends requests to chosen replicas of the root partition, without a client's retries.

@@ -3,9 +3,9 @@ package server
 import (
 	"context"
 
-	"github.com/mulberry-render-works/rangefs/internal/multiraft"
-	"github.com/mulberry-render-works/rangefs/internal/rpc"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 // sendExport reads one pb.ExportRequest from a stream and writes the chunks of its part. After a failure the

@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/mulberry-render-works/rangefs/internal/agent"
-	"github.com/mulberry-render-works/rangefs/internal/schema"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
+	"github.com/mulberry-render-works/rangefs/internal/server/agent"
 )
 
 // fileSystem is what the replicas of one file system on a server share. It implements transaction.Peers.

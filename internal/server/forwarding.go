@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/multiraft"
-	"github.com/mulberry-render-works/rangefs/internal/rpc"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 const (

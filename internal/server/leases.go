@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/lease"
-	"github.com/mulberry-render-works/rangefs/internal/multiraft"
-	"github.com/mulberry-render-works/rangefs/internal/rpc"
-	"github.com/mulberry-render-works/rangefs/internal/transaction"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
+	"github.com/mulberry-render-works/rangefs/internal/server/transaction"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 // renewalBarrierTimeout bounds the read barriers of a renewal. Grants of a slower partition are revoked.

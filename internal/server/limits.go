@@ -3,9 +3,9 @@ package server
 import (
 	"slices"
 
-	"github.com/mulberry-render-works/rangefs/internal/inode"
-	"github.com/mulberry-render-works/rangefs/internal/schema"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 )
 
 const (

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/btree"
-	"github.com/mulberry-render-works/rangefs/internal/partition"
-	"github.com/mulberry-render-works/rangefs/internal/transaction"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/metadata/btree"
+	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/server/transaction"
 )
 
 func (s *server) setLeader(target *replica, isServing bool) {

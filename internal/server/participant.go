@@ -4,10 +4,10 @@ import (
 	"context"
 	"sync/atomic"
 
-	"github.com/mulberry-render-works/rangefs/internal/clock"
-	"github.com/mulberry-render-works/rangefs/internal/partition"
-	"github.com/mulberry-render-works/rangefs/internal/rpc"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 // handleTransaction answers a message from the leader of another partition. Only one that may have to wait for

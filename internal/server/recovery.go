@@ -5,10 +5,10 @@ import (
 	"context"
 	"slices"
 
-	"github.com/mulberry-render-works/rangefs/internal/inode"
 	"github.com/mulberry-render-works/rangefs/internal/lease"
-	"github.com/mulberry-render-works/rangefs/internal/partition"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // A recovery can restore a dentry that was removed, or lose the increment of a link count. Removing such a name would

@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/lease"
-	"github.com/mulberry-render-works/rangefs/internal/multiraft"
-	"github.com/mulberry-render-works/rangefs/internal/partition"
-	"github.com/mulberry-render-works/rangefs/internal/schema"
-	"github.com/mulberry-render-works/rangefs/internal/transaction"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
+	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
+	"github.com/mulberry-render-works/rangefs/internal/server/transaction"
 )
 
 // maxInlineReplies is the number of proposals of one entry that the applying goroutine answers itself. Applying

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mulberry-render-works/rangefs/internal/partition"
+	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
 )
 
 type observedReader struct {

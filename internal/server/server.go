@@ -12,17 +12,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/agent"
-	"github.com/mulberry-render-works/rangefs/internal/clock"
+	"github.com/mulberry-render-works/rangefs/internal/access/router"
+	"github.com/mulberry-render-works/rangefs/internal/daemon/node"
+	"github.com/mulberry-render-works/rangefs/internal/daemon/resources"
 	"github.com/mulberry-render-works/rangefs/internal/lease"
-	"github.com/mulberry-render-works/rangefs/internal/multiraft"
-	"github.com/mulberry-render-works/rangefs/internal/node"
-	"github.com/mulberry-render-works/rangefs/internal/partition"
-	"github.com/mulberry-render-works/rangefs/internal/router"
-	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
+	"github.com/mulberry-render-works/rangefs/internal/server/agent"
 	"github.com/mulberry-render-works/rangefs/internal/telemetry"
-	"github.com/mulberry-render-works/rangefs/internal/usage"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 const (
@@ -55,7 +55,7 @@ type Config struct {
 // Run runs a server until ctx ends.
 func Run(ctx context.Context, environment node.Environment, config Config) error {
 	if config.GetMemoryUsage == nil {
-		config.GetMemoryUsage = usage.GetResidentBytes
+		config.GetMemoryUsage = resources.GetResidentBytes
 	}
 	return node.Run(ctx, environment, config.Config, rpc.RoleServer, func(ctx context.Context, process *node.Node) error {
 		return newServer(process, config).serve(ctx)
@@ -158,7 +158,7 @@ func (s *server) registerHandlers() {
 	listener.Handle(rpc.Method(pb.Method_METHOD_FORWARD_TRANSACTION), []rpc.Role{rpc.RoleServer}, s.newForwardingHandler(pb.Method_METHOD_TRANSACTION))
 	listener.HandleDrain(s.flushProposals)
 	listener.HandleClose(s.closeConnection)
-	usage.Register(s.node, s.host, s.recorder.GetRequestCount)
+	resources.Register(s.node, s.host, s.recorder.GetRequestCount)
 }
 
 // getReplica returns the loaded replica of a partition, or nil.

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/node"
-	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+	"github.com/mulberry-render-works/rangefs/internal/daemon/node"
+	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
 // Time is virtual here, so the bound shows that no call waited for an election or for a lease to expire.

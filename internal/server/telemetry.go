@@ -3,9 +3,9 @@ package server
 import (
 	"context"
 
-	"github.com/mulberry-render-works/rangefs/internal/monitor"
-	"github.com/mulberry-render-works/rangefs/internal/rpc"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/daemon/monitor"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 // publishTelemetry serves the server's activity over RPC, and its metrics over HTTP until detach is called.

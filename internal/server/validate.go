@@ -3,8 +3,8 @@ package server
 import (
 	"syscall"
 
-	"github.com/mulberry-render-works/rangefs/internal/schema"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 )
 
 var knownAttributeFields = getKnownAttributeFields()

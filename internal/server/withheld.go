@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/lease"
-	"github.com/mulberry-render-works/rangefs/internal/partition"
-	"github.com/mulberry-render-works/rangefs/internal/schema"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 )
 
 // withholdingLeaseCount is the number of lease durations after which the key of an abandoned mutation is granted again.

@@ -3,8 +3,8 @@ package telemetry
 import (
 	"strings"
 
-	"github.com/mulberry-render-works/rangefs/internal/inode"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // Operation classifies a request. Reads and mutations are numbered by their kind, so a new kind needs no change here.

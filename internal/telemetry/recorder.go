@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 func newLookup(directory uint64, uid uint32) *pb.Request {

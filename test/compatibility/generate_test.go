@@ -18,10 +18,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/disk"
-	"github.com/mulberry-render-works/rangefs/internal/dump"
-	"github.com/mulberry-render-works/rangefs/internal/store"
-	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+	"github.com/mulberry-render-works/rangefs/internal/platform/disk"
+	"github.com/mulberry-render-works/rangefs/internal/replication/store"
+	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
+	"github.com/mulberry-render-works/rangefs/internal/tool/dump"
 )
 
 var fixtureName = flag.String("add-fixture", "", "write the current formats to testdata/`NAME`.zip")

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mulberry-render-works/rangefs/internal/bench"
+	"github.com/mulberry-render-works/rangefs/internal/tool/bench"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 

@@ -19,7 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/mulberry-render-works/rangefs/internal/localcluster"
+	"github.com/mulberry-render-works/rangefs/internal/tool/localcluster"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
@@ -75,7 +75,7 @@ func TestDaemonExitsCleanlyOnSIGTERMBeforeItIsReady(t *testing.T) {
 	}
 }
 
-// encodeHello returns the handshake of a client, as internal/rpc documents it.
+// encodeHello returns the handshake of a client, as internal/transport/rpc documents it.
 func encodeHello() []byte {
 	const bodySize = 37
 	return append([]byte("rangefs\n\x01\x00\x25\x00"), make([]byte, bodySize)...)

@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mulberry-render-works/rangefs/internal/localcluster"
+	"github.com/mulberry-render-works/rangefs/internal/tool/localcluster"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 

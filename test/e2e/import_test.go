@@ -17,9 +17,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/importer"
-	"github.com/mulberry-render-works/rangefs/internal/localcluster"
-	"github.com/mulberry-render-works/rangefs/internal/treewalk"
+	"github.com/mulberry-render-works/rangefs/internal/tool/importer"
+	"github.com/mulberry-render-works/rangefs/internal/tool/localcluster"
+	"github.com/mulberry-render-works/rangefs/internal/tool/treewalk"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 

@@ -16,8 +16,8 @@ import (
 	"software.sslmate.com/src/go-pkcs12"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/certificate"
-	"github.com/mulberry-render-works/rangefs/internal/localcluster"
+	"github.com/mulberry-render-works/rangefs/internal/tool/localcluster"
+	"github.com/mulberry-render-works/rangefs/internal/transport/certificate"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 

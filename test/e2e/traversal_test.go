@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/localcluster"
-	"github.com/mulberry-render-works/rangefs/internal/treewalk"
+	"github.com/mulberry-render-works/rangefs/internal/tool/localcluster"
+	"github.com/mulberry-render-works/rangefs/internal/tool/treewalk"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/localcluster"
+	"github.com/mulberry-render-works/rangefs/internal/tool/localcluster"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/mulberry-render-works/rangefs/internal/history"
+	"github.com/mulberry-render-works/rangefs/internal/testing/history"
 )
 
 // startMounts mounts the file system of a round mountCount times. Each process exits when it is unmounted.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/history"
+	"github.com/mulberry-render-works/rangefs/internal/testing/history"
 )
 
 // round is one history. It has its own file system, so that it is complete by itself: every inode number of

@@ -7,12 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/clock"
-	"github.com/mulberry-render-works/rangefs/internal/cut"
-	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
-	"github.com/mulberry-render-works/rangefs/internal/localcluster"
-	"github.com/mulberry-render-works/rangefs/internal/rpc"
-	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
+	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
+	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
+	"github.com/mulberry-render-works/rangefs/internal/tool/cut"
+	"github.com/mulberry-render-works/rangefs/internal/tool/localcluster"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 

@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/bench"
-	"github.com/mulberry-render-works/rangefs/internal/rpc/memorynetwork"
 	"github.com/mulberry-render-works/rangefs/internal/server"
-	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
+	"github.com/mulberry-render-works/rangefs/internal/tool/bench"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc/memorynetwork"
 )
 
 func convertMilliseconds(value float64) time.Duration {

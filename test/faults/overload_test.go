@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/bench"
-	"github.com/mulberry-render-works/rangefs/internal/localcluster"
+	"github.com/mulberry-render-works/rangefs/internal/tool/bench"
+	"github.com/mulberry-render-works/rangefs/internal/tool/localcluster"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 

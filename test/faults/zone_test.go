@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mulberry-render-works/rangefs/internal/bench"
 	"github.com/mulberry-render-works/rangefs/internal/server"
-	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
+	"github.com/mulberry-render-works/rangefs/internal/tool/bench"
 )
 
 func TestZoneIsCutOffAndReturns(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/localcluster"
-	"github.com/mulberry-render-works/rangefs/internal/schema"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
+	"github.com/mulberry-render-works/rangefs/internal/tool/localcluster"
 )
 
 // logTailSize bounds what a failed test prints of each node's log.

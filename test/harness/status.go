@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/mulberry-render-works/rangefs/internal/admin"
+	"github.com/mulberry-render-works/rangefs/internal/access/admin"
 )
 
 // CheckRepaired returns an error unless every node is live and every group has a leader and all its replicas.

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/knownbug"
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 )
 
 // abandonWrite kills a mount that has written 6 bytes to /frame, and returns the committed ones, which it reads from path.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mulberry-render-works/rangefs/internal/history"
+	"github.com/mulberry-render-works/rangefs/internal/testing/history"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mulberry-render-works/rangefs/internal/knownbug"
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 )
 
 func (f fixture) importFrame(t *testing.T) (sourcePath string) {

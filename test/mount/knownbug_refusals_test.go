@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/mulberry-render-works/rangefs/internal/knownbug"
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 )
 
 func TestKnownBugInvisibleDeadlockIsNotDetected(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mulberry-render-works/rangefs/internal/contents"
-	"github.com/mulberry-render-works/rangefs/internal/knownbug"
+	"github.com/mulberry-render-works/rangefs/internal/mount/contents"
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 )
 
 // checkRestoredText fails if path is readable and differs from expected.

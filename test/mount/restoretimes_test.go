@@ -12,11 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/clock"
-	"github.com/mulberry-render-works/rangefs/internal/contents"
-	"github.com/mulberry-render-works/rangefs/internal/cut"
-	"github.com/mulberry-render-works/rangefs/internal/dump"
-	"github.com/mulberry-render-works/rangefs/internal/rpc"
+	"github.com/mulberry-render-works/rangefs/internal/mount/contents"
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
+	"github.com/mulberry-render-works/rangefs/internal/tool/cut"
+	"github.com/mulberry-render-works/rangefs/internal/tool/dump"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 type skewedClock struct {

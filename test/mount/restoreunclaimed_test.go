@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/contents"
+	"github.com/mulberry-render-works/rangefs/internal/mount/contents"
 )
 
 // readRenamedFrame loads a dump, writes laterText in the original, and renames the restored file before its first mount.

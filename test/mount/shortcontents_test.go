@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/contents"
+	"github.com/mulberry-render-works/rangefs/internal/mount/contents"
 )
 
 // acceptShortFrame restores the file "frame" with size 8 over the later contents "latest", and accepts those.

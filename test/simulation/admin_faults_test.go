@@ -11,13 +11,13 @@ import (
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/admin"
-	"github.com/mulberry-render-works/rangefs/internal/clock"
-	"github.com/mulberry-render-works/rangefs/internal/dump"
-	"github.com/mulberry-render-works/rangefs/internal/fsck"
-	"github.com/mulberry-render-works/rangefs/internal/history"
-	"github.com/mulberry-render-works/rangefs/internal/testcluster"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/access/admin"
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/testing/history"
+	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
+	"github.com/mulberry-render-works/rangefs/internal/tool/dump"
+	"github.com/mulberry-render-works/rangefs/internal/tool/fsck"
 )
 
 const maxServerCount = 7

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/history"
+	"github.com/mulberry-render-works/rangefs/internal/testing/history"
 )
 
 // simulatedClient is a history.Target whose process can be paused.

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/clock"
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 )
 
 // drawClockRate gives a quarter of the clocks the lowest rate that leases tolerate, and a quarter the highest.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mulberry-render-works/rangefs/internal/disk"
-	"github.com/mulberry-render-works/rangefs/internal/disk/memorydisk"
-	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+	"github.com/mulberry-render-works/rangefs/internal/platform/disk"
+	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
+	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
 // A lost disk counts against its groups until they are repaired, and two in one group exceed what is promised.

@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/rpc"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 // The parts of the wire format of package rpc that locate and classify frames.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/mulberry-render-works/rangefs/internal/route"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/route"
 )
 
 const firstFileSystemID = 1

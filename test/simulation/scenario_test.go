@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/replication/store"
 	"github.com/mulberry-render-works/rangefs/internal/server"
-	"github.com/mulberry-render-works/rangefs/internal/store"
 )
 
 // scenario is the configuration that a seed selects. Its fields are exported for the log.

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/testcluster"
+	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
 // faultKind is one kind of fault. Its function returns once the fault has been undone.

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/mulberry-render-works/rangefs/internal/compression"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/platform/compression"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // GetGeneration returns the count of rebuilds that preceded a managers' term or a file system id.

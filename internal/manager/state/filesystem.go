@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/mulberry-render-works/rangefs/internal/schema"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 )
 
 // FindFileSystem returns the file system called name.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/inode"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // LoadTimeout is how long a load may go without a renewal before it is aborted.

@@ -3,7 +3,7 @@ package state
 import (
 	"slices"
 
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 func (s *State) scheduleDeletion(partitionID uint64, member *pb.GroupMember) {

@@ -5,9 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mulberry-render-works/rangefs/internal/multiraft"
-	"github.com/mulberry-render-works/rangefs/internal/route"
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/route"
+	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
 )
 
 // newTwoRangeEvidence returns the evidence of three servers that each have both replicas, of which the second is the tail.

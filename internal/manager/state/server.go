@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // firstAllocatedManagerReplicaID is above the ids of the initial managers, which count from 1.

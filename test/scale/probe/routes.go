@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	pb "github.com/mulberry-render-works/rangefs/proto"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // routeSizes describes the route of the file system with the most partitions. Sizes are encoded bytes.

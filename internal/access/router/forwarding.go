@@ -1,0 +1,82 @@
+package router
+
+import (
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
+)
+
+// forwardingDelay exceeds the time for which followers name a leader that has failed.
+const forwardingDelay = 2 * time.Second
+
+// forwarding is the evidence that only the link to a partition's leader is cut.
+type forwarding struct {
+	// namedLeader is the address that followers have given as the leader of namedTerm from namedSince to namedAt.
+	namedLeader         string
+	namedTerm           uint64
+	namedSince, namedAt time.Duration
+	// forwarder is the last follower that did so after forwardingDelay, or empty.
+	forwarder string
+}
+
+// observeFollower records the hint in a refusal of the follower at address, and reports whether that is now the forwarder.
+func (f *forwarding) observeFollower(address string, refusal *pb.Response, now time.Duration) bool {
+	switch {
+	case refusal.LeaderAddress == "" || refusal.LeaderAddress == address || refusal.LeaderTerm < f.namedTerm:
+		return false
+	case refusal.LeaderAddress != f.namedLeader || refusal.LeaderTerm != f.namedTerm || f.forwarder == "" && now-f.namedAt > failureMemory:
+		*f = forwarding{namedLeader: refusal.LeaderAddress, namedTerm: refusal.LeaderTerm, namedSince: now}
+	case now-f.namedSince >= forwardingDelay:
+		f.forwarder = address
+	}
+	f.namedAt = now
+	return f.forwarder == address
+}
+
+func getForwardingMethod(method pb.Method) pb.Method {
+	switch method {
+	case pb.Method_METHOD_READ:
+		return pb.Method_METHOD_FORWARD_READ
+	case pb.Method_METHOD_MUTATE:
+		return pb.Method_METHOD_FORWARD_MUTATE
+	case pb.Method_METHOD_TRANSACTION:
+		return pb.Method_METHOD_FORWARD_TRANSACTION
+	default:
+		return pb.Method_METHOD_UNSPECIFIED
+	}
+}
+
+// getForwarder returns the follower through which to reach address, or an empty string for the direct link.
+func (p *Pass) getForwarder(address string) string {
+	if !p.caller.hasForwarders.Load() || getForwardingMethod(p.method) == pb.Method_METHOD_UNSPECIFIED {
+		return ""
+	}
+	state := p.caller.getState(p.entry)
+	if state.forwarder == "" || state.namedLeader != address {
+		return ""
+	}
+	if !p.caller.pool.IsUnreachable(address) {
+		p.dropForwarder()
+		return ""
+	}
+	return state.forwarder
+}
+
+// dropForwarder selects the direct link until a follower names the leader again.
+func (p *Pass) dropForwarder() {
+	p.caller.updateState(p.entry, func(state *leaderState) { state.forwarder = "" })
+}
+
+func (p *Pass) startAttempt(address string, now time.Duration, isQueued bool) attempt {
+	started, pool := attempt{address: address, sentAt: now}, p.caller.pool
+	switch forwarder := p.getForwarder(address); {
+	case forwarder != "":
+		started.call, started.forwarder = pool.Start(forwarder, rpc.Method(getForwardingMethod(p.method)), p.request, p.response), forwarder
+	case isQueued:
+		started.call = pool.Queue(address, rpc.Method(p.method), p.request, p.response)
+	default:
+		started.call = pool.Start(address, rpc.Method(p.method), p.request, p.response)
+	}
+	return started
+}

@@ -1,0 +1,140 @@
+// Package router delivers a request to the leader of a partition.
+//
+// A pass starts at the last known leader. A refusal or a lost connection moves it to the hinted
+// leader or to the next replica. A silent server keeps its attempt while the same request probes the
+// other replicas: a follower answers it with a hint, and a new leader executes it. So a paused leader
+// is replaced as soon as it has a successor, and a slow one receives no duplicate. A server that
+// has recently been slow gets more time before the first probe.
+//
+// Every request must be safe to execute twice.
+package router
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
+)
+
+const (
+	// SilenceTimeout is how long a server may take to respond before it is suspected.
+	SilenceTimeout = 250 * time.Millisecond
+	// RepeatedSilenceTimeout replaces SilenceTimeout in a call that has already met a silent server. When a zone is
+	// cut off, each component of a path may be led by another of its servers.
+	RepeatedSilenceTimeout = 50 * time.Millisecond
+	// passTimeout bounds a pass in which no replica names the silent server as the leader.
+	passTimeout = time.Second
+	// deadlineMargin is the time before the deadline of a context in which no retry starts. An attempt
+	// that the deadline cuts off would turn a certain failure into an unknown outcome.
+	deadlineMargin = 50 * time.Millisecond
+	// minBackoff and maxBackoff bound the interval of GetBackoff before jitter.
+	minBackoff = 25 * time.Millisecond
+	maxBackoff = 500 * time.Millisecond
+)
+
+// ErrNoLeader means that a pass ended without a response from a leader.
+var ErrNoLeader = errors.New("no leader responded")
+
+// Outcome describes the attempts of one pass. It is valid with an error too.
+type Outcome struct {
+	// Address is the server that sent the response. With an error, it is the last server that
+	// responded at all, or empty.
+	Address string
+	// SentAt is the clock's time before the answered attempt was sent.
+	SentAt time.Duration
+	// MayHaveExecuted is set if an attempt without a response may have executed, or may still.
+	MayHaveExecuted bool
+	// ExtraAttemptCount counts the attempts after the first, probes included.
+	ExtraAttemptCount int
+	// HasReplacedSilentLeader is set if the response came from the successor of a server that stayed silent.
+	HasReplacedSilentLeader bool
+}
+
+// Caller remembers the leaders of partitions. It is safe for concurrent use and has no goroutine.
+type Caller struct {
+	pool  *rpc.Pool
+	clock clock.Clock
+
+	latencies latencyTable
+	// hasForwarders lets a request skip the mutex until some partition has had a forwarder.
+	hasForwarders atomic.Bool
+
+	mutex sync.RWMutex
+	// leaders holds only the partitions for which a route entry's hint has failed.
+	leaders map[uint64]leaderState
+}
+
+// NewCaller returns a Caller that sends through pool.
+func NewCaller(pool *rpc.Pool, source clock.Clock) *Caller {
+	return &Caller{pool: pool, clock: source, leaders: map[uint64]leaderState{}}
+}
+
+// Call makes one pass of about a second at most over the replicas of entry, and returns the first
+// response whose status is not STATUS_NOT_LEADER or STATUS_NO_REPLICA. It sets request.PartitionId
+// and resets response. The error is that of ctx, or it matches ErrNoLeader and the last cause.
+func (c *Caller) Call(ctx context.Context, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) (Outcome, error) {
+	var pass Pass
+	c.Start(&pass, c.clock.Now(), c.GetLeader(entry), entry, method, request, response)
+	return pass.Wait(ctx, passTimeout)
+}
+
+// CallUntilDeadline is Call, but waits for a slow leader until the deadline of ctx, if there is one.
+func (c *Caller) CallUntilDeadline(ctx context.Context, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) (Outcome, error) {
+	var pass Pass
+	c.Start(&pass, c.clock.Now(), c.GetLeader(entry), entry, method, request, response)
+	deadline, _ := ctx.Deadline()
+	return pass.Wait(ctx, max(passTimeout, time.Until(deadline)))
+}
+
+// Start begins a pass by sending the request to leader, a result of GetLeader. now is a recent reading
+// of the clock. Pass.Wait must follow.
+func (c *Caller) Start(pass *Pass, now time.Duration, leader string, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) {
+	c.initializePass(pass, now, leader, entry, method, request, response)
+	pass.primary = pass.startAttempt(leader, now, false)
+}
+
+// Queue is Start without the write, which happens when the pool is flushed for leader or at Pass.Wait.
+func (c *Caller) Queue(pass *Pass, now time.Duration, leader string, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) {
+	c.initializePass(pass, now, leader, entry, method, request, response)
+	pass.isQueued = true
+	pass.primary = pass.startAttempt(leader, now, true)
+}
+
+func (c *Caller) initializePass(pass *Pass, now time.Duration, leader string, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) {
+	request.PartitionId = entry.PartitionId
+	*pass = Pass{
+		caller: c, entry: entry, method: method, request: request, response: response,
+		startedAt: now, knownLeader: leader,
+	}
+}
+
+// GetBackoff returns a random delay before the next retry of something that has been failing for
+// failureDuration: 10 to 25 ms while an election may be in progress, and then longer.
+func GetBackoff(failureDuration time.Duration) time.Duration {
+	limit := min(max((failureDuration-passTimeout)/8, minBackoff), maxBackoff)
+	return limit - rand.N(limit*3/5)
+}
+
+func isNearDeadline(ctx context.Context, delay time.Duration) bool {
+	deadline, hasDeadline := ctx.Deadline()
+	return hasDeadline && time.Until(deadline) < delay+deadlineMargin
+}
+
+// WaitToRetry is Sleep before a retry. If the retry would be too close to the deadline of ctx to get its
+// response, it waits for that deadline instead.
+func WaitToRetry(ctx context.Context, delay time.Duration) error {
+	if delay <= 0 {
+		return ctx.Err()
+	}
+	if isNearDeadline(ctx, delay) {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return clock.Sleep(ctx, delay)
+}

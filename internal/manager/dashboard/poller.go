@@ -1,0 +1,119 @@
+package dashboard
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/manager/health"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/telemetry"
+)
+
+// historyDuration and maxStateAge bound the history at 600 points.
+const historyDuration = 15 * time.Minute
+
+// poller turns the counters of successive polls into rates and quantiles.
+type poller struct {
+	cluster Cluster
+	// The last complete answer of the managers. The servers in it are still polled while the managers are down.
+	status   *pb.ClusterStatus
+	servers  []*pb.ServerInfo
+	overview *pb.ClusterOverview
+
+	// activities holds the answers of the last poll, by store id.
+	activities   map[uint64]*pb.ServerActivity
+	activityTime time.Time
+	history      []historyPoint
+}
+
+func newPoller(cluster Cluster) *poller {
+	return &poller{cluster: cluster, status: &pb.ClusterStatus{}, overview: &pb.ClusterOverview{}, history: []historyPoint{}}
+}
+
+func (p *poller) poll(ctx context.Context) *stateDocument {
+	managerErr := p.pollManagers(ctx)
+	fsyncP99s := p.pollServers(ctx)
+	state := &stateDocument{ClusterID: fmt.Sprintf("%016x", p.status.ClusterId), Status: p.status, History: p.history,
+		Servers: []serverDocument{}, FileSystems: []fileSystemDocument{}}
+	for index, server := range p.servers {
+		state.Servers = append(state.Servers, serverDocument{Name: server.Name, Zone: server.Zone, State: getServerState(server),
+			ReplicaCount: server.ReplicaCount, LeaderCount: server.LeaderCount, RequestRate: server.RequestsPerSecond, FsyncP99: fsyncP99s[index]})
+	}
+	var unavailableFileSystems []string
+	for _, summary := range p.overview.FileSystems {
+		info := summary.Info
+		state.FileSystems = append(state.FileSystems, fileSystemDocument{Name: info.Name, InodeCount: info.InodeCount,
+			RequestRate: info.RequestsPerSecond, States: string(summary.States), FillLevels: string(summary.FillLevels)})
+		if bytes.ContainsRune(summary.States, 'u') {
+			unavailableFileSystems = append(unavailableFileSystems, info.Name)
+		}
+	}
+	state.Health, state.Problems = health.Diagnose(p.status, p.servers, unavailableFileSystems)
+	if state.AreManagersDown = managerErr != nil; state.AreManagersDown {
+		state.Health, state.Problems = health.LevelUnavailable, []health.Problem{{Level: health.LevelUnavailable,
+			Summary: fmt.Sprintf("The managers do not answer, so only the charts are current: %v.", managerErr),
+			Action:  "Check that a majority of the managers is running. Running clients continue without them."}}
+	}
+	return state
+}
+
+func (p *poller) pollManagers(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, managerTimeout)
+	defer cancel()
+	status, err := p.cluster.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	list, err := p.cluster.ListServers(ctx)
+	if err != nil {
+		return err
+	}
+	overview, err := p.cluster.GetOverview(ctx, &pb.OverviewRequest{IncludeRanges: true})
+	if err != nil {
+		return err
+	}
+	p.status, p.servers, p.overview = status, list.Servers, overview
+	return nil
+}
+
+// pollServers adds a point to the history. The result is parallel to p.servers.
+func (p *poller) pollServers(ctx context.Context) (fsyncP99s []float64) {
+	now, previousActivities := time.Now(), p.activities
+	seconds := now.Sub(p.activityTime).Seconds()
+	p.activities, p.activityTime = map[uint64]*pb.ServerActivity{}, now
+	fsyncP99s = make([]float64, len(p.servers))
+	point, hasData := historyPoint{Time: now.UnixMilli()}, false
+	var reads, mutations, fsyncs telemetry.Buckets
+	activities := p.cluster.CollectActivity(ctx, p.servers, &pb.ActivityRequest{})
+	for index, current := range activities {
+		storeID := p.servers[index].StoreId
+		previous := previousActivities[storeID]
+		if p.activities[storeID] = current; current == nil || previous == nil || current.RunId != previous.RunId {
+			continue
+		}
+		hasData = true
+		point.ReadRate += float64(current.ReadCount-previous.ReadCount) / seconds
+		point.MutationRate += float64(current.MutationCount-previous.MutationCount) / seconds
+		point.RefusedRate += float64(current.RefusedCount-previous.RefusedCount) / seconds
+		reads = reads.AddIncrease(current.ReadLatency, previous.ReadLatency)
+		mutations = mutations.AddIncrease(current.MutationLatency, previous.MutationLatency)
+		serverFsyncs := telemetry.Buckets{}.AddIncrease(current.FsyncLatency, previous.FsyncLatency)
+		fsyncs, fsyncP99s[index] = fsyncs.AddIncrease(serverFsyncs, nil), serverFsyncs.GetQuantile(0.99).Seconds()
+	}
+	point.ReadP50, point.ReadP99 = reads.GetQuantile(0.5).Seconds(), reads.GetQuantile(0.99).Seconds()
+	point.MutationP50, point.MutationP99 = mutations.GetQuantile(0.5).Seconds(), mutations.GetQuantile(0.99).Seconds()
+	point.FsyncP99 = fsyncs.GetQuantile(0.99).Seconds()
+	// The second condition removes the points that a step of the wall clock has put in the future.
+	p.history = slices.DeleteFunc(p.history, func(old historyPoint) bool {
+		return old.Time < point.Time-historyDuration.Milliseconds() || old.Time >= point.Time
+	})
+	// The page shows the last point as the current rates, which are zero if every server is down.
+	hasAnswer := slices.ContainsFunc(activities, func(activity *pb.ServerActivity) bool { return activity != nil })
+	if hasData || len(activities) != 0 && !hasAnswer {
+		p.history = append(p.history, point)
+	}
+	return fsyncP99s
+}

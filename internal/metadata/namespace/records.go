@@ -1,0 +1,164 @@
+package namespace
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"iter"
+
+	"github.com/mulberry-render-works/rangefs/internal/metadata/btree"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+)
+
+// recordKind is the first byte of a record. Records are the content of the tables in a dump, and do not
+// depend on how the tables are stored. docs/formats.md has the encoding.
+type recordKind byte
+
+const (
+	recordInode recordKind = iota + 1
+	recordDentry
+	recordSymlinkTarget
+	recordLayout
+	recordXattr
+	recordDeleted
+)
+
+// recordChunkSize is the size at which a chunk takes no further record.
+const recordChunkSize = 192 << 10
+
+// ErrMalformedRecord reports a record that Tables.Records cannot have produced.
+var ErrMalformedRecord = errors.New("malformed record")
+
+type record struct {
+	kind        recordKind
+	number      uint64
+	name, value []byte
+}
+
+// Records iterates over chunks of encoded records, each valid until the next. A chunk decodes by itself.
+// The retention of inodes is omitted.
+func (t *Tables) Records() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		var chunk []byte
+		var previous record
+		for current := range t.iterateRecords {
+			shared := 0
+			for shared < min(len(current.name), len(previous.name)) && current.name[shared] == previous.name[shared] {
+				shared++
+			}
+			chunk = binary.AppendVarint(append(chunk, byte(current.kind)), int64(current.number-previous.number))
+			chunk = append(append(chunk, byte(shared), byte(len(current.name)-shared)), current.name[shared:]...)
+			chunk = append(binary.AppendUvarint(chunk, uint64(len(current.value))), current.value...)
+			previous.number, previous.name = current.number, append(previous.name[:shared], current.name[shared:]...)
+			if len(chunk) >= recordChunkSize {
+				if !yield(chunk) {
+					return
+				}
+				chunk, previous = chunk[:0], record{}
+			}
+		}
+		if len(chunk) > 0 {
+			yield(chunk)
+		}
+	}
+}
+
+func (t *Tables) iterateRecords(yield func(record) bool) {
+	var cursor btree.Cursor
+	for _, table := range []struct {
+		index int
+		kind  recordKind
+	}{{tableInodes, recordInode}, {tableDentries, recordDentry}, {tableDeleted, recordDeleted}} {
+		for cursor.Seek(t.trees[table.index], nil); cursor.Valid(); cursor.Next() {
+			if key := cursor.Key(); !yield(record{table.kind, decodeNumber(key), key[numberSize:], cursor.Value()}) {
+				return
+			}
+		}
+	}
+	var prefix, value []byte
+	for cursor.Seek(t.trees[tableValues], nil); cursor.Valid(); {
+		// The prefix ends with the NUL after the name.
+		prefix, value = append(prefix[:0], cursor.Key()[:len(cursor.Key())-valueKeySuffixSize+1]...), value[:0]
+		for ; isAtPrefix(&cursor, prefix); cursor.Next() {
+			value = append(value, cursor.Value()...)
+		}
+		if !yield(record{recordSymlinkTarget + recordKind(prefix[numberSize]), decodeNumber(prefix), prefix[numberSize+1 : len(prefix)-1], value}) {
+			return
+		}
+	}
+}
+
+// PutRecords stores a chunk of records, whose inode numbers must be in [start, limit), and returns the
+// highest of them. Storing a chunk again changes nothing.
+func (t *Tables) PutRecords(chunk []byte, start, limit uint64) (highestNumber uint64, err error) {
+	current := record{name: make([]byte, 0, 2*inode.MaxNameLength)}
+	for len(chunk) > 0 {
+		if chunk = current.decodeNext(chunk); chunk == nil || current.number < start || current.number >= limit || !current.isValid() {
+			return highestNumber, ErrMalformedRecord
+		}
+		highestNumber = max(highestNumber, current.number)
+		switch current.kind {
+		case recordInode:
+			t.putEncodedInode(current.number, current.value)
+		case recordDentry:
+			t.setDentry(current.number, current.name, inode.DecodeReference(current.value))
+		case recordDeleted:
+			key := encodeNumber(current.number)
+			t.trees[tableDeleted].Put(key[:], nil)
+		default:
+			t.putValue(current.number, valueKind(current.kind-recordSymlinkTarget), current.name, current.value)
+		}
+	}
+	return highestNumber, nil
+}
+
+// VisitLayouts calls visit with each layout in a chunk of records, up to a record that is truncated.
+func VisitLayouts(chunk []byte, visit func(layout []byte)) {
+	var current record
+	for len(chunk) > 0 {
+		if chunk = current.decodeNext(chunk); chunk != nil && current.kind == recordLayout {
+			visit(current.value)
+		}
+	}
+}
+
+// decodeNext replaces r with the record that follows it at the start of chunk. It returns the rest of
+// chunk, which is nil if the record is truncated.
+func (r *record) decodeNext(chunk []byte) []byte {
+	delta, size := binary.Varint(chunk[1:])
+	if size <= 0 || len(chunk) < size+3 {
+		return nil
+	}
+	r.kind, r.number = recordKind(chunk[0]), r.number+uint64(delta)
+	shared, suffixLength, chunk := int(chunk[size+1]), int(chunk[size+2]), chunk[size+3:]
+	if shared > len(r.name) || suffixLength > len(chunk) {
+		return nil
+	}
+	r.name, chunk = append(r.name[:shared], chunk[:suffixLength]...), chunk[suffixLength:]
+	valueLength, size := binary.Uvarint(chunk)
+	if size <= 0 || valueLength > uint64(len(chunk)-size) {
+		return nil
+	}
+	r.value = chunk[size:][:valueLength]
+	return chunk[size+len(r.value):]
+}
+
+func (r *record) isValid() bool {
+	switch r.kind {
+	case recordInode:
+		var attributes inode.Attributes
+		return len(r.name) == 0 && len(r.value) <= inode.MaxEncodedSize && attributes.Decode(r.value) == nil
+	case recordDentry:
+		return validateName(r.name) == 0 && inode.DecodeReference(r.value).Number != 0
+	case recordSymlinkTarget:
+		return len(r.name) == 0 && len(r.value) > 0 && len(r.value) <= inode.MaxPathLength && bytes.IndexByte(r.value, 0) < 0
+	case recordLayout:
+		return len(r.name) == 0 && len(r.value) <= inode.MaxValueLength
+	case recordXattr:
+		return validateXattrName(r.name) == 0 && len(r.value) <= inode.MaxValueLength
+	case recordDeleted:
+		return len(r.name) == 0 && len(r.value) == 0
+	default:
+		return false
+	}
+}

@@ -1,0 +1,43 @@
+package namespace
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+)
+
+func collectRecords(tables *Tables) (chunks [][]byte) {
+	for chunk := range tables.Records() {
+		chunks = append(chunks, bytes.Clone(chunk))
+	}
+	return chunks
+}
+
+// FuzzPutRecords checks that whatever is accepted survives another round trip, with duplicates.
+func FuzzPutRecords(f *testing.F) {
+	seed := NewTables()
+	defer seed.Free()
+	seed.CreateRoot(1, 2, 3)
+	seed.setDentry(inode.Root, []byte("name"), inode.Reference{Number: 2, Type: inode.TypeSymlink})
+	seed.putValue(2, valueSymlinkTarget, nil, []byte("target"))
+	seed.putValue(3, valueLayout, nil, make([]byte, 2*chunkSize))
+	seed.putValue(inode.Root, valueXattr, []byte("user.a"), nil)
+	f.Add(collectRecords(seed)[0])
+	f.Fuzz(func(t *testing.T, chunk []byte) {
+		first, second := NewTables(), NewTables()
+		defer first.Free()
+		defer second.Free()
+		_, _ = first.PutRecords(chunk, inode.Root, 100)
+		chunks := collectRecords(first)
+		for _, chunk := range slices.Concat(chunks, chunks) {
+			_, err := second.PutRecords(chunk, inode.Root, 100)
+			require.NoError(t, err)
+		}
+		require.Equal(t, chunks, collectRecords(second))
+		require.Equal(t, first.SizeBytes(), second.SizeBytes())
+	})
+}

@@ -1,0 +1,85 @@
+package namespace
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/mulberry-render-works/rangefs/internal/metadata/btree"
+)
+
+// Snapshot is an immutable copy of Tables, which another goroutine may read while they change.
+type Snapshot struct {
+	trees     [tableCount]*btree.Snapshot
+	sizeBytes uint64
+}
+
+// Snapshot returns a copy-on-write copy of the tables. It counts as a mutation.
+func (t *Tables) Snapshot() *Snapshot {
+	snapshot := &Snapshot{sizeBytes: t.sizeBytes}
+	for index, tree := range t.trees {
+		snapshot.trees[index] = tree.Snapshot()
+	}
+	return snapshot
+}
+
+// Fork returns a copy-on-write copy that can be changed. The caller must free it.
+func (s *Snapshot) Fork() *Tables {
+	tables := &Tables{sizeBytes: s.sizeBytes}
+	for index, tree := range s.trees {
+		tables.trees[index] = tree.Fork()
+	}
+	return tables
+}
+
+// Release frees the pages that only the snapshot uses.
+func (s *Snapshot) Release() {
+	for _, tree := range s.trees {
+		tree.Release()
+	}
+}
+
+// WriteTo writes the nominal size (8 bytes, little-endian) and then each table.
+func (s *Snapshot) WriteTo(writer io.Writer) (int64, error) {
+	headerSize, err := writer.Write(binary.LittleEndian.AppendUint64(nil, s.sizeBytes))
+	total := int64(headerSize)
+	for index := 0; index < tableCount && err == nil; index++ {
+		var size int64
+		size, err = s.trees[index].WriteTo(writer)
+		total += size
+	}
+	return total, err
+}
+
+// ReadTables reads what Snapshot.WriteTo wrote.
+func ReadTables(reader io.Reader) (*Tables, error) {
+	tables := NewTables()
+	if err := binary.Read(reader, binary.LittleEndian, &tables.sizeBytes); err != nil {
+		return nil, fmt.Errorf("read the size of the tables: %w", err)
+	}
+	for index := range tables.trees {
+		tree, err := btree.Read(reader)
+		if err != nil {
+			tables.Free()
+			return nil, fmt.Errorf("read table %d: %w", index, err)
+		}
+		tables.trees[index] = tree
+	}
+	return tables, nil
+}
+
+// AddToChecksum hashes every key and value. Unlike WriteTo, it does not depend on the layout of the pages.
+func (s *Snapshot) AddToChecksum(digest *xxhash.Digest) {
+	var cursor btree.Cursor
+	var record []byte
+	for index, tree := range s.trees {
+		for cursor.SeekSnapshot(tree, nil); cursor.Valid(); cursor.Next() {
+			key, value := cursor.Key(), cursor.Value()
+			record = binary.LittleEndian.AppendUint64(record[:0], uint64(index<<32|len(key)<<16|len(value)))
+			record = append(append(record, key...), value...)
+			_, _ = digest.Write(record)
+		}
+	}
+}

@@ -1,0 +1,172 @@
+// Package namespace holds the inode and dentry tables of one partition and the POSIX rules.
+//
+// Each rule is written once, in a Planner. A Planner reads through a View and turns a mutation into an
+// errno or a list of steps, which Tables.Apply executes. The view is the partition's own tables when the
+// mutation is local, and spans partitions when it is a transaction. The package is pure.
+package namespace
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/mulberry-render-works/rangefs/internal/metadata/btree"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+)
+
+// The tables, in the order of a checkpoint. Every key begins with a big-endian inode number.
+const (
+	tableInodes   = iota // number -> inode.Attributes
+	tableDentries        // parent, name -> inode.Reference
+	tableValues          // see values.go
+	tableRetained        // number -> id of the client that has the unlinked inode open
+	tableDeleted         // number -> nothing; the layout stays in tableValues
+	tableCount
+)
+
+const (
+	numberSize = 8
+	// The nominal sizes count toward SizeBytes. They are constants, not page usage, because every replica
+	// must reach the size threshold at the same log entry.
+	nominalInodeSize  = 32
+	nominalDentrySize = 12
+)
+
+// Tables is the namespace state of one partition. Readers may run concurrently; a writer needs exclusion.
+type Tables struct {
+	trees     [tableCount]*btree.Tree
+	sizeBytes uint64
+	// isWriting is set while the writer has excluded the readers, so that its reads may update caches.
+	isWriting bool
+	// cachedNumber, unless it is zero, is the directory that the writer used last, and cachedAttributes is a copy of
+	// its inode. A mutation would otherwise look it up two or three times.
+	cachedNumber     uint64
+	cachedAttributes inode.Attributes
+}
+
+// NewTables returns empty tables.
+func NewTables() *Tables {
+	tables := &Tables{}
+	for index := range tables.trees {
+		tables.trees[index] = btree.New()
+	}
+	return tables
+}
+
+// Free releases the memory of the tables and leaves them empty.
+func (t *Tables) Free() {
+	for _, tree := range t.trees {
+		tree.Free()
+	}
+	*t = *NewTables()
+}
+
+// InodeCount returns the number of inodes, retained ones included.
+func (t *Tables) InodeCount() uint64 { return uint64(t.trees[tableInodes].Len()) }
+
+// DentryCount returns the number of dentries.
+func (t *Tables) DentryCount() uint64 { return uint64(t.trees[tableDentries].Len()) }
+
+// SizeBytes returns the nominal size of the tables, which is equal on all replicas.
+func (t *Tables) SizeBytes() uint64 { return t.sizeBytes }
+
+// keyBuffer holds the longest key of any table.
+type keyBuffer [numberSize + 2 + inode.MaxNameLength + 2]byte
+
+func (b *keyBuffer) encode(number uint64, name []byte) []byte {
+	return append(binary.BigEndian.AppendUint64(b[:0], number), name...)
+}
+
+func encodeNumber(number uint64) (key [numberSize]byte) {
+	binary.BigEndian.PutUint64(key[:], number)
+	return key
+}
+
+func decodeNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key) }
+
+// SetWriting states whether the caller has exclusive use of the tables. Meanwhile a read makes the following
+// change of the same key cheaper.
+func (t *Tables) SetWriting(isWriting bool) { t.isWriting = isWriting }
+
+func (t *Tables) getValue(table int, key []byte) (value []byte) {
+	if t.isWriting {
+		value, _ = t.trees[table].GetForUpdate(key)
+	} else {
+		value, _ = t.trees[table].Get(key)
+	}
+	return value
+}
+
+// GetEncodedInode returns the encoded attributes of an inode, valid until the next mutation, or nil.
+func (t *Tables) GetEncodedInode(number uint64) []byte {
+	key := encodeNumber(number)
+	return t.getValue(tableInodes, key[:])
+}
+
+// GetInode returns the attributes of an inode and whether it exists.
+func (t *Tables) GetInode(number uint64) (attributes inode.Attributes, found bool) {
+	if number == t.cachedNumber && number != 0 {
+		return t.cachedAttributes, true
+	}
+	encoded := t.GetEncodedInode(number)
+	if encoded == nil {
+		return attributes, false
+	}
+	if err := attributes.Decode(encoded); err != nil {
+		panic(fmt.Sprintf("inode %d in memory: %v", number, err))
+	}
+	if t.isWriting && attributes.IsDirectory() {
+		t.cachedNumber, t.cachedAttributes = number, attributes
+	}
+	return attributes, true
+}
+
+// GetDentry returns the target of a dentry, or the zero Reference.
+func (t *Tables) GetDentry(parent uint64, name []byte) inode.Reference {
+	var buffer keyBuffer
+	return inode.DecodeReference(t.getValue(tableDentries, buffer.encode(parent, name)))
+}
+
+// IsEmpty reports whether a directory has no entry.
+func (t *Tables) IsEmpty(directory uint64) bool {
+	key := encodeNumber(directory)
+	var cursor btree.Cursor
+	cursor.Seek(t.trees[tableDentries], key[:])
+	return !isAtPrefix(&cursor, key[:])
+}
+
+func isAtPrefix(cursor *btree.Cursor, prefix []byte) bool {
+	return cursor.Valid() && bytes.HasPrefix(cursor.Key(), prefix)
+}
+
+func (t *Tables) putInode(number uint64, attributes *inode.Attributes) {
+	var buffer [inode.MaxEncodedSize]byte
+	t.putEncodedInode(number, attributes.Append(buffer[:0]))
+}
+
+func (t *Tables) putEncodedInode(number uint64, encoded []byte) {
+	t.invalidateCached(number)
+	key := encodeNumber(number)
+	if !t.trees[tableInodes].Put(key[:], encoded) {
+		t.sizeBytes += nominalInodeSize
+	}
+}
+
+func (t *Tables) invalidateCached(number uint64) {
+	if number == t.cachedNumber {
+		t.cachedNumber = 0
+	}
+}
+
+func (t *Tables) setDentry(parent uint64, name []byte, target inode.Reference) {
+	var buffer keyBuffer
+	var value [binary.MaxVarintLen64]byte
+	key, size := buffer.encode(parent, name), uint64(nominalDentrySize+len(name))
+	if target.Number == 0 {
+		if t.trees[tableDentries].Delete(key) {
+			t.sizeBytes -= size
+		}
+	} else if !t.trees[tableDentries].Put(key, target.Append(value[:0])) {
+		t.sizeBytes += size
+	}
+}

@@ -1,0 +1,180 @@
+package partition
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
+)
+
+var checkpointSchema = schema.New(&pb.PartitionCheckpoint{})
+
+// checkpointVersion is the version of this layout, in which integers are little-endian:
+//
+//	version (4 bytes) | length (4 bytes) | pb.PartitionCheckpoint | namespace.Snapshot
+const checkpointVersion = 1
+
+type checkpointHeader struct{ Version, Length uint32 }
+
+// Snapshot is an immutable copy of a partition, which another goroutine may read while the partition changes.
+type Snapshot struct {
+	state    *pb.PartitionCheckpoint
+	sessions []sessionCopy
+	Tables   *namespace.Snapshot
+}
+
+// sessionCopy is a session with its own copy of the results.
+type sessionCopy struct {
+	clientID uint64
+	session
+}
+
+// Snapshot copies the partition. The tables are copied on write, and encoding is left to GetState.
+func (p *Partition) Snapshot() *Snapshot {
+	snapshot := &Snapshot{
+		Tables: p.tables.Snapshot(),
+		state: &pb.PartitionCheckpoint{
+			Assignment: p.assignment, NextInode: p.nextInode, IsSealed: p.isSealed, AppliedIndex: p.appliedIndex,
+			FirstTerm: p.firstTerm, SessionEpoch: p.sessions.epoch, SessionWatermark: p.sessions.watermark,
+			NameFilters: p.encodeNameFilters(), Freeze: p.freeze, FreezeTime: p.freezeTime, IsLoading: p.isLoading, QuotaThreshold: p.quotaThreshold,
+			LastNameRemovalIndex: p.mutationWatches.lastRemovalIndex, NameWatches: p.mutationWatches.encodeWatches(),
+			ServedNanoseconds: int64(p.sessions.servedTime), WithheldKeys: p.encodeWithheldKeys(), MaxSizeBytes: p.maxSizeBytes,
+		},
+		sessions: make([]sessionCopy, 0, len(p.sessions.byClient)),
+	}
+	results := make([]storedResult, 0, len(p.sessions.byClient))
+	for clientID, record := range p.sessions.byClient {
+		copied := sessionCopy{clientID, *record}
+		results = append(results, record.results...)
+		copied.results, copied.storage = results[len(results)-len(record.results):], nil
+		snapshot.sessions = append(snapshot.sessions, copied)
+	}
+	for _, intent := range p.intents {
+		snapshot.state.Intents = append(snapshot.state.Intents, intent)
+	}
+	for key, participants := range p.decisions {
+		snapshot.state.Decisions = append(snapshot.state.Decisions, &pb.Decision{Id: key.ID(), Participants: participants})
+	}
+	return snapshot
+}
+
+// GetState returns the state apart from the tables, in a form that is equal on all replicas.
+func (s *Snapshot) GetState() *pb.PartitionCheckpoint {
+	state := s.state.CloneVT()
+	for _, copied := range s.sessions {
+		stored := &pb.StoredSession{
+			ClientId: copied.clientID, LowestUnfinishedSequence: copied.lowestUnfinished,
+			LastIndex: copied.lastIndex, LastEpoch: copied.lastEpoch, Watermark: copied.watermark,
+		}
+		for _, result := range copied.results {
+			stored.Results = append(stored.Results, &pb.StoredResult{Sequence: result.sequence, Result: result.result.Encode()})
+		}
+		state.Sessions = append(state.Sessions, stored)
+	}
+	slices.SortFunc(state.Sessions, func(a, b *pb.StoredSession) int { return cmp.Compare(a.ClientId, b.ClientId) })
+	slices.SortFunc(state.Intents, func(a, b *pb.Intent) int {
+		return GetTransactionKey(a.Prepare.Id).compare(GetTransactionKey(b.Prepare.Id))
+	})
+	slices.SortFunc(state.Decisions, func(a, b *pb.Decision) int { return GetTransactionKey(a.Id).compare(GetTransactionKey(b.Id)) })
+	return state
+}
+
+// WriteTo writes a checkpoint.
+func (s *Snapshot) WriteTo(writer io.Writer) (int64, error) {
+	state, err := s.GetState().MarshalVT()
+	if err != nil {
+		return 0, err
+	}
+	header := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, checkpointVersion), uint32(len(state)))
+	stateSize, err := writer.Write(append(header, state...))
+	if err != nil {
+		return int64(stateSize), err
+	}
+	tablesSize, err := s.Tables.WriteTo(writer)
+	return int64(stateSize) + tablesSize, err
+}
+
+// Release frees the memory that only the snapshot uses.
+func (s *Snapshot) Release() { s.Tables.Release() }
+
+// Read restores a partition from a checkpoint.
+func Read(reader io.Reader) (*Partition, error) {
+	state, err := readState(reader)
+	if err != nil {
+		return nil, fmt.Errorf("read a partition checkpoint: %w", err)
+	}
+	p := &Partition{
+		assignment: state.Assignment, nextInode: state.NextInode, isSealed: state.IsSealed, appliedIndex: state.AppliedIndex,
+		firstTerm: state.FirstTerm, sessions: sessionTable{epoch: state.SessionEpoch, watermark: state.SessionWatermark},
+		freeze: state.Freeze, freezeTime: state.FreezeTime, isLoading: state.IsLoading, quotaThreshold: state.QuotaThreshold,
+		maxSizeBytes: state.MaxSizeBytes,
+	}
+	for _, stored := range state.Sessions {
+		record := &session{
+			lowestUnfinished: stored.LowestUnfinishedSequence, lastIndex: stored.LastIndex, lastEpoch: stored.LastEpoch,
+			watermark: stored.Watermark,
+		}
+		for _, encoded := range stored.Results {
+			result, err := namespace.DecodeResult(encoded.Result)
+			if err != nil {
+				return nil, fmt.Errorf("read result %d of client %x: %w", encoded.Sequence, stored.ClientId, err)
+			}
+			record.results = append(record.results, storedResult{encoded.Sequence, result})
+			record.highestSequence = max(record.highestSequence, encoded.Sequence)
+		}
+		p.sessions.resultCount += len(record.results)
+		putInMap(&p.sessions.byClient, stored.ClientId, record)
+	}
+	p.sessions.servedTime = time.Duration(state.ServedNanoseconds)
+	p.restoreNameWatches(state)
+	p.restoreWithheldKeys(state.WithheldKeys)
+	p.restoreNameFilters(state.NameFilters)
+	for _, intent := range state.Intents {
+		p.addIntent(intent)
+	}
+	for _, decision := range state.Decisions {
+		putInMap(&p.decisions, GetTransactionKey(decision.Id), decision.Participants)
+	}
+	if p.tables, err = namespace.ReadTables(reader); err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+func readState(reader io.Reader) (*pb.PartitionCheckpoint, error) {
+	var header checkpointHeader
+	if err := binary.Read(reader, binary.LittleEndian, &header); err != nil {
+		return nil, err
+	}
+	if header.Version != checkpointVersion {
+		return nil, fmt.Errorf("format version %d is not supported; this release reads version %d", header.Version, checkpointVersion)
+	}
+	// The buffer grows as bytes arrive, so a damaged length allocates nothing.
+	var encoded bytes.Buffer
+	if _, err := io.CopyN(&encoded, reader, int64(header.Length)); err != nil {
+		return nil, err
+	}
+	if err := checkpointSchema.Check(encoded.Bytes()); err != nil {
+		return nil, err
+	}
+	state := &pb.PartitionCheckpoint{}
+	return state, state.UnmarshalVT(encoded.Bytes())
+}
+
+// GetChecksum hashes the logical state, which is equal on all replicas at one log index.
+func (s *Snapshot) GetChecksum() (uint64, error) {
+	state, err := s.GetState().MarshalVT()
+	digest := xxhash.New()
+	_, _ = digest.Write(state)
+	s.Tables.AddToChecksum(digest)
+	return digest.Sum64(), err
+}

@@ -1,0 +1,97 @@
+package partition
+
+import (
+	"bytes"
+
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+)
+
+// removalsPerGeneration bounds each map of a removalHistory.
+const removalsPerGeneration = 4096
+
+// nameRemoval holds the log index at which an inode lost a name, and its encoded attributes just before that.
+type nameRemoval struct {
+	index      uint64
+	attributes []byte
+}
+
+// removalHistory holds the last removal of each name after startIndex, for reads with pb.Read.UsesRemovalHistory. It is
+// local to the replica, starts at the first such read that needs it, and ends after a generation without one.
+type removalHistory struct {
+	current, previous map[nameWatchKey]nameRemoval
+	// rotationIndex is the index of the last removal in previous.
+	startIndex, rotationIndex uint64
+	wasRead                   bool
+}
+
+// recordFormerAttributes precedes the step that removes a name. That of a coordinator of the first release has no name.
+func (p *Partition) recordFormerAttributes(step *pb.Step, index uint64) {
+	history := p.removalHistory
+	if history == nil || len(step.Name) == 0 || len(p.tables.GetEncodedInode(step.Inode)) == 0 {
+		return
+	}
+	key := nameWatchKey{step.Inode, uint32(inode.HashName(step.Name)) ^ step.Type} // Type is inode.HashParent here.
+	putInMap(&history.current, key, nameRemoval{index, bytes.Clone(p.tables.GetEncodedInode(step.Inode))})
+	switch {
+	case len(history.current) < removalsPerGeneration:
+	case history.wasRead:
+		*history = removalHistory{previous: history.current, startIndex: max(history.startIndex, history.rotationIndex), rotationIndex: index}
+	default:
+		p.removalHistory = nil
+	}
+}
+
+// findFormerAttributes returns the attributes of the inodes that have lost their names after read.Condition.ObservedIndex, by
+// their position in read. isAccepted is false if the client must repeat its listing with a later index.
+func (p *Partition) findFormerAttributes(read *pb.Read) (byPosition map[int][]byte, isAccepted bool) {
+	condition, numbers := read.Condition, read.Inodes
+	if read.Kind != pb.ReadKind_READ_KIND_GET_MANY_ATTRIBUTES {
+		numbers = []uint64{read.Inode}
+	}
+	if condition == nil || len(condition.NameHashes) != len(numbers) || !p.isIndexApplied(condition) {
+		return nil, false
+	}
+	p.readWatchMutex.Lock()
+	defer p.readWatchMutex.Unlock()
+	if condition.ObservedIndex >= p.readWatches.lastRemovalIndex {
+		return nil, true
+	}
+	if p.removalHistory == nil {
+		p.removalHistory = &removalHistory{startIndex: p.readWatches.lastRemovalIndex}
+	}
+	history := p.removalHistory
+	if history.wasRead = true; condition.ObservedIndex < history.startIndex {
+		return nil, false
+	}
+	for position, number := range numbers {
+		key := nameWatchKey{number, condition.NameHashes[position]}
+		removal, found := history.current[key]
+		if !found {
+			removal = history.previous[key]
+		}
+		if removal.index > condition.ObservedIndex {
+			putInMap(&byPosition, position, removal.attributes)
+		}
+	}
+	return byPosition, byPosition == nil || read.AcceptsFormerAttributes
+}
+
+// setFormerAttributes puts the result of findFormerAttributes in the response to read.
+func setFormerAttributes(read *pb.Read, response *pb.Response, byPosition map[int][]byte) {
+	switch {
+	case byPosition == nil:
+	case read.Kind == pb.ReadKind_READ_KIND_GET_ATTRIBUTES:
+		response.Errno, response.Attributes = 0, append(response.Attributes[:0], byPosition[0]...)
+	case read.Kind == pb.ReadKind_READ_KIND_GET_MANY_ATTRIBUTES:
+		rest := bytes.Clone(response.Value)
+		response.Value = response.Value[:0]
+		for position := 0; len(rest) > 0; position++ {
+			var attributes []byte
+			if attributes, rest, _ = inode.CutAttributes(rest); byPosition[position] != nil {
+				attributes = byPosition[position]
+			}
+			response.Value = inode.AppendAttributes(response.Value, attributes)
+		}
+	}
+}

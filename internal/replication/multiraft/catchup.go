@@ -1,0 +1,167 @@
+package multiraft
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+)
+
+// After a reboot, nothing on a machine shows whether its disk has lost entries that it acknowledged. Each such entry
+// that was committed is also in the log of another voter. So a replica asks the other voters where their logs end, and
+// until it has applied that much, it helps to elect only a log that is at least as recent as theirs. The disk may also
+// have lost a term, so the replica takes the terms of the answers, and supports no leader before it has them.
+
+// logPosition is the last entry of a log. The zero value stands for a replica that has no usable log.
+type logPosition struct{ term, index uint64 }
+
+func (p logPosition) isBefore(other logPosition) bool {
+	return p.term < other.term || p.term == other.term && p.index < other.index
+}
+
+// getLogEnd requires that the library has no Ready.
+func (g *Group) getLogEnd() logPosition {
+	term, _ := (*logStorage)(g).Term(g.lastIndex) // The last term is never compacted.
+	return logPosition{term, g.lastIndex}
+}
+
+// mayElect reports whether this replica may vote for a candidate, or be one, whose log ends at logEnd.
+func (g *Group) mayElect(logEnd logPosition) bool {
+	return !g.needsCatchUp.Load() || g.coversOtherVoters(logEnd)
+}
+
+func (g *Group) mayVoteFor(request *message) bool {
+	return g.mayElect(logPosition{request.logTerm, request.index})
+}
+
+// isErased reports whether m has lost its store. Another store at its address is no proof, since addresses change. That
+// store must also be no member. On a server, the managers' record of this replica must not list the store of m as current.
+func (g *Group) isErased(m *member) bool {
+	occupantID, recorded := m.peer.occupantStoreID.Load(), g.host.recordedReplicas.Load()
+	if occupantID == 0 || findMemberByStore(g.descriptor, occupantID) != nil || recorded == nil {
+		return false
+	}
+	if record := (*recorded)[g.id]; record != nil {
+		return !slices.Contains(record.CurrentMemberIds, m.id)
+	}
+	return !g.host.config.AwaitsMembershipConfirmation
+}
+
+// canReportLogEnd excludes a store that was erased, and one of the first release, which cannot answer. The latter has
+// at least compared this store's sequence with its own record before it connected.
+func (g *Group) canReportLogEnd(m *member) bool {
+	return m.isVoter() && !m.peer.cannotReportLogEnd.Load() && !g.isErased(m)
+}
+
+func (g *Group) isLogEndAwaited(m *member) bool { return m.logEnd == nil && g.canReportLogEnd(m) }
+
+// hasSilentQuorum reports whether the voters that have not answered could have committed an entry, or elected a
+// leader, together with this replica.
+func (g *Group) hasSilentQuorum() bool {
+	if g.mayHaveLaterSilentQuorum() {
+		return true
+	}
+	return slices.ContainsFunc(g.members, g.isLogEndAwaited) && IsQuorum(g.descriptor, func(voter *pb.GroupMember) bool {
+		m := g.getMember(voter.ReplicaId)
+		return m == nil || g.isLogEndAwaited(m) // nil is this replica.
+	})
+}
+
+// coversOtherVoters reports whether enough voters have answered, and none with a later entry than position.
+func (g *Group) coversOtherVoters(position logPosition) bool {
+	return !g.hasSilentQuorum() && !slices.ContainsFunc(g.members, func(m *member) bool {
+		return m.logEnd != nil && g.canReportLogEnd(m) && position.isBefore(*m.logEnd)
+	})
+}
+
+// maySupport reports whether a response in term may count toward the majority of a commit, a read or a lease.
+func (g *Group) maySupport(term uint64) bool {
+	return !g.needsCatchUp.Load() || term == g.term && !g.hasSilentQuorum()
+}
+
+// withholdSupport reduces a response to what the leader needs to send committed entries. Those may remove a silent voter.
+func (g *Group) withholdSupport(response *raftpb.Message) {
+	response.Context = nil
+	if !response.GetReject() {
+		response.Index = new(min(response.GetIndex(), g.commitIndex))
+	}
+}
+
+// reviewCatchUp uses the applied entry, which is durable.
+func (g *Group) reviewCatchUp() {
+	if g.needsCatchUp.Load() && g.coversOtherVoters(logPosition{g.appliedTerm, g.appliedIndex}) {
+		g.needsCatchUp.Store(false)
+	}
+}
+
+// isAwaitingLogEnd reports whether a query to a live voter may need a repetition.
+func (g *Group) isAwaitingLogEnd() bool {
+	return g.needsCatchUp.Load() && slices.ContainsFunc(g.members, func(m *member) bool { return g.isLogEndAwaited(m) && m.peer.isLive() })
+}
+
+// queryLogEnds asks every voter again while there is no leader, since one may have failed after its answer.
+func (g *Group) queryLogEnds(b *burst) {
+	if !g.needsCatchUp.Load() {
+		return
+	}
+	for _, m := range g.members {
+		if g.canReportLogEnd(m) && m.peer.isLive() && (m.logEnd == nil || g.leaderID == raft.None) {
+			m.peer.queueMessage(envelope{groupID: g.id, flags: flagRequestsLogEnd},
+				&raftpb.Message{Type: kindQuery.Enum(), To: &m.id, From: &g.replicaID})
+			b.markForFlush(m.peer)
+		}
+	}
+}
+
+func (g *Group) stepLogEnd(b *burst, sender *member, m *message) {
+	if m.flags&flagLogEnd != 0 {
+		sender.logEnd, sender.reportedVersion = &logPosition{m.logTerm, m.index}, m.configurationVersion
+		g.advance(b)
+		if g.needsCatchUp.Load() && m.term > g.term {
+			// Any response of a later term makes the library a follower in that term.
+			g.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), To: &g.replicaID, From: &sender.id, Term: new(m.term)})
+			g.advance(b)
+		}
+		return
+	}
+	g.advance(b)
+	reportLogEnd(b, m, g.getLogEnd(), g.term, g.descriptor)
+}
+
+// reportStoredLogEnd answers request for a replica that is absent or has failed. g is the local replica of the group, or
+// nil. Unless it is damaged, a failed replica may be loaded again, and may hold the only copy of a committed entry.
+func reportStoredLogEnd(b *burst, request *message, g *Group) {
+	if g == nil || g.replicaID != request.to || g.isDamaged.Load() {
+		reportLogEnd(b, request, logPosition{}, 0, nil)
+		return
+	}
+	hardState, _, _ := g.replica.InitialState()
+	lastIndex, _ := g.replica.LastIndex()
+	// Term fails only if a reload or a deletion has changed the log since. The sender repeats request.
+	if lastTerm, err := g.replica.Term(lastIndex); err == nil {
+		reportLogEnd(b, request, logPosition{lastTerm, lastIndex}, hardState.GetTerm(), g.replica.Descriptor())
+	}
+}
+
+func reportLogEnd(b *burst, request *message, logEnd logPosition, term uint64, descriptor *pb.GroupDescriptor) {
+	request.sender.queueMessage(envelope{groupID: request.groupID, flags: flagLogEnd, configurationVersion: descriptor.GetConfigurationVersion()},
+		&raftpb.Message{Type: kindQuery.Enum(), To: &request.from, From: &request.to, Term: &term, LogTerm: &logEnd.term, Index: &logEnd.index})
+	b.markForFlush(request.sender)
+}
+
+// reviewCatchUp tells the store which groups have yet to catch up, so that the others need not ask again in this boot.
+func (h *Host) reviewCatchUp() {
+	recorded := h.recordedReplicas.Load()
+	if !h.store.NeedsCatchUp() || recorded == nil {
+		return
+	}
+	groupIDs := h.listMissingReplicas(*recorded)
+	for _, g := range h.Groups() {
+		if g.needsCatchUp.Load() {
+			groupIDs = append(groupIDs, g.id)
+		}
+	}
+	h.store.LimitCatchUp(groupIDs)
+}

@@ -1,0 +1,235 @@
+package multiraft
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+)
+
+func (n *testNode) rebootWithDisk(device *memorydisk.Disk) {
+	n.crash()
+	n.disk, n.mayHaveOldDisk = device, true
+	n.start()
+}
+
+func TestRolledBackDiskGivesADeposedLeaderNoMajority(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		deposed, witness, restored := c.nodes[0], c.nodes[1], c.nodes[2]
+		c.createGroups(1, c.nodes...)
+		c.waitForCount(c.mustIncrement(deposed, 1), c.nodes...)
+		c.waitForQuiescence(c.nodes...)
+		deposed.pause()
+		c.network.Cut(deposed.name, witness.name)
+		c.network.Cut(deposed.name, restored.name)
+		backup := restored.disk.Clone()
+		acknowledgedCount := c.mustIncrement(c.waitForLeader(witness, restored), 10)
+		witness.crash()
+		restored.rebootWithDisk(backup)
+		time.Sleep(time.Second)
+		c.network.HealAll()
+		deposed.resume()
+		time.Sleep(300 * time.Millisecond)
+		result := c.startProposal(deposed.group(), 100)
+		count, err := readCount(deposed.group())
+		require.Error(t, err, "the deposed leader read count %d after %d was acknowledged", count, acknowledgedCount)
+		time.Sleep(5 * time.Second)
+		witness.start()
+		require.Error(t, (<-result).err)
+	})
+}
+
+// The backup lists a voter that has since been replaced. Its successor, which is down, is the only other holder of the last entries.
+func TestRolledBackDiskDoesNotCountARemovedVoter(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		lagging, removed, restored, added := c.nodes[0], c.nodes[1], c.nodes[2], c.nodes[3]
+		c.createGroups(1, c.nodes[:3]...)
+		c.waitForQuiescence(c.nodes...)
+		c.network.Cut(restored.name, lagging.name)
+		c.network.Cut(restored.name, removed.name)
+		backup := restored.disk.Clone()
+		c.addVoter(lagging, added, 4)
+		require.NoError(t, c.changeMembers(lagging, RemoveMember, removed.describe(2)))
+		require.NoError(t, removed.host.Load().DeleteReplica(testGroupID, 2))
+		require.NoError(t, lagging.group().TransferLeadership(t.Context(), 4, nil))
+		c.waitForCount(c.mustIncrement(c.waitForLeader(added), 1), restored)
+		lagging.crash()
+		c.mustIncrement(added, 10)
+		added.crash()
+		restored.rebootWithDisk(backup)
+		c.network.HealAll()
+		lagging.start()
+		time.Sleep(10 * time.Second)
+		require.Zero(t, countElections(lagging, restored))
+	})
+}
+
+func TestRebootedReplicaCatchesUpAfterASilentVoterWasReplaced(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		leader, removed, rebooted, added := c.nodes[0], c.nodes[1], c.nodes[2], c.nodes[3]
+		c.createGroups(1, c.nodes[:3]...)
+		rebooted.crash()
+		c.addVoter(leader, added, 4)
+		require.NoError(t, c.changeMembers(leader, RemoveMember, removed.describe(2)))
+		removed.crash()
+		rebooted.rebootWithDisk(rebooted.disk.Clone())
+		c.waitForCount(c.mustIncrement(leader, 3), rebooted)
+		c.waitUntil("the store has caught up", func() bool { return !rebooted.store.NeedsCatchUp() })
+		leader.crash()
+		require.EqualValues(t, 4, c.mustIncrement(c.waitForLeader(rebooted, added), 1))
+	})
+}
+
+// The only holder of the last entry cannot open its checkpoint for longer than MaxFailureCount reloads.
+func TestRolledBackDiskComparesTheLogOfAFailedReplica(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		failed, lagging, restored := c.nodes[0], c.nodes[1], c.nodes[2]
+		c.createGroups(1, c.nodes...)
+		c.waitForCount(c.compactLog(failed, 50), c.nodes...)
+		lagging.crash()
+		backup := restored.disk.Clone()
+		acknowledgedCount := c.mustIncrement(failed, 10)
+		failed.crash()
+		restored.rebootWithDisk(backup)
+		remainingCount := failed.failOpens(".checkpoint", math.MaxInt64)
+		failed.start()
+		lagging.start()
+		time.Sleep(2 * maxReloadDelay)
+		require.GreaterOrEqual(t, failed.group().GetFailureCount(), uint32(MaxFailureCount))
+		remainingCount.Store(0)
+		c.waitUntil("the replica has loaded", func() bool { return failed.group().GetFailureCount() == 0 })
+		require.Equal(t, acknowledgedCount+1, c.mustIncrement(c.waitForLeader(c.nodes...), 1))
+	}, checkpointOften)
+}
+
+func TestRebootedReplicaVotesBesideAFailedReplicaWithoutLaterEntries(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		rebooted, failed := c.nodes[0], c.nodes[2]
+		c.createGroups(1, c.nodes...)
+		count := c.compactLog(rebooted, 50)
+		c.waitForCount(count, c.nodes...)
+		failed.crash()
+		failed.failOpens(".checkpoint", math.MaxInt64)
+		failed.start()
+		rebooted.rebootWithDisk(rebooted.disk.Clone())
+		require.Equal(t, count+1, c.mustIncrement(c.waitForLeader(c.nodes[:2]...), 1))
+		require.NotZero(t, failed.group().GetFailureCount())
+	}, checkpointOften)
+}
+
+func awaitManagers(c *testCluster) { c.config.AwaitsMembershipConfirmation = true }
+
+// The replaced voter answers, or its address has another store. Its successor, which is down, has the last entries.
+func TestRolledBackDiskAwaitsTheRecordedVoters(t *testing.T) {
+	for _, variant := range []string{"erased", "not deleted", "backup after the promotion"} {
+		t.Run(variant, func(t *testing.T) {
+			runCluster(t, 4, func(t *testing.T, c *testCluster) {
+				lagging, removed, restored, added := c.nodes[0], c.nodes[1], c.nodes[2], c.nodes[3]
+				c.createGroups(1, c.nodes[:3]...)
+				c.waitForQuiescence(c.nodes...)
+				backup := restored.disk.Clone()
+				c.addVoter(lagging, added, 4)
+				c.waitForCount(c.mustIncrement(lagging, 20), c.nodes...)
+				if variant == "backup after the promotion" {
+					backup = restored.disk.Clone()
+				}
+				require.NoError(t, c.changeMembers(lagging, RemoveMember, removed.describe(2)))
+				require.NoError(t, lagging.group().TransferLeadership(t.Context(), 4, nil))
+				c.waitForCount(c.mustIncrement(c.waitForLeader(added), 1), restored, lagging)
+				lagging.crash()
+				acknowledgedCount := c.mustIncrement(added, 10)
+				added.crash()
+				if variant == "erased" {
+					removed.rebootWithDisk(memorydisk.New(9))
+				}
+				restored.rebootWithUnwitnessedDisk(backup)
+				lagging.start()
+				lagging.group().ConfirmMembership()
+				time.Sleep(10 * time.Second)
+				require.Zero(t, countElections(lagging, restored), "before SetRecordedReplicas")
+				restored.host.Load().SetRecordedReplicas([]*pb.RecordedReplica{{PartitionId: testGroupID, ReplicaId: 3, VoterIds: []uint64{1, 3, 4}}})
+				time.Sleep(10 * time.Second)
+				require.Zero(t, countElections(lagging, restored))
+				added.start()
+				c.waitForCount(acknowledgedCount, lagging, restored)
+				c.waitUntil("the store has caught up", func() bool { return !restored.store.NeedsCatchUp() })
+			}, awaitManagers)
+		})
+	}
+}
+
+// rebootWithUnwitnessedDisk advances the sequence of device past what the peers have witnessed, so that they accept it.
+func (n *testNode) rebootWithUnwitnessedDisk(device *memorydisk.Disk) {
+	n.cluster.network.Isolate(n.name)
+	witnessedSequence := n.store.SyncedSequence()
+	n.rebootWithDisk(device)
+	for n.store.SyncedSequence() <= witnessedSequence {
+		require.NoError(n.cluster.t, n.store.PutMetadata("padding", []byte(time.Now().String())))
+	}
+	n.rebootWithDisk(n.disk.Clone())
+	n.cluster.network.Rejoin(n.name)
+}
+
+// The backup precedes the replica, which the managers then order to join again.
+func TestRolledBackDiskDoesNotVoteWithARejoinedReplica(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		leader, lagging, restored := c.nodes[0], c.nodes[1], c.nodes[2]
+		c.createGroups(1, leader, lagging)
+		backup := restored.disk.Clone()
+		c.addLearner(leader, restored, 3)
+		descriptor := leader.group().Status().Descriptor
+		c.waitUntil("the learner is promoted", func() bool { return c.changeMembers(leader, PromoteLearner, restored.describe(3)) == nil })
+		c.waitForCount(c.mustIncrement(leader, 20), c.nodes...)
+		lagging.crash()
+		acknowledgedCount := c.mustIncrement(leader, 10)
+		leader.crash()
+		restored.rebootWithUnwitnessedDisk(backup)
+		require.NoError(t, restored.host.Load().JoinGroup(descriptor))
+		lagging.start()
+		lagging.group().ConfirmMembership()
+		time.Sleep(10 * time.Second)
+		require.Zero(t, countElections(lagging))
+		leader.start()
+		c.waitForCount(acknowledgedCount, c.nodes...)
+	}, awaitManagers)
+}
+
+// No records are set, as in the managers' group.
+func TestRolledBackDiskAwaitsAVoterWhoseAddressAnotherMemberHas(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		leader, lagging, restored := c.nodes[0], c.nodes[1], c.nodes[2]
+		c.createGroups(1, c.nodes...)
+		lagging.crash()
+		backup := restored.disk.Clone()
+		c.mustIncrement(leader, 10)
+		leader.crash()
+		restored.rebootWithUnwitnessedDisk(backup)
+		restored.host.Load().SetAddress(leader.storeID, lagging.describe(2).Address)
+		lagging.start()
+		time.Sleep(10 * time.Second)
+		require.Zero(t, countElections(lagging, restored))
+	})
+}
+
+// The managers record no replica of the group on this store, as after a removal that the disk lacks.
+func TestRolledBackDiskWithoutARecordAwaitsAVoterWhoseAddressIsReused(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		leader, lagging, restored, occupant := c.nodes[0], c.nodes[1], c.nodes[2], c.nodes[3]
+		c.createGroups(1, c.nodes[:3]...)
+		lagging.crash()
+		backup := restored.disk.Clone()
+		c.mustIncrement(leader, 10)
+		leader.crash()
+		restored.rebootWithUnwitnessedDisk(backup)
+		restored.host.Load().SetAddress(leader.storeID, occupant.describe(4).Address)
+		restored.host.Load().SetRecordedReplicas(nil)
+		lagging.start()
+		lagging.group().ConfirmMembership()
+		time.Sleep(10 * time.Second)
+		require.Zero(t, countElections(lagging, restored))
+	}, awaitManagers)
+}

@@ -1,0 +1,300 @@
+package multiraft
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+)
+
+const (
+	// Voters campaign in replica order, campaignStagger apart. In a new group the first member gets
+	// more time, because the members are not created at the same moment.
+	campaignStagger      = 100 * time.Millisecond
+	firstCampaignStagger = time.Second
+	minCampaignBackoff   = 100 * time.Millisecond
+	maxCampaignBackoff   = 1600 * time.Millisecond
+	// A replica that has granted a vote gives the candidate voteGracePeriod before it campaigns.
+	voteGracePeriod = 400 * time.Millisecond
+
+	// leaderTimeoutTicks is how long an active group tolerates silence between replicas whose stores
+	// are live. Failures of a store are detected much sooner.
+	leaderTimeoutTicks = 40
+	// An active follower queries a silent leader every queryIntervalTicks.
+	queryIntervalTicks = 5
+	// A leader steps down after maxNoQuorumTicks without a live majority.
+	maxNoQuorumTicks = 4
+	// A leader on a stalled disk waits minBlockedTicks for its own write. By then the followers have
+	// reported whether their disks are slow with the same entry.
+	minBlockedTicks = 7
+
+	// transferContext is how the library marks the vote requests that follow MsgTimeoutNow.
+	transferContext = "CampaignTransfer"
+)
+
+// electionState is the state of a replica that does not lead.
+type electionState struct {
+	// votingStart is when the support that the previous run may have promised has expired.
+	votingStart   time.Duration
+	campaignAt    time.Duration
+	campaignedAt  time.Duration
+	campaignCount int
+	// formerLeaderID is the last leader, who campaigns after all others.
+	formerLeaderID uint64
+	// deferredVote is the last request that arrived while this replica was not free to vote.
+	deferredVote   *message
+	silentTicks    int
+	suspectsLeader bool
+	isQuiescent    bool
+}
+
+// observeLeader records a message from a leader whose term is not stale.
+func (g *Group) observeLeader(isQuiescent bool) {
+	e := &g.election
+	e.silentTicks, e.suspectsLeader, e.isQuiescent, e.deferredVote = 0, false, isQuiescent, nil
+}
+
+func (g *Group) observeRole(oldLeaderID uint64) {
+	e := &g.election
+	e.suspectsLeader = false
+	switch {
+	case g.leaderID != raft.None:
+		g.ConfirmMembership()
+		e.campaignCount, e.formerLeaderID, e.deferredVote = 0, raft.None, nil
+	case oldLeaderID != raft.None:
+		e.formerLeaderID, e.isQuiescent = oldLeaderID, false
+		g.scheduleCampaign()
+	}
+	if g.handover.term != g.term || g.leaderID != raft.None && g.leaderID != g.replicaID {
+		g.handover = handover{}
+	}
+}
+
+func (e *electionState) getBackoff() time.Duration {
+	backoff := min(minCampaignBackoff<<min(e.campaignCount, 8), maxCampaignBackoff)
+	return backoff + rand.N(backoff/2)
+}
+
+// scheduleCampaign sets the campaign time from the number of voters that precede this one.
+func (g *Group) scheduleCampaign() {
+	e := &g.election
+	rank := 0
+	for _, description := range g.descriptor.Members {
+		if description.ReplicaId == g.replicaID && e.formerLeaderID != g.replicaID {
+			break
+		}
+		if m := g.getMember(description.ReplicaId); m != nil && m.isVoter() && m.id != e.formerLeaderID && !m.peer.isDown() {
+			rank++
+		}
+	}
+	stagger := campaignStagger
+	if g.term <= initialTerm {
+		stagger = firstCampaignStagger
+	}
+	e.campaignAt = max(g.host.clock.Now(), e.votingStart) + time.Duration(rank)*stagger
+}
+
+// reviewElection forgets a failed leader, votes and campaigns, each as soon as it is allowed.
+func (g *Group) reviewElection(b *burst) {
+	e := &g.election
+	if g.leaderID != raft.None {
+		if leader := g.getMember(g.leaderID); leader == nil || leader.peer.isDown() {
+			e.suspectsLeader = true
+		}
+		if !e.suspectsLeader || !g.releaseSupport() {
+			return
+		}
+		_ = g.raw.ForgetLeader()
+		g.advance(b)
+	}
+	if e.deferredVote != nil && g.releaseSupport() && g.mayVoteFor(e.deferredVote) {
+		g.stepRaft(&e.deferredVote.raft)
+		e.deferredVote = nil
+		g.advance(b)
+	}
+	if !g.isVoter || g.mayBeDiscarded.Load() || len(g.pendingWrites)+len(g.committed) > 0 || g.host.isDiskStalled.Load() || !g.hasLiveQuorum() {
+		return
+	}
+	if now := g.host.clock.Now(); now >= e.campaignAt && g.releaseSupport() && g.mayElect(g.getLogEnd()) {
+		e.campaignAt, e.campaignedAt = now+e.getBackoff(), now
+		e.campaignCount++
+		g.host.counters.campaigns.Add(1)
+		_ = g.raw.Campaign()
+		g.advance(b)
+	}
+}
+
+func (g *Group) stepVoteRequest(b *burst, sender *member, m *message) {
+	g.confirmByMessage(m) // Only a confirmed replica campaigns, and its log may be too short to win.
+	g.advance(b)
+	g.learnCommitIndex(b, m)
+	switch {
+	case m.kind == raftpb.MsgVote && m.term > g.term && string(m.raft.Context) == transferContext && g.mayVoteFor(m):
+		// The leader of the previous term gave up its lease before it started this election.
+		g.support = support{}
+	case g.leadership != nil:
+		if !sender.isGuest {
+			g.broadcastHeartbeat()
+		}
+		return
+	case g.leaderID != raft.None || !g.releaseSupport() || !g.mayVoteFor(m):
+		g.election.deferredVote = m
+		g.wakeFollower(b)
+		if m.from == g.leaderID {
+			g.queryLeader(b)
+		}
+		return
+	case m.kind == raftpb.MsgPreVote && g.winsSimultaneousCampaign(m):
+		return
+	}
+	g.stepRaft(&m.raft)
+	g.advance(b)
+}
+
+// winsSimultaneousCampaign reports whether a pre-vote request crossed that of this replica, which has the same log
+// and the lower id. If each granted the other's, both would vote for themselves and wait for a timeout.
+func (g *Group) winsSimultaneousCampaign(request *message) bool {
+	if g.role != raft.StatePreCandidate || g.host.clock.Now()-g.election.campaignedAt >= campaignStagger ||
+		request.from < g.replicaID || request.term != g.term+1 || request.index != g.lastIndex {
+		return false
+	}
+	lastTerm, err := g.replica.Term(g.lastIndex)
+	return err == nil && request.logTerm == lastTerm
+}
+
+// observeOwnVote yields to a candidate that got this replica's vote. A refusal usually means that this
+// replica has the longer log, so it campaigns without waiting for its turn.
+func (g *Group) observeOwnVote(isGranted bool) {
+	e := &g.election
+	if isGranted {
+		e.campaignAt = max(e.campaignAt, g.host.clock.Now()+voteGracePeriod)
+		e.campaignCount = max(e.campaignCount, 1)
+	} else if e.campaignCount == 0 {
+		e.campaignAt = 0
+	}
+}
+
+func (g *Group) stepQuery(b *burst, sender *member, m *message) {
+	g.advance(b)
+	switch {
+	case g.leadership != nil && !sender.isGuest:
+		g.broadcastHeartbeat()
+	case m.term != 0 && m.term <= g.term && (m.term < g.term || g.role != raft.StateCandidate):
+		// Either this replica will never lead in that term again, or the sender is not in its lease.
+		g.sendControl(b, sender, kindStepDown, m.term)
+	case g.role == raft.StatePreCandidate && !sender.isGuest:
+		g.election.campaignAt = 0 // The sender did not exist when the last request was sent.
+	}
+}
+
+func (g *Group) handleStepDown(m *message) {
+	if g.support.leaderID == m.from && g.support.term <= m.term {
+		g.support = support{}
+	}
+	if g.leaderID == m.from && g.term <= m.term {
+		g.election.suspectsLeader = true
+	}
+}
+
+func (g *Group) queryLeader(b *burst) {
+	if leader := g.getMember(g.leaderID); leader != nil {
+		g.sendControl(b, leader, kindQuery, g.term)
+	}
+}
+
+func (g *Group) tickFollower(b *burst) {
+	e := &g.election
+	if g.leaderID == raft.None || e.isQuiescent {
+		return
+	}
+	e.silentTicks++
+	if e.silentTicks >= leaderTimeoutTicks {
+		e.suspectsLeader = true
+	} else if e.silentTicks%queryIntervalTicks == 0 {
+		g.queryLeader(b)
+	}
+}
+
+func (g *Group) tickLeader(b *burst) {
+	g.tickLag()
+	l := g.leadership
+	g.tickReads()
+	l.readAhead.dropOldWindows()
+	g.updateRetention()
+	if l.noQuorumTicks++; g.hasLiveQuorum() {
+		l.noQuorumTicks = 0
+	}
+	if l.blockedTicks++; len(g.pendingWrites) == 0 && !g.host.isDiskStalled.Load() {
+		l.blockedTicks = 0
+	}
+	isStalled := l.blockedTicks >= minBlockedTicks && g.host.isDiskStalled.Load()
+	if l.noQuorumTicks > maxNoQuorumTicks || isStalled && g.hasFasterQuorum() {
+		g.stepDown()
+		return
+	}
+	l.tickCount++
+	g.raw.Tick()
+	l.isTicking = true
+	g.advance(b)
+	l.isTicking = false
+	for _, m := range g.members {
+		m.hasProgressed, m.quiesceWaitTicks = false, max(m.quiesceWaitTicks-1, 0)
+	}
+}
+
+// hasFasterQuorum reports whether the other voters whose disks are healthy, or much faster than this one, form a majority.
+func (g *Group) hasFasterQuorum() bool {
+	return IsQuorum(g.descriptor, func(voter *pb.GroupMember) bool {
+		m := g.getMember(voter.ReplicaId)
+		return m != nil && m.peer.isLive() && (!m.peer.isDiskSlow.Load() || m.peer.syncCount.Load() >= fasterSyncCount)
+	})
+}
+
+// stepLocal steps a message that the library otherwise generates only from its timers.
+func (g *Group) stepLocal(kind raftpb.MessageType) {
+	g.stepRaft(&raftpb.Message{Type: &kind, From: new(raft.LocalAppendThread)})
+}
+
+func (g *Group) broadcastHeartbeat() { g.stepLocal(raftpb.MsgBeat) }
+
+// stepDown makes a leader with other voters a follower in the same term. The first check clears the
+// library's record of recent responses, so the second finds no majority.
+func (g *Group) stepDown() {
+	g.stepLocal(raftpb.MsgCheckQuorum)
+	g.stepLocal(raftpb.MsgCheckQuorum)
+}
+
+// handlePeerChange reacts to members whose stores have reconnected or restarted. Messages to and
+// from them may have been lost.
+func (g *Group) handlePeerChange(b *burst) {
+	hasReconnected := false
+	for _, m := range g.members {
+		connectionCount, restartCount := m.peer.connectionCount.Load(), m.peer.restartCount.Load()
+		if m.id == g.leaderID && restartCount != m.restartCount {
+			g.election.suspectsLeader = true
+		}
+		if connectionCount != m.connectionCount {
+			hasReconnected, m.isQuiescent, m.hasProgressed = true, false, false
+			g.raw.ReportUnreachable(m.id)
+			if m.id == g.leaderID {
+				g.wakeFollower(b)
+			}
+		}
+		m.connectionCount, m.restartCount = connectionCount, restartCount
+	}
+	switch e := &g.election; {
+	case g.leadership != nil && hasReconnected:
+		g.broadcastHeartbeat()
+	case g.leaderID != raft.None || g.role == raft.StateCandidate:
+	case hasReconnected:
+		e.campaignCount = 0
+		g.scheduleCampaign()
+	case e.campaignCount == 0:
+		previous := e.campaignAt
+		g.scheduleCampaign()
+		e.campaignAt = min(e.campaignAt, previous)
+	}
+}

@@ -1,0 +1,171 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+)
+
+const (
+	maxMembers = 32
+	maxGuests  = 4
+)
+
+// member is another replica of a group.
+type member struct {
+	id          uint64
+	description *pb.GroupMember
+	peer        *peer
+	// isGuest is true for a sender that the local descriptor does not list: it was removed, or this
+	// replica has not yet applied its addition.
+	isGuest bool
+	// The peer's counters when the group last examined them.
+	connectionCount, restartCount uint32
+	// logEnd is the last answer to queryLogEnds, or nil.
+	logEnd *logPosition
+	// reportedVersion is the configuration version in that answer.
+	reportedVersion uint64
+	followerState
+}
+
+// followerState is what the leader has learned about a member in its term.
+type followerState struct {
+	matchIndex     uint64
+	epoch          uint64
+	durableVersion uint64
+	// respondingRun is the peer's restartCount at the last response. After a restart the replica may be loading.
+	respondingRun uint32
+	// snapshotIndex is the index of a snapshot after which the member still needs the log, or 0.
+	snapshotIndex     uint64
+	isSendingSnapshot bool
+	// hasProgressed is true if matchIndex has risen since the last tick.
+	hasProgressed bool
+	// quiesceWaitTicks delays the repetition of an unanswered request to quiesce.
+	quiesceWaitTicks int
+	isQuiescent      bool
+}
+
+func (m *member) isVoter() bool { return !m.isGuest && !m.description.IsLearner }
+
+func (m *member) needsReplication() bool { return !m.isGuest && m.peer.isLive() }
+
+func (g *Group) getMember(replicaID uint64) *member {
+	for _, m := range g.members {
+		if m.id == replicaID {
+			return m
+		}
+	}
+	return nil
+}
+
+func (g *Group) addMember(description *pb.GroupMember, isGuest bool) *member {
+	p := g.host.attachPeer(description, g)
+	m := &member{id: description.ReplicaId, description: description, peer: p, isGuest: isGuest,
+		connectionCount: p.connectionCount.Load(), restartCount: p.restartCount.Load()}
+	g.members = append(g.members, m)
+	return m
+}
+
+func (g *Group) removeMember(m *member) {
+	g.members = slices.DeleteFunc(g.members, func(other *member) bool { return other == m })
+	g.host.detachPeer(m.peer, g)
+}
+
+// resolveSender returns the member that sent m, or nil if m came from the wrong store.
+func (g *Group) resolveSender(m *message) *member {
+	if sender := g.getMember(m.from); sender != nil {
+		if sender.peer.storeID != m.sender.storeID {
+			return nil
+		}
+		return sender
+	}
+	guests := slices.DeleteFunc(slices.Clone(g.members), func(other *member) bool { return !other.isGuest || other.id == g.leaderID })
+	if len(guests) >= maxGuests {
+		g.removeMember(guests[0])
+	}
+	return g.addMember(&pb.GroupMember{ReplicaId: m.from, StoreId: m.sender.storeID, Address: m.sender.getAddress()}, true)
+}
+
+// setDescriptor makes g.members match an applied descriptor.
+func (g *Group) setDescriptor(descriptor *pb.GroupDescriptor) {
+	g.descriptor = descriptor
+	local := findMemberByID(descriptor, g.replicaID)
+	g.isVoter = local != nil && !local.IsLearner && g.appliedIndex > 0
+	for _, m := range slices.Clone(g.members) {
+		description := findMemberByID(descriptor, m.id)
+		switch {
+		case description != nil && description.StoreId == m.peer.storeID:
+			m.description, m.isGuest = description, false
+		case description == nil && m.id == g.leaderID:
+			m.isGuest = true
+		default:
+			g.removeMember(m)
+		}
+	}
+	for _, description := range descriptor.Members {
+		if description != local && g.getMember(description.ReplicaId) == nil {
+			g.addMember(description, false)
+		}
+	}
+}
+
+func (g *Group) hasLiveQuorum() bool { return g.hasLiveQuorumOf(g.descriptor) }
+
+func (g *Group) hasLiveQuorumOf(descriptor *pb.GroupDescriptor) bool {
+	return IsQuorum(descriptor, func(voter *pb.GroupMember) bool {
+		m := g.getMember(voter.ReplicaId)
+		return m == nil || m.peer.isLive() // nil is this replica.
+	})
+}
+
+func findMemberByID(descriptor *pb.GroupDescriptor, replicaID uint64) *pb.GroupMember {
+	for _, description := range descriptor.Members {
+		if description.ReplicaId == replicaID {
+			return description
+		}
+	}
+	return nil
+}
+
+func findMemberByStore(descriptor *pb.GroupDescriptor, storeID uint64) *pb.GroupMember {
+	for _, description := range descriptor.Members {
+		if description.StoreId == storeID {
+			return description
+		}
+	}
+	return nil
+}
+
+func countVoters(descriptor *pb.GroupDescriptor) int {
+	count := 0
+	for _, description := range descriptor.Members {
+		if !description.IsLearner {
+			count++
+		}
+	}
+	return count
+}
+
+func validateDescriptor(descriptor *pb.GroupDescriptor) error {
+	if descriptor == nil || slices.Contains(descriptor.Members, nil) {
+		return errors.New("group descriptor or one of its members is missing")
+	}
+	if len(descriptor.Members) > maxMembers || countVoters(descriptor) == 0 {
+		return fmt.Errorf("group %d has %d voters among %d members, expected at least 1 among at most %d",
+			descriptor.GroupId, countVoters(descriptor), len(descriptor.Members), maxMembers)
+	}
+	if descriptor.ConfigurationVersion == 0 || descriptor.ConfigurationVersion > maxCounter {
+		return fmt.Errorf("group %d has an invalid configuration version %d", descriptor.GroupId, descriptor.ConfigurationVersion)
+	}
+	for _, m := range descriptor.Members {
+		if !isValidReplicaID(m.ReplicaId) || m.StoreId == 0 {
+			return fmt.Errorf("group %d has an invalid member: replica %d on store %d", descriptor.GroupId, m.ReplicaId, m.StoreId)
+		}
+		if findMemberByID(descriptor, m.ReplicaId) != m || findMemberByStore(descriptor, m.StoreId) != m {
+			return fmt.Errorf("group %d lists replica %d or store %d twice", descriptor.GroupId, m.ReplicaId, m.StoreId)
+		}
+	}
+	return validateJointConfiguration(descriptor)
+}

@@ -1,0 +1,68 @@
+package transaction
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+)
+
+// slowPrepareTimeout covers several syncs of a slow disk that a majority needs, and is below the client's wait for a slow
+// leader. The router gives up sooner on a leader that no other replica names.
+const slowPrepareTimeout = 8 * time.Second
+
+// A plan that has read minLongPlanReads inodes when its context ends is repeated with longPlanTimeout, which is below the
+// client's wait for a slow leader.
+const (
+	minLongPlanReads = 32
+	longPlanTimeout  = 8 * time.Second
+)
+
+var errLongPlan = fmt.Errorf("%w: reading the ancestors of the directory exceeded the timeout", ErrRetry)
+
+// extendDeadline replaces the deadline of ctx. A cancellation before that deadline still ends the result.
+func extendDeadline(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	extended, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+	stop := context.AfterFunc(ctx, func() {
+		if errors.Is(ctx.Err(), context.Canceled) {
+			cancel()
+		}
+	})
+	return extended, func() {
+		stop()
+		cancel()
+	}
+}
+
+// callPrepare is call for a prepare. If the last prepare of that participant outlasted its ctx, this one gets
+// slowPrepareTimeout instead, since every attempt with the same timeout would fail too.
+func (d *Driver) callPrepare(ctx context.Context, partitionID uint64, request *pb.TransactionRequest) (*pb.Response, error) {
+	callContext := ctx
+	if _, isSlow := d.slowParticipants.Load(partitionID); isSlow && ctx.Err() == nil {
+		extended, cancel := extendDeadline(ctx, slowPrepareTimeout)
+		defer cancel()
+		callContext = extended
+	}
+	response, err := d.call(callContext, partitionID, request)
+	if ctx.Err() != nil {
+		d.slowParticipants.Store(partitionID, time.Now())
+	} else if err == nil {
+		d.slowParticipants.Delete(partitionID)
+	}
+	return response, err
+}
+
+// participantSkipDuration exceeds the interval of the router's timeouts while a lost participant is retried.
+const participantSkipDuration = 4 * time.Second
+
+// CheckParticipant fails if the last prepare at the partition of the inode that mutation changes has timed out
+// within participantSkipDuration.
+func (d *Driver) CheckParticipant(mutation *pb.Mutation) error {
+	partitionID := d.peers.FindOwner(d.findConflictKey(mutation).inode)
+	if timedOutAt, isSlow := d.slowParticipants.Load(partitionID); isSlow && time.Since(timedOutAt.(time.Time)) < participantSkipDuration {
+		return fmt.Errorf("%w: partition %d: the last prepare timed out", ErrRetry, partitionID)
+	}
+	return nil
+}

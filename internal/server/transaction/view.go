@@ -1,0 +1,174 @@
+package transaction
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
+	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+)
+
+var (
+	errLocked     = fmt.Errorf("%w: another transaction holds a lock", ErrRetry)
+	errConflict   = fmt.Errorf("%w: a concurrent mutation changed what the transaction read", ErrRetry)
+	errRemoteRead = errors.New("the plan reads another partition")
+	errStaleRoute = fmt.Errorf("%w: the server's route is out of date", ErrRetry)
+)
+
+// IsStaleRoute reports whether err means that no partition of the server's route owns an inode number.
+func IsStaleRoute(err error) bool { return errors.Is(err, errStaleRoute) }
+
+// recordingView is a namespace.View of the whole file system. It records each read as a check.
+type recordingView struct {
+	ctx    context.Context
+	driver *Driver
+	// isNonBlocking limits the reads of other partitions to fetchedKeys. Any other fails with errRemoteRead.
+	isNonBlocking bool
+	fetchedKeys   []*pb.LeaseKey
+	fetched       []*pb.Fetched
+	// missingKey is the read that failed with errRemoteRead.
+	missingKey *pb.LeaseKey
+	checks     []*pb.Step
+	// firstInode and laterInodes make repeated reads of an inode consistent. Most plans read only one.
+	firstInode  recordedInode
+	laterInodes map[uint64]*recordedInode
+	// err is the first failure, after which the plan is void.
+	err error
+}
+
+type recordedInode struct {
+	number        uint64
+	attributes    inode.Attributes
+	isRead, found bool
+	// remote is nil for an inode of the coordinator.
+	remote *pb.Fetched
+}
+
+// readLocal calls read with a view of the coordinator, and reports whether the data is in another partition.
+func (v *recordingView) readLocal(read func(*partition.View)) (isRemote bool) {
+	if v.err != nil {
+		return false
+	}
+	view := v.driver.replica.LockState().NewView()
+	read(&view)
+	v.driver.replica.UnlockState()
+	if view.Disposition == partition.Locked {
+		v.err = errLocked
+	}
+	return view.Disposition == partition.NeedsTransaction
+}
+
+// fetchRemote reads an inode, or with a name a dentry, of another partition. After a failure it returns nil.
+func (v *recordingView) fetchRemote(number uint64, name []byte) *pb.Fetched {
+	for index, key := range v.fetchedKeys {
+		if key.Parent == number && bytes.Equal(key.Name, name) && !v.fetched[index].IsUnavailable {
+			return v.fetched[index]
+		}
+	}
+	key := &pb.LeaseKey{Parent: number, Name: name}
+	if v.isNonBlocking {
+		v.err, v.missingKey = errRemoteRead, key
+		return nil
+	}
+	var owner uint64
+	if owner, v.err = v.driver.findRemoteOwner(number); v.err != nil {
+		return nil
+	}
+	var response *pb.Response
+	if response, v.err = v.driver.call(v.ctx, owner, &pb.TransactionRequest{Fetch: key}); v.err != nil {
+		if v.ctx.Err() != nil {
+			v.driver.slowParticipants.LoadOrStore(owner, time.Time{}) // It may have waited for a slow commit.
+		}
+		return nil
+	}
+	return &pb.Fetched{Attributes: response.Attributes, HasEntries: response.HasMore, Inode: response.Inode, Type: response.Type}
+}
+
+// recordInode reads an inode once per plan.
+func (v *recordingView) recordInode(number uint64) *recordedInode {
+	record := &v.firstInode
+	switch {
+	case !record.isRead:
+	case record.number == number:
+		return record
+	case v.laterInodes[number] != nil:
+		return v.laterInodes[number]
+	default:
+		if record = new(recordedInode); v.laterInodes == nil {
+			v.laterInodes = map[uint64]*recordedInode{}
+		}
+		v.laterInodes[number] = record
+	}
+	record.number, record.isRead = number, true
+	if v.readLocal(func(view *partition.View) { record.attributes, record.found = view.GetInode(number) }) {
+		record.remote = v.fetchRemote(number, nil)
+		if encoded := record.remote.GetAttributes(); len(encoded) > 0 {
+			record.found, v.err = true, record.attributes.Decode(encoded)
+		}
+	}
+	v.checks = append(v.checks, &pb.Step{
+		Kind: pb.StepKind_STEP_KIND_CHECK_INODE, Inode: number, Attributes: namespace.AppendFingerprint(nil, record.attributes, record.found),
+	})
+	return record
+}
+
+func (v *recordingView) GetInode(number uint64) (attributes inode.Attributes, found bool) {
+	record := v.recordInode(number)
+	return record.attributes, record.found
+}
+
+func (v *recordingView) GetDentry(parent uint64, name []byte) (target inode.Reference) {
+	if v.readLocal(func(view *partition.View) { target = view.GetDentry(parent, name) }) {
+		fetched := v.fetchRemote(parent, name)
+		target = inode.Reference{Number: fetched.GetInode(), Type: inode.Type(fetched.GetType())}
+	}
+	v.checks = append(v.checks, &pb.Step{Kind: pb.StepKind_STEP_KIND_CHECK_DENTRY, Inode: parent, Name: name, Child: target.Number})
+	return target
+}
+
+func (v *recordingView) IsEmpty(directory uint64) (isEmpty bool) {
+	if remote := v.recordInode(directory).remote; remote != nil {
+		isEmpty = !remote.HasEntries
+	} else {
+		v.readLocal(func(view *partition.View) { isEmpty = view.IsEmpty(directory) })
+	}
+	check := &pb.Step{Kind: pb.StepKind_STEP_KIND_CHECK_NOT_EMPTY, Inode: directory}
+	if isEmpty {
+		check.Kind = pb.StepKind_STEP_KIND_CHECK_EMPTY
+	}
+	v.checks = append(v.checks, check)
+	return isEmpty
+}
+
+// findRemoteOwner returns the partition of an inode that the local partition does not own.
+func (d *Driver) findRemoteOwner(number uint64) (uint64, error) {
+	if owner := d.peers.FindOwner(number); owner != 0 && owner != d.partitionID {
+		return owner, nil
+	}
+	return 0, errStaleRoute
+}
+
+// call sends a request to another partition, and turns every status but STATUS_OK into an error.
+func (d *Driver) call(ctx context.Context, partitionID uint64, request *pb.TransactionRequest) (*pb.Response, error) {
+	response, err := d.peers.Call(ctx, partitionID, request)
+	if err != nil {
+		d.unreachablePartitions.Store(partitionID, struct{}{})
+		return nil, fmt.Errorf("%w: partition %d: %s", ErrRetry, partitionID, err.Error())
+	}
+	d.unreachablePartitions.Delete(partitionID)
+	switch response.Status {
+	case pb.Status_STATUS_OK:
+		return response, nil
+	case pb.Status_STATUS_CONFLICT:
+		return response, errConflict
+	case pb.Status_STATUS_REDIRECT:
+		return response, errStaleRoute
+	default:
+		return response, fmt.Errorf("%w: partition %d: %s %s", ErrRetry, partitionID, response.Status, response.Message)
+	}
+}

@@ -1,0 +1,26 @@
+package testcluster
+
+import (
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
+	"github.com/mulberry-render-works/rangefs/internal/tool/cut"
+	"github.com/mulberry-render-works/rangefs/internal/tool/fsck"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
+)
+
+// ConnectAdministrator returns an administrator's access to the servers, which ends with the test.
+func (c *Cluster) ConnectAdministrator() cut.Cluster {
+	access := cut.Connect(rpc.TransportConfig{Network: c.Network.Host("admin"), Logger: c.config.Logger}, c.ManagerAddresses, clock.Virtual{})
+	c.t.Cleanup(access.Pool.Close)
+	return access
+}
+
+// RequireConsistent runs fsck, and fails the test if it finds a problem.
+func (c *Cluster) RequireConsistent() *fsck.Report {
+	c.t.Helper()
+	report, err := fsck.Check(c.t.Context(), c.ConnectAdministrator(), fsck.Options{})
+	require.NoError(c.t, err)
+	require.Empty(c.t, report.Problems)
+	return report
+}

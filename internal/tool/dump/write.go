@@ -1,0 +1,132 @@
+package dump
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/tool/cut"
+)
+
+// rangeParallelism is the count of ranges whose chunks alternate in a dump, and so are also loaded in parallel.
+const rangeParallelism = 16
+
+// Options configure Write and Load.
+type Options struct {
+	// OnProgress, if set, is called after each chunk.
+	OnProgress func(Summary)
+	// RecordCut, if set, returns the time of the dump, whose cut began age ago. The default is the wall clock's.
+	RecordCut func(ctx context.Context, age time.Duration) (time.Time, error)
+	// HasStorageTime is set if the result of RecordCut is by the clock of the mounts' storage.
+	HasStorageTime bool
+	// OnLayout, if set, is called by Load with each layout, which it must not retain.
+	OnLayout func(layout []byte)
+	// OnLoaded, if set, is called with the header of the dump once the file system is visible. Load returns its error.
+	OnLoaded func(*pb.DumpHeader) error
+	// Timeout bounds the retries of each request. The default is 30 s.
+	Timeout time.Duration
+}
+
+func (o Options) getTimeout() time.Duration { return cmp.Or(o.Timeout, 30*time.Second) }
+
+func (o Options) reportProgress(summary Summary) {
+	if o.OnProgress != nil {
+		o.OnProgress(summary)
+	}
+}
+
+// Write writes one consistent cut of the file system called name. After an error the output is incomplete,
+// and Load refuses it.
+func Write(ctx context.Context, cluster cut.Cluster, name string, output io.Writer, options Options) (Summary, error) {
+	lookupContext, cancel := context.WithTimeout(ctx, options.getTimeout())
+	defer cancel()
+	info, err := cluster.Admin.GetFileSystem(lookupContext, name)
+	if err != nil {
+		return Summary{}, err
+	}
+	if info.HasUncheckedRecovery { // In the loaded file system, a removal could delete a file that has another name.
+		return Summary{}, fmt.Errorf("file system %q has a recovered partition whose link counts are unchecked; run 'rangefs fsck %s --link-orphans' first", name, name)
+	}
+	taken, err := cut.Take(ctx, cluster, info.Id)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer taken.Close()
+	dumpTime := cluster.Clock.WallTime().Add(-time.Since(taken.StartTime))
+	if options.RecordCut != nil {
+		if dumpTime, err = options.RecordCut(ctx, time.Since(taken.StartTime)); err != nil {
+			return Summary{}, err
+		}
+	}
+	header := &pb.DumpHeader{FileSystemName: name, Settings: info.Settings, Time: dumpTime.UnixNano(), ClusterId: info.ClusterId, FileSystemId: info.Id}
+	header.HasStorageTime = options.HasStorageTime
+	if header.RangeLimits, err = listRangeLimits(ctx, cluster, name, taken.Parts, options); err != nil {
+		return Summary{}, err
+	}
+	encoder := newEncoder(interruptibleStream{ctx, output.Write})
+	encoder.summary.PauseMilliseconds = float64(taken.Pause) / float64(time.Millisecond)
+	if err := encoder.writeFrame(header); err != nil {
+		return Summary{}, err
+	}
+
+	ctx, cancel = context.WithCancel(ctx)
+	defer cancel()
+	chunks := make(chan *pb.DumpChunk, rangeParallelism)
+	var exportError error
+	go func() {
+		defer close(chunks)
+		exportError = exportParts(ctx, taken, chunks)
+	}()
+	for chunk := range chunks {
+		if err != nil {
+			continue
+		}
+		if err = encoder.writeFrame(chunk); err != nil {
+			cancel()
+		}
+		encoder.summary.addChunk(chunk)
+		options.reportProgress(encoder.summary)
+	}
+	return encoder.summary, cmp.Or(err, ctx.Err(), exportError)
+}
+
+// listRangeLimits returns the end of each range. That of the tail is its allocation limit as the managers
+// state it after the cut, which is above every number that it had issued.
+func listRangeLimits(ctx context.Context, cluster cut.Cluster, name string, parts []*cut.Part, options Options) (limits []uint64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, options.getTimeout())
+	defer cancel()
+	list, err := cluster.Admin.ListPartitions(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	tail := parts[len(parts)-1].Entry
+	tailIndex := slices.IndexFunc(list.Partitions, func(info *pb.PartitionInfo) bool { return info.Id == tail.PartitionId })
+	if tailIndex < 0 {
+		return nil, fmt.Errorf("file system %q was deleted during the dump", name)
+	}
+	for _, part := range parts[1:] {
+		limits = append(limits, part.Entry.Start)
+	}
+	return append(limits, list.Partitions[tailIndex].AllocationLimit), nil
+}
+
+func exportParts(ctx context.Context, taken *cut.Cut, chunks chan<- *pb.DumpChunk) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(rangeParallelism)
+	for index, part := range taken.Parts {
+		group.Go(func() error {
+			return taken.Export(ctx, part, func(chunk *pb.DumpChunk) error {
+				chunk.RangeIndex = uint32(index)
+				chunks <- chunk
+				return ctx.Err()
+			})
+		})
+	}
+	return group.Wait()
+}

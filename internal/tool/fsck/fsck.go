@@ -1,0 +1,271 @@
+// Package fsck checks the file systems of a live cluster, each on one consistent cut.
+package fsck
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/tool/cut"
+)
+
+const (
+	// maxListedProblems bounds the problems that a report lists for one file system.
+	maxListedProblems = 1000
+	// partitionParallelism bounds the partitions that are in memory at a time.
+	partitionParallelism = 8
+)
+
+// Kind classifies a problem.
+type Kind string
+
+// The kinds of problem.
+const (
+	KindRange        Kind = "range"
+	KindInode        Kind = "inode"
+	KindDentry       Kind = "dentry"
+	KindLinkCount    Kind = "link_count"
+	KindOrphan       Kind = "orphan"
+	KindUnreachable  Kind = "unreachable"
+	KindReplica      Kind = "replica"
+	KindStrayReplica Kind = "stray_replica"
+)
+
+// Problem is one violated invariant.
+type Problem struct {
+	FileSystem string `json:"file_system,omitempty"`
+	Kind       Kind   `json:"kind"`
+	Message    string `json:"message"`
+}
+
+// Report is the result of a check.
+type Report struct {
+	Problems []Problem `json:"problems"`
+	// ProblemCount includes the problems past the limit of the list.
+	ProblemCount int `json:"problem_count"`
+	// Errors name what could not be checked. The counts omit it, or include it in part.
+	Errors []string `json:"errors,omitempty"`
+	// Warnings name the replicas that could not be compared, and the contents that could not be checked.
+	Warnings        []string `json:"warnings"`
+	FileSystemCount int      `json:"file_system_count"`
+	PartitionCount  int      `json:"partition_count"`
+	InodeCount      uint64   `json:"inode_count"`
+	DentryCount     uint64   `json:"dentry_count"`
+	// IntactFileSystems have no problem in their metadata. They are the arguments for CheckContents.
+	IntactFileSystems []string `json:"-"`
+	// Orphans are the arguments for LinkOrphan.
+	Orphans []Orphan `json:"-"`
+	// SurplusNames are the arguments for RepairSurplusName.
+	SurplusNames []SurplusName `json:"-"`
+	// UncheckedRecoveries are the arguments for admin.Client.FinishRecovery.
+	UncheckedRecoveries []UncheckedRecovery `json:"-"`
+}
+
+// Options select what Check does.
+type Options struct {
+	// FileSystem limits the check to one file system. Empty checks all.
+	FileSystem string
+	// OnProgress, if set, is called with the inodes checked so far.
+	OnProgress func(inodeCount uint64)
+	// Timeout bounds each request to the managers. The default is 30 s.
+	Timeout time.Duration
+}
+
+func (o Options) getTimeout() time.Duration { return cmp.Or(o.Timeout, 30*time.Second) }
+
+// findings collects the results of one file system into a report.
+type findings struct {
+	fileSystem   string
+	fileSystemID uint64
+	mutex        sync.Mutex
+	report       *Report
+	listedCount  int
+}
+
+func (f *findings) addProblem(kind Kind, format string, arguments ...any) {
+	f.update(func(report *Report) {
+		report.ProblemCount++
+		if f.listedCount++; f.listedCount <= maxListedProblems {
+			report.Problems = append(report.Problems, Problem{f.fileSystem, kind, fmt.Sprintf(format, arguments...)})
+		}
+	})
+}
+
+func (f *findings) update(change func(*Report)) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	change(f.report)
+}
+
+// Check checks ranges, dentries, link counts, reachability, replica equality and stray replicas. An error
+// means that the check is incomplete. The report is then that of the other file systems, or nil if none was checked.
+func Check(ctx context.Context, cluster cut.Cluster, options Options) (*Report, error) {
+	fileSystems, err := listFileSystems(ctx, cluster, options)
+	if err != nil {
+		return nil, err
+	}
+	report := &Report{Problems: []Problem{}, Warnings: []string{}}
+	var failures []error
+	recordFailure := func(err error) {
+		failures, report.Errors = append(failures, err), append(report.Errors, err.Error())
+	}
+	for _, fileSystem := range fileSystems {
+		problemCount := report.ProblemCount
+		switch err := checkFileSystem(ctx, cluster, fileSystem.Id, &findings{fileSystem: fileSystem.Name, fileSystemID: fileSystem.Id, report: report}, options); {
+		case ctx.Err() != nil:
+			return nil, context.Cause(ctx)
+		case err != nil:
+			recordFailure(fmt.Errorf("check file system %q: %w", fileSystem.Name, err))
+		default:
+			if report.FileSystemCount++; report.ProblemCount == problemCount && !fileSystem.HasUncheckedRecovery {
+				report.IntactFileSystems = append(report.IntactFileSystems, fileSystem.Name)
+			}
+		}
+	}
+	if err := checkStrayReplicas(ctx, cluster, report, options); err != nil {
+		recordFailure(fmt.Errorf("list stray replicas: %w", err))
+	}
+	if len(failures) != 0 && report.FileSystemCount+report.ProblemCount == 0 {
+		report = nil
+	}
+	return report, errors.Join(failures...)
+}
+
+func checkStrayReplicas(ctx context.Context, cluster cut.Cluster, report *Report, options Options) error {
+	ctx, cancel := context.WithTimeout(ctx, options.getTimeout())
+	defer cancel()
+	strays, err := cluster.Admin.ListStrayReplicas(ctx)
+	if err != nil {
+		return err
+	}
+	clusterFindings := &findings{report: report}
+	for _, stray := range strays {
+		clusterFindings.addProblem(KindStrayReplica, "server %q has replica %d of partition %d, which the managers do not list",
+			stray.ServerName, stray.ReplicaId, stray.PartitionId)
+	}
+	return nil
+}
+
+func listFileSystems(ctx context.Context, cluster cut.Cluster, options Options) ([]*pb.FileSystemInfo, error) {
+	ctx, cancel := context.WithTimeout(ctx, options.getTimeout())
+	defer cancel()
+	if options.FileSystem == "" {
+		return cluster.Admin.ListFileSystems(ctx)
+	}
+	fileSystem, err := cluster.Admin.GetFileSystem(ctx, options.FileSystem)
+	return []*pb.FileSystemInfo{fileSystem}, err
+}
+
+func checkFileSystem(ctx context.Context, cluster cut.Cluster, id uint64, findings *findings, options Options) error {
+	taken, err := cut.Take(ctx, cluster, id)
+	if err != nil {
+		return err
+	}
+	defer taken.Close()
+	checkRanges(taken.Parts, findings)
+	checker := newNamespaceChecker(findings)
+	parentContext := ctx
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(partitionParallelism)
+	for _, part := range taken.Parts {
+		group.Go(func() error {
+			var comparison sync.WaitGroup
+			defer comparison.Wait()
+			comparison.Go(func() { compareReplicas(ctx, taken, part, findings) })
+			content, err := taken.Read(ctx, part)
+			if err != nil {
+				return err
+			}
+			defer content.Tables.Free()
+			checker.checkPartition(part.Entry, content)
+			findings.update(func(report *Report) {
+				report.PartitionCount++
+				if version := content.Assignment.GetUncheckedRecoveryVersion(); version != 0 {
+					report.UncheckedRecoveries = append(report.UncheckedRecoveries, UncheckedRecovery{findings.fileSystem, part.Entry.PartitionId, version})
+				}
+				report.InodeCount += content.Tables.InodeCount()
+				report.DentryCount += content.Tables.DentryCount()
+				if options.OnProgress != nil {
+					options.OnProgress(report.InodeCount)
+				}
+			})
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if err := rereadUnmatchedTargets(parentContext, taken, checker); err != nil {
+		return err
+	}
+	checker.finish()
+	return nil
+}
+
+// rereadUnmatchedTargets distinguishes a dentry without an inode from a surplus one, whose removal would delete a file.
+// It reads nothing of a consistent file system.
+func rereadUnmatchedTargets(ctx context.Context, taken *cut.Cut, checker *namespaceChecker) error {
+	numbers := checker.listUnmatchedTargets()
+	for _, part := range taken.Parts {
+		isOwned := func(number uint64) bool {
+			return number >= part.Entry.Start && (part.Entry.End == 0 || number < part.Entry.End)
+		}
+		if !slices.ContainsFunc(numbers, isOwned) {
+			continue
+		}
+		content, err := taken.Read(ctx, part)
+		if err != nil {
+			return err
+		}
+		checker.reopenInodes(content, numbers)
+		content.Tables.Free()
+	}
+	return nil
+}
+
+// checkRanges checks that the ranges are contiguous and cover every number from the root on.
+func checkRanges(parts []*cut.Part, findings *findings) {
+	expectedStart := uint64(inode.Root)
+	for _, part := range parts {
+		if entry := part.Entry; entry.Start != expectedStart || entry.End != 0 && entry.End <= entry.Start {
+			findings.addProblem(KindRange, "partition %d has range [%d, %d) where one that starts at %d is expected",
+				entry.PartitionId, entry.Start, entry.End, expectedStart)
+		}
+		expectedStart = part.Entry.End
+	}
+	if expectedStart != 0 {
+		findings.addProblem(KindRange, "no partition owns the numbers from %d on", expectedStart)
+	}
+}
+
+func compareReplicas(ctx context.Context, taken *cut.Cut, part *cut.Part, findings *findings) {
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	addressesByChecksum := map[uint64][]string{}
+	for _, replica := range part.Entry.Replicas {
+		calls.Go(func() {
+			checksum, err := taken.GetChecksum(ctx, part, replica.Address)
+			if err != nil {
+				findings.update(func(report *Report) {
+					report.Warnings = append(report.Warnings, fmt.Sprintf("partition %d at %s was not compared: %v", part.Entry.PartitionId, replica.Address, err))
+				})
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			addressesByChecksum[checksum] = append(addressesByChecksum[checksum], replica.Address)
+		})
+	}
+	calls.Wait()
+	if len(addressesByChecksum) > 1 {
+		findings.addProblem(KindReplica, "replicas of partition %d differ at log index %d; by checksum: %v", part.Entry.PartitionId, part.Index, addressesByChecksum)
+	}
+}
