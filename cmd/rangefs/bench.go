@@ -89,8 +89,8 @@ func (o *benchOptions) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&config.ProcessCount, "processes", 0, "number of client processes (default: by descriptors and CPUs)")
 	flags.StringVar(&o.clientCPUs, "client-cpus", "", "pin the client processes to the CPUs in `LIST`, such as 8-31")
 	flags.StringVar(&config.CPUProfile, "cpu-profile", "", "write a CPU profile of the first client process to `FILE`")
-	flags.BoolVar(&config.Client.DisablePathCache, "disable-path-cache", false, "resolve every path component at the servers")
-	flags.BoolVar(&config.Client.DisableSharedPolling, "disable-shared-polling", false, "read each reply at once, on the goroutine of its connection")
+	flags.BoolVar(&config.Client.DisablePathCache, "disable-path-cache", true, "resolve every path component at the servers")
+	flags.BoolVar(&config.Client.DisableSharedPolling, "disable-shared-polling", true, "read each reply at once, on the goroutine of its connection")
 	flags.BoolVar(&o.isLocal, "local", false, "start a cluster on this machine, and remove it afterwards")
 
 	o.localFlags = pflag.NewFlagSet("local", pflag.ContinueOnError)
