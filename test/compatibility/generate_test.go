@@ -32,13 +32,20 @@ func TestGenerateFixture(t *testing.T) {
 	archive := zip.NewWriter(&encoded)
 	synctest.Test(t, func(t *testing.T) { generateFixture(t, archive) })
 	require.NoError(t, archive.Close())
-	if *fixtureName == "" {
-		return
-	}
-	// An existing fixture stands for data that users have, so it is never replaced.
-	file, err := os.OpenFile(filepath.Join("testdata", *fixtureName+".zip"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	reader, err := zip.NewReader(bytes.NewReader(encoded.Bytes()), int64(encoded.Len()))
 	require.NoError(t, err)
-	_, err = encoded.WriteTo(file)
+	replay := formatReplay(replayArchive(t, reader))
+	if *fixtureName != "" {
+		writeFixture(t, filepath.Join("testdata", *fixtureName+".zip"), encoded.Bytes())
+		writeFixture(t, getReplayPath(*fixtureName), replay)
+	}
+}
+
+// writeFixture creates a file. An existing fixture stands for data that users have, so it is never replaced.
+func writeFixture(t *testing.T, path string, data []byte) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	require.NoError(t, err)
+	_, err = file.Write(data)
 	require.NoError(t, err)
 	require.NoError(t, file.Close())
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
@@ -63,7 +64,8 @@ type status struct {
 		Summary string `json:"summary"`
 		Action  string `json:"action"`
 	} `json:"problems"`
-	ServerCount int `json:"server_count"`
+	ServerCount    int            `json:"server_count"`
+	ClusterVersion schema.Version `json:"cluster_version"`
 }
 
 // member is an element of server list or manager list.

@@ -8,11 +8,15 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 	"github.com/mulberry-render-works/rangefs/internal/replication/wal"
 	"github.com/mulberry-render-works/rangefs/internal/tool/bench"
 	"github.com/mulberry-render-works/rangefs/internal/tool/localcluster"
@@ -42,6 +46,66 @@ func TestRollingRestartUnderBenchCausesNoError(t *testing.T) {
 	require.Empty(t, report.ErrorExamples)
 	require.Zero(t, report.ErrorCount+report.WrongAnswerCount)
 	require.Positive(t, report.VerifiedCount)
+	c.RequireSuccess("fsck")
+}
+
+// startCheckedLoad runs one bench after another. The result waits for the end of the current one, and checks every report.
+func startCheckedLoad(c *harness.Cluster, cli harness.CLI, firstSeed int) (finish func()) {
+	var outputs []string
+	var isFinishing atomic.Bool
+	var running sync.WaitGroup
+	stop := func() {
+		isFinishing.Store(true)
+		running.Wait()
+	}
+	c.T.Cleanup(stop)
+	countRuns := func() (runCount int) {
+		for _, fileSystem := range harness.RunJSON[[]entry](c.CLI, "fs", "list") {
+			runCount += len(harness.RunJSON[[]entry](c.CLI, "ls", fileSystem.Name+":/"))
+		}
+		return runCount
+	}
+	earlierRunCount := countRuns()
+	running.Go(func() {
+		for seed := firstSeed; !isFinishing.Load(); seed++ {
+			result := cli.Run("bench", "--json", "--clients", "16", "--processes", "1", "--file-systems", "2", "--rate", "150", "--duration", "15s", "--seed", fmt.Sprint(seed))
+			if outputs = append(outputs, result.Stdout); !assert.Zero(c.T, result.ExitCode, "bench with seed %d: %s", seed, result.Stderr) {
+				return
+			}
+		}
+	})
+	harness.WaitUntil(c.T, "bench has its directory in both file systems", func() bool { return countRuns() >= earlierRunCount+2 })
+	return func() {
+		stop()
+		for _, output := range outputs {
+			var report bench.Report
+			require.NoError(c.T, json.Unmarshal([]byte(output), &report))
+			require.Empty(c.T, report.ErrorExamples)
+			require.Zero(c.T, report.ErrorCount+report.WrongAnswerCount)
+			require.Positive(c.T, report.VerifiedCount)
+		}
+	}
+}
+
+func TestRollingUpgradeFromTheReleaseCausesNoError(t *testing.T) {
+	c := harness.StartCluster(t, localcluster.Config{Executable: harness.GetReleasedBinary(t), ManagerCount: 3, ServerCount: 4})
+	released := c.WithReleasedBinary()
+	require.Equal(t, schema.Version2, harness.RunJSON[status](released, "status").ClusterVersion)
+	// The bench of the release enables the path cache.
+	finishReleased, finishCurrent := startCheckedLoad(c, released, 1000), startCheckedLoad(c, c.CLI, 2000)
+	for _, node := range c.Nodes() {
+		require.Equal(t, schema.Version2, waitForHealth(c.CLI, "healthy").ClusterVersion, "before the upgrade of %s", node.Name)
+		c.UpgradeNode(node.Name)
+	}
+	harness.WaitUntil(t, "the cluster version is raised", func() bool {
+		return waitForHealth(c.CLI, "healthy").ClusterVersion == schema.CurrentVersion
+	})
+	finishReleased()
+	finishCurrent()
+	released.RequireSuccess("fs", "create", "later")
+	released.RequireSuccess("mkdir", "-p", "later:/a/b")
+	released.RequireSuccess("mv", "later:/a", "later:/c")
+	require.Equal(t, statEntry(c.CLI, "later:/c/b"), statEntry(released, "later:/c/b"))
 	c.RequireSuccess("fsck")
 }
 

@@ -17,8 +17,8 @@ import (
 	"testing"
 )
 
-// binaryPath is set by Main.
-var binaryPath string
+// Main sets both, and removes buildDirectory after the tests.
+var binaryPath, buildDirectory string
 
 // Main builds the binary once, with the race detector if the tests have it, runs the tests and exits.
 // RANGEFS_TEST_BINARY names a binary to use instead.
@@ -39,15 +39,14 @@ func runTests(m *testing.M) (exitCode int, err error) {
 	if err := acquireRunLock(); err != nil {
 		return 1, err
 	}
+	if buildDirectory, err = os.MkdirTemp("", "rangefs-binary-"); err != nil {
+		return 1, err
+	}
+	defer os.RemoveAll(buildDirectory)
 	if binaryPath = os.Getenv("RANGEFS_TEST_BINARY"); binaryPath != "" {
 		return m.Run(), nil
 	}
-	directory, err := os.MkdirTemp("", "rangefs-binary-")
-	if err != nil {
-		return 1, err
-	}
-	defer os.RemoveAll(directory)
-	binaryPath = filepath.Join(directory, "rangefs")
+	binaryPath = filepath.Join(buildDirectory, "rangefs")
 	if err := BuildBinary(binaryPath); err != nil {
 		return 1, err
 	}

@@ -2,6 +2,7 @@ package harness
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -24,6 +25,8 @@ type CLI struct {
 	T testing.TB
 	// Environment holds additional KEY=VALUE entries.
 	Environment []string
+	// executable defaults to the result of GetBinary.
+	executable string
 }
 
 // Result is the outcome of a command.
@@ -34,13 +37,14 @@ type Result struct {
 
 // WithEnvironment returns a CLI with more KEY=VALUE entries, which override earlier ones.
 func (c CLI) WithEnvironment(entries ...string) CLI {
-	return CLI{c.T, slices.Concat(c.Environment, entries)}
+	c.Environment = slices.Concat(c.Environment, entries)
+	return c
 }
 
 // NewCommand returns a command that is not started. It is killed after Timeout, or when the test ends.
 func (c CLI) NewCommand(arguments ...string) *exec.Cmd {
 	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
-	command := exec.CommandContext(ctx, GetBinary(c.T), arguments...)
+	command := exec.CommandContext(ctx, cmp.Or(c.executable, GetBinary(c.T)), arguments...)
 	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "RANGEFS_") })
 	command.Env = append(command.Env, c.Environment...)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

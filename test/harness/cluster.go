@@ -31,7 +31,7 @@ type Cluster struct {
 // is set, or if one does not stop cleanly when the test ends. A failed test prints the nodes' logs.
 func StartCluster(t testing.TB, config localcluster.Config) *Cluster {
 	t.Helper()
-	config.Executable = GetBinary(t)
+	config.Executable = cmp.Or(config.Executable, GetBinary(t))
 	if config.Directory == "" {
 		config.Directory = t.TempDir()
 	}
@@ -56,7 +56,7 @@ func StartCluster(t testing.TB, config localcluster.Config) *Cluster {
 			t.Logf("end of the log of %s:\n%s", node.Name, log[max(0, len(log)-logTailSize):])
 		}
 	})
-	c := &Cluster{cluster, CLI{t, []string{
+	c := &Cluster{cluster, CLI{T: t, Environment: []string{
 		"RANGEFS_MANAGERS=" + strings.Join(cluster.Managers(), ","),
 		"RANGEFS_TLS_DIR=" + cluster.AdminTLSDirectory(),
 	}}}
@@ -79,7 +79,11 @@ func (c *Cluster) waitForVersionRaise() {
 }
 
 // ForTest returns a view of the cluster that reports failures to t, a subtest.
-func (c *Cluster) ForTest(t testing.TB) *Cluster { return &Cluster{c.Cluster, CLI{t, c.Environment}} }
+func (c *Cluster) ForTest(t testing.TB) *Cluster {
+	view := *c
+	view.T = t
+	return &view
+}
 
 // Dial returns a client of the cluster that is closed when the test ends. config needs no address.
 func (c *Cluster) Dial(config client.Config) *client.Client {

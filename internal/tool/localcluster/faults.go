@@ -50,6 +50,13 @@ func (c *Cluster) Wipe(name string) error {
 	})
 }
 
+// SetExecutable replaces Config.Executable for the processes that start later.
+func (c *Cluster) SetExecutable(path string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.config.Executable = path
+}
+
 // Restart starts a new process for a node, after killing the current one if it still runs. It does
 // not wait until the node serves; WaitReady does.
 func (c *Cluster) Restart(name string) error {
