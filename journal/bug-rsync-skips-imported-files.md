@@ -26,3 +26,8 @@ None.
 ## Test
 
 `TestKnownBugRsyncSkipsImportedFile`.
+
+## Later
+
+`import` now prints the `--ignore-times` hint whenever it has imported a non-empty file (`TestImportSaysHowToCopyTheContents`). A read fails
+with a clear error (`TestImportedContentsFailUntilReplaced`), so this left the list of known issues, and its expected-to-fail test was deleted.

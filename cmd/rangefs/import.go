@@ -31,7 +31,8 @@ and hard links. It keeps owners if root runs it, and otherwise the groups of whi
 member. It does not copy contents or extended attributes. Through a mount, reading a non-empty file
 fails with EIO until it is replaced, as by 'rsync -a --ignore-times'.
 
-An unreadable source entry is reported and skipped, and the exit code is 1. After an interruption,
+An unreadable source entry is reported and skipped, and the exit code is 1. So it is for an entry with
+an ACL, whose copy gets a mode that gives no user more access than the ACL did. After an interruption,
 remove PATH with 'rangefs rm -r' and run import again.`,
 		Example: `  rangefs import /mnt/projects/show1 show1:/project
   rangefs import -x / scratch:/system`,
@@ -68,6 +69,10 @@ func runImport(ctx context.Context, console *console, config importer.Config) er
 		FileCount: statistics.FileCount.Load(), SymlinkCount: statistics.SymlinkCount.Load(),
 		HardLinkCount: statistics.HardLinkCount.Load(), SpecialFileCount: statistics.SpecialFileCount.Load(),
 		Seconds: elapsed.Seconds(),
+	}
+	if count := statistics.NonEmptyFileCount.Load(); count > 0 {
+		console.printNotice("Contents are not imported, so reading any of the %d non-empty files fails with EIO. "+
+			"Copy them into a mount with 'rsync -a --ignore-times' or 'cp -a'; a plain 'rsync -a' skips them.", count)
 	}
 	return console.printResult(result, "Imported %s: %d directories, %d files, %d symbolic links, %d hard links, %d special files.",
 		formatRate(result.EntryCount, elapsed), result.DirectoryCount, result.FileCount, result.SymlinkCount, result.HardLinkCount, result.SpecialFileCount)

@@ -16,31 +16,51 @@ import (
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
-func TestImportDoesNotGrantACLMask(t *testing.T) {
+func TestImportNarrowsAndReportsACLs(t *testing.T) {
 	t.Parallel()
 	type aclEntry struct {
 		Tag, Permissions uint16
 		ID               uint32
 	}
-	// user::rwx, user:UID:rw-, group::r-x, mask::rw-, other::---
-	acl, err := binary.Append([]byte{2, 0, 0, 0}, binary.LittleEndian, []aclEntry{{1, 7, 0}, {2, 6, uint32(os.Geteuid())}, {4, 5, 0}, {0x10, 6, 0}, {0x20, 0, 0}})
-	require.NoError(t, err)
-	source, names := t.TempDir(), []string{"", "directory", "file"}
-	require.NoError(t, os.Mkdir(filepath.Join(source, "directory"), 0o700))
-	require.NoError(t, os.WriteFile(filepath.Join(source, "file"), nil, 0o600))
-	for _, name := range names {
-		err := unix.Setxattr(filepath.Join(source, name), "system.posix_acl_access", acl, 0)
-		if errors.Is(err, unix.EOPNOTSUPP) {
+	source, otherUID := t.TempDir(), uint32(os.Geteuid()+1)
+	setACL := func(name, kind string, userBits, groupBits, maskBits, otherBits uint16) {
+		acl, err := binary.Append([]byte{2, 0, 0, 0}, binary.LittleEndian,
+			[]aclEntry{{1, 7, 0}, {2, userBits, otherUID}, {4, groupBits, 0}, {0x10, maskBits, 0}, {0x20, otherBits, 0}})
+		require.NoError(t, err)
+		if err = unix.Setxattr(filepath.Join(source, name), "system.posix_acl_"+kind, acl, 0); errors.Is(err, unix.EOPNOTSUPP) {
 			t.Skipf("the file system of %s has no ACLs", source)
 		}
 		require.NoError(t, err)
 	}
+	for _, name := range []string{"directory", "default"} {
+		require.NoError(t, os.Mkdir(filepath.Join(source, name), 0o755))
+	}
+	for _, name := range []string{"file", "denied", "plain"} {
+		require.NoError(t, os.WriteFile(filepath.Join(source, name), nil, 0o644))
+	}
+	for _, name := range []string{"", "directory", "file"} {
+		setACL(name, "access", 6, 5, 6, 0)
+	}
+	setACL("denied", "access", 0, 4, 4, 4)
+	setACL("default", "default", 0, 4, 4, 4)
 	c := harness.StartCluster(t, localcluster.Config{})
 	c.RequireSuccess("fs", "create", "show")
-	c.RequireSuccess("import", source, "show:/copy")
-	for _, name := range names {
-		require.Equal(t, "0740", statEntry(c.CLI, "show:/copy/"+name).Mode, name)
+	result := c.RequireFailure(1, "/denied: rangefs has no ACLs, so the mode is narrowed from 0744 to 0700", "import", source, "show:/copy")
+	require.Contains(t, result.Stderr, "/default: rangefs has no ACLs, so new entries do not inherit")
+	require.Len(t, splitLines(result.Stderr), 5)
+	for name, mode := range map[string]string{"": "0740", "directory": "0740", "file": "0740", "denied": "0700", "default": "0755", "plain": "0644"} {
+		require.Equal(t, mode, statEntry(c.CLI, "show:/copy/"+name).Mode, name)
 	}
+}
+
+func TestImportSaysHowToCopyTheContents(t *testing.T) {
+	t.Parallel()
+	c, source := harness.StartCluster(t, localcluster.Config{}), t.TempDir()
+	c.RequireSuccess("fs", "create", "show")
+	require.NoError(t, os.WriteFile(filepath.Join(source, "empty"), nil, 0o644))
+	require.NotContains(t, c.RequireFailure(0, "", "import", source, "show:/first").Stderr, "rsync")
+	require.NoError(t, os.WriteFile(filepath.Join(source, "frame"), []byte("pixels"), 0o644))
+	c.RequireFailure(0, "rsync -a --ignore-times", "import", source, "show:/second")
 }
 
 func TestImportSkipsItsDestination(t *testing.T) {

@@ -29,14 +29,3 @@ func TestKnownBugFirstReleaseImportReadsAsZeros(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "first-release-imports-read-as-zeros", violation)
 }
-
-// rsync skips a file that has the size and the modification time of its source.
-func TestKnownBugRsyncSkipsImportedFile(t *testing.T) {
-	f := startFixture(t)
-	source, path := getStatus(t, f.importFrame(t)), f.mount().Path("frame")
-	var violation error
-	if imported := getStatus(t, path); imported.Size == source.Size && imported.Mtim == source.Mtim {
-		_, violation = os.ReadFile(path)
-	}
-	knownbug.ExpectFailure(t, "rsync-skips-imported-files", violation)
-}

@@ -43,8 +43,8 @@ type Config struct {
 	Destination string
 	// OneFileSystem imports a mount point as an empty directory.
 	OneFileSystem bool
-	// OnError receives each failure to read the source, and the import continues. It is required,
-	// and is called concurrently. A failure in the destination ends the import.
+	// OnError receives each failure to read the source and each entry with an ACL, and the import continues. It is
+	// required, and is called concurrently. A failure in the destination ends the import.
 	OnError func(error)
 }
 
@@ -53,6 +53,8 @@ type Statistics struct {
 	DirectoryCount, FileCount, SymlinkCount, SpecialFileCount atomic.Uint64
 	// HardLinkCount counts the names of an inode after its first.
 	HardLinkCount atomic.Uint64
+	// NonEmptyFileCount counts the files whose contents the copy lacks.
+	NonEmptyFileCount atomic.Uint64
 }
 
 // CountEntries returns the sum of the counts.
@@ -60,12 +62,14 @@ func (s *Statistics) CountEntries() uint64 {
 	return s.DirectoryCount.Load() + s.FileCount.Load() + s.SymlinkCount.Load() + s.SpecialFileCount.Load() + s.HardLinkCount.Load()
 }
 
-func (s *Statistics) recordCreate(mode uint32) {
-	switch mode & unix.S_IFMT {
+func (s *Statistics) recordCreate(status *unix.Stat_t) {
+	switch status.Mode & unix.S_IFMT {
 	case unix.S_IFDIR:
 		s.DirectoryCount.Add(1)
 	case unix.S_IFREG:
-		s.FileCount.Add(1)
+		if s.FileCount.Add(1); status.Size > 0 {
+			s.NonEmptyFileCount.Add(1)
+		}
 	case unix.S_IFLNK:
 		s.SymlinkCount.Add(1)
 	default:
@@ -110,20 +114,21 @@ func Import(ctx context.Context, config Config, statistics *Statistics) error {
 		return err
 	}
 	defer file.Close()
-	var status unix.Stat_t
+	var status sourceStatus
 	if err := (&directory{file: file}).readStatus(config.Source, ".", &status); err != nil {
 		return treewalk.ReplacePath("stat", config.Source, err)
 	}
 	i := &importer{Config: config, statistics: statistics, sourceDevice: status.Dev,
 		pendingCreates: semaphore.NewWeighted(maxPendingCreates), layout: contents.EncodeUnstoredLayout(time.Now())}
 	root := &directory{file: file}
-	created, err := i.createDestination(ctx, &status)
+	created, err := i.createDestination(ctx, &status.Stat_t)
 	if err != nil {
 		return i.wrapDestinationError("mkdir", root, "", err)
 	}
+	i.reportACL(root, "", &status)
 	root.inode, i.destinationInode = created.Inode, created.Inode
 	return forkjoin.Run(ctx, concurrency, func(task *forkjoin.Task) error {
-		return i.importDirectory(task, root, &status, &created.Attributes)
+		return i.importDirectory(task, root, &status.Stat_t, &created.Attributes)
 	})
 }
 
@@ -172,7 +177,7 @@ func (i *importer) importDirectory(task *forkjoin.Task, d *directory, status *un
 // sourceEntry is an entry of a source directory.
 type sourceEntry struct {
 	name   string
-	status unix.Stat_t
+	status sourceStatus
 	// link is set if the inode has several names.
 	link *linkedInode
 }
@@ -194,9 +199,10 @@ func (i *importer) importEntries(task *forkjoin.Task, d *directory, names []stri
 			i.reportSourceError("import", d, name, errImportIntoItself)
 			continue
 		}
+		i.reportACL(d, name, &entry.status)
 		isFirstName := true
-		if entry.status.Nlink > 1 && !isDirectory(&entry.status) {
-			entry.link, isFirstName = i.links.recordName(&entry.status)
+		if entry.status.Nlink > 1 && !isDirectory(&entry.status.Stat_t) {
+			entry.link, isFirstName = i.links.recordName(&entry.status.Stat_t)
 		}
 		if isFirstName {
 			entries, requests = append(entries, entry), append(requests, client.CreateRequest{Path: name, Node: node})
@@ -210,7 +216,7 @@ func (i *importer) importEntries(task *forkjoin.Task, d *directory, names []stri
 		return err
 	}
 	for index := range entries {
-		if isDirectory(&entries[index].status) {
+		if isDirectory(&entries[index].status.Stat_t) {
 			entry, created := entries[index], results[index].Info
 			task.Fork(func(task *forkjoin.Task) error { return i.importSubdirectory(task, d, &entry, &created) })
 		}
@@ -224,10 +230,10 @@ func (i *importer) importEntries(task *forkjoin.Task, d *directory, names []stri
 // isDestination reports whether entry is the destination, seen through a mount. Other file systems have the same
 // inode numbers, so it also requires a change time between those that the destination has just before and after.
 func (i *importer) isDestination(ctx context.Context, d *directory, entry *sourceEntry) (bool, error) {
-	if !isDirectory(&entry.status) || entry.status.Ino != i.destinationInode {
+	if !isDirectory(&entry.status.Stat_t) || entry.status.Ino != i.destinationInode {
 		return false, nil
 	}
-	var status unix.Stat_t
+	var status sourceStatus
 	before, beforeError := i.FileSystem.StatAt(ctx, i.destinationInode, "")
 	sourceError := d.readStatus(i.Source, entry.name, &status)
 	after, afterError := i.FileSystem.StatAt(ctx, i.destinationInode, "")
@@ -244,7 +250,7 @@ func (i *importer) readNode(d *directory, entry *sourceEntry) (client.Node, erro
 	if err := d.readStatus(i.Source, entry.name, &entry.status); err != nil {
 		return client.Node{}, err
 	}
-	node := buildNode(&entry.status, i.FileSystem.Credentials())
+	node := buildNode(&entry.status.Stat_t, i.FileSystem.Credentials())
 	if node.Initial.Size > 0 {
 		node.Initial.Fields |= client.FieldLayout
 		node.Initial.Layout = i.layout
@@ -277,7 +283,7 @@ func (i *importer) createBatch(ctx context.Context, d *directory, entries []sour
 		if entry.link != nil {
 			entry.link.publishNumber(result.Info.Inode)
 		}
-		i.statistics.recordCreate(entry.status.Mode)
+		i.statistics.recordCreate(&entry.status.Stat_t)
 	}
 	return results, nil
 }
@@ -305,7 +311,13 @@ func (i *importer) importSubdirectory(task *forkjoin.Task, parent *directory, en
 			defer d.file.Close()
 		}
 	}
-	return i.importDirectory(task, d, &entry.status, &created.Attributes)
+	return i.importDirectory(task, d, &entry.status.Stat_t, &created.Attributes)
+}
+
+func (i *importer) reportACL(d *directory, name string, status *sourceStatus) {
+	if err := status.getACLError(); err != nil {
+		i.reportSourceError("copy the ACL of", d, name, err)
+	}
 }
 
 func (i *importer) reportSourceError(operation string, d *directory, name string, err error) {
