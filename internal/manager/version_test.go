@@ -39,12 +39,12 @@ func TestClusterVersionRisesOnlyAfterEveryDaemonIsUpgraded(t *testing.T) {
 		}
 		return committed.GetClusterVersion()
 	}
-	require.Equal(t, schema.Version1, reportVersions(0, 2, true))
-	require.Equal(t, schema.Version1, reportVersions(2, 0, true))
-	require.Equal(t, schema.Version1, reportVersions(2, 2, false))
-	require.Zero(t, committed.Counters.ClusterVersion, "the first release stops at a checkpoint with this field")
-	require.Equal(t, schema.Version2, reportVersions(2, 2, true))
-	require.ErrorContains(t, c.checkVersion(serverID, "server", 0), `the cluster has version 2, and "server" runs a release that supports only version 1`)
+	require.Equal(t, schema.Version1, reportVersions(2, 3, true))
+	require.Equal(t, schema.Version1, reportVersions(3, 2, true))
+	require.Equal(t, schema.Version1, reportVersions(3, 3, false))
+	require.Zero(t, committed.Counters.ClusterVersion)
+	require.Equal(t, schema.Version3, reportVersions(3, 3, true))
+	require.ErrorContains(t, c.checkVersion(serverID, "server", 2), `the cluster has version 3, and "server" runs a release that supports only version 2`)
 }
 
 func TestLostServerInRemovalDoesNotHoldTheClusterVersion(t *testing.T) {

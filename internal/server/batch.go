@@ -88,7 +88,7 @@ func (e *exchange) proposeBatch() {
 		e.initializeCommand(&command)
 		if isRefused := target.attachLimits(&command); (isRefused || !e.needsPlan()) && start < maxBatchCommandBytes &&
 			e.session.Sequence != 0 && e.validateMutation() == 0 && !target.exceedsSessionMemory(&e.session, &e.mutation) &&
-			!target.defersRemoval(&e.mutation) {
+			!target.defersRemoval(&e.mutation) && !e.awaitsClusterVersion() {
 			size := command.SizeVT()
 			batch.commands = slices.Grow(batch.commands, size)[:start+size]
 			_, _ = command.MarshalToSizedBufferVT(batch.commands[start:]) // It has no error for a buffer of that size.
@@ -132,6 +132,7 @@ func (p *batchElement) complete(outcome *partition.Outcome, err error) *exchange
 		p.isDone, p.result.Errno, p.result.Inode, p.result.IsIndirect = true, uint32(result.Errno), result.Inode, result.IsIndirect
 		if result.Inode != 0 {
 			p.result.Attributes = result.Attributes.Append(p.result.Attributes)
+			p.result.Contents = result.Contents
 		}
 	} else if err == nil && outcome.Disposition == partition.NeedsTransaction {
 		p.batch.exchange.replica.targetLookupBudget.Store(maxTargetLookups)

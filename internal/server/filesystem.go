@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
-	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 	"github.com/mulberry-render-works/rangefs/internal/server/agent"
 )
 
@@ -46,9 +45,6 @@ func (f *fileSystem) Call(ctx context.Context, partitionID uint64, request *pb.T
 		if entry = f.routes.GetRoute().GetPartition(partitionID); entry == nil {
 			return nil, fmt.Errorf("partition %d is not in the server's route of file system %d", partitionID, f.id)
 		}
-	}
-	if request.Prepare != nil && f.server.node.GetClusterVersion() < schema.Version2 {
-		request.Prepare.FreedDentryBytes, request.Prepare.FirstAttemptTime = 0, 0
 	}
 	response := &pb.Response{}
 	_, err := f.server.caller.CallUntilDeadline(ctx, entry, pb.Method_METHOD_TRANSACTION, &pb.Request{FileSystemId: f.id, Transaction: request}, response)

@@ -5,7 +5,6 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
-	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 )
 
 const (
@@ -91,7 +90,7 @@ func (r *replica) exceedsSessionMemory(session *pb.Session, mutation *pb.Mutatio
 // partition with a replica on each of them adds only the difference.
 func (r *replica) attachDentryBound(command *pb.PartitionCommand) {
 	storeIDs := r.group.ListMemoryCriticalStores()
-	command.BoundsDentryGrowth = len(storeIDs) > 0 && r.server.node.GetClusterVersion() >= schema.Version2
+	command.BoundsDentryGrowth = len(storeIDs) > 0
 	if command.Prepare == nil {
 		return
 	}

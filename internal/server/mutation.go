@@ -82,6 +82,10 @@ func (s *server) handleMutation(conn *rpc.ServerConn, requestID uint64, payload 
 		e.reply()
 		return
 	}
+	if e.awaitsClusterVersion() {
+		e.refuse(pb.Status_STATUS_RETRY, "the mutation needs cluster version 3; finish the upgrade of all managers and servers")
+		return
+	}
 	if e.replica.defersRemoval(&e.mutation) {
 		e.refuse(pb.Status_STATUS_RETRY, uncheckedRecoveryMessage)
 		return
@@ -122,7 +126,7 @@ func (s *server) handleMutation(conn *rpc.ServerConn, requestID uint64, payload 
 
 func (e *exchange) initializeCommand(command *pb.PartitionCommand) {
 	*command = pb.PartitionCommand{Mutation: &e.mutation, Credentials: &e.credentials, Session: &e.session}
-	e.server.setVersionedFields(command)
+	partition.SetVersion(command, e.server.node.GetClusterVersion())
 }
 
 // needsPlan predicts whether the mutation involves another partition or a lease. A wrong "no" costs one commit.
@@ -184,6 +188,7 @@ func (e *exchange) setResult(result *namespace.Result) {
 	} else if result.Inode != 0 {
 		response.Inode, response.Type = result.Inode, uint32(result.Attributes.Type())
 		response.Attributes = result.Attributes.Append(response.Attributes)
+		response.Contents = result.Contents
 	}
 }
 

@@ -101,6 +101,9 @@ func (e *exchange) executeRead(holder *lease.Holder, confirmation lease.Confirma
 		notices = e.grantLeases(holder, names, confirmation)
 	}
 	r.mutex.RUnlock()
+	if report := e.response.Garbage; report != nil {
+		report.LeaderTime = e.server.clock.WallTime().UnixNano()
+	}
 	if disposition == partition.Done && e.view.Miss.Directory != 0 {
 		r.observeMiss(e.view.Miss)
 	}

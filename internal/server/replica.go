@@ -55,6 +55,7 @@ type replica struct {
 	sessionTimer        atomic.Pointer[sessionTimer]
 	sessionWatermark    atomic.Uint64
 	requestCount        atomic.Uint64
+	isDeletingExpired   atomic.Bool
 	// isDeletionPending is set by server.RefuseRequests.
 	isDeletionPending atomic.Bool
 	// targetLookupBudget is the number of mutations for which isTargetRemote still looks up the name.
@@ -123,7 +124,7 @@ func (s *server) completeInBackground(proposals []multiraft.Proposal, buffers *a
 func (r *replica) publishState() (hasCapacityChanged bool) {
 	r.appliedIndex.Store(r.state.AppliedIndex())
 	r.hasTransactions.Store(r.state.HasTransactions())
-	r.hasSessions.Store(r.state.HasSessions())
+	r.hasSessions.Store(r.state.HasSessions() || r.state.HasRemovedInodes())
 	r.servedTime.Store(int64(r.state.GetServedTime()))
 	r.publishNameFilters()
 	r.publishWithheldKeys()
@@ -243,7 +244,7 @@ func (r *replica) WaitForUnlock(ctx context.Context, number, appliedIndex uint64
 
 func (r *replica) encodeCommand(command *pb.PartitionCommand) ([]byte, error) {
 	r.attachLimits(command)
-	r.server.setVersionedFields(command)
+	partition.SetVersion(command, r.server.node.GetClusterVersion())
 	encoded, err := command.MarshalVT()
 	if err == nil {
 		err = commandSchema.Check(encoded)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
-	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 )
 
 const (
@@ -47,12 +46,9 @@ func (r *replica) ageSessions(now time.Duration) {
 		command.ServedNanoseconds = int64(elapsed)
 	}
 	r.server.tasks.spawn(func(context.Context) {
-		next := &sessionTimer{timer.startedAt, min(2*timer.interval, sessionAgingInterval)}
-		if command.AgeSessions || r.server.node.GetClusterVersion() >= schema.Version2 {
-			_, _ = r.Commit(command)
-			// The interval starts after the commit, so a slow commit cannot shorten a session's lifetime.
-			next.startedAt = r.server.clock.Now()
-		}
+		_, _ = r.Commit(command)
+		// The interval starts after the commit, so a slow commit cannot shorten a session's lifetime.
+		next := &sessionTimer{r.server.clock.Now(), min(2*timer.interval, sessionAgingInterval)}
 		r.sessionTimer.CompareAndSwap(suspended, next)
 	})
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"syscall"
 
+	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 )
@@ -25,9 +26,9 @@ func (e *exchange) validateMutation() syscall.Errno {
 	if e.mutation.Change.GetFields()&^knownAttributeFields != 0 {
 		return syscall.EINVAL
 	}
-	needsVersion2 := e.mutation.OrphanChangeTime != 0 || e.mutation.RepairsSurplusName || e.mutation.Kind == pb.MutationKind_MUTATION_KIND_CANCEL
-	if needsVersion2 && e.server.node.GetClusterVersion() < schema.Version2 {
-		return syscall.EOPNOTSUPP
-	}
 	return 0
+}
+
+func (e *exchange) awaitsClusterVersion() bool {
+	return namespace.NeedsVersion3(&e.mutation) && e.server.node.GetClusterVersion() < schema.Version3
 }

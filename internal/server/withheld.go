@@ -9,7 +9,6 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/lease"
 	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
-	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 )
 
 // withholdingLeaseCount is the number of lease durations after which the key of an abandoned mutation is granted again.
@@ -98,7 +97,7 @@ func (r *replica) withholdKeys(ctx context.Context, block *lease.Block, keys []*
 	r.Inspect(func(state *partition.Partition) { canWithhold = slices.ContainsFunc(keys, state.CanWithholdKey) })
 	if isWithheld {
 		block.LimitInheritedWait(startTime + r.server.grantor.GetFullWait())
-	} else if canWithhold && ctx.Err() == nil && r.server.node.GetClusterVersion() >= schema.Version2 {
+	} else if canWithhold && ctx.Err() == nil {
 		_, _ = r.Commit(&pb.PartitionCommand{WithholdKeys: true, Revoked: &pb.Revoked{Term: block.Term, Keys: keys}}) // The next attempt repeats a failure.
 	}
 }

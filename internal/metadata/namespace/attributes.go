@@ -1,8 +1,6 @@
 package namespace
 
 import (
-	"bytes"
-	"cmp"
 	"syscall"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
@@ -49,15 +47,15 @@ func (p *Planner) planSetAttributes(view LocalView) syscall.Errno {
 	if !hasExpectedTimes(&attributes, operation.Change) {
 		return syscall.EUCLEAN
 	}
-	previousSize := attributes.Size
+	previous := attributes
 	if errno := ApplyAttributeChange(&attributes, operation.Change, operation.Caller, operation.Time); errno != 0 {
 		return errno
 	}
-	if operation.TracksContents {
-		p.planExtension(view, number, &attributes, previousSize)
-		p.planOutdatedLayout(view, number, &attributes)
+	isManaged, errno := p.planResize(view.GetTables(), number, &previous, &attributes)
+	if !isManaged && errno == 0 {
+		errno = p.planLayerRecords(view.GetTables(), number, &attributes, previous.Size)
 	}
-	if errno := p.planDiscard(view, number, &attributes, previousSize); errno != 0 {
+	if errno != 0 {
 		return errno
 	}
 	p.Result, p.ConcernsDirectory = Result{Inode: number, Attributes: attributes}, attributes.IsDirectory()
@@ -68,62 +66,7 @@ func (p *Planner) planSetAttributes(view LocalView) syscall.Errno {
 // ApplyAttributeChange changes attributes at the time now, if caller may. After a failure they are invalid.
 func ApplyAttributeChange(attributes *inode.Attributes, change *pb.AttributeChange, caller *pb.Credentials, now int64) syscall.Errno {
 	advanceChangeTime(attributes, now)
-	return changeAttributes(attributes, change, caller, attributes.ChangeTime, hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_OPEN_FOR_WRITE))
-}
-
-// planExtension widens inode.ExtendedXattr, or removes it if the data layer changes the size.
-func (p *Planner) planExtension(view LocalView, number uint64, attributes *inode.Attributes, previousSize uint64) {
-	const dataLayerFields = pb.AttributeField_ATTRIBUTE_FIELD_LAYOUT | pb.AttributeField_ATTRIBUTE_FIELD_REQUIRE_NO_DISCARDED |
-		pb.AttributeField_ATTRIBUTE_FIELD_ABANDONED_ERASED
-	var earlier inode.ExtendedRange
-	if attributes.HasXattrs {
-		earlier = inode.DecodeExtendedRange(view.GetXattr(number, []byte(inode.ExtendedXattr)))
-	}
-	change, extended := p.operation.Change, inode.ByteRange{Start: previousSize, End: attributes.Size}
-	switch isFromDataLayer := hasField(change, dataLayerFields) || !hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_RECORD_DISCARDED); {
-	case !hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_SIZE):
-	case isFromDataLayer && !earlier.IsEmpty():
-		p.addStep(pb.StepKind_STEP_KIND_REMOVE_XATTR, number).Name = []byte(inode.ExtendedXattr)
-	case !isFromDataLayer && attributes.HasLayout && !extended.IsEmpty():
-		merged := inode.ExtendedRange{ByteRange: extended.MergeRange(earlier.ByteRange), ChangeTime: cmp.Or(earlier.ChangeTime, attributes.ChangeTime)}
-		step := p.addStep(pb.StepKind_STEP_KIND_SET_XATTR, number)
-		step.Name, step.Value, attributes.HasXattrs = []byte(inode.ExtendedXattr), merged.Encode(), true
-	}
-}
-
-// planOutdatedLayout maintains inode.OutdatedLayoutXattr for a change of the size or the layout.
-func (p *Planner) planOutdatedLayout(view LocalView, number uint64, attributes *inode.Attributes) {
-	switch change := p.operation.Change; {
-	case hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_LAYOUT):
-		if attributes.HasXattrs && len(view.GetXattr(number, []byte(inode.OutdatedLayoutXattr))) > 0 {
-			p.addStep(pb.StepKind_STEP_KIND_REMOVE_XATTR, number).Name = []byte(inode.OutdatedLayoutXattr)
-		}
-	case attributes.HasLayout && !hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_RECORD_DISCARDED):
-		if fields, found := bytes.CutPrefix(view.GetLayout(number), []byte(inode.StoreLayout)); found && len(fields) > 0 {
-			step := p.addStep(pb.StepKind_STEP_KIND_SET_XATTR, number)
-			step.Name, step.Value, attributes.HasXattrs = []byte(inode.OutdatedLayoutXattr), []byte{1}, true
-		}
-	}
-}
-
-// planDiscard widens the range that the data layer must erase, so that a later extension reads as zeros.
-func (p *Planner) planDiscard(view LocalView, number uint64, attributes *inode.Attributes, previousSize uint64) syscall.Errno {
-	change, discarded := p.operation.Change, inode.ByteRange{Start: attributes.Size, End: previousSize}
-	isRecorded := attributes.HasLayout && !discarded.IsEmpty() && hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_RECORD_DISCARDED)
-	requiresNone := hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_REQUIRE_NO_DISCARDED)
-	if attributes.HasXattrs && (isRecorded || requiresNone) {
-		if earlier := inode.DecodeByteRange(view.GetXattr(number, []byte(inode.DiscardedXattr))); !earlier.IsEmpty() {
-			if requiresNone {
-				return syscall.EUCLEAN
-			}
-			discarded = discarded.MergeRange(earlier)
-		}
-	}
-	if isRecorded {
-		step := p.addStep(pb.StepKind_STEP_KIND_SET_XATTR, number)
-		step.Name, step.Value, attributes.HasXattrs = []byte(inode.DiscardedXattr), discarded.Encode(), true
-	}
-	return 0
+	return changeAttributes(attributes, change, caller, attributes.ChangeTime, isOpenForWrite(change))
 }
 
 // changeAttributes applies the rules of truncate, chown, chmod and utimensat, in that order.
@@ -135,10 +78,7 @@ func changeAttributes(attributes *inode.Attributes, change *pb.AttributeChange, 
 		if change.Size > attributes.Size || !hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_GROW_ONLY) {
 			attributes.Size = change.Size
 		}
-		attributes.ModifyTime = now
-		if !isRoot(caller) {
-			dropPrivileges(attributes, caller)
-		}
+		recordWrite(attributes, caller, now)
 	}
 	if hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_LAYOUT) {
 		attributes.HasLayout = len(change.Layout) > 0
@@ -171,14 +111,18 @@ func changeAttributes(attributes *inode.Attributes, change *pb.AttributeChange, 
 	return 0
 }
 
+func recordWrite(attributes *inode.Attributes, caller *pb.Credentials, now int64) {
+	attributes.ModifyTime = now
+	if !isRoot(caller) {
+		dropPrivileges(attributes, caller)
+	}
+}
+
 func checkAttributeChange(attributes *inode.Attributes, change *pb.AttributeChange, caller *pb.Credentials, isOpenForWrite bool) syscall.Errno {
 	isOwner := isOwnerOrRoot(caller, attributes)
 	mayWrite := isOpenForWrite || attributes.Permits(caller, inode.PermissionWrite)
 	if hasField(change, contentFields) {
-		if errno := getFirstErrno(
-			errnoUnless(!attributes.IsDirectory(), syscall.EISDIR),
-			errnoUnless(attributes.Type() == inode.TypeFile, syscall.EINVAL),
-			errnoUnless(mayWrite, syscall.EACCES)); errno != 0 {
+		if errno := getFirstErrno(checkRegularFile(attributes), errnoUnless(mayWrite, syscall.EACCES)); errno != 0 {
 			return errno
 		}
 	}

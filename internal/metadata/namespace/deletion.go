@@ -9,12 +9,14 @@ import (
 // maxDeletedPageBytes bounds the layouts in one page of the queue of deleted inodes.
 const maxDeletedPageBytes = 1 << 20
 
-// deleteInode removes an inode. One with a layout enters the queue of deleted inodes.
+// deleteInode removes an inode. One with the layout of another data layer enters the queue of deleted inodes.
 func (t *Tables) deleteInode(number uint64, attributes *inode.Attributes) {
 	key := encodeNumber(number)
-	t.invalidateCached(number)
-	t.trees[tableInodes].Delete(key[:])
-	t.sizeBytes -= nominalInodeSize
+	t.deleteRow(tableInodes, key[:])
+	if contents := t.getContents(number, attributes); t.isManaged(&contents) {
+		t.keepRemovedInode(number, attributes)
+		return
+	}
 	if attributes.Type() == inode.TypeSymlink {
 		t.deleteValue(number, valueSymlinkTarget, nil)
 	}
@@ -23,20 +25,20 @@ func (t *Tables) deleteInode(number uint64, attributes *inode.Attributes) {
 		t.deleteValuesWithPrefix(buffer.encodeValueKind(number, valueXattr))
 	}
 	if attributes.HasLayout {
-		t.trees[tableDeleted].Put(key[:], nil)
+		t.putRow(tableDeleted, key[:], nil)
 	}
 }
 
 func (t *Tables) retainInode(number, clientID uint64) {
 	key, value := encodeNumber(number), encodeNumber(clientID)
-	t.trees[tableRetained].Put(key[:], value[:])
+	t.putRow(tableRetained, key[:], value[:])
 }
 
 // ReleaseRetained deletes an unlinked inode if the client retains it.
 func (t *Tables) ReleaseRetained(number, clientID uint64) {
 	key := encodeNumber(number)
 	if value, found := t.trees[tableRetained].Get(key[:]); found && decodeNumber(value) == clientID {
-		t.trees[tableRetained].Delete(key[:])
+		t.deleteRow(tableRetained, key[:])
 		attributes, _ := t.GetInode(number)
 		t.deleteInode(number, &attributes)
 	}
@@ -59,7 +61,7 @@ func (t *Tables) ReleaseAbandoned(isExpired func(clientID uint64) bool) {
 
 // AcknowledgeDeleted removes an inode from the queue of deleted inodes.
 func (t *Tables) AcknowledgeDeleted(number uint64) {
-	if key := encodeNumber(number); t.trees[tableDeleted].Delete(key[:]) {
+	if key := encodeNumber(number); t.deleteRow(tableDeleted, key[:]) {
 		t.deleteValue(number, valueLayout, nil)
 	}
 }

@@ -59,7 +59,7 @@ func (p *Planner) checkRemoval(removed *entry, expectDirectory bool) (attributes
 		attributes, found = p.view.GetInode(removed.target.Number)
 	}
 	return attributes, getFirstErrno(
-		errnoUnless(found || p.operation.RemovesDanglingName, syscall.ENOENT),
+		errnoUnless(found || p.operation.Rules.RemovesDanglingName, syscall.ENOENT),
 		checkPermission(&removed.parent, caller, inode.PermissionWrite),
 		errnoUnless(!requiresOwner || isOwnerOrRoot(caller, &attributes), syscall.EPERM),
 		errnoUnless(removed.isDirectory() || !expectDirectory, syscall.ENOTDIR),
@@ -160,8 +160,15 @@ func (p *Planner) planCreate() syscall.Errno {
 			return errno
 		}
 	}
+	header, errno := p.planInitialLayout(attributes)
+	if errno != 0 {
+		return errno
+	}
 	creation := p.addInodeStep(pb.StepKind_STEP_KIND_CREATE_INODE, 0)
-	creation.Value, creation.IgnoresQuota = p.operation.Value, p.operation.IgnoresQuota
+	if header != nil {
+		creation.HasLayout, creation.Layout = true, header
+	}
+	creation.Value, creation.IgnoresQuota = p.operation.Value, p.operation.Rules.IgnoresQuota
 	p.setDentry(unused.parentNumber, unused.name, inode.Reference{Number: unallocated, Type: attributes.Type()})
 	p.touchDirectory(unused.parentNumber, countSubdirectory(attributes.Type()))
 	return 0

@@ -19,9 +19,8 @@ type View interface {
 type LocalView interface {
 	View
 	Owns(number uint64) bool
-	GetLayout(number uint64) []byte
-	GetXattr(number uint64, name []byte) []byte
-	GetXattrUsage(number uint64, name []byte) XattrUsage
+	// GetTables gives access to the values and the extents of an inode that GetInode has returned.
+	GetTables() *Tables
 }
 
 // Operation is a validated mutation with its context.
@@ -30,11 +29,12 @@ type Operation struct {
 	Caller   *pb.Credentials
 	ClientID uint64
 	// Time is in nanoseconds since the Unix epoch.
-	Time int64
-	// MaxXattrBytes bounds the sum of the extended attribute values of an inode, unless it is zero.
-	MaxXattrBytes int
-	// TracksContents makes a change of the size or the layout maintain inode.ExtendedXattr and inode.OutdatedLayoutXattr.
-	TracksContents bool
+	Time  int64
+	Rules Rules
+	// Version is the highest version that the log has reached.
+	Version pb.CommandVersion
+	// Random is the source of new content versions.
+	Random uint64
 }
 
 // Result is the outcome of a mutation.
@@ -45,11 +45,13 @@ type Result struct {
 	Errno      syscall.Errno
 	// IsIndirect reports that the client must resolve the name itself.
 	IsIndirect bool
+	// Contents, which is immutable, is set if the mutation asks for it.
+	Contents *pb.ContentsView
 }
 
 // Encode returns the stored form of the result.
 func (r *Result) Encode() *pb.Result {
-	encoded := &pb.Result{Errno: uint32(r.Errno), Inode: r.Inode, IsIndirect: r.IsIndirect}
+	encoded := &pb.Result{Errno: uint32(r.Errno), Inode: r.Inode, IsIndirect: r.IsIndirect, Contents: r.Contents}
 	if r.Inode != 0 {
 		encoded.Attributes = r.Attributes.Append(nil)
 	}
@@ -58,7 +60,7 @@ func (r *Result) Encode() *pb.Result {
 
 // DecodeResult is the inverse of Result.Encode.
 func DecodeResult(encoded *pb.Result) (result Result, err error) {
-	result = Result{Errno: syscall.Errno(encoded.GetErrno()), Inode: encoded.GetInode(), IsIndirect: encoded.GetIsIndirect()}
+	result = Result{Errno: syscall.Errno(encoded.GetErrno()), Inode: encoded.GetInode(), IsIndirect: encoded.GetIsIndirect(), Contents: encoded.GetContents()}
 	if result.Inode != 0 {
 		err = result.Attributes.Decode(encoded.Attributes)
 	}
@@ -84,6 +86,11 @@ func ChangesEntries(kind pb.MutationKind) bool {
 	return kind >= pb.MutationKind_MUTATION_KIND_CREATE && kind <= pb.MutationKind_MUTATION_KIND_LINK
 }
 
+// ReturnsContents reports whether the result of a mutation that has succeeded describes the contents of its inode.
+func ReturnsContents(mutation *pb.Mutation) bool {
+	return mutation.Kind == pb.MutationKind_MUTATION_KIND_CHANGE_EXTENTS || hasField(mutation.Change, pb.AttributeField_ATTRIBUTE_FIELD_EXTENTS)
+}
+
 // PlanEntryChange plans a mutation for which ChangesEntries holds.
 func (p *Planner) PlanEntryChange(view View, operation Operation) {
 	p.begin(view, operation)
@@ -103,12 +110,15 @@ func (p *Planner) PlanEntryChange(view View, operation Operation) {
 	}
 }
 
-// PlanInodeChange plans a change of the attributes or the extended attributes of one local inode.
+// PlanInodeChange plans a change of the attributes, the extents or the extended attributes of one local inode.
 func (p *Planner) PlanInodeChange(view LocalView, operation Operation) {
 	p.begin(view, operation)
-	if operation.Kind == pb.MutationKind_MUTATION_KIND_SET_ATTRIBUTES {
+	switch operation.Kind {
+	case pb.MutationKind_MUTATION_KIND_SET_ATTRIBUTES:
 		p.finish(p.planSetAttributes(view))
-	} else {
+	case pb.MutationKind_MUTATION_KIND_CHANGE_EXTENTS:
+		p.finish(p.planExtentChange(view))
+	default:
 		p.finish(p.planXattrChange(view))
 	}
 }

@@ -31,7 +31,15 @@ func (t *Tables) Read(view ReadView, caller *pb.Credentials, read *pb.Read, resp
 		errno = t.lookup(view, caller, read, response)
 	case pb.ReadKind_READ_KIND_GET_ATTRIBUTES:
 		response.Inode, response.Attributes = read.Inode, view.AppendAttributes(response.Attributes, read.Inode)
+		if len(response.Attributes) == 0 && read.IncludesRemoved {
+			key := encodeNumber(read.Inode)
+			response.Attributes = append(response.Attributes, t.getValue(tableRemoved, key[:])...)
+		}
 		errno = errnoUnless(len(response.Attributes) > 0, syscall.ESTALE)
+	case pb.ReadKind_READ_KIND_READ_EXTENTS:
+		errno = t.readExtents(view, read, response)
+	case pb.ReadKind_READ_KIND_LIST_GARBAGE, pb.ReadKind_READ_KIND_CHECK_REFERENCES:
+		errno = t.readGarbage(view, caller, read, response)
 	case pb.ReadKind_READ_KIND_GET_MANY_ATTRIBUTES:
 		errno = t.getManyAttributes(view, read.Inodes, response)
 	case pb.ReadKind_READ_KIND_LIST, pb.ReadKind_READ_KIND_LIST_NAMES:
@@ -160,7 +168,7 @@ func (t *Tables) getManyAttributes(view ReadView, numbers []uint64, response *pb
 
 // readValue executes a read of a variable-size value of an inode.
 func (t *Tables) readValue(view ReadView, caller *pb.Credentials, read *pb.Read, response *pb.Response) syscall.Errno {
-	attributes, found := view.GetInode(read.Inode)
+	attributes, found := t.findInode(view, read)
 	if !found {
 		return syscall.ESTALE
 	}

@@ -21,6 +21,8 @@ const (
 	recordLayout
 	recordXattr
 	recordDeleted
+	recordExtent
+	recordExtentCount
 )
 
 // recordChunkSize is the size at which a chunk takes no further record.
@@ -36,7 +38,7 @@ type record struct {
 }
 
 // Records iterates over chunks of encoded records, each valid until the next. A chunk decodes by itself.
-// The retention of inodes is omitted.
+// The retention of inodes, the queue of objects and the edge records are omitted. The tables must have no removed inode.
 func (t *Tables) Records() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		var chunk []byte
@@ -68,7 +70,10 @@ func (t *Tables) iterateRecords(yield func(record) bool) {
 	for _, table := range []struct {
 		index int
 		kind  recordKind
-	}{{tableInodes, recordInode}, {tableDentries, recordDentry}, {tableDeleted, recordDeleted}} {
+	}{
+		{tableInodes, recordInode}, {tableDentries, recordDentry}, {tableDeleted, recordDeleted},
+		{tableExtents, recordExtent}, {tableExtentCounts, recordExtentCount},
+	} {
 		for cursor.Seek(t.trees[table.index], nil); cursor.Valid(); cursor.Next() {
 			if key := cursor.Key(); !yield(record{table.kind, decodeNumber(key), key[numberSize:], cursor.Value()}) {
 				return
@@ -91,9 +96,11 @@ func (t *Tables) iterateRecords(yield func(record) bool) {
 // PutRecords stores a chunk of records, whose inode numbers must be in [start, limit), and returns the
 // highest of them. Storing a chunk again changes nothing.
 func (t *Tables) PutRecords(chunk []byte, start, limit uint64) (highestNumber uint64, err error) {
+	var buffer keyBuffer
 	current := record{name: make([]byte, 0, 2*inode.MaxNameLength)}
 	for len(chunk) > 0 {
-		if chunk = current.decodeNext(chunk); chunk == nil || current.number < start || current.number >= limit || !current.isValid() {
+		if chunk = current.decodeNext(chunk); chunk == nil || current.number < start || current.number >= limit || !current.isValid() ||
+			current.kind >= recordExtent && t.contents == nil {
 			return highestNumber, ErrMalformedRecord
 		}
 		highestNumber = max(highestNumber, current.number)
@@ -103,8 +110,11 @@ func (t *Tables) PutRecords(chunk []byte, start, limit uint64) (highestNumber ui
 		case recordDentry:
 			t.setDentry(current.number, current.name, inode.DecodeReference(current.value))
 		case recordDeleted:
-			key := encodeNumber(current.number)
-			t.trees[tableDeleted].Put(key[:], nil)
+			t.putRow(tableDeleted, buffer.encode(current.number, nil), nil)
+		case recordExtent:
+			t.putRow(tableExtents, buffer.encode(current.number, current.name), current.value)
+		case recordExtentCount:
+			t.putRow(tableExtentCounts, buffer.encode(current.number, current.name), current.value)
 		default:
 			t.putValue(current.number, valueKind(current.kind-recordSymlinkTarget), current.name, current.value)
 		}
@@ -158,6 +168,15 @@ func (r *record) isValid() bool {
 		return validateXattrName(r.name) == 0 && len(r.value) <= inode.MaxValueLength
 	case recordDeleted:
 		return len(r.name) == 0 && len(r.value) == 0
+	case recordExtent:
+		if len(r.name) != numberSize {
+			return false
+		}
+		_, isValid := decodeExtent(decodeNumber(r.name), r.value)
+		return isValid
+	case recordExtentCount:
+		var count uint64
+		return len(r.name) == numberSize && decodeUvarints(r.value, &count) && count > 1
 	default:
 		return false
 	}

@@ -8,17 +8,19 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/mulberry-render-works/rangefs/internal/metadata/btree"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // Snapshot is an immutable copy of Tables, which another goroutine may read while they change.
 type Snapshot struct {
 	trees     [tableCount]*btree.Snapshot
 	sizeBytes uint64
+	contents  *pb.ContentsState
 }
 
 // Snapshot returns a copy-on-write copy of the tables. It counts as a mutation.
 func (t *Tables) Snapshot() *Snapshot {
-	snapshot := &Snapshot{sizeBytes: t.sizeBytes}
+	snapshot := &Snapshot{sizeBytes: t.sizeBytes, contents: t.contents}
 	for index, tree := range t.trees {
 		snapshot.trees[index] = tree.Snapshot()
 	}
@@ -27,7 +29,7 @@ func (t *Tables) Snapshot() *Snapshot {
 
 // Fork returns a copy-on-write copy that can be changed. The caller must free it.
 func (s *Snapshot) Fork() *Tables {
-	tables := &Tables{sizeBytes: s.sizeBytes}
+	tables := &Tables{sizeBytes: s.sizeBytes, contents: s.contents}
 	for index, tree := range s.trees {
 		tables.trees[index] = tree.Fork()
 	}
@@ -45,7 +47,7 @@ func (s *Snapshot) Release() {
 func (s *Snapshot) WriteTo(writer io.Writer) (int64, error) {
 	headerSize, err := writer.Write(binary.LittleEndian.AppendUint64(nil, s.sizeBytes))
 	total := int64(headerSize)
-	for index := 0; index < tableCount && err == nil; index++ {
+	for index := 0; index < countStoredTables(s.contents) && err == nil; index++ {
 		var size int64
 		size, err = s.trees[index].WriteTo(writer)
 		total += size
@@ -53,13 +55,21 @@ func (s *Snapshot) WriteTo(writer io.Writer) (int64, error) {
 	return total, err
 }
 
-// ReadTables reads what Snapshot.WriteTo wrote.
-func ReadTables(reader io.Reader) (*Tables, error) {
+func countStoredTables(contents *pb.ContentsState) int {
+	if contents == nil {
+		return version2TableCount
+	}
+	return tableCount
+}
+
+// ReadTables reads what Snapshot.WriteTo wrote. contents is what GetContentsState returned at the snapshot.
+func ReadTables(reader io.Reader, contents *pb.ContentsState) (*Tables, error) {
 	tables := NewTables()
+	tables.contents = contents
 	if err := binary.Read(reader, binary.LittleEndian, &tables.sizeBytes); err != nil {
 		return nil, fmt.Errorf("read the size of the tables: %w", err)
 	}
-	for index := range tables.trees {
+	for index := range countStoredTables(contents) {
 		tree, err := btree.Read(reader)
 		if err != nil {
 			tables.Free()

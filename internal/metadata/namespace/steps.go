@@ -72,20 +72,29 @@ func (t *Tables) GetLeaseKey(step *pb.Step) *pb.LeaseKey {
 			return &pb.LeaseKey{Parent: step.Inode, Name: bytes.Clone(step.Name)}
 		}
 	case pb.StepKind_STEP_KIND_SET_ATTRIBUTES:
-		var next inode.Attributes
-		if next.Decode(step.Attributes) == nil && next.IsDirectory() {
-			if current, _ := t.GetInode(step.Inode); current.Mode != next.Mode || current.UID != next.UID || current.GID != next.GID {
-				return &pb.LeaseKey{Parent: step.Inode}
-			}
+		if t.changesDirectoryPermissions(step) {
+			return &pb.LeaseKey{Parent: step.Inode}
 		}
 	}
 	return nil
 }
 
-// GetDentryGrowth returns the bytes that the dentries of steps would add to SizeBytes.
+// changesDirectoryPermissions takes a step of STEP_KIND_SET_ATTRIBUTES.
+func (t *Tables) changesDirectoryPermissions(step *pb.Step) bool {
+	var next inode.Attributes
+	if next.Decode(step.Attributes) != nil || !next.IsDirectory() {
+		return false
+	}
+	current, _ := t.GetInode(step.Inode)
+	return current.Mode != next.Mode || current.UID != next.UID || current.GID != next.GID
+}
+
+// GetDentryGrowth returns the bytes that the dentries and the extents of steps would add to SizeBytes.
 func (t *Tables) GetDentryGrowth(steps []*pb.Step) (growth int) {
 	for _, step := range steps {
 		switch {
+		case step.Kind == pb.StepKind_STEP_KIND_CHANGE_EXTENTS:
+			growth += nominalExtentSize * getExtentGrowth(step.ExtentChange)
 		case step.Kind != pb.StepKind_STEP_KIND_SET_DENTRY:
 		case step.Child == 0:
 			growth -= nominalDentrySize + len(step.Name)
@@ -114,6 +123,8 @@ func (t *Tables) Apply(step *pb.Step, now int64) {
 	case pb.StepKind_STEP_KIND_TOUCH_DIRECTORY, pb.StepKind_STEP_KIND_RELINK_INODE,
 		pb.StepKind_STEP_KIND_SET_XATTR, pb.StepKind_STEP_KIND_REMOVE_XATTR:
 		t.updateInode(step, now)
+	case pb.StepKind_STEP_KIND_CHANGE_EXTENTS:
+		t.changeExtents(step)
 	}
 }
 
@@ -140,7 +151,7 @@ func (t *Tables) updateInode(step *pb.Step, now int64) {
 		}
 		if step.LinkDelta == 1 && attributes.LinkCount == 1 { // Only the repair of a surplus name links a retained inode.
 			key := encodeNumber(step.Inode)
-			t.trees[tableRetained].Delete(key[:])
+			t.deleteRow(tableRetained, key[:])
 		}
 		if attributes.LinkCount == 0 {
 			if step.Retainer == 0 {

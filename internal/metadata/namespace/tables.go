@@ -12,22 +12,31 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/metadata/btree"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
-// The tables, in the order of a checkpoint. Every key begins with a big-endian inode number.
+// The tables, in the order of a checkpoint. Numbers in keys are big-endian.
 const (
-	tableInodes   = iota // number -> inode.Attributes
-	tableDentries        // parent, name -> inode.Reference
-	tableValues          // see values.go
-	tableRetained        // number -> id of the client that has the unlinked inode open
-	tableDeleted         // number -> nothing; the layout stays in tableValues
+	tableInodes       = iota // number -> inode.Attributes
+	tableDentries            // parent, name -> inode.Reference
+	tableValues              // see values.go
+	tableRetained            // number -> id of the client that has the unlinked inode open
+	tableDeleted             // number -> nothing; the layout stays in tableValues
+	tableExtents             // see extents.go
+	tableExtentCounts        // number, object id -> count of its extents, if above 1
+	tableRemoved             // number -> inode.Attributes; see removed.go
+	tableRemovalOrder        // removal epoch, number -> nothing
+	tableGarbage             // number, object id -> nothing; the objects that have lost their last extent
+	tableEdgeRecords         // see edgerecords.go
 	tableCount
+
+	// version2TableCount is the number of tables before EnableExtents.
+	version2TableCount = tableDeleted + 1
 )
 
 const (
 	numberSize = 8
-	// The nominal sizes count toward SizeBytes. They are constants, not page usage, because every replica
-	// must reach the size threshold at the same log entry.
+	// The nominal sizes count toward SizeBytes.
 	nominalInodeSize  = 32
 	nominalDentrySize = 12
 )
@@ -36,6 +45,8 @@ const (
 type Tables struct {
 	trees     [tableCount]*btree.Tree
 	sizeBytes uint64
+	// contents is nil before EnableExtents. It is immutable.
+	contents *pb.ContentsState
 	// isWriting is set while the writer has excluded the readers, so that its reads may update caches.
 	isWriting bool
 	// cachedNumber, unless it is zero, is the directory that the writer used last, and cachedAttributes is a copy of
@@ -53,12 +64,12 @@ func NewTables() *Tables {
 	return tables
 }
 
-// Free releases the memory of the tables and leaves them empty.
+// Free releases the memory of the tables and leaves them without rows.
 func (t *Tables) Free() {
 	for _, tree := range t.trees {
 		tree.Free()
 	}
-	*t = *NewTables()
+	t.sizeBytes, t.cachedNumber = 0, 0
 }
 
 // InodeCount returns the number of inodes, retained ones included.
@@ -71,7 +82,7 @@ func (t *Tables) DentryCount() uint64 { return uint64(t.trees[tableDentries].Len
 func (t *Tables) SizeBytes() uint64 { return t.sizeBytes }
 
 // keyBuffer holds the longest key of any table.
-type keyBuffer [numberSize + 2 + inode.MaxNameLength + 2]byte
+type keyBuffer [numberSize + 2 + inode.MaxNameLength + numberSize]byte
 
 func (b *keyBuffer) encode(number uint64, name []byte) []byte {
 	return append(binary.BigEndian.AppendUint64(b[:0], number), name...)
@@ -145,28 +156,12 @@ func (t *Tables) putInode(number uint64, attributes *inode.Attributes) {
 }
 
 func (t *Tables) putEncodedInode(number uint64, encoded []byte) {
-	t.invalidateCached(number)
 	key := encodeNumber(number)
-	if !t.trees[tableInodes].Put(key[:], encoded) {
-		t.sizeBytes += nominalInodeSize
-	}
-}
-
-func (t *Tables) invalidateCached(number uint64) {
-	if number == t.cachedNumber {
-		t.cachedNumber = 0
-	}
+	t.putRow(tableInodes, key[:], encoded)
 }
 
 func (t *Tables) setDentry(parent uint64, name []byte, target inode.Reference) {
 	var buffer keyBuffer
 	var value [binary.MaxVarintLen64]byte
-	key, size := buffer.encode(parent, name), uint64(nominalDentrySize+len(name))
-	if target.Number == 0 {
-		if t.trees[tableDentries].Delete(key) {
-			t.sizeBytes -= size
-		}
-	} else if !t.trees[tableDentries].Put(key, target.Append(value[:0])) {
-		t.sizeBytes += size
-	}
+	t.writeRow(tableDentries, buffer.encode(parent, name), rowValue{target.Append(value[:0]), target.Number != 0})
 }

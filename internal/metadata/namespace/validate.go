@@ -51,6 +51,10 @@ func ValidateMutation(mutation *pb.Mutation) syscall.Errno {
 	case pb.MutationKind_MUTATION_KIND_RENEW_RETAINED, pb.MutationKind_MUTATION_KIND_RELEASE_RETAINED,
 		pb.MutationKind_MUTATION_KIND_ACKNOWLEDGE_DELETED, pb.MutationKind_MUTATION_KIND_CANCEL:
 		return 0
+	case pb.MutationKind_MUTATION_KIND_CHANGE_EXTENTS:
+		return validateExtentChange(mutation)
+	case pb.MutationKind_MUTATION_KIND_CONTROL_CONTENTS:
+		return validateContentsControl(mutation.ContentsControl)
 	default:
 		return syscall.EOPNOTSUPP
 	}

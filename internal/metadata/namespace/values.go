@@ -45,8 +45,7 @@ func (t *Tables) putValue(number uint64, kind valueKind, name, value []byte) {
 	t.deleteValuesWithPrefix(prefix)
 	for index := uint16(0); index == 0 || len(value) > 0; index++ {
 		key, chunk := binary.BigEndian.AppendUint16(prefix, index), value[:min(len(value), chunkSize)]
-		t.trees[tableValues].Put(key, chunk)
-		t.sizeBytes += uint64(len(key) + len(chunk))
+		t.putRow(tableValues, key, chunk)
 		value = value[len(chunk):]
 	}
 }
@@ -63,9 +62,7 @@ func (t *Tables) deleteValuesWithPrefix(prefix []byte) {
 		if cursor.Seek(t.trees[tableValues], prefix); !isAtPrefix(&cursor, prefix) {
 			return
 		}
-		key := append(buffer[:0], cursor.Key()...)
-		t.sizeBytes -= uint64(len(key) + len(cursor.Value()))
-		t.trees[tableValues].Delete(key)
+		t.deleteRow(tableValues, append(buffer[:0], cursor.Key()...))
 	}
 }
 

@@ -54,14 +54,14 @@ func (p *Planner) planXattrChange(view LocalView) syscall.Errno {
 	if errno := checkXattrAccess(&attributes, operation.Caller, operation.Name, inode.PermissionWrite); errno != 0 {
 		return errno
 	}
-	usage := view.GetXattrUsage(operation.Inode, operation.Name)
+	usage := view.GetTables().GetXattrUsage(operation.Inode, operation.Name)
 	if operation.Kind == pb.MutationKind_MUTATION_KIND_REMOVE_XATTR {
 		exists := usage.Exists && hasExpectedTimes(&attributes, operation.Change)
 		p.addStep(pb.StepKind_STEP_KIND_REMOVE_XATTR, operation.Inode).Name = operation.Name
-		return errnoUnless(exists && (len(operation.Value) == 0 || bytes.Equal(operation.Value, view.GetXattr(operation.Inode, operation.Name))), syscall.ENODATA)
+		return errnoUnless(exists && (len(operation.Value) == 0 || bytes.Equal(operation.Value, view.GetTables().GetXattr(operation.Inode, operation.Name))), syscall.ENODATA)
 	}
 	step := p.addStep(pb.StepKind_STEP_KIND_SET_XATTR, operation.Inode)
-	step.Name, step.Value, step.KeepsChangeTime = operation.Name, operation.Value, operation.KeepsChangeTime
+	step.Name, step.Value, step.KeepsChangeTime = operation.Name, operation.Value, operation.Rules.KeepsChangeTime
 	return checkXattrValue(operation, usage)
 }
 
@@ -69,10 +69,10 @@ func (p *Planner) planXattrChange(view LocalView) syscall.Errno {
 func checkXattrValue(operation *Operation, usage XattrUsage) syscall.Errno {
 	exists, growth := usage.Exists, len(operation.Value)-usage.ValueSize
 	// The root's records, which mounts do not list, have a multiple of both limits.
-	maxListSize := maxXattrListSize * max(1, operation.MaxXattrBytes/inode.MaxXattrBytes)
+	maxListSize := maxXattrListSize * max(1, operation.Rules.MaxXattrBytes/inode.MaxXattrBytes)
 	return getFirstErrno(
 		errnoUnless(!exists || operation.Flags&unix.XATTR_CREATE == 0, syscall.EEXIST),
 		errnoUnless(exists || operation.Flags&unix.XATTR_REPLACE == 0, syscall.ENODATA),
 		errnoUnless(exists || usage.ListSize+len(operation.Name) < maxListSize, syscall.ENOSPC),
-		errnoUnless(operation.MaxXattrBytes == 0 || growth <= 0 || usage.TotalSize+growth <= operation.MaxXattrBytes, syscall.ENOSPC))
+		errnoUnless(operation.Rules.MaxXattrBytes == 0 || growth <= 0 || usage.TotalSize+growth <= operation.Rules.MaxXattrBytes, syscall.ENOSPC))
 }

@@ -36,7 +36,7 @@ func (s *XattrSet) SetValue(name string, value []byte, flags uint32) syscall.Err
 		usage.ListSize += len(name) + 1
 		usage.TotalSize += len(value)
 	}
-	operation := Operation{Mutation: &pb.Mutation{Name: []byte(name), Value: value, Flags: flags}, MaxXattrBytes: inode.MaxXattrBytes}
+	operation := Operation{Mutation: &pb.Mutation{Name: []byte(name), Value: value, Flags: flags}, Rules: Rules{MaxXattrBytes: inode.MaxXattrBytes}}
 	errno := getFirstErrno(s.checkAccess(name, inode.PermissionWrite), checkXattrValue(&operation, usage))
 	if errno == 0 {
 		s.Values[name] = bytes.Clone(value)

@@ -28,6 +28,8 @@ const (
 	NeedsTransaction
 	// NeedsRevocation means that the command changes the leasable data in Outcome.LeaseKeys.
 	NeedsRevocation
+	// NeedsRelease means that the command changes the edges in Outcome.LeaseKeys, of which other partitions may hold copies.
+	NeedsRelease
 	// NotOpen means that the partition takes no new inode from another partition, or no dentry of a transaction.
 	NotOpen
 	// SessionExpired means that the stored result of an earlier attempt may have expired.
@@ -62,6 +64,8 @@ type Outcome struct {
 	// IntentIndex is the log index of an intent or of a freeze.
 	IntentIndex uint64
 	LeaseKeys   []*pb.LeaseKey
+	// EdgeGrants is parallel to the edges of a registration.
+	EdgeGrants []*pb.EdgeGrant
 }
 
 // Applier applies commands. It holds the buffers that make this free of allocations, so that an idle
@@ -86,52 +90,72 @@ func (a *Applier) Apply(p *Partition, entry Entry, encoded []byte) (outcome Outc
 	}
 	p.tables.SetWriting(true)
 	defer p.tables.SetWriting(false)
-	if a.command.QuotaThreshold != 0 {
-		p.quotaThreshold = a.command.QuotaThreshold
+	command := &a.command
+	if command.Version == pb.CommandVersion_COMMAND_VERSION_LEGACY {
+		command.Kind = inferKind(command)
+	} else if command.Version > p.version {
+		p.version = command.Version
+		p.tables.EnableExtents()
 	}
-	switch command := &a.command; {
-	case command.Freeze != nil:
+	if command.QuotaThreshold != 0 {
+		p.quotaThreshold = command.QuotaThreshold
+	}
+	switch command.Kind {
+	case pb.CommandKind_COMMAND_KIND_FREEZE:
 		outcome = p.applyFreeze(entry, command.Freeze)
-	case command.Assignment != nil:
-		p.applyAssignment(entry, command.Assignment)
-	case command.Load != nil:
+	case pb.CommandKind_COMMAND_KIND_ASSIGNMENT:
+		p.applyAssignment(entry, command)
+	case pb.CommandKind_COMMAND_KIND_LOAD:
 		outcome = p.applyLoad(command.Load)
-	case p.isFrozen(entry):
-		outcome.Disposition = Locked
-	case a.mutation.Kind != pb.MutationKind_MUTATION_KIND_UNSPECIFIED:
-		outcome = a.applyMutation(p, entry)
-	case command.Decision != nil:
-		outcome, err = p.applyDecision(entry, command)
-	case command.Prepare != nil:
-		outcome = p.applyPrepare(entry, command)
-	case command.Resolve != nil:
-		p.applyResolve(entry, command.Resolve, command.KeepsLaterTimes)
-	case command.AddNameFilter != 0:
-		p.addNameFilter(command.AddNameFilter)
-	case command.DropNameFilters:
-		if command.Revoked.GetTerm() == entry.Term {
-			p.dropNameFilters(command.Revoked.GetKeys())
-			p.releaseWithheldKeys(command.Revoked.GetKeys())
-		}
-	case command.WithholdKeys:
-		p.withholdKeys(entry, command.Revoked)
-	case command.WithheldAgeIndex != 0:
-		if command.Revoked.GetTerm() == entry.Term {
-			p.raiseWithheldAges(command.WithheldAgeIndex, time.Duration(command.WithheldAgeNanoseconds))
-		}
-	case command.ExpireWithheldIndex != 0:
-		p.expireWithheldKeys(command.ExpireWithheldIndex)
-	case command.ServedNanoseconds != 0:
-		p.sessions.servedTime += time.Duration(command.ServedNanoseconds)
-	case command.AgeSessions:
-		p.sessions.age()
-		p.mutationWatches.removalIndexes, p.readWatches.removalIndexes = nil, nil
-		p.tables.ReleaseAbandoned(p.sessions.isExpired)
+	case pb.CommandKind_COMMAND_KIND_REGISTER_EDGES:
+		outcome = p.applyRegistration(entry, command)
+	case pb.CommandKind_COMMAND_KIND_RELEASE_EDGES:
+		p.applyRelease(command.Release)
 	default:
-		p.forgetDecisions(command.Forget)
+		outcome, err = a.applyUnlessFrozen(p, entry)
 	}
 	p.updateSeal()
 	return outcome, err
+}
+
+func (a *Applier) applyUnlessFrozen(p *Partition, entry Entry) (outcome Outcome, err error) {
+	if p.isFrozen(entry) {
+		return Outcome{Disposition: Locked}, nil
+	}
+	switch command := &a.command; command.Kind {
+	case pb.CommandKind_COMMAND_KIND_MUTATION:
+		outcome = a.applyMutation(p, entry)
+	case pb.CommandKind_COMMAND_KIND_DECISION:
+		outcome, err = p.applyDecision(entry, command)
+	case pb.CommandKind_COMMAND_KIND_PREPARE:
+		outcome = p.applyPrepare(entry, command)
+	case pb.CommandKind_COMMAND_KIND_RESOLVE:
+		p.applyResolve(entry, command.Resolve, getRules(command).keepsLaterTimes)
+	case pb.CommandKind_COMMAND_KIND_FORGET:
+		p.forgetDecisions(command.Forget)
+	case pb.CommandKind_COMMAND_KIND_CHANGE_LEASES:
+		p.applyLeaseChange(entry, command)
+	case pb.CommandKind_COMMAND_KIND_ADD_SERVED_TIME:
+		p.sessions.servedTime += time.Duration(command.ServedNanoseconds)
+	case pb.CommandKind_COMMAND_KIND_AGE_SESSIONS:
+		p.sessions.age()
+		p.mutationWatches.removalIndexes, p.readWatches.removalIndexes = nil, nil
+		p.tables.AdvanceRemovalEpoch()
+		p.tables.ReleaseAbandoned(p.sessions.isExpired)
+	case pb.CommandKind_COMMAND_KIND_DELETE_EXPIRED_INODES:
+		p.tables.DeleteExpiredInodes(expiredRowsPerCommand)
+	default:
+		err = fmt.Errorf("a command of entry %d has version %d and no kind", entry.Index, command.Version)
+	}
+	return outcome, err
+}
+
+// NewOperation returns the mutation of command with its context. now is in nanoseconds since the Unix epoch.
+func NewOperation(command *pb.PartitionCommand, now int64) namespace.Operation {
+	return namespace.Operation{
+		Mutation: command.Mutation, Caller: command.Credentials, ClientID: command.Session.GetClientId(), Time: now,
+		Rules: getRules(command).Rules, Version: command.Version, Random: command.Random,
+	}
 }
 
 func (a *Applier) decode(encoded []byte) error {
@@ -148,16 +172,24 @@ func (a *Applier) applyMutation(p *Partition, entry Entry) Outcome {
 		return Outcome{Disposition: disposition}
 	}
 	if outcome, isAnswered := p.CheckSession(&a.session); isAnswered {
-		if outcome.Disposition == SessionFull && a.command.RenewsFullSession {
+		if outcome.Disposition == SessionFull && getRules(&a.command).renewsFullSession {
 			p.sessions.touch(a.session.ClientId, entry.Index)
 		}
 		return outcome
+	}
+	if !isCheckedInTerm(&a.command, entry) {
+		return Outcome{Disposition: Outdated}
 	}
 	outcome := a.executeMutation(p, entry)
 	if outcome.Disposition == Done {
 		p.sessions.storeResult(&a.session, entry.Index, &outcome.Result)
 	}
 	return outcome
+}
+
+// isCheckedInTerm is false if the edges of the command's path were checked in another term, whose copies are not fenced.
+func isCheckedInTerm(command *pb.PartitionCommand, entry Entry) bool {
+	return command.CheckedTerm == 0 || command.CheckedTerm == entry.Term
 }
 
 func (a *Applier) executeMutation(p *Partition, entry Entry) Outcome {
@@ -167,9 +199,19 @@ func (a *Applier) executeMutation(p *Partition, entry Entry) Outcome {
 	if a.command.LacksDentrySpace {
 		return Outcome{Result: namespace.Result{Errno: syscall.ENOSPC}}
 	}
+	if !p.HasGeneration(a.mutation.Inode, a.mutation.Generation) {
+		return Outcome{Result: namespace.Result{Errno: syscall.ESTALE}}
+	}
+	if p.version < pb.CommandVersion_COMMAND_VERSION_3 && a.mutation.Kind >= pb.MutationKind_MUTATION_KIND_CHANGE_EXTENTS {
+		return Outcome{Result: namespace.Result{Errno: syscall.EOPNOTSUPP}}
+	}
+	operation := NewOperation(&a.command, entry.Time)
+	operation.Version, operation.Random = p.version, getRandom(entry, &a.command)
 	switch a.mutation.Kind {
 	case pb.MutationKind_MUTATION_KIND_CANCEL:
 		return Outcome{Result: namespace.Result{Errno: syscall.ECANCELED}}
+	case pb.MutationKind_MUTATION_KIND_CONTROL_CONTENTS:
+		return Outcome{Result: namespace.Result{Errno: p.tables.ControlContents(operation)}}
 	case pb.MutationKind_MUTATION_KIND_RENEW_RETAINED:
 		return Outcome{}
 	case pb.MutationKind_MUTATION_KIND_RELEASE_RETAINED, pb.MutationKind_MUTATION_KIND_ACKNOWLEDGE_DELETED:
@@ -192,10 +234,11 @@ func (a *Applier) executeMutation(p *Partition, entry Entry) Outcome {
 	if !p.checkMutationCondition(entry, &a.mutation) {
 		return Outcome{Result: namespace.Result{IsIndirect: true}}
 	}
+	return a.planAndApply(p, entry, operation)
+}
 
+func (a *Applier) planAndApply(p *Partition, entry Entry, operation namespace.Operation) Outcome {
 	planner := &a.planner
-	operation := namespace.Operation{Mutation: &a.mutation, Caller: &a.credentials, ClientID: a.session.ClientId, Time: entry.Time, MaxXattrBytes: int(a.command.MaxXattrBytes)}
-	operation.TracksContents = a.command.TracksContents
 	a.view = p.NewView()
 	if namespace.ChangesEntries(a.mutation.Kind) {
 		planner.PlanEntryChange(&a.view, operation)
@@ -209,6 +252,9 @@ func (a *Applier) executeMutation(p *Partition, entry Entry) Outcome {
 		return Outcome{Disposition: NeedsTransaction}
 	} else if disposition != Done {
 		return Outcome{Disposition: disposition}
+	}
+	if keys := p.FindHeldEdges(planner.Steps, a.command.RecoveryCount); keys != nil {
+		return Outcome{Disposition: NeedsRelease, LeaseKeys: keys}
 	}
 	// The plan has read the current state, so most mutations need no second look at their dentries.
 	if planner.ConcernsDirectory || p.HasNameFilters() && slices.ContainsFunc(planner.Steps, p.changesNameFilter) {
@@ -226,19 +272,32 @@ func (a *Applier) executeMutation(p *Partition, entry Entry) Outcome {
 		if !p.HasNumbers() || p.GetState() == pb.PartitionState_PARTITION_STATE_FULL && !a.command.ExceedSizeLimit {
 			return Outcome{Disposition: NeedsTransaction}
 		}
-		planner.SetNewInode(p.allocateInode())
+		planner.SetNewInode(p.allocateInode(entry, &a.command))
+	}
+	result := planner.Result
+	returnsContents := result.Inode != 0 && p.version >= pb.CommandVersion_COMMAND_VERSION_3 && namespace.ReturnsContents(&a.mutation)
+	var previousVersion uint64
+	if returnsContents {
+		previousVersion = p.tables.DescribeContents(result.Inode).Version
 	}
 	p.applySteps(entry, planner.Steps, entry.Time, false)
-	return Outcome{Result: planner.Result}
+	if returnsContents {
+		result.Contents = p.describeContents(result.Inode)
+		result.Contents.PreviousVersion = previousVersion
+	}
+	return Outcome{Result: result}
 }
 
 // checkSteps tests whether steps may be applied or prepared in entry, and if so drops the name filters that
 // they would invalidate.
-func (p *Partition) checkSteps(entry Entry, steps []*pb.Step, revoked *pb.Revoked) Outcome {
+func (p *Partition) checkSteps(entry Entry, steps []*pb.Step, command *pb.PartitionCommand) Outcome {
 	if disposition := p.checkPreconditions(steps); disposition != Done {
 		return Outcome{Disposition: disposition}
 	}
-	return p.checkRevocation(entry, steps, revoked)
+	if keys := p.FindHeldEdges(steps, command.RecoveryCount); keys != nil {
+		return Outcome{Disposition: NeedsRelease, LeaseKeys: keys}
+	}
+	return p.checkRevocation(entry, steps, command.Revoked)
 }
 
 func (p *Partition) checkPreconditions(steps []*pb.Step) Disposition {
@@ -253,35 +312,6 @@ func (p *Partition) checkPreconditions(steps []*pb.Step) Disposition {
 		}
 	}
 	return Done
-}
-
-func (p *Partition) checkRevocation(entry Entry, steps []*pb.Step, revoked *pb.Revoked) Outcome {
-	// A name can become a directory between propose and apply, and a revocation by the leader of another
-	// term says nothing about the grants of this one.
-	keys := p.GetLeaseKeys(steps)
-	for index, key := range keys {
-		// The revoked keys of a batch are usually in the order of its steps.
-		if revoked.GetTerm() != entry.Term || !slices.ContainsFunc(revoked.GetKeys()[min(index, len(revoked.GetKeys())):], key.EqualVT) &&
-			!slices.ContainsFunc(revoked.GetKeys(), key.EqualVT) {
-			return Outcome{Disposition: NeedsRevocation, LeaseKeys: keys}
-		}
-	}
-	p.dropNameFilters(keys)
-	p.releaseWithheldKeys(keys)
-	return Outcome{}
-}
-
-// GetLeaseKeys returns the leasable data that steps would change in the current state.
-func (p *Partition) GetLeaseKeys(steps []*pb.Step) (keys []*pb.LeaseKey) {
-	for _, step := range steps {
-		if key := p.tables.GetLeaseKey(step); key != nil {
-			keys = append(keys, key)
-		}
-		if p.changesNameFilter(step) {
-			keys = append(keys, newNameFilterKey(step.Inode))
-		}
-	}
-	return keys
 }
 
 func (p *Partition) applySteps(entry Entry, steps []*pb.Step, planTime int64, keepsLaterTimes bool) {

@@ -18,10 +18,20 @@ import (
 
 var checkpointSchema = schema.New(&pb.PartitionCheckpoint{})
 
-// checkpointVersion is the version of this layout, in which integers are little-endian:
+// getCheckpointVersion returns the version of this layout, in which integers are little-endian:
 //
 //	version (4 bytes) | length (4 bytes) | pb.PartitionCheckpoint | namespace.Snapshot
-const checkpointVersion = 1
+//
+// Version 2 has further tables. It starts with the first command of version 3, so that older replicas can read every
+// snapshot during an upgrade.
+func getCheckpointVersion(state *pb.PartitionCheckpoint) uint32 {
+	if state.Contents == nil {
+		return 1
+	}
+	return latestCheckpointVersion
+}
+
+const latestCheckpointVersion = 2
 
 type checkpointHeader struct{ Version, Length uint32 }
 
@@ -48,6 +58,7 @@ func (p *Partition) Snapshot() *Snapshot {
 			NameFilters: p.encodeNameFilters(), Freeze: p.freeze, FreezeTime: p.freezeTime, IsLoading: p.isLoading, QuotaThreshold: p.quotaThreshold,
 			LastNameRemovalIndex: p.mutationWatches.lastRemovalIndex, NameWatches: p.mutationWatches.encodeWatches(),
 			ServedNanoseconds: int64(p.sessions.servedTime), WithheldKeys: p.encodeWithheldKeys(), MaxSizeBytes: p.maxSizeBytes,
+			CommandVersion: p.version, Contents: p.tables.GetContentsState(), Generations: p.generations, FlushedRecoveryCount: p.flushedRecoveryCount,
 		},
 		sessions: make([]sessionCopy, 0, len(p.sessions.byClient)),
 	}
@@ -94,7 +105,7 @@ func (s *Snapshot) WriteTo(writer io.Writer) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	header := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, checkpointVersion), uint32(len(state)))
+	header := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, getCheckpointVersion(s.state)), uint32(len(state)))
 	stateSize, err := writer.Write(append(header, state...))
 	if err != nil {
 		return int64(stateSize), err
@@ -116,7 +127,7 @@ func Read(reader io.Reader) (*Partition, error) {
 		assignment: state.Assignment, nextInode: state.NextInode, isSealed: state.IsSealed, appliedIndex: state.AppliedIndex,
 		firstTerm: state.FirstTerm, sessions: sessionTable{epoch: state.SessionEpoch, watermark: state.SessionWatermark},
 		freeze: state.Freeze, freezeTime: state.FreezeTime, isLoading: state.IsLoading, quotaThreshold: state.QuotaThreshold,
-		maxSizeBytes: state.MaxSizeBytes,
+		maxSizeBytes: state.MaxSizeBytes, version: state.CommandVersion, generations: state.Generations, flushedRecoveryCount: state.FlushedRecoveryCount,
 	}
 	for _, stored := range state.Sessions {
 		record := &session{
@@ -144,7 +155,7 @@ func Read(reader io.Reader) (*Partition, error) {
 	for _, decision := range state.Decisions {
 		putInMap(&p.decisions, GetTransactionKey(decision.Id), decision.Participants)
 	}
-	if p.tables, err = namespace.ReadTables(reader); err != nil {
+	if p.tables, err = namespace.ReadTables(reader, state.Contents); err != nil {
 		return nil, err
 	}
 	return p, nil
@@ -155,8 +166,8 @@ func readState(reader io.Reader) (*pb.PartitionCheckpoint, error) {
 	if err := binary.Read(reader, binary.LittleEndian, &header); err != nil {
 		return nil, err
 	}
-	if header.Version != checkpointVersion {
-		return nil, fmt.Errorf("format version %d is not supported; this release reads version %d", header.Version, checkpointVersion)
+	if header.Version == 0 || header.Version > latestCheckpointVersion {
+		return nil, fmt.Errorf("format version %d is not supported; this release reads up to version %d", header.Version, latestCheckpointVersion)
 	}
 	// The buffer grows as bytes arrive, so a damaged length allocates nothing.
 	var encoded bytes.Buffer
@@ -167,7 +178,13 @@ func readState(reader io.Reader) (*pb.PartitionCheckpoint, error) {
 		return nil, err
 	}
 	state := &pb.PartitionCheckpoint{}
-	return state, state.UnmarshalVT(encoded.Bytes())
+	if err := state.UnmarshalVT(encoded.Bytes()); err != nil {
+		return nil, err
+	}
+	if header.Version != getCheckpointVersion(state) || (state.Contents == nil) != (state.CommandVersion == pb.CommandVersion_COMMAND_VERSION_LEGACY) {
+		return nil, fmt.Errorf("format version %d contradicts the state of command version %d", header.Version, state.CommandVersion)
+	}
+	return state, nil
 }
 
 // GetChecksum hashes the logical state, which is equal on all replicas at one log index.

@@ -27,6 +27,8 @@ func (s *Snapshot) Export(committed []*pb.Resolve) iter.Seq[*pb.DumpChunk] {
 			}
 		}
 		tables.ReleaseAbandoned(func(uint64) bool { return true })
+		tables.ExpireRemovedInodes()
+		tables.DeleteExpiredInodes(math.MaxInt)
 		for records := range tables.Records() {
 			if !yield(&pb.DumpChunk{Records: records}) {
 				return

@@ -28,12 +28,18 @@ type Partition struct {
 	isSealed     bool
 	appliedIndex uint64
 	firstTerm    uint64
-	sessions     sessionTable
-	intents      map[TransactionKey]*pb.Intent
-	locks        lockTable
-	decisions    map[TransactionKey][]*pb.Participant
-	nameFilters  map[uint64]inode.NameFilter // by directory
-	withheldKeys map[dentryKey]uint64        // with the index of the entry
+	// version is the highest of an applied command.
+	version pb.CommandVersion
+	// generations is sorted, and its elements are immutable.
+	generations []*pb.StoredGeneration
+	// flushedRecoveryCount is the count of recoveries at the last revocation of all edges.
+	flushedRecoveryCount uint64
+	sessions             sessionTable
+	intents              map[TransactionKey]*pb.Intent
+	locks                lockTable
+	decisions            map[TransactionKey][]*pb.Participant
+	nameFilters          map[uint64]inode.NameFilter // by directory
+	withheldKeys         map[dentryKey]uint64        // with the index of the entry
 	// withheldAges has lower bounds of the time for which keys have been withheld.
 	withheldAges map[dentryKey]time.Duration
 	// freeze is nil unless the partition is frozen.
@@ -58,7 +64,7 @@ func New() *Partition { return &Partition{tables: namespace.NewTables()} }
 // Free releases the memory of the tables. The partition then has no range.
 func (p *Partition) Free() {
 	p.tables.Free()
-	*p = Partition{tables: p.tables}
+	*p = Partition{tables: namespace.NewTables()}
 }
 
 // AppliedIndex returns the index of the last applied entry.
@@ -131,20 +137,22 @@ func (p *Partition) updateSeal() {
 	p.isSealed = p.reachesThreshold(factor*p.tables.InodeCount(), factor*p.tables.SizeBytes())
 }
 
-func (p *Partition) allocateInode() uint64 {
+func (p *Partition) allocateInode(entry Entry, command *pb.PartitionCommand) uint64 {
+	p.recordGeneration(entry, command)
 	p.nextInode++
 	return p.nextInode - 1
 }
 
-func (p *Partition) applyAssignment(entry Entry, assignment *pb.PartitionAssignment) {
-	current := p.assignment
+func (p *Partition) applyAssignment(entry Entry, command *pb.PartitionCommand) {
+	assignment, current := command.Assignment, p.assignment
 	if assignment.Version <= current.GetVersion() || assignment.Start == 0 || current != nil && assignment.Start != current.Start {
 		return
 	}
 	p.assignment = assignment.CloneVT()
 	p.assignment.AllocationLimit = min(max(assignment.AllocationLimit, current.GetAllocationLimit()), inode.MaxNumber)
 	if assignment.UncheckedRecoveryVersion > current.GetUncheckedRecoveryVersion() {
-		p.withheldAges = nil // The lost log may have released the keys.
+		p.withheldAges = nil                                   // The lost log may have released the keys.
+		p.tables.ReplaceUploadEpoch(getRandom(entry, command)) // It may also have replaced the epoch for a sweep.
 	}
 	// The survivor of a recovery never receives the rest of a load, and its inodes may lack their values.
 	isLoadLost := p.isLoading && assignment.UncheckedRecoveryVersion != 0

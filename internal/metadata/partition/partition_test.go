@@ -35,11 +35,16 @@ func (f *fixture) apply(command *pb.PartitionCommand) Outcome {
 	f.partition.BeginEntry(f.entry)
 	outcome, err := f.applier.Apply(f.partition, f.entry, encoded)
 	require.NoError(f.t, err)
-	restored, err := Read(bytes.NewReader(f.writeCheckpoint()))
-	require.NoError(f.t, err)
+	restored := f.copyPartition()
 	f.partition.Free()
 	f.partition = restored
 	return outcome
+}
+
+func (f *fixture) copyPartition() *Partition {
+	restored, err := Read(bytes.NewReader(f.writeCheckpoint()))
+	require.NoError(f.t, err)
+	return restored
 }
 
 func (f *fixture) writeCheckpoint() []byte {

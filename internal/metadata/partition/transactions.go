@@ -80,13 +80,13 @@ func (p *Partition) applyPrepare(entry Entry, command *pb.PartitionCommand) Outc
 		if p.assignment == nil {
 			return Outcome{Disposition: NoRange}
 		}
-		if outcome := p.checkSteps(entry, prepare.Steps, command.Revoked); outcome.Disposition != Done {
+		if outcome := p.checkSteps(entry, prepare.Steps, command); outcome.Disposition != Done {
 			return outcome
 		}
 		if namespace.FindCreation(prepare.Steps) != nil && p.checkGrowth(command, prepare.Steps) != 0 || !p.admitDentries(command, prepare.Steps) {
 			return Outcome{Disposition: NotOpen}
 		}
-		if disposition := p.allocateInodes(prepare); disposition != Done {
+		if disposition := p.allocateInodes(entry, command); disposition != Done {
 			return Outcome{Disposition: disposition}
 		}
 		intent = &pb.Intent{Prepare: prepare, Index: entry.Index}
@@ -96,7 +96,8 @@ func (p *Partition) applyPrepare(entry Entry, command *pb.PartitionCommand) Outc
 }
 
 // allocateInodes numbers the new inodes of a prepare consecutively, unless the partition does not take them all.
-func (p *Partition) allocateInodes(prepare *pb.Prepare) Disposition {
+func (p *Partition) allocateInodes(entry Entry, command *pb.PartitionCommand) Disposition {
+	prepare := command.Prepare
 	var creations []*pb.Step
 	for _, step := range prepare.Steps {
 		if step.Kind == pb.StepKind_STEP_KIND_CREATE_INODE {
@@ -111,7 +112,7 @@ func (p *Partition) allocateInodes(prepare *pb.Prepare) Disposition {
 		return Outdated // Single mutations can still use the remaining numbers.
 	}
 	for _, step := range creations {
-		step.Inode = p.allocateInode()
+		step.Inode = p.allocateInode(entry, command)
 	}
 	return Done
 }
@@ -155,16 +156,16 @@ func (p *Partition) applyDecision(entry Entry, command *pb.PartitionCommand) (Ou
 		}
 	}
 	// The leader of a later term may already have told a participant that the transaction aborted.
-	if decision.Id.GetTerm() != entry.Term {
+	if decision.Id.GetTerm() != entry.Term || !isCheckedInTerm(command, entry) {
 		return Outcome{Disposition: Outdated}, nil
 	}
-	if outcome := p.checkSteps(entry, decision.Steps, command.Revoked); outcome.Disposition != Done {
+	if outcome := p.checkSteps(entry, decision.Steps, command); outcome.Disposition != Done {
 		return outcome, nil
 	}
 	if !p.admitDentries(command, decision.Steps) {
 		return Outcome{Disposition: NotOpen}, nil
 	}
-	p.applySteps(entry, decision.Steps, decision.Time, command.KeepsLaterTimes)
+	p.applySteps(entry, decision.Steps, decision.Time, getRules(command).keepsLaterTimes)
 	p.sessions.storeResult(command.Session, entry.Index, &result)
 	for index, batched := range decision.BatchedResults {
 		p.sessions.storeResult(batched.Session, entry.Index, &batchedResults[index])

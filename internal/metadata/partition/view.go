@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"syscall"
+
 	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
@@ -23,6 +25,14 @@ func (v *View) Read(caller *pb.Credentials, read *pb.Read, response *pb.Response
 	if disposition := v.partition.CheckOwnership(read.Inode); disposition != Done {
 		return disposition
 	}
+	if !v.partition.HasGeneration(read.Inode, read.Generation) {
+		response.Errno = uint32(syscall.ESTALE)
+		return Done
+	}
+	if read.Kind == pb.ReadKind_READ_KIND_CHECK_REFERENCES && v.partition.assignment.UncheckedRecoveryVersion != 0 {
+		response.Errno = uint32(syscall.EUCLEAN)
+		return Done
+	}
 	var formerAttributes map[int][]byte
 	var isAccepted bool
 	if read.UsesRemovalHistory {
@@ -37,6 +47,7 @@ func (v *View) Read(caller *pb.Credentials, read *pb.Read, response *pb.Response
 	v.partition.tables.Read(v, caller, read, response)
 	if v.Disposition == Done {
 		setFormerAttributes(read, response, formerAttributes)
+		v.partition.completeContents(read, response)
 	}
 	if read.Kind == pb.ReadKind_READ_KIND_GET_INDEX {
 		response.IntentIndex = v.partition.freeze.GetIndex()
@@ -96,18 +107,8 @@ func (v *View) IsEmpty(directory uint64) bool {
 	return v.admit(directory, nil, lockEntriesWrite) && v.partition.tables.IsEmpty(directory)
 }
 
-// GetXattr implements namespace.LocalView.
-func (v *View) GetXattr(number uint64, name []byte) []byte {
-	return v.partition.tables.GetXattr(number, name)
-}
-
-// GetLayout implements namespace.LocalView.
-func (v *View) GetLayout(number uint64) []byte { return v.partition.tables.GetLayout(number) }
-
-// GetXattrUsage implements namespace.LocalView.
-func (v *View) GetXattrUsage(number uint64, name []byte) namespace.XattrUsage {
-	return v.partition.tables.GetXattrUsage(number, name)
-}
+// GetTables implements namespace.LocalView.
+func (v *View) GetTables() *namespace.Tables { return v.partition.tables }
 
 // AppendAttributes implements namespace.ReadView.
 func (v *View) AppendAttributes(buffer []byte, number uint64) []byte {

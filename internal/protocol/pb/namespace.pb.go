@@ -51,6 +51,11 @@ const (
 	MutationKind_MUTATION_KIND_ACKNOWLEDGE_DELETED MutationKind = 11
 	// inode. Stores ECANCELED as the result of its sequence, unless there is one. Requires cluster version 2.
 	MutationKind_MUTATION_KIND_CANCEL MutationKind = 12
+	// inode, extent_change, change (optional, without a size or a layout; it follows the extents). Returns attributes and
+	// contents. Cluster version 3.
+	MutationKind_MUTATION_KIND_CHANGE_EXTENTS MutationKind = 13
+	// inode (any number of the partition), contents_control. Cluster version 3.
+	MutationKind_MUTATION_KIND_CONTROL_CONTENTS MutationKind = 14
 )
 
 // Enum value maps for MutationKind.
@@ -69,6 +74,8 @@ var (
 		10: "MUTATION_KIND_RELEASE_RETAINED",
 		11: "MUTATION_KIND_ACKNOWLEDGE_DELETED",
 		12: "MUTATION_KIND_CANCEL",
+		13: "MUTATION_KIND_CHANGE_EXTENTS",
+		14: "MUTATION_KIND_CONTROL_CONTENTS",
 	}
 	MutationKind_value = map[string]int32{
 		"MUTATION_KIND_UNSPECIFIED":         0,
@@ -84,6 +91,8 @@ var (
 		"MUTATION_KIND_RELEASE_RETAINED":    10,
 		"MUTATION_KIND_ACKNOWLEDGE_DELETED": 11,
 		"MUTATION_KIND_CANCEL":              12,
+		"MUTATION_KIND_CHANGE_EXTENTS":      13,
+		"MUTATION_KIND_CONTROL_CONTENTS":    14,
 	}
 )
 
@@ -140,26 +149,30 @@ const (
 	AttributeField_ATTRIBUTE_FIELD_REQUIRE_NO_DISCARDED AttributeField = 4096
 	// The data layer has erased its abandoned writes, so PartitionCommand.tracks_contents records nothing.
 	AttributeField_ATTRIBUTE_FIELD_ABANDONED_ERASED AttributeField = 8192
+	// The file gets the layout of extents unless it has it, with the errors of an ExtentChange; a foreign layout is replaced
+	// if the new size is zero. The result has contents, unless the inode is in another partition. Cluster version 3.
+	AttributeField_ATTRIBUTE_FIELD_EXTENTS AttributeField = 16384
 )
 
 // Enum value maps for AttributeField.
 var (
 	AttributeField_name = map[int32]string{
-		0:    "ATTRIBUTE_FIELD_NONE",
-		1:    "ATTRIBUTE_FIELD_MODE",
-		2:    "ATTRIBUTE_FIELD_UID",
-		4:    "ATTRIBUTE_FIELD_GID",
-		8:    "ATTRIBUTE_FIELD_SIZE",
-		16:   "ATTRIBUTE_FIELD_ACCESS_TIME",
-		32:   "ATTRIBUTE_FIELD_MODIFY_TIME",
-		64:   "ATTRIBUTE_FIELD_ACCESS_TIME_NOW",
-		128:  "ATTRIBUTE_FIELD_MODIFY_TIME_NOW",
-		256:  "ATTRIBUTE_FIELD_LAYOUT",
-		512:  "ATTRIBUTE_FIELD_OPEN_FOR_WRITE",
-		1024: "ATTRIBUTE_FIELD_GROW_ONLY",
-		2048: "ATTRIBUTE_FIELD_RECORD_DISCARDED",
-		4096: "ATTRIBUTE_FIELD_REQUIRE_NO_DISCARDED",
-		8192: "ATTRIBUTE_FIELD_ABANDONED_ERASED",
+		0:     "ATTRIBUTE_FIELD_NONE",
+		1:     "ATTRIBUTE_FIELD_MODE",
+		2:     "ATTRIBUTE_FIELD_UID",
+		4:     "ATTRIBUTE_FIELD_GID",
+		8:     "ATTRIBUTE_FIELD_SIZE",
+		16:    "ATTRIBUTE_FIELD_ACCESS_TIME",
+		32:    "ATTRIBUTE_FIELD_MODIFY_TIME",
+		64:    "ATTRIBUTE_FIELD_ACCESS_TIME_NOW",
+		128:   "ATTRIBUTE_FIELD_MODIFY_TIME_NOW",
+		256:   "ATTRIBUTE_FIELD_LAYOUT",
+		512:   "ATTRIBUTE_FIELD_OPEN_FOR_WRITE",
+		1024:  "ATTRIBUTE_FIELD_GROW_ONLY",
+		2048:  "ATTRIBUTE_FIELD_RECORD_DISCARDED",
+		4096:  "ATTRIBUTE_FIELD_REQUIRE_NO_DISCARDED",
+		8192:  "ATTRIBUTE_FIELD_ABANDONED_ERASED",
+		16384: "ATTRIBUTE_FIELD_EXTENTS",
 	}
 	AttributeField_value = map[string]int32{
 		"ATTRIBUTE_FIELD_NONE":                 0,
@@ -177,6 +190,7 @@ var (
 		"ATTRIBUTE_FIELD_RECORD_DISCARDED":     2048,
 		"ATTRIBUTE_FIELD_REQUIRE_NO_DISCARDED": 4096,
 		"ATTRIBUTE_FIELD_ABANDONED_ERASED":     8192,
+		"ATTRIBUTE_FIELD_EXTENTS":              16384,
 	}
 )
 
@@ -238,6 +252,14 @@ const (
 	ReadKind_READ_KIND_GET_MANY_ATTRIBUTES ReadKind = 10
 	// inode (any number of the partition). Returns applied_index, and the index of a freeze in intent_index. It waits for no lock.
 	ReadKind_READ_KIND_GET_INDEX ReadKind = 11
+	// inode, start_offset, end_offset, limit. Returns attributes, contents with extents, and has_more.
+	ReadKind_READ_KIND_READ_EXTENTS ReadKind = 12
+	// inode (any number of the partition), objects (at most one: the entry to start after), limit. Returns this partition's
+	// queue of unreferenced objects in garbage, and has_more. It needs uid 0.
+	ReadKind_READ_KIND_LIST_GARBAGE ReadKind = 13
+	// inode (any number of the partition), objects. Returns in garbage those that belong to a number of this partition, and that
+	// no linked, retained or removed inode names. EBUSY during a hold, and EUCLEAN while a recovery is unchecked. It needs uid 0.
+	ReadKind_READ_KIND_CHECK_REFERENCES ReadKind = 14
 )
 
 // Enum value maps for ReadKind.
@@ -255,6 +277,9 @@ var (
 		9:  "READ_KIND_LIST_DELETED",
 		10: "READ_KIND_GET_MANY_ATTRIBUTES",
 		11: "READ_KIND_GET_INDEX",
+		12: "READ_KIND_READ_EXTENTS",
+		13: "READ_KIND_LIST_GARBAGE",
+		14: "READ_KIND_CHECK_REFERENCES",
 	}
 	ReadKind_value = map[string]int32{
 		"READ_KIND_UNSPECIFIED":         0,
@@ -269,6 +294,9 @@ var (
 		"READ_KIND_LIST_DELETED":        9,
 		"READ_KIND_GET_MANY_ATTRIBUTES": 10,
 		"READ_KIND_GET_INDEX":           11,
+		"READ_KIND_READ_EXTENTS":        12,
+		"READ_KIND_LIST_GARBAGE":        13,
+		"READ_KIND_CHECK_REFERENCES":    14,
 	}
 )
 
@@ -377,31 +405,35 @@ type Mutation struct {
 	// If the mutation removes the last link of this inode, the inode lives until the client releases it or
 	// stops renewing it.
 	RetainInode uint64 `protobuf:"varint,12,opt,name=retain_inode,json=retainInode,proto3" json:"retain_inode,omitempty"`
+	// Unless it is zero, ESTALE if inode has another ContentsView.generation. Cluster version 3.
+	Generation      uint64           `protobuf:"fixed64,13,opt,name=generation,proto3" json:"generation,omitempty"`
+	ExtentChange    *ExtentChange    `protobuf:"bytes,14,opt,name=extent_change,json=extentChange,proto3" json:"extent_change,omitempty"`
+	ContentsControl *ContentsControl `protobuf:"bytes,15,opt,name=contents_control,json=contentsControl,proto3" json:"contents_control,omitempty"`
 	// Unless it is zero, EUCLEAN if the mutation would remove a link of another inode that is no directory. Cluster version 2.
 	ExpectedRemovedInode uint64 `protobuf:"varint,60,opt,name=expected_removed_inode,json=expectedRemovedInode,proto3" json:"expected_removed_inode,omitempty"`
 	// EUCLEAN if the mutation would remove a link of one of these inodes that is no directory. Cluster version 2.
 	ProtectedInodes []uint64 `protobuf:"varint,75,rep,packed,name=protected_inodes,json=protectedInodes,proto3" json:"protected_inodes,omitempty"`
-	// For the setting of trusted.rangefs.claim: the change time stays. The leader sets it from cluster version 2 on.
+	// For the setting of trusted.rangefs.claim: the change time stays. Only in commands of version 2.
 	KeepsChangeTime bool `protobuf:"varint,61,opt,name=keeps_change_time,json=keepsChangeTime,proto3" json:"keeps_change_time,omitempty"`
-	// For the creation of /lost+found by uid 0: the inode quota does not apply. The leader sets it from cluster version 2 on.
+	// For the creation of /lost+found by uid 0: the inode quota does not apply. Only in commands of version 2.
 	IgnoresQuota bool `protobuf:"varint,81,opt,name=ignores_quota,json=ignoresQuota,proto3" json:"ignores_quota,omitempty"`
 	// For a rename: the path of name, or of new_name, ends in a slash.
 	NameHasTrailingSlash    bool `protobuf:"varint,21,opt,name=name_has_trailing_slash,json=nameHasTrailingSlash,proto3" json:"name_has_trailing_slash,omitempty"`
 	NewNameHasTrailingSlash bool `protobuf:"varint,22,opt,name=new_name_has_trailing_slash,json=newNameHasTrailingSlash,proto3" json:"new_name_has_trailing_slash,omitempty"`
-	// For a change of attributes or extended attributes. The leader drops it below cluster version 2.
+	// For a change of attributes or extended attributes. Cluster version 2.
 	Condition *NameCondition `protobuf:"bytes,23,opt,name=condition,proto3" json:"condition,omitempty"`
-	// For a link: STATUS_INDIRECT unless this dentry refers to target_inode. The leader drops it below cluster version 2.
+	// For a link: STATUS_INDIRECT unless this dentry refers to target_inode. Cluster version 2.
 	TargetParent uint64 `protobuf:"varint,24,opt,name=target_parent,json=targetParent,proto3" json:"target_parent,omitempty"`
 	TargetName   []byte `protobuf:"bytes,25,opt,name=target_name,json=targetName,proto3" json:"target_name,omitempty"`
-	// For an unlink or rmdir: an inode that a recovery has lost is no error. The leader sets it from cluster version 2 on.
+	// For an unlink or rmdir: an inode that a recovery has lost is no error. Only in commands of version 2.
 	RemovesDanglingName bool `protobuf:"varint,50,opt,name=removes_dangling_name,json=removesDanglingName,proto3" json:"removes_dangling_name,omitempty"`
 	// For a link, unless zero: target_inode has fewer dentries than links, and keeps its link count. EAGAIN unless this
-	// is its change time. The leader refuses it below cluster version 2.
+	// is its change time. Cluster version 2.
 	OrphanChangeTime int64 `protobuf:"varint,51,opt,name=orphan_change_time,json=orphanChangeTime,proto3" json:"orphan_change_time,omitempty"`
 	// name refers to target_inode, which has more dentries than links. A link only raises the link count of that file,
 	// if it has orphan_change_time. An rmdir only removes the dentry, if the directory also has target_name in its
 	// parent. A link of a directory only sets its parent pointer, if that gives no cycle.
-	// Otherwise EAGAIN. The leader refuses it below cluster version 2.
+	// Otherwise EAGAIN. Cluster version 2.
 	RepairsSurplusName bool `protobuf:"varint,52,opt,name=repairs_surplus_name,json=repairsSurplusName,proto3" json:"repairs_surplus_name,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -519,6 +551,27 @@ func (x *Mutation) GetRetainInode() uint64 {
 		return x.RetainInode
 	}
 	return 0
+}
+
+func (x *Mutation) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Mutation) GetExtentChange() *ExtentChange {
+	if x != nil {
+		return x.ExtentChange
+	}
+	return nil
+}
+
+func (x *Mutation) GetContentsControl() *ContentsControl {
+	if x != nil {
+		return x.ContentsControl
+	}
+	return nil
 }
 
 func (x *Mutation) GetExpectedRemovedInode() uint64 {
@@ -799,8 +852,19 @@ type Read struct {
 	// With uses_removal_history: the index of the condition was observed during this listing, so an inode that has lost its
 	// name since gets the attributes that it had just before, and the condition holds.
 	AcceptsFormerAttributes bool `protobuf:"varint,10,opt,name=accepts_former_attributes,json=acceptsFormerAttributes,proto3" json:"accepts_former_attributes,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Unless it is zero, ESTALE if inode has another ContentsView.generation.
+	Generation uint64 `protobuf:"fixed64,11,opt,name=generation,proto3" json:"generation,omitempty"`
+	// A lookup or READ_KIND_GET_ATTRIBUTES that returns attributes also returns contents, without extents.
+	IncludesContents bool `protobuf:"varint,12,opt,name=includes_contents,json=includesContents,proto3" json:"includes_contents,omitempty"`
+	// A read of attributes, extents or extended attributes by number also finds a file with extents that was removed
+	// within the last two minutes. Its link count is zero.
+	IncludesRemoved bool   `protobuf:"varint,13,opt,name=includes_removed,json=includesRemoved,proto3" json:"includes_removed,omitempty"`
+	StartOffset     uint64 `protobuf:"varint,14,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
+	// Exclusive. Zero for the end of the file.
+	EndOffset     uint64             `protobuf:"varint,15,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	Objects       []*ObjectReference `protobuf:"bytes,16,rep,name=objects,proto3" json:"objects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
@@ -903,6 +967,48 @@ func (x *Read) GetAcceptsFormerAttributes() bool {
 	return false
 }
 
+func (x *Read) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Read) GetIncludesContents() bool {
+	if x != nil {
+		return x.IncludesContents
+	}
+	return false
+}
+
+func (x *Read) GetIncludesRemoved() bool {
+	if x != nil {
+		return x.IncludesRemoved
+	}
+	return false
+}
+
+func (x *Read) GetStartOffset() uint64 {
+	if x != nil {
+		return x.StartOffset
+	}
+	return 0
+}
+
+func (x *Read) GetEndOffset() uint64 {
+	if x != nil {
+		return x.EndOffset
+	}
+	return 0
+}
+
+func (x *Read) GetObjects() []*ObjectReference {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
+
 type DeletedInode struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Inode         uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
@@ -959,11 +1065,11 @@ var File_namespace_proto protoreflect.FileDescriptor
 
 const file_namespace_proto_rawDesc = "" +
 	"\n" +
-	"\x0fnamespace.proto\x12\arangefs\"I\n" +
+	"\x0fnamespace.proto\x12\arangefs\x1a\x0econtents.proto\"I\n" +
 	"\vCredentials\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xa0\a\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xc1\b\n" +
 	"\bMutation\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.rangefs.MutationKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -978,7 +1084,12 @@ const file_namespace_proto_rawDesc = "" +
 	"\x06device\x18\n" +
 	" \x01(\x04R\x06device\x12\x14\n" +
 	"\x05value\x18\v \x01(\fR\x05value\x12!\n" +
-	"\fretain_inode\x18\f \x01(\x04R\vretainInode\x124\n" +
+	"\fretain_inode\x18\f \x01(\x04R\vretainInode\x12\x1e\n" +
+	"\n" +
+	"generation\x18\r \x01(\x06R\n" +
+	"generation\x12:\n" +
+	"\rextent_change\x18\x0e \x01(\v2\x15.rangefs.ExtentChangeR\fextentChange\x12C\n" +
+	"\x10contents_control\x18\x0f \x01(\v2\x18.rangefs.ContentsControlR\x0fcontentsControl\x124\n" +
 	"\x16expected_removed_inode\x18< \x01(\x04R\x14expectedRemovedInode\x12)\n" +
 	"\x10protected_inodes\x18K \x03(\x04R\x0fprotectedInodes\x12*\n" +
 	"\x11keeps_change_time\x18= \x01(\bR\x0fkeepsChangeTime\x12#\n" +
@@ -1009,7 +1120,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\x06layout\x18\b \x01(\fR\x06layout\x120\n" +
 	"\x14expected_change_time\x18\t \x01(\x10R\x12expectedChangeTime\x120\n" +
 	"\x14expected_modify_time\x18\n" +
-	" \x01(\x10R\x12expectedModifyTime\"\x8a\x03\n" +
+	" \x01(\x10R\x12expectedModifyTime\"\xf8\x04\n" +
 	"\x04Read\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.rangefs.ReadKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1021,10 +1132,19 @@ const file_namespace_proto_rawDesc = "" +
 	"\x18includes_unchecked_names\x18\b \x01(\bR\x16includesUncheckedNames\x120\n" +
 	"\x14uses_removal_history\x18\t \x01(\bR\x12usesRemovalHistory\x12:\n" +
 	"\x19accepts_former_attributes\x18\n" +
-	" \x01(\bR\x17acceptsFormerAttributes\"<\n" +
+	" \x01(\bR\x17acceptsFormerAttributes\x12\x1e\n" +
+	"\n" +
+	"generation\x18\v \x01(\x06R\n" +
+	"generation\x12+\n" +
+	"\x11includes_contents\x18\f \x01(\bR\x10includesContents\x12)\n" +
+	"\x10includes_removed\x18\r \x01(\bR\x0fincludesRemoved\x12!\n" +
+	"\fstart_offset\x18\x0e \x01(\x04R\vstartOffset\x12\x1d\n" +
+	"\n" +
+	"end_offset\x18\x0f \x01(\x04R\tendOffset\x122\n" +
+	"\aobjects\x18\x10 \x03(\v2\x18.rangefs.ObjectReferenceR\aobjects\"<\n" +
 	"\fDeletedInode\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x16\n" +
-	"\x06layout\x18\x02 \x01(\fR\x06layout*\x92\x03\n" +
+	"\x06layout\x18\x02 \x01(\fR\x06layout*\xd8\x03\n" +
 	"\fMutationKind\x12\x1d\n" +
 	"\x19MUTATION_KIND_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14MUTATION_KIND_CREATE\x10\x01\x12\x18\n" +
@@ -1039,7 +1159,9 @@ const file_namespace_proto_rawDesc = "" +
 	"\x1eMUTATION_KIND_RELEASE_RETAINED\x10\n" +
 	"\x12%\n" +
 	"!MUTATION_KIND_ACKNOWLEDGE_DELETED\x10\v\x12\x18\n" +
-	"\x14MUTATION_KIND_CANCEL\x10\f*\xf8\x03\n" +
+	"\x14MUTATION_KIND_CANCEL\x10\f\x12 \n" +
+	"\x1cMUTATION_KIND_CHANGE_EXTENTS\x10\r\x12\"\n" +
+	"\x1eMUTATION_KIND_CONTROL_CONTENTS\x10\x0e*\x97\x04\n" +
 	"\x0eAttributeField\x12\x18\n" +
 	"\x14ATTRIBUTE_FIELD_NONE\x10\x00\x12\x18\n" +
 	"\x14ATTRIBUTE_FIELD_MODE\x10\x01\x12\x17\n" +
@@ -1055,7 +1177,8 @@ const file_namespace_proto_rawDesc = "" +
 	"\x19ATTRIBUTE_FIELD_GROW_ONLY\x10\x80\b\x12%\n" +
 	" ATTRIBUTE_FIELD_RECORD_DISCARDED\x10\x80\x10\x12)\n" +
 	"$ATTRIBUTE_FIELD_REQUIRE_NO_DISCARDED\x10\x80 \x12%\n" +
-	" ATTRIBUTE_FIELD_ABANDONED_ERASED\x10\x80@*\xc6\x02\n" +
+	" ATTRIBUTE_FIELD_ABANDONED_ERASED\x10\x80@\x12\x1d\n" +
+	"\x17ATTRIBUTE_FIELD_EXTENTS\x10\x80\x80\x01*\x9e\x03\n" +
 	"\bReadKind\x12\x19\n" +
 	"\x15READ_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10READ_KIND_LOOKUP\x10\x01\x12\x1c\n" +
@@ -1069,7 +1192,10 @@ const file_namespace_proto_rawDesc = "" +
 	"\x16READ_KIND_LIST_DELETED\x10\t\x12!\n" +
 	"\x1dREAD_KIND_GET_MANY_ATTRIBUTES\x10\n" +
 	"\x12\x17\n" +
-	"\x13READ_KIND_GET_INDEX\x10\vB?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
+	"\x13READ_KIND_GET_INDEX\x10\v\x12\x1a\n" +
+	"\x16READ_KIND_READ_EXTENTS\x10\f\x12\x1a\n" +
+	"\x16READ_KIND_LIST_GARBAGE\x10\r\x12\x1e\n" +
+	"\x1aREAD_KIND_CHECK_REFERENCES\x10\x0eB?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
 
 var (
 	file_namespace_proto_rawDescOnce sync.Once
@@ -1095,18 +1221,24 @@ var file_namespace_proto_goTypes = []any{
 	(*AttributeChange)(nil), // 6: rangefs.AttributeChange
 	(*Read)(nil),            // 7: rangefs.Read
 	(*DeletedInode)(nil),    // 8: rangefs.DeletedInode
+	(*ExtentChange)(nil),    // 9: rangefs.ExtentChange
+	(*ContentsControl)(nil), // 10: rangefs.ContentsControl
+	(*ObjectReference)(nil), // 11: rangefs.ObjectReference
 }
 var file_namespace_proto_depIdxs = []int32{
-	0, // 0: rangefs.Mutation.kind:type_name -> rangefs.MutationKind
-	6, // 1: rangefs.Mutation.change:type_name -> rangefs.AttributeChange
-	5, // 2: rangefs.Mutation.condition:type_name -> rangefs.NameCondition
-	2, // 3: rangefs.Read.kind:type_name -> rangefs.ReadKind
-	5, // 4: rangefs.Read.condition:type_name -> rangefs.NameCondition
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	0,  // 0: rangefs.Mutation.kind:type_name -> rangefs.MutationKind
+	6,  // 1: rangefs.Mutation.change:type_name -> rangefs.AttributeChange
+	9,  // 2: rangefs.Mutation.extent_change:type_name -> rangefs.ExtentChange
+	10, // 3: rangefs.Mutation.contents_control:type_name -> rangefs.ContentsControl
+	5,  // 4: rangefs.Mutation.condition:type_name -> rangefs.NameCondition
+	2,  // 5: rangefs.Read.kind:type_name -> rangefs.ReadKind
+	5,  // 6: rangefs.Read.condition:type_name -> rangefs.NameCondition
+	11, // 7: rangefs.Read.objects:type_name -> rangefs.ObjectReference
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_namespace_proto_init() }
@@ -1114,6 +1246,7 @@ func file_namespace_proto_init() {
 	if File_namespace_proto != nil {
 		return
 	}
+	file_contents_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -21,9 +21,161 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// PartitionCommand is one command in the log of a partition.
+// CommandVersion selects the rules by which a command is applied. It is an enum, so that a replica stops at a later one.
+type CommandVersion int32
+
+const (
+	// Cluster versions 1 and 2. The command has no kind, and has a field for each rule of version 2.
+	CommandVersion_COMMAND_VERSION_LEGACY CommandVersion = 0
+	CommandVersion_COMMAND_VERSION_3      CommandVersion = 3
+)
+
+// Enum value maps for CommandVersion.
+var (
+	CommandVersion_name = map[int32]string{
+		0: "COMMAND_VERSION_LEGACY",
+		3: "COMMAND_VERSION_3",
+	}
+	CommandVersion_value = map[string]int32{
+		"COMMAND_VERSION_LEGACY": 0,
+		"COMMAND_VERSION_3":      3,
+	}
+)
+
+func (x CommandVersion) Enum() *CommandVersion {
+	p := new(CommandVersion)
+	*p = x
+	return p
+}
+
+func (x CommandVersion) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CommandVersion) Descriptor() protoreflect.EnumDescriptor {
+	return file_partition_proto_enumTypes[0].Descriptor()
+}
+
+func (CommandVersion) Type() protoreflect.EnumType {
+	return &file_partition_proto_enumTypes[0]
+}
+
+func (x CommandVersion) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CommandVersion.Descriptor instead.
+func (CommandVersion) EnumDescriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{0}
+}
+
+// CommandKind says which fields of a PartitionCommand are its arguments.
+type CommandKind int32
+
+const (
+	CommandKind_COMMAND_KIND_UNSPECIFIED CommandKind = 0
+	CommandKind_COMMAND_KIND_MUTATION    CommandKind = 1
+	CommandKind_COMMAND_KIND_DECISION    CommandKind = 2
+	CommandKind_COMMAND_KIND_PREPARE     CommandKind = 3
+	CommandKind_COMMAND_KIND_RESOLVE     CommandKind = 4
+	CommandKind_COMMAND_KIND_FORGET      CommandKind = 5
+	CommandKind_COMMAND_KIND_ASSIGNMENT  CommandKind = 6
+	CommandKind_COMMAND_KIND_FREEZE      CommandKind = 7
+	CommandKind_COMMAND_KIND_LOAD        CommandKind = 8
+	// served_nanoseconds.
+	CommandKind_COMMAND_KIND_ADD_SERVED_TIME CommandKind = 9
+	CommandKind_COMMAND_KIND_AGE_SESSIONS    CommandKind = 10
+	// One of the changes of name filters and withheld keys.
+	CommandKind_COMMAND_KIND_CHANGE_LEASES CommandKind = 11
+	// Deletes a bounded number of the removed inodes that have expired, and queues their objects.
+	CommandKind_COMMAND_KIND_DELETE_EXPIRED_INODES CommandKind = 12
+	// registration.
+	CommandKind_COMMAND_KIND_REGISTER_EDGES CommandKind = 13
+	// release.
+	CommandKind_COMMAND_KIND_RELEASE_EDGES CommandKind = 14
+)
+
+// Enum value maps for CommandKind.
+var (
+	CommandKind_name = map[int32]string{
+		0:  "COMMAND_KIND_UNSPECIFIED",
+		1:  "COMMAND_KIND_MUTATION",
+		2:  "COMMAND_KIND_DECISION",
+		3:  "COMMAND_KIND_PREPARE",
+		4:  "COMMAND_KIND_RESOLVE",
+		5:  "COMMAND_KIND_FORGET",
+		6:  "COMMAND_KIND_ASSIGNMENT",
+		7:  "COMMAND_KIND_FREEZE",
+		8:  "COMMAND_KIND_LOAD",
+		9:  "COMMAND_KIND_ADD_SERVED_TIME",
+		10: "COMMAND_KIND_AGE_SESSIONS",
+		11: "COMMAND_KIND_CHANGE_LEASES",
+		12: "COMMAND_KIND_DELETE_EXPIRED_INODES",
+		13: "COMMAND_KIND_REGISTER_EDGES",
+		14: "COMMAND_KIND_RELEASE_EDGES",
+	}
+	CommandKind_value = map[string]int32{
+		"COMMAND_KIND_UNSPECIFIED":           0,
+		"COMMAND_KIND_MUTATION":              1,
+		"COMMAND_KIND_DECISION":              2,
+		"COMMAND_KIND_PREPARE":               3,
+		"COMMAND_KIND_RESOLVE":               4,
+		"COMMAND_KIND_FORGET":                5,
+		"COMMAND_KIND_ASSIGNMENT":            6,
+		"COMMAND_KIND_FREEZE":                7,
+		"COMMAND_KIND_LOAD":                  8,
+		"COMMAND_KIND_ADD_SERVED_TIME":       9,
+		"COMMAND_KIND_AGE_SESSIONS":          10,
+		"COMMAND_KIND_CHANGE_LEASES":         11,
+		"COMMAND_KIND_DELETE_EXPIRED_INODES": 12,
+		"COMMAND_KIND_REGISTER_EDGES":        13,
+		"COMMAND_KIND_RELEASE_EDGES":         14,
+	}
+)
+
+func (x CommandKind) Enum() *CommandKind {
+	p := new(CommandKind)
+	*p = x
+	return p
+}
+
+func (x CommandKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CommandKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_partition_proto_enumTypes[1].Descriptor()
+}
+
+func (CommandKind) Type() protoreflect.EnumType {
+	return &file_partition_proto_enumTypes[1]
+}
+
+func (x CommandKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CommandKind.Descriptor instead.
+func (CommandKind) EnumDescriptor() ([]byte, []int) {
+	return file_partition_proto_rawDescGZIP(), []int{1}
+}
+
+// PartitionCommand is one command in the log of a partition. partition.SetVersion fills in version, random and the fields
+// that only a command of version 2 has.
 type PartitionCommand struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version CommandVersion         `protobuf:"varint,13,opt,name=version,proto3,enum=rangefs.CommandVersion" json:"version,omitempty"`
+	Kind    CommandKind            `protobuf:"varint,14,opt,name=kind,proto3,enum=rangefs.CommandKind" json:"kind,omitempty"`
+	// The source of new content versions, generations and upload epochs.
+	Random uint64 `protobuf:"fixed64,15,opt,name=random,proto3" json:"random,omitempty"`
+	// With mutation or decision, unless zero: the term in which the leader checked the edges of the path. In another term
+	// the command has no effect.
+	CheckedTerm uint64 `protobuf:"varint,16,opt,name=checked_term,json=checkedTerm,proto3" json:"checked_term,omitempty"`
+	// With mutation, decision or prepare: the count of the partition's recoveries. No edge changes while it exceeds
+	// PartitionCheckpoint.flushed_recovery_count.
+	RecoveryCount uint64            `protobuf:"varint,17,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
+	Registration  *EdgeRegistration `protobuf:"bytes,18,opt,name=registration,proto3" json:"registration,omitempty"`
+	Release       *EdgeRelease      `protobuf:"bytes,19,opt,name=release,proto3" json:"release,omitempty"`
 	// A mutation that is planned when it is applied.
 	Mutation    *Mutation    `protobuf:"bytes,1,opt,name=mutation,proto3" json:"mutation,omitempty"`
 	Credentials *Credentials `protobuf:"bytes,2,opt,name=credentials,proto3" json:"credentials,omitempty"`
@@ -51,16 +203,16 @@ type PartitionCommand struct {
 	QuotaThreshold uint64 `protobuf:"varint,21,opt,name=quota_threshold,json=quotaThreshold,proto3" json:"quota_threshold,omitempty"`
 	// A replica's server is out of memory, so the command must not make the partition grow.
 	IsMemoryExhausted bool `protobuf:"varint,22,opt,name=is_memory_exhausted,json=isMemoryExhausted,proto3" json:"is_memory_exhausted,omitempty"`
-	// With mutation: keeps the session alive even if it has no room for the result. Requires cluster version 2.
+	// With mutation: keeps the session alive even if it has no room for the result. Only in version 2.
 	RenewsFullSession bool `protobuf:"varint,40,opt,name=renews_full_session,json=renewsFullSession,proto3" json:"renews_full_session,omitempty"`
-	// With decision or resolve: no step lowers times that were set after the plan. Requires cluster version 2.
+	// With decision or resolve: no step lowers times that were set after the plan. Only in version 2.
 	KeepsLaterTimes bool `protobuf:"varint,41,opt,name=keeps_later_times,json=keepsLaterTimes,proto3" json:"keeps_later_times,omitempty"`
 	// Serving time to add to the current session epoch. Requires cluster version 2.
 	ServedNanoseconds int64 `protobuf:"varint,42,opt,name=served_nanoseconds,json=servedNanoseconds,proto3" json:"served_nanoseconds,omitempty"`
-	// With mutation: unless zero, bounds the sum of the extended attribute values of the inode. Requires cluster version 2.
+	// With mutation: unless zero, bounds the sum of the extended attribute values of the inode. Only in version 2.
 	MaxXattrBytes uint32 `protobuf:"varint,43,opt,name=max_xattr_bytes,json=maxXattrBytes,proto3" json:"max_xattr_bytes,omitempty"`
 	// With mutation: a change of the size or the layout maintains the extended attributes trusted.rangefs.extended and
-	// trusted.rangefs.outdated. Requires cluster version 2.
+	// trusted.rangefs.outdated. Only in version 2.
 	TracksContents bool `protobuf:"varint,80,opt,name=tracks_contents,json=tracksContents,proto3" json:"tracks_contents,omitempty"`
 	// Keeps every leader from granting the keys of `revoked` until they change. Requires cluster version 2.
 	WithholdKeys bool `protobuf:"varint,50,opt,name=withhold_keys,json=withholdKeys,proto3" json:"withhold_keys,omitempty"`
@@ -106,6 +258,55 @@ func (x *PartitionCommand) ProtoReflect() protoreflect.Message {
 // Deprecated: Use PartitionCommand.ProtoReflect.Descriptor instead.
 func (*PartitionCommand) Descriptor() ([]byte, []int) {
 	return file_partition_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *PartitionCommand) GetVersion() CommandVersion {
+	if x != nil {
+		return x.Version
+	}
+	return CommandVersion_COMMAND_VERSION_LEGACY
+}
+
+func (x *PartitionCommand) GetKind() CommandKind {
+	if x != nil {
+		return x.Kind
+	}
+	return CommandKind_COMMAND_KIND_UNSPECIFIED
+}
+
+func (x *PartitionCommand) GetRandom() uint64 {
+	if x != nil {
+		return x.Random
+	}
+	return 0
+}
+
+func (x *PartitionCommand) GetCheckedTerm() uint64 {
+	if x != nil {
+		return x.CheckedTerm
+	}
+	return 0
+}
+
+func (x *PartitionCommand) GetRecoveryCount() uint64 {
+	if x != nil {
+		return x.RecoveryCount
+	}
+	return 0
+}
+
+func (x *PartitionCommand) GetRegistration() *EdgeRegistration {
+	if x != nil {
+		return x.Registration
+	}
+	return nil
+}
+
+func (x *PartitionCommand) GetRelease() *EdgeRelease {
+	if x != nil {
+		return x.Release
+	}
+	return nil
 }
 
 func (x *PartitionCommand) GetMutation() *Mutation {
@@ -706,8 +907,13 @@ type PartitionCheckpoint struct {
 	MaxSizeBytes uint64 `protobuf:"varint,51,opt,name=max_size_bytes,json=maxSizeBytes,proto3" json:"max_size_bytes,omitempty"`
 	// A lower bound of the serving time of the current session epoch.
 	ServedNanoseconds int64 `protobuf:"varint,42,opt,name=served_nanoseconds,json=servedNanoseconds,proto3" json:"served_nanoseconds,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The highest version of an applied command. The fields below are unset until it is 3.
+	CommandVersion       CommandVersion      `protobuf:"varint,15,opt,name=command_version,json=commandVersion,proto3,enum=rangefs.CommandVersion" json:"command_version,omitempty"`
+	Contents             *ContentsState      `protobuf:"bytes,16,opt,name=contents,proto3" json:"contents,omitempty"`
+	Generations          []*StoredGeneration `protobuf:"bytes,17,rep,name=generations,proto3" json:"generations,omitempty"`
+	FlushedRecoveryCount uint64              `protobuf:"varint,18,opt,name=flushed_recovery_count,json=flushedRecoveryCount,proto3" json:"flushed_recovery_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PartitionCheckpoint) Reset() {
@@ -880,14 +1086,49 @@ func (x *PartitionCheckpoint) GetServedNanoseconds() int64 {
 	return 0
 }
 
+func (x *PartitionCheckpoint) GetCommandVersion() CommandVersion {
+	if x != nil {
+		return x.CommandVersion
+	}
+	return CommandVersion_COMMAND_VERSION_LEGACY
+}
+
+func (x *PartitionCheckpoint) GetContents() *ContentsState {
+	if x != nil {
+		return x.Contents
+	}
+	return nil
+}
+
+func (x *PartitionCheckpoint) GetGenerations() []*StoredGeneration {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
+}
+
+func (x *PartitionCheckpoint) GetFlushedRecoveryCount() uint64 {
+	if x != nil {
+		return x.FlushedRecoveryCount
+	}
+	return 0
+}
+
 var File_partition_proto protoreflect.FileDescriptor
 
 const file_partition_proto_rawDesc = "" +
 	"\n" +
-	"\x0fpartition.proto\x12\arangefs\x1a\tcut.proto\x1a\n" +
-	"dump.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\x90\n" +
-	"\n" +
-	"\x10PartitionCommand\x12-\n" +
+	"\x0fpartition.proto\x12\arangefs\x1a\x0econtents.proto\x1a\tcut.proto\x1a\n" +
+	"dump.proto\x1a\n" +
+	"edge.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\xbe\f\n" +
+	"\x10PartitionCommand\x121\n" +
+	"\aversion\x18\r \x01(\x0e2\x17.rangefs.CommandVersionR\aversion\x12(\n" +
+	"\x04kind\x18\x0e \x01(\x0e2\x14.rangefs.CommandKindR\x04kind\x12\x16\n" +
+	"\x06random\x18\x0f \x01(\x06R\x06random\x12!\n" +
+	"\fchecked_term\x18\x10 \x01(\x04R\vcheckedTerm\x12%\n" +
+	"\x0erecovery_count\x18\x11 \x01(\x04R\rrecoveryCount\x12=\n" +
+	"\fregistration\x18\x12 \x01(\v2\x19.rangefs.EdgeRegistrationR\fregistration\x12.\n" +
+	"\arelease\x18\x13 \x01(\v2\x14.rangefs.EdgeReleaseR\arelease\x12-\n" +
 	"\bmutation\x18\x01 \x01(\v2\x11.rangefs.MutationR\bmutation\x126\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x14.rangefs.CredentialsR\vcredentials\x12*\n" +
 	"\asession\x18\x03 \x01(\v2\x10.rangefs.SessionR\asession\x12*\n" +
@@ -945,7 +1186,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x0fStoredNameWatch\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x1b\n" +
 	"\tname_hash\x18\x02 \x01(\aR\bnameHash\x12#\n" +
-	"\rremoval_index\x18\x03 \x01(\x04R\fremovalIndex\"\x8f\a\n" +
+	"\rremoval_index\x18\x03 \x01(\x04R\fremovalIndex\"\xf8\b\n" +
 	"\x13PartitionCheckpoint\x12<\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1c.rangefs.PartitionAssignmentR\n" +
@@ -973,7 +1214,31 @@ const file_partition_proto_rawDesc = "" +
 	"\fname_watches\x18) \x03(\v2\x18.rangefs.StoredNameWatchR\vnameWatches\x12?\n" +
 	"\rwithheld_keys\x182 \x03(\v2\x1a.rangefs.StoredWithheldKeyR\fwithheldKeys\x12$\n" +
 	"\x0emax_size_bytes\x183 \x01(\x04R\fmaxSizeBytes\x12-\n" +
-	"\x12served_nanoseconds\x18* \x01(\x03R\x11servedNanosecondsB?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
+	"\x12served_nanoseconds\x18* \x01(\x03R\x11servedNanoseconds\x12@\n" +
+	"\x0fcommand_version\x18\x0f \x01(\x0e2\x17.rangefs.CommandVersionR\x0ecommandVersion\x122\n" +
+	"\bcontents\x18\x10 \x01(\v2\x16.rangefs.ContentsStateR\bcontents\x12;\n" +
+	"\vgenerations\x18\x11 \x03(\v2\x19.rangefs.StoredGenerationR\vgenerations\x124\n" +
+	"\x16flushed_recovery_count\x18\x12 \x01(\x04R\x14flushedRecoveryCount*C\n" +
+	"\x0eCommandVersion\x12\x1a\n" +
+	"\x16COMMAND_VERSION_LEGACY\x10\x00\x12\x15\n" +
+	"\x11COMMAND_VERSION_3\x10\x03*\xc5\x03\n" +
+	"\vCommandKind\x12\x1c\n" +
+	"\x18COMMAND_KIND_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15COMMAND_KIND_MUTATION\x10\x01\x12\x19\n" +
+	"\x15COMMAND_KIND_DECISION\x10\x02\x12\x18\n" +
+	"\x14COMMAND_KIND_PREPARE\x10\x03\x12\x18\n" +
+	"\x14COMMAND_KIND_RESOLVE\x10\x04\x12\x17\n" +
+	"\x13COMMAND_KIND_FORGET\x10\x05\x12\x1b\n" +
+	"\x17COMMAND_KIND_ASSIGNMENT\x10\x06\x12\x17\n" +
+	"\x13COMMAND_KIND_FREEZE\x10\a\x12\x15\n" +
+	"\x11COMMAND_KIND_LOAD\x10\b\x12 \n" +
+	"\x1cCOMMAND_KIND_ADD_SERVED_TIME\x10\t\x12\x1d\n" +
+	"\x19COMMAND_KIND_AGE_SESSIONS\x10\n" +
+	"\x12\x1e\n" +
+	"\x1aCOMMAND_KIND_CHANGE_LEASES\x10\v\x12&\n" +
+	"\"COMMAND_KIND_DELETE_EXPIRED_INODES\x10\f\x12\x1f\n" +
+	"\x1bCOMMAND_KIND_REGISTER_EDGES\x10\r\x12\x1e\n" +
+	"\x1aCOMMAND_KIND_RELEASE_EDGES\x10\x0eB?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
 
 var (
 	file_partition_proto_rawDescOnce sync.Once
@@ -987,57 +1252,71 @@ func file_partition_proto_rawDescGZIP() []byte {
 	return file_partition_proto_rawDescData
 }
 
+var file_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_partition_proto_goTypes = []any{
-	(*PartitionCommand)(nil),    // 0: rangefs.PartitionCommand
-	(*Intent)(nil),              // 1: rangefs.Intent
-	(*StoredResult)(nil),        // 2: rangefs.StoredResult
-	(*StoredSession)(nil),       // 3: rangefs.StoredSession
-	(*StoredNameFilter)(nil),    // 4: rangefs.StoredNameFilter
-	(*StoredWithheldKey)(nil),   // 5: rangefs.StoredWithheldKey
-	(*StoredNameWatch)(nil),     // 6: rangefs.StoredNameWatch
-	(*PartitionCheckpoint)(nil), // 7: rangefs.PartitionCheckpoint
-	(*Mutation)(nil),            // 8: rangefs.Mutation
-	(*Credentials)(nil),         // 9: rangefs.Credentials
-	(*Session)(nil),             // 10: rangefs.Session
-	(*Revoked)(nil),             // 11: rangefs.Revoked
-	(*Decision)(nil),            // 12: rangefs.Decision
-	(*Prepare)(nil),             // 13: rangefs.Prepare
-	(*Resolve)(nil),             // 14: rangefs.Resolve
-	(*TransactionID)(nil),       // 15: rangefs.TransactionID
-	(*PartitionAssignment)(nil), // 16: rangefs.PartitionAssignment
-	(*Freeze)(nil),              // 17: rangefs.Freeze
-	(*DumpChunk)(nil),           // 18: rangefs.DumpChunk
-	(*Result)(nil),              // 19: rangefs.Result
+	(CommandVersion)(0),         // 0: rangefs.CommandVersion
+	(CommandKind)(0),            // 1: rangefs.CommandKind
+	(*PartitionCommand)(nil),    // 2: rangefs.PartitionCommand
+	(*Intent)(nil),              // 3: rangefs.Intent
+	(*StoredResult)(nil),        // 4: rangefs.StoredResult
+	(*StoredSession)(nil),       // 5: rangefs.StoredSession
+	(*StoredNameFilter)(nil),    // 6: rangefs.StoredNameFilter
+	(*StoredWithheldKey)(nil),   // 7: rangefs.StoredWithheldKey
+	(*StoredNameWatch)(nil),     // 8: rangefs.StoredNameWatch
+	(*PartitionCheckpoint)(nil), // 9: rangefs.PartitionCheckpoint
+	(*EdgeRegistration)(nil),    // 10: rangefs.EdgeRegistration
+	(*EdgeRelease)(nil),         // 11: rangefs.EdgeRelease
+	(*Mutation)(nil),            // 12: rangefs.Mutation
+	(*Credentials)(nil),         // 13: rangefs.Credentials
+	(*Session)(nil),             // 14: rangefs.Session
+	(*Revoked)(nil),             // 15: rangefs.Revoked
+	(*Decision)(nil),            // 16: rangefs.Decision
+	(*Prepare)(nil),             // 17: rangefs.Prepare
+	(*Resolve)(nil),             // 18: rangefs.Resolve
+	(*TransactionID)(nil),       // 19: rangefs.TransactionID
+	(*PartitionAssignment)(nil), // 20: rangefs.PartitionAssignment
+	(*Freeze)(nil),              // 21: rangefs.Freeze
+	(*DumpChunk)(nil),           // 22: rangefs.DumpChunk
+	(*Result)(nil),              // 23: rangefs.Result
+	(*ContentsState)(nil),       // 24: rangefs.ContentsState
+	(*StoredGeneration)(nil),    // 25: rangefs.StoredGeneration
 }
 var file_partition_proto_depIdxs = []int32{
-	8,  // 0: rangefs.PartitionCommand.mutation:type_name -> rangefs.Mutation
-	9,  // 1: rangefs.PartitionCommand.credentials:type_name -> rangefs.Credentials
-	10, // 2: rangefs.PartitionCommand.session:type_name -> rangefs.Session
-	11, // 3: rangefs.PartitionCommand.revoked:type_name -> rangefs.Revoked
-	12, // 4: rangefs.PartitionCommand.decision:type_name -> rangefs.Decision
-	13, // 5: rangefs.PartitionCommand.prepare:type_name -> rangefs.Prepare
-	14, // 6: rangefs.PartitionCommand.resolve:type_name -> rangefs.Resolve
-	15, // 7: rangefs.PartitionCommand.forget:type_name -> rangefs.TransactionID
-	16, // 8: rangefs.PartitionCommand.assignment:type_name -> rangefs.PartitionAssignment
-	17, // 9: rangefs.PartitionCommand.freeze:type_name -> rangefs.Freeze
-	18, // 10: rangefs.PartitionCommand.load:type_name -> rangefs.DumpChunk
-	13, // 11: rangefs.Intent.prepare:type_name -> rangefs.Prepare
-	19, // 12: rangefs.StoredResult.result:type_name -> rangefs.Result
-	2,  // 13: rangefs.StoredSession.results:type_name -> rangefs.StoredResult
-	16, // 14: rangefs.PartitionCheckpoint.assignment:type_name -> rangefs.PartitionAssignment
-	3,  // 15: rangefs.PartitionCheckpoint.sessions:type_name -> rangefs.StoredSession
-	1,  // 16: rangefs.PartitionCheckpoint.intents:type_name -> rangefs.Intent
-	12, // 17: rangefs.PartitionCheckpoint.decisions:type_name -> rangefs.Decision
-	17, // 18: rangefs.PartitionCheckpoint.freeze:type_name -> rangefs.Freeze
-	4,  // 19: rangefs.PartitionCheckpoint.name_filters:type_name -> rangefs.StoredNameFilter
-	6,  // 20: rangefs.PartitionCheckpoint.name_watches:type_name -> rangefs.StoredNameWatch
-	5,  // 21: rangefs.PartitionCheckpoint.withheld_keys:type_name -> rangefs.StoredWithheldKey
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	0,  // 0: rangefs.PartitionCommand.version:type_name -> rangefs.CommandVersion
+	1,  // 1: rangefs.PartitionCommand.kind:type_name -> rangefs.CommandKind
+	10, // 2: rangefs.PartitionCommand.registration:type_name -> rangefs.EdgeRegistration
+	11, // 3: rangefs.PartitionCommand.release:type_name -> rangefs.EdgeRelease
+	12, // 4: rangefs.PartitionCommand.mutation:type_name -> rangefs.Mutation
+	13, // 5: rangefs.PartitionCommand.credentials:type_name -> rangefs.Credentials
+	14, // 6: rangefs.PartitionCommand.session:type_name -> rangefs.Session
+	15, // 7: rangefs.PartitionCommand.revoked:type_name -> rangefs.Revoked
+	16, // 8: rangefs.PartitionCommand.decision:type_name -> rangefs.Decision
+	17, // 9: rangefs.PartitionCommand.prepare:type_name -> rangefs.Prepare
+	18, // 10: rangefs.PartitionCommand.resolve:type_name -> rangefs.Resolve
+	19, // 11: rangefs.PartitionCommand.forget:type_name -> rangefs.TransactionID
+	20, // 12: rangefs.PartitionCommand.assignment:type_name -> rangefs.PartitionAssignment
+	21, // 13: rangefs.PartitionCommand.freeze:type_name -> rangefs.Freeze
+	22, // 14: rangefs.PartitionCommand.load:type_name -> rangefs.DumpChunk
+	17, // 15: rangefs.Intent.prepare:type_name -> rangefs.Prepare
+	23, // 16: rangefs.StoredResult.result:type_name -> rangefs.Result
+	4,  // 17: rangefs.StoredSession.results:type_name -> rangefs.StoredResult
+	20, // 18: rangefs.PartitionCheckpoint.assignment:type_name -> rangefs.PartitionAssignment
+	5,  // 19: rangefs.PartitionCheckpoint.sessions:type_name -> rangefs.StoredSession
+	3,  // 20: rangefs.PartitionCheckpoint.intents:type_name -> rangefs.Intent
+	16, // 21: rangefs.PartitionCheckpoint.decisions:type_name -> rangefs.Decision
+	21, // 22: rangefs.PartitionCheckpoint.freeze:type_name -> rangefs.Freeze
+	6,  // 23: rangefs.PartitionCheckpoint.name_filters:type_name -> rangefs.StoredNameFilter
+	8,  // 24: rangefs.PartitionCheckpoint.name_watches:type_name -> rangefs.StoredNameWatch
+	7,  // 25: rangefs.PartitionCheckpoint.withheld_keys:type_name -> rangefs.StoredWithheldKey
+	0,  // 26: rangefs.PartitionCheckpoint.command_version:type_name -> rangefs.CommandVersion
+	24, // 27: rangefs.PartitionCheckpoint.contents:type_name -> rangefs.ContentsState
+	25, // 28: rangefs.PartitionCheckpoint.generations:type_name -> rangefs.StoredGeneration
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -1045,8 +1324,10 @@ func file_partition_proto_init() {
 	if File_partition_proto != nil {
 		return
 	}
+	file_contents_proto_init()
 	file_cut_proto_init()
 	file_dump_proto_init()
+	file_edge_proto_init()
 	file_namespace_proto_init()
 	file_route_proto_init()
 	file_transaction_proto_init()
@@ -1055,13 +1336,14 @@ func file_partition_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_partition_proto_rawDesc), len(file_partition_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      2,
 			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_partition_proto_goTypes,
 		DependencyIndexes: file_partition_proto_depIdxs,
+		EnumInfos:         file_partition_proto_enumTypes,
 		MessageInfos:      file_partition_proto_msgTypes,
 	}.Build()
 	File_partition_proto = out.File

@@ -25,6 +25,13 @@ func (m *PartitionCommand) CloneVT() *PartitionCommand {
 		return (*PartitionCommand)(nil)
 	}
 	r := new(PartitionCommand)
+	r.Version = m.Version
+	r.Kind = m.Kind
+	r.Random = m.Random
+	r.CheckedTerm = m.CheckedTerm
+	r.RecoveryCount = m.RecoveryCount
+	r.Registration = m.Registration.CloneVT()
+	r.Release = m.Release.CloneVT()
 	r.Mutation = m.Mutation.CloneVT()
 	r.Credentials = m.Credentials.CloneVT()
 	r.Session = m.Session.CloneVT()
@@ -218,6 +225,9 @@ func (m *PartitionCheckpoint) CloneVT() *PartitionCheckpoint {
 	r.LastNameRemovalIndex = m.LastNameRemovalIndex
 	r.MaxSizeBytes = m.MaxSizeBytes
 	r.ServedNanoseconds = m.ServedNanoseconds
+	r.CommandVersion = m.CommandVersion
+	r.Contents = m.Contents.CloneVT()
+	r.FlushedRecoveryCount = m.FlushedRecoveryCount
 	if rhs := m.Sessions; rhs != nil {
 		tmpContainer := make([]*StoredSession, len(rhs))
 		for k, v := range rhs {
@@ -259,6 +269,13 @@ func (m *PartitionCheckpoint) CloneVT() *PartitionCheckpoint {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.WithheldKeys = tmpContainer
+	}
+	if rhs := m.Generations; rhs != nil {
+		tmpContainer := make([]*StoredGeneration, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Generations = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -325,6 +342,27 @@ func (this *PartitionCommand) EqualVT(that *PartitionCommand) bool {
 		return false
 	}
 	if !this.Freeze.EqualVT(that.Freeze) {
+		return false
+	}
+	if this.Version != that.Version {
+		return false
+	}
+	if this.Kind != that.Kind {
+		return false
+	}
+	if this.Random != that.Random {
+		return false
+	}
+	if this.CheckedTerm != that.CheckedTerm {
+		return false
+	}
+	if this.RecoveryCount != that.RecoveryCount {
+		return false
+	}
+	if !this.Registration.EqualVT(that.Registration) {
+		return false
+	}
+	if !this.Release.EqualVT(that.Release) {
 		return false
 	}
 	if !this.Load.EqualVT(that.Load) {
@@ -642,6 +680,32 @@ func (this *PartitionCheckpoint) EqualVT(that *PartitionCheckpoint) bool {
 	if this.QuotaThreshold != that.QuotaThreshold {
 		return false
 	}
+	if this.CommandVersion != that.CommandVersion {
+		return false
+	}
+	if !this.Contents.EqualVT(that.Contents) {
+		return false
+	}
+	if len(this.Generations) != len(that.Generations) {
+		return false
+	}
+	for i, vx := range this.Generations {
+		vy := that.Generations[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &StoredGeneration{}
+			}
+			if q == nil {
+				q = &StoredGeneration{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.FlushedRecoveryCount != that.FlushedRecoveryCount {
+		return false
+	}
 	if len(this.NameFilters) != len(that.NameFilters) {
 		return false
 	}
@@ -898,6 +962,60 @@ func (m *PartitionCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.Release != nil {
+		size, err := m.Release.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x9a
+	}
+	if m.Registration != nil {
+		size, err := m.Registration.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x92
+	}
+	if m.RecoveryCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.CheckedTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckedTerm))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.Random != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Random))
+		i--
+		dAtA[i] = 0x79
+	}
+	if m.Kind != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Kind))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.Version != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.Freeze != nil {
 		size, err := m.Freeze.MarshalToSizedBufferVT(dAtA[:i])
@@ -1433,6 +1551,44 @@ func (m *PartitionCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xf2
 		}
 	}
+	if m.FlushedRecoveryCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FlushedRecoveryCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
+	if len(m.Generations) > 0 {
+		for iNdEx := len(m.Generations) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Generations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
+	if m.Contents != nil {
+		size, err := m.Contents.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
+	}
+	if m.CommandVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommandVersion))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.QuotaThreshold != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuotaThreshold))
 		i--
@@ -1601,6 +1757,29 @@ func (m *PartitionCommand) SizeVT() (n int) {
 	if m.Freeze != nil {
 		l = m.Freeze.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Version != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
+	}
+	if m.Kind != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Kind))
+	}
+	if m.Random != 0 {
+		n += 9
+	}
+	if m.CheckedTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CheckedTerm))
+	}
+	if m.RecoveryCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryCount))
+	}
+	if m.Registration != nil {
+		l = m.Registration.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Release != nil {
+		l = m.Release.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Load != nil {
 		l = m.Load.SizeVT()
@@ -1837,6 +2016,22 @@ func (m *PartitionCheckpoint) SizeVT() (n int) {
 	}
 	if m.QuotaThreshold != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QuotaThreshold))
+	}
+	if m.CommandVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommandVersion))
+	}
+	if m.Contents != nil {
+		l = m.Contents.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Generations) > 0 {
+		for _, e := range m.Generations {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.FlushedRecoveryCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FlushedRecoveryCount))
 	}
 	if len(m.NameFilters) > 0 {
 		for _, e := range m.NameFilters {
@@ -2301,6 +2496,164 @@ func (m *PartitionCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Freeze = &Freeze{}
 			}
 			if err := m.Freeze.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Version |= CommandVersion(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Kind", wireType)
+			}
+			m.Kind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Kind |= CommandKind(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Random", wireType)
+			}
+			m.Random = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Random = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckedTerm", wireType)
+			}
+			m.CheckedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheckedTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryCount", wireType)
+			}
+			m.RecoveryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Registration", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Registration == nil {
+				m.Registration = &EdgeRegistration{}
+			}
+			if err := m.Registration.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 19:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Release", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Release == nil {
+				m.Release = &EdgeRelease{}
+			}
+			if err := m.Release.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3802,6 +4155,114 @@ func (m *PartitionCheckpoint) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.QuotaThreshold |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommandVersion", wireType)
+			}
+			m.CommandVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommandVersion |= CommandVersion(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Contents", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Contents == nil {
+				m.Contents = &ContentsState{}
+			}
+			if err := m.Contents.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Generations", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Generations = append(m.Generations, &StoredGeneration{})
+			if err := m.Generations[len(m.Generations)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FlushedRecoveryCount", wireType)
+			}
+			m.FlushedRecoveryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FlushedRecoveryCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

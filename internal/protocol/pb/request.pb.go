@@ -305,7 +305,9 @@ type Response struct {
 	// The count of recoveries of the partition. Each can shorten the log, so only indexes with equal counts are comparable.
 	RecoveryCount uint64 `protobuf:"varint,22,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
 	// admin.HashAddresses of the managers' addresses that the server knows, or zero.
-	ManagersHash  uint32 `protobuf:"fixed32,23,opt,name=managers_hash,json=managersHash,proto3" json:"managers_hash,omitempty"`
+	ManagersHash  uint32         `protobuf:"fixed32,23,opt,name=managers_hash,json=managersHash,proto3" json:"managers_hash,omitempty"`
+	Contents      *ContentsView  `protobuf:"bytes,24,opt,name=contents,proto3" json:"contents,omitempty"`
+	Garbage       *GarbageReport `protobuf:"bytes,25,opt,name=garbage,proto3" json:"garbage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,11 +503,25 @@ func (x *Response) GetManagersHash() uint32 {
 	return 0
 }
 
+func (x *Response) GetContents() *ContentsView {
+	if x != nil {
+		return x.Contents
+	}
+	return nil
+}
+
+func (x *Response) GetGarbage() *GarbageReport {
+	if x != nil {
+		return x.Garbage
+	}
+	return nil
+}
+
 var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
 	"\n" +
-	"\rrequest.proto\x12\arangefs\x1a\tcut.proto\x1a\n" +
+	"\rrequest.proto\x12\arangefs\x1a\x0econtents.proto\x1a\tcut.proto\x1a\n" +
 	"dump.proto\x1a\vlease.proto\x1a\x0fnamespace.proto\x1a\x11transaction.proto\"\xea\x04\n" +
 	"\aRequest\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12!\n" +
@@ -523,7 +539,7 @@ const file_request_proto_rawDesc = "" +
 	"\vtransaction\x18\t \x01(\v2\x1b.rangefs.TransactionRequestR\vtransaction\x12'\n" +
 	"\x06freeze\x18\n" +
 	" \x01(\v2\x0f.rangefs.FreezeR\x06freeze\x12&\n" +
-	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\xbd\x06\n" +
+	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\xa2\a\n" +
 	"\bResponse\x12'\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x0f.rangefs.StatusR\x06status\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12#\n" +
@@ -551,7 +567,9 @@ const file_request_proto_rawDesc = "" +
 	"\aresults\x18\x14 \x03(\v2\x0f.rangefs.ResultR\aresults\x12\x1a\n" +
 	"\bdeferred\x18\x15 \x01(\fR\bdeferred\x12%\n" +
 	"\x0erecovery_count\x18\x16 \x01(\x04R\rrecoveryCount\x12#\n" +
-	"\rmanagers_hash\x18\x17 \x01(\aR\fmanagersHash*\x8e\x02\n" +
+	"\rmanagers_hash\x18\x17 \x01(\aR\fmanagersHash\x121\n" +
+	"\bcontents\x18\x18 \x01(\v2\x15.rangefs.ContentsViewR\bcontents\x120\n" +
+	"\agarbage\x18\x19 \x01(\v2\x16.rangefs.GarbageReportR\agarbage*\x8e\x02\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x01\x12\x15\n" +
@@ -598,6 +616,8 @@ var file_request_proto_goTypes = []any{
 	(*Participant)(nil),        // 13: rangefs.Participant
 	(*Fetched)(nil),            // 14: rangefs.Fetched
 	(*Result)(nil),             // 15: rangefs.Result
+	(*ContentsView)(nil),       // 16: rangefs.ContentsView
+	(*GarbageReport)(nil),      // 17: rangefs.GarbageReport
 }
 var file_request_proto_depIdxs = []int32{
 	3,  // 0: rangefs.Request.credentials:type_name -> rangefs.Credentials
@@ -614,11 +634,13 @@ var file_request_proto_depIdxs = []int32{
 	13, // 11: rangefs.Response.participants:type_name -> rangefs.Participant
 	14, // 12: rangefs.Response.fetched:type_name -> rangefs.Fetched
 	15, // 13: rangefs.Response.results:type_name -> rangefs.Result
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	16, // 14: rangefs.Response.contents:type_name -> rangefs.ContentsView
+	17, // 15: rangefs.Response.garbage:type_name -> rangefs.GarbageReport
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -626,6 +648,7 @@ func file_request_proto_init() {
 	if File_request_proto != nil {
 		return
 	}
+	file_contents_proto_init()
 	file_cut_proto_init()
 	file_dump_proto_init()
 	file_lease_proto_init()

@@ -47,6 +47,9 @@ const (
 	StepKind_STEP_KIND_SET_ATTRIBUTES StepKind = 10
 	StepKind_STEP_KIND_SET_XATTR      StepKind = 11
 	StepKind_STEP_KIND_REMOVE_XATTR   StepKind = 12
+	// Removes the range of extent_change, writes its extents, and stores the version and the truncation id of the header in
+	// value. No transaction has such a step.
+	StepKind_STEP_KIND_CHANGE_EXTENTS StepKind = 13
 )
 
 // Enum value maps for StepKind.
@@ -64,6 +67,7 @@ var (
 		10: "STEP_KIND_SET_ATTRIBUTES",
 		11: "STEP_KIND_SET_XATTR",
 		12: "STEP_KIND_REMOVE_XATTR",
+		13: "STEP_KIND_CHANGE_EXTENTS",
 	}
 	StepKind_value = map[string]int32{
 		"STEP_KIND_UNSPECIFIED":     0,
@@ -78,6 +82,7 @@ var (
 		"STEP_KIND_SET_ATTRIBUTES":  10,
 		"STEP_KIND_SET_XATTR":       11,
 		"STEP_KIND_REMOVE_XATTR":    12,
+		"STEP_KIND_CHANGE_EXTENTS":  13,
 	}
 )
 
@@ -113,16 +118,17 @@ type Step struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  StepKind               `protobuf:"varint,1,opt,name=kind,proto3,enum=rangefs.StepKind" json:"kind,omitempty"`
 	// Zero in STEP_KIND_CREATE_INODE until the number is allocated.
-	Inode      uint64 `protobuf:"varint,2,opt,name=inode,proto3" json:"inode,omitempty"`
-	Name       []byte `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Child      uint64 `protobuf:"varint,4,opt,name=child,proto3" json:"child,omitempty"`
-	Type       uint32 `protobuf:"varint,5,opt,name=type,proto3" json:"type,omitempty"`
-	LinkDelta  int32  `protobuf:"zigzag32,8,opt,name=link_delta,json=linkDelta,proto3" json:"link_delta,omitempty"`
-	Attributes []byte `protobuf:"bytes,9,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	Value      []byte `protobuf:"bytes,10,opt,name=value,proto3" json:"value,omitempty"`
-	Layout     []byte `protobuf:"bytes,11,opt,name=layout,proto3" json:"layout,omitempty"`
-	HasLayout  bool   `protobuf:"varint,12,opt,name=has_layout,json=hasLayout,proto3" json:"has_layout,omitempty"`
-	Retainer   uint64 `protobuf:"varint,13,opt,name=retainer,proto3" json:"retainer,omitempty"`
+	Inode        uint64        `protobuf:"varint,2,opt,name=inode,proto3" json:"inode,omitempty"`
+	Name         []byte        `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Child        uint64        `protobuf:"varint,4,opt,name=child,proto3" json:"child,omitempty"`
+	Type         uint32        `protobuf:"varint,5,opt,name=type,proto3" json:"type,omitempty"`
+	LinkDelta    int32         `protobuf:"zigzag32,8,opt,name=link_delta,json=linkDelta,proto3" json:"link_delta,omitempty"`
+	Attributes   []byte        `protobuf:"bytes,9,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Value        []byte        `protobuf:"bytes,10,opt,name=value,proto3" json:"value,omitempty"`
+	Layout       []byte        `protobuf:"bytes,11,opt,name=layout,proto3" json:"layout,omitempty"`
+	HasLayout    bool          `protobuf:"varint,12,opt,name=has_layout,json=hasLayout,proto3" json:"has_layout,omitempty"`
+	Retainer     uint64        `protobuf:"varint,13,opt,name=retainer,proto3" json:"retainer,omitempty"`
+	ExtentChange *ExtentChange `protobuf:"bytes,14,opt,name=extent_change,json=extentChange,proto3" json:"extent_change,omitempty"`
 	// Mutation.keeps_change_time. No transaction has such a step.
 	KeepsChangeTime bool `protobuf:"varint,30,opt,name=keeps_change_time,json=keepsChangeTime,proto3" json:"keeps_change_time,omitempty"`
 	// Mutation.ignores_quota.
@@ -236,6 +242,13 @@ func (x *Step) GetRetainer() uint64 {
 		return x.Retainer
 	}
 	return 0
+}
+
+func (x *Step) GetExtentChange() *ExtentChange {
+	if x != nil {
+		return x.ExtentChange
+	}
+	return nil
 }
 
 func (x *Step) GetKeepsChangeTime() bool {
@@ -778,7 +791,8 @@ type Result struct {
 	Inode      uint64                 `protobuf:"varint,2,opt,name=inode,proto3" json:"inode,omitempty"`
 	Attributes []byte                 `protobuf:"bytes,3,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// The mutation was not applied, because its name refers to a symbolic link or a remote inode.
-	IsIndirect    bool `protobuf:"varint,4,opt,name=is_indirect,json=isIndirect,proto3" json:"is_indirect,omitempty"`
+	IsIndirect    bool          `protobuf:"varint,4,opt,name=is_indirect,json=isIndirect,proto3" json:"is_indirect,omitempty"`
+	Contents      *ContentsView `protobuf:"bytes,5,opt,name=contents,proto3" json:"contents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -839,6 +853,13 @@ func (x *Result) GetIsIndirect() bool {
 		return x.IsIndirect
 	}
 	return false
+}
+
+func (x *Result) GetContents() *ContentsView {
+	if x != nil {
+		return x.Contents
+	}
+	return nil
 }
 
 // Decision is the commit point of a mutation that the leader planned.
@@ -1038,7 +1059,7 @@ var File_transaction_proto protoreflect.FileDescriptor
 
 const file_transaction_proto_rawDesc = "" +
 	"\n" +
-	"\x11transaction.proto\x12\arangefs\x1a\vlease.proto\"\xfa\x02\n" +
+	"\x11transaction.proto\x12\arangefs\x1a\x0econtents.proto\x1a\vlease.proto\"\xb6\x03\n" +
 	"\x04Step\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.rangefs.StepKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1055,7 +1076,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\x06layout\x18\v \x01(\fR\x06layout\x12\x1d\n" +
 	"\n" +
 	"has_layout\x18\f \x01(\bR\thasLayout\x12\x1a\n" +
-	"\bretainer\x18\r \x01(\x04R\bretainer\x12*\n" +
+	"\bretainer\x18\r \x01(\x04R\bretainer\x12:\n" +
+	"\rextent_change\x18\x0e \x01(\v2\x15.rangefs.ExtentChangeR\fextentChange\x12*\n" +
 	"\x11keeps_change_time\x18\x1e \x01(\bR\x0fkeepsChangeTime\x12#\n" +
 	"\rignores_quota\x18\x1f \x01(\bR\fignoresQuota\"_\n" +
 	"\rTransactionID\x12 \n" +
@@ -1097,7 +1119,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12<\n" +
 	"\x1alowest_unfinished_sequence\x18\x03 \x01(\x04R\x18lowestUnfinishedSequence\x12%\n" +
-	"\x0eobserved_index\x18\x04 \x01(\x04R\robservedIndex\"u\n" +
+	"\x0eobserved_index\x18\x04 \x01(\x04R\robservedIndex\"\xa8\x01\n" +
 	"\x06Result\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x1e\n" +
@@ -1105,7 +1127,8 @@ const file_transaction_proto_rawDesc = "" +
 	"attributes\x18\x03 \x01(\fR\n" +
 	"attributes\x12\x1f\n" +
 	"\vis_indirect\x18\x04 \x01(\bR\n" +
-	"isIndirect\"\x8f\x02\n" +
+	"isIndirect\x121\n" +
+	"\bcontents\x18\x05 \x01(\v2\x15.rangefs.ContentsViewR\bcontents\"\x8f\x02\n" +
 	"\bDecision\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.rangefs.TransactionIDR\x02id\x12#\n" +
 	"\x05steps\x18\x02 \x03(\v2\r.rangefs.StepR\x05steps\x128\n" +
@@ -1118,7 +1141,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\x06result\x18\x02 \x01(\v2\x0f.rangefs.ResultR\x06result\"D\n" +
 	"\aRevoked\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12%\n" +
-	"\x04keys\x18\x02 \x03(\v2\x11.rangefs.LeaseKeyR\x04keys*\xda\x02\n" +
+	"\x04keys\x18\x02 \x03(\v2\x11.rangefs.LeaseKeyR\x04keys*\xf8\x02\n" +
 	"\bStepKind\x12\x19\n" +
 	"\x15STEP_KIND_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15STEP_KIND_CHECK_INODE\x10\x01\x12\x1a\n" +
@@ -1132,7 +1155,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\x18STEP_KIND_SET_ATTRIBUTES\x10\n" +
 	"\x12\x17\n" +
 	"\x13STEP_KIND_SET_XATTR\x10\v\x12\x1a\n" +
-	"\x16STEP_KIND_REMOVE_XATTR\x10\fB?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
+	"\x16STEP_KIND_REMOVE_XATTR\x10\f\x12\x1c\n" +
+	"\x18STEP_KIND_CHANGE_EXTENTS\x10\rB?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
 
 var (
 	file_transaction_proto_rawDescOnce sync.Once
@@ -1162,32 +1186,36 @@ var file_transaction_proto_goTypes = []any{
 	(*Decision)(nil),           // 10: rangefs.Decision
 	(*BatchedResult)(nil),      // 11: rangefs.BatchedResult
 	(*Revoked)(nil),            // 12: rangefs.Revoked
-	(*LeaseKey)(nil),           // 13: rangefs.LeaseKey
+	(*ExtentChange)(nil),       // 13: rangefs.ExtentChange
+	(*LeaseKey)(nil),           // 14: rangefs.LeaseKey
+	(*ContentsView)(nil),       // 15: rangefs.ContentsView
 }
 var file_transaction_proto_depIdxs = []int32{
 	0,  // 0: rangefs.Step.kind:type_name -> rangefs.StepKind
-	2,  // 1: rangefs.Prepare.id:type_name -> rangefs.TransactionID
-	1,  // 2: rangefs.Prepare.steps:type_name -> rangefs.Step
-	2,  // 3: rangefs.Resolve.id:type_name -> rangefs.TransactionID
-	3,  // 4: rangefs.TransactionRequest.prepare:type_name -> rangefs.Prepare
-	4,  // 5: rangefs.TransactionRequest.resolve:type_name -> rangefs.Resolve
-	2,  // 6: rangefs.TransactionRequest.query:type_name -> rangefs.TransactionID
-	13, // 7: rangefs.TransactionRequest.fetch:type_name -> rangefs.LeaseKey
-	13, // 8: rangefs.TransactionRequest.fetches:type_name -> rangefs.LeaseKey
-	4,  // 9: rangefs.TransactionRequest.earlier_resolve:type_name -> rangefs.Resolve
-	2,  // 10: rangefs.Decision.id:type_name -> rangefs.TransactionID
-	1,  // 11: rangefs.Decision.steps:type_name -> rangefs.Step
-	5,  // 12: rangefs.Decision.participants:type_name -> rangefs.Participant
-	9,  // 13: rangefs.Decision.result:type_name -> rangefs.Result
-	11, // 14: rangefs.Decision.batched_results:type_name -> rangefs.BatchedResult
-	8,  // 15: rangefs.BatchedResult.session:type_name -> rangefs.Session
-	9,  // 16: rangefs.BatchedResult.result:type_name -> rangefs.Result
-	13, // 17: rangefs.Revoked.keys:type_name -> rangefs.LeaseKey
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	13, // 1: rangefs.Step.extent_change:type_name -> rangefs.ExtentChange
+	2,  // 2: rangefs.Prepare.id:type_name -> rangefs.TransactionID
+	1,  // 3: rangefs.Prepare.steps:type_name -> rangefs.Step
+	2,  // 4: rangefs.Resolve.id:type_name -> rangefs.TransactionID
+	3,  // 5: rangefs.TransactionRequest.prepare:type_name -> rangefs.Prepare
+	4,  // 6: rangefs.TransactionRequest.resolve:type_name -> rangefs.Resolve
+	2,  // 7: rangefs.TransactionRequest.query:type_name -> rangefs.TransactionID
+	14, // 8: rangefs.TransactionRequest.fetch:type_name -> rangefs.LeaseKey
+	14, // 9: rangefs.TransactionRequest.fetches:type_name -> rangefs.LeaseKey
+	4,  // 10: rangefs.TransactionRequest.earlier_resolve:type_name -> rangefs.Resolve
+	15, // 11: rangefs.Result.contents:type_name -> rangefs.ContentsView
+	2,  // 12: rangefs.Decision.id:type_name -> rangefs.TransactionID
+	1,  // 13: rangefs.Decision.steps:type_name -> rangefs.Step
+	5,  // 14: rangefs.Decision.participants:type_name -> rangefs.Participant
+	9,  // 15: rangefs.Decision.result:type_name -> rangefs.Result
+	11, // 16: rangefs.Decision.batched_results:type_name -> rangefs.BatchedResult
+	8,  // 17: rangefs.BatchedResult.session:type_name -> rangefs.Session
+	9,  // 18: rangefs.BatchedResult.result:type_name -> rangefs.Result
+	14, // 19: rangefs.Revoked.keys:type_name -> rangefs.LeaseKey
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_transaction_proto_init() }
@@ -1195,6 +1223,7 @@ func file_transaction_proto_init() {
 	if File_transaction_proto != nil {
 		return
 	}
+	file_contents_proto_init()
 	file_lease_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

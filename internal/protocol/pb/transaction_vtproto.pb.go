@@ -32,6 +32,7 @@ func (m *Step) CloneVT() *Step {
 	r.LinkDelta = m.LinkDelta
 	r.HasLayout = m.HasLayout
 	r.Retainer = m.Retainer
+	r.ExtentChange = m.ExtentChange.CloneVT()
 	r.KeepsChangeTime = m.KeepsChangeTime
 	r.IgnoresQuota = m.IgnoresQuota
 	if rhs := m.Name; rhs != nil {
@@ -231,6 +232,7 @@ func (m *Result) CloneVT() *Result {
 	r.Errno = m.Errno
 	r.Inode = m.Inode
 	r.IsIndirect = m.IsIndirect
+	r.Contents = m.Contents.CloneVT()
 	if rhs := m.Attributes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -366,6 +368,9 @@ func (this *Step) EqualVT(that *Step) bool {
 		return false
 	}
 	if this.Retainer != that.Retainer {
+		return false
+	}
+	if !this.ExtentChange.EqualVT(that.ExtentChange) {
 		return false
 	}
 	if this.KeepsChangeTime != that.KeepsChangeTime {
@@ -632,6 +637,9 @@ func (this *Result) EqualVT(that *Result) bool {
 	if this.IsIndirect != that.IsIndirect {
 		return false
 	}
+	if !this.Contents.EqualVT(that.Contents) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -829,6 +837,16 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.ExtentChange != nil {
+		size, err := m.ExtentChange.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x72
 	}
 	if m.Retainer != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Retainer))
@@ -1395,6 +1413,16 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Contents != nil {
+		size, err := m.Contents.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.IsIndirect {
 		i--
 		if m.IsIndirect {
@@ -1666,6 +1694,10 @@ func (m *Step) SizeVT() (n int) {
 	if m.Retainer != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Retainer))
 	}
+	if m.ExtentChange != nil {
+		l = m.ExtentChange.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.KeepsChangeTime {
 		n += 3
 	}
@@ -1868,6 +1900,10 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if m.IsIndirect {
 		n += 2
+	}
+	if m.Contents != nil {
+		l = m.Contents.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2258,6 +2294,42 @@ func (m *Step) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtentChange", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ExtentChange == nil {
+				m.ExtentChange = &ExtentChange{}
+			}
+			if err := m.ExtentChange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeepsChangeTime", wireType)
@@ -3574,6 +3646,42 @@ func (m *Result) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsIndirect = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Contents", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Contents == nil {
+				m.Contents = &ContentsView{}
+			}
+			if err := m.Contents.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,8 +9,10 @@ const (
 	Version1 Version = 1
 	// Version2 is the second release. docs/formats.md lists what it adds.
 	Version2 Version = 2
+	// Version3 is the third release, whose partition commands state their version.
+	Version3 Version = 3
 	// CurrentVersion is the highest version that this build supports.
-	CurrentVersion = Version2
+	CurrentVersion = Version3
 )
 
 // DecodeVersion returns the Version in a protobuf field, which the first release leaves at 0.

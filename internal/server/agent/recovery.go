@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
@@ -31,7 +32,9 @@ func (a *Agent) recoverReplica(ctx context.Context, _ *rpc.Peer, request *pb.Rep
 		return nil, fmt.Errorf("partition %d has applied assignment %d, so the recovery with assignment %d is obsolete",
 			request.PartitionId, version, request.Assignment.Version)
 	}
-	command, err := (&pb.PartitionCommand{Assignment: request.Assignment}).MarshalVT()
+	assignment := &pb.PartitionCommand{Assignment: request.Assignment}
+	partition.SetVersion(assignment, a.Node.GetClusterVersion())
+	command, err := assignment.MarshalVT()
 	if err != nil {
 		return nil, err
 	}

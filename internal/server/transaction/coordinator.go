@@ -221,9 +221,7 @@ func (d *Driver) attempt(ctx context.Context, command *pb.PartitionCommand, guar
 
 // plan runs the POSIX rules and divides the checks and effects among the partitions.
 func (d *Driver) plan(view *recordingView, txn *transaction, command *pb.PartitionCommand) error {
-	txn.planner.PlanEntryChange(view, namespace.Operation{
-		Mutation: command.Mutation, Caller: command.Credentials, ClientID: command.Session.GetClientId(), Time: txn.time,
-	})
+	txn.planner.PlanEntryChange(view, partition.NewOperation(command, txn.time))
 	if view.err != nil {
 		return view.err
 	}
