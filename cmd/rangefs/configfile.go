@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 )
@@ -25,15 +26,16 @@ func (k configKey) String() string { return strings.TrimPrefix(k.table+"."+k.nam
 // configFile holds each value in the syntax of its flag.
 type configFile map[configKey]string
 
-// collectSettingNames returns the valid keys. The top level accepts every setting. A command that
+// collectSettings returns a flag for each valid key. The top level accepts every setting. A command that
 // has settings of its own has a table, which accepts those and the global ones.
-func collectSettingNames(root *cobra.Command) map[configKey]bool {
-	keys := map[configKey]bool{}
+func collectSettings(root *cobra.Command) map[configKey]*pflag.Flag {
+	settings := map[configKey]*pflag.Flag{}
 	visitCommands(root, func(command *cobra.Command) {
 		addKey := func(flag *pflag.Flag) {
 			if isSetting(flag) {
-				keys[configKey{"", flag.Name}] = true
-				keys[configKey{getTableName(command), flag.Name}] = command != root
+				if settings[configKey{"", flag.Name}] = flag; command != root {
+					settings[configKey{getTableName(command), flag.Name}] = flag
+				}
 			}
 		}
 		hasOwnSettings := false
@@ -43,10 +45,10 @@ func collectSettingNames(root *cobra.Command) map[configKey]bool {
 			root.PersistentFlags().VisitAll(addKey)
 		}
 	})
-	return keys
+	return settings
 }
 
-func readConfigFile(path string, validKeys map[configKey]bool) (configFile, error) {
+func readConfigFile(path string, settings map[configKey]*pflag.Flag) (configFile, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -59,10 +61,10 @@ func readConfigFile(path string, validKeys map[configKey]bool) (configFile, erro
 	if len(content) > maxConfigSize {
 		return nil, fmt.Errorf("larger than the limit of %d bytes", maxConfigSize)
 	}
-	return parseConfigFile(content, validKeys)
+	return parseConfigFile(content, settings)
 }
 
-func parseConfigFile(content []byte, validKeys map[configKey]bool) (configFile, error) {
+func parseConfigFile(content []byte, settings map[configKey]*pflag.Flag) (configFile, error) {
 	var document map[string]any
 	content = bytes.TrimPrefix(content, []byte("\uFEFF"))
 	if err := toml.Unmarshal(content, &document); err != nil {
@@ -74,29 +76,53 @@ func parseConfigFile(content []byte, validKeys map[configKey]bool) (configFile, 
 		}
 		return nil, err
 	}
+	clear(document)
+	if err := toml.Unmarshal(quoteNumbers(content), &document); err != nil {
+		return nil, err
+	}
 	file := configFile{}
-	return file, file.addTable("", document, validKeys)
+	return file, file.addTable("", document, settings)
 }
 
-func (f configFile) addTable(table string, values map[string]any, validKeys map[configKey]bool) error {
+// quoteNumbers turns each number of a valid TOML document into a string of its text, so that a name such as 1.10 stays.
+func quoteNumbers(content []byte) (quoted []byte) {
+	var copiedSize uint32
+	var visit func(node *unstable.Node)
+	visit = func(node *unstable.Node) {
+		if node.Kind == unstable.Integer || node.Kind == unstable.Float {
+			quoted = fmt.Appendf(quoted, "%s'%s'", content[copiedSize:node.Raw.Offset], node.Data)
+			copiedSize = node.Raw.Offset + node.Raw.Length
+		}
+		for children := node.Children(); children.Next(); {
+			visit(children.Node())
+		}
+	}
+	var parser unstable.Parser
+	for parser.Reset(content); parser.NextExpression(); {
+		visit(parser.Expression())
+	}
+	return append(quoted, content[copiedSize:]...)
+}
+
+func (f configFile) addTable(table string, values map[string]any, settings map[configKey]*pflag.Flag) error {
 	for _, spelling := range slices.Sorted(maps.Keys(values)) {
 		key := configKey{table, strings.ToLower(strings.ReplaceAll(spelling, "_", "-"))}
 		if nested, isTable := values[spelling].(map[string]any); isTable && table == "" {
-			if !validKeys[configKey{key.name, "managers"}] {
+			if settings[configKey{key.name, "managers"}] == nil {
 				return fmt.Errorf("unknown table %q: expected manager or server", spelling)
 			}
-			if err := f.addTable(key.name, nested, validKeys); err != nil {
+			if err := f.addTable(key.name, nested, settings); err != nil {
 				return err
 			}
 			continue
 		}
-		if !validKeys[key] {
+		if settings[key] == nil {
 			return fmt.Errorf("unknown key %q", configKey{table, spelling})
 		}
 		if _, isDuplicate := f[key]; isDuplicate {
 			return fmt.Errorf("key %q is set twice with different spellings", key)
 		}
-		value, err := formatConfigValue(values[spelling], key.name == "managers")
+		value, err := formatConfigValue(values[spelling], isListFlag(settings[key]))
 		if err != nil {
 			return fmt.Errorf("key %q: %w", key, err)
 		}
@@ -109,7 +135,7 @@ func formatConfigValue(value any, isListAllowed bool) (string, error) {
 	switch value := value.(type) {
 	case string:
 		return strings.TrimSpace(value), nil
-	case int64, float64, bool:
+	case bool:
 		return fmt.Sprint(value), nil
 	case []any:
 		if !isListAllowed {
@@ -122,7 +148,7 @@ func formatConfigValue(value any, isListAllowed bool) (string, error) {
 				return "", err
 			}
 		}
-		// The trailing separator makes an empty list a value, which validation then rejects.
+		// The trailing separator makes an empty list a value, which validation may reject.
 		return strings.Join(elements, ",") + ",", nil
 	}
 	return "", fmt.Errorf("invalid value %v: expected a string, a number or a boolean", value)

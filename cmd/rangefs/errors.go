@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -49,8 +50,30 @@ func getErrnoName(err error) string {
 	return ""
 }
 
+// getMessage separates the errors of errors.Join by semicolons, at any depth. Other line breaks are users' text.
+func getMessage(err error) string {
+	causes := []error{errors.Unwrap(err)}
+	if joined, isJoined := err.(interface{ Unwrap() []error }); isJoined {
+		causes = joined.Unwrap()
+	}
+	message := err.Error()
+	var lines, parts []string
+	for _, cause := range causes {
+		if cause != nil {
+			lines, parts = append(lines, cause.Error()), append(parts, getMessage(cause))
+		}
+	}
+	if message == strings.Join(lines, "\n") {
+		return strings.Join(parts, "; ")
+	}
+	for index, line := range lines {
+		message = strings.Replace(message, line, parts[index], 1)
+	}
+	return message
+}
+
 func formatError(err error) string {
-	message := escapeMessage(err.Error())
+	message := escapeMessage(getMessage(err))
 	if name := getErrnoName(err); name != "" {
 		return fmt.Sprintf("%s (%s)", message, name)
 	}

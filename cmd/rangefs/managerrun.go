@@ -38,6 +38,11 @@ address of each. To add one later, start it with an empty data directory and the
 		if config.RepairDelay <= 0 {
 			return newUsageError("--repair-delay is %s: expected a positive duration", config.RepairDelay)
 		}
+		for _, address := range config.RebuildFrom {
+			if err := validateAddress("--rebuild-from", address); err != nil {
+				return err
+			}
+		}
 		config.Config = nodeConfig
 		return manager.Run(ctx, environment, config)
 	})

@@ -30,13 +30,13 @@ func newMkdirCommand(options *globalOptions) *cobra.Command {
 					return newUsageError("invalid --mode %q: expected an octal number up to 7777", octalMode)
 				}
 				node.Mode = syscall.S_IFDIR | uint32(mode)
-				// mkdir(2) ignores these bits. Five digits also clear an inherited set-group-ID bit.
-				if mode&(syscall.S_ISUID|syscall.S_ISGID) != 0 || len(octalMode) >= 5 {
+				// mkdir(2) ignores this bit. Only five digits clear an inherited one.
+				if mode&syscall.S_ISGID != 0 || len(octalMode) >= 5 {
 					node.Initial = client.AttributeChange{Fields: client.FieldMode, Mode: uint32(mode)}
 				}
 			}
 			return s.finishRecords(s.applyToPaths(ctx, "mkdir", arguments, func(target remotePath) error {
-				info, err := target.fileSystem.Mknod(ctx, target.path, node)
+				info, err := createDirectory(ctx, target, node)
 				if err != nil && createsParents {
 					info, err = createWithParents(ctx, target, node, err)
 				}
@@ -52,6 +52,18 @@ func newMkdirCommand(options *globalOptions) *cobra.Command {
 	return command
 }
 
+// createDirectory adds a set-user-ID bit, which mkdir(2) ignores, to the mode that the new directory has inherited.
+func createDirectory(ctx context.Context, target remotePath, node client.Node) (client.FileInfo, error) {
+	info, err := target.fileSystem.Mknod(ctx, target.path, node)
+	if err != nil || node.Mode&^info.Attributes.Mode&syscall.S_ISUID == 0 {
+		return info, err
+	}
+	change := client.AttributeChange{Fields: client.FieldMode, Mode: info.Attributes.Mode&^syscall.S_IFMT | syscall.S_ISUID}
+	changed, err := target.fileSystem.SetAttrAt(ctx, info.Inode, "", change)
+	info.Attributes = changed.Attributes
+	return info, err
+}
+
 // createWithParents continues mkdir -p after the creation of target failed with err.
 func createWithParents(ctx context.Context, target remotePath, node client.Node, err error) (info client.FileInfo, _ error) {
 	if errors.Is(err, syscall.ENOENT) {
@@ -60,7 +72,7 @@ func createWithParents(ctx context.Context, target remotePath, node client.Node,
 		if _, err := target.fileSystem.MkdirAll(ctx, parent, applyUmask(0o777)|0o300); err != nil {
 			return info, err
 		}
-		info, err = target.fileSystem.Mknod(ctx, target.path, node)
+		info, err = createDirectory(ctx, target, node)
 	}
 	if errors.Is(err, syscall.EEXIST) {
 		existing, statError := statPath(ctx, target, true)

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"strconv"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -52,7 +53,11 @@ Each move is one atomic rename, so all paths must be in one file system.`,
 	flags.BoolVarP(&rules.noTargetDirectory, "no-target-directory", "T", false, "treat DESTINATION as the new name even if it is a directory")
 	flags.BoolVarP(&rename.NoReplace, "no-clobber", "n", false, "skip a source whose new name exists")
 	flags.BoolVar(&rename.Exchange, "exchange", false, "swap the source and the destination")
-	flags.BoolP("force", "f", false, "no effect: mv never prompts")
+	flags.BoolFuncP("force", "f", "cancel an earlier -n; mv never prompts", func(text string) error {
+		isForced, err := strconv.ParseBool(text)
+		rename.NoReplace = rename.NoReplace && !isForced
+		return err
+	})
 	command.MarkFlagsMutuallyExclusive("no-clobber", "exchange")
 	return command
 }

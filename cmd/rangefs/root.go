@@ -101,6 +101,7 @@ Paths are written FS:/a/b. Exit codes: 0 success, 1 failure, 2 usage error, 75 u
 			root.AddCommand(command)
 		}
 	}
+	visitCommands(root, func(command *cobra.Command) { command.LocalFlags().VisitAll(normalizeFlag) })
 	options.addCompletions(root)
 	root.SetHelpCommandGroupID("Other")
 	root.SetCompletionCommandGroupID("Other")
@@ -136,9 +137,17 @@ func runCommandLine(ctx context.Context, arguments []string, console *console) i
 	})
 	command, err := root.ExecuteContextC(ctx)
 	if err != nil && !hasRun {
-		err = usageError{err} // Cobra rejected a flag or an argument, or a setting is invalid.
+		err = usageError{formatSuggestions(err)} // Cobra rejected a flag or an argument, or a setting is invalid.
 	}
 	return console.finishCommand(command.CommandPath(), err)
+}
+
+// formatSuggestions puts the commands that Cobra suggests for an unknown one on the line of its error.
+func formatSuggestions(err error) error {
+	if problem, names, found := strings.Cut(err.Error(), "\n\nDid you mean this?\n"); found {
+		return fmt.Errorf("%s; did you mean %s?", problem, strings.Join(strings.Fields(names), " or "))
+	}
+	return err
 }
 
 func visitCommands(command *cobra.Command, visit func(*cobra.Command)) {

@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -28,6 +30,7 @@ func newBufferConsole() (result *console, stdout, stderr *bytes.Buffer) {
 func TestUsageErrorsExitWithCode2(t *testing.T) {
 	for commandLine, cause := range map[string]string{
 		"unknown":                             `unknown command "unknown"`,
+		"sttus":                               `unknown command "sttus" for "rangefs"; did you mean status?`,
 		"fs":                                  "missing subcommand: expected one of create, delete, list, set",
 		"fs unknown":                          `unknown subcommand "unknown"`,
 		"completion unknown":                  `unknown subcommand "unknown"`,
@@ -89,6 +92,21 @@ func TestExitCodes(t *testing.T) {
 	console, _, _ := newBufferConsole()
 	console.reportError(client.ErrUnavailable)
 	require.Equal(t, exitUnavailable, console.finishCommand("rangefs", syscall.ENOENT))
+}
+
+func TestJoinedErrorsAreOneLine(t *testing.T) {
+	err := fmt.Errorf("stop: %w", errors.Join(errors.New("a\nb"), errors.Join(errors.New("c"), errors.New("d"))))
+	require.Equal(t, `stop: a\nb; c; d`, formatError(err))
+}
+
+// The Go runtime exits with code 2 after a panic or a fatal error, as a usage error does.
+func TestUnitsRestartAfterEveryExitCode(t *testing.T) {
+	for _, role := range []string{"manager", "server"} {
+		unit, err := os.ReadFile("../../packaging/systemd/rangefs-" + role + ".service")
+		require.NoError(t, err)
+		require.Regexp(t, `(?m)^Restart=on-failure$`, string(unit))
+		require.NotRegexp(t, `(?m)^(RestartPreventExitStatus|SuccessExitStatus)=`, string(unit))
+	}
 }
 
 func TestFormatMode(t *testing.T) {

@@ -26,7 +26,7 @@ func newServerRunCommand(options *globalOptions) *cobra.Command {
 	flags.StringVar(&config.Host, "host", "", "`NAME` of the machine; replicas are spread over hosts (default: the host name)")
 	flags.BoolVar(&config.SpreadDirectories, "spread-directories", false, "place every new directory by load alone, with no preference for its parent's partition")
 	flags.BoolVar(&config.NameFilters.IsDisabled, "disable-name-filters", false, "do not let clients cache the absent names of idle directories")
-	var memoryLimit byteSize
+	var memoryLimit memorySize
 	flags.Var(&memoryLimit, "memory-limit", "refuse growth near this resident size (default: the limit of the cgroup, or the machine's memory)")
 	return completeDaemonCommand(options, command, func(ctx context.Context, environment node.Environment, nodeConfig node.Config) (err error) {
 		if config.Config = nodeConfig; config.Host == "" {
@@ -34,7 +34,7 @@ func newServerRunCommand(options *globalOptions) *cobra.Command {
 				return err
 			}
 		}
-		if config.MemoryLimit = uint64(memoryLimit); memoryLimit == 0 {
+		if config.MemoryLimit = uint64(memoryLimit.byteSize); config.MemoryLimit == 0 {
 			config.MemoryLimit = resources.GetMemoryLimit()
 		}
 		tuneServerHeap(config.MemoryLimit)

@@ -37,7 +37,7 @@ func (o *globalOptions) resolveSettings(command *cobra.Command, _ []string) erro
 	path := cmp.Or(o.configPath, os.Getenv(getEnvironmentName("config")))
 	if path != "" {
 		var err error
-		if file, err = readConfigFile(path, collectSettingNames(command.Root())); err != nil {
+		if file, err = readConfigFile(path, collectSettings(command.Root())); err != nil {
 			return fmt.Errorf("configuration file %q: %w", path, err)
 		}
 	}
@@ -51,7 +51,11 @@ func (o *globalOptions) resolveSettings(command *cobra.Command, _ []string) erro
 		value := strings.TrimSpace(os.Getenv(source))
 		if value == "" {
 			source = fmt.Sprintf("configuration file %q", path)
-			value = cmp.Or(file[configKey{getTableName(command), flag.Name}], file[configKey{"", flag.Name}])
+			// An empty value in a table restores the default.
+			var isInTable bool
+			if value, isInTable = file[configKey{getTableName(command), flag.Name}]; !isInTable {
+				value = file[configKey{"", flag.Name}]
+			}
 		}
 		if flag.Value.Type() == "bool" {
 			value = strings.ToLower(value)

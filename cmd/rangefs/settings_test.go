@@ -56,6 +56,39 @@ func TestConfigurationFileVariantsGiveTheSameSettings(t *testing.T) {
 	}
 }
 
+func TestValuesAreReadAsTyped(t *testing.T) {
+	const server, manager = "server run --listen a:1 --data-dir d", "manager run --listen a:1 --data-dir d"
+	for _, test := range []struct{ commandLine, config, name, expected string }{
+		{server, "zone = 1.10", "zone", "1.10"},
+		{server, "server = {host = 0x10, name = 1_0, zone = 1e3} # 2", "host", "0x10"},
+		{server, "zone = 'a'\n[server]\nzone = \"\"", "zone", ""},
+		{server, "memory-limit = 68_719_476_736", "memory-limit", "68719476736"},
+		{server, "wal-max-size = '64B'", "wal-max-size", "64"},
+		{server + " --wal-max-size 0100000", "", "wal-max-size", "100000"},
+		{server, `managers = "a:1\r\nb:2\r\n"`, "managers", "[a:1,b:2]"},
+		{manager, `lost-servers = ["meta04", 1.10]`, "lost-servers", "[meta04,1.10]"},
+		{manager, `lost-servers = "meta04, meta05,"`, "lost-servers", "[meta04,meta05]"},
+		{manager, `rebuild-from = ["a:1", "b:2"]`, "rebuild-from", "[a:1,b:2]"},
+		{manager, `overflow-factor = "010"`, "overflow-factor", "10"},
+		{"fs create a --inode-quota 010000", "", "inode-quota", "10000"},
+		{"fs create a --inode-quota 000", "", "inode-quota", "0"},
+		{"cert init a --days 090", "", "days", "90"},
+	} {
+		values, err := resolveFlags(t, test.config, test.commandLine)
+		require.NoError(t, err, test)
+		require.Equal(t, test.expected, values[test.name], test)
+	}
+	for config, cause := range map[string]string{
+		"memory-limit = 64":     "expected a unit, such as 64MiB",
+		"memory-limit = 262144": "expected a unit",
+		"memory-limit = 1.5":    "expected a unit",
+		"snapshot-rate = 200":   "expected a unit",
+	} {
+		_, err := resolveFlags(t, config, server)
+		require.ErrorContains(t, err, cause, config)
+	}
+}
+
 func TestSettingsPrecedence(t *testing.T) {
 	t.Setenv("RANGEFS_TIMEOUT", "7s")
 	t.Setenv("RANGEFS_MANAGERS", "c:3, d:4\r\n")
@@ -99,11 +132,11 @@ func TestConfigurationErrorsNameTheCause(t *testing.T) {
 func FuzzParseConfigFile(f *testing.F) {
 	f.Add([]byte(sampleConfig))
 	console, _, _ := newBufferConsole()
-	validKeys := collectSettingNames(newRootCommand(&globalOptions{console: console}))
+	settings := collectSettings(newRootCommand(&globalOptions{console: console}))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		file, _ := parseConfigFile(content, validKeys)
+		file, _ := parseConfigFile(content, settings)
 		for key := range file {
-			require.True(t, validKeys[key], "accepted key %q", key)
+			require.NotNil(t, settings[key], "accepted key %q", key)
 		}
 	})
 }

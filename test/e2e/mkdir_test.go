@@ -15,7 +15,7 @@ func TestMkdirClearsAnInheritedSetgidBitOnlyWithFiveDigits(t *testing.T) {
 	c := harness.StartCluster(t, localcluster.Config{})
 	c.RequireSuccess("fs", "create", "show")
 	c.RequireSuccess("mkdir", "-m", "2777", "show:/shared")
-	for mode, expected := range map[string]string{"755": "drwxr-sr-x", "1777": "drwxrwsrwt", "00755": "drwxr-xr-x", "01777": "drwxrwxrwt"} {
+	for mode, expected := range map[string]string{"755": "drwxr-sr-x", "1777": "drwxrwsrwt", "4755": "drwsr-sr-x", "04755": "drwsr-xr-x", "6755": "drwsr-sr-x", "00755": "drwxr-xr-x", "01777": "drwxrwxrwt"} {
 		c.RequireSuccess("mkdir", "-m", mode, "show:/shared/"+mode)
 		require.Contains(t, c.RequireSuccess("ls", "-ld", "show:/shared/"+mode), expected)
 	}

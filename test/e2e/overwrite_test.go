@@ -50,3 +50,15 @@ func TestOverwriteGuards(t *testing.T) {
 		c.RequireSuccess("mv", "show:/a/tree", "show:/b/tree")
 	})
 }
+
+func TestLastOfNoClobberAndForceApplies(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Config{})
+	c.RequireSuccess("fs", "create", "show")
+	c.RequireSuccess("touch", "show:/source", "show:/target")
+	source := statEntry(c.CLI, "show:/source")
+	c.RequireSuccess("mv", "-f", "-n", "show:/source", "show:/target")
+	require.NotEqual(t, source.Inode, statEntry(c.CLI, "show:/target").Inode)
+	c.RequireSuccess("mv", "-n", "-f", "show:/source", "show:/target")
+	require.Equal(t, source.Inode, statEntry(c.CLI, "show:/target").Inode)
+}

@@ -75,7 +75,7 @@ func (w *world) startProcesses() {
 		config.ManagerFlags = append(config.ManagerFlags, "--disable-balancing")
 	}
 	if size := w.cluster.Server.StoreTuning.CheckpointLogBytes; size != 0 {
-		config.ServerFlags = append(config.ServerFlags, fmt.Sprint("--checkpoint-log-size=", size))
+		config.ServerFlags = append(config.ServerFlags, fmt.Sprint("--checkpoint-log-size=", size, "B"))
 	}
 	if w.cluster.Manager.EnableLeaderLeases {
 		config.ManagerFlags = append(config.ManagerFlags, "--disable-leader-leases=false")
