@@ -66,7 +66,7 @@ func StartCluster(t testing.TB, config localcluster.Config) *Cluster {
 	return c
 }
 
-// waitForVersionRaise waits until a new cluster has the current version, which it gets once every daemon has sent a heartbeat.
+// waitForVersionRaise waits until a new cluster has left version 1, which it keeps until every daemon has sent a heartbeat.
 // A server learns the version before it gets a replica of a file system that is created later.
 func (c *Cluster) waitForVersionRaise() {
 	c.T.Helper()
@@ -74,7 +74,7 @@ func (c *Cluster) waitForVersionRaise() {
 		var status struct {
 			ClusterVersion schema.Version `json:"cluster_version"`
 		}
-		return json.Unmarshal([]byte(c.Run("status", "--json").Stdout), &status) == nil && status.ClusterVersion == schema.CurrentVersion
+		return json.Unmarshal([]byte(c.Run("status", "--json").Stdout), &status) == nil && status.ClusterVersion != schema.Version1
 	})
 }
 
