@@ -302,6 +302,9 @@ type ServerHeartbeat struct {
 	// Earlier stores of this data directory whose files are kept.
 	QuarantinedStoreIds []uint64    `protobuf:"varint,11,rep,packed,name=quarantined_store_ids,json=quarantinedStoreIds,proto3" json:"quarantined_store_ids,omitempty"`
 	MemoryState         MemoryState `protobuf:"varint,20,opt,name=memory_state,json=memoryState,proto3,enum=rangefs.MemoryState" json:"memory_state,omitempty"`
+	// What memory_state is derived from. Both are zero if the server has no limit, or is of an earlier release.
+	MemoryUsageBytes uint64 `protobuf:"varint,110,opt,name=memory_usage_bytes,json=memoryUsageBytes,proto3" json:"memory_usage_bytes,omitempty"`
+	MemoryLimitBytes uint64 `protobuf:"varint,111,opt,name=memory_limit_bytes,json=memoryLimitBytes,proto3" json:"memory_limit_bytes,omitempty"`
 	// The highest ServerHeartbeatResult.term that the store has seen.
 	Term uint64 `protobuf:"varint,40,opt,name=term,proto3" json:"term,omitempty"`
 	// The version of the sender's ClusterCatalog.
@@ -438,6 +441,20 @@ func (x *ServerHeartbeat) GetMemoryState() MemoryState {
 		return x.MemoryState
 	}
 	return MemoryState_MEMORY_STATE_NORMAL
+}
+
+func (x *ServerHeartbeat) GetMemoryUsageBytes() uint64 {
+	if x != nil {
+		return x.MemoryUsageBytes
+	}
+	return 0
+}
+
+func (x *ServerHeartbeat) GetMemoryLimitBytes() uint64 {
+	if x != nil {
+		return x.MemoryLimitBytes
+	}
+	return 0
 }
 
 func (x *ServerHeartbeat) GetTerm() uint64 {
@@ -2156,7 +2173,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11RouteSubscription\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12!\n" +
-	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\xd5\a\n" +
+	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\xb1\b\n" +
 	"\x0fServerHeartbeat\x12-\n" +
 	"\x06server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordR\x06server\x12!\n" +
 	"\fwal_sequence\x18\x02 \x01(\x04R\vwalSequence\x12\x15\n" +
@@ -2170,7 +2187,9 @@ const file_control_proto_rawDesc = "" +
 	"\x0faddress_version\x18\n" +
 	" \x01(\x04R\x0eaddressVersion\x122\n" +
 	"\x15quarantined_store_ids\x18\v \x03(\x04R\x13quarantinedStoreIds\x127\n" +
-	"\fmemory_state\x18\x14 \x01(\x0e2\x14.rangefs.MemoryStateR\vmemoryState\x12\x12\n" +
+	"\fmemory_state\x18\x14 \x01(\x0e2\x14.rangefs.MemoryStateR\vmemoryState\x12,\n" +
+	"\x12memory_usage_bytes\x18n \x01(\x04R\x10memoryUsageBytes\x12,\n" +
+	"\x12memory_limit_bytes\x18o \x01(\x04R\x10memoryLimitBytes\x12\x12\n" +
 	"\x04term\x18( \x01(\x04R\x04term\x12'\n" +
 	"\x0fcatalog_version\x18) \x01(\x04R\x0ecatalogVersion\x124\n" +
 	"\x16synced_catalog_version\x18* \x01(\x04R\x14syncedCatalogVersion\x12+\n" +

@@ -83,6 +83,8 @@ func (m *ServerHeartbeat) CloneVT() *ServerHeartbeat {
 	r.HasMore = m.HasMore
 	r.AddressVersion = m.AddressVersion
 	r.MemoryState = m.MemoryState
+	r.MemoryUsageBytes = m.MemoryUsageBytes
+	r.MemoryLimitBytes = m.MemoryLimitBytes
 	r.Term = m.Term
 	r.CatalogVersion = m.CatalogVersion
 	r.SyncedCatalogVersion = m.SyncedCatalogVersion
@@ -901,6 +903,12 @@ func (this *ServerHeartbeat) EqualVT(that *ServerHeartbeat) bool {
 		return false
 	}
 	if this.ForwardedStartSequence != that.ForwardedStartSequence {
+		return false
+	}
+	if this.MemoryUsageBytes != that.MemoryUsageBytes {
+		return false
+	}
+	if this.MemoryLimitBytes != that.MemoryLimitBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1980,6 +1988,20 @@ func (m *ServerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MemoryLimitBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemoryLimitBytes))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.MemoryUsageBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemoryUsageBytes))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.ForwardedStartSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForwardedStartSequence))
@@ -3927,6 +3949,12 @@ func (m *ServerHeartbeat) SizeVT() (n int) {
 	if m.ForwardedStartSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForwardedStartSequence))
 	}
+	if m.MemoryUsageBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MemoryUsageBytes))
+	}
+	if m.MemoryLimitBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MemoryLimitBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5542,6 +5570,44 @@ func (m *ServerHeartbeat) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ForwardedStartSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemoryUsageBytes", wireType)
+			}
+			m.MemoryUsageBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MemoryUsageBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemoryLimitBytes", wireType)
+			}
+			m.MemoryLimitBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MemoryLimitBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -314,8 +314,10 @@ type PartitionRecord struct {
 	InitialGroup *GroupDescriptor `protobuf:"bytes,15,opt,name=initial_group,json=initialGroup,proto3" json:"initial_group,omitempty"`
 	// See PartitionAssignment.
 	UncheckedRecoveryVersion uint64 `protobuf:"varint,70,opt,name=unchecked_recovery_version,json=uncheckedRecoveryVersion,proto3" json:"unchecked_recovery_version,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Absent without a quota, and until the first GrantUpdate. From cluster version 3.
+	InodeGrant    *InodeGrant `protobuf:"bytes,110,opt,name=inode_grant,json=inodeGrant,proto3" json:"inode_grant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionRecord) Reset() {
@@ -460,6 +462,182 @@ func (x *PartitionRecord) GetUncheckedRecoveryVersion() uint64 {
 	return 0
 }
 
+func (x *PartitionRecord) GetInodeGrant() *InodeGrant {
+	if x != nil {
+		return x.InodeGrant
+	}
+	return nil
+}
+
+// InodeGrant is a partition's share of the inode quota of its file system.
+type InodeGrant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// PartitionAssignment.inode_grant.
+	Limit uint64 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The most inodes that the partition can have under this assignment or an earlier one that it may still use.
+	Reserved      uint64 `protobuf:"varint,2,opt,name=reserved,proto3" json:"reserved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InodeGrant) Reset() {
+	*x = InodeGrant{}
+	mi := &file_manager_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InodeGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InodeGrant) ProtoMessage() {}
+
+func (x *InodeGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_manager_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InodeGrant.ProtoReflect.Descriptor instead.
+func (*InodeGrant) Descriptor() ([]byte, []int) {
+	return file_manager_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *InodeGrant) GetLimit() uint64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *InodeGrant) GetReserved() uint64 {
+	if x != nil {
+		return x.Reserved
+	}
+	return 0
+}
+
+// GrantUpdate replaces grants of one file system, all or none. It raises a limit only if the sum of the reserved
+// inodes then fits in the quota.
+type GrantUpdate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FileSystemId  uint64                 `protobuf:"varint,1,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`
+	Changes       []*GrantChange         `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantUpdate) Reset() {
+	*x = GrantUpdate{}
+	mi := &file_manager_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantUpdate) ProtoMessage() {}
+
+func (x *GrantUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_manager_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantUpdate.ProtoReflect.Descriptor instead.
+func (*GrantUpdate) Descriptor() ([]byte, []int) {
+	return file_manager_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GrantUpdate) GetFileSystemId() uint64 {
+	if x != nil {
+		return x.FileSystemId
+	}
+	return 0
+}
+
+func (x *GrantUpdate) GetChanges() []*GrantChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+type GrantChange struct {
+	state                     protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId               uint64                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	ExpectedAssignmentVersion uint64                 `protobuf:"varint,2,opt,name=expected_assignment_version,json=expectedAssignmentVersion,proto3" json:"expected_assignment_version,omitempty"`
+	Grant                     *InodeGrant            `protobuf:"bytes,3,opt,name=grant,proto3" json:"grant,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
+}
+
+func (x *GrantChange) Reset() {
+	*x = GrantChange{}
+	mi := &file_manager_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantChange) ProtoMessage() {}
+
+func (x *GrantChange) ProtoReflect() protoreflect.Message {
+	mi := &file_manager_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantChange.ProtoReflect.Descriptor instead.
+func (*GrantChange) Descriptor() ([]byte, []int) {
+	return file_manager_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GrantChange) GetPartitionId() uint64 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+func (x *GrantChange) GetExpectedAssignmentVersion() uint64 {
+	if x != nil {
+		return x.ExpectedAssignmentVersion
+	}
+	return 0
+}
+
+func (x *GrantChange) GetGrant() *InodeGrant {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
 // ReplicaDeletion is the committed decision that a store deletes its replicas of a partition up to replica_id.
 type ReplicaDeletion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -472,7 +650,7 @@ type ReplicaDeletion struct {
 
 func (x *ReplicaDeletion) Reset() {
 	*x = ReplicaDeletion{}
-	mi := &file_manager_state_proto_msgTypes[4]
+	mi := &file_manager_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +662,7 @@ func (x *ReplicaDeletion) String() string {
 func (*ReplicaDeletion) ProtoMessage() {}
 
 func (x *ReplicaDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[4]
+	mi := &file_manager_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +675,7 @@ func (x *ReplicaDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDeletion.ProtoReflect.Descriptor instead.
 func (*ReplicaDeletion) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{4}
+	return file_manager_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicaDeletion) GetStoreId() uint64 {
@@ -542,7 +720,7 @@ type ManagerCounters struct {
 
 func (x *ManagerCounters) Reset() {
 	*x = ManagerCounters{}
-	mi := &file_manager_state_proto_msgTypes[5]
+	mi := &file_manager_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +732,7 @@ func (x *ManagerCounters) String() string {
 func (*ManagerCounters) ProtoMessage() {}
 
 func (x *ManagerCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[5]
+	mi := &file_manager_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +745,7 @@ func (x *ManagerCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerCounters.ProtoReflect.Descriptor instead.
 func (*ManagerCounters) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{5}
+	return file_manager_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ManagerCounters) GetFileSystemId() uint64 {
@@ -645,7 +823,7 @@ type ManagerCheckpoint struct {
 
 func (x *ManagerCheckpoint) Reset() {
 	*x = ManagerCheckpoint{}
-	mi := &file_manager_state_proto_msgTypes[6]
+	mi := &file_manager_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +835,7 @@ func (x *ManagerCheckpoint) String() string {
 func (*ManagerCheckpoint) ProtoMessage() {}
 
 func (x *ManagerCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[6]
+	mi := &file_manager_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +848,7 @@ func (x *ManagerCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerCheckpoint.ProtoReflect.Descriptor instead.
 func (*ManagerCheckpoint) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{6}
+	return file_manager_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ManagerCheckpoint) GetFormatVersion() uint32 {
@@ -747,7 +925,7 @@ type StoredReply struct {
 
 func (x *StoredReply) Reset() {
 	*x = StoredReply{}
-	mi := &file_manager_state_proto_msgTypes[7]
+	mi := &file_manager_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +937,7 @@ func (x *StoredReply) String() string {
 func (*StoredReply) ProtoMessage() {}
 
 func (x *StoredReply) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[7]
+	mi := &file_manager_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +950,7 @@ func (x *StoredReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredReply.ProtoReflect.Descriptor instead.
 func (*StoredReply) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{7}
+	return file_manager_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoredReply) GetRequestId() uint64 {
@@ -801,7 +979,7 @@ type PartitionCreation struct {
 
 func (x *PartitionCreation) Reset() {
 	*x = PartitionCreation{}
-	mi := &file_manager_state_proto_msgTypes[8]
+	mi := &file_manager_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +991,7 @@ func (x *PartitionCreation) String() string {
 func (*PartitionCreation) ProtoMessage() {}
 
 func (x *PartitionCreation) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[8]
+	mi := &file_manager_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +1004,7 @@ func (x *PartitionCreation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionCreation.ProtoReflect.Descriptor instead.
 func (*PartitionCreation) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{8}
+	return file_manager_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PartitionCreation) GetFileSystemId() uint64 {
@@ -863,7 +1041,7 @@ type PartitionActivation struct {
 
 func (x *PartitionActivation) Reset() {
 	*x = PartitionActivation{}
-	mi := &file_manager_state_proto_msgTypes[9]
+	mi := &file_manager_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +1053,7 @@ func (x *PartitionActivation) String() string {
 func (*PartitionActivation) ProtoMessage() {}
 
 func (x *PartitionActivation) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[9]
+	mi := &file_manager_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +1066,7 @@ func (x *PartitionActivation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionActivation.ProtoReflect.Descriptor instead.
 func (*PartitionActivation) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{9}
+	return file_manager_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PartitionActivation) GetFileSystemId() uint64 {
@@ -922,7 +1100,7 @@ type LimitRaise struct {
 
 func (x *LimitRaise) Reset() {
 	*x = LimitRaise{}
-	mi := &file_manager_state_proto_msgTypes[10]
+	mi := &file_manager_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1112,7 @@ func (x *LimitRaise) String() string {
 func (*LimitRaise) ProtoMessage() {}
 
 func (x *LimitRaise) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[10]
+	mi := &file_manager_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1125,7 @@ func (x *LimitRaise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitRaise.ProtoReflect.Descriptor instead.
 func (*LimitRaise) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{10}
+	return file_manager_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LimitRaise) GetPartitionId() uint64 {
@@ -974,7 +1152,7 @@ type ConfigurationUpdate struct {
 
 func (x *ConfigurationUpdate) Reset() {
 	*x = ConfigurationUpdate{}
-	mi := &file_manager_state_proto_msgTypes[11]
+	mi := &file_manager_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1164,7 @@ func (x *ConfigurationUpdate) String() string {
 func (*ConfigurationUpdate) ProtoMessage() {}
 
 func (x *ConfigurationUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[11]
+	mi := &file_manager_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1177,7 @@ func (x *ConfigurationUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationUpdate.ProtoReflect.Descriptor instead.
 func (*ConfigurationUpdate) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{11}
+	return file_manager_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ConfigurationUpdate) GetGroup() *GroupDescriptor {
@@ -1029,7 +1207,7 @@ type ReplicaMove struct {
 
 func (x *ReplicaMove) Reset() {
 	*x = ReplicaMove{}
-	mi := &file_manager_state_proto_msgTypes[12]
+	mi := &file_manager_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1219,7 @@ func (x *ReplicaMove) String() string {
 func (*ReplicaMove) ProtoMessage() {}
 
 func (x *ReplicaMove) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[12]
+	mi := &file_manager_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1232,7 @@ func (x *ReplicaMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMove.ProtoReflect.Descriptor instead.
 func (*ReplicaMove) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{12}
+	return file_manager_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplicaMove) GetPartitionId() uint64 {
@@ -1097,7 +1275,7 @@ type ServerStateChange struct {
 
 func (x *ServerStateChange) Reset() {
 	*x = ServerStateChange{}
-	mi := &file_manager_state_proto_msgTypes[13]
+	mi := &file_manager_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1287,7 @@ func (x *ServerStateChange) String() string {
 func (*ServerStateChange) ProtoMessage() {}
 
 func (x *ServerStateChange) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[13]
+	mi := &file_manager_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1300,7 @@ func (x *ServerStateChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerStateChange.ProtoReflect.Descriptor instead.
 func (*ServerStateChange) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{13}
+	return file_manager_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ServerStateChange) GetStoreId() uint64 {
@@ -1170,6 +1348,7 @@ type ManagerCommand struct {
 	//	*ManagerCommand_RaiseClusterVersion
 	//	*ManagerCommand_ResetPartition
 	//	*ManagerCommand_FinishRecovery
+	//	*ManagerCommand_UpdateGrants
 	Operation isManagerCommand_Operation `protobuf_oneof:"operation"`
 	// The administrator's request, if any, behind a put_manager, a skip_granted_range or a reset_partition.
 	RequestId uint64 `protobuf:"fixed64,16,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1181,7 +1360,7 @@ type ManagerCommand struct {
 
 func (x *ManagerCommand) Reset() {
 	*x = ManagerCommand{}
-	mi := &file_manager_state_proto_msgTypes[14]
+	mi := &file_manager_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1372,7 @@ func (x *ManagerCommand) String() string {
 func (*ManagerCommand) ProtoMessage() {}
 
 func (x *ManagerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[14]
+	mi := &file_manager_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1385,7 @@ func (x *ManagerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerCommand.ProtoReflect.Descriptor instead.
 func (*ManagerCommand) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{14}
+	return file_manager_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ManagerCommand) GetOperation() isManagerCommand_Operation {
@@ -1396,6 +1575,15 @@ func (x *ManagerCommand) GetFinishRecovery() *RecoveryCheck {
 	return nil
 }
 
+func (x *ManagerCommand) GetUpdateGrants() *GrantUpdate {
+	if x != nil {
+		if x, ok := x.Operation.(*ManagerCommand_UpdateGrants); ok {
+			return x.UpdateGrants
+		}
+	}
+	return nil
+}
+
 func (x *ManagerCommand) GetRequestId() uint64 {
 	if x != nil {
 		return x.RequestId
@@ -1500,6 +1688,11 @@ type ManagerCommand_FinishRecovery struct {
 	FinishRecovery *RecoveryCheck `protobuf:"bytes,70,opt,name=finish_recovery,json=finishRecovery,proto3,oneof"`
 }
 
+type ManagerCommand_UpdateGrants struct {
+	// From cluster version 3.
+	UpdateGrants *GrantUpdate `protobuf:"bytes,110,opt,name=update_grants,json=updateGrants,proto3,oneof"`
+}
+
 func (*ManagerCommand_RegisterServer) isManagerCommand_Operation() {}
 
 func (*ManagerCommand_SetServerState) isManagerCommand_Operation() {}
@@ -1540,6 +1733,8 @@ func (*ManagerCommand_ResetPartition) isManagerCommand_Operation() {}
 
 func (*ManagerCommand_FinishRecovery) isManagerCommand_Operation() {}
 
+func (*ManagerCommand_UpdateGrants) isManagerCommand_Operation() {}
+
 // RecoveryCheck clears PartitionRecord.unchecked_recovery_version if that equals recovery_version.
 type RecoveryCheck struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1551,7 +1746,7 @@ type RecoveryCheck struct {
 
 func (x *RecoveryCheck) Reset() {
 	*x = RecoveryCheck{}
-	mi := &file_manager_state_proto_msgTypes[15]
+	mi := &file_manager_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1758,7 @@ func (x *RecoveryCheck) String() string {
 func (*RecoveryCheck) ProtoMessage() {}
 
 func (x *RecoveryCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[15]
+	mi := &file_manager_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1771,7 @@ func (x *RecoveryCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryCheck.ProtoReflect.Descriptor instead.
 func (*RecoveryCheck) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{15}
+	return file_manager_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecoveryCheck) GetPartitionId() uint64 {
@@ -1624,7 +1819,7 @@ const file_manager_state_proto_rawDesc = "" +
 	" \x03(\x04R\n" +
 	"loadLimits\x12\x1d\n" +
 	"\n" +
-	"tail_limit\x18\v \x01(\x04R\ttailLimit\"\x99\x05\n" +
+	"tail_limit\x18\v \x01(\x04R\ttailLimit\"\xcf\x05\n" +
 	"\x0fPartitionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x0efile_system_id\x18\x02 \x01(\x04R\ffileSystemId\x12.\n" +
@@ -1642,7 +1837,20 @@ const file_manager_state_proto_rawDesc = "" +
 	"\x13outgoing_replica_id\x18\r \x01(\x04R\x11outgoingReplicaId\x12.\n" +
 	"\aretired\x18\x0e \x03(\v2\x14.rangefs.GroupMemberR\aretired\x12=\n" +
 	"\rinitial_group\x18\x0f \x01(\v2\x18.rangefs.GroupDescriptorR\finitialGroup\x12<\n" +
-	"\x1aunchecked_recovery_version\x18F \x01(\x04R\x18uncheckedRecoveryVersion\"n\n" +
+	"\x1aunchecked_recovery_version\x18F \x01(\x04R\x18uncheckedRecoveryVersion\x124\n" +
+	"\vinode_grant\x18n \x01(\v2\x13.rangefs.InodeGrantR\n" +
+	"inodeGrant\">\n" +
+	"\n" +
+	"InodeGrant\x12\x14\n" +
+	"\x05limit\x18\x01 \x01(\x04R\x05limit\x12\x1a\n" +
+	"\breserved\x18\x02 \x01(\x04R\breserved\"c\n" +
+	"\vGrantUpdate\x12$\n" +
+	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12.\n" +
+	"\achanges\x18\x02 \x03(\v2\x14.rangefs.GrantChangeR\achanges\"\x9b\x01\n" +
+	"\vGrantChange\x12!\n" +
+	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12>\n" +
+	"\x1bexpected_assignment_version\x18\x02 \x01(\x04R\x19expectedAssignmentVersion\x12)\n" +
+	"\x05grant\x18\x03 \x01(\v2\x13.rangefs.InodeGrantR\x05grant\"n\n" +
 	"\x0fReplicaDeletion\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12\x1d\n" +
@@ -1699,8 +1907,7 @@ const file_manager_state_proto_rawDesc = "" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.rangefs.ServerStateR\x05state\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\x06R\trequestId\"\xe4\n" +
-	"\n" +
+	"request_id\x18\x03 \x01(\x06R\trequestId\"\xa1\v\n" +
 	"\x0eManagerCommand\x12@\n" +
 	"\x0fregister_server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordH\x00R\x0eregisterServer\x12F\n" +
 	"\x10set_server_state\x18\x02 \x01(\v2\x1a.rangefs.ServerStateChangeH\x00R\x0esetServerState\x129\n" +
@@ -1725,7 +1932,8 @@ const file_manager_state_proto_rawDesc = "" +
 	"storeReply\x124\n" +
 	"\x15raise_cluster_version\x18< \x01(\rH\x00R\x13raiseClusterVersion\x12?\n" +
 	"\x0freset_partition\x18= \x01(\v2\x14.rangefs.ReplicaMoveH\x00R\x0eresetPartition\x12A\n" +
-	"\x0ffinish_recovery\x18F \x01(\v2\x16.rangefs.RecoveryCheckH\x00R\x0efinishRecovery\x12\x1d\n" +
+	"\x0ffinish_recovery\x18F \x01(\v2\x16.rangefs.RecoveryCheckH\x00R\x0efinishRecovery\x12;\n" +
+	"\rupdate_grants\x18n \x01(\v2\x14.rangefs.GrantUpdateH\x00R\fupdateGrants\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x10 \x01(\x06R\trequestId\x12\x1f\n" +
 	"\vneeds_check\x18G \x01(\bR\n" +
@@ -1747,70 +1955,77 @@ func file_manager_state_proto_rawDescGZIP() []byte {
 	return file_manager_state_proto_rawDescData
 }
 
-var file_manager_state_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_manager_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_manager_state_proto_goTypes = []any{
 	(*ServerRecord)(nil),        // 0: rangefs.ServerRecord
 	(*ManagerRecord)(nil),       // 1: rangefs.ManagerRecord
 	(*FileSystemRecord)(nil),    // 2: rangefs.FileSystemRecord
 	(*PartitionRecord)(nil),     // 3: rangefs.PartitionRecord
-	(*ReplicaDeletion)(nil),     // 4: rangefs.ReplicaDeletion
-	(*ManagerCounters)(nil),     // 5: rangefs.ManagerCounters
-	(*ManagerCheckpoint)(nil),   // 6: rangefs.ManagerCheckpoint
-	(*StoredReply)(nil),         // 7: rangefs.StoredReply
-	(*PartitionCreation)(nil),   // 8: rangefs.PartitionCreation
-	(*PartitionActivation)(nil), // 9: rangefs.PartitionActivation
-	(*LimitRaise)(nil),          // 10: rangefs.LimitRaise
-	(*ConfigurationUpdate)(nil), // 11: rangefs.ConfigurationUpdate
-	(*ReplicaMove)(nil),         // 12: rangefs.ReplicaMove
-	(*ServerStateChange)(nil),   // 13: rangefs.ServerStateChange
-	(*ManagerCommand)(nil),      // 14: rangefs.ManagerCommand
-	(*RecoveryCheck)(nil),       // 15: rangefs.RecoveryCheck
-	(ServerState)(0),            // 16: rangefs.ServerState
-	(*FileSystemSettings)(nil),  // 17: rangefs.FileSystemSettings
-	(*GroupDescriptor)(nil),     // 18: rangefs.GroupDescriptor
-	(*GroupMember)(nil),         // 19: rangefs.GroupMember
-	(*ManagerReply)(nil),        // 20: rangefs.ManagerReply
-	(*FileSystemRequest)(nil),   // 21: rangefs.FileSystemRequest
-	(*LoadRequest)(nil),         // 22: rangefs.LoadRequest
+	(*InodeGrant)(nil),          // 4: rangefs.InodeGrant
+	(*GrantUpdate)(nil),         // 5: rangefs.GrantUpdate
+	(*GrantChange)(nil),         // 6: rangefs.GrantChange
+	(*ReplicaDeletion)(nil),     // 7: rangefs.ReplicaDeletion
+	(*ManagerCounters)(nil),     // 8: rangefs.ManagerCounters
+	(*ManagerCheckpoint)(nil),   // 9: rangefs.ManagerCheckpoint
+	(*StoredReply)(nil),         // 10: rangefs.StoredReply
+	(*PartitionCreation)(nil),   // 11: rangefs.PartitionCreation
+	(*PartitionActivation)(nil), // 12: rangefs.PartitionActivation
+	(*LimitRaise)(nil),          // 13: rangefs.LimitRaise
+	(*ConfigurationUpdate)(nil), // 14: rangefs.ConfigurationUpdate
+	(*ReplicaMove)(nil),         // 15: rangefs.ReplicaMove
+	(*ServerStateChange)(nil),   // 16: rangefs.ServerStateChange
+	(*ManagerCommand)(nil),      // 17: rangefs.ManagerCommand
+	(*RecoveryCheck)(nil),       // 18: rangefs.RecoveryCheck
+	(ServerState)(0),            // 19: rangefs.ServerState
+	(*FileSystemSettings)(nil),  // 20: rangefs.FileSystemSettings
+	(*GroupDescriptor)(nil),     // 21: rangefs.GroupDescriptor
+	(*GroupMember)(nil),         // 22: rangefs.GroupMember
+	(*ManagerReply)(nil),        // 23: rangefs.ManagerReply
+	(*FileSystemRequest)(nil),   // 24: rangefs.FileSystemRequest
+	(*LoadRequest)(nil),         // 25: rangefs.LoadRequest
 }
 var file_manager_state_proto_depIdxs = []int32{
-	16, // 0: rangefs.ServerRecord.state:type_name -> rangefs.ServerState
-	17, // 1: rangefs.FileSystemRecord.settings:type_name -> rangefs.FileSystemSettings
-	18, // 2: rangefs.PartitionRecord.group:type_name -> rangefs.GroupDescriptor
-	19, // 3: rangefs.PartitionRecord.incoming:type_name -> rangefs.GroupMember
-	19, // 4: rangefs.PartitionRecord.retired:type_name -> rangefs.GroupMember
-	18, // 5: rangefs.PartitionRecord.initial_group:type_name -> rangefs.GroupDescriptor
-	5,  // 6: rangefs.ManagerCheckpoint.counters:type_name -> rangefs.ManagerCounters
-	0,  // 7: rangefs.ManagerCheckpoint.servers:type_name -> rangefs.ServerRecord
-	1,  // 8: rangefs.ManagerCheckpoint.managers:type_name -> rangefs.ManagerRecord
-	2,  // 9: rangefs.ManagerCheckpoint.file_systems:type_name -> rangefs.FileSystemRecord
-	3,  // 10: rangefs.ManagerCheckpoint.partitions:type_name -> rangefs.PartitionRecord
-	4,  // 11: rangefs.ManagerCheckpoint.deletions:type_name -> rangefs.ReplicaDeletion
-	7,  // 12: rangefs.ManagerCheckpoint.replies:type_name -> rangefs.StoredReply
-	20, // 13: rangefs.StoredReply.reply:type_name -> rangefs.ManagerReply
-	18, // 14: rangefs.ConfigurationUpdate.group:type_name -> rangefs.GroupDescriptor
-	16, // 15: rangefs.ServerStateChange.state:type_name -> rangefs.ServerState
-	0,  // 16: rangefs.ManagerCommand.register_server:type_name -> rangefs.ServerRecord
-	13, // 17: rangefs.ManagerCommand.set_server_state:type_name -> rangefs.ServerStateChange
-	1,  // 18: rangefs.ManagerCommand.put_manager:type_name -> rangefs.ManagerRecord
-	21, // 19: rangefs.ManagerCommand.create_file_system:type_name -> rangefs.FileSystemRequest
-	21, // 20: rangefs.ManagerCommand.set_file_system:type_name -> rangefs.FileSystemRequest
-	21, // 21: rangefs.ManagerCommand.delete_file_system:type_name -> rangefs.FileSystemRequest
-	8,  // 22: rangefs.ManagerCommand.create_partition:type_name -> rangefs.PartitionCreation
-	9,  // 23: rangefs.ManagerCommand.activate_partitions:type_name -> rangefs.PartitionActivation
-	10, // 24: rangefs.ManagerCommand.raise_limit:type_name -> rangefs.LimitRaise
-	11, // 25: rangefs.ManagerCommand.update_configuration:type_name -> rangefs.ConfigurationUpdate
-	12, // 26: rangefs.ManagerCommand.move_replica:type_name -> rangefs.ReplicaMove
-	4,  // 27: rangefs.ManagerCommand.confirm_deletion:type_name -> rangefs.ReplicaDeletion
-	22, // 28: rangefs.ManagerCommand.control_load:type_name -> rangefs.LoadRequest
-	7,  // 29: rangefs.ManagerCommand.store_reply:type_name -> rangefs.StoredReply
-	12, // 30: rangefs.ManagerCommand.reset_partition:type_name -> rangefs.ReplicaMove
-	15, // 31: rangefs.ManagerCommand.finish_recovery:type_name -> rangefs.RecoveryCheck
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	19, // 0: rangefs.ServerRecord.state:type_name -> rangefs.ServerState
+	20, // 1: rangefs.FileSystemRecord.settings:type_name -> rangefs.FileSystemSettings
+	21, // 2: rangefs.PartitionRecord.group:type_name -> rangefs.GroupDescriptor
+	22, // 3: rangefs.PartitionRecord.incoming:type_name -> rangefs.GroupMember
+	22, // 4: rangefs.PartitionRecord.retired:type_name -> rangefs.GroupMember
+	21, // 5: rangefs.PartitionRecord.initial_group:type_name -> rangefs.GroupDescriptor
+	4,  // 6: rangefs.PartitionRecord.inode_grant:type_name -> rangefs.InodeGrant
+	6,  // 7: rangefs.GrantUpdate.changes:type_name -> rangefs.GrantChange
+	4,  // 8: rangefs.GrantChange.grant:type_name -> rangefs.InodeGrant
+	8,  // 9: rangefs.ManagerCheckpoint.counters:type_name -> rangefs.ManagerCounters
+	0,  // 10: rangefs.ManagerCheckpoint.servers:type_name -> rangefs.ServerRecord
+	1,  // 11: rangefs.ManagerCheckpoint.managers:type_name -> rangefs.ManagerRecord
+	2,  // 12: rangefs.ManagerCheckpoint.file_systems:type_name -> rangefs.FileSystemRecord
+	3,  // 13: rangefs.ManagerCheckpoint.partitions:type_name -> rangefs.PartitionRecord
+	7,  // 14: rangefs.ManagerCheckpoint.deletions:type_name -> rangefs.ReplicaDeletion
+	10, // 15: rangefs.ManagerCheckpoint.replies:type_name -> rangefs.StoredReply
+	23, // 16: rangefs.StoredReply.reply:type_name -> rangefs.ManagerReply
+	21, // 17: rangefs.ConfigurationUpdate.group:type_name -> rangefs.GroupDescriptor
+	19, // 18: rangefs.ServerStateChange.state:type_name -> rangefs.ServerState
+	0,  // 19: rangefs.ManagerCommand.register_server:type_name -> rangefs.ServerRecord
+	16, // 20: rangefs.ManagerCommand.set_server_state:type_name -> rangefs.ServerStateChange
+	1,  // 21: rangefs.ManagerCommand.put_manager:type_name -> rangefs.ManagerRecord
+	24, // 22: rangefs.ManagerCommand.create_file_system:type_name -> rangefs.FileSystemRequest
+	24, // 23: rangefs.ManagerCommand.set_file_system:type_name -> rangefs.FileSystemRequest
+	24, // 24: rangefs.ManagerCommand.delete_file_system:type_name -> rangefs.FileSystemRequest
+	11, // 25: rangefs.ManagerCommand.create_partition:type_name -> rangefs.PartitionCreation
+	12, // 26: rangefs.ManagerCommand.activate_partitions:type_name -> rangefs.PartitionActivation
+	13, // 27: rangefs.ManagerCommand.raise_limit:type_name -> rangefs.LimitRaise
+	14, // 28: rangefs.ManagerCommand.update_configuration:type_name -> rangefs.ConfigurationUpdate
+	15, // 29: rangefs.ManagerCommand.move_replica:type_name -> rangefs.ReplicaMove
+	7,  // 30: rangefs.ManagerCommand.confirm_deletion:type_name -> rangefs.ReplicaDeletion
+	25, // 31: rangefs.ManagerCommand.control_load:type_name -> rangefs.LoadRequest
+	10, // 32: rangefs.ManagerCommand.store_reply:type_name -> rangefs.StoredReply
+	15, // 33: rangefs.ManagerCommand.reset_partition:type_name -> rangefs.ReplicaMove
+	18, // 34: rangefs.ManagerCommand.finish_recovery:type_name -> rangefs.RecoveryCheck
+	5,  // 35: rangefs.ManagerCommand.update_grants:type_name -> rangefs.GrantUpdate
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_manager_state_proto_init() }
@@ -1820,7 +2035,7 @@ func file_manager_state_proto_init() {
 	}
 	file_group_proto_init()
 	file_manager_proto_init()
-	file_manager_state_proto_msgTypes[14].OneofWrappers = []any{
+	file_manager_state_proto_msgTypes[17].OneofWrappers = []any{
 		(*ManagerCommand_RegisterServer)(nil),
 		(*ManagerCommand_SetServerState)(nil),
 		(*ManagerCommand_PutManager)(nil),
@@ -1841,6 +2056,7 @@ func file_manager_state_proto_init() {
 		(*ManagerCommand_RaiseClusterVersion)(nil),
 		(*ManagerCommand_ResetPartition)(nil),
 		(*ManagerCommand_FinishRecovery)(nil),
+		(*ManagerCommand_UpdateGrants)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1848,7 +2064,7 @@ func file_manager_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_manager_state_proto_rawDesc), len(file_manager_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -407,8 +407,11 @@ type PartitionAssignment struct {
 	// The version of the assignment of a recovery whose link counts have not been checked yet, or zero. Until then the
 	// leader takes no mutation that removes a name. From cluster version 2.
 	UncheckedRecoveryVersion uint64 `protobuf:"varint,70,opt,name=unchecked_recovery_version,json=uncheckedRecoveryVersion,proto3" json:"unchecked_recovery_version,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// With inode_quota: this partition's share of it. The partition allocates an inode only while it has fewer, those of
+	// its intents included. From cluster version 3.
+	InodeGrant    *uint64 `protobuf:"varint,110,opt,name=inode_grant,json=inodeGrant,proto3,oneof" json:"inode_grant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionAssignment) Reset() {
@@ -525,6 +528,13 @@ func (x *PartitionAssignment) GetUncheckedRecoveryVersion() uint64 {
 	return 0
 }
 
+func (x *PartitionAssignment) GetInodeGrant() uint64 {
+	if x != nil && x.InodeGrant != nil {
+		return *x.InodeGrant
+	}
+	return 0
+}
+
 // PartitionReport describes the applied state of one replica.
 type PartitionReport struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -536,9 +546,15 @@ type PartitionReport struct {
 	// The allocation cursor.
 	NextInode uint64 `protobuf:"varint,6,opt,name=next_inode,json=nextInode,proto3" json:"next_inode,omitempty"`
 	// The requests that this replica has served since it was loaded.
-	RequestCount  uint64 `protobuf:"varint,7,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestCount uint64 `protobuf:"varint,7,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	// The next fields are set only if the assignment has an inode_grant.
+	InodeGrant uint64 `protobuf:"varint,110,opt,name=inode_grant,json=inodeGrant,proto3" json:"inode_grant,omitempty"`
+	// The inodes that intents have allocated.
+	PreparedInodeCount uint64 `protobuf:"varint,111,opt,name=prepared_inode_count,json=preparedInodeCount,proto3" json:"prepared_inode_count,omitempty"`
+	// The creations that this replica has applied or refused since it was loaded.
+	CreationAttemptCount uint64 `protobuf:"varint,112,opt,name=creation_attempt_count,json=creationAttemptCount,proto3" json:"creation_attempt_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PartitionReport) Reset() {
@@ -620,6 +636,27 @@ func (x *PartitionReport) GetRequestCount() uint64 {
 	return 0
 }
 
+func (x *PartitionReport) GetInodeGrant() uint64 {
+	if x != nil {
+		return x.InodeGrant
+	}
+	return 0
+}
+
+func (x *PartitionReport) GetPreparedInodeCount() uint64 {
+	if x != nil {
+		return x.PreparedInodeCount
+	}
+	return 0
+}
+
+func (x *PartitionReport) GetCreationAttemptCount() uint64 {
+	if x != nil {
+		return x.CreationAttemptCount
+	}
+	return 0
+}
+
 var File_route_proto protoreflect.FileDescriptor
 
 const file_route_proto_rawDesc = "" +
@@ -652,7 +689,7 @@ const file_route_proto_rawDesc = "" +
 	"\x11manager_addresses\x18\x14 \x03(\tR\x10managerAddresses\"c\n" +
 	"\x11PartitionIdentity\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12(\n" +
-	"\x10file_system_name\x18\x02 \x01(\tR\x0efileSystemName\"\xce\x03\n" +
+	"\x10file_system_name\x18\x02 \x01(\tR\x0efileSystemName\"\x84\x04\n" +
 	"\x13PartitionAssignment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12)\n" +
@@ -668,7 +705,10 @@ const file_route_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"inodeQuota\x12'\n" +
 	"\x0foverflow_factor\x18\v \x01(\x04R\x0eoverflowFactor\x12<\n" +
-	"\x1aunchecked_recovery_version\x18F \x01(\x04R\x18uncheckedRecoveryVersion\"\x96\x02\n" +
+	"\x1aunchecked_recovery_version\x18F \x01(\x04R\x18uncheckedRecoveryVersion\x12$\n" +
+	"\vinode_grant\x18n \x01(\x04H\x00R\n" +
+	"inodeGrant\x88\x01\x01B\x0e\n" +
+	"\f_inode_grant\"\x9f\x03\n" +
 	"\x0fPartitionReport\x12-\n" +
 	"\x12assignment_version\x18\x01 \x01(\x04R\x11assignmentVersion\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.rangefs.PartitionStateR\x05state\x12\x1f\n" +
@@ -679,7 +719,11 @@ const file_route_proto_rawDesc = "" +
 	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\x12\x1d\n" +
 	"\n" +
 	"next_inode\x18\x06 \x01(\x04R\tnextInode\x12#\n" +
-	"\rrequest_count\x18\a \x01(\x04R\frequestCount*~\n" +
+	"\rrequest_count\x18\a \x01(\x04R\frequestCount\x12\x1f\n" +
+	"\vinode_grant\x18n \x01(\x04R\n" +
+	"inodeGrant\x120\n" +
+	"\x14prepared_inode_count\x18o \x01(\x04R\x12preparedInodeCount\x124\n" +
+	"\x16creation_attempt_count\x18p \x01(\x04R\x14creationAttemptCount*~\n" +
 	"\x0ePartitionState\x12\x1c\n" +
 	"\x18PARTITION_STATE_CREATING\x10\x00\x12\x18\n" +
 	"\x14PARTITION_STATE_OPEN\x10\x01\x12\x1a\n" +
@@ -727,6 +771,7 @@ func file_route_proto_init() {
 		return
 	}
 	file_group_proto_init()
+	file_route_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

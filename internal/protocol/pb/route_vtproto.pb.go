@@ -135,6 +135,10 @@ func (m *PartitionAssignment) CloneVT() *PartitionAssignment {
 	r.InodeQuota = m.InodeQuota
 	r.OverflowFactor = m.OverflowFactor
 	r.UncheckedRecoveryVersion = m.UncheckedRecoveryVersion
+	if rhs := m.InodeGrant; rhs != nil {
+		tmpVal := *rhs
+		r.InodeGrant = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -158,6 +162,9 @@ func (m *PartitionReport) CloneVT() *PartitionReport {
 	r.SizeBytes = m.SizeBytes
 	r.NextInode = m.NextInode
 	r.RequestCount = m.RequestCount
+	r.InodeGrant = m.InodeGrant
+	r.PreparedInodeCount = m.PreparedInodeCount
+	r.CreationAttemptCount = m.CreationAttemptCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -366,6 +373,9 @@ func (this *PartitionAssignment) EqualVT(that *PartitionAssignment) bool {
 	if this.UncheckedRecoveryVersion != that.UncheckedRecoveryVersion {
 		return false
 	}
+	if p, q := this.InodeGrant, that.InodeGrant; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -401,6 +411,15 @@ func (this *PartitionReport) EqualVT(that *PartitionReport) bool {
 		return false
 	}
 	if this.RequestCount != that.RequestCount {
+		return false
+	}
+	if this.InodeGrant != that.InodeGrant {
+		return false
+	}
+	if this.PreparedInodeCount != that.PreparedInodeCount {
+		return false
+	}
+	if this.CreationAttemptCount != that.CreationAttemptCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -699,6 +718,13 @@ func (m *PartitionAssignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InodeGrant != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.InodeGrant))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.UncheckedRecoveryVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncheckedRecoveryVersion))
 		i--
@@ -798,6 +824,27 @@ func (m *PartitionReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CreationAttemptCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreationAttemptCount))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.PreparedInodeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreparedInodeCount))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.InodeGrant != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InodeGrant))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.RequestCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestCount))
@@ -986,6 +1033,9 @@ func (m *PartitionAssignment) SizeVT() (n int) {
 	if m.UncheckedRecoveryVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncheckedRecoveryVersion))
 	}
+	if m.InodeGrant != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.InodeGrant))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1016,6 +1066,15 @@ func (m *PartitionReport) SizeVT() (n int) {
 	}
 	if m.RequestCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestCount))
+	}
+	if m.InodeGrant != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InodeGrant))
+	}
+	if m.PreparedInodeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PreparedInodeCount))
+	}
+	if m.CreationAttemptCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CreationAttemptCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1941,6 +2000,26 @@ func (m *PartitionAssignment) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InodeGrant", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InodeGrant = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2129,6 +2208,63 @@ func (m *PartitionReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequestCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InodeGrant", wireType)
+			}
+			m.InodeGrant = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InodeGrant |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreparedInodeCount", wireType)
+			}
+			m.PreparedInodeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreparedInodeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 112:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreationAttemptCount", wireType)
+			}
+			m.CreationAttemptCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreationAttemptCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
