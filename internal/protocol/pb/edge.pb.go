@@ -397,6 +397,177 @@ func (x *EdgeRelease) GetFlushedRecoveryCount() uint64 {
 	return 0
 }
 
+// EdgeRevocation asks a holder to drop copies. The holder replies after a read barrier, also if nothing is to be dropped.
+type EdgeRevocation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only parent and name are read.
+	Records []*EdgeRecord `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// Keeps the copies that have been used recently.
+	KeepsUsed bool `protobuf:"varint,2,opt,name=keeps_used,json=keepsUsed,proto3" json:"keeps_used,omitempty"`
+	// Unless zero: drops every copy of the edges of this partition.
+	FlushedGrantor uint64 `protobuf:"varint,3,opt,name=flushed_grantor,json=flushedGrantor,proto3" json:"flushed_grantor,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *EdgeRevocation) Reset() {
+	*x = EdgeRevocation{}
+	mi := &file_edge_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EdgeRevocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EdgeRevocation) ProtoMessage() {}
+
+func (x *EdgeRevocation) ProtoReflect() protoreflect.Message {
+	mi := &file_edge_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EdgeRevocation.ProtoReflect.Descriptor instead.
+func (*EdgeRevocation) Descriptor() ([]byte, []int) {
+	return file_edge_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *EdgeRevocation) GetRecords() []*EdgeRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *EdgeRevocation) GetKeepsUsed() bool {
+	if x != nil {
+		return x.KeepsUsed
+	}
+	return false
+}
+
+func (x *EdgeRevocation) GetFlushedGrantor() uint64 {
+	if x != nil {
+		return x.FlushedGrantor
+	}
+	return 0
+}
+
+// EdgeRequest is a message between a holder and a grantor. It has one of its fields.
+type EdgeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Registration  *EdgeRegistration      `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
+	Revocation    *EdgeRevocation        `protobuf:"bytes,2,opt,name=revocation,proto3" json:"revocation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EdgeRequest) Reset() {
+	*x = EdgeRequest{}
+	mi := &file_edge_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EdgeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EdgeRequest) ProtoMessage() {}
+
+func (x *EdgeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_edge_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EdgeRequest.ProtoReflect.Descriptor instead.
+func (*EdgeRequest) Descriptor() ([]byte, []int) {
+	return file_edge_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *EdgeRequest) GetRegistration() *EdgeRegistration {
+	if x != nil {
+		return x.Registration
+	}
+	return nil
+}
+
+func (x *EdgeRequest) GetRevocation() *EdgeRevocation {
+	if x != nil {
+		return x.Revocation
+	}
+	return nil
+}
+
+type EdgeReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Parallel to EdgeRegistration.edges.
+	Grants []*EdgeGrant `protobuf:"bytes,1,rep,name=grants,proto3" json:"grants,omitempty"`
+	// With keeps_used: parallel to EdgeRevocation.records.
+	IsKept        []bool `protobuf:"varint,2,rep,packed,name=is_kept,json=isKept,proto3" json:"is_kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EdgeReply) Reset() {
+	*x = EdgeReply{}
+	mi := &file_edge_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EdgeReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EdgeReply) ProtoMessage() {}
+
+func (x *EdgeReply) ProtoReflect() protoreflect.Message {
+	mi := &file_edge_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EdgeReply.ProtoReflect.Descriptor instead.
+func (*EdgeReply) Descriptor() ([]byte, []int) {
+	return file_edge_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *EdgeReply) GetGrants() []*EdgeGrant {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+func (x *EdgeReply) GetIsKept() []bool {
+	if x != nil {
+		return x.IsKept
+	}
+	return nil
+}
+
 var File_edge_proto protoreflect.FileDescriptor
 
 const file_edge_proto_rawDesc = "" +
@@ -428,7 +599,20 @@ const file_edge_proto_rawDesc = "" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\"r\n" +
 	"\vEdgeRelease\x12-\n" +
 	"\arecords\x18\x01 \x03(\v2\x13.rangefs.EdgeRecordR\arecords\x124\n" +
-	"\x16flushed_recovery_count\x18\x02 \x01(\x04R\x14flushedRecoveryCount*\x97\x01\n" +
+	"\x16flushed_recovery_count\x18\x02 \x01(\x04R\x14flushedRecoveryCount\"\x87\x01\n" +
+	"\x0eEdgeRevocation\x12-\n" +
+	"\arecords\x18\x01 \x03(\v2\x13.rangefs.EdgeRecordR\arecords\x12\x1d\n" +
+	"\n" +
+	"keeps_used\x18\x02 \x01(\bR\tkeepsUsed\x12'\n" +
+	"\x0fflushed_grantor\x18\x03 \x01(\x04R\x0eflushedGrantor\"\x85\x01\n" +
+	"\vEdgeRequest\x12=\n" +
+	"\fregistration\x18\x01 \x01(\v2\x19.rangefs.EdgeRegistrationR\fregistration\x127\n" +
+	"\n" +
+	"revocation\x18\x02 \x01(\v2\x17.rangefs.EdgeRevocationR\n" +
+	"revocation\"P\n" +
+	"\tEdgeReply\x12*\n" +
+	"\x06grants\x18\x01 \x03(\v2\x12.rangefs.EdgeGrantR\x06grants\x12\x17\n" +
+	"\ais_kept\x18\x02 \x03(\bR\x06isKept*\x97\x01\n" +
 	"\vEdgeVerdict\x12\x1c\n" +
 	"\x18EDGE_VERDICT_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14EDGE_VERDICT_GRANTED\x10\x01\x12\x19\n" +
@@ -449,7 +633,7 @@ func file_edge_proto_rawDescGZIP() []byte {
 }
 
 var file_edge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_edge_proto_goTypes = []any{
 	(EdgeVerdict)(0),         // 0: rangefs.EdgeVerdict
 	(*Edge)(nil),             // 1: rangefs.Edge
@@ -457,16 +641,23 @@ var file_edge_proto_goTypes = []any{
 	(*EdgeGrant)(nil),        // 3: rangefs.EdgeGrant
 	(*EdgeRecord)(nil),       // 4: rangefs.EdgeRecord
 	(*EdgeRelease)(nil),      // 5: rangefs.EdgeRelease
+	(*EdgeRevocation)(nil),   // 6: rangefs.EdgeRevocation
+	(*EdgeRequest)(nil),      // 7: rangefs.EdgeRequest
+	(*EdgeReply)(nil),        // 8: rangefs.EdgeReply
 }
 var file_edge_proto_depIdxs = []int32{
 	1, // 0: rangefs.EdgeRegistration.edges:type_name -> rangefs.Edge
 	0, // 1: rangefs.EdgeGrant.verdict:type_name -> rangefs.EdgeVerdict
 	4, // 2: rangefs.EdgeRelease.records:type_name -> rangefs.EdgeRecord
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 3: rangefs.EdgeRevocation.records:type_name -> rangefs.EdgeRecord
+	2, // 4: rangefs.EdgeRequest.registration:type_name -> rangefs.EdgeRegistration
+	6, // 5: rangefs.EdgeRequest.revocation:type_name -> rangefs.EdgeRevocation
+	3, // 6: rangefs.EdgeReply.grants:type_name -> rangefs.EdgeGrant
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_edge_proto_init() }
@@ -480,7 +671,7 @@ func file_edge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edge_proto_rawDesc), len(file_edge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -50,6 +50,8 @@ const (
 	Status_STATUS_CONFLICT Status = 10
 	// Between partitions: the participant takes no new inode.
 	Status_STATUS_NOT_OPEN Status = 11
+	// Final for a read: Request.edges failed the check. A mutation gets the stored result ECANCELED instead.
+	Status_STATUS_PATH_REFUSED Status = 12
 )
 
 // Enum value maps for Status.
@@ -67,6 +69,7 @@ var (
 		9:  "STATUS_INDIRECT",
 		10: "STATUS_CONFLICT",
 		11: "STATUS_NOT_OPEN",
+		12: "STATUS_PATH_REFUSED",
 	}
 	Status_value = map[string]int32{
 		"STATUS_OK":              0,
@@ -81,6 +84,7 @@ var (
 		"STATUS_INDIRECT":        9,
 		"STATUS_CONFLICT":        10,
 		"STATUS_NOT_OPEN":        11,
+		"STATUS_PATH_REFUSED":    12,
 	}
 )
 
@@ -133,6 +137,11 @@ type Request struct {
 	SkipsSlowParticipant bool `protobuf:"varint,12,opt,name=skips_slow_participant,json=skipsSlowParticipant,proto3" json:"skips_slow_participant,omitempty"`
 	// With a NameCondition: the recovery_count of the response that showed its observed_index.
 	ObservedRecoveryCount uint64 `protobuf:"varint,13,opt,name=observed_recovery_count,json=observedRecoveryCount,proto3" json:"observed_recovery_count,omitempty"`
+	// With a read or a mutation: the edges that the client assumed to reach its inodes, encoded by package edge. The leader
+	// checks them, and the caller's search permission on their parents. Cluster version 3.
+	Edges []byte `protobuf:"bytes,14,opt,name=edges,proto3" json:"edges,omitempty"`
+	// With edges: asks for Response.edge_permissions.
+	RequestsEdgePermissions bool `protobuf:"varint,15,opt,name=requests_edge_permissions,json=requestsEdgePermissions,proto3" json:"requests_edge_permissions,omitempty"`
 	// For METHOD_TRANSACTION.
 	Transaction *TransactionRequest `protobuf:"bytes,9,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// For METHOD_FREEZE.
@@ -250,6 +259,20 @@ func (x *Request) GetObservedRecoveryCount() uint64 {
 	return 0
 }
 
+func (x *Request) GetEdges() []byte {
+	if x != nil {
+		return x.Edges
+	}
+	return nil
+}
+
+func (x *Request) GetRequestsEdgePermissions() bool {
+	if x != nil {
+		return x.RequestsEdgePermissions
+	}
+	return false
+}
+
 func (x *Request) GetTransaction() *TransactionRequest {
 	if x != nil {
 		return x.Transaction
@@ -305,11 +328,21 @@ type Response struct {
 	// The count of recoveries of the partition. Each can shorten the log, so only indexes with equal counts are comparable.
 	RecoveryCount uint64 `protobuf:"varint,22,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
 	// admin.HashAddresses of the managers' addresses that the server knows, or zero.
-	ManagersHash  uint32         `protobuf:"fixed32,23,opt,name=managers_hash,json=managersHash,proto3" json:"managers_hash,omitempty"`
-	Contents      *ContentsView  `protobuf:"bytes,24,opt,name=contents,proto3" json:"contents,omitempty"`
-	Garbage       *GarbageReport `protobuf:"bytes,25,opt,name=garbage,proto3" json:"garbage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ManagersHash uint32         `protobuf:"fixed32,23,opt,name=managers_hash,json=managersHash,proto3" json:"managers_hash,omitempty"`
+	Contents     *ContentsView  `protobuf:"bytes,24,opt,name=contents,proto3" json:"contents,omitempty"`
+	Garbage      *GarbageReport `protobuf:"bytes,25,opt,name=garbage,proto3" json:"garbage,omitempty"`
+	// This attempt has checked Request.edges. A server of cluster version 2 ignores them in a read.
+	EdgesChecked bool `protobuf:"varint,26,opt,name=edges_checked,json=edgesChecked,proto3" json:"edges_checked,omitempty"`
+	// Unless zero: one more than the index of the first edge that failed the check.
+	FailedEdge uint32 `protobuf:"varint,27,opt,name=failed_edge,json=failedEdge,proto3" json:"failed_edge,omitempty"`
+	// The mode, owner and group of the parent of each edge.
+	EdgePermissions []uint32 `protobuf:"varint,28,rep,packed,name=edge_permissions,json=edgePermissions,proto3" json:"edge_permissions,omitempty"`
+	// For a lookup, from cluster version 3 on: the inode of each resolved component, if the first is a directory or a
+	// symbolic link.
+	ResolvedInodes []uint64   `protobuf:"varint,29,rep,packed,name=resolved_inodes,json=resolvedInodes,proto3" json:"resolved_inodes,omitempty"`
+	EdgeReply      *EdgeReply `protobuf:"bytes,30,opt,name=edge_reply,json=edgeReply,proto3" json:"edge_reply,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -517,12 +550,48 @@ func (x *Response) GetGarbage() *GarbageReport {
 	return nil
 }
 
+func (x *Response) GetEdgesChecked() bool {
+	if x != nil {
+		return x.EdgesChecked
+	}
+	return false
+}
+
+func (x *Response) GetFailedEdge() uint32 {
+	if x != nil {
+		return x.FailedEdge
+	}
+	return 0
+}
+
+func (x *Response) GetEdgePermissions() []uint32 {
+	if x != nil {
+		return x.EdgePermissions
+	}
+	return nil
+}
+
+func (x *Response) GetResolvedInodes() []uint64 {
+	if x != nil {
+		return x.ResolvedInodes
+	}
+	return nil
+}
+
+func (x *Response) GetEdgeReply() *EdgeReply {
+	if x != nil {
+		return x.EdgeReply
+	}
+	return nil
+}
+
 var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
 	"\n" +
 	"\rrequest.proto\x12\arangefs\x1a\x0econtents.proto\x1a\tcut.proto\x1a\n" +
-	"dump.proto\x1a\vlease.proto\x1a\x0fnamespace.proto\x1a\x11transaction.proto\"\xea\x04\n" +
+	"dump.proto\x1a\n" +
+	"edge.proto\x1a\vlease.proto\x1a\x0fnamespace.proto\x1a\x11transaction.proto\"\xbc\x05\n" +
 	"\aRequest\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12#\n" +
@@ -535,11 +604,13 @@ const file_request_proto_rawDesc = "" +
 	"\bmutation\x18\b \x01(\v2\x11.rangefs.MutationR\bmutation\x12\x1c\n" +
 	"\tmutations\x18\v \x01(\fR\tmutations\x124\n" +
 	"\x16skips_slow_participant\x18\f \x01(\bR\x14skipsSlowParticipant\x126\n" +
-	"\x17observed_recovery_count\x18\r \x01(\x04R\x15observedRecoveryCount\x12=\n" +
+	"\x17observed_recovery_count\x18\r \x01(\x04R\x15observedRecoveryCount\x12\x14\n" +
+	"\x05edges\x18\x0e \x01(\fR\x05edges\x12:\n" +
+	"\x19requests_edge_permissions\x18\x0f \x01(\bR\x17requestsEdgePermissions\x12=\n" +
 	"\vtransaction\x18\t \x01(\v2\x1b.rangefs.TransactionRequestR\vtransaction\x12'\n" +
 	"\x06freeze\x18\n" +
 	" \x01(\v2\x0f.rangefs.FreezeR\x06freeze\x12&\n" +
-	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\xa2\a\n" +
+	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\xef\b\n" +
 	"\bResponse\x12'\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x0f.rangefs.StatusR\x06status\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12#\n" +
@@ -569,7 +640,14 @@ const file_request_proto_rawDesc = "" +
 	"\x0erecovery_count\x18\x16 \x01(\x04R\rrecoveryCount\x12#\n" +
 	"\rmanagers_hash\x18\x17 \x01(\aR\fmanagersHash\x121\n" +
 	"\bcontents\x18\x18 \x01(\v2\x15.rangefs.ContentsViewR\bcontents\x120\n" +
-	"\agarbage\x18\x19 \x01(\v2\x16.rangefs.GarbageReportR\agarbage*\x8e\x02\n" +
+	"\agarbage\x18\x19 \x01(\v2\x16.rangefs.GarbageReportR\agarbage\x12#\n" +
+	"\redges_checked\x18\x1a \x01(\bR\fedgesChecked\x12\x1f\n" +
+	"\vfailed_edge\x18\x1b \x01(\rR\n" +
+	"failedEdge\x12)\n" +
+	"\x10edge_permissions\x18\x1c \x03(\rR\x0fedgePermissions\x12'\n" +
+	"\x0fresolved_inodes\x18\x1d \x03(\x04R\x0eresolvedInodes\x121\n" +
+	"\n" +
+	"edge_reply\x18\x1e \x01(\v2\x12.rangefs.EdgeReplyR\tedgeReply*\xa7\x02\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x01\x12\x15\n" +
@@ -583,7 +661,8 @@ const file_request_proto_rawDesc = "" +
 	"\x0fSTATUS_INDIRECT\x10\t\x12\x13\n" +
 	"\x0fSTATUS_CONFLICT\x10\n" +
 	"\x12\x13\n" +
-	"\x0fSTATUS_NOT_OPEN\x10\vB?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
+	"\x0fSTATUS_NOT_OPEN\x10\v\x12\x17\n" +
+	"\x13STATUS_PATH_REFUSED\x10\fB?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
 
 var (
 	file_request_proto_rawDescOnce sync.Once
@@ -618,6 +697,7 @@ var file_request_proto_goTypes = []any{
 	(*Result)(nil),             // 15: rangefs.Result
 	(*ContentsView)(nil),       // 16: rangefs.ContentsView
 	(*GarbageReport)(nil),      // 17: rangefs.GarbageReport
+	(*EdgeReply)(nil),          // 18: rangefs.EdgeReply
 }
 var file_request_proto_depIdxs = []int32{
 	3,  // 0: rangefs.Request.credentials:type_name -> rangefs.Credentials
@@ -636,11 +716,12 @@ var file_request_proto_depIdxs = []int32{
 	15, // 13: rangefs.Response.results:type_name -> rangefs.Result
 	16, // 14: rangefs.Response.contents:type_name -> rangefs.ContentsView
 	17, // 15: rangefs.Response.garbage:type_name -> rangefs.GarbageReport
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	18, // 16: rangefs.Response.edge_reply:type_name -> rangefs.EdgeReply
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -651,6 +732,7 @@ func file_request_proto_init() {
 	file_contents_proto_init()
 	file_cut_proto_init()
 	file_dump_proto_init()
+	file_edge_proto_init()
 	file_lease_proto_init()
 	file_namespace_proto_init()
 	file_transaction_proto_init()

@@ -35,6 +35,7 @@ func (m *Request) CloneVT() *Request {
 	r.Mutation = m.Mutation.CloneVT()
 	r.SkipsSlowParticipant = m.SkipsSlowParticipant
 	r.ObservedRecoveryCount = m.ObservedRecoveryCount
+	r.RequestsEdgePermissions = m.RequestsEdgePermissions
 	r.Transaction = m.Transaction.CloneVT()
 	r.Freeze = m.Freeze.CloneVT()
 	r.Load = m.Load.CloneVT()
@@ -42,6 +43,11 @@ func (m *Request) CloneVT() *Request {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Mutations = tmpBytes
+	}
+	if rhs := m.Edges; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Edges = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -76,6 +82,9 @@ func (m *Response) CloneVT() *Response {
 	r.ManagersHash = m.ManagersHash
 	r.Contents = m.Contents.CloneVT()
 	r.Garbage = m.Garbage.CloneVT()
+	r.EdgesChecked = m.EdgesChecked
+	r.FailedEdge = m.FailedEdge
+	r.EdgeReply = m.EdgeReply.CloneVT()
 	if rhs := m.Attributes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -125,6 +134,16 @@ func (m *Response) CloneVT() *Response {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Deferred = tmpBytes
+	}
+	if rhs := m.EdgePermissions; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.EdgePermissions = tmpContainer
+	}
+	if rhs := m.ResolvedInodes; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ResolvedInodes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -180,6 +199,12 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.ObservedRecoveryCount != that.ObservedRecoveryCount {
+		return false
+	}
+	if string(this.Edges) != string(that.Edges) {
+		return false
+	}
+	if this.RequestsEdgePermissions != that.RequestsEdgePermissions {
 		return false
 	}
 	if !this.Load.EqualVT(that.Load) {
@@ -346,6 +371,33 @@ func (this *Response) EqualVT(that *Response) bool {
 	if !this.Garbage.EqualVT(that.Garbage) {
 		return false
 	}
+	if this.EdgesChecked != that.EdgesChecked {
+		return false
+	}
+	if this.FailedEdge != that.FailedEdge {
+		return false
+	}
+	if len(this.EdgePermissions) != len(that.EdgePermissions) {
+		return false
+	}
+	for i, vx := range this.EdgePermissions {
+		vy := that.EdgePermissions[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.ResolvedInodes) != len(that.ResolvedInodes) {
+		return false
+	}
+	for i, vx := range this.ResolvedInodes {
+		vy := that.ResolvedInodes[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if !this.EdgeReply.EqualVT(that.EdgeReply) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -397,6 +449,23 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.RequestsEdgePermissions {
+		i--
+		if m.RequestsEdgePermissions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
+	if len(m.Edges) > 0 {
+		i -= len(m.Edges)
+		copy(dAtA[i:], m.Edges)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Edges)))
+		i--
+		dAtA[i] = 0x72
 	}
 	if m.ObservedRecoveryCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObservedRecoveryCount))
@@ -537,6 +606,81 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EdgeReply != nil {
+		size, err := m.EdgeReply.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
+	if len(m.ResolvedInodes) > 0 {
+		var pksize2 int
+		for _, num := range m.ResolvedInodes {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.ResolvedInodes {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xea
+	}
+	if len(m.EdgePermissions) > 0 {
+		var pksize4 int
+		for _, num := range m.EdgePermissions {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num := range m.EdgePermissions {
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe2
+	}
+	if m.FailedEdge != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedEdge))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.EdgesChecked {
+		i--
+		if m.EdgesChecked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Garbage != nil {
 		size, err := m.Garbage.MarshalToSizedBufferVT(dAtA[:i])
@@ -804,6 +948,13 @@ func (m *Request) SizeVT() (n int) {
 	if m.ObservedRecoveryCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ObservedRecoveryCount))
 	}
+	l = len(m.Edges)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RequestsEdgePermissions {
+		n += 2
+	}
 	if m.Load != nil {
 		l = m.Load.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -914,6 +1065,30 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.Garbage != nil {
 		l = m.Garbage.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EdgesChecked {
+		n += 3
+	}
+	if m.FailedEdge != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailedEdge))
+	}
+	if len(m.EdgePermissions) > 0 {
+		l = 0
+		for _, e := range m.EdgePermissions {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.ResolvedInodes) > 0 {
+		l = 0
+		for _, e := range m.ResolvedInodes {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.EdgeReply != nil {
+		l = m.EdgeReply.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1323,6 +1498,60 @@ func (m *Request) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Edges", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Edges = append(m.Edges[:0], dAtA[iNdEx:postIndex]...)
+			if m.Edges == nil {
+				m.Edges = []byte{}
+			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsEdgePermissions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequestsEdgePermissions = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)
@@ -2079,6 +2308,233 @@ func (m *Response) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Garbage = &GarbageReport{}
 			}
 			if err := m.Garbage.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EdgesChecked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EdgesChecked = bool(v != 0)
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedEdge", wireType)
+			}
+			m.FailedEdge = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailedEdge |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 28:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.EdgePermissions = append(m.EdgePermissions, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.EdgePermissions) == 0 {
+					m.EdgePermissions = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.EdgePermissions = append(m.EdgePermissions, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field EdgePermissions", wireType)
+			}
+		case 29:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.ResolvedInodes = append(m.ResolvedInodes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.ResolvedInodes) == 0 {
+					m.ResolvedInodes = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.ResolvedInodes = append(m.ResolvedInodes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedInodes", wireType)
+			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EdgeReply", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.EdgeReply == nil {
+				m.EdgeReply = &EdgeReply{}
+			}
+			if err := m.EdgeReply.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -524,7 +524,7 @@ func (x *Participant) GetIntentIndex() uint64 {
 	return 0
 }
 
-// TransactionRequest is a message between partitions. It has one of prepare, resolve, query, fetch and fetches.
+// TransactionRequest is a message between partitions. It has one of prepare, resolve, query, fetch, fetches and edges.
 type TransactionRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Prepare *Prepare               `protobuf:"bytes,1,opt,name=prepare,proto3" json:"prepare,omitempty"`
@@ -543,7 +543,9 @@ type TransactionRequest struct {
 	// If they change leasable data, the status is STATUS_CONFLICT.
 	IsBatch bool `protobuf:"varint,7,opt,name=is_batch,json=isBatch,proto3" json:"is_batch,omitempty"`
 	// With prepare: the mutation has repairs_surplus_name, so it does not wait for the check after a recovery.
-	IsRepair      bool `protobuf:"varint,8,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
+	IsRepair bool `protobuf:"varint,8,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
+	// Returns edge_reply. Cluster version 3.
+	Edges         *EdgeRequest `protobuf:"bytes,9,opt,name=edges,proto3" json:"edges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -632,6 +634,13 @@ func (x *TransactionRequest) GetIsRepair() bool {
 		return x.IsRepair
 	}
 	return false
+}
+
+func (x *TransactionRequest) GetEdges() *EdgeRequest {
+	if x != nil {
+		return x.Edges
+	}
+	return nil
 }
 
 // Fetched is an inode or a dentry that a coordinator has read.
@@ -1059,7 +1068,8 @@ var File_transaction_proto protoreflect.FileDescriptor
 
 const file_transaction_proto_rawDesc = "" +
 	"\n" +
-	"\x11transaction.proto\x12\arangefs\x1a\x0econtents.proto\x1a\vlease.proto\"\xb6\x03\n" +
+	"\x11transaction.proto\x12\arangefs\x1a\x0econtents.proto\x1a\n" +
+	"edge.proto\x1a\vlease.proto\"\xb6\x03\n" +
 	"\x04Step\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.rangefs.StepKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1096,7 +1106,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\x16committed_intent_index\x18\x02 \x01(\x04R\x14committedIntentIndex\"S\n" +
 	"\vParticipant\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12!\n" +
-	"\fintent_index\x18\x02 \x01(\x04R\vintentIndex\"\xe3\x02\n" +
+	"\fintent_index\x18\x02 \x01(\x04R\vintentIndex\"\x8f\x03\n" +
 	"\x12TransactionRequest\x12*\n" +
 	"\aprepare\x18\x01 \x01(\v2\x10.rangefs.PrepareR\aprepare\x12*\n" +
 	"\aresolve\x18\x02 \x01(\v2\x10.rangefs.ResolveR\aresolve\x12,\n" +
@@ -1105,7 +1115,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\afetches\x18\x05 \x03(\v2\x11.rangefs.LeaseKeyR\afetches\x129\n" +
 	"\x0fearlier_resolve\x18\x06 \x01(\v2\x10.rangefs.ResolveR\x0eearlierResolve\x12\x19\n" +
 	"\bis_batch\x18\a \x01(\bR\aisBatch\x12\x1b\n" +
-	"\tis_repair\x18\b \x01(\bR\bisRepair\"\x9b\x01\n" +
+	"\tis_repair\x18\b \x01(\bR\bisRepair\x12*\n" +
+	"\x05edges\x18\t \x01(\v2\x14.rangefs.EdgeRequestR\x05edges\"\x9b\x01\n" +
 	"\aFetched\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\fR\n" +
@@ -1188,7 +1199,8 @@ var file_transaction_proto_goTypes = []any{
 	(*Revoked)(nil),            // 12: rangefs.Revoked
 	(*ExtentChange)(nil),       // 13: rangefs.ExtentChange
 	(*LeaseKey)(nil),           // 14: rangefs.LeaseKey
-	(*ContentsView)(nil),       // 15: rangefs.ContentsView
+	(*EdgeRequest)(nil),        // 15: rangefs.EdgeRequest
+	(*ContentsView)(nil),       // 16: rangefs.ContentsView
 }
 var file_transaction_proto_depIdxs = []int32{
 	0,  // 0: rangefs.Step.kind:type_name -> rangefs.StepKind
@@ -1202,20 +1214,21 @@ var file_transaction_proto_depIdxs = []int32{
 	14, // 8: rangefs.TransactionRequest.fetch:type_name -> rangefs.LeaseKey
 	14, // 9: rangefs.TransactionRequest.fetches:type_name -> rangefs.LeaseKey
 	4,  // 10: rangefs.TransactionRequest.earlier_resolve:type_name -> rangefs.Resolve
-	15, // 11: rangefs.Result.contents:type_name -> rangefs.ContentsView
-	2,  // 12: rangefs.Decision.id:type_name -> rangefs.TransactionID
-	1,  // 13: rangefs.Decision.steps:type_name -> rangefs.Step
-	5,  // 14: rangefs.Decision.participants:type_name -> rangefs.Participant
-	9,  // 15: rangefs.Decision.result:type_name -> rangefs.Result
-	11, // 16: rangefs.Decision.batched_results:type_name -> rangefs.BatchedResult
-	8,  // 17: rangefs.BatchedResult.session:type_name -> rangefs.Session
-	9,  // 18: rangefs.BatchedResult.result:type_name -> rangefs.Result
-	14, // 19: rangefs.Revoked.keys:type_name -> rangefs.LeaseKey
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	15, // 11: rangefs.TransactionRequest.edges:type_name -> rangefs.EdgeRequest
+	16, // 12: rangefs.Result.contents:type_name -> rangefs.ContentsView
+	2,  // 13: rangefs.Decision.id:type_name -> rangefs.TransactionID
+	1,  // 14: rangefs.Decision.steps:type_name -> rangefs.Step
+	5,  // 15: rangefs.Decision.participants:type_name -> rangefs.Participant
+	9,  // 16: rangefs.Decision.result:type_name -> rangefs.Result
+	11, // 17: rangefs.Decision.batched_results:type_name -> rangefs.BatchedResult
+	8,  // 18: rangefs.BatchedResult.session:type_name -> rangefs.Session
+	9,  // 19: rangefs.BatchedResult.result:type_name -> rangefs.Result
+	14, // 20: rangefs.Revoked.keys:type_name -> rangefs.LeaseKey
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_transaction_proto_init() }
@@ -1224,6 +1237,7 @@ func file_transaction_proto_init() {
 		return
 	}
 	file_contents_proto_init()
+	file_edge_proto_init()
 	file_lease_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -161,6 +161,7 @@ func (m *TransactionRequest) CloneVT() *TransactionRequest {
 	r.EarlierResolve = m.EarlierResolve.CloneVT()
 	r.IsBatch = m.IsBatch
 	r.IsRepair = m.IsRepair
+	r.Edges = m.Edges.CloneVT()
 	if rhs := m.Fetches; rhs != nil {
 		tmpContainer := make([]*LeaseKey, len(rhs))
 		for k, v := range rhs {
@@ -548,6 +549,9 @@ func (this *TransactionRequest) EqualVT(that *TransactionRequest) bool {
 		return false
 	}
 	if this.IsRepair != that.IsRepair {
+		return false
+	}
+	if !this.Edges.EqualVT(that.Edges) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1173,6 +1177,16 @@ func (m *TransactionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Edges != nil {
+		size, err := m.Edges.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.IsRepair {
 		i--
@@ -1829,6 +1843,10 @@ func (m *TransactionRequest) SizeVT() (n int) {
 	}
 	if m.IsRepair {
 		n += 2
+	}
+	if m.Edges != nil {
+		l = m.Edges.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3198,6 +3216,42 @@ func (m *TransactionRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsRepair = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Edges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Edges == nil {
+				m.Edges = &EdgeRequest{}
+			}
+			if err := m.Edges.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
