@@ -29,7 +29,7 @@ func isCancelled(response *pb.Response) bool {
 
 // handleCancellation turns the result of a cancelled sequence into a refusal, and makes the next attempt take a new sequence.
 func (o *operation) handleCancellation(x *exchange) {
-	if isCancelled(&x.response) {
+	if isCancelled(&x.response) && x.mutation.Kind != pb.MutationKind_MUTATION_KIND_CANCEL {
 		x.response.Status, x.mayApply = pb.Status_STATUS_RETRY, false
 		o.endMutation(x)
 	}

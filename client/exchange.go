@@ -123,7 +123,7 @@ func toNanoseconds(instant time.Time) int64 {
 
 // decodeEntry returns the inode of the response, or number if the response names none.
 func (x *exchange) decodeEntry(number uint64) (DirEntry, error) {
-	entry := DirEntry{Inode: x.response.Inode, HasAttributes: len(x.response.Attributes) > 0}
+	entry := DirEntry{Inode: x.response.Inode, HasAttributes: len(x.response.Attributes) > 0, Contents: decodeContentsView(x.response.Contents)}
 	if entry.Inode == 0 {
 		entry.Inode = number
 	}

@@ -19,6 +19,7 @@ type FileSystem struct {
 	credentials pb.Credentials
 	// protectedInodes is set by WithProtectedInodes.
 	protectedInodes []uint64
+	options         requestOptions
 }
 
 // fileSystemState is shared by all handles that one client has on a file system.
@@ -65,7 +66,7 @@ func (f *FileSystem) Credentials() Credentials {
 // else with f, and costs one small allocation.
 func (f *FileSystem) WithCredentials(credentials Credentials) *FileSystem {
 	other := newFileSystem(f.state, credentials)
-	other.protectedInodes = f.protectedInodes
+	other.protectedInodes, other.options = f.protectedInodes, f.options
 	return other
 }
 
@@ -94,8 +95,9 @@ type operation struct {
 	*fileSystemState
 	ctx         context.Context
 	credentials *pb.Credentials
-	// protectedInodes is that of the FileSystem.
+	// protectedInodes and options are those of the FileSystem.
 	protectedInodes []uint64
+	options         requestOptions
 	// symlinkCount counts the symbolic links followed in the current path.
 	symlinkCount int
 	bypassCache  bool
@@ -128,5 +130,5 @@ func (o *operation) getSilenceTimeout() time.Duration {
 }
 
 func (f *FileSystem) newOperation(ctx context.Context) operation {
-	return operation{fileSystemState: f.state, ctx: ctx, credentials: &f.credentials, protectedInodes: f.protectedInodes}
+	return operation{fileSystemState: f.state, ctx: ctx, credentials: &f.credentials, protectedInodes: f.protectedInodes, options: f.options}
 }

@@ -90,6 +90,7 @@ func (o *operation) send(x *exchange, isQueued bool) error {
 	}
 	x.entry, x.leader = entry, c.caller.GetLeader(entry)
 	x.request.FileSystemId, x.request.RouteVersion, x.request.Credentials = o.id, routeVersion, o.credentials
+	o.options.applyTo(x)
 	x.request.SkipsSlowParticipant = o.hasAbandonedDeferred
 	observed := x.conditionIndexes[entry.PartitionId]
 	x.condition.ObservedIndex, x.request.ObservedRecoveryCount = observed.index, observed.recoveryCount

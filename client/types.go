@@ -29,7 +29,9 @@ type Credentials struct {
 type FileInfo struct {
 	Inode      uint64
 	Attributes Attributes
-	name       string
+	// Contents is nil unless the call has asked for it; see [FileSystem.WithContents] and [FieldExtents].
+	Contents *ContentsView
+	name     string
 }
 
 // Name returns the last component of the path that was used to reach the inode.
@@ -56,7 +58,9 @@ type DirEntry struct {
 	// Attributes holds only the type bits of Mode unless HasAttributes is set.
 	Attributes    Attributes
 	HasAttributes bool
-	name          string
+	// Contents is that of [FileInfo]. A listing never sets it.
+	Contents *ContentsView
+	name     string
 }
 
 // Name returns the name of the entry.
@@ -78,7 +82,7 @@ func (e DirEntry) Info() (fs.FileInfo, error) {
 }
 
 func (e DirEntry) getFileInfo() FileInfo {
-	return FileInfo{Inode: e.Inode, Attributes: e.Attributes, name: e.name}
+	return FileInfo{Inode: e.Inode, Attributes: e.Attributes, Contents: e.Contents, name: e.name}
 }
 
 // Field is a set of the fields of an [AttributeChange].
