@@ -502,8 +502,12 @@ type ContentsControl struct {
 	Acknowledged []*ObjectReference `protobuf:"bytes,5,rep,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	// Makes all removed inodes expire now. Their objects enter the queue shortly afterwards.
 	ExpireRemovedInodes bool `protobuf:"varint,6,opt,name=expire_removed_inodes,json=expireRemovedInodes,proto3" json:"expire_removed_inodes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Starts a new ContentsState.history_id, as a recovery does.
+	StartHistory bool `protobuf:"varint,7,opt,name=start_history,json=startHistory,proto3" json:"start_history,omitempty"`
+	// Clears ContentsState.may_have_lost_contents if this is the history_id.
+	SweptHistoryId uint64 `protobuf:"fixed64,8,opt,name=swept_history_id,json=sweptHistoryId,proto3" json:"swept_history_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ContentsControl) Reset() {
@@ -578,6 +582,20 @@ func (x *ContentsControl) GetExpireRemovedInodes() bool {
 	return false
 }
 
+func (x *ContentsControl) GetStartHistory() bool {
+	if x != nil {
+		return x.StartHistory
+	}
+	return false
+}
+
+func (x *ContentsControl) GetSweptHistoryId() uint64 {
+	if x != nil {
+		return x.SweptHistoryId
+	}
+	return 0
+}
+
 // ContentsState is what a partition stores about the objects of all its files.
 type ContentsState struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -587,9 +605,14 @@ type ContentsState struct {
 	// Sorted. While there is one, READ_KIND_CHECK_REFERENCES fails with EBUSY.
 	Holds [][]byte `protobuf:"bytes,3,rep,name=holds,proto3" json:"holds,omitempty"`
 	// Counts the session epochs in which the partition had removed inodes.
-	RemovalEpoch  uint64 `protobuf:"varint,4,opt,name=removal_epoch,json=removalEpoch,proto3" json:"removal_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RemovalEpoch uint64 `protobuf:"varint,4,opt,name=removal_epoch,json=removalEpoch,proto3" json:"removal_epoch,omitempty"`
+	// Zero at first. A recovery, a load and ContentsControl.start_history replace it and upload_epoch by random values, and
+	// set may_have_lost_contents. Collectors discard the lists of objects that they made under another value.
+	HistoryId uint64 `protobuf:"fixed64,5,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// The storage may have objects that only the metadata of another history names.
+	MayHaveLostContents bool `protobuf:"varint,6,opt,name=may_have_lost_contents,json=mayHaveLostContents,proto3" json:"may_have_lost_contents,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ContentsState) Reset() {
@@ -648,6 +671,20 @@ func (x *ContentsState) GetRemovalEpoch() uint64 {
 		return x.RemovalEpoch
 	}
 	return 0
+}
+
+func (x *ContentsState) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *ContentsState) GetMayHaveLostContents() bool {
+	if x != nil {
+		return x.MayHaveLostContents
+	}
+	return false
 }
 
 // GarbageReport is the result of READ_KIND_LIST_GARBAGE and READ_KIND_CHECK_REFERENCES.
@@ -833,20 +870,25 @@ const file_contents_proto_rawDesc = "" +
 	"\aextents\x18\t \x03(\v2\x0f.rangefs.ExtentR\aextents\"D\n" +
 	"\x0fObjectReference\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x1b\n" +
-	"\tobject_id\x18\x02 \x01(\x06R\bobjectId\"\x8d\x02\n" +
+	"\tobject_id\x18\x02 \x01(\x06R\bobjectId\"\xdc\x02\n" +
 	"\x0fContentsControl\x12\x18\n" +
 	"\aupgrade\x18\x01 \x01(\bR\aupgrade\x120\n" +
 	"\x14replace_upload_epoch\x18\x02 \x01(\bR\x12replaceUploadEpoch\x12\x19\n" +
 	"\badd_hold\x18\x03 \x01(\fR\aaddHold\x12!\n" +
 	"\frelease_hold\x18\x04 \x01(\fR\vreleaseHold\x12<\n" +
 	"\facknowledged\x18\x05 \x03(\v2\x18.rangefs.ObjectReferenceR\facknowledged\x122\n" +
-	"\x15expire_removed_inodes\x18\x06 \x01(\bR\x13expireRemovedInodes\"\x8e\x01\n" +
+	"\x15expire_removed_inodes\x18\x06 \x01(\bR\x13expireRemovedInodes\x12#\n" +
+	"\rstart_history\x18\a \x01(\bR\fstartHistory\x12(\n" +
+	"\x10swept_history_id\x18\b \x01(\x06R\x0esweptHistoryId\"\xe2\x01\n" +
 	"\rContentsState\x12!\n" +
 	"\fupload_epoch\x18\x01 \x01(\x06R\vuploadEpoch\x12\x1f\n" +
 	"\vis_upgraded\x18\x02 \x01(\bR\n" +
 	"isUpgraded\x12\x14\n" +
 	"\x05holds\x18\x03 \x03(\fR\x05holds\x12#\n" +
-	"\rremoval_epoch\x18\x04 \x01(\x04R\fremovalEpoch\"\x97\x02\n" +
+	"\rremoval_epoch\x18\x04 \x01(\x04R\fremovalEpoch\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x05 \x01(\x06R\thistoryId\x123\n" +
+	"\x16may_have_lost_contents\x18\x06 \x01(\bR\x13mayHaveLostContents\"\x97\x02\n" +
 	"\rGarbageReport\x122\n" +
 	"\aobjects\x18\x01 \x03(\v2\x18.rangefs.ObjectReferenceR\aobjects\x12,\n" +
 	"\x05state\x18\x02 \x01(\v2\x16.rangefs.ContentsStateR\x05state\x12.\n" +

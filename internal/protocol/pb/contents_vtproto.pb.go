@@ -136,6 +136,8 @@ func (m *ContentsControl) CloneVT() *ContentsControl {
 	r.Upgrade = m.Upgrade
 	r.ReplaceUploadEpoch = m.ReplaceUploadEpoch
 	r.ExpireRemovedInodes = m.ExpireRemovedInodes
+	r.StartHistory = m.StartHistory
+	r.SweptHistoryId = m.SweptHistoryId
 	if rhs := m.AddHold; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -172,6 +174,8 @@ func (m *ContentsState) CloneVT() *ContentsState {
 	r.UploadEpoch = m.UploadEpoch
 	r.IsUpgraded = m.IsUpgraded
 	r.RemovalEpoch = m.RemovalEpoch
+	r.HistoryId = m.HistoryId
+	r.MayHaveLostContents = m.MayHaveLostContents
 	if rhs := m.Holds; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -452,6 +456,12 @@ func (this *ContentsControl) EqualVT(that *ContentsControl) bool {
 	if this.ExpireRemovedInodes != that.ExpireRemovedInodes {
 		return false
 	}
+	if this.StartHistory != that.StartHistory {
+		return false
+	}
+	if this.SweptHistoryId != that.SweptHistoryId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -484,6 +494,12 @@ func (this *ContentsState) EqualVT(that *ContentsState) bool {
 		}
 	}
 	if this.RemovalEpoch != that.RemovalEpoch {
+		return false
+	}
+	if this.HistoryId != that.HistoryId {
+		return false
+	}
+	if this.MayHaveLostContents != that.MayHaveLostContents {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -876,6 +892,22 @@ func (m *ContentsControl) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SweptHistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SweptHistoryId))
+		i--
+		dAtA[i] = 0x41
+	}
+	if m.StartHistory {
+		i--
+		if m.StartHistory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.ExpireRemovedInodes {
 		i--
 		if m.ExpireRemovedInodes {
@@ -964,6 +996,22 @@ func (m *ContentsState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayHaveLostContents {
+		i--
+		if m.MayHaveLostContents {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.HistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x29
 	}
 	if m.RemovalEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalEpoch))
@@ -1270,6 +1318,12 @@ func (m *ContentsControl) SizeVT() (n int) {
 	if m.ExpireRemovedInodes {
 		n += 2
 	}
+	if m.StartHistory {
+		n += 2
+	}
+	if m.SweptHistoryId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1294,6 +1348,12 @@ func (m *ContentsState) SizeVT() (n int) {
 	}
 	if m.RemovalEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemovalEpoch))
+	}
+	if m.HistoryId != 0 {
+		n += 9
+	}
+	if m.MayHaveLostContents {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2187,6 +2247,36 @@ func (m *ContentsControl) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.ExpireRemovedInodes = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartHistory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StartHistory = bool(v != 0)
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SweptHistoryId", wireType)
+			}
+			m.SweptHistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SweptHistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2327,6 +2417,36 @@ func (m *ContentsState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveLostContents", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayHaveLostContents = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

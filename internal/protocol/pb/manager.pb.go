@@ -518,9 +518,12 @@ type FileSystemSettings struct {
 	RootUid uint32 `protobuf:"varint,5,opt,name=root_uid,json=rootUid,proto3" json:"root_uid,omitempty"`
 	RootGid uint32 `protobuf:"varint,6,opt,name=root_gid,json=rootGid,proto3" json:"root_gid,omitempty"`
 	// The inode count at which creates fail with EDQUOT. Zero for none; in a set, absent keeps the current value.
-	InodeQuota    *uint64 `protobuf:"varint,7,opt,name=inode_quota,json=inodeQuota,proto3,oneof" json:"inode_quota,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	InodeQuota *uint64 `protobuf:"varint,7,opt,name=inode_quota,json=inodeQuota,proto3,oneof" json:"inode_quota,omitempty"`
+	// How long collectors keep an unreferenced object. Absent for the default; in a set, absent keeps the current value.
+	// Cluster version 3.
+	ContentsRetentionSeconds *uint64 `protobuf:"varint,20,opt,name=contents_retention_seconds,json=contentsRetentionSeconds,proto3,oneof" json:"contents_retention_seconds,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *FileSystemSettings) Reset() {
@@ -598,6 +601,13 @@ func (x *FileSystemSettings) GetRootGid() uint32 {
 func (x *FileSystemSettings) GetInodeQuota() uint64 {
 	if x != nil && x.InodeQuota != nil {
 		return *x.InodeQuota
+	}
+	return 0
+}
+
+func (x *FileSystemSettings) GetContentsRetentionSeconds() uint64 {
+	if x != nil && x.ContentsRetentionSeconds != nil {
+		return *x.ContentsRetentionSeconds
 	}
 	return 0
 }
@@ -2136,7 +2146,7 @@ const file_manager_proto_rawDesc = "" +
 	"\x0eleader_address\x18\x03 \x01(\tR\rleaderAddress\x12\x16\n" +
 	"\x06result\x18\x04 \x01(\fR\x06result\"(\n" +
 	"\vPageRequest\x12\x19\n" +
-	"\bfirst_id\x18\x01 \x01(\x04R\afirstId\"\x9c\x02\n" +
+	"\bfirst_id\x18\x01 \x01(\x04R\afirstId\"\xfe\x02\n" +
 	"\x12FileSystemSettings\x12)\n" +
 	"\x10threshold_inodes\x18\x01 \x01(\x04R\x0fthresholdInodes\x12'\n" +
 	"\x0fthreshold_bytes\x18\x02 \x01(\x04R\x0ethresholdBytes\x12\x1d\n" +
@@ -2146,8 +2156,10 @@ const file_manager_proto_rawDesc = "" +
 	"\broot_uid\x18\x05 \x01(\rR\arootUid\x12\x19\n" +
 	"\broot_gid\x18\x06 \x01(\rR\arootGid\x12$\n" +
 	"\vinode_quota\x18\a \x01(\x04H\x00R\n" +
-	"inodeQuota\x88\x01\x01B\x0e\n" +
-	"\f_inode_quota\"\xd4\x01\n" +
+	"inodeQuota\x88\x01\x01\x12A\n" +
+	"\x1acontents_retention_seconds\x18\x14 \x01(\x04H\x01R\x18contentsRetentionSeconds\x88\x01\x01B\x0e\n" +
+	"\f_inode_quotaB\x1d\n" +
+	"\x1b_contents_retention_seconds\"\xd4\x01\n" +
 	"\x11FileSystemRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1b.rangefs.FileSystemSettingsR\bsettings\x122\n" +

@@ -77,6 +77,10 @@ func (m *FileSystemSettings) CloneVT() *FileSystemSettings {
 		tmpVal := *rhs
 		r.InodeQuota = &tmpVal
 	}
+	if rhs := m.ContentsRetentionSeconds; rhs != nil {
+		tmpVal := *rhs
+		r.ContentsRetentionSeconds = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -602,6 +606,9 @@ func (this *FileSystemSettings) EqualVT(that *FileSystemSettings) bool {
 		return false
 	}
 	if p, q := this.InodeQuota, that.InodeQuota; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.ContentsRetentionSeconds, that.ContentsRetentionSeconds; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1450,6 +1457,13 @@ func (m *FileSystemSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ContentsRetentionSeconds != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ContentsRetentionSeconds))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.InodeQuota != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.InodeQuota))
@@ -2893,6 +2907,9 @@ func (m *FileSystemSettings) SizeVT() (n int) {
 	if m.InodeQuota != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.InodeQuota))
 	}
+	if m.ContentsRetentionSeconds != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ContentsRetentionSeconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3864,6 +3881,26 @@ func (m *FileSystemSettings) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.InodeQuota = &v
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContentsRetentionSeconds", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ContentsRetentionSeconds = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
