@@ -29,11 +29,13 @@ func (t *Tables) editContentsState() *pb.ContentsState {
 	return t.contents
 }
 
-// ReplaceUploadEpoch makes every object that was created earlier, and is not committed yet, impossible to commit.
-func (t *Tables) ReplaceUploadEpoch(random uint64) {
+// StartHistory records that the tables may lack changes whose objects are on the storage, a replacement of the upload
+// epoch among them.
+func (t *Tables) StartHistory(random uint64) {
 	if t.contents != nil {
 		state := t.editContentsState()
 		state.UploadEpoch = DeriveRandom(random, state.UploadEpoch)
+		state.HistoryId, state.MayHaveLostContents = DeriveRandom(random, state.UploadEpoch, state.HistoryId), true
 	}
 }
 
@@ -58,7 +60,11 @@ func (t *Tables) ControlContents(operation Operation) syscall.Errno {
 	state.Holds = slices.DeleteFunc(state.Holds, func(hold []byte) bool { return bytes.Equal(hold, control.ReleaseHold) })
 	state.IsUpgraded = state.IsUpgraded || control.Upgrade
 	if control.ReplaceUploadEpoch {
-		t.ReplaceUploadEpoch(operation.Random)
+		state.UploadEpoch = DeriveRandom(operation.Random, state.UploadEpoch)
+	}
+	state.MayHaveLostContents = state.MayHaveLostContents && control.SweptHistoryId != state.HistoryId
+	if control.StartHistory {
+		t.StartHistory(operation.Random)
 	}
 	if control.ExpireRemovedInodes {
 		t.ExpireRemovedInodes()

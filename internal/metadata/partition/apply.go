@@ -106,7 +106,7 @@ func (a *Applier) Apply(p *Partition, entry Entry, encoded []byte) (outcome Outc
 	case pb.CommandKind_COMMAND_KIND_ASSIGNMENT:
 		p.applyAssignment(entry, command)
 	case pb.CommandKind_COMMAND_KIND_LOAD:
-		outcome = p.applyLoad(command.Load)
+		outcome = p.applyLoad(command.Load, getRandom(entry, command))
 	case pb.CommandKind_COMMAND_KIND_REGISTER_EDGES:
 		outcome = p.applyRegistration(entry, command)
 	case pb.CommandKind_COMMAND_KIND_RELEASE_EDGES:

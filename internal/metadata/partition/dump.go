@@ -40,7 +40,7 @@ func (s *Snapshot) Export(committed []*pb.Resolve) iter.Seq[*pb.DumpChunk] {
 
 // applyLoad stores a chunk of a dump. The summary ends the load, so a delayed duplicate of a chunk cannot
 // overwrite a later mutation.
-func (p *Partition) applyLoad(chunk *pb.DumpChunk) Outcome {
+func (p *Partition) applyLoad(chunk *pb.DumpChunk, random uint64) Outcome {
 	if p.assignment == nil {
 		return Outcome{Disposition: NoRange}
 	}
@@ -60,6 +60,7 @@ func (p *Partition) applyLoad(chunk *pb.DumpChunk) Outcome {
 			return Outcome{Disposition: Malformed}
 		}
 		p.nextInode, p.isLoading = max(p.nextInode, summary.NextInode), false
+		p.tables.StartHistory(random)
 	}
 	return Outcome{}
 }

@@ -151,8 +151,8 @@ func (p *Partition) applyAssignment(entry Entry, command *pb.PartitionCommand) {
 	p.assignment = assignment.CloneVT()
 	p.assignment.AllocationLimit = min(max(assignment.AllocationLimit, current.GetAllocationLimit()), inode.MaxNumber)
 	if assignment.UncheckedRecoveryVersion > current.GetUncheckedRecoveryVersion() {
-		p.withheldAges = nil                                   // The lost log may have released the keys.
-		p.tables.ReplaceUploadEpoch(getRandom(entry, command)) // It may also have replaced the epoch for a sweep.
+		p.withheldAges = nil // The lost log may have released the keys.
+		p.tables.StartHistory(getRandom(entry, command))
 	}
 	// The survivor of a recovery never receives the rest of a load, and its inodes may lack their values.
 	isLoadLost := p.isLoading && assignment.UncheckedRecoveryVersion != 0

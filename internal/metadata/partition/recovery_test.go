@@ -16,7 +16,7 @@ func TestRecoveryEndsAnIncompleteLoad(t *testing.T) {
 	source.applyAssignment(Entry{}, &pb.PartitionCommand{Assignment: &pb.PartitionAssignment{Version: 1, Start: inode.Root, AllocationLimit: 100, RootUid: 7}})
 	p.applyAssignment(Entry{}, &pb.PartitionCommand{Assignment: &pb.PartitionAssignment{Version: 1, Start: inode.Root, AllocationLimit: 100, AwaitsLoad: true}})
 	for records := range source.tables.Records() {
-		require.Equal(t, Done, p.applyLoad(&pb.DumpChunk{Records: records}).Disposition)
+		require.Equal(t, Done, p.applyLoad(&pb.DumpChunk{Records: records}, 1).Disposition)
 	}
 	p.applyAssignment(Entry{}, &pb.PartitionCommand{Assignment: &pb.PartitionAssignment{Version: 2, Start: inode.Root, AllocationLimit: 100}})
 	require.Equal(t, NoRange, p.CheckOwnership(inode.Root))
