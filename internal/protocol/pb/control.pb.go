@@ -1571,8 +1571,10 @@ func (x *ReplicaRecoveryRequest) GetAssignment() *PartitionAssignment {
 type ReplicaRecovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index and the term of the last log entry.
-	LastIndex     uint64 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	LastTerm      uint64 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm  uint64 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	// The replica does not vote because its machine has rebooted and another voter has not stated its log end.
+	AwaitsPeers   bool `protobuf:"varint,4,opt,name=awaits_peers,json=awaitsPeers,proto3" json:"awaits_peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1621,6 +1623,13 @@ func (x *ReplicaRecovery) GetLastTerm() uint64 {
 	return 0
 }
 
+func (x *ReplicaRecovery) GetAwaitsPeers() bool {
+	if x != nil {
+		return x.AwaitsPeers
+	}
+	return false
+}
+
 // InventoryReplica is what one replica knows about its partition.
 type InventoryReplica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1635,7 +1644,7 @@ type InventoryReplica struct {
 	MayBeDiscarded bool `protobuf:"varint,5,opt,name=may_be_discarded,json=mayBeDiscarded,proto3" json:"may_be_discarded,omitempty"`
 	// The replica is loaded, and has applied its whole log without an assignment.
 	IsEmpty bool `protobuf:"varint,70,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`
-	// Without an applied assignment, the newest one in the rest of the log. The managers have committed it.
+	// Without an applied assignment, or with one that awaits a load, the newest one in the rest of the log. The managers have committed it.
 	UnappliedAssignment *PartitionAssignment `protobuf:"bytes,71,opt,name=unapplied_assignment,json=unappliedAssignment,proto3" json:"unapplied_assignment,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -2298,11 +2307,12 @@ const file_control_proto_rawDesc = "" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12<\n" +
 	"\n" +
 	"assignment\x18\x03 \x01(\v2\x1c.rangefs.PartitionAssignmentR\n" +
-	"assignment\"S\n" +
+	"assignment\"v\n" +
 	"\x0fReplicaRecovery\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1b\n" +
-	"\tlast_term\x18\x03 \x01(\x04R\blastTermJ\x04\b\x01\x10\x02\"\xeb\x02\n" +
+	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12!\n" +
+	"\fawaits_peers\x18\x04 \x01(\bR\vawaitsPeersJ\x04\b\x01\x10\x02\"\xeb\x02\n" +
 	"\x10InventoryReplica\x12.\n" +
 	"\x05group\x18\x01 \x01(\v2\x18.rangefs.GroupDescriptorR\x05group\x12<\n" +
 	"\n" +

@@ -497,6 +497,7 @@ func (m *ReplicaRecovery) CloneVT() *ReplicaRecovery {
 	r := new(ReplicaRecovery)
 	r.LastIndex = m.LastIndex
 	r.LastTerm = m.LastTerm
+	r.AwaitsPeers = m.AwaitsPeers
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1479,6 +1480,9 @@ func (this *ReplicaRecovery) EqualVT(that *ReplicaRecovery) bool {
 		return false
 	}
 	if this.LastTerm != that.LastTerm {
+		return false
+	}
+	if this.AwaitsPeers != that.AwaitsPeers {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3284,6 +3288,16 @@ func (m *ReplicaRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsPeers {
+		i--
+		if m.AwaitsPeers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.LastTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastTerm))
 		i--
@@ -4357,6 +4371,9 @@ func (m *ReplicaRecovery) SizeVT() (n int) {
 	}
 	if m.LastTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastTerm))
+	}
+	if m.AwaitsPeers {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8481,6 +8498,26 @@ func (m *ReplicaRecovery) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsPeers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsPeers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

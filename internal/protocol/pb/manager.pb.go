@@ -54,6 +54,8 @@ const (
 	ManagerMethod_MANAGER_METHOD_RECOVER_PARTITION ManagerMethod = 47
 	// PageRequest and StrayReplicaList.
 	ManagerMethod_MANAGER_METHOD_LIST_STRAY_REPLICAS ManagerMethod = 48
+	// FileSystemRequest and Empty.
+	ManagerMethod_MANAGER_METHOD_ACCEPT_FILE_SYSTEM ManagerMethod = 49
 	// LoadRequest and FileSystemInfo.
 	ManagerMethod_MANAGER_METHOD_CONTROL_LOAD ManagerMethod = 60
 	// Daemons. The messages are in control.proto.
@@ -93,6 +95,7 @@ var (
 		46: "MANAGER_METHOD_REMOVE_MANAGER",
 		47: "MANAGER_METHOD_RECOVER_PARTITION",
 		48: "MANAGER_METHOD_LIST_STRAY_REPLICAS",
+		49: "MANAGER_METHOD_ACCEPT_FILE_SYSTEM",
 		60: "MANAGER_METHOD_CONTROL_LOAD",
 		64: "MANAGER_METHOD_SERVER_HEARTBEAT",
 		65: "MANAGER_METHOD_MANAGER_HEARTBEAT",
@@ -118,6 +121,7 @@ var (
 		"MANAGER_METHOD_REMOVE_MANAGER":        46,
 		"MANAGER_METHOD_RECOVER_PARTITION":     47,
 		"MANAGER_METHOD_LIST_STRAY_REPLICAS":   48,
+		"MANAGER_METHOD_ACCEPT_FILE_SYSTEM":    49,
 		"MANAGER_METHOD_CONTROL_LOAD":          60,
 		"MANAGER_METHOD_SERVER_HEARTBEAT":      64,
 		"MANAGER_METHOD_MANAGER_HEARTBEAT":     65,
@@ -621,9 +625,11 @@ type FileSystemRequest struct {
 	// Random. The same in every attempt of one create, set or delete.
 	RequestId uint64 `protobuf:"fixed64,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// In a delete, unless zero: refuses a file system with another id. In the log from cluster version 2.
-	ExpectedId    uint64 `protobuf:"varint,5,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpectedId uint64 `protobuf:"varint,5,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
+	// In a delete: as in PartitionRecoveryRequest. Never in the log.
+	StoppedServers []string `protobuf:"bytes,6,rep,name=stopped_servers,json=stoppedServers,proto3" json:"stopped_servers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FileSystemRequest) Reset() {
@@ -689,6 +695,13 @@ func (x *FileSystemRequest) GetExpectedId() uint64 {
 		return x.ExpectedId
 	}
 	return 0
+}
+
+func (x *FileSystemRequest) GetStoppedServers() []string {
+	if x != nil {
+		return x.StoppedServers
+	}
+	return nil
 }
 
 type LoadRequest struct {
@@ -1265,10 +1278,12 @@ type ServerInfo struct {
 	// As in ServerHeartbeat.
 	LacksSnapshotMemory bool `protobuf:"varint,72,opt,name=lacks_snapshot_memory,json=lacksSnapshotMemory,proto3" json:"lacks_snapshot_memory,omitempty"`
 	// The process runs, but cannot write its WAL. is_live is false.
-	IsStalled           bool `protobuf:"varint,74,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
-	HasQuarantinedStore bool `protobuf:"varint,80,opt,name=has_quarantined_store,json=hasQuarantinedStore,proto3" json:"has_quarantined_store,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	IsStalled bool `protobuf:"varint,74,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
+	// Set for a server that is down: a partition with a replica on it has no leader, so its removal would not finish.
+	HasUnavailablePartition bool `protobuf:"varint,75,opt,name=has_unavailable_partition,json=hasUnavailablePartition,proto3" json:"has_unavailable_partition,omitempty"`
+	HasQuarantinedStore     bool `protobuf:"varint,80,opt,name=has_quarantined_store,json=hasQuarantinedStore,proto3" json:"has_quarantined_store,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ServerInfo) Reset() {
@@ -1402,6 +1417,13 @@ func (x *ServerInfo) GetLacksSnapshotMemory() bool {
 func (x *ServerInfo) GetIsStalled() bool {
 	if x != nil {
 		return x.IsStalled
+	}
+	return false
+}
+
+func (x *ServerInfo) GetHasUnavailablePartition() bool {
+	if x != nil {
+		return x.HasUnavailablePartition
 	}
 	return false
 }
@@ -1587,8 +1609,17 @@ type ClusterStatus struct {
 	// Partitions whose voters share a host or a zone although the cluster has more. It is 0 if every server is up and
 	// no move can improve one.
 	ColocatedPartitionCount uint64 `protobuf:"varint,71,opt,name=colocated_partition_count,json=colocatedPartitionCount,proto3" json:"colocated_partition_count,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The first of the partitions that unavailable_partition_count counts, by id.
+	UnavailablePartitions []*UnavailablePartition `protobuf:"bytes,72,rep,name=unavailable_partitions,json=unavailablePartitions,proto3" json:"unavailable_partitions,omitempty"`
+	// The file systems that have such a partition.
+	UnavailableFileSystems []string `protobuf:"bytes,73,rep,name=unavailable_file_systems,json=unavailableFileSystems,proto3" json:"unavailable_file_systems,omitempty"`
+	// The file systems that unchecked_partition_count refers to.
+	UncheckedFileSystems []string `protobuf:"bytes,74,rep,name=unchecked_file_systems,json=uncheckedFileSystems,proto3" json:"unchecked_file_systems,omitempty"`
+	// The file systems with FileSystemRecord.is_unverified.
+	UnverifiedFileSystems []string              `protobuf:"bytes,75,rep,name=unverified_file_systems,json=unverifiedFileSystems,proto3" json:"unverified_file_systems,omitempty"`
+	UnfinishedDeletions   []*UnfinishedDeletion `protobuf:"bytes,76,rep,name=unfinished_deletions,json=unfinishedDeletions,proto3" json:"unfinished_deletions,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -1747,6 +1778,200 @@ func (x *ClusterStatus) GetColocatedPartitionCount() uint64 {
 	return 0
 }
 
+func (x *ClusterStatus) GetUnavailablePartitions() []*UnavailablePartition {
+	if x != nil {
+		return x.UnavailablePartitions
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetUnavailableFileSystems() []string {
+	if x != nil {
+		return x.UnavailableFileSystems
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetUncheckedFileSystems() []string {
+	if x != nil {
+		return x.UncheckedFileSystems
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetUnverifiedFileSystems() []string {
+	if x != nil {
+		return x.UnverifiedFileSystems
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetUnfinishedDeletions() []*UnfinishedDeletion {
+	if x != nil {
+		return x.UnfinishedDeletions
+	}
+	return nil
+}
+
+// UnavailablePartition is a partition with a range and no serving leader.
+type UnavailablePartition struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	FileSystemName string                 `protobuf:"bytes,1,opt,name=file_system_name,json=fileSystemName,proto3" json:"file_system_name,omitempty"`
+	Id             uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The servers that are down and may still store a replica of it.
+	DownServers []string `protobuf:"bytes,3,rep,name=down_servers,json=downServers,proto3" json:"down_servers,omitempty"`
+	// The servers that run with another store than the one that has its replica.
+	ReplacedServers []string `protobuf:"bytes,4,rep,name=replaced_servers,json=replacedServers,proto3" json:"replaced_servers,omitempty"`
+	// The running servers that cannot load its replica.
+	FailedServers   []string `protobuf:"bytes,5,rep,name=failed_servers,json=failedServers,proto3" json:"failed_servers,omitempty"`
+	HasLiveMajority bool     `protobuf:"varint,6,opt,name=has_live_majority,json=hasLiveMajority,proto3" json:"has_live_majority,omitempty"`
+	// A recovery has discarded the other replicas, and its survivor has not led yet.
+	HasUnfinishedRecovery bool `protobuf:"varint,7,opt,name=has_unfinished_recovery,json=hasUnfinishedRecovery,proto3" json:"has_unfinished_recovery,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *UnavailablePartition) Reset() {
+	*x = UnavailablePartition{}
+	mi := &file_manager_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnavailablePartition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnavailablePartition) ProtoMessage() {}
+
+func (x *UnavailablePartition) ProtoReflect() protoreflect.Message {
+	mi := &file_manager_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnavailablePartition.ProtoReflect.Descriptor instead.
+func (*UnavailablePartition) Descriptor() ([]byte, []int) {
+	return file_manager_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *UnavailablePartition) GetFileSystemName() string {
+	if x != nil {
+		return x.FileSystemName
+	}
+	return ""
+}
+
+func (x *UnavailablePartition) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *UnavailablePartition) GetDownServers() []string {
+	if x != nil {
+		return x.DownServers
+	}
+	return nil
+}
+
+func (x *UnavailablePartition) GetReplacedServers() []string {
+	if x != nil {
+		return x.ReplacedServers
+	}
+	return nil
+}
+
+func (x *UnavailablePartition) GetFailedServers() []string {
+	if x != nil {
+		return x.FailedServers
+	}
+	return nil
+}
+
+func (x *UnavailablePartition) GetHasLiveMajority() bool {
+	if x != nil {
+		return x.HasLiveMajority
+	}
+	return false
+}
+
+func (x *UnavailablePartition) GetHasUnfinishedRecovery() bool {
+	if x != nil {
+		return x.HasUnfinishedRecovery
+	}
+	return false
+}
+
+// UnfinishedDeletion describes a FileSystemDeletion.
+type UnfinishedDeletion struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	FileSystemId uint64                 `protobuf:"varint,2,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`
+	// The servers that are down and whose replicas the deletion waits for.
+	DownServers   []string `protobuf:"bytes,3,rep,name=down_servers,json=downServers,proto3" json:"down_servers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnfinishedDeletion) Reset() {
+	*x = UnfinishedDeletion{}
+	mi := &file_manager_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnfinishedDeletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnfinishedDeletion) ProtoMessage() {}
+
+func (x *UnfinishedDeletion) ProtoReflect() protoreflect.Message {
+	mi := &file_manager_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnfinishedDeletion.ProtoReflect.Descriptor instead.
+func (*UnfinishedDeletion) Descriptor() ([]byte, []int) {
+	return file_manager_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *UnfinishedDeletion) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UnfinishedDeletion) GetFileSystemId() uint64 {
+	if x != nil {
+		return x.FileSystemId
+	}
+	return 0
+}
+
+func (x *UnfinishedDeletion) GetDownServers() []string {
+	if x != nil {
+		return x.DownServers
+	}
+	return nil
+}
+
 type ServerStateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1760,7 +1985,7 @@ type ServerStateRequest struct {
 
 func (x *ServerStateRequest) Reset() {
 	*x = ServerStateRequest{}
-	mi := &file_manager_proto_msgTypes[15]
+	mi := &file_manager_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1997,7 @@ func (x *ServerStateRequest) String() string {
 func (*ServerStateRequest) ProtoMessage() {}
 
 func (x *ServerStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[15]
+	mi := &file_manager_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +2010,7 @@ func (x *ServerStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerStateRequest.ProtoReflect.Descriptor instead.
 func (*ServerStateRequest) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{15}
+	return file_manager_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ServerStateRequest) GetName() string {
@@ -1820,7 +2045,7 @@ type ManagerRemovalRequest struct {
 
 func (x *ManagerRemovalRequest) Reset() {
 	*x = ManagerRemovalRequest{}
-	mi := &file_manager_proto_msgTypes[16]
+	mi := &file_manager_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +2057,7 @@ func (x *ManagerRemovalRequest) String() string {
 func (*ManagerRemovalRequest) ProtoMessage() {}
 
 func (x *ManagerRemovalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[16]
+	mi := &file_manager_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +2070,7 @@ func (x *ManagerRemovalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerRemovalRequest.ProtoReflect.Descriptor instead.
 func (*ManagerRemovalRequest) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{16}
+	return file_manager_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ManagerRemovalRequest) GetName() string {
@@ -1872,13 +2097,17 @@ type PartitionRecoveryRequest struct {
 	RequestId uint64 `protobuf:"fixed64,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Recovers nothing, but clears PartitionAssignment.unchecked_recovery_version if that has this value.
 	CheckedRecoveryVersion uint64 `protobuf:"varint,6,opt,name=checked_recovery_version,json=checkedRecoveryVersion,proto3" json:"checked_recovery_version,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The names or addresses of servers whose processes the operator declares to have ended.
+	StoppedServers []string `protobuf:"bytes,7,rep,name=stopped_servers,json=stoppedServers,proto3" json:"stopped_servers,omitempty"`
+	// The same for servers whose data directories are also destroyed.
+	ErasedServers []string `protobuf:"bytes,8,rep,name=erased_servers,json=erasedServers,proto3" json:"erased_servers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionRecoveryRequest) Reset() {
 	*x = PartitionRecoveryRequest{}
-	mi := &file_manager_proto_msgTypes[17]
+	mi := &file_manager_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +2119,7 @@ func (x *PartitionRecoveryRequest) String() string {
 func (*PartitionRecoveryRequest) ProtoMessage() {}
 
 func (x *PartitionRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[17]
+	mi := &file_manager_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +2132,7 @@ func (x *PartitionRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*PartitionRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{17}
+	return file_manager_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PartitionRecoveryRequest) GetFileSystemName() string {
@@ -1941,6 +2170,20 @@ func (x *PartitionRecoveryRequest) GetCheckedRecoveryVersion() uint64 {
 	return 0
 }
 
+func (x *PartitionRecoveryRequest) GetStoppedServers() []string {
+	if x != nil {
+		return x.StoppedServers
+	}
+	return nil
+}
+
+func (x *PartitionRecoveryRequest) GetErasedServers() []string {
+	if x != nil {
+		return x.ErasedServers
+	}
+	return nil
+}
+
 // PartitionRecovery describes the recovery of a partition from one surviving replica.
 type PartitionRecovery struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1952,13 +2195,15 @@ type PartitionRecovery struct {
 	// No inode number below it is issued after the recovery.
 	AllocationFloor uint64 `protobuf:"varint,4,opt,name=allocation_floor,json=allocationFloor,proto3" json:"allocation_floor,omitempty"`
 	IsExecuted      bool   `protobuf:"varint,5,opt,name=is_executed,json=isExecuted,proto3" json:"is_executed,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Without is_executed: why the execution would be refused, or empty.
+	Refusal       string `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionRecovery) Reset() {
 	*x = PartitionRecovery{}
-	mi := &file_manager_proto_msgTypes[18]
+	mi := &file_manager_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2215,7 @@ func (x *PartitionRecovery) String() string {
 func (*PartitionRecovery) ProtoMessage() {}
 
 func (x *PartitionRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[18]
+	mi := &file_manager_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2228,7 @@ func (x *PartitionRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRecovery.ProtoReflect.Descriptor instead.
 func (*PartitionRecovery) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{18}
+	return file_manager_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PartitionRecovery) GetSurvivorName() string {
@@ -2021,6 +2266,13 @@ func (x *PartitionRecovery) GetIsExecuted() bool {
 	return false
 }
 
+func (x *PartitionRecovery) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 // StrayReplica is a replica that a live server has and that no committed decision accounts for.
 type StrayReplica struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2033,7 +2285,7 @@ type StrayReplica struct {
 
 func (x *StrayReplica) Reset() {
 	*x = StrayReplica{}
-	mi := &file_manager_proto_msgTypes[19]
+	mi := &file_manager_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2297,7 @@ func (x *StrayReplica) String() string {
 func (*StrayReplica) ProtoMessage() {}
 
 func (x *StrayReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[19]
+	mi := &file_manager_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2310,7 @@ func (x *StrayReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StrayReplica.ProtoReflect.Descriptor instead.
 func (*StrayReplica) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{19}
+	return file_manager_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StrayReplica) GetServerName() string {
@@ -2093,7 +2345,7 @@ type StrayReplicaList struct {
 
 func (x *StrayReplicaList) Reset() {
 	*x = StrayReplicaList{}
-	mi := &file_manager_proto_msgTypes[20]
+	mi := &file_manager_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2357,7 @@ func (x *StrayReplicaList) String() string {
 func (*StrayReplicaList) ProtoMessage() {}
 
 func (x *StrayReplicaList) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[20]
+	mi := &file_manager_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2370,7 @@ func (x *StrayReplicaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StrayReplicaList.ProtoReflect.Descriptor instead.
 func (*StrayReplicaList) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{20}
+	return file_manager_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StrayReplicaList) GetReplicas() []*StrayReplica {
@@ -2159,7 +2411,7 @@ const file_manager_proto_rawDesc = "" +
 	"inodeQuota\x88\x01\x01\x12A\n" +
 	"\x1acontents_retention_seconds\x18\x14 \x01(\x04H\x01R\x18contentsRetentionSeconds\x88\x01\x01B\x0e\n" +
 	"\f_inode_quotaB\x1d\n" +
-	"\x1b_contents_retention_seconds\"\xd4\x01\n" +
+	"\x1b_contents_retention_seconds\"\xfd\x01\n" +
 	"\x11FileSystemRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1b.rangefs.FileSystemSettingsR\bsettings\x122\n" +
@@ -2167,7 +2419,8 @@ const file_manager_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x04 \x01(\x06R\trequestId\x12\x1f\n" +
 	"\vexpected_id\x18\x05 \x01(\x04R\n" +
-	"expectedId\"\x9a\x01\n" +
+	"expectedId\x12'\n" +
+	"\x0fstopped_servers\x18\x06 \x03(\tR\x0estoppedServers\"\x9a\x01\n" +
 	"\vLoadRequest\x12+\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x13.rangefs.LoadActionR\x06action\x12;\n" +
 	"\vfile_system\x18\x02 \x01(\v2\x1a.rangefs.FileSystemRequestR\n" +
@@ -2219,7 +2472,7 @@ const file_manager_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x03 \x03(\v2\x16.rangefs.PartitionInfoR\n" +
 	"partitions\x12\x17\n" +
-	"\anext_id\x18\x04 \x01(\x04R\x06nextId\"\xcd\x04\n" +
+	"\anext_id\x18\x04 \x01(\x04R\x06nextId\"\x89\x05\n" +
 	"\n" +
 	"ServerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
@@ -2239,7 +2492,8 @@ const file_manager_proto_rawDesc = "" +
 	"isDiskFull\x122\n" +
 	"\x15lacks_snapshot_memory\x18H \x01(\bR\x13lacksSnapshotMemory\x12\x1d\n" +
 	"\n" +
-	"is_stalled\x18J \x01(\bR\tisStalled\x122\n" +
+	"is_stalled\x18J \x01(\bR\tisStalled\x12:\n" +
+	"\x19has_unavailable_partition\x18K \x01(\bR\x17hasUnavailablePartition\x122\n" +
 	"\x15has_quarantined_store\x18P \x01(\bR\x13hasQuarantinedStore\"\xdb\x01\n" +
 	"\vManagerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
@@ -2252,7 +2506,7 @@ const file_manager_proto_rawDesc = "" +
 	"\n" +
 	"ServerList\x12-\n" +
 	"\aservers\x18\x01 \x03(\v2\x13.rangefs.ServerInfoR\aservers\x120\n" +
-	"\bmanagers\x18\x02 \x03(\v2\x14.rangefs.ManagerInfoR\bmanagers\"\xf8\x06\n" +
+	"\bmanagers\x18\x02 \x03(\v2\x14.rangefs.ManagerInfoR\bmanagers\"\xc6\t\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x120\n" +
@@ -2275,7 +2529,24 @@ const file_manager_proto_rawDesc = "" +
 	"\x13requests_per_second\x18\x0f \x01(\x01R\x11requestsPerSecond\x12'\n" +
 	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12:\n" +
 	"\x19unchecked_partition_count\x18F \x01(\x04R\x17uncheckedPartitionCount\x12:\n" +
-	"\x19colocated_partition_count\x18G \x01(\x04R\x17colocatedPartitionCount\"s\n" +
+	"\x19colocated_partition_count\x18G \x01(\x04R\x17colocatedPartitionCount\x12T\n" +
+	"\x16unavailable_partitions\x18H \x03(\v2\x1d.rangefs.UnavailablePartitionR\x15unavailablePartitions\x128\n" +
+	"\x18unavailable_file_systems\x18I \x03(\tR\x16unavailableFileSystems\x124\n" +
+	"\x16unchecked_file_systems\x18J \x03(\tR\x14uncheckedFileSystems\x126\n" +
+	"\x17unverified_file_systems\x18K \x03(\tR\x15unverifiedFileSystems\x12N\n" +
+	"\x14unfinished_deletions\x18L \x03(\v2\x1b.rangefs.UnfinishedDeletionR\x13unfinishedDeletions\"\xa9\x02\n" +
+	"\x14UnavailablePartition\x12(\n" +
+	"\x10file_system_name\x18\x01 \x01(\tR\x0efileSystemName\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12!\n" +
+	"\fdown_servers\x18\x03 \x03(\tR\vdownServers\x12)\n" +
+	"\x10replaced_servers\x18\x04 \x03(\tR\x0freplacedServers\x12%\n" +
+	"\x0efailed_servers\x18\x05 \x03(\tR\rfailedServers\x12*\n" +
+	"\x11has_live_majority\x18\x06 \x01(\bR\x0fhasLiveMajority\x126\n" +
+	"\x17has_unfinished_recovery\x18\a \x01(\bR\x15hasUnfinishedRecovery\"q\n" +
+	"\x12UnfinishedDeletion\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
+	"\x0efile_system_id\x18\x02 \x01(\x04R\ffileSystemId\x12!\n" +
+	"\fdown_servers\x18\x03 \x03(\tR\vdownServers\"s\n" +
 	"\x12ServerStateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.rangefs.ServerStateR\x05state\x12\x1d\n" +
@@ -2284,21 +2555,24 @@ const file_manager_proto_rawDesc = "" +
 	"\x15ManagerRemovalRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\a \x01(\x06R\trequestIdJ\x04\b\x02\x10\a\"\xea\x01\n" +
+	"request_id\x18\a \x01(\x06R\trequestIdJ\x04\b\x02\x10\a\"\xba\x02\n" +
 	"\x18PartitionRecoveryRequest\x12(\n" +
 	"\x10file_system_name\x18\x01 \x01(\tR\x0efileSystemName\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12(\n" +
 	"\x10accept_data_loss\x18\x03 \x01(\bR\x0eacceptDataLoss\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x04 \x01(\x06R\trequestId\x128\n" +
-	"\x18checked_recovery_version\x18\x06 \x01(\x04R\x16checkedRecoveryVersion\"\xd2\x01\n" +
+	"\x18checked_recovery_version\x18\x06 \x01(\x04R\x16checkedRecoveryVersion\x12'\n" +
+	"\x0fstopped_servers\x18\a \x03(\tR\x0estoppedServers\x12%\n" +
+	"\x0eerased_servers\x18\b \x03(\tR\rerasedServers\"\xec\x01\n" +
 	"\x11PartitionRecovery\x12#\n" +
 	"\rsurvivor_name\x18\x01 \x01(\tR\fsurvivorName\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12'\n" +
 	"\x0fdiscarded_names\x18\x03 \x03(\tR\x0ediscardedNames\x12)\n" +
 	"\x10allocation_floor\x18\x04 \x01(\x04R\x0fallocationFloor\x12\x1f\n" +
 	"\vis_executed\x18\x05 \x01(\bR\n" +
-	"isExecuted\"q\n" +
+	"isExecuted\x12\x18\n" +
+	"\arefusal\x18\x06 \x01(\tR\arefusal\"q\n" +
 	"\fStrayReplica\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12!\n" +
@@ -2307,7 +2581,7 @@ const file_manager_proto_rawDesc = "" +
 	"replica_id\x18\x03 \x01(\x04R\treplicaId\"^\n" +
 	"\x10StrayReplicaList\x121\n" +
 	"\breplicas\x18\x01 \x03(\v2\x15.rangefs.StrayReplicaR\breplicas\x12\x17\n" +
-	"\anext_id\x18\x02 \x01(\x04R\x06nextId*\xb9\x06\n" +
+	"\anext_id\x18\x02 \x01(\x04R\x06nextId*\xe0\x06\n" +
 	"\rManagerMethod\x12\x1e\n" +
 	"\x1aMANAGER_METHOD_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eMANAGER_METHOD_GET_FILE_SYSTEM\x10 \x12$\n" +
@@ -2322,7 +2596,8 @@ const file_manager_proto_rawDesc = "" +
 	"\x1fMANAGER_METHOD_SET_SERVER_STATE\x10-\x12!\n" +
 	"\x1dMANAGER_METHOD_REMOVE_MANAGER\x10.\x12$\n" +
 	" MANAGER_METHOD_RECOVER_PARTITION\x10/\x12&\n" +
-	"\"MANAGER_METHOD_LIST_STRAY_REPLICAS\x100\x12\x1f\n" +
+	"\"MANAGER_METHOD_LIST_STRAY_REPLICAS\x100\x12%\n" +
+	"!MANAGER_METHOD_ACCEPT_FILE_SYSTEM\x101\x12\x1f\n" +
 	"\x1bMANAGER_METHOD_CONTROL_LOAD\x10<\x12#\n" +
 	"\x1fMANAGER_METHOD_SERVER_HEARTBEAT\x10@\x12$\n" +
 	" MANAGER_METHOD_MANAGER_HEARTBEAT\x10A\x12\x18\n" +
@@ -2370,7 +2645,7 @@ func file_manager_proto_rawDescGZIP() []byte {
 }
 
 var file_manager_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_manager_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_manager_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_manager_proto_goTypes = []any{
 	(ManagerMethod)(0),               // 0: rangefs.ManagerMethod
 	(ManagerCode)(0),                 // 1: rangefs.ManagerCode
@@ -2392,15 +2667,17 @@ var file_manager_proto_goTypes = []any{
 	(*ManagerInfo)(nil),              // 17: rangefs.ManagerInfo
 	(*ServerList)(nil),               // 18: rangefs.ServerList
 	(*ClusterStatus)(nil),            // 19: rangefs.ClusterStatus
-	(*ServerStateRequest)(nil),       // 20: rangefs.ServerStateRequest
-	(*ManagerRemovalRequest)(nil),    // 21: rangefs.ManagerRemovalRequest
-	(*PartitionRecoveryRequest)(nil), // 22: rangefs.PartitionRecoveryRequest
-	(*PartitionRecovery)(nil),        // 23: rangefs.PartitionRecovery
-	(*StrayReplica)(nil),             // 24: rangefs.StrayReplica
-	(*StrayReplicaList)(nil),         // 25: rangefs.StrayReplicaList
-	(*GroupMember)(nil),              // 26: rangefs.GroupMember
-	(PartitionState)(0),              // 27: rangefs.PartitionState
-	(*PartitionReport)(nil),          // 28: rangefs.PartitionReport
+	(*UnavailablePartition)(nil),     // 20: rangefs.UnavailablePartition
+	(*UnfinishedDeletion)(nil),       // 21: rangefs.UnfinishedDeletion
+	(*ServerStateRequest)(nil),       // 22: rangefs.ServerStateRequest
+	(*ManagerRemovalRequest)(nil),    // 23: rangefs.ManagerRemovalRequest
+	(*PartitionRecoveryRequest)(nil), // 24: rangefs.PartitionRecoveryRequest
+	(*PartitionRecovery)(nil),        // 25: rangefs.PartitionRecovery
+	(*StrayReplica)(nil),             // 26: rangefs.StrayReplica
+	(*StrayReplicaList)(nil),         // 27: rangefs.StrayReplicaList
+	(*GroupMember)(nil),              // 28: rangefs.GroupMember
+	(PartitionState)(0),              // 29: rangefs.PartitionState
+	(*PartitionReport)(nil),          // 30: rangefs.PartitionReport
 }
 var file_manager_proto_depIdxs = []int32{
 	1,  // 0: rangefs.ManagerReply.code:type_name -> rangefs.ManagerCode
@@ -2409,9 +2686,9 @@ var file_manager_proto_depIdxs = []int32{
 	8,  // 3: rangefs.LoadRequest.file_system:type_name -> rangefs.FileSystemRequest
 	7,  // 4: rangefs.FileSystemInfo.settings:type_name -> rangefs.FileSystemSettings
 	10, // 5: rangefs.FileSystemList.file_systems:type_name -> rangefs.FileSystemInfo
-	26, // 6: rangefs.ReplicaInfo.member:type_name -> rangefs.GroupMember
-	27, // 7: rangefs.PartitionInfo.state:type_name -> rangefs.PartitionState
-	28, // 8: rangefs.PartitionInfo.report:type_name -> rangefs.PartitionReport
+	28, // 6: rangefs.ReplicaInfo.member:type_name -> rangefs.GroupMember
+	29, // 7: rangefs.PartitionInfo.state:type_name -> rangefs.PartitionState
+	30, // 8: rangefs.PartitionInfo.report:type_name -> rangefs.PartitionReport
 	13, // 9: rangefs.PartitionInfo.replicas:type_name -> rangefs.ReplicaInfo
 	14, // 10: rangefs.PartitionList.partitions:type_name -> rangefs.PartitionInfo
 	3,  // 11: rangefs.ServerInfo.state:type_name -> rangefs.ServerState
@@ -2419,13 +2696,15 @@ var file_manager_proto_depIdxs = []int32{
 	16, // 13: rangefs.ServerList.servers:type_name -> rangefs.ServerInfo
 	17, // 14: rangefs.ServerList.managers:type_name -> rangefs.ManagerInfo
 	17, // 15: rangefs.ClusterStatus.managers:type_name -> rangefs.ManagerInfo
-	3,  // 16: rangefs.ServerStateRequest.state:type_name -> rangefs.ServerState
-	24, // 17: rangefs.StrayReplicaList.replicas:type_name -> rangefs.StrayReplica
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	20, // 16: rangefs.ClusterStatus.unavailable_partitions:type_name -> rangefs.UnavailablePartition
+	21, // 17: rangefs.ClusterStatus.unfinished_deletions:type_name -> rangefs.UnfinishedDeletion
+	3,  // 18: rangefs.ServerStateRequest.state:type_name -> rangefs.ServerState
+	26, // 19: rangefs.StrayReplicaList.replicas:type_name -> rangefs.StrayReplica
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_manager_proto_init() }
@@ -2442,7 +2721,7 @@ func file_manager_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_manager_proto_rawDesc), len(file_manager_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

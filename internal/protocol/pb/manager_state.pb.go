@@ -203,7 +203,9 @@ type FileSystemRecord struct {
 	// The exclusive end of each range of a dump, while that is being loaded.
 	LoadLimits []uint64 `protobuf:"varint,10,rep,packed,name=load_limits,json=loadLimits,proto3" json:"load_limits,omitempty"`
 	// Only in a ClusterCatalog: the allocation limit of the tail, rounded down.
-	TailLimit     uint64 `protobuf:"varint,11,opt,name=tail_limit,json=tailLimit,proto3" json:"tail_limit,omitempty"`
+	TailLimit uint64 `protobuf:"varint,11,opt,name=tail_limit,json=tailLimit,proto3" json:"tail_limit,omitempty"`
+	// A rebuild could not tell whether its load had finished. Clients cannot open it. From cluster version 3.
+	IsUnverified  bool `protobuf:"varint,12,opt,name=is_unverified,json=isUnverified,proto3" json:"is_unverified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +289,126 @@ func (x *FileSystemRecord) GetTailLimit() uint64 {
 	return 0
 }
 
+func (x *FileSystemRecord) GetIsUnverified() bool {
+	if x != nil {
+		return x.IsUnverified
+	}
+	return false
+}
+
+// FileSystemDeletion reserves the name of a deleted file system while its partitions may still serve. From cluster version 3.
+type FileSystemDeletion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FileSystemId  uint64                 `protobuf:"varint,1,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Partitions    []*DeletedPartition    `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileSystemDeletion) Reset() {
+	*x = FileSystemDeletion{}
+	mi := &file_manager_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileSystemDeletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileSystemDeletion) ProtoMessage() {}
+
+func (x *FileSystemDeletion) ProtoReflect() protoreflect.Message {
+	mi := &file_manager_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileSystemDeletion.ProtoReflect.Descriptor instead.
+func (*FileSystemDeletion) Descriptor() ([]byte, []int) {
+	return file_manager_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FileSystemDeletion) GetFileSystemId() uint64 {
+	if x != nil {
+		return x.FileSystemId
+	}
+	return 0
+}
+
+func (x *FileSystemDeletion) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *FileSystemDeletion) GetPartitions() []*DeletedPartition {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+type DeletedPartition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	VoterStoreIds []uint64               `protobuf:"varint,2,rep,packed,name=voter_store_ids,json=voterStoreIds,proto3" json:"voter_store_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeletedPartition) Reset() {
+	*x = DeletedPartition{}
+	mi := &file_manager_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletedPartition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletedPartition) ProtoMessage() {}
+
+func (x *DeletedPartition) ProtoReflect() protoreflect.Message {
+	mi := &file_manager_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletedPartition.ProtoReflect.Descriptor instead.
+func (*DeletedPartition) Descriptor() ([]byte, []int) {
+	return file_manager_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DeletedPartition) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *DeletedPartition) GetVoterStoreIds() []uint64 {
+	if x != nil {
+		return x.VoterStoreIds
+	}
+	return nil
+}
+
 type PartitionRecord struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Id           uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -322,7 +444,7 @@ type PartitionRecord struct {
 
 func (x *PartitionRecord) Reset() {
 	*x = PartitionRecord{}
-	mi := &file_manager_state_proto_msgTypes[3]
+	mi := &file_manager_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +456,7 @@ func (x *PartitionRecord) String() string {
 func (*PartitionRecord) ProtoMessage() {}
 
 func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[3]
+	mi := &file_manager_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +469,7 @@ func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRecord.ProtoReflect.Descriptor instead.
 func (*PartitionRecord) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{3}
+	return file_manager_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PartitionRecord) GetId() uint64 {
@@ -482,7 +604,7 @@ type InodeGrant struct {
 
 func (x *InodeGrant) Reset() {
 	*x = InodeGrant{}
-	mi := &file_manager_state_proto_msgTypes[4]
+	mi := &file_manager_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +616,7 @@ func (x *InodeGrant) String() string {
 func (*InodeGrant) ProtoMessage() {}
 
 func (x *InodeGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[4]
+	mi := &file_manager_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +629,7 @@ func (x *InodeGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeGrant.ProtoReflect.Descriptor instead.
 func (*InodeGrant) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{4}
+	return file_manager_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *InodeGrant) GetLimit() uint64 {
@@ -536,7 +658,7 @@ type GrantUpdate struct {
 
 func (x *GrantUpdate) Reset() {
 	*x = GrantUpdate{}
-	mi := &file_manager_state_proto_msgTypes[5]
+	mi := &file_manager_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +670,7 @@ func (x *GrantUpdate) String() string {
 func (*GrantUpdate) ProtoMessage() {}
 
 func (x *GrantUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[5]
+	mi := &file_manager_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +683,7 @@ func (x *GrantUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantUpdate.ProtoReflect.Descriptor instead.
 func (*GrantUpdate) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{5}
+	return file_manager_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GrantUpdate) GetFileSystemId() uint64 {
@@ -589,7 +711,7 @@ type GrantChange struct {
 
 func (x *GrantChange) Reset() {
 	*x = GrantChange{}
-	mi := &file_manager_state_proto_msgTypes[6]
+	mi := &file_manager_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +723,7 @@ func (x *GrantChange) String() string {
 func (*GrantChange) ProtoMessage() {}
 
 func (x *GrantChange) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[6]
+	mi := &file_manager_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +736,7 @@ func (x *GrantChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantChange.ProtoReflect.Descriptor instead.
 func (*GrantChange) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{6}
+	return file_manager_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GrantChange) GetPartitionId() uint64 {
@@ -650,7 +772,7 @@ type ReplicaDeletion struct {
 
 func (x *ReplicaDeletion) Reset() {
 	*x = ReplicaDeletion{}
-	mi := &file_manager_state_proto_msgTypes[7]
+	mi := &file_manager_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +784,7 @@ func (x *ReplicaDeletion) String() string {
 func (*ReplicaDeletion) ProtoMessage() {}
 
 func (x *ReplicaDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[7]
+	mi := &file_manager_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +797,7 @@ func (x *ReplicaDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDeletion.ProtoReflect.Descriptor instead.
 func (*ReplicaDeletion) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{7}
+	return file_manager_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaDeletion) GetStoreId() uint64 {
@@ -720,7 +842,7 @@ type ManagerCounters struct {
 
 func (x *ManagerCounters) Reset() {
 	*x = ManagerCounters{}
-	mi := &file_manager_state_proto_msgTypes[8]
+	mi := &file_manager_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +854,7 @@ func (x *ManagerCounters) String() string {
 func (*ManagerCounters) ProtoMessage() {}
 
 func (x *ManagerCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[8]
+	mi := &file_manager_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +867,7 @@ func (x *ManagerCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerCounters.ProtoReflect.Descriptor instead.
 func (*ManagerCounters) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{8}
+	return file_manager_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ManagerCounters) GetFileSystemId() uint64 {
@@ -816,14 +938,15 @@ type ManagerCheckpoint struct {
 	// The latest requests of administrators that a command has completed, oldest first.
 	CompletedRequestIds []uint64 `protobuf:"fixed64,8,rep,packed,name=completed_request_ids,json=completedRequestIds,proto3" json:"completed_request_ids,omitempty"`
 	// The latest replies to their other requests, oldest first.
-	Replies       []*StoredReply `protobuf:"bytes,9,rep,name=replies,proto3" json:"replies,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Replies             []*StoredReply        `protobuf:"bytes,9,rep,name=replies,proto3" json:"replies,omitempty"`
+	FileSystemDeletions []*FileSystemDeletion `protobuf:"bytes,10,rep,name=file_system_deletions,json=fileSystemDeletions,proto3" json:"file_system_deletions,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ManagerCheckpoint) Reset() {
 	*x = ManagerCheckpoint{}
-	mi := &file_manager_state_proto_msgTypes[9]
+	mi := &file_manager_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +958,7 @@ func (x *ManagerCheckpoint) String() string {
 func (*ManagerCheckpoint) ProtoMessage() {}
 
 func (x *ManagerCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[9]
+	mi := &file_manager_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +971,7 @@ func (x *ManagerCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerCheckpoint.ProtoReflect.Descriptor instead.
 func (*ManagerCheckpoint) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{9}
+	return file_manager_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ManagerCheckpoint) GetFormatVersion() uint32 {
@@ -914,6 +1037,13 @@ func (x *ManagerCheckpoint) GetReplies() []*StoredReply {
 	return nil
 }
 
+func (x *ManagerCheckpoint) GetFileSystemDeletions() []*FileSystemDeletion {
+	if x != nil {
+		return x.FileSystemDeletions
+	}
+	return nil
+}
+
 // StoredReply is the final reply to a request that no command has completed, such as a refusal.
 type StoredReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -925,7 +1055,7 @@ type StoredReply struct {
 
 func (x *StoredReply) Reset() {
 	*x = StoredReply{}
-	mi := &file_manager_state_proto_msgTypes[10]
+	mi := &file_manager_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1067,7 @@ func (x *StoredReply) String() string {
 func (*StoredReply) ProtoMessage() {}
 
 func (x *StoredReply) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[10]
+	mi := &file_manager_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1080,7 @@ func (x *StoredReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredReply.ProtoReflect.Descriptor instead.
 func (*StoredReply) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{10}
+	return file_manager_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoredReply) GetRequestId() uint64 {
@@ -979,7 +1109,7 @@ type PartitionCreation struct {
 
 func (x *PartitionCreation) Reset() {
 	*x = PartitionCreation{}
-	mi := &file_manager_state_proto_msgTypes[11]
+	mi := &file_manager_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1121,7 @@ func (x *PartitionCreation) String() string {
 func (*PartitionCreation) ProtoMessage() {}
 
 func (x *PartitionCreation) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[11]
+	mi := &file_manager_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1134,7 @@ func (x *PartitionCreation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionCreation.ProtoReflect.Descriptor instead.
 func (*PartitionCreation) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{11}
+	return file_manager_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PartitionCreation) GetFileSystemId() uint64 {
@@ -1041,7 +1171,7 @@ type PartitionActivation struct {
 
 func (x *PartitionActivation) Reset() {
 	*x = PartitionActivation{}
-	mi := &file_manager_state_proto_msgTypes[12]
+	mi := &file_manager_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1183,7 @@ func (x *PartitionActivation) String() string {
 func (*PartitionActivation) ProtoMessage() {}
 
 func (x *PartitionActivation) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[12]
+	mi := &file_manager_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1196,7 @@ func (x *PartitionActivation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionActivation.ProtoReflect.Descriptor instead.
 func (*PartitionActivation) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{12}
+	return file_manager_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PartitionActivation) GetFileSystemId() uint64 {
@@ -1100,7 +1230,7 @@ type LimitRaise struct {
 
 func (x *LimitRaise) Reset() {
 	*x = LimitRaise{}
-	mi := &file_manager_state_proto_msgTypes[13]
+	mi := &file_manager_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1242,7 @@ func (x *LimitRaise) String() string {
 func (*LimitRaise) ProtoMessage() {}
 
 func (x *LimitRaise) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[13]
+	mi := &file_manager_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1255,7 @@ func (x *LimitRaise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitRaise.ProtoReflect.Descriptor instead.
 func (*LimitRaise) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{13}
+	return file_manager_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LimitRaise) GetPartitionId() uint64 {
@@ -1152,7 +1282,7 @@ type ConfigurationUpdate struct {
 
 func (x *ConfigurationUpdate) Reset() {
 	*x = ConfigurationUpdate{}
-	mi := &file_manager_state_proto_msgTypes[14]
+	mi := &file_manager_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1294,7 @@ func (x *ConfigurationUpdate) String() string {
 func (*ConfigurationUpdate) ProtoMessage() {}
 
 func (x *ConfigurationUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[14]
+	mi := &file_manager_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1307,7 @@ func (x *ConfigurationUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationUpdate.ProtoReflect.Descriptor instead.
 func (*ConfigurationUpdate) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{14}
+	return file_manager_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ConfigurationUpdate) GetGroup() *GroupDescriptor {
@@ -1207,7 +1337,7 @@ type ReplicaMove struct {
 
 func (x *ReplicaMove) Reset() {
 	*x = ReplicaMove{}
-	mi := &file_manager_state_proto_msgTypes[15]
+	mi := &file_manager_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1349,7 @@ func (x *ReplicaMove) String() string {
 func (*ReplicaMove) ProtoMessage() {}
 
 func (x *ReplicaMove) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[15]
+	mi := &file_manager_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1362,7 @@ func (x *ReplicaMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMove.ProtoReflect.Descriptor instead.
 func (*ReplicaMove) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{15}
+	return file_manager_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReplicaMove) GetPartitionId() uint64 {
@@ -1275,7 +1405,7 @@ type ServerStateChange struct {
 
 func (x *ServerStateChange) Reset() {
 	*x = ServerStateChange{}
-	mi := &file_manager_state_proto_msgTypes[16]
+	mi := &file_manager_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1417,7 @@ func (x *ServerStateChange) String() string {
 func (*ServerStateChange) ProtoMessage() {}
 
 func (x *ServerStateChange) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[16]
+	mi := &file_manager_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1430,7 @@ func (x *ServerStateChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerStateChange.ProtoReflect.Descriptor instead.
 func (*ServerStateChange) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{16}
+	return file_manager_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ServerStateChange) GetStoreId() uint64 {
@@ -1348,9 +1478,11 @@ type ManagerCommand struct {
 	//	*ManagerCommand_RaiseClusterVersion
 	//	*ManagerCommand_ResetPartition
 	//	*ManagerCommand_FinishRecovery
+	//	*ManagerCommand_FinishDeletion
+	//	*ManagerCommand_AcceptFileSystem
 	//	*ManagerCommand_UpdateGrants
 	Operation isManagerCommand_Operation `protobuf_oneof:"operation"`
-	// The administrator's request, if any, behind a put_manager, a skip_granted_range or a reset_partition.
+	// The administrator's request, if any, behind a put_manager, a skip_granted_range, a reset_partition or an accept_file_system.
 	RequestId uint64 `protobuf:"fixed64,16,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// With skip_granted_range: sets PartitionRecord.unchecked_recovery_version.
 	NeedsCheck    bool `protobuf:"varint,71,opt,name=needs_check,json=needsCheck,proto3" json:"needs_check,omitempty"`
@@ -1360,7 +1492,7 @@ type ManagerCommand struct {
 
 func (x *ManagerCommand) Reset() {
 	*x = ManagerCommand{}
-	mi := &file_manager_state_proto_msgTypes[17]
+	mi := &file_manager_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1504,7 @@ func (x *ManagerCommand) String() string {
 func (*ManagerCommand) ProtoMessage() {}
 
 func (x *ManagerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[17]
+	mi := &file_manager_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1517,7 @@ func (x *ManagerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerCommand.ProtoReflect.Descriptor instead.
 func (*ManagerCommand) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{17}
+	return file_manager_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ManagerCommand) GetOperation() isManagerCommand_Operation {
@@ -1575,6 +1707,24 @@ func (x *ManagerCommand) GetFinishRecovery() *RecoveryCheck {
 	return nil
 }
 
+func (x *ManagerCommand) GetFinishDeletion() uint64 {
+	if x != nil {
+		if x, ok := x.Operation.(*ManagerCommand_FinishDeletion); ok {
+			return x.FinishDeletion
+		}
+	}
+	return 0
+}
+
+func (x *ManagerCommand) GetAcceptFileSystem() string {
+	if x != nil {
+		if x, ok := x.Operation.(*ManagerCommand_AcceptFileSystem); ok {
+			return x.AcceptFileSystem
+		}
+	}
+	return ""
+}
+
 func (x *ManagerCommand) GetUpdateGrants() *GrantUpdate {
 	if x != nil {
 		if x, ok := x.Operation.(*ManagerCommand_UpdateGrants); ok {
@@ -1688,6 +1838,16 @@ type ManagerCommand_FinishRecovery struct {
 	FinishRecovery *RecoveryCheck `protobuf:"bytes,70,opt,name=finish_recovery,json=finishRecovery,proto3,oneof"`
 }
 
+type ManagerCommand_FinishDeletion struct {
+	// The file_system_id of a FileSystemDeletion. From cluster version 3.
+	FinishDeletion uint64 `protobuf:"varint,72,opt,name=finish_deletion,json=finishDeletion,proto3,oneof"`
+}
+
+type ManagerCommand_AcceptFileSystem struct {
+	// The name of a file system with is_unverified. From cluster version 3.
+	AcceptFileSystem string `protobuf:"bytes,73,opt,name=accept_file_system,json=acceptFileSystem,proto3,oneof"`
+}
+
 type ManagerCommand_UpdateGrants struct {
 	// From cluster version 3.
 	UpdateGrants *GrantUpdate `protobuf:"bytes,110,opt,name=update_grants,json=updateGrants,proto3,oneof"`
@@ -1733,6 +1893,10 @@ func (*ManagerCommand_ResetPartition) isManagerCommand_Operation() {}
 
 func (*ManagerCommand_FinishRecovery) isManagerCommand_Operation() {}
 
+func (*ManagerCommand_FinishDeletion) isManagerCommand_Operation() {}
+
+func (*ManagerCommand_AcceptFileSystem) isManagerCommand_Operation() {}
+
 func (*ManagerCommand_UpdateGrants) isManagerCommand_Operation() {}
 
 // RecoveryCheck clears PartitionRecord.unchecked_recovery_version if that equals recovery_version.
@@ -1746,7 +1910,7 @@ type RecoveryCheck struct {
 
 func (x *RecoveryCheck) Reset() {
 	*x = RecoveryCheck{}
-	mi := &file_manager_state_proto_msgTypes[18]
+	mi := &file_manager_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1922,7 @@ func (x *RecoveryCheck) String() string {
 func (*RecoveryCheck) ProtoMessage() {}
 
 func (x *RecoveryCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[18]
+	mi := &file_manager_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1935,7 @@ func (x *RecoveryCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryCheck.ProtoReflect.Descriptor instead.
 func (*RecoveryCheck) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{18}
+	return file_manager_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecoveryCheck) GetPartitionId() uint64 {
@@ -1808,7 +1972,7 @@ const file_manager_state_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x04 \x01(\x04R\treplicaId\x12\x1d\n" +
 	"\n" +
-	"is_removed\x18\x05 \x01(\bR\tisRemoved\"\x80\x02\n" +
+	"is_removed\x18\x05 \x01(\bR\tisRemoved\"\xa5\x02\n" +
 	"\x10FileSystemRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x127\n" +
@@ -1819,7 +1983,17 @@ const file_manager_state_proto_rawDesc = "" +
 	" \x03(\x04R\n" +
 	"loadLimits\x12\x1d\n" +
 	"\n" +
-	"tail_limit\x18\v \x01(\x04R\ttailLimit\"\xcf\x05\n" +
+	"tail_limit\x18\v \x01(\x04R\ttailLimit\x12#\n" +
+	"\ris_unverified\x18\f \x01(\bR\fisUnverified\"\x89\x01\n" +
+	"\x12FileSystemDeletion\x12$\n" +
+	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x129\n" +
+	"\n" +
+	"partitions\x18\x03 \x03(\v2\x19.rangefs.DeletedPartitionR\n" +
+	"partitions\"J\n" +
+	"\x10DeletedPartition\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
+	"\x0fvoter_store_ids\x18\x02 \x03(\x04R\rvoterStoreIds\"\xcf\x05\n" +
 	"\x0fPartitionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x0efile_system_id\x18\x02 \x01(\x04R\ffileSystemId\x12.\n" +
@@ -1865,7 +2039,7 @@ const file_manager_state_proto_rawDesc = "" +
 	"termOffset\x12'\n" +
 	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x125\n" +
 	"\x17deleted_file_system_ids\x18= \x03(\x04R\x14deletedFileSystemIds\x12:\n" +
-	"\x1amax_omitted_file_system_id\x18> \x01(\x04R\x16maxOmittedFileSystemId\"\xe9\x03\n" +
+	"\x1amax_omitted_file_system_id\x18> \x01(\x04R\x16maxOmittedFileSystemId\"\xba\x04\n" +
 	"\x11ManagerCheckpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x124\n" +
 	"\bcounters\x18\x02 \x01(\v2\x18.rangefs.ManagerCountersR\bcounters\x12/\n" +
@@ -1877,7 +2051,9 @@ const file_manager_state_proto_rawDesc = "" +
 	"partitions\x126\n" +
 	"\tdeletions\x18\a \x03(\v2\x18.rangefs.ReplicaDeletionR\tdeletions\x122\n" +
 	"\x15completed_request_ids\x18\b \x03(\x06R\x13completedRequestIds\x12.\n" +
-	"\areplies\x18\t \x03(\v2\x14.rangefs.StoredReplyR\areplies\"Y\n" +
+	"\areplies\x18\t \x03(\v2\x14.rangefs.StoredReplyR\areplies\x12O\n" +
+	"\x15file_system_deletions\x18\n" +
+	" \x03(\v2\x1b.rangefs.FileSystemDeletionR\x13fileSystemDeletions\"Y\n" +
 	"\vStoredReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12+\n" +
@@ -1907,7 +2083,7 @@ const file_manager_state_proto_rawDesc = "" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.rangefs.ServerStateR\x05state\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\x06R\trequestId\"\xa1\v\n" +
+	"request_id\x18\x03 \x01(\x06R\trequestId\"\xfc\v\n" +
 	"\x0eManagerCommand\x12@\n" +
 	"\x0fregister_server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordH\x00R\x0eregisterServer\x12F\n" +
 	"\x10set_server_state\x18\x02 \x01(\v2\x1a.rangefs.ServerStateChangeH\x00R\x0esetServerState\x129\n" +
@@ -1932,7 +2108,9 @@ const file_manager_state_proto_rawDesc = "" +
 	"storeReply\x124\n" +
 	"\x15raise_cluster_version\x18< \x01(\rH\x00R\x13raiseClusterVersion\x12?\n" +
 	"\x0freset_partition\x18= \x01(\v2\x14.rangefs.ReplicaMoveH\x00R\x0eresetPartition\x12A\n" +
-	"\x0ffinish_recovery\x18F \x01(\v2\x16.rangefs.RecoveryCheckH\x00R\x0efinishRecovery\x12;\n" +
+	"\x0ffinish_recovery\x18F \x01(\v2\x16.rangefs.RecoveryCheckH\x00R\x0efinishRecovery\x12)\n" +
+	"\x0ffinish_deletion\x18H \x01(\x04H\x00R\x0efinishDeletion\x12.\n" +
+	"\x12accept_file_system\x18I \x01(\tH\x00R\x10acceptFileSystem\x12;\n" +
 	"\rupdate_grants\x18n \x01(\v2\x14.rangefs.GrantUpdateH\x00R\fupdateGrants\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x10 \x01(\x06R\trequestId\x12\x1f\n" +
@@ -1955,77 +2133,81 @@ func file_manager_state_proto_rawDescGZIP() []byte {
 	return file_manager_state_proto_rawDescData
 }
 
-var file_manager_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_manager_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_manager_state_proto_goTypes = []any{
 	(*ServerRecord)(nil),        // 0: rangefs.ServerRecord
 	(*ManagerRecord)(nil),       // 1: rangefs.ManagerRecord
 	(*FileSystemRecord)(nil),    // 2: rangefs.FileSystemRecord
-	(*PartitionRecord)(nil),     // 3: rangefs.PartitionRecord
-	(*InodeGrant)(nil),          // 4: rangefs.InodeGrant
-	(*GrantUpdate)(nil),         // 5: rangefs.GrantUpdate
-	(*GrantChange)(nil),         // 6: rangefs.GrantChange
-	(*ReplicaDeletion)(nil),     // 7: rangefs.ReplicaDeletion
-	(*ManagerCounters)(nil),     // 8: rangefs.ManagerCounters
-	(*ManagerCheckpoint)(nil),   // 9: rangefs.ManagerCheckpoint
-	(*StoredReply)(nil),         // 10: rangefs.StoredReply
-	(*PartitionCreation)(nil),   // 11: rangefs.PartitionCreation
-	(*PartitionActivation)(nil), // 12: rangefs.PartitionActivation
-	(*LimitRaise)(nil),          // 13: rangefs.LimitRaise
-	(*ConfigurationUpdate)(nil), // 14: rangefs.ConfigurationUpdate
-	(*ReplicaMove)(nil),         // 15: rangefs.ReplicaMove
-	(*ServerStateChange)(nil),   // 16: rangefs.ServerStateChange
-	(*ManagerCommand)(nil),      // 17: rangefs.ManagerCommand
-	(*RecoveryCheck)(nil),       // 18: rangefs.RecoveryCheck
-	(ServerState)(0),            // 19: rangefs.ServerState
-	(*FileSystemSettings)(nil),  // 20: rangefs.FileSystemSettings
-	(*GroupDescriptor)(nil),     // 21: rangefs.GroupDescriptor
-	(*GroupMember)(nil),         // 22: rangefs.GroupMember
-	(*ManagerReply)(nil),        // 23: rangefs.ManagerReply
-	(*FileSystemRequest)(nil),   // 24: rangefs.FileSystemRequest
-	(*LoadRequest)(nil),         // 25: rangefs.LoadRequest
+	(*FileSystemDeletion)(nil),  // 3: rangefs.FileSystemDeletion
+	(*DeletedPartition)(nil),    // 4: rangefs.DeletedPartition
+	(*PartitionRecord)(nil),     // 5: rangefs.PartitionRecord
+	(*InodeGrant)(nil),          // 6: rangefs.InodeGrant
+	(*GrantUpdate)(nil),         // 7: rangefs.GrantUpdate
+	(*GrantChange)(nil),         // 8: rangefs.GrantChange
+	(*ReplicaDeletion)(nil),     // 9: rangefs.ReplicaDeletion
+	(*ManagerCounters)(nil),     // 10: rangefs.ManagerCounters
+	(*ManagerCheckpoint)(nil),   // 11: rangefs.ManagerCheckpoint
+	(*StoredReply)(nil),         // 12: rangefs.StoredReply
+	(*PartitionCreation)(nil),   // 13: rangefs.PartitionCreation
+	(*PartitionActivation)(nil), // 14: rangefs.PartitionActivation
+	(*LimitRaise)(nil),          // 15: rangefs.LimitRaise
+	(*ConfigurationUpdate)(nil), // 16: rangefs.ConfigurationUpdate
+	(*ReplicaMove)(nil),         // 17: rangefs.ReplicaMove
+	(*ServerStateChange)(nil),   // 18: rangefs.ServerStateChange
+	(*ManagerCommand)(nil),      // 19: rangefs.ManagerCommand
+	(*RecoveryCheck)(nil),       // 20: rangefs.RecoveryCheck
+	(ServerState)(0),            // 21: rangefs.ServerState
+	(*FileSystemSettings)(nil),  // 22: rangefs.FileSystemSettings
+	(*GroupDescriptor)(nil),     // 23: rangefs.GroupDescriptor
+	(*GroupMember)(nil),         // 24: rangefs.GroupMember
+	(*ManagerReply)(nil),        // 25: rangefs.ManagerReply
+	(*FileSystemRequest)(nil),   // 26: rangefs.FileSystemRequest
+	(*LoadRequest)(nil),         // 27: rangefs.LoadRequest
 }
 var file_manager_state_proto_depIdxs = []int32{
-	19, // 0: rangefs.ServerRecord.state:type_name -> rangefs.ServerState
-	20, // 1: rangefs.FileSystemRecord.settings:type_name -> rangefs.FileSystemSettings
-	21, // 2: rangefs.PartitionRecord.group:type_name -> rangefs.GroupDescriptor
-	22, // 3: rangefs.PartitionRecord.incoming:type_name -> rangefs.GroupMember
-	22, // 4: rangefs.PartitionRecord.retired:type_name -> rangefs.GroupMember
-	21, // 5: rangefs.PartitionRecord.initial_group:type_name -> rangefs.GroupDescriptor
-	4,  // 6: rangefs.PartitionRecord.inode_grant:type_name -> rangefs.InodeGrant
-	6,  // 7: rangefs.GrantUpdate.changes:type_name -> rangefs.GrantChange
-	4,  // 8: rangefs.GrantChange.grant:type_name -> rangefs.InodeGrant
-	8,  // 9: rangefs.ManagerCheckpoint.counters:type_name -> rangefs.ManagerCounters
-	0,  // 10: rangefs.ManagerCheckpoint.servers:type_name -> rangefs.ServerRecord
-	1,  // 11: rangefs.ManagerCheckpoint.managers:type_name -> rangefs.ManagerRecord
-	2,  // 12: rangefs.ManagerCheckpoint.file_systems:type_name -> rangefs.FileSystemRecord
-	3,  // 13: rangefs.ManagerCheckpoint.partitions:type_name -> rangefs.PartitionRecord
-	7,  // 14: rangefs.ManagerCheckpoint.deletions:type_name -> rangefs.ReplicaDeletion
-	10, // 15: rangefs.ManagerCheckpoint.replies:type_name -> rangefs.StoredReply
-	23, // 16: rangefs.StoredReply.reply:type_name -> rangefs.ManagerReply
-	21, // 17: rangefs.ConfigurationUpdate.group:type_name -> rangefs.GroupDescriptor
-	19, // 18: rangefs.ServerStateChange.state:type_name -> rangefs.ServerState
-	0,  // 19: rangefs.ManagerCommand.register_server:type_name -> rangefs.ServerRecord
-	16, // 20: rangefs.ManagerCommand.set_server_state:type_name -> rangefs.ServerStateChange
-	1,  // 21: rangefs.ManagerCommand.put_manager:type_name -> rangefs.ManagerRecord
-	24, // 22: rangefs.ManagerCommand.create_file_system:type_name -> rangefs.FileSystemRequest
-	24, // 23: rangefs.ManagerCommand.set_file_system:type_name -> rangefs.FileSystemRequest
-	24, // 24: rangefs.ManagerCommand.delete_file_system:type_name -> rangefs.FileSystemRequest
-	11, // 25: rangefs.ManagerCommand.create_partition:type_name -> rangefs.PartitionCreation
-	12, // 26: rangefs.ManagerCommand.activate_partitions:type_name -> rangefs.PartitionActivation
-	13, // 27: rangefs.ManagerCommand.raise_limit:type_name -> rangefs.LimitRaise
-	14, // 28: rangefs.ManagerCommand.update_configuration:type_name -> rangefs.ConfigurationUpdate
-	15, // 29: rangefs.ManagerCommand.move_replica:type_name -> rangefs.ReplicaMove
-	7,  // 30: rangefs.ManagerCommand.confirm_deletion:type_name -> rangefs.ReplicaDeletion
-	25, // 31: rangefs.ManagerCommand.control_load:type_name -> rangefs.LoadRequest
-	10, // 32: rangefs.ManagerCommand.store_reply:type_name -> rangefs.StoredReply
-	15, // 33: rangefs.ManagerCommand.reset_partition:type_name -> rangefs.ReplicaMove
-	18, // 34: rangefs.ManagerCommand.finish_recovery:type_name -> rangefs.RecoveryCheck
-	5,  // 35: rangefs.ManagerCommand.update_grants:type_name -> rangefs.GrantUpdate
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	21, // 0: rangefs.ServerRecord.state:type_name -> rangefs.ServerState
+	22, // 1: rangefs.FileSystemRecord.settings:type_name -> rangefs.FileSystemSettings
+	4,  // 2: rangefs.FileSystemDeletion.partitions:type_name -> rangefs.DeletedPartition
+	23, // 3: rangefs.PartitionRecord.group:type_name -> rangefs.GroupDescriptor
+	24, // 4: rangefs.PartitionRecord.incoming:type_name -> rangefs.GroupMember
+	24, // 5: rangefs.PartitionRecord.retired:type_name -> rangefs.GroupMember
+	23, // 6: rangefs.PartitionRecord.initial_group:type_name -> rangefs.GroupDescriptor
+	6,  // 7: rangefs.PartitionRecord.inode_grant:type_name -> rangefs.InodeGrant
+	8,  // 8: rangefs.GrantUpdate.changes:type_name -> rangefs.GrantChange
+	6,  // 9: rangefs.GrantChange.grant:type_name -> rangefs.InodeGrant
+	10, // 10: rangefs.ManagerCheckpoint.counters:type_name -> rangefs.ManagerCounters
+	0,  // 11: rangefs.ManagerCheckpoint.servers:type_name -> rangefs.ServerRecord
+	1,  // 12: rangefs.ManagerCheckpoint.managers:type_name -> rangefs.ManagerRecord
+	2,  // 13: rangefs.ManagerCheckpoint.file_systems:type_name -> rangefs.FileSystemRecord
+	5,  // 14: rangefs.ManagerCheckpoint.partitions:type_name -> rangefs.PartitionRecord
+	9,  // 15: rangefs.ManagerCheckpoint.deletions:type_name -> rangefs.ReplicaDeletion
+	12, // 16: rangefs.ManagerCheckpoint.replies:type_name -> rangefs.StoredReply
+	3,  // 17: rangefs.ManagerCheckpoint.file_system_deletions:type_name -> rangefs.FileSystemDeletion
+	25, // 18: rangefs.StoredReply.reply:type_name -> rangefs.ManagerReply
+	23, // 19: rangefs.ConfigurationUpdate.group:type_name -> rangefs.GroupDescriptor
+	21, // 20: rangefs.ServerStateChange.state:type_name -> rangefs.ServerState
+	0,  // 21: rangefs.ManagerCommand.register_server:type_name -> rangefs.ServerRecord
+	18, // 22: rangefs.ManagerCommand.set_server_state:type_name -> rangefs.ServerStateChange
+	1,  // 23: rangefs.ManagerCommand.put_manager:type_name -> rangefs.ManagerRecord
+	26, // 24: rangefs.ManagerCommand.create_file_system:type_name -> rangefs.FileSystemRequest
+	26, // 25: rangefs.ManagerCommand.set_file_system:type_name -> rangefs.FileSystemRequest
+	26, // 26: rangefs.ManagerCommand.delete_file_system:type_name -> rangefs.FileSystemRequest
+	13, // 27: rangefs.ManagerCommand.create_partition:type_name -> rangefs.PartitionCreation
+	14, // 28: rangefs.ManagerCommand.activate_partitions:type_name -> rangefs.PartitionActivation
+	15, // 29: rangefs.ManagerCommand.raise_limit:type_name -> rangefs.LimitRaise
+	16, // 30: rangefs.ManagerCommand.update_configuration:type_name -> rangefs.ConfigurationUpdate
+	17, // 31: rangefs.ManagerCommand.move_replica:type_name -> rangefs.ReplicaMove
+	9,  // 32: rangefs.ManagerCommand.confirm_deletion:type_name -> rangefs.ReplicaDeletion
+	27, // 33: rangefs.ManagerCommand.control_load:type_name -> rangefs.LoadRequest
+	12, // 34: rangefs.ManagerCommand.store_reply:type_name -> rangefs.StoredReply
+	17, // 35: rangefs.ManagerCommand.reset_partition:type_name -> rangefs.ReplicaMove
+	20, // 36: rangefs.ManagerCommand.finish_recovery:type_name -> rangefs.RecoveryCheck
+	7,  // 37: rangefs.ManagerCommand.update_grants:type_name -> rangefs.GrantUpdate
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_manager_state_proto_init() }
@@ -2035,7 +2217,7 @@ func file_manager_state_proto_init() {
 	}
 	file_group_proto_init()
 	file_manager_proto_init()
-	file_manager_state_proto_msgTypes[17].OneofWrappers = []any{
+	file_manager_state_proto_msgTypes[19].OneofWrappers = []any{
 		(*ManagerCommand_RegisterServer)(nil),
 		(*ManagerCommand_SetServerState)(nil),
 		(*ManagerCommand_PutManager)(nil),
@@ -2056,6 +2238,8 @@ func file_manager_state_proto_init() {
 		(*ManagerCommand_RaiseClusterVersion)(nil),
 		(*ManagerCommand_ResetPartition)(nil),
 		(*ManagerCommand_FinishRecovery)(nil),
+		(*ManagerCommand_FinishDeletion)(nil),
+		(*ManagerCommand_AcceptFileSystem)(nil),
 		(*ManagerCommand_UpdateGrants)(nil),
 	}
 	type x struct{}
@@ -2064,7 +2248,7 @@ func file_manager_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_manager_state_proto_rawDesc), len(file_manager_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -102,6 +102,11 @@ func (m *FileSystemRequest) CloneVT() *FileSystemRequest {
 	r.ResetOpenPartitions = m.ResetOpenPartitions
 	r.RequestId = m.RequestId
 	r.ExpectedId = m.ExpectedId
+	if rhs := m.StoppedServers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.StoppedServers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -303,6 +308,7 @@ func (m *ServerInfo) CloneVT() *ServerInfo {
 	r.IsDiskFull = m.IsDiskFull
 	r.LacksSnapshotMemory = m.LacksSnapshotMemory
 	r.IsStalled = m.IsStalled
+	r.HasUnavailablePartition = m.HasUnavailablePartition
 	r.HasQuarantinedStore = m.HasQuarantinedStore
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -397,6 +403,35 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 		}
 		r.Managers = tmpContainer
 	}
+	if rhs := m.UnavailablePartitions; rhs != nil {
+		tmpContainer := make([]*UnavailablePartition, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.UnavailablePartitions = tmpContainer
+	}
+	if rhs := m.UnavailableFileSystems; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnavailableFileSystems = tmpContainer
+	}
+	if rhs := m.UncheckedFileSystems; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UncheckedFileSystems = tmpContainer
+	}
+	if rhs := m.UnverifiedFileSystems; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnverifiedFileSystems = tmpContainer
+	}
+	if rhs := m.UnfinishedDeletions; rhs != nil {
+		tmpContainer := make([]*UnfinishedDeletion, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.UnfinishedDeletions = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -405,6 +440,64 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 }
 
 func (m *ClusterStatus) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *UnavailablePartition) CloneVT() *UnavailablePartition {
+	if m == nil {
+		return (*UnavailablePartition)(nil)
+	}
+	r := new(UnavailablePartition)
+	r.FileSystemName = m.FileSystemName
+	r.Id = m.Id
+	r.HasLiveMajority = m.HasLiveMajority
+	r.HasUnfinishedRecovery = m.HasUnfinishedRecovery
+	if rhs := m.DownServers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DownServers = tmpContainer
+	}
+	if rhs := m.ReplacedServers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ReplacedServers = tmpContainer
+	}
+	if rhs := m.FailedServers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.FailedServers = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *UnavailablePartition) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *UnfinishedDeletion) CloneVT() *UnfinishedDeletion {
+	if m == nil {
+		return (*UnfinishedDeletion)(nil)
+	}
+	r := new(UnfinishedDeletion)
+	r.Name = m.Name
+	r.FileSystemId = m.FileSystemId
+	if rhs := m.DownServers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DownServers = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *UnfinishedDeletion) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -455,6 +548,16 @@ func (m *PartitionRecoveryRequest) CloneVT() *PartitionRecoveryRequest {
 	r.AcceptDataLoss = m.AcceptDataLoss
 	r.RequestId = m.RequestId
 	r.CheckedRecoveryVersion = m.CheckedRecoveryVersion
+	if rhs := m.StoppedServers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.StoppedServers = tmpContainer
+	}
+	if rhs := m.ErasedServers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ErasedServers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -475,6 +578,7 @@ func (m *PartitionRecovery) CloneVT() *PartitionRecovery {
 	r.AppliedIndex = m.AppliedIndex
 	r.AllocationFloor = m.AllocationFloor
 	r.IsExecuted = m.IsExecuted
+	r.Refusal = m.Refusal
 	if rhs := m.DiscardedNames; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -641,6 +745,15 @@ func (this *FileSystemRequest) EqualVT(that *FileSystemRequest) bool {
 	}
 	if this.ExpectedId != that.ExpectedId {
 		return false
+	}
+	if len(this.StoppedServers) != len(that.StoppedServers) {
+		return false
+	}
+	for i, vx := range this.StoppedServers {
+		vy := that.StoppedServers[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -971,6 +1084,9 @@ func (this *ServerInfo) EqualVT(that *ServerInfo) bool {
 	if this.IsStalled != that.IsStalled {
 		return false
 	}
+	if this.HasUnavailablePartition != that.HasUnavailablePartition {
+		return false
+	}
 	if this.HasQuarantinedStore != that.HasQuarantinedStore {
 		return false
 	}
@@ -1145,11 +1261,158 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 	if this.ColocatedPartitionCount != that.ColocatedPartitionCount {
 		return false
 	}
+	if len(this.UnavailablePartitions) != len(that.UnavailablePartitions) {
+		return false
+	}
+	for i, vx := range this.UnavailablePartitions {
+		vy := that.UnavailablePartitions[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &UnavailablePartition{}
+			}
+			if q == nil {
+				q = &UnavailablePartition{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.UnavailableFileSystems) != len(that.UnavailableFileSystems) {
+		return false
+	}
+	for i, vx := range this.UnavailableFileSystems {
+		vy := that.UnavailableFileSystems[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.UncheckedFileSystems) != len(that.UncheckedFileSystems) {
+		return false
+	}
+	for i, vx := range this.UncheckedFileSystems {
+		vy := that.UncheckedFileSystems[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.UnverifiedFileSystems) != len(that.UnverifiedFileSystems) {
+		return false
+	}
+	for i, vx := range this.UnverifiedFileSystems {
+		vy := that.UnverifiedFileSystems[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.UnfinishedDeletions) != len(that.UnfinishedDeletions) {
+		return false
+	}
+	for i, vx := range this.UnfinishedDeletions {
+		vy := that.UnfinishedDeletions[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &UnfinishedDeletion{}
+			}
+			if q == nil {
+				q = &UnfinishedDeletion{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *ClusterStatus) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*ClusterStatus)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *UnavailablePartition) EqualVT(that *UnavailablePartition) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.FileSystemName != that.FileSystemName {
+		return false
+	}
+	if this.Id != that.Id {
+		return false
+	}
+	if len(this.DownServers) != len(that.DownServers) {
+		return false
+	}
+	for i, vx := range this.DownServers {
+		vy := that.DownServers[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.ReplacedServers) != len(that.ReplacedServers) {
+		return false
+	}
+	for i, vx := range this.ReplacedServers {
+		vy := that.ReplacedServers[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.FailedServers) != len(that.FailedServers) {
+		return false
+	}
+	for i, vx := range this.FailedServers {
+		vy := that.FailedServers[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.HasLiveMajority != that.HasLiveMajority {
+		return false
+	}
+	if this.HasUnfinishedRecovery != that.HasUnfinishedRecovery {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *UnavailablePartition) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*UnavailablePartition)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *UnfinishedDeletion) EqualVT(that *UnfinishedDeletion) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Name != that.Name {
+		return false
+	}
+	if this.FileSystemId != that.FileSystemId {
+		return false
+	}
+	if len(this.DownServers) != len(that.DownServers) {
+		return false
+	}
+	for i, vx := range this.DownServers {
+		vy := that.DownServers[i]
+		if vx != vy {
+			return false
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *UnfinishedDeletion) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*UnfinishedDeletion)
 	if !ok {
 		return false
 	}
@@ -1223,6 +1486,24 @@ func (this *PartitionRecoveryRequest) EqualVT(that *PartitionRecoveryRequest) bo
 	if this.CheckedRecoveryVersion != that.CheckedRecoveryVersion {
 		return false
 	}
+	if len(this.StoppedServers) != len(that.StoppedServers) {
+		return false
+	}
+	for i, vx := range this.StoppedServers {
+		vy := that.StoppedServers[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.ErasedServers) != len(that.ErasedServers) {
+		return false
+	}
+	for i, vx := range this.ErasedServers {
+		vy := that.ErasedServers[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1258,6 +1539,9 @@ func (this *PartitionRecovery) EqualVT(that *PartitionRecovery) bool {
 		return false
 	}
 	if this.IsExecuted != that.IsExecuted {
+		return false
+	}
+	if this.Refusal != that.Refusal {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1532,6 +1816,15 @@ func (m *FileSystemRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.StoppedServers) > 0 {
+		for iNdEx := len(m.StoppedServers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.StoppedServers[iNdEx])
+			copy(dAtA[i:], m.StoppedServers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StoppedServers[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
 	}
 	if m.ExpectedId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedId))
@@ -2107,6 +2400,18 @@ func (m *ServerInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.HasUnavailablePartition {
+		i--
+		if m.HasUnavailablePartition {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.IsStalled {
 		i--
 		if m.IsStalled {
@@ -2403,6 +2708,67 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnfinishedDeletions) > 0 {
+		for iNdEx := len(m.UnfinishedDeletions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.UnfinishedDeletions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
+	if len(m.UnverifiedFileSystems) > 0 {
+		for iNdEx := len(m.UnverifiedFileSystems) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnverifiedFileSystems[iNdEx])
+			copy(dAtA[i:], m.UnverifiedFileSystems[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnverifiedFileSystems[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xda
+		}
+	}
+	if len(m.UncheckedFileSystems) > 0 {
+		for iNdEx := len(m.UncheckedFileSystems) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UncheckedFileSystems[iNdEx])
+			copy(dAtA[i:], m.UncheckedFileSystems[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UncheckedFileSystems[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
+	if len(m.UnavailableFileSystems) > 0 {
+		for iNdEx := len(m.UnavailableFileSystems) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnavailableFileSystems[iNdEx])
+			copy(dAtA[i:], m.UnavailableFileSystems[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnavailableFileSystems[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xca
+		}
+	}
+	if len(m.UnavailablePartitions) > 0 {
+		for iNdEx := len(m.UnavailablePartitions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.UnavailablePartitions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if m.ColocatedPartitionCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ColocatedPartitionCount))
 		i--
@@ -2506,6 +2872,152 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterId))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *UnavailablePartition) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *UnavailablePartition) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *UnavailablePartition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasUnfinishedRecovery {
+		i--
+		if m.HasUnfinishedRecovery {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.HasLiveMajority {
+		i--
+		if m.HasLiveMajority {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.FailedServers) > 0 {
+		for iNdEx := len(m.FailedServers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FailedServers[iNdEx])
+			copy(dAtA[i:], m.FailedServers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FailedServers[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
+	if len(m.ReplacedServers) > 0 {
+		for iNdEx := len(m.ReplacedServers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ReplacedServers[iNdEx])
+			copy(dAtA[i:], m.ReplacedServers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReplacedServers[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
+	if len(m.DownServers) > 0 {
+		for iNdEx := len(m.DownServers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DownServers[iNdEx])
+			copy(dAtA[i:], m.DownServers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DownServers[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
+	if m.Id != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Id))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.FileSystemName) > 0 {
+		i -= len(m.FileSystemName)
+		copy(dAtA[i:], m.FileSystemName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FileSystemName)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *UnfinishedDeletion) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *UnfinishedDeletion) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *UnfinishedDeletion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DownServers) > 0 {
+		for iNdEx := len(m.DownServers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DownServers[iNdEx])
+			copy(dAtA[i:], m.DownServers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DownServers[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
+	if m.FileSystemId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FileSystemId))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.Name) > 0 {
+		i -= len(m.Name)
+		copy(dAtA[i:], m.Name)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Name)))
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -2637,6 +3149,24 @@ func (m *PartitionRecoveryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ErasedServers) > 0 {
+		for iNdEx := len(m.ErasedServers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ErasedServers[iNdEx])
+			copy(dAtA[i:], m.ErasedServers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ErasedServers[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
+	}
+	if len(m.StoppedServers) > 0 {
+		for iNdEx := len(m.StoppedServers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.StoppedServers[iNdEx])
+			copy(dAtA[i:], m.StoppedServers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StoppedServers[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
 	if m.CheckedRecoveryVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckedRecoveryVersion))
 		i--
@@ -2702,6 +3232,13 @@ func (m *PartitionRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Refusal) > 0 {
+		i -= len(m.Refusal)
+		copy(dAtA[i:], m.Refusal)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Refusal)))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.IsExecuted {
 		i--
@@ -2936,6 +3473,12 @@ func (m *FileSystemRequest) SizeVT() (n int) {
 	}
 	if m.ExpectedId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpectedId))
+	}
+	if len(m.StoppedServers) > 0 {
+		for _, s := range m.StoppedServers {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3196,6 +3739,9 @@ func (m *ServerInfo) SizeVT() (n int) {
 	if m.IsStalled {
 		n += 3
 	}
+	if m.HasUnavailablePartition {
+		n += 3
+	}
 	if m.HasQuarantinedStore {
 		n += 3
 	}
@@ -3321,6 +3867,100 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	if m.ColocatedPartitionCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ColocatedPartitionCount))
 	}
+	if len(m.UnavailablePartitions) > 0 {
+		for _, e := range m.UnavailablePartitions {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.UnavailableFileSystems) > 0 {
+		for _, s := range m.UnavailableFileSystems {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.UncheckedFileSystems) > 0 {
+		for _, s := range m.UncheckedFileSystems {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.UnverifiedFileSystems) > 0 {
+		for _, s := range m.UnverifiedFileSystems {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.UnfinishedDeletions) > 0 {
+		for _, e := range m.UnfinishedDeletions {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *UnavailablePartition) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.FileSystemName)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Id != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Id))
+	}
+	if len(m.DownServers) > 0 {
+		for _, s := range m.DownServers {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.ReplacedServers) > 0 {
+		for _, s := range m.ReplacedServers {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.FailedServers) > 0 {
+		for _, s := range m.FailedServers {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.HasLiveMajority {
+		n += 2
+	}
+	if m.HasUnfinishedRecovery {
+		n += 2
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *UnfinishedDeletion) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Name)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FileSystemId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FileSystemId))
+	}
+	if len(m.DownServers) > 0 {
+		for _, s := range m.DownServers {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3384,6 +4024,18 @@ func (m *PartitionRecoveryRequest) SizeVT() (n int) {
 	if m.CheckedRecoveryVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CheckedRecoveryVersion))
 	}
+	if len(m.StoppedServers) > 0 {
+		for _, s := range m.StoppedServers {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.ErasedServers) > 0 {
+		for _, s := range m.ErasedServers {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3412,6 +4064,10 @@ func (m *PartitionRecovery) SizeVT() (n int) {
 	}
 	if m.IsExecuted {
 		n += 2
+	}
+	l = len(m.Refusal)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4077,6 +4733,38 @@ func (m *FileSystemRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoppedServers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StoppedServers = append(m.StoppedServers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5787,6 +6475,26 @@ func (m *ServerInfo) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsStalled = bool(v != 0)
+		case 75:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnavailablePartition", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnavailablePartition = bool(v != 0)
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasQuarantinedStore", wireType)
@@ -6564,6 +7272,558 @@ func (m *ClusterStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 72:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnavailablePartitions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnavailablePartitions = append(m.UnavailablePartitions, &UnavailablePartition{})
+			if err := m.UnavailablePartitions[len(m.UnavailablePartitions)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 73:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnavailableFileSystems", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnavailableFileSystems = append(m.UnavailableFileSystems, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 74:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncheckedFileSystems", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UncheckedFileSystems = append(m.UncheckedFileSystems, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 75:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedFileSystems", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnverifiedFileSystems = append(m.UnverifiedFileSystems, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 76:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnfinishedDeletions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnfinishedDeletions = append(m.UnfinishedDeletions, &UnfinishedDeletion{})
+			if err := m.UnfinishedDeletions[len(m.UnfinishedDeletions)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *UnavailablePartition) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *UnavailablePartition) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: UnavailablePartition: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: UnavailablePartition: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileSystemName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FileSystemName = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
+			}
+			m.Id = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Id |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DownServers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DownServers = append(m.DownServers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedServers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReplacedServers = append(m.ReplacedServers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedServers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FailedServers = append(m.FailedServers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLiveMajority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLiveMajority = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnfinishedRecovery", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnfinishedRecovery = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *UnfinishedDeletion) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *UnfinishedDeletion) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: UnfinishedDeletion: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: UnfinishedDeletion: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Name", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Name = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileSystemId", wireType)
+			}
+			m.FileSystemId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FileSystemId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DownServers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DownServers = append(m.DownServers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6944,6 +8204,70 @@ func (m *PartitionRecoveryRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) erro
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoppedServers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StoppedServers = append(m.StoppedServers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasedServers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ErasedServers = append(m.ErasedServers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7125,6 +8449,38 @@ func (m *PartitionRecovery) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsExecuted = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refusal", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Refusal = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
