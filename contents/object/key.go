@@ -1,0 +1,30 @@
+package object
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// Prefix starts the key of each object that [Write] creates.
+const Prefix = "objects/"
+
+// FormatKey returns the key of an object of an inode: objects/XX/YY/INODE-ID in hexadecimal, where XX and YY are the first
+// bytes of id. An id of zero names the inode's content file.
+func FormatKey(inode, id uint64) string {
+	if id == 0 {
+		return fmt.Sprintf("files/%02x/%x", inode&0xff, inode)
+	}
+	return fmt.Sprintf(Prefix+"%02x/%02x/%x-%016x", id>>56, id>>48&0xff, inode, id)
+}
+
+// ParseKey is the inverse of [FormatKey] for the keys that start with [Prefix].
+func ParseKey(key string) (inode, id uint64, isValid bool) {
+	inodeText, idText, _ := strings.Cut(key[strings.LastIndexByte(key, '/')+1:], "-")
+	inode, inodeError := strconv.ParseUint(inodeText, 16, 64)
+	id, idError := strconv.ParseUint(idText, 16, 64)
+	if inodeError != nil || idError != nil || id == 0 || FormatKey(inode, id) != key {
+		return 0, 0, false
+	}
+	return inode, id, true
+}
