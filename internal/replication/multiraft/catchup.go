@@ -12,7 +12,8 @@ import (
 // After a reboot, nothing on a machine shows whether its disk has lost entries that it acknowledged. Each such entry
 // that was committed is also in the log of another voter. So a replica asks the other voters where their logs end, and
 // until it has applied that much, it helps to elect only a log that is at least as recent as theirs. The disk may also
-// have lost a term, so the replica takes the terms of the answers, and supports no leader before it has them.
+// have lost a term and a vote, so the replica takes the terms of the answers, votes for no other in them, and supports no
+// leader before it has them.
 
 // logPosition is the last entry of a log. The zero value stands for a replica that has no usable log.
 type logPosition struct{ term, index uint64 }
@@ -117,6 +118,7 @@ func (g *Group) queryLogEnds(b *burst) {
 
 func (g *Group) stepLogEnd(b *burst, sender *member, m *message) {
 	if m.flags&flagLogEnd != 0 {
+		isFirstAnswer := sender.logEnd == nil
 		sender.logEnd, sender.reportedVersion = &logPosition{m.logTerm, m.index}, m.configurationVersion
 		g.advance(b)
 		if g.needsCatchUp.Load() && m.term > g.term {
@@ -124,10 +126,27 @@ func (g *Group) stepLogEnd(b *burst, sender *member, m *message) {
 			g.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), To: &g.replicaID, From: &sender.id, Term: new(m.term)})
 			g.advance(b)
 		}
+		// The first answer covers the votes before the reboot. With later ones, a candidate could be refused in every term.
+		if g.needsCatchUp.Load() && isFirstAnswer && m.term == g.term && m.term > initialTerm {
+			g.abstain(b)
+		}
 		return
 	}
 	g.advance(b)
 	reportLogEnd(b, m, g.getLogEnd(), g.term, g.descriptor)
+}
+
+// abstain stores a vote for this replica in the current term, unless it has a vote. The disk may have lost one.
+func (g *Group) abstain(b *burst) {
+	if state := g.raw.BasicStatus(); state.GetVote() != raft.None {
+		return
+	}
+	g.queryLeader(b) // The library votes only without a leader. The heartbeat that answers this query restores it.
+	_ = g.raw.ForgetLeader()
+	logEnd := g.getLogEnd()
+	g.stepRaft(&raftpb.Message{Type: raftpb.MsgVote.Enum(), To: &g.replicaID, From: &g.replicaID, Term: new(g.term),
+		LogTerm: &logEnd.term, Index: &logEnd.index})
+	g.advance(b)
 }
 
 // reportStoredLogEnd answers request for a replica that is absent or has failed. g is the local replica of the group, or

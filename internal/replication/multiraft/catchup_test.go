@@ -233,3 +233,73 @@ func TestRolledBackDiskWithoutARecordAwaitsAVoterWhoseAddressIsReused(t *testing
 		require.Zero(t, countElections(lagging, restored))
 	}, awaitManagers)
 }
+
+// The restored replica won a term with the vote of witness, and its backup precedes that. candidate knows of neither.
+func TestRolledBackDiskDoesNotVoteAgainInAnAnsweredTerm(t *testing.T) {
+	for name, restartsAfterCatchUp := range map[string]bool{"same process": false, "restart after the catch-up": true} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, func(t *testing.T, c *testCluster) {
+				witness, candidate, restored := c.nodes[0], c.nodes[1], c.nodes[2]
+				c.createGroups(1, c.nodes...)
+				c.waitForQuiescence(c.nodes...)
+				c.network.Cut(candidate.name, witness.name)
+				c.network.Cut(candidate.name, restored.name)
+				candidate.group().mayBeDiscarded.Store(true) // It does not campaign until ConfirmMembership.
+				time.Sleep(2 * silenceTimeout)
+				backup := restored.disk.Clone()
+				c.network.SetLinkDelay(restored.name, witness.name, 20*time.Millisecond, 20*time.Millisecond)
+				go func(g *Group) { _ = g.TransferLeadership(t.Context(), 3, nil) }(witness.group())
+				c.waitUntil("the transfer ends", func() bool { return restored.group().Status().IsLeader })
+				wonTerm := restored.group().Status().Term
+				c.network.Isolate(restored.name) // The first entry of wonTerm is lost.
+				c.network.ResetConnections(restored.name, witness.name)
+
+				restored.rebootWithUnwitnessedDisk(backup)
+				restored.group().mayBeDiscarded.Store(true)
+				witness.group().mayBeDiscarded.Store(true)
+				c.waitUntil("the witness has answered", func() bool { return restored.group().Status().Term == wonTerm })
+				witness.crash()
+				c.network.HealAll()
+				if restartsAfterCatchUp {
+					require.NoError(t, restored.store.Flush())
+					restored.crash()
+					restored.mayHaveOldDisk = false // The next process sends no query.
+					restored.start()
+					restored.group().mayBeDiscarded.Store(true)
+				}
+				candidate.group().ConfirmMembership()
+				require.Greater(t, c.waitForLeader(candidate, restored).group().Status().Term, wonTerm, "term %d has two leaders", wonTerm)
+			})
+		})
+	}
+}
+
+// The restored replica acknowledges an entry and loses it. The other follower answers its query, and then acknowledges
+// the entry too. The leader answers after it has lost the entry, which it had not synced.
+func TestLeaderCommitsNoEntryBeforeItsOwnSync(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		leader, restored, follower := c.nodes[0], c.nodes[1], c.nodes[2]
+		c.createGroups(1, c.nodes...)
+		c.waitForCount(c.mustIncrement(leader, 1), c.nodes...)
+		c.waitForQuiescence(c.nodes...)
+		backup := restored.disk.Clone()
+		setWriteLatency(leader.disk, 5*time.Second)
+		c.network.Stall(leader.name, follower.name, 300*time.Millisecond)
+		c.startProposal(leader.group(), 100)
+		time.Sleep(10 * time.Millisecond)
+		c.network.Cut(leader.name, restored.name)
+		restored.rebootWithUnwitnessedDisk(backup)
+		time.Sleep(200 * time.Millisecond)
+		c.network.Cut(follower.name, restored.name)
+		time.Sleep(500 * time.Millisecond)
+		appliedCount := getState(follower.group()).Count
+
+		leader.crash()
+		c.network.Isolate(follower.name)
+		c.network.Heal(leader.name, restored.name)
+		leader.start()
+		count, err := readCount(c.waitForLeader(leader, restored).group())
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, count, appliedCount, "the new leader lacks a committed entry")
+	})
+}

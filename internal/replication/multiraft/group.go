@@ -109,6 +109,8 @@ type leadership struct {
 	readAhead readAhead
 	lag       lagTracker
 	change    *pendingChange
+	// syncedIndex is the last entry of this term that is durable here, or 0.
+	syncedIndex uint64
 	// isLeaseRevoked is set before MsgTimeoutNow is sent.
 	isLeaseRevoked bool
 	// isTicking is true while the heartbeats of a tick are sent.

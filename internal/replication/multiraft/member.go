@@ -32,7 +32,10 @@ type member struct {
 
 // followerState is what the leader has learned about a member in its term.
 type followerState struct {
-	matchIndex     uint64
+	matchIndex uint64
+	// countedIndex is the part of matchIndex that the library has been given. earlyResponse, or nil, has the rest.
+	countedIndex   uint64
+	earlyResponse  *message
 	epoch          uint64
 	durableVersion uint64
 	// respondingRun is the peer's restartCount at the last response. After a restart the replica may be loading.

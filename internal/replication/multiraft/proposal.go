@@ -9,7 +9,7 @@ const (
 	// In a busy process, only fullEntryCommandCount commands start an entry while another is in flight. Its slowest
 	// requests wait for a processor, and an entry costs more than a command (journal/peak-latency.md).
 	fullEntryCommandCount = 64
-	// maxUnappliedEntries bounds how far followers can commit ahead of the leader's own disk.
+	// maxUnappliedEntries bounds how far the commit index can run ahead of the state machine.
 	maxUnappliedEntries = 64
 	// An entry takes no further command once it has maxEntryBytes.
 	maxEntryBytes = 256 << 10

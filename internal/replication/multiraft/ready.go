@@ -193,6 +193,7 @@ func (g *Group) releaseResponses(responses []*raftpb.Message) {
 	for _, response := range responses {
 		if response.GetTo() == g.replicaID {
 			g.stepRaft(response)
+			g.observeOwnAppend(response)
 		} else {
 			g.responses = append(g.responses, response)
 		}

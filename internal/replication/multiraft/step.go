@@ -142,8 +142,41 @@ func (g *Group) stepResponse(sender *member, m *message) {
 			sender.epoch = m.epoch
 			g.publishLease()
 		}
+		if m.kind == raftpb.MsgAppResp && !m.isRejection && m.index > g.leadership.syncedIndex {
+			sender.earlyResponse = m
+			g.stepEarlyResponse(sender)
+			return
+		}
+		if m.kind == raftpb.MsgAppResp && !m.isRejection {
+			sender.countedIndex = max(sender.countedIndex, m.index)
+		}
 	}
 	g.stepRaft(&m.raft)
+}
+
+// stepEarlyResponse counts the acknowledgement of sender up to the leader's synced index. A follower whose disk is
+// rolled back asks the others for their logs, so an entry may commit only when the leader can no longer lose it.
+func (g *Group) stepEarlyResponse(sender *member) {
+	m, index := sender.earlyResponse, min(sender.matchIndex, g.leadership.syncedIndex)
+	if m == nil || index <= sender.countedIndex {
+		return
+	}
+	if index == sender.matchIndex {
+		sender.earlyResponse = nil
+	}
+	m.index, sender.countedIndex = index, index
+	g.stepRaft(&m.raft)
+}
+
+// observeOwnAppend handles the leader's acknowledgement of its own write.
+func (g *Group) observeOwnAppend(response *raftpb.Message) {
+	if g.leadership == nil || response.GetType() != raftpb.MsgAppResp || response.GetTerm() != g.term {
+		return
+	}
+	g.leadership.syncedIndex = response.GetIndex()
+	for _, m := range g.members {
+		g.stepEarlyResponse(m)
+	}
 }
 
 // send queues a message of the library. One that is not urgent waits for the next write to its peer,

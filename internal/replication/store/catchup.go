@@ -18,14 +18,18 @@ func (s *Store) NeedsGroupCatchUp(groupID uint64) bool {
 	return isListed && s.NeedsCatchUp()
 }
 
-// LimitCatchUp is MarkCaughtUp for every group that is not in groupIDs, which it takes over. It does not block, and
+// LimitCatchUp is MarkCaughtUp for every group that is not in groupIDs, which it takes over. A restart sees the
+// effect only if all earlier writes are durable, such as the terms and votes of the catch-up. It does not block, and
 // only one goroutine may call it.
 func (s *Store) LimitCatchUp(groupIDs []uint64) {
 	slices.Sort(groupIDs)
 	groupIDs = slices.DeleteFunc(slices.Compact(groupIDs), func(id uint64) bool { return !s.NeedsGroupCatchUp(id) })
+	if previous := s.own.catchUpGroupIDs.Swap(&groupIDs); previous != nil && len(*previous) == len(groupIDs) {
+		return
+	}
 	if len(groupIDs) == 0 {
-		s.MarkCaughtUp()
-	} else if previous := s.own.catchUpGroupIDs.Swap(&groupIDs); previous == nil || len(*previous) != len(groupIDs) {
+		s.NotifyDurable(s.MarkCaughtUp)
+	} else {
 		value, _ := binary.Append(nil, binary.LittleEndian, groupIDs) // It cannot fail for this type.
 		_ = s.QueueMetadata(catchUpKey, value)                        // Without the record, a restart repeats the catch-up.
 	}

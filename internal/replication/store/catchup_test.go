@@ -37,3 +37,24 @@ func TestCatchUpLimitLastsForOneBoot(t *testing.T) {
 		require.True(t, restartStore(device.Kill(), true, true, true).HasCounter())
 	})
 }
+
+func TestCatchUpEndsOnlyAfterEarlierWritesAreDurable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		device := memorydisk.New(1)
+		createReplica(t, openStore(t, newTestConfig(device)), 1)
+		device = device.Crash()
+		config := newTestConfig(device)
+		config.AwaitsWitnesses = true
+		s := openStore(t, config)
+		s.MarkVerified()
+		require.NoError(t, s.Flush())
+		device.SetStalled(true)
+		s.GetReplica(1).Append(HardState{Term: 9, Vote: 1}, nil, nil)
+		s.LimitCatchUp(nil)
+		synctest.Wait()
+		require.True(t, s.NeedsCatchUp())
+		device.SetStalled(false)
+		synctest.Wait()
+		require.False(t, s.NeedsCatchUp())
+	})
+}
