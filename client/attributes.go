@@ -93,8 +93,7 @@ func (o *operation) changeByName(directory uint64, path string, change *Attribut
 	if err != nil {
 		return DirEntry{}, err
 	}
-	// The inode of a cached directory is known, and is probably in another partition.
-	if !last.isOrdinary() || o.resolveCached(last.directory, last.name).Rest == "" {
+	if !last.isOrdinary() {
 		return DirEntry{}, errIndirect
 	}
 	return o.sendChange(newNumberedInode(last.directory), last.name, change)

@@ -17,7 +17,6 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/access/admin"
 	"github.com/mulberry-render-works/rangefs/internal/access/router"
-	"github.com/mulberry-render-works/rangefs/internal/lease"
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/route"
@@ -41,18 +40,16 @@ type Config struct {
 	Credentials *Credentials
 	// Timeout bounds the retries of each request. The default is DefaultTimeout.
 	Timeout time.Duration
-	// EnablePathCache caches directories under leases, which saves one request per partition on a path. A rename,
-	// rmdir, chmod or chown of a directory then waits for this client. Set it only on a machine that is never
-	// suspended or migrated: after all of its clocks have stopped, paths can be stale for 4 s.
-	EnablePathCache bool
-	// DisablePathCache overrides EnablePathCache.
+	// DisablePathCache makes every call walk its path at the servers, with one request per partition on it. The
+	// results are the same, since the servers check each cached path.
 	DisablePathCache bool
-	// DisableSharedPolling reads each reply at once. By default, a process with many connections that awaits
-	// many replies polls for them every 200 µs at most, which saves wake-ups. Set it for a client whose latency
-	// must not depend on the other clients of its process; see journal/reply-wake-ups.md.
-	DisableSharedPolling bool
-	// PathCacheEntries bounds the cached directories. The default is DefaultPathCacheEntries.
+	// PathCacheEntries bounds the cached directories and symbolic links of each file system. The default is
+	// DefaultPathCacheEntries.
 	PathCacheEntries int
+	// Deprecated: EnablePathCache has no effect. The path cache is on by default.
+	EnablePathCache bool
+	// Deprecated: DisableSharedPolling has no effect. Each reply is read at once.
+	DisableSharedPolling bool
 	// Logger receives connection errors. The default discards them.
 	Logger *slog.Logger
 
@@ -75,16 +72,15 @@ type FileSystemOptions struct {
 
 // Statistics count the work of a [Client] since Dial.
 type Statistics struct {
-	// RequestCount counts the reads, mutations and lease renewals sent to servers, retries included.
+	// RequestCount counts the reads and mutations sent to servers, retries included.
 	RequestCount uint64
 	// RetryCount counts the attempts after the first of a request, probes of other replicas included.
 	RetryCount uint64
 	// CacheHitCount counts the path components that the cache resolved, and CacheMissCount the lookups sent.
 	CacheHitCount  uint64
 	CacheMissCount uint64
-	// RenewalCount counts the requests sent only to renew a lease.
-	RenewalCount    uint64
-	RevocationCount uint64
+	// Deprecated: RenewalCount and RevocationCount are zero, since a client has no lease.
+	RenewalCount, RevocationCount uint64
 	// RouteRefreshCount counts the searches for a newer route.
 	RouteRefreshCount uint64
 	// CacheEntryCount is the current size of the path cache.
@@ -92,7 +88,7 @@ type Statistics struct {
 }
 
 type counters struct {
-	requests, retries, cacheHits, cacheMisses, renewals, revocations, routeRefreshes atomic.Uint64
+	requests, retries, cacheHits, cacheMisses, routeRefreshes atomic.Uint64
 }
 
 // Client holds the connections to one cluster and the path cache of all its file systems.
@@ -105,7 +101,6 @@ type Client struct {
 	pool        *rpc.Pool
 	caller      *router.Caller
 	managers    *admin.Client
-	cache       *lease.Cache // nil if disabled
 	counters    counters
 	isPinned    atomic.Bool
 	// managersHash is that of the configured addresses, or of those last learned. No fetch starts before nextManagersFetchAt.
@@ -120,7 +115,6 @@ type Client struct {
 
 	mutex       sync.Mutex
 	fileSystems map[uint64]*fileSystemState
-	renewals    map[string]renewal
 }
 
 // Dial checks config and returns a client. Connections open on demand, so an unreachable cluster is
@@ -139,7 +133,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	}
 	c := &Client{
 		id: rand.Uint64() | 1, timeout: min(cmp.Or(config.Timeout, DefaultTimeout), math.MaxInt64/4),
-		clock: cmp.Or[clock.Clock](config.Clock, clock.System{}), fileSystems: map[uint64]*fileSystemState{}, renewals: map[string]renewal{},
+		clock: cmp.Or[clock.Clock](config.Clock, clock.System{}), fileSystems: map[uint64]*fileSystemState{},
 	}
 	if config.Credentials != nil {
 		c.credentials = *config.Credentials
@@ -155,15 +149,10 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 			return nil, err
 		}
 	}
-	poolConfig := rpc.PoolConfig{SharesPolling: !config.DisableSharedPolling}
 	c.managersHash.Store(admin.HashAddresses(config.Managers))
-	if config.EnablePathCache && !config.DisablePathCache {
-		c.cache = lease.NewCache(cmp.Or(config.PathCacheEntries, DefaultPathCacheEntries))
-		poolConfig.OnPush = c.handleRevocation
-	}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.transport = rpc.NewTransport(transportConfig)
-	c.pool = c.transport.NewPool(poolConfig)
+	c.pool = c.transport.NewPool(rpc.PoolConfig{})
 	c.caller = router.NewCaller(c.pool, c.clock)
 	c.managers = admin.New(c.pool, managers)
 	return c, nil
@@ -195,8 +184,7 @@ func getProcessCredentials() (Credentials, error) {
 	return credentials, err
 }
 
-// Close returns the client's leases, so that nobody waits for them to expire, and closes its
-// connections. Calls in progress fail. The servers release retained inodes after their timeout.
+// Close closes the client's connections. Calls in progress fail. The servers release retained inodes after their timeout.
 func (c *Client) Close() error {
 	c.mutex.Lock()
 	wasClosed := c.isClosed.Swap(true)
@@ -207,7 +195,7 @@ func (c *Client) Close() error {
 	if wasClosed {
 		return nil
 	}
-	c.waitBeforeClose(append(c.releaseLeases(), c.startAcknowledgements()...))
+	c.waitBeforeClose(c.startAcknowledgements())
 	c.endLifetime()
 	c.pool.Close()
 	c.tasks.Wait()
@@ -252,11 +240,7 @@ func (c *Client) Statistics() Statistics {
 	statistics := Statistics{
 		RequestCount: c.counters.requests.Load(), RetryCount: c.counters.retries.Load(),
 		CacheHitCount: c.counters.cacheHits.Load(), CacheMissCount: c.counters.cacheMisses.Load(),
-		RenewalCount: c.counters.renewals.Load(), RevocationCount: c.counters.revocations.Load(),
 		RouteRefreshCount: c.counters.routeRefreshes.Load(),
-	}
-	if c.cache != nil {
-		statistics.CacheEntryCount = c.cache.Len()
 	}
 	return statistics
 }

@@ -100,7 +100,6 @@ type operation struct {
 	options         requestOptions
 	// symlinkCount counts the symbolic links followed in the current path.
 	symlinkCount int
-	bypassCache  bool
 	// needsEntryParent makes walk look up the last component by itself, and set entryParent to its directory.
 	// entryParent is zero otherwise, and for a cached entry.
 	needsEntryParent bool

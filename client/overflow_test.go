@@ -232,16 +232,15 @@ func TestFetchingBatchesApplyOnceWhileServersLosePower(t *testing.T) {
 	})
 }
 
-// An rmdir that waits for an unreachable holder of a lease must not delay those that were queued with it.
-func TestLeasedDirectoryLeavesItsBatch(t *testing.T) {
+func TestUnreachableClientDelaysNoRmdir(t *testing.T) {
 	runWithFullRoot(t, func(t *testing.T, f *fixture) {
 		u, holder, names := f.open(client.Config{}), f.open(client.Config{}), generateNames("shot", 100)
 		for _, name := range names {
 			f.check(u.MkdirAt(f.ctx, client.RootInode, name, 0o755))
 		}
-		const leasedIndex = 50
-		f.check(holder.Create(f.ctx, "/"+names[leasedIndex]+"/file", 0o644))
-		require.NoError(t, holder.Unlink(f.ctx, "/"+names[leasedIndex]+"/file"))
+		const cachedIndex = 50
+		f.check(holder.Create(f.ctx, "/"+names[cachedIndex]+"/file", 0o644))
+		require.NoError(t, holder.Unlink(f.ctx, "/"+names[cachedIndex]+"/file"))
 		f.Network.Isolate(holder.host)
 		f.Network.SetDelay(500*time.Microsecond, time.Millisecond)
 		results, durations := make([]error, len(names)), make([]time.Duration, len(names))
@@ -254,7 +253,7 @@ func TestLeasedDirectoryLeavesItsBatch(t *testing.T) {
 		calls.Wait()
 		require.NoError(t, errors.Join(results...))
 		for index, duration := range durations {
-			require.Equal(t, index == leasedIndex, duration > time.Second, "rmdir %d took %s", index, duration)
+			require.Less(t, duration, time.Second, "rmdir %d took %s", index, duration)
 		}
 	})
 }

@@ -29,7 +29,7 @@ func (f *fixture) runDuringFailovers(call func() error, observe func()) error {
 	}
 }
 
-func TestRepeatedFailoversDoNotStarveChangeOfLeasedData(t *testing.T) {
+func TestRepeatedFailoversDoNotStarveDirectoryChange(t *testing.T) {
 	for name, scenario := range map[string]struct {
 		change func(f *fixture, u user) error
 		// A lookup of path gives expected after the change.
@@ -45,11 +45,6 @@ func TestRepeatedFailoversDoNotStarveChangeOfLeasedData(t *testing.T) {
 			runWithDefaults(t, func(t *testing.T, f *fixture) {
 				u, observer := f.open(client.Config{}), f.open(client.Config{Credentials: &client.Credentials{UID: 4242, GID: 4242}})
 				f.check(u.Mkdir(f.ctx, "directory", 0o755))
-				time.Sleep(time.Minute + time.Second)
-				for _, name := range generateNames("absent", 64) { // These give the root a name filter.
-					require.ErrorIs(t, getError(u.Stat(f.ctx, name)), syscall.ENOENT)
-				}
-				time.Sleep(time.Second)
 				lookUpPath := func() error { return getError(observer.LookupAt(f.ctx, client.RootInode, scenario.path)) }
 				require.NotErrorIs(t, lookUpPath(), scenario.expected)
 				var duration time.Duration
@@ -60,26 +55,10 @@ func TestRepeatedFailoversDoNotStarveChangeOfLeasedData(t *testing.T) {
 					return err
 				}, func() { _ = lookUpPath() }))
 				require.ErrorIs(t, observed, scenario.expected)
-				require.Greater(t, duration, leaseDuration)
-				require.Less(t, duration, 2*leaseDuration)
+				require.Less(t, duration, 1500*time.Millisecond)
 			})
 		})
 	}
-}
-
-func TestAbandonedDirectoryChangeLetsClientsCacheAgain(t *testing.T) {
-	runWithDefaults(t, func(t *testing.T, f *fixture) {
-		u := f.open(client.Config{Timeout: 2 * time.Second})
-		f.check(u.Mkdir(f.ctx, "directory", 0o755))
-		f.GetNode(f.getPartition(client.RootInode).LeaderName).Kill()
-		require.Error(t, u.Chmod(f.ctx, "/", 0o700))
-		lookUpPath := func() { require.NoError(t, getError(u.LookupAt(f.ctx, client.RootInode, "directory"))) }
-		for _, isCached := range []bool{false, true} {
-			lookUpPath()
-			require.Equal(t, isCached, u.countRequests(lookUpPath) == 0)
-			time.Sleep(3 * leaseDuration)
-		}
-	})
 }
 
 func TestRepeatedPowerLossesDoNotStarveExchangeOfDirectories(t *testing.T) {
@@ -109,7 +88,7 @@ func TestRepeatedPowerLossesDoNotStarveExchangeOfDirectories(t *testing.T) {
 			time.Sleep(3 * time.Second)
 		}
 		require.NoError(t, <-result)
-		require.Greater(t, duration, leaseDuration)
+		require.Less(t, duration, 3*time.Second)
 		require.Equal(t, second, f.check(u.Stat(f.ctx, "first")).Inode)
 	})
 }

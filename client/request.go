@@ -99,11 +99,9 @@ func (o *operation) send(x *exchange, isQueued bool) error {
 	if x.firstSentAt == 0 {
 		x.firstSentAt = now
 	}
-	if !x.isMutation() {
-		x.request.RenewLease = c.cache != nil && c.cache.NeedsRenewal(x.leader, now)
-	} else if x.session.Sequence == 0 && x.mutation.Kind == pb.MutationKind_MUTATION_KIND_RENEW_RETAINED {
+	if x.session.Sequence == 0 && x.mutation.Kind == pb.MutationKind_MUTATION_KIND_RENEW_RETAINED {
 		o.beginRenewalSequence(entry.PartitionId, &x.session)
-	} else if x.session.Sequence == 0 && !o.beginSequence(entry.PartitionId, &x.session, x.furtherSequenceCount) {
+	} else if x.isMutation() && x.session.Sequence == 0 && !o.beginSequence(entry.PartitionId, &x.session, x.furtherSequenceCount) {
 		return errWindowFull
 	}
 	c.counters.requests.Add(1)
@@ -204,7 +202,6 @@ func (o *operation) waitForPass(x *exchange, deadline time.Duration) (router.Out
 		c.pinCluster(o.ctx, outcome.Address)
 		c.observeManagersHash(o.id, outcome.Address, x.response.ManagersHash)
 		o.observeResponse(x.entry.PartitionId, outcome.Address, &x.response, x.pass.StartedAt())
-		o.applyLeaseStatus(x, outcome)
 	}
 	return outcome, err
 }

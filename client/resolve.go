@@ -31,7 +31,7 @@ func (o *operation) applyToInode(directory uint64, path string, policy symlinkPo
 	if path == "" {
 		return apply(newNumberedInode(directory))
 	}
-	defer func() { o.bypassCache, o.needsEntryParent = false, false }()
+	defer func() { o.needsEntryParent = false }()
 	var deadline time.Duration
 	var staleInode uint64
 	for staleCount, refusalCount := 0, 0; ; {
@@ -51,7 +51,7 @@ func (o *operation) applyToInode(directory uint64, path string, policy symlinkPo
 			}
 		case errors.Is(err, syscall.ESTALE) && !errors.Is(err, errUnissued) && (staleCount < maxStaleCount || entry.Inode != staleInode):
 			staleCount++
-			staleInode, o.bypassCache = entry.Inode, true
+			staleInode = entry.Inode
 			if o.hasRepetitionTimedOut(&deadline) && staleCount > maxStaleCount {
 				return newAbandonedError(false, errNameUnstable, nil)
 			}
@@ -93,15 +93,8 @@ func (o *operation) walk(directory uint64, components string, policy symlinkPoli
 	var deadline time.Duration
 	var staleLink uint64
 	for {
-		prefix := o.resolveCached(directory, components)
 		_, name := splitLast(components)
-		directory, components, o.entryParent = prefix.Directory, prefix.Rest, 0
-		if prefix.IsDenied {
-			return DirEntry{}, syscall.EACCES
-		}
-		if prefix.IsAbsent {
-			return DirEntry{}, syscall.ENOENT
-		}
+		o.entryParent = 0
 		if components == "" {
 			return DirEntry{Inode: directory, Attributes: Attributes{Mode: syscall.S_IFDIR}, name: name}, nil
 		}
@@ -183,7 +176,7 @@ func (o *operation) lookup(directory uint64, components string) (lookupStep, err
 
 func (o *operation) setLookup(x *exchange, directory uint64, components string) {
 	o.client.counters.cacheMisses.Add(1)
-	x.setRead(pb.ReadKind_READ_KIND_LOOKUP, directory, components).RequestGrants = o.client.cache != nil
+	x.setRead(pb.ReadKind_READ_KIND_LOOKUP, directory, components)
 }
 
 func (o *operation) resolveSymlink(directory uint64, link lookupStep) (DirEntry, error) {

@@ -89,8 +89,8 @@ func (o *benchOptions) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&config.ProcessCount, "processes", 0, "number of client processes (default: by descriptors and CPUs)")
 	flags.StringVar(&o.clientCPUs, "client-cpus", "", "pin the client processes to the CPUs in `LIST`, such as 8-31")
 	flags.StringVar(&config.CPUProfile, "cpu-profile", "", "write a CPU profile of the first client process to `FILE`")
-	flags.BoolVar(&config.Client.DisablePathCache, "disable-path-cache", true, "resolve every path component at the servers")
-	flags.BoolVar(&config.Client.DisableSharedPolling, "disable-shared-polling", true, "read each reply at once, on the goroutine of its connection")
+	addRemovedFlag(flags, "disable-path-cache", pathCacheRemovalReason)
+	addRemovedFlag(flags, "disable-shared-polling", "each reply is now read at once")
 	flags.BoolVar(&o.isLocal, "local", false, "start a cluster on this machine, and remove it afterwards")
 
 	o.localFlags = pflag.NewFlagSet("local", pflag.ContinueOnError)
@@ -129,9 +129,7 @@ func (o *benchOptions) resolve(flags *pflag.FlagSet, options *globalOptions) (er
 	if err := o.resolveShard(flags); err != nil {
 		return err
 	}
-	fromFlags := o.config.Client
 	o.config.Client = options.getClientConfig()
-	o.config.Client.DisablePathCache, o.config.Client.DisableSharedPolling = fromFlags.DisablePathCache, fromFlags.DisableSharedPolling
 	executable, err := os.Executable()
 	o.config.WorkerCommand = []string{executable, "bench", "worker"}
 	return err

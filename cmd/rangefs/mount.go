@@ -27,7 +27,6 @@ type mountOptions struct {
 func newMountCommand(options *globalOptions) *cobra.Command {
 	var mounting mountOptions
 	var kernelOptions []string
-	var disablePathCache bool
 	command := &cobra.Command{
 		Use:   "mount FS DIR",
 		Short: "Mount a file system with FUSE",
@@ -61,7 +60,6 @@ as NAME=VALUE. For /etc/fstab, link /sbin/mount.rangefs to this program; see doc
 				Client: options.getClientConfig(), FileSystemName: strings.TrimSuffix(arguments[0], ":"), MountPoint: arguments[1],
 				DataDirectory: mounting.dataDirectory, AdoptionToken: mounting.adoptionToken, KernelOptions: kernelOptions,
 			}
-			config.Client.EnablePathCache = !disablePathCache
 			if os.Getenv("GOMAXPROCS") == "" {
 				config.MaxProcessorCount = runtime.GOMAXPROCS(0)
 			}
@@ -78,7 +76,7 @@ as NAME=VALUE. For /etc/fstab, link /sbin/mount.rangefs to this program; see doc
 	flags.StringSliceVarP(&mounting.optionList, "options", "o", nil, "comma-separated mount `OPTIONS`")
 	flags.BoolVar(&mounting.isBackground, "background", false, "return once the file system is mounted")
 	flags.StringVar(&mounting.logFile, "log-file", "", "append the log to `FILE` (default: standard error, or syslog with --background)")
-	flags.BoolVar(&disablePathCache, "disable-path-cache", true, "resolve every path component at the servers; set to false only on a machine that is never suspended or migrated")
+	addRemovedFlag(flags, "disable-path-cache", pathCacheRemovalReason)
 	_ = command.MarkFlagDirname("data-dir")
 	return command
 }
@@ -152,6 +150,6 @@ func runMount(ctx context.Context, options *globalOptions, mounting mountOptions
 	}
 	statistics := mounted.Statistics()
 	config.Logger.Info("unmounted", "mount_point", config.MountPoint, "request_count", statistics.RequestCount,
-		"retry_count", statistics.RetryCount, "renewal_count", statistics.RenewalCount)
+		"retry_count", statistics.RetryCount)
 	return nil
 }

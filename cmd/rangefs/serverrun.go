@@ -25,7 +25,7 @@ func newServerRunCommand(options *globalOptions) *cobra.Command {
 	flags.StringVar(&config.Zone, "zone", "", "`NAME` of the rack or room; replicas are spread over zones")
 	flags.StringVar(&config.Host, "host", "", "`NAME` of the machine; replicas are spread over hosts (default: the host name)")
 	flags.BoolVar(&config.SpreadDirectories, "spread-directories", false, "place every new directory by load alone, with no preference for its parent's partition")
-	flags.BoolVar(&config.NameFilters.IsDisabled, "disable-name-filters", false, "do not let clients cache the absent names of idle directories")
+	addRemovedFlag(flags, "disable-name-filters", "clients no longer cache absent names")
 	var memoryLimit memorySize
 	flags.Var(&memoryLimit, "memory-limit", "refuse growth near this resident size (default: the limit of the cgroup, or the machine's memory)")
 	return completeDaemonCommand(options, command, func(ctx context.Context, environment node.Environment, nodeConfig node.Config) (err error) {

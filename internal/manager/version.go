@@ -12,6 +12,9 @@ import (
 // requestTimeout, so a registration that the heartbeat caused is in the state when the raise is planned.
 const versionRaiseDelay = 2 * requestTimeout
 
+// leaseExpiryDelay is the least time between the end of an older server and a raise, after which nothing waits for its leases.
+const leaseExpiryDelay = schema.LeaseDuration + time.Second
+
 // versionTracker is the leader's soft state about versions. The log holds none of it, because a manager of the first
 // release stops at any new field. See journal/bug-ungated-commands.md.
 type versionTracker struct {
@@ -19,7 +22,7 @@ type versionTracker struct {
 	supported map[uint64]schema.Version
 	// planned is the version of the raise that this leader has proposed, or 0.
 	planned schema.Version
-	// earliestRaiseTime is versionRaiseDelay after the last accepted heartbeat of a daemon older than the leader.
+	// earliestRaiseTime is the end of the last versionRaiseDelay or leaseExpiryDelay.
 	earliestRaiseTime time.Duration
 }
 
@@ -34,9 +37,13 @@ func (c *controller) checkVersion(storeID uint64, name string, supportedVersion 
 	if supported < c.versions.planned {
 		return admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY, "the cluster version is rising to %d", c.versions.planned)
 	}
+	// A server has ended its earlier process by its first heartbeat with a new version, or to a new leader.
+	if c.versions.supported[storeID] < supported && c.state.Servers[storeID] != nil && len(c.state.FileSystems) > 0 {
+		c.versions.earliestRaiseTime = max(c.versions.earliestRaiseTime, c.clock.Now()+leaseExpiryDelay)
+	}
 	c.versions.supported[storeID] = supported
 	if supported < schema.CurrentVersion {
-		c.versions.earliestRaiseTime = c.clock.Now() + versionRaiseDelay
+		c.versions.earliestRaiseTime = max(c.versions.earliestRaiseTime, c.clock.Now()+versionRaiseDelay)
 	}
 	return nil
 }

@@ -58,3 +58,20 @@ func TestLostServerInRemovalDoesNotHoldTheClusterVersion(t *testing.T) {
 	committed.Servers[1].Record.State = pb.ServerState_SERVER_STATE_REMOVING
 	require.True(t, c.areAllUpgraded(nil))
 }
+
+func TestClusterVersionRisesOnlyAfterTheLeasesOfAnOlderServer(t *testing.T) {
+	committed, stepped := state.New(), &steppedClock{}
+	_, err := committed.Apply(&pb.ManagerCommand{Operation: &pb.ManagerCommand_RegisterServer{
+		RegisterServer: &pb.ServerRecord{StoreId: 1, Name: "server", Address: "server:7401"}}})
+	require.NoError(t, err)
+	c := newController(&Config{RepairDelay: time.Hour}, committed, stepped, slog.New(slog.DiscardHandler), 1)
+	committed.FileSystems[1], c.servers[1].isLive = &state.FileSystem{}, true
+	require.NoError(t, c.checkVersion(1, "server", 2))
+	stepped.now += time.Minute // The older process may grant leases without reaching the managers.
+	for range 6 {
+		require.NoError(t, c.checkVersion(1, "server", 3))
+		require.False(t, c.areAllUpgraded(nil))
+		stepped.now += time.Second
+	}
+	require.True(t, c.areAllUpgraded(nil))
+}

@@ -99,36 +99,10 @@ func (c call) resolveRenameOntoAncestor(rename *renameCall, directory uint64) er
 	return getRefusal(rename.flags, renameOperand{exists: true}, renameOperand{exists: true, isDirectory: true, isAncestor: true})
 }
 
-// isKernelViewCurrent reports whether the kernel would decide a rename of source to target correctly. It uses only the
-// path cache, and spares the usual pairs of consecutive lookups the read of the system call.
+// isKernelViewCurrent reports whether the kernel would decide a rename of source to target correctly. It sends no
+// request, and spares the usual pairs of consecutive lookups the read of the system call.
 func (f *fileSystem) isKernelViewCurrent(source, target walkStep) bool {
-	switch {
-	case !source.isDirectory():
-		return target.nodeID == 0
-	case source.nodeID == target.parentID:
-		return f.root.GetCachedDirectory(source.parent, source.name) == source.number
-	case target.number == source.number:
-		return false
-	case target.nodeID != 0 && !target.isDirectory():
-		// The kernel would report the type of the target, which is right unless the source is its ancestor.
-		if !f.isOutside(target.parentID, source.number) {
-			return false
-		}
-	}
-	return f.root.GetCachedDirectory(source.parent, source.name) == source.number &&
-		f.isAncestryCurrent(source, target.parentID, f.root.GetCachedDirectory) && f.isAncestryCurrent(target, source.parentID, f.root.GetCachedDirectory)
-}
-
-// isOutside reports whether the path cache shows that the directory number is neither nodeID nor one of its ancestors.
-func (f *fileSystem) isOutside(nodeID, number uint64) bool {
-	for range maxWalkSteps {
-		step, found := f.nodes.getStep(nodeID)
-		if !found || step.number == number || f.root.GetCachedDirectory(step.parent, step.name) != step.number {
-			return nodeID == inode.Root
-		}
-		nodeID = step.parentID
-	}
-	return false
+	return !source.isDirectory() && target.nodeID == 0
 }
 
 // isAncestryCurrent reports false if the kernel may have nodeID below ancestor, and resolve does not confirm that.

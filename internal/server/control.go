@@ -2,18 +2,11 @@ package server
 
 import (
 	"context"
-	"encoding/binary"
-	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/lease"
 	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
 )
-
-// transferRevocationTimeout bounds the wait for acknowledgements before a transfer of leadership. The
-// successor inherits the wait for the holders that have not answered.
-const transferRevocationTimeout = 500 * time.Millisecond
 
 // GetReport implements agent.Partitions.
 func (s *server) GetReport(partitionID uint64) (report *pb.PartitionReport) {
@@ -61,33 +54,17 @@ func (s *server) Assign(ctx context.Context, partitionID uint64, assignment *pb.
 // TransferLeadership implements agent.Partitions.
 func (s *server) TransferLeadership(ctx context.Context, partitionID, replicaID uint64) error {
 	target := s.getReplica(partitionID)
-	if target == nil || target.GetServingTerm() == 0 {
+	if target == nil {
 		return multiraft.ErrNotLeader
 	}
-	// Granting stops for the rest of the term, so a transfer that cannot succeed is not started.
+	term := target.servingTerm.Load()
+	if term == 0 {
+		return multiraft.ErrNotLeader
+	}
 	if !target.isCaughtUp(replicaID) {
 		return multiraft.ErrNotCaughtUp
 	}
-	block, notices := target.leases.RevokeForTransfer(s.clock.Now())
-	defer block.Release()
-	lease.PushNotices(notices)
-	waitContext, cancel := context.WithTimeout(ctx, transferRevocationTimeout)
-	defer cancel()
-	remaining := s.waitForBlock(waitContext, block)
-	if block.Term == 0 {
-		return multiraft.ErrNotLeader
-	}
-	return target.group.TransferLeadership(ctx, replicaID, binary.AppendUvarint(binary.AppendUvarint(nil, block.Term), uint64(remaining)))
-}
-
-// decodeHandover returns the lease wait that the leader of previousTerm passed on, if it passed one.
-func decodeHandover(handover []byte, previousTerm uint64) (remaining time.Duration, isValid bool) {
-	term, termSize := binary.Uvarint(handover)
-	if termSize <= 0 || term != previousTerm {
-		return 0, false
-	}
-	nanoseconds, size := binary.Uvarint(handover[termSize:])
-	return time.Duration(nanoseconds), size > 0
+	return target.group.TransferLeadership(ctx, replicaID, target.encodeHandover(term))
 }
 
 func (r *replica) isCaughtUp(replicaID uint64) bool {

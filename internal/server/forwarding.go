@@ -37,9 +37,6 @@ func (s *server) newForwardingHandler(method pb.Method) func(*rpc.ServerConn, ui
 			e.fail(multiraft.ErrNotLeader)
 		case s.forwardedCount.Load() >= limit || len(payload) > largeRequestSize && !e.admitLargeRequest(len(payload)):
 			e.refuseOverloaded()
-		case method == pb.Method_METHOD_READ:
-			e.request.RenewLease, e.read.RequestGrants = false, false // No revocation would reach the caller.
-			e.forwardRequest(status.Leader, method, &e.request)
 		default:
 			e.forwardRequest(status.Leader, method, rpc.Bytes(payload))
 		}

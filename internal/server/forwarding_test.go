@@ -27,7 +27,6 @@ func TestClientReachesLeaderThroughFollower(t *testing.T) {
 		t.Log("stall:", time.Since(start))
 		require.NoError(t, getError(fileSystem.Create(t.Context(), "/old/file", 0o644)))
 		require.NoError(t, getError(fileSystem.Stat(t.Context(), "/old/file")))
-		require.False(t, fileSystem.IsDirectoryCached(1, "old"))
 
 		start = time.Now()
 		require.NoError(t, fileSystem.Rename(t.Context(), "/old", "/new"))
@@ -35,9 +34,15 @@ func TestClientReachesLeaderThroughFollower(t *testing.T) {
 		require.Less(t, time.Since(start), time.Second)
 
 		p.cluster.Network.HealAll()
+		for _, node := range p.cluster.Servers() {
+			if node.Name != p.info.LeaderName {
+				p.cluster.Network.SetLinkDelay(host, node.Name, 50*time.Millisecond, 50*time.Millisecond)
+			}
+		}
 		testcluster.WaitUntil(t, time.Minute, "the client uses the direct link", func() bool {
-			require.NoError(t, getError(fileSystem.Stat(t.Context(), "/new/file")))
-			return fileSystem.IsDirectoryCached(1, "new")
+			start := time.Now()
+			require.NoError(t, getError(fileSystem.Stat(t.Context(), "/file")))
+			return time.Since(start) < 50*time.Millisecond
 		})
 	})
 }

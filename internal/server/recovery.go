@@ -5,8 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/mulberry-render-works/rangefs/internal/lease"
-	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
@@ -50,16 +48,15 @@ func (e *exchange) needsParentCheck() bool {
 }
 
 // serveReadWithParentCheck answers a read that has passed its barrier, if each directory in the result has read.Inode
-// as its parent. A lookup resolves one component, and grants no lease.
+// as its parent. A lookup resolves one component.
 func (e *exchange) serveReadWithParentCheck(ctx context.Context) {
-	e.read.RequestGrants, e.request.RenewLease = false, false
 	if e.read.Kind == pb.ReadKind_READ_KIND_LOOKUP {
 		if e.read.Path, _, _ = bytes.Cut(e.read.Path, []byte("/")); string(e.read.Path) == ".." {
 			e.refuse(pb.Status_STATUS_RETRY, uncheckedRecoveryMessage)
 			return
 		}
 	}
-	e.setDisposition(e.repeatWhileLocked(ctx, e.read.Inode, func() partition.Disposition { return e.executeRead(nil, lease.Confirmation{}) }))
+	e.setDisposition(e.repeatWhileLocked(ctx, e.read.Inode, e.executeRead))
 	if err := e.replica.driver.CheckParent(ctx, e.listResultDirectories(), e.read.Inode); err != nil {
 		e.refuse(pb.Status_STATUS_RETRY, uncheckedRecoveryMessage+": "+err.Error())
 		return

@@ -7,9 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/lease"
 	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
@@ -29,12 +27,9 @@ type replica struct {
 	server       *server
 	group        *multiraft.Group
 	fileSystem   *fileSystem
-	leases       *lease.Table
 	driver       *transaction.Driver
 	contention   contention
 	reservations reservationTable
-	nameFilters  nameFilterState
-	withholding  withholdingState
 
 	// mutex guards state.
 	mutex sync.RWMutex
@@ -56,6 +51,8 @@ type replica struct {
 	sessionWatermark    atomic.Uint64
 	requestCount        atomic.Uint64
 	isDeletingExpired   atomic.Bool
+	// leaseExpiry is the time of the server's clock at which the leases of earlier leaders have ended.
+	leaseExpiry atomic.Int64
 	// isDeletionPending is set by server.RefuseRequests.
 	isDeletionPending atomic.Bool
 	// targetLookupBudget is the number of mutations for which isTargetRemote still looks up the name.
@@ -69,7 +66,6 @@ func (s *server) newReplica(group *multiraft.Group, descriptor *pb.GroupDescript
 		s.node.Logger.Error("partition has a malformed identity", "partition", descriptor.GroupId, "error", err)
 	}
 	r := &replica{server: s, group: group, fileSystem: s.getFileSystem(&identity), state: partition.New()}
-	r.leases = s.grantor.NewTable(identity.FileSystemId, descriptor.GroupId, group.HadLease)
 	r.driver = transaction.NewDriver(descriptor.GroupId, r, r.fileSystem, s.tasks.spawn, s.clock.WallTime)
 	return r
 }
@@ -126,8 +122,6 @@ func (r *replica) publishState() (hasCapacityChanged bool) {
 	r.hasTransactions.Store(r.state.HasTransactions())
 	r.hasSessions.Store(r.state.HasSessions() || r.state.HasRemovedInodes())
 	r.servedTime.Store(int64(r.state.GetServedTime()))
-	r.publishNameFilters()
-	r.publishWithheldKeys()
 	r.sessionWatermark.Store(r.state.GetSessionWatermark())
 	r.inodeCount.Store(r.state.InodeCount())
 	r.isRecoveryUnchecked.Store(r.state.GetAssignment().GetUncheckedRecoveryVersion() != 0)
@@ -181,28 +175,14 @@ func (r *replica) ObserveStatus(status multiraft.Status) {
 		return
 	}
 	if term != 0 {
-		r.observeRecoveryCount(multiraft.CountRecoveries(status.Descriptor))
+		r.inheritLeases(status)
 	}
 	s, now := r.server, r.server.clock.Now()
-	if notices := r.leases.SetTerm(term, now+r.getInheritedLeaseWait(status), now); len(notices) > 0 {
-		s.tasks.spawn(func(context.Context) { lease.PushNotices(notices) })
-	}
 	r.startSessionTimer(now)
 	r.inheritedInodeCount.Store(r.inodeCount.Load())
 	r.servingTerm.Store(term)
 	s.setLeader(r, term != 0)
 	s.agent.Notify()
-}
-
-// getInheritedLeaseWait returns how long clients may still use the grants of earlier leaders.
-func (r *replica) getInheritedLeaseWait(status multiraft.Status) time.Duration {
-	if firstTerm := r.state.FirstTerm(); firstTerm == 0 || firstTerm == status.Term {
-		return 0
-	}
-	if remaining, isValid := decodeHandover(status.Handover, status.Term-1); isValid {
-		return remaining
-	}
-	return r.server.grantor.GetFullWait()
 }
 
 // GetServingTerm implements transaction.Replica.

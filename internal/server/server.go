@@ -1,13 +1,12 @@
 // Package server is the daemon that hosts replicas of partitions and handles requests for them.
 //
 // A read runs on its connection's goroutine. A mutation is proposed from there and answered by the goroutine
-// that applies it. Only what must wait (a transaction, a lock, a lease) gets a goroutine of its own.
+// that applies it. Only what must wait (a transaction, a lock, a registration) gets a goroutine of its own.
 package server
 
 import (
 	"context"
 	"math"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/access/router"
 	"github.com/mulberry-render-works/rangefs/internal/daemon/node"
 	"github.com/mulberry-render-works/rangefs/internal/daemon/resources"
-	"github.com/mulberry-render-works/rangefs/internal/lease"
 	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
@@ -26,10 +24,7 @@ import (
 )
 
 const (
-	// LeaseDuration is how long a server honours a path-cache lease. It is not a setting, because a new leader waits
-	// for the leases of its predecessor and so must know their duration.
-	LeaseDuration = 5 * time.Second
-	// waitTimeout bounds how long a request waits for locks, leases and other partitions.
+	// waitTimeout bounds how long a request waits for locks and other partitions.
 	waitTimeout = 700 * time.Millisecond
 	// maxWaitingRequests bounds the requests that have a goroutine, for clients and for peers separately:
 	// the requests of clients wait for those of peers.
@@ -45,7 +40,6 @@ type Config struct {
 	// It is off because a path then crosses twice as many partitions, and fails with any of them. Turn it on if
 	// the busiest server limits a cluster of small file systems. See journal/directory-placement.md.
 	SpreadDirectories bool
-	NameFilters       NameFilterPolicy
 	// MemoryLimit is the size, in bytes, below which the server keeps its memory by refusing growth. Zero for none.
 	MemoryLimit uint64
 	// GetMemoryUsage measures what counts toward MemoryLimit. The default is the resident set of the process.
@@ -63,15 +57,14 @@ func Run(ctx context.Context, environment node.Environment, config Config) error
 }
 
 type server struct {
-	config  Config
-	node    *node.Node
-	clock   clock.Clock
-	host    *multiraft.Host
-	agent   *agent.Agent
-	caller  *router.Caller
-	grantor *lease.Grantor
-	tasks   taskGroup
-	cuts    cutTable
+	config Config
+	node   *node.Node
+	clock  clock.Clock
+	host   *multiraft.Host
+	agent  *agent.Agent
+	caller *router.Caller
+	tasks  taskGroup
+	cuts   cutTable
 	// forwardingPool keeps forwarded requests of clients off the connections that carry transactions.
 	forwardingPool *rpc.Pool
 	forwardedCount atomic.Int64
@@ -101,7 +94,6 @@ func newServer(process *node.Node, config Config) *server {
 	s := &server{
 		config: config, node: process, clock: process.Clock,
 		caller:      router.NewCaller(process.Pool, process.Clock),
-		grantor:     lease.NewGrantor(lease.GetClientDuration(LeaseDuration), rand.Uint64()>>1),
 		admission:   newAdmission(config.MemoryLimit),
 		recorder:    telemetry.NewRecorder(),
 		fileSystems: map[uint64]*fileSystem{},
@@ -144,9 +136,6 @@ func (s *server) registerHandlers() {
 	listener.Handle(rpc.Method(pb.Method_METHOD_READ), rpc.AllRoles(), s.handleRead)
 	listener.Handle(rpc.Method(pb.Method_METHOD_MUTATE), rpc.AllRoles(), s.handleMutation)
 	listener.Handle(rpc.Method(pb.Method_METHOD_TRANSACTION), []rpc.Role{rpc.RoleServer}, s.handleTransaction)
-	listener.Handle(rpc.Method(pb.Method_METHOD_RENEW_LEASE), rpc.AllRoles(), s.handleRenewal)
-	listener.Handle(rpc.Method(pb.Method_METHOD_ACKNOWLEDGE_REVOCATION), rpc.AllRoles(), s.handleAcknowledgement)
-	listener.Handle(rpc.Method(pb.Method_METHOD_RELEASE_LEASE), rpc.AllRoles(), s.handleRelease)
 	administrators := []rpc.Role{rpc.RoleAdmin}
 	listener.Handle(rpc.Method(pb.Method_METHOD_FREEZE), administrators, s.handleFreeze)
 	rpc.HandleCall(listener, rpc.Method(pb.Method_METHOD_INSPECT_CUT), administrators, s.inspectCut)
@@ -157,7 +146,7 @@ func (s *server) registerHandlers() {
 	listener.Handle(rpc.Method(pb.Method_METHOD_FORWARD_MUTATE), rpc.AllRoles(), s.newForwardingHandler(pb.Method_METHOD_MUTATE))
 	listener.Handle(rpc.Method(pb.Method_METHOD_FORWARD_TRANSACTION), []rpc.Role{rpc.RoleServer}, s.newForwardingHandler(pb.Method_METHOD_TRANSACTION))
 	listener.HandleDrain(s.flushProposals)
-	listener.HandleClose(s.closeConnection)
+	listener.HandleClose(s.flushProposals)
 	resources.Register(s.node, s.host, s.recorder.GetRequestCount)
 }
 

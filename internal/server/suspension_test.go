@@ -40,44 +40,13 @@ func (c *suspendedClock) WallTime() time.Time {
 	return c.Virtual.WallTime()
 }
 
-// checkPathAfterSuspension renames a directory that a client has cached, while readerClock is stopped.
-func checkPathAfterSuspension(t *testing.T, readerClock *suspendedClock) (violation error) {
-	cluster, writer := startWithDirectories(t, testcluster.Config{}, client.FileSystemOptions{}, 0)
-	require.NoError(t, getError(writer.Mkdir(t.Context(), "/old", 0o755)))
-	require.NoError(t, getError(writer.Create(t.Context(), "/old/file", 0o644)))
-	connection, host := cluster.Dial(client.Config{Clock: readerClock})
-	reader, err := connection.OpenFileSystem(t.Context(), "show")
-	require.NoError(t, err)
-	require.NoError(t, getError(reader.Stat(t.Context(), "/old/file")))
-	require.True(t, reader.IsDirectoryCached(1, "old"))
-
-	cluster.Network.Isolate(host)
-	start := time.Now()
-	require.NoError(t, writer.Rename(t.Context(), "/old", "/new"))
-	readerClock.lostNanoseconds.Store(int64(time.Since(start)))
-	if reader.IsDirectoryCached(1, "old") {
-		return errors.New("the reader resolves /old from its cache after the rename was acknowledged")
-	}
-	return nil
-}
-
-func TestWallClockEndsPathLeaseAfterSuspension(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { require.NoError(t, checkPathAfterSuspension(t, new(suspendedClock))) })
-}
-
-func TestKnownBugStoppedClockExtendsPathLease(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		knownbug.ExpectFailure(t, "stopped-clock-extends-path-lease", checkPathAfterSuspension(t, &suspendedClock{stopsWallClock: true}))
-	})
-}
-
 func TestDefaultClientResolvesNoStalePathAfterItsClocksHaveStopped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, writer := startWithDirectories(t, testcluster.Config{}, client.FileSystemOptions{}, 0)
 		require.NoError(t, getError(writer.Mkdir(t.Context(), "/old", 0o755)))
 		require.NoError(t, getError(writer.Create(t.Context(), "/old/file", 0o644)))
 		readerClock := &suspendedClock{stopsWallClock: true}
-		connection, host := cluster.DialWithDefaults(client.Config{Clock: readerClock})
+		connection, host := cluster.Dial(client.Config{Clock: readerClock})
 		reader, err := connection.OpenFileSystem(t.Context(), "show")
 		require.NoError(t, err)
 		require.NoError(t, getError(reader.Stat(t.Context(), "/old/file")))

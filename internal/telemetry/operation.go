@@ -18,10 +18,9 @@ const (
 	firstMutation        Operation = kindLimit
 	operationMkdir       Operation = 2 * kindLimit
 	operationTransaction Operation = 2*kindLimit + 1
-	operationRenewLease  Operation = 2*kindLimit + 2
-	operationOther       Operation = 2*kindLimit + 3
+	operationOther       Operation = 2*kindLimit + 2
 	// OperationCount exceeds every Operation.
-	OperationCount Operation = 2*kindLimit + 4
+	OperationCount Operation = 2*kindLimit + 3
 )
 
 func classifyRequest(request *pb.Request) Operation {
@@ -35,8 +34,6 @@ func classifyRequest(request *pb.Request) Operation {
 		return firstMutation + Operation(mutationKind)
 	case request.Transaction != nil:
 		return operationTransaction
-	case request.RenewLease:
-		return operationRenewLease
 	}
 	return operationOther
 }
@@ -55,8 +52,6 @@ func (o Operation) String() string {
 		return formatLabel(pb.MutationKind(o-firstMutation).String(), "MUTATION_KIND_")
 	case o == operationTransaction:
 		return "transaction"
-	case o == operationRenewLease:
-		return "renew_lease"
 	}
 	return "other"
 }

@@ -143,7 +143,7 @@ func (r *runner) dialClients(ctx context.Context) (clients []*client.Client, err
 	timeouts := []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second, 10 * time.Second, 10 * time.Second}
 	for index, timeout := range timeouts {
 		dialed, err := client.Dial(ctx, client.Config{
-			Managers: r.managers, TLSDirectory: r.tlsDirectory, Timeout: timeout, Credentials: &client.Credentials{}, EnablePathCache: index < len(timeouts)-1,
+			Managers: r.managers, TLSDirectory: r.tlsDirectory, Timeout: timeout, Credentials: &client.Credentials{}, DisablePathCache: index == len(timeouts)-1,
 		})
 		if err != nil {
 			return clients, err

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/server"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 	"github.com/mulberry-render-works/rangefs/internal/tool/bench"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc/memorynetwork"
@@ -114,7 +113,7 @@ func checkFailoverStall(t *testing.T, s setup) {
 					directoryStall = stopProbe()
 				})
 				w.checkDuration("stall", convertMilliseconds(report.MaxStallMilliseconds), test.limit)
-				w.checkDuration("stall of directory changes", max(directoryStall, convertMilliseconds(report.MaxDirectoryStallMilliseconds)), test.limit+server.LeaseDuration)
+				w.checkDuration("stall of directory changes", max(directoryStall, convertMilliseconds(report.MaxDirectoryStallMilliseconds)), test.limit)
 			})
 		})
 	}

@@ -165,7 +165,7 @@ func (w *world) checkDuration(description string, actual, limit time.Duration) {
 // dialClient returns a client with the credentials of root. A zero timeout selects the default.
 func (w *world) dialClient(timeout time.Duration) *client.Client {
 	config := w.clientConfig
-	config.Timeout, config.Credentials, config.EnablePathCache = timeout, &client.Credentials{}, true
+	config.Timeout, config.Credentials = timeout, &client.Credentials{}
 	dialed, err := client.Dial(w.t.Context(), config)
 	require.NoError(w.t, err)
 	w.t.Cleanup(func() { _ = dialed.Close() })

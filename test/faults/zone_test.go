@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mulberry-render-works/rangefs/internal/server"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 	"github.com/mulberry-render-works/rangefs/internal/tool/bench"
 )
@@ -39,7 +38,7 @@ func TestZoneIsCutOffAndReturns(t *testing.T) {
 			time.Sleep(25 * time.Second)
 		})
 		w.checkDuration("stall", convertMilliseconds(report.MaxStallMilliseconds), silenceLimit)
-		w.checkDuration("stall of directory changes", convertMilliseconds(report.MaxDirectoryStallMilliseconds), silenceLimit+server.LeaseDuration)
+		w.checkDuration("stall of directory changes", convertMilliseconds(report.MaxDirectoryStallMilliseconds), silenceLimit)
 		for _, info := range w.listServers() {
 			require.NotZero(t, info.LeaderCount, "server %q leads nothing", info.Name)
 		}

@@ -89,7 +89,6 @@ func (c *Cluster) ForTest(t testing.TB) *Cluster {
 func (c *Cluster) Dial(config client.Config) *client.Client {
 	c.T.Helper()
 	config.Managers, config.TLSDirectory = c.Managers(), cmp.Or(config.TLSDirectory, c.AdminTLSDirectory())
-	config.EnablePathCache = true
 	connection, err := client.Dial(c.T.Context(), config)
 	require.NoError(c.T, err)
 	c.T.Cleanup(func() { connection.Close() })

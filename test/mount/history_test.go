@@ -12,18 +12,12 @@ import (
 )
 
 // TestHistoryThroughTwoMounts has six workers on each mount, and kills and restarts each server in turn.
-func TestHistoryThroughTwoMounts(t *testing.T) { checkHistoryThroughTwoMounts(t) }
-
-func TestHistoryThroughTwoMountsWithPathCaches(t *testing.T) {
-	checkHistoryThroughTwoMounts(t, "--disable-path-cache=false")
-}
-
-func checkHistoryThroughTwoMounts(t *testing.T, flags ...string) {
+func TestHistoryThroughTwoMounts(t *testing.T) {
 	const mutationsPerPhase = 200
 	skipUnlessRoot(t)
 	f := startTinyFixture(t)
 	workload, err := history.NewWorkload(history.Config{
-		Targets: []history.Target{history.MountTarget{Directory: f.mount(flags...).Directory}, history.MountTarget{Directory: f.mount(flags...).Directory}},
+		Targets: []history.Target{history.MountTarget{Directory: f.mount().Directory}, history.MountTarget{Directory: f.mount().Directory}},
 		Seed:    1, GroupCount: 3, GroupSize: 4, SystemCallsOnly: true,
 	})
 	require.NoError(t, err)

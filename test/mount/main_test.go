@@ -47,11 +47,8 @@ func startTinyFixture(t *testing.T) fixture {
 	return startFixture(t, "--partition-threshold", "8", "--range-size", "32")
 }
 
-// mount starts a mount with the data directory. In a subtest of TestWithPathCache, it enables the path cache.
+// mount starts a mount with the data directory.
 func (f fixture) mount(flags ...string) *harness.Mount {
-	if strings.HasPrefix(f.T.Name(), "TestWithPathCache/") {
-		flags = append(flags, "--disable-path-cache=false")
-	}
 	return f.StartMount(fileSystemName, append(flags, "--data-dir", f.dataDirectory)...)
 }
 

@@ -7,15 +7,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/mulberry-render-works/rangefs/internal/server"
 )
 
-// A lookup leaves more than half of a lease, so with the cache no attempt is quick. Without it, only load can delay one.
-func TestRenameDoesNotWaitForPausedMountWithoutPathCache(t *testing.T) {
+// Only load can delay an attempt.
+func TestRenameDoesNotWaitForPausedMount(t *testing.T) {
 	const maxAttemptCount = 5
 	f := startFixture(t)
-	m, fileSystem := f.mount("--disable-path-cache"), f.openFileSystem()
+	m, fileSystem := f.mount(), f.openFileSystem()
 	for attempt := range maxAttemptCount {
 		directory := fmt.Sprint("directory", attempt)
 		_, err := fileSystem.MkdirAll(t.Context(), directory+"/child", 0o755)
@@ -27,27 +25,9 @@ func TestRenameDoesNotWaitForPausedMountWithoutPathCache(t *testing.T) {
 		duration := time.Since(start)
 		m.SendSignal(syscall.SIGCONT)
 		require.NoError(t, err)
-		if duration < server.LeaseDuration/4 {
+		if duration < 1250*time.Millisecond {
 			return
 		}
 	}
 	t.Fatalf("each of %d renames waited for the paused mount", maxAttemptCount)
-}
-
-// TestWithPathCache repeats tests of path resolution with the path cache, which fixture.mount enables for these subtests.
-func TestWithPathCache(t *testing.T) {
-	t.Parallel()
-	t.Run("OtherMountSeesEachChangeAtOnce", TestOtherMountSeesEachChangeAtOnce)
-	t.Run("RacingCreates", TestRacingCreates)
-	t.Run("StatOfRemotelyReplacedNameIsNeverStale", TestStatOfRemotelyReplacedNameIsNeverStale)
-	t.Run("StatNeverReusesEarlierLookup", TestStatNeverReusesEarlierLookup)
-	t.Run("RenameOfRemotelyMovedDirectoryIsNotStale", TestRenameOfRemotelyMovedDirectoryIsNotStale)
-	t.Run("EachSuccessfulRenameMovesTheName", TestEachSuccessfulRenameMovesTheName)
-	t.Run("LookupOfFormerAncestorIsNotALoop", TestLookupOfFormerAncestorIsNotALoop)
-	t.Run("RenameHasTheResultOfOneInstant", TestRenameHasTheResultOfOneInstant)
-	t.Run("RenameIsNotStaleWhileTheTargetLeavesTheSource", TestRenameIsNotStaleWhileTheTargetLeavesTheSource)
-	t.Run("FailedRenameDoesNotAffectTheNextOne", TestFailedRenameDoesNotAffectTheNextOne)
-	t.Run("RefusedRenameKeepsBothDentries", TestRefusedRenameKeepsBothDentries)
-	t.Run("LookupDuringRenameOfItsDirectoryToItself", TestLookupDuringRenameOfItsDirectoryToItself)
-	t.Run("Permissions", TestPermissions)
 }

@@ -22,13 +22,7 @@ func readDescriptorPath(t *testing.T, file *os.File) string {
 
 func TestCallsOutsideThePIDNamespaceKeepUnrelatedDirectories(t *testing.T) {
 	skipUnlessRoot(t)
-	for _, flag := range []string{"--disable-path-cache=false", "--disable-path-cache=true"} {
-		t.Run(flag, func(t *testing.T) { testUnrelatedDirectoriesAreKept(t, flag) })
-	}
-}
-
-func testUnrelatedDirectoriesAreKept(t *testing.T, flag string) {
-	m := startFixture(t).StartMountInPIDNamespace(fileSystemName, flag)
+	m := startFixture(t).StartMountInPIDNamespace(fileSystemName)
 	runScript(t, `cd "$1"; mkdir -p a/kept b`, m.Directory)
 	kept, parent := openFile(t, m.Path("a/kept"), os.O_RDONLY), int(openFile(t, m.Path("b"), os.O_RDONLY).Fd())
 	ancestor := openFile(t, m.Path("a"), os.O_RDONLY)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/replication/store"
-	"github.com/mulberry-render-works/rangefs/internal/server"
 )
 
 // scenario is the configuration that a seed selects. Its fields are exported for the log.
@@ -20,7 +19,6 @@ type scenario struct {
 	DisableLeaderLeases      bool
 	DisablePathCache         bool
 	KeepDirectoriesTogether  bool
-	NameFilters              server.NameFilterPolicy
 	ClientTimeouts           [clientCount]time.Duration
 	BurstInterval, FaultTime time.Duration
 	// MaxBatchLength and InodeQuota are zero unless the seed has that side workload.
@@ -53,15 +51,6 @@ func drawScenario(random *rand.Rand) scenario {
 		drawn.ClientTimeouts[index] = drawElement(random, 300*time.Millisecond, 2*time.Second, 8*time.Second, 3*time.Minute)
 	}
 	return drawn
-}
-
-// drawNameFilterPolicy gives a filter to every directory with a miss in half of the seeds. The negative idle time
-// covers the differences between wall clocks.
-func drawNameFilterPolicy(random *rand.Rand) server.NameFilterPolicy {
-	if random.IntN(2) == 0 {
-		return server.NameFilterPolicy{}
-	}
-	return server.NameFilterPolicy{IdleTime: -24 * time.Hour, MissCount: 1, Lifetime: drawElement(random, time.Second, time.Minute)}
 }
 
 // getCallTime estimates the duration of a mutation across partitions.

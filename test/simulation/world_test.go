@@ -81,7 +81,6 @@ func startWorld(t *testing.T, seed uint64, log io.Writer) *world {
 		w.scenario.DisableLeaderLeases = true
 	}
 	w.scenario.DisablePathCache = (seed-1)/40%2 == 1 // Every second block of 40 seeds uses that default.
-	w.scenario.NameFilters = drawNameFilterPolicy(rand.New(rand.NewPCG(seed, 1)))
 	w.scenario.drawSideWorkloads(rand.New(rand.NewPCG(seed, 2)))
 	w.frames.random, w.frames.rules = w.forkRandom(), map[string]*frameRule{}
 	w.routes.versions, w.routes.capped = map[uint64][]inodeRange{}, make(chan struct{})
@@ -96,7 +95,7 @@ func startWorld(t *testing.T, seed uint64, log io.Writer) *world {
 	config.Manager.RepairDelay, config.Manager.ObserveRoute = w.scenario.RepairDelay, w.routes.observeRoute
 	config.Manager.EnableLeaderLeases, config.Server.EnableLeaderLeases = !w.scenario.DisableLeaderLeases, !w.scenario.DisableLeaderLeases
 	config.KeepDirectoriesWithParent = w.scenario.KeepDirectoriesTogether
-	config.Server.NameFilters, config.Server.MemoryLimit = w.scenario.NameFilters, memoryLimit
+	config.Server.MemoryLimit = memoryLimit
 	w.cluster = testcluster.Start(t, config)
 	w.cluster.Network.SetDelay(w.scenario.NetworkDelay/4, w.scenario.NetworkDelay)
 	creator, _ := w.cluster.Dial(client.Config{})

@@ -18,12 +18,10 @@ type ReadView interface {
 	CheckEntries(directory uint64)
 	// IsSettled reports, without recording a conflict, whether the inode is local and not about to change.
 	IsSettled(number uint64) bool
-	// ObserveMiss is called when a directory lacks a name. It returns the directory's name filter, if it has one.
-	ObserveMiss(directory uint64, modifyTime int64) inode.NameFilter
 }
 
 // Read executes a read through a view of the tables, and fills in response. It appends to the buffers that
-// response already has. Grants in the response are only candidates.
+// response already has.
 func (t *Tables) Read(view ReadView, caller *pb.Credentials, read *pb.Read, response *pb.Response) {
 	var errno syscall.Errno
 	switch read.Kind {
@@ -73,16 +71,6 @@ func (t *Tables) lookup(view ReadView, caller *pb.Credentials, read *pb.Read, re
 				return errno
 			}
 			target = view.GetDentry(parent, name)
-			var filter inode.NameFilter
-			if read.RequestGrants && target.Number == 0 {
-				filter = view.ObserveMiss(parent, directory.ModifyTime)
-			}
-			if read.RequestGrants && target.Type == inode.TypeDirectory || filter != "" {
-				response.Grants = append(response.Grants, &pb.LeaseGrant{
-					ComponentIndex: response.ResolvedCount, Parent: parent, Inode: target.Number,
-					ParentMode: directory.Mode, ParentUid: directory.UID, ParentGid: directory.GID, NameFilter: []byte(filter),
-				})
-			}
 			if target.Number == 0 {
 				return syscall.ENOENT
 			}

@@ -96,6 +96,7 @@ func (a *Applier) Apply(p *Partition, entry Entry, encoded []byte) (outcome Outc
 	} else if command.Version > p.version {
 		p.version = command.Version
 		p.tables.EnableExtents()
+		p.nameFilters, p.withheldKeys, p.withheldAges = nil, nil, nil // Every lease has ended.
 	}
 	if command.QuotaThreshold != 0 {
 		p.quotaThreshold = command.QuotaThreshold

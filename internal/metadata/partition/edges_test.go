@@ -32,10 +32,8 @@ func (f edgeFixture) release(release *pb.EdgeRelease) {
 	f.propose(&pb.PartitionCommand{Kind: pb.CommandKind_COMMAND_KIND_RELEASE_EDGES, Release: release})
 }
 
-// tryMutation proposes a mutation whose leases are revoked.
 func (f edgeFixture) tryMutation(mutation *pb.Mutation, recoveryCount uint64) Outcome {
 	command := &pb.PartitionCommand{Session: f.newSession(), Mutation: mutation, RecoveryCount: recoveryCount}
-	command.Revoked = &pb.Revoked{Term: f.entry.Term, Keys: []*pb.LeaseKey{{Parent: inode.Root}, {Parent: inode.Root, Name: []byte("d")}}}
 	return f.propose(command)
 }
 

@@ -13,7 +13,7 @@ import (
 // FuzzRead executes any read that a client may send, and checks that it changes nothing.
 func FuzzRead(f *testing.F) {
 	for kind := range pb.ReadKind_name {
-		encoded, err := (&pb.Read{Kind: pb.ReadKind(kind), Inode: inode.Root, Path: []byte("a"), Inodes: []uint64{2, 1}, RequestGrants: true}).MarshalVT()
+		encoded, err := (&pb.Read{Kind: pb.ReadKind(kind), Inode: inode.Root, Path: []byte("a"), Inodes: []uint64{2, 1}}).MarshalVT()
 		require.NoError(f, err)
 		f.Add(encoded)
 	}

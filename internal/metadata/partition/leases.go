@@ -45,8 +45,11 @@ func (p *Partition) checkRevocation(entry Entry, steps []*pb.Step, revoked *pb.R
 	return Outcome{}
 }
 
-// GetLeaseKeys returns the leasable data that steps would change in the current state.
+// GetLeaseKeys returns the leasable data that steps would change in the current state. Version 3 has none.
 func (p *Partition) GetLeaseKeys(steps []*pb.Step) (keys []*pb.LeaseKey) {
+	if p.version >= pb.CommandVersion_COMMAND_VERSION_3 {
+		return nil
+	}
 	for _, step := range steps {
 		if key := p.tables.GetLeaseKey(step); key != nil {
 			keys = append(keys, key)

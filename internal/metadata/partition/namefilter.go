@@ -8,39 +8,15 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
-// A directory with a name filter has no name outside the filter, and no intent that would add one. A command
+// Only logs of cluster versions 1 and 2 have name filters. A directory with one has no name outside the filter, and no intent that would add one. A command
 // that adds a name needs the revocation of the filter, and drops it. The filters are replicated, so a new
 // leader knows which directories wait for the leases of its predecessor. See journal/absent-names.md.
 
 // maxNameFilters bounds the name filters of one partition.
 const maxNameFilters = 256
 
-// Miss describes a lookup of an absent name in a directory without a name filter.
-type Miss struct {
-	// Directory is zero if there was none.
-	Directory  uint64
-	ModifyTime int64
-}
-
-// ObserveMiss implements namespace.ReadView.
-func (v *View) ObserveMiss(directory uint64, modifyTime int64) inode.NameFilter {
-	filter := v.partition.nameFilters[directory]
-	if filter == "" {
-		v.Miss = Miss{directory, modifyTime}
-	}
-	return filter
-}
-
 // HasNameFilters reports whether any directory has a name filter.
 func (p *Partition) HasNameFilters() bool { return len(p.nameFilters) > 0 }
-
-// GetNameFilterKeys returns the lease keys of all name filters.
-func (p *Partition) GetNameFilterKeys() (keys []*pb.LeaseKey) {
-	for directory := range p.nameFilters {
-		keys = append(keys, newNameFilterKey(directory))
-	}
-	return keys
-}
 
 func newNameFilterKey(directory uint64) *pb.LeaseKey {
 	return &pb.LeaseKey{Parent: directory, Name: []byte(inode.NameFilterKey)}

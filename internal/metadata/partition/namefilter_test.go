@@ -21,7 +21,7 @@ func TestNewNameNeedsTheRevocationOfTheFilterInItsTerm(t *testing.T) {
 	for _, command := range []*pb.PartitionCommand{f.newCreate("new"), drop, newPrepare()} {
 		require.True(t, f.addNameFilter())
 		for _, term := range []uint64{0, f.entry.Term - 1} {
-			command.Revoked = &pb.Revoked{Term: term, Keys: f.partition.GetNameFilterKeys()}
+			command.Revoked = &pb.Revoked{Term: term, Keys: []*pb.LeaseKey{newNameFilterKey(inode.Root)}}
 			require.True(t, f.apply(command).Disposition == NeedsRevocation || command == drop)
 			require.True(t, f.partition.HasNameFilters())
 		}

@@ -14,7 +14,6 @@ type View struct {
 	partition *Partition
 	// Disposition is Done until a read meets an intent (Locked) or leaves the range (NeedsTransaction).
 	Disposition Disposition
-	Miss        Miss
 }
 
 // NewView returns a view of the current state.

@@ -3,7 +3,6 @@ package partition
 import (
 	"bytes"
 	"cmp"
-	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -11,7 +10,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
-// No leader grants a withheld key, and its earlier grants were revoked before the entry that withheld it. So they all
+// Only logs of cluster version 2 have withheld keys. No leader grants one, and its earlier grants were revoked before the entry that withheld it. So they all
 // expire within one lease duration of that entry, however often the leader changes.
 // See journal/bug-failover-delays-directory-changes.md.
 
@@ -21,17 +20,6 @@ const maxWithheldKeys = 256
 // GetWithholdingIndex returns the index of the entry since which a lease key has been withheld, or zero.
 func (p *Partition) GetWithholdingIndex(parent uint64, name []byte) uint64 {
 	return p.withheldKeys[dentryKey{parent, string(name)}]
-}
-
-// WithholdingIndexes iterates over the results of GetWithholdingIndex that are not zero, each with its recorded age.
-func (p *Partition) WithholdingIndexes() iter.Seq2[uint64, time.Duration] {
-	return func(yield func(uint64, time.Duration) bool) {
-		for key, index := range p.withheldKeys {
-			if !yield(index, p.withheldAges[key]) {
-				return
-			}
-		}
-	}
 }
 
 func (p *Partition) raiseWithheldAges(maxIndex uint64, age time.Duration) {

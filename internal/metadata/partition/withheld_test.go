@@ -2,7 +2,6 @@ package partition
 
 import (
 	"bytes"
-	"maps"
 	"testing"
 	"time"
 
@@ -35,7 +34,7 @@ func TestAgeCoversOnlyKeysThatStayedWithheld(t *testing.T) {
 	}
 	recordAge := func(index, term uint64) map[uint64]time.Duration {
 		applyNextCommand(t, state, &pb.PartitionCommand{WithheldAgeIndex: index, WithheldAgeNanoseconds: 7, Revoked: &pb.Revoked{Term: term}})
-		return maps.Collect(state.WithholdingIndexes())
+		return getAgesByIndex(state)
 	}
 	first := withholdKey()
 	require.Equal(t, map[uint64]time.Duration{first: 0}, recordAge(first, 2))
@@ -46,11 +45,28 @@ func TestAgeCoversOnlyKeysThatStayedWithheld(t *testing.T) {
 
 	expected, restored := recordAge(second, 1), new(Partition)
 	restored.restoreWithheldKeys(state.encodeWithheldKeys())
-	require.Equal(t, expected, maps.Collect(restored.WithholdingIndexes()))
+	require.Equal(t, expected, getAgesByIndex(restored))
 
 	recovery := state.GetAssignment().CloneVT()
 	recovery.Version++
 	recovery.UncheckedRecoveryVersion = recovery.Version
 	applyNextCommand(t, state, &pb.PartitionCommand{Assignment: recovery})
-	require.Equal(t, map[uint64]time.Duration{second: 0}, maps.Collect(state.WithholdingIndexes()))
+	require.Equal(t, map[uint64]time.Duration{second: 0}, getAgesByIndex(state))
+}
+
+func getAgesByIndex(state *Partition) map[uint64]time.Duration {
+	ages := map[uint64]time.Duration{}
+	for key, index := range state.withheldKeys {
+		ages[index] = state.withheldAges[key]
+	}
+	return ages
+}
+
+func TestVersion3DropsWithheldKeysAndNameFilters(t *testing.T) {
+	state := newWatchingPartition(t)
+	applyNextCommand(t, state, &pb.PartitionCommand{WithholdKeys: true, Revoked: &pb.Revoked{Term: 1, Keys: []*pb.LeaseKey{{Parent: 1}}}})
+	applyNextCommand(t, state, &pb.PartitionCommand{AddNameFilter: 1})
+	require.True(t, state.HasWithheldKeys() && state.HasNameFilters())
+	applyNextCommand(t, state, &pb.PartitionCommand{Version: pb.CommandVersion_COMMAND_VERSION_3, Kind: pb.CommandKind_COMMAND_KIND_AGE_SESSIONS})
+	require.False(t, state.HasWithheldKeys() || state.HasNameFilters())
 }

@@ -1,5 +1,7 @@
 package schema
 
+import "time"
+
 // Version numbers the sets of log commands and messages that releases understand. The cluster version is the
 // highest that every daemon of a cluster supports. It never decreases.
 type Version uint32
@@ -17,3 +19,6 @@ const (
 
 // DecodeVersion returns the Version in a protobuf field, which the first release leaves at 0.
 func DecodeVersion(field uint32) Version { return max(Version(field), Version1) }
+
+// LeaseDuration is how long a server of versions 1 and 2 honours a path-cache lease.
+const LeaseDuration = 5 * time.Second

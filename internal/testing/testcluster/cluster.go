@@ -170,15 +170,9 @@ func (c *Cluster) NewPool(host string, role rpc.Role) *rpc.Pool {
 	return pool
 }
 
-// Dial is DialWithDefaults with the path cache, unless config disables it.
-func (c *Cluster) Dial(config client.Config) (*client.Client, string) {
-	config.EnablePathCache = true
-	return c.DialWithDefaults(config)
-}
-
-// DialWithDefaults returns a client on a new host, and the name of that host. The client is closed when the test ends.
+// Dial returns a client on a new host, and the name of that host. The client is closed when the test ends.
 // Its default credentials are those of root.
-func (c *Cluster) DialWithDefaults(config client.Config) (*client.Client, string) {
+func (c *Cluster) Dial(config client.Config) (*client.Client, string) {
 	c.mutex.Lock()
 	host := fmt.Sprintf("client-%d", c.clientCount)
 	c.clientCount++

@@ -92,7 +92,6 @@ func newRemoteCluster(ctx context.Context, config client.Config) (*remoteCluster
 			return nil, err
 		}
 	}
-	config.EnablePathCache = true
 	c := &remoteCluster{config: config, pool: rpc.NewTransport(transportConfig).NewPool(rpc.PoolConfig{})}
 	c.admin = admin.New(c.pool, config.Managers)
 	var err error

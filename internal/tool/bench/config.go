@@ -83,7 +83,7 @@ const (
 type Config struct {
 	Settings
 	// Client configures every simulated client. Worker processes receive only Managers, TLSDirectory,
-	// Timeout, DisablePathCache and DisableSharedPolling.
+	// Timeout.
 	// With a Network, Run can execute inside a synctest bubble.
 	Client client.Config
 	// ShardIndex is in [0, ShardCount). Shard 0 samples the resource use of the cluster.

@@ -33,12 +33,10 @@ const (
 )
 
 type workerAssignment struct {
-	Plan                 generatorPlan
-	Managers             []string
-	TLSDirectory         string
-	Timeout              time.Duration
-	DisablePathCache     bool
-	DisableSharedPolling bool
+	Plan         generatorPlan
+	Managers     []string
+	TLSDirectory string
+	Timeout      time.Duration
 	// CleanupDirectory, if set, makes the worker do nothing but remove this directory when its input ends.
 	CleanupDirectory string
 }
@@ -46,7 +44,7 @@ type workerAssignment struct {
 func newGeneratorAssignment(plan generatorPlan, config *client.Config) workerAssignment {
 	return workerAssignment{
 		Plan: plan, Managers: config.Managers, TLSDirectory: config.TLSDirectory,
-		Timeout: config.Timeout, DisablePathCache: config.DisablePathCache, DisableSharedPolling: config.DisableSharedPolling,
+		Timeout: config.Timeout,
 	}
 }
 
@@ -72,7 +70,7 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 	}
 	target, err := newRemoteCluster(ctx, client.Config{
 		Managers: assignment.Managers, TLSDirectory: assignment.TLSDirectory,
-		Timeout: assignment.Timeout, DisablePathCache: assignment.DisablePathCache, DisableSharedPolling: assignment.DisableSharedPolling,
+		Timeout: assignment.Timeout,
 	})
 	if err != nil {
 		return err

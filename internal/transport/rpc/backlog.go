@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"math"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -33,13 +32,8 @@ type backlog struct {
 	slotReleased   chan struct{}
 }
 
-func (b *backlog) initialize(readsReplies bool) {
+func (b *backlog) initialize() {
 	b.maxWorkerCount, b.slotReleased = int32(sharesPerProcessor*runtime.GOMAXPROCS(0)), make(chan struct{}, 1)
-	if readsReplies {
-		// Replies are not new work. With a bound, they would get a few shares per cycle of a long run queue, their
-		// connections would time out, and the new handshakes would keep that queue long.
-		b.maxWorkerCount = math.MaxInt32
-	}
 }
 
 func (b *backlog) add(polled *polledSocket, now time.Duration) {

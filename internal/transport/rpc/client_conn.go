@@ -177,12 +177,7 @@ func (c *clientConn) sendHeldRequests(established *connection) {
 }
 
 func (c *clientConn) receiveReplies(established *connection) {
-	var loop *eventLoop
-	if shared := c.pool.sharedLoop; shared != nil {
-		loop = shared.acquire()
-		defer shared.release(loop)
-	}
-	cause := established.receive(loop, c)
+	cause := established.receive(nil, c)
 	if c.pool.config.OnDisconnect != nil {
 		c.pool.config.OnDisconnect(c.address)
 	}

@@ -53,7 +53,7 @@ type eventLoop struct {
 
 func startEventLoop(config BatchingConfig) (_ *eventLoop, err error) {
 	l := &eventLoop{stopped: make(chan struct{}), pacer: newPacer(config)}
-	l.backlog.initialize(config.unfinishedCallCount != nil)
+	l.backlog.initialize()
 	var failures [3]error
 	l.socketSet, failures[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	l.gate, failures[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)

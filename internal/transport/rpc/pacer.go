@@ -42,9 +42,6 @@ type BatchingConfig struct {
 	// OnSyncDue, if not nil, is called whenever the log should write what it has. If isPaced, it will be called
 	// again soon, so later records may wait for that. It must not block.
 	OnSyncDue func(isPaced bool)
-
-	// unfinishedCallCount is set for a loop that reads replies.
-	unfinishedCallCount *atomic.Int64
 }
 
 func (c *BatchingConfig) notify(isPaced bool) {
@@ -73,8 +70,8 @@ type pacer struct {
 	windowStart             time.Duration
 	eventCount, socketCount int
 	busySockets             []*polledSocket
-	// Of pollCount polls, saturatedPollCount found every worker busy. callCountSum adds the unfinished calls at each.
-	pollCount, saturatedPollCount, callCountSum int
+	// Of pollCount polls, saturatedPollCount found every worker busy.
+	pollCount, saturatedPollCount int
 }
 
 func newPacer(config BatchingConfig) pacer {
@@ -98,17 +95,14 @@ func (p *pacer) countEvent(polled *polledSocket) {
 func (p *pacer) recordPoll() (hasWindowEnded bool) {
 	now := p.getTime()
 	p.pollCount++
-	if counter := p.config.unfinishedCallCount; counter != nil {
-		p.callCountSum += int(counter.Load())
-	}
 	if elapsed := now - p.windowStart; elapsed >= pacingWindow {
 		hasWindowEnded = true
-		p.interval, p.urgent = chooseInterval(elapsed, p.eventCount, p.estimateConcurrency(), p.config.MaxPollInterval), nil
+		p.interval, p.urgent = chooseInterval(elapsed, p.eventCount, p.socketCount, p.config.MaxPollInterval), nil
 		if p.interval != 0 {
 			p.urgent, p.syncInterval = p.busySockets, chooseSyncInterval(elapsed, p.eventCount, p.interval)
 		}
 		p.updateBusyState(elapsed)
-		p.pollCount, p.saturatedPollCount, p.callCountSum = 0, 0, 0
+		p.pollCount, p.saturatedPollCount = 0, 0
 		p.window, p.windowStart, p.eventCount, p.socketCount, p.busySockets = p.window+1, now, 0, 0, nil
 	}
 	p.nextPoll = now + p.interval
@@ -123,15 +117,6 @@ func (p *pacer) updateBusyState(window time.Duration) {
 		p.isBusy.Store(isWindowBusy)
 	}
 	p.wasWindowBusy = isWindowBusy
-}
-
-// estimateConcurrency returns the number of callers that took turns in the window. For requests that is the
-// number of connections. A caller spends part of its time outside its call, so an unfinished call counts twice.
-func (p *pacer) estimateConcurrency() int {
-	if p.config.unfinishedCallCount == nil {
-		return p.socketCount
-	}
-	return 2 * p.callCountSum / p.pollCount
 }
 
 // chooseInterval returns the interval for a window in which concurrency callers caused eventCount reads.

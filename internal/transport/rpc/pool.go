@@ -24,8 +24,6 @@ type PoolConfig struct {
 	// OnDisconnect runs after the last OnPush of an established connection, and before the pool
 	// dials that address again.
 	OnDisconnect func(address string)
-	// SharesPolling lets the event loop of the process read the connections (shared_loop.go).
-	SharesPolling bool
 }
 
 // Pool makes calls over one connection per address, which it dials on demand. It is safe for
@@ -35,8 +33,6 @@ type Pool struct {
 	config    PoolConfig
 	ctx       context.Context
 	cancel    context.CancelFunc
-	// sharedLoop is nil unless the pool shares polling on TCP.
-	sharedLoop *sharedLoop
 
 	// monitor runs checkConnections. It is armed only while a reply is expected.
 	monitor        *time.Timer
@@ -54,9 +50,6 @@ type Pool struct {
 // NewPool returns a Pool without connections.
 func (t *Transport) NewPool(config PoolConfig) *Pool {
 	p := &Pool{transport: t, config: config, connections: map[string]*clientConn{}}
-	if _, isTCP := t.network.(TCP); isTCP && config.SharesPolling {
-		p.sharedLoop = &processLoop
-	}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.monitor = time.AfterFunc(time.Hour, p.checkConnections)
 	p.monitor.Stop()
@@ -140,7 +133,6 @@ func (p *Pool) IsUnreachable(address string) bool {
 
 func (p *Pool) startCall(address string, method Method, request Message, response Decodable, shouldFlush bool) *call {
 	var c *call
-	p.sharedLoop.countCalls(1)
 	p.mutex.Lock()
 	conn := p.getConnectionLocked(address)
 	if last := len(p.freeCalls) - 1; last >= 0 {
@@ -167,7 +159,6 @@ func (p *Pool) startCall(address string, method Method, request Message, respons
 }
 
 func (p *Pool) releaseCall(c *call) {
-	p.sharedLoop.countCalls(-1)
 	if c.payload != nil {
 		c.payload.release()
 	}

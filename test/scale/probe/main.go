@@ -77,7 +77,7 @@ func runCommand(ctx context.Context, arguments []string) error {
 	if s.fileRate <= 0 {
 		return fmt.Errorf("--rate is %g, and must be positive", s.fileRate)
 	}
-	s.clientConfig = client.Config{Managers: strings.Split(*managers, ","), TLSDirectory: *tlsDirectory, EnablePathCache: true}
+	s.clientConfig = client.Config{Managers: strings.Split(*managers, ","), TLSDirectory: *tlsDirectory}
 	config := rpc.TransportConfig{Local: rpc.Peer{Role: rpc.RoleAdmin}}
 	if *tlsDirectory != "" {
 		var err error
