@@ -43,6 +43,8 @@ const (
 	// NotServing means that the replica no longer leads. As a follower it may have applied entries that the new
 	// leader has committed but not applied, so a result from its state could precede an older one from the leader.
 	NotServing
+	// NeedsGrant means that the partition has used its share of the inode quota, of which others may have some left.
+	NeedsGrant
 )
 
 // Entry identifies the log entry of a command.
@@ -272,6 +274,9 @@ func (a *Applier) planAndApply(p *Partition, entry Entry, operation namespace.Op
 	if namespace.FindCreation(planner.Steps) != nil {
 		if !p.HasNumbers() || p.GetState() == pb.PartitionState_PARTITION_STATE_FULL && !a.command.ExceedSizeLimit {
 			return Outcome{Disposition: NeedsTransaction}
+		}
+		if p.checkGrant(planner.Steps) != Done {
+			return Outcome{Disposition: NeedsGrant}
 		}
 		planner.SetNewInode(p.allocateInode(entry, &a.command))
 	}

@@ -49,6 +49,7 @@ type Partition struct {
 	isLoading bool
 	// quotaThreshold is the lowest inode count that would exceed the quota of the file system, or zero.
 	quotaThreshold uint64
+	grantUsage     grantUsage
 	// maxSizeBytes is the size from which dentries must not grow, or zero.
 	maxSizeBytes uint64
 	// mutationWatches is replicated. readWatches is local to the replica, and concurrent readers hold readWatchMutex.
@@ -117,10 +118,10 @@ func (p *Partition) GetState() pb.PartitionState {
 
 // GetReport describes the state for the manager.
 func (p *Partition) GetReport() *pb.PartitionReport {
-	return &pb.PartitionReport{
+	return p.reportGrant(&pb.PartitionReport{
 		AssignmentVersion: p.assignment.GetVersion(), State: p.GetState(), NextInode: p.nextInode,
 		InodeCount: p.tables.InodeCount(), DentryCount: p.tables.DentryCount(), SizeBytes: p.tables.SizeBytes(),
-	}
+	})
 }
 
 func (p *Partition) reachesThreshold(inodeCount, sizeBytes uint64) bool {

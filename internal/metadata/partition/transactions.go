@@ -111,6 +111,11 @@ func (p *Partition) allocateInodes(entry Entry, command *pb.PartitionCommand) Di
 	case p.nextInode+uint64(len(creations)) > p.assignment.GetAllocationLimit():
 		return Outdated // Single mutations can still use the remaining numbers.
 	}
+	if disposition := p.checkGrant(prepare.Steps); disposition == NeedsGrant {
+		return NotOpen
+	} else if disposition != Done {
+		return disposition
+	}
 	for _, step := range creations {
 		step.Inode = p.allocateInode(entry, command)
 	}
@@ -120,6 +125,7 @@ func (p *Partition) allocateInodes(entry Entry, command *pb.PartitionCommand) Di
 func (p *Partition) addIntent(intent *pb.Intent) {
 	putInMap(&p.intents, GetTransactionKey(intent.GetPrepare().GetId()), intent)
 	p.locks.adjust(intent.GetPrepare().GetSteps(), 1)
+	p.grantUsage.preparedCount += countCreations(intent.GetPrepare().GetSteps())
 }
 
 // applyResolve ends an intent. One whose index is not the committed one comes from a duplicate of the
@@ -132,6 +138,7 @@ func (p *Partition) applyResolve(entry Entry, resolve *pb.Resolve, keepsLaterTim
 	}
 	deleteFromMap(&p.intents, key)
 	p.locks.adjust(intent.Prepare.Steps, -1)
+	p.grantUsage.preparedCount -= countCreations(intent.Prepare.Steps)
 	if intent.Index == resolve.CommittedIntentIndex {
 		p.applySteps(entry, intent.Prepare.Steps, intent.Prepare.Time, keepsLaterTimes)
 	}
