@@ -54,3 +54,36 @@ func FuzzDecision(f *testing.F) {
 		require.Equal(t, expected.Result.Encode().String(), actual.Result.Encode().String())
 	})
 }
+
+// FuzzExtentMutation applies any mutation that a client may send, and checks that the extents of the file stay consistent.
+func FuzzExtentMutation(f *testing.F) {
+	const number = inode.Root + 1
+	extents := []*pb.Extent{{Length: 5, ObjectId: 9, ObjectLength: 5}}
+	for kind := range pb.MutationKind_name {
+		for extentKind := range pb.ExtentChangeKind_name {
+			encoded, err := (&pb.Mutation{
+				Kind: pb.MutationKind(kind), Inode: number, ExtentChange: &pb.ExtentChange{Kind: pb.ExtentChangeKind(extentKind), Extents: extents},
+				ContentsControl: &pb.ContentsControl{Upgrade: true}, Change: &pb.AttributeChange{Fields: fieldExtents},
+			}).MarshalVT()
+			require.NoError(f, err)
+			f.Add(encoded)
+		}
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var mutation pb.Mutation
+		if mutation.UnmarshalVT(encoded) != nil {
+			return
+		}
+		fixture := newFixture(t, 100, 0)
+		require.EqualValues(t, number, fixture.createFile("file", nil))
+		require.Zero(t, fixture.writeObject(number, 0, 30, 1))
+		require.Zero(t, fixture.writeObject(number, 10, 10, 2))
+		for _, extent := range mutation.ExtentChange.GetExtents() {
+			if extent.ObjectId == 1 || extent.ObjectId == 2 {
+				return // Only one change may name an object.
+			}
+		}
+		fixture.propose(&pb.PartitionCommand{Session: fixture.newSession(), Mutation: &mutation})
+		require.NoError(t, fixture.partition.tables.VerifyExtents(number))
+	})
+}
