@@ -43,7 +43,7 @@ func TestKnownBugListingOfDanglingNamesFailsSlowly(t *testing.T) {
 			node.Start()
 		}
 		time.Sleep(30 * time.Second)
-		require.NoError(t, getError(f.Admin.RecoverPartition(f.ctx, fileSystemName, partition.Id, true)))
+		require.NoError(t, getError(f.RecoverPartition(f.ctx, fileSystemName, partition.Id)))
 		requestCount := u.countRequests(func() { require.ErrorIs(t, getError(u.ReadDirAt(f.ctx, healthy, "")), syscall.ESTALE) })
 		var violation error
 		if requestCount > 50*uint64(len(names)) {

@@ -3,13 +3,11 @@ package client_test
 import (
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
 // recoverWithoutMutations runs mutate while one of three servers is down, and recovers every partition from that server.
@@ -24,7 +22,7 @@ func (f *fixture) recoverWithoutMutations(mutate func()) {
 	survivor.Start()
 	time.Sleep(5 * time.Second)
 	for _, partition := range f.listPartitions() {
-		require.NoError(f.t, getError(f.Admin.RecoverPartition(f.ctx, fileSystemName, partition.Id, true)))
+		require.NoError(f.t, getError(f.RecoverPartition(f.ctx, fileSystemName, partition.Id)))
 		// Only a cut shows the assignment version of the recovery.
 		for version := uint64(1); f.Admin.FinishRecovery(f.ctx, fileSystemName, partition.Id, version) != nil; version++ {
 			require.Less(f.t, version, uint64(20))
@@ -65,49 +63,4 @@ func TestMutationByPathAfterRecoveryDoesNotChangeRenamedFile(t *testing.T) {
 		require.ErrorIs(t, <-result, syscall.ENOENT)
 		require.EqualValues(t, 7, f.check(u.StatAt(f.ctx, number, "")).Size())
 	})
-}
-
-func TestRecoveryWaitsForTheEndOfTheUpgrade(t *testing.T) {
-	for attempt := 0; !tryRemovalAtVersion1(t); attempt++ {
-		require.Less(t, attempt, 5000, "no cluster stayed at version 1")
-	}
-}
-
-// tryRemovalAtVersion1 reports whether it has stopped a manager before the cluster version rose.
-func tryRemovalAtVersion1(t *testing.T) (isVersion1 bool) {
-	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{Cluster: testcluster.Start(t, testcluster.Config{ManagerCount: 3}), t: t, ctx: t.Context()}
-		f.Managers()[2].Kill()
-		time.Sleep(5 * time.Second)
-		status, err := f.Admin.GetStatus(f.ctx)
-		require.NoError(t, err)
-		if isVersion1 = status.ClusterVersion < 2; !isVersion1 {
-			return
-		}
-		creator, _ := f.Dial(client.Config{})
-		_, err = creator.CreateFileSystem(f.ctx, fileSystemName, client.FileSystemOptions{})
-		require.NoError(t, err)
-		u := f.open(client.Config{Timeout: 5 * time.Second})
-		f.check(u.Create(f.ctx, "file", 0o644))
-		time.Sleep(time.Second)
-		for _, server := range f.Servers()[1:] {
-			server.Kill()
-		}
-		time.Sleep(10 * time.Second)
-		id := f.getPartition(client.RootInode).Id
-		require.ErrorContains(t, getError(f.Admin.RecoverPartition(f.ctx, fileSystemName, id, true)), "needs cluster version 2")
-
-		// The steps that the error names.
-		f.Managers()[2].Start()
-		for _, server := range f.Servers()[1:] {
-			f.AddServer()
-			time.Sleep(5 * time.Second)
-			require.NoError(t, f.Admin.RemoveServer(f.ctx, server.Name))
-		}
-		time.Sleep(30 * time.Second)
-		require.NoError(t, getError(f.Admin.RecoverPartition(f.ctx, fileSystemName, id, true)))
-		f.check(u.Stat(f.ctx, "file"))
-		require.ErrorIs(t, u.Unlink(f.ctx, "file"), client.ErrUnavailable)
-	})
-	return isVersion1
 }

@@ -117,10 +117,12 @@ type recoveryDocument struct {
 	Discarded       []string `json:"discarded"`
 	AllocationFloor uint64   `json:"allocation_floor"`
 	IsExecuted      bool     `json:"executed"`
+	// Refusal is why the execution would be refused.
+	Refusal string `json:"refusal,omitempty"`
 }
 
 func newPartitionRecoverCommand(options *globalOptions) *cobra.Command {
-	var acceptsDataLoss bool
+	var recoveryOptions admin.RecoveryOptions
 	command := &cobra.Command{
 		Use:   "recover FS ID",
 		Short: "Restart a partition whose majority is permanently lost",
@@ -130,28 +132,34 @@ replicas are permanently lost. If those servers can return, restart them instead
 Acknowledged mutations that the survivor has not received are lost. Inode numbers are still never
 reused. Without --accept-data-loss, the command only describes the recovery.
 
+A server that is down may only be cut off, and would then keep serving its discarded replica. So the
+command refuses until each such server is named in --stopped-servers or --erased-servers, or runs with
+an empty data directory at its former address. A false declaration can lose acknowledged mutations.
+
 The command then reads the whole file system, and repairs each inode that has more names than links.
 Removals and renames in the partition wait until that is done.
 
-A partition whose servers have all been removed or have new disks restarts empty.`,
+A partition whose servers are all erased or have new disks restarts empty.`,
 		Example: `  rangefs partition recover show1 42
-  rangefs partition recover show1 42 --accept-data-loss`,
+  rangefs partition recover show1 42 --erased-servers meta04,meta05 --accept-data-loss`,
 		Args: cobra.ExactArgs(2),
 		RunE: options.runWithAdmin(func(ctx context.Context, managers *admin.Client, arguments []string) error {
 			id, err := strconv.ParseUint(arguments[1], 10, 64)
 			if err != nil {
 				return newUsageError("invalid partition id %q: expected a number from 'rangefs partition list'", arguments[1])
 			}
-			recovery, err := managers.RecoverPartition(ctx, arguments[0], id, acceptsDataLoss)
+			recovery, err := managers.RecoverPartition(ctx, arguments[0], id, recoveryOptions)
 			if err != nil {
 				return err
 			}
 			if options.isJSON {
 				return options.printJSON(recoveryDocument{recovery.SurvivorName, recovery.AppliedIndex,
-					append([]string{}, recovery.DiscardedNames...), recovery.AllocationFloor, recovery.IsExecuted})
+					append([]string{}, recovery.DiscardedNames...), recovery.AllocationFloor, recovery.IsExecuted, recovery.Refusal})
 			}
 			outcome := "Nothing was changed. Add --accept-data-loss to recover the partition."
-			if recovery.IsExecuted {
+			if recovery.Refusal != "" {
+				outcome = fmt.Sprintf("Nothing was changed. With --accept-data-loss the recovery would be refused: %s.", escapeMessage(recovery.Refusal))
+			} else if recovery.IsExecuted {
 				outcome = "The partition is recovered. Run 'rangefs fsck --link-orphans' to repair what the lost mutations left inconsistent."
 			}
 			survivor := fmt.Sprintf("%s, at log index %d. Later mutations may be lost.", escapeMessage(recovery.SurvivorName), recovery.AppliedIndex)
@@ -168,7 +176,7 @@ A partition whose servers have all been removed or have new disks restarts empty
 		return checkAfterRecovery(ctx, options, cluster, arguments[0], id)
 	})
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if err := recoverPartition(command, arguments); err != nil || !acceptsDataLoss {
+		if err := recoverPartition(command, arguments); err != nil || !recoveryOptions.AcceptDataLoss {
 			return err
 		}
 		// The error is not wrapped, since the exit code must not ask for a repetition of the recovery.
@@ -177,6 +185,12 @@ A partition whose servers have all been removed or have new disks restarts empty
 		}
 		return nil
 	}
-	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, "execute the recovery")
+	command.Flags().BoolVar(&recoveryOptions.AcceptDataLoss, "accept-data-loss", false, "execute the recovery")
+	addStoppedServersFlag(command, &recoveryOptions.StoppedServers)
+	command.Flags().StringSliceVar(&recoveryOptions.ErasedServers, "erased-servers", nil, "`NAMES` of stopped servers whose data directories are destroyed")
 	return command
+}
+
+func addStoppedServersFlag(command *cobra.Command, names *[]string) {
+	command.Flags().StringSliceVar(names, "stopped-servers", nil, "`NAMES` of servers whose processes have ended; a paused process or a suspended VM is not stopped")
 }

@@ -3,21 +3,27 @@ package manager_test
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/daemon/node"
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
+	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/server"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
 func TestDiscardedReplicasDoNotServeWithoutManagers(t *testing.T) {
 	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
-		stale, survivor, discarded := c.recoverRootAndLoseManagers((*testcluster.Node).Kill)
+		stale, survivor, discarded := c.recoverRootAndLoseManagers()
 		restartNodes(discarded)
 
 		survivor.Kill() // Only the discarded replicas could acknowledge the create.
@@ -32,7 +38,7 @@ func TestDiscardedReplicasDoNotServeWithoutManagers(t *testing.T) {
 
 func TestRestartedDiscardedReplicasDoNotServeInIsolation(t *testing.T) {
 	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
-		stale, survivor, discarded := c.recoverRootAndLoseManagers((*testcluster.Node).Kill)
+		stale, survivor, discarded := c.recoverRootAndLoseManagers()
 		survivor.Kill()
 		restartNodes(discarded)
 		c.Network.Rejoin("client-0")
@@ -43,7 +49,7 @@ func TestRestartedDiscardedReplicasDoNotServeInIsolation(t *testing.T) {
 
 func TestDrainedSurvivorConfirmsNoDiscardedReplica(t *testing.T) {
 	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
-		stale, survivor, discarded := c.recoverRootOnFollower((*testcluster.Node).Kill)
+		stale, survivor, discarded := c.recoverRootOnFollower()
 		for range 3 {
 			c.AddServer()
 		}
@@ -55,7 +61,7 @@ func TestDrainedSurvivorConfirmsNoDiscardedReplica(t *testing.T) {
 
 func TestNewDiskOfSurvivorConfirmsNoDiscardedReplica(t *testing.T) {
 	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
-		stale, survivor, discarded := c.recoverRootOnFollower((*testcluster.Node).Kill)
+		stale, survivor, discarded := c.recoverRootOnFollower()
 		wipeNode(survivor)
 		time.Sleep(5 * time.Second)
 		c.loseManagers()
@@ -70,7 +76,7 @@ func TestLaggingCandidateConfirmsNoDiscardedReplica(t *testing.T) {
 		c.Servers()[1].Kill()
 		c.Network.Isolate("client-0")
 		time.Sleep(5 * time.Second)
-		_, err := c.Admin.RecoverPartition(t.Context(), "show", id, true)
+		_, err := c.RecoverPartition(t.Context(), "show", id)
 		require.NoError(t, err)
 		c.loseManagers()
 		c.Servers()[3].Kill()
@@ -125,13 +131,74 @@ func (c cluster) requireUnavailableAfterRestart(stale *client.FileSystem, discar
 	require.ErrorIs(c.t, err, client.ErrUnavailable)
 }
 
-func TestCutOffDiscardedReplicasDoNotServe(t *testing.T) {
+// Each of these servers could serve again without a restart, after which it would ask no peer.
+func TestRecoveryRefusesWhileADiscardedServerMayRun(t *testing.T) {
+	for name, loseServers := range map[string]func(cluster, []*testcluster.Node){
+		"cut off": func(c cluster, servers []*testcluster.Node) {
+			runConcurrently(servers, func(server *testcluster.Node) { c.Network.Isolate(server.Name) })
+		},
+		"cut off together": func(c cluster, servers []*testcluster.Node) {
+			for _, server := range servers {
+				for _, other := range append(c.Managers(), c.Servers()[0]) {
+					c.Network.Cut(server.Name, other.Name)
+				}
+			}
+		},
+		"paused": func(c cluster, servers []*testcluster.Node) { runConcurrently(servers, c.pauseNode) },
+		"replaced at another address": func(c cluster, servers []*testcluster.Node) {
+			runConcurrently(servers, func(server *testcluster.Node) { c.Network.Isolate(server.Name) })
+			time.Sleep(5 * time.Second)
+			for _, server := range servers {
+				c.registerSuccessor(server.Name)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, testcluster.Config{PrepareNode: usePausableClock}, func(t *testing.T, c cluster) {
+				fileSystem := c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
+				expected := makeDirectories(t, fileSystem, "before", 1)
+				time.Sleep(2 * time.Second)
+				before := c.listPartitions("show")[0]
+				loseServers(c, c.Servers()[1:])
+				time.Sleep(5 * time.Second)
+				_, err := c.RecoverPartition(t.Context(), "show", before.Id)
+				require.ErrorIs(t, err, syscall.EINVAL)
+				require.ErrorContains(t, err, "--stopped-servers server-1,server-2")
+				require.Equal(t, before.ConfigurationVersion, c.listPartitions("show")[0].ConfigurationVersion)
+				c.resumeNodes(c.Servers()[1:]...)
+				for _, server := range c.Servers() {
+					c.Network.Rejoin(server.Name)
+				}
+				c.Network.HealAll()
+				requireInodes(t, fileSystem, expected)
+			})
+		})
+	}
+}
+
+// registerSuccessor runs a server with an empty disk, the name of another and a new address, until it has registered.
+func (c cluster) registerSuccessor(name string) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), 3*time.Second)
+	defer cancel()
+	host := "new-" + name
+	environment := node.Environment{Network: c.Network.Host(host), FileSystem: memorydisk.New(7), Clock: clock.Virtual{}, Logger: slog.New(slog.DiscardHandler)}
+	config := server.Config{Config: node.Config{Name: name, ListenAddress: host + ":7000", DataDirectory: "/data", Managers: c.ManagerAddresses, Insecure: true}}
+	require.NoError(c.t, server.Run(ctx, environment, config))
+	require.True(c.t, slices.ContainsFunc(c.listServers().Servers, func(info *pb.ServerInfo) bool { return info.Address == config.ListenAddress }))
+}
+
+// A former member that missed its removal could campaign, which confirms a discarded voter that restarts.
+func TestRecoveryRefusesWhileAFormerMemberMayRun(t *testing.T) {
 	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
-		stale, survivor, _ := c.recoverRootAndLoseManagers(func(server *testcluster.Node) { c.Network.Isolate(server.Name) })
-		survivor.Kill()
-		c.Network.HealAll()
-		_, err := stale.Create(t.Context(), "/lost", 0o644)
-		require.ErrorIs(t, err, client.ErrUnavailable)
+		c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
+		c.Network.Isolate("server-2")
+		c.AddServer()
+		time.Sleep(2 * time.Minute)
+		c.waitUntilSettled(time.Minute)
+		runConcurrently(c.Servers()[:2], (*testcluster.Node).Kill)
+		time.Sleep(5 * time.Second)
+		_, err := c.RecoverPartition(t.Context(), "show", c.listPartitions("show")[0].Id)
+		require.ErrorContains(t, err, "--stopped-servers server-2")
 	})
 }
 
@@ -157,20 +224,6 @@ func (c cluster) resumeNodes(nodes ...*testcluster.Node) {
 		node.Clock.(*pausableClock).pauseTime.Store(0)
 		c.Network.Resume(node.Name)
 	}
-}
-
-func TestPausedDiscardedReplicasDoNotServe(t *testing.T) {
-	runCluster(t, testcluster.Config{PrepareNode: usePausableClock}, func(t *testing.T, c cluster) {
-		stale, survivor, discarded := c.recoverRootAndLoseManagers(c.pauseNode)
-		survivor.Kill()
-		c.Network.HealAll()
-		c.resumeNodes(discarded...)
-		_, err := stale.Create(t.Context(), "/lost", 0o644)
-		require.Error(t, err)
-		survivor.Start()
-		_, err = stale.Create(t.Context(), "/kept", 0o644)
-		require.NoError(t, err)
-	})
 }
 
 func TestPausedServersServeWithoutManagers(t *testing.T) {
@@ -215,13 +268,13 @@ func TestRestartedServersServeWithoutManagers(t *testing.T) {
 }
 
 // recoverRootAndLoseManagers returns an isolated client with the old route, the survivor, and the discarded servers.
-func (c cluster) recoverRootAndLoseManagers(loseServer func(*testcluster.Node)) (*client.FileSystem, *testcluster.Node, []*testcluster.Node) {
-	stale, survivor, discarded := c.recoverRootOnFollower(loseServer)
+func (c cluster) recoverRootAndLoseManagers() (*client.FileSystem, *testcluster.Node, []*testcluster.Node) {
+	stale, survivor, discarded := c.recoverRootOnFollower()
 	c.loseManagers()
 	return stale, survivor, discarded
 }
 
-func (c cluster) recoverRootOnFollower(loseServer func(*testcluster.Node)) (*client.FileSystem, *testcluster.Node, []*testcluster.Node) {
+func (c cluster) recoverRootOnFollower() (*client.FileSystem, *testcluster.Node, []*testcluster.Node) {
 	t := c.t
 	stale := c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
 	makeDirectories(t, stale, "before", 1)
@@ -230,11 +283,11 @@ func (c cluster) recoverRootOnFollower(loseServer func(*testcluster.Node)) (*cli
 	survivorIndex := slices.IndexFunc(c.Servers(), func(n *testcluster.Node) bool { return n.Name != root.LeaderName })
 	survivor, discarded := c.Servers()[survivorIndex], slices.Delete(c.Servers(), survivorIndex, survivorIndex+1)
 	for _, server := range discarded {
-		loseServer(server)
+		server.Kill()
 	}
 	c.Network.Isolate("client-0")
 	time.Sleep(5 * time.Second)
-	_, err := c.Admin.RecoverPartition(t.Context(), "show", root.Id, true)
+	_, err := c.RecoverPartition(t.Context(), "show", root.Id)
 	require.NoError(t, err)
 	return stale, survivor, discarded
 }
@@ -248,7 +301,7 @@ func TestRebuildRefusesWithoutTheSurvivorOfARecovery(t *testing.T) {
 			server.Kill()
 		}
 		time.Sleep(5 * time.Second)
-		_, err := c.Admin.RecoverPartition(t.Context(), "show", id, true)
+		_, err := c.RecoverPartition(t.Context(), "show", id)
 		require.NoError(t, err)
 		c.loseManagers()
 		survivor.Kill()

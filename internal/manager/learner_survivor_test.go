@@ -50,7 +50,7 @@ func TestVotersDoNotServeAfterARecoveryFromTheirLearner(t *testing.T) {
 				runConcurrently(voters, (*testcluster.Node).Kill)
 				c.Network.Isolate("client-0")
 				time.Sleep(5 * time.Second)
-				_, err := c.Admin.RecoverPartition(t.Context(), "show", id, true)
+				_, err := c.RecoverPartition(t.Context(), "show", id)
 				c.loseManagers()
 				learner.Kill()
 				setWriteLatency(voters, 0)

@@ -51,7 +51,7 @@ func (s stateMachine) Apply(batch *multiraft.Batch) {
 			batch.Proposals[index].(*proposal).result <- err
 		}
 	}
-	if m.controller != nil {
+	if m.status.IsServing {
 		m.wakeReconciler()
 	}
 }

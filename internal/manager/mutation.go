@@ -2,11 +2,15 @@ package manager
 
 import (
 	"context"
+	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/access/admin"
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
+
+const controllerPollInterval = 10 * time.Millisecond
 
 // handleMutation registers the handler of an administrator's change. After a final reply, no attempt with
 // the same request id has an effect. See journal/late-admin-attempts.md.
@@ -53,4 +57,22 @@ func (m *manager) findRequest(requestID uint64) (reply *pb.ManagerReply, isCompl
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.state.FindReply(requestID), m.state.IsRequestCompleted(requestID)
+}
+
+// waitForController calls getObstacle until it fails or returns "". If ctx ends first, the last obstacle is the message of a
+// MANAGER_CODE_RETRY.
+func (m *manager) waitForController(ctx context.Context, getObstacle func(*controller) (string, error)) error {
+	for {
+		var obstacle string
+		if err := m.withController(func(c *controller) (err error) {
+			obstacle, err = getObstacle(c)
+			return err
+		}); err != nil || obstacle == "" {
+			return err
+		}
+		m.wakeReconciler()
+		if clock.Sleep(ctx, controllerPollInterval) != nil {
+			return admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY, "%s", obstacle)
+		}
+	}
 }

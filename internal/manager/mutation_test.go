@@ -108,7 +108,7 @@ func TestLateRecoveryDoesNotForceARepairedGroup(t *testing.T) {
 			c.waitUntilSettled(30 * time.Second)
 		}
 		recoverPartition := c.newAttempt(pb.ManagerMethod_MANAGER_METHOD_RECOVER_PARTITION,
-			&pb.PartitionRecoveryRequest{FileSystemName: "show", PartitionId: id, AcceptDataLoss: true, RequestId: 1})
+			&pb.PartitionRecoveryRequest{FileSystemName: "show", PartitionId: id, AcceptDataLoss: true, StoppedServers: []string{"server-1", "server-2"}, RequestId: 1})
 		runWithoutMajority(func() { require.NoError(t, recoverPartition()) })
 		time.Sleep(10 * time.Second)
 

@@ -9,6 +9,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 )
 
 const (
@@ -65,6 +66,10 @@ func (m *manager) planPass(isTick bool) (commands []*pb.ManagerCommand, pushes [
 	if m.controller == nil {
 		if !m.status.IsServing {
 			return nil, nil, nil
+		}
+		// Every supported release has version 2, so the controller never sees an earlier one.
+		if m.state.GetClusterVersion() < schema.Version2 {
+			return []*pb.ManagerCommand{newVersionRaiseCommand(schema.Version2)}, nil, nil
 		}
 		m.node.Logger.Info("leading the managers", "term", m.status.Term, "partition_count", len(m.state.Partitions))
 		m.controller = newController(&m.config, m.state, m.node.Clock, m.node.Logger, m.state.Counters.TermOffset+m.status.Term)

@@ -3,12 +3,14 @@ package manager_test
 import (
 	"maps"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/access/admin"
 	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
@@ -22,9 +24,90 @@ func TestRecoveryAcceptsALeaderlessMajority(t *testing.T) {
 			c.Network.Cut(server.Name, servers[(index+1)%len(servers)].Name)
 		}
 		restartNodes(servers)
-		_, err := c.Admin.RecoverPartition(t.Context(), "show", id, true)
+		_, err := c.RecoverPartition(t.Context(), "show", id)
 		require.NoError(t, err)
 		requireInodes(t, fileSystem, expected)
+	})
+}
+
+// The discarded voters are a majority, and could elect a leader if they lost the managers before their deletion.
+func TestRecoveryWaitsForTheTombstonesOfLiveVoters(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
+		time.Sleep(2 * time.Second)
+		id, servers := c.listPartitions("show")[0].Id, c.Servers()
+		for index, server := range servers {
+			c.Network.Cut(server.Name, servers[(index+1)%len(servers)].Name)
+		}
+		restartNodes(servers)
+		time.Sleep(15 * time.Second)
+		plan, err := c.Admin.RecoverPartition(t.Context(), "show", id, admin.RecoveryOptions{})
+		require.NoError(t, err)
+		require.Empty(t, plan.Refusal)
+		for _, name := range plan.DiscardedNames {
+			c.GetNode(name).Disk.SetSyncLatency(500 * time.Millisecond)
+		}
+		startTime := time.Now()
+		_, err = c.RecoverPartition(t.Context(), "show", id)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, time.Since(startTime), 500*time.Millisecond)
+	})
+}
+
+func TestRecoveryRefusesAMajorityThatOnlyWaitsAfterAReboot(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
+		time.Sleep(2 * time.Second)
+		runConcurrently(c.Servers(), (*testcluster.Node).LosePower)
+		restartNodes(c.Servers()[:2])
+		time.Sleep(time.Minute)
+		_, err := c.RecoverPartition(t.Context(), "show", c.listPartitions("show")[0].Id)
+		require.ErrorContains(t, err, "rangefs confirm-disks")
+	})
+}
+
+func TestRecoveryRefusesFalseDeclarations(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
+		time.Sleep(2 * time.Second)
+		runConcurrently(c.Servers()[1:], (*testcluster.Node).Kill)
+		time.Sleep(5 * time.Second)
+		recoverWith := func(stopped ...string) error {
+			_, err := c.Admin.RecoverPartition(t.Context(), "show", c.listPartitions("show")[0].Id, admin.RecoveryOptions{AcceptDataLoss: true, StoppedServers: stopped})
+			return err
+		}
+		require.ErrorContains(t, recoverWith("server-1", "server-22"), `no server has the name or address "server-22"`)
+		require.ErrorContains(t, recoverWith("server-0", "server-1", "server-2"), `"server-0" is declared stopped or erased, but it is running`)
+		require.NoError(t, recoverWith("server-1", c.Servers()[2].Address))
+	})
+}
+
+func TestEmptyRestartNeedsAnErasedMajority(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		stale := c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
+		makeDirectories(t, stale, "before", 1)
+		id, removed := c.listPartitions("show")[0].Id, c.Servers()
+		for _, server := range removed {
+			server.Kill()
+			c.AddServer()
+		}
+		c.Network.Isolate("client-0")
+		time.Sleep(15 * time.Second)
+		for _, server := range removed {
+			require.NoError(t, c.Admin.RemoveServer(t.Context(), server.Name))
+		}
+		recoverWith := func(stopped, erased []string) error {
+			_, err := c.Admin.RecoverPartition(t.Context(), "show", id, admin.RecoveryOptions{AcceptDataLoss: true, StoppedServers: stopped, ErasedServers: erased})
+			return err
+		}
+		names := []string{"server-0", "server-1", "server-2"}
+		require.ErrorIs(t, recoverWith(names, nil), syscall.EINVAL)
+		require.ErrorContains(t, recoverWith(names, names[:1]), "--erased-servers server-1,server-2")
+		require.ErrorContains(t, recoverWith(nil, names[:2]), "--stopped-servers server-2")
+		require.NoError(t, recoverWith(names[2:], names[:2]))
+		c.loseManagers()
+		runConcurrently(removed[:2], wipeNode)
+		c.requireUnavailableAfterRestart(stale, removed[2:])
 	})
 }
 
@@ -38,7 +121,7 @@ func TestPartitionWithoutReplicasRestartsEmpty(t *testing.T) {
 			server.Kill()
 		}
 		time.Sleep(time.Minute)
-		_, err := c.Admin.RecoverPartition(t.Context(), "show", partitions[0].Id, true)
+		_, err := c.RecoverPartition(t.Context(), "show", partitions[0].Id)
 		require.ErrorContains(t, err, "start server", "servers that are only down keep their data")
 
 		for index, server := range c.Servers() {
@@ -46,7 +129,7 @@ func TestPartitionWithoutReplicasRestartsEmpty(t *testing.T) {
 		}
 		restartNodes(c.Servers())
 		for _, partition := range partitions {
-			recovery, err := c.Admin.RecoverPartition(t.Context(), "show", partition.Id, true)
+			recovery, err := c.RecoverPartition(t.Context(), "show", partition.Id)
 			require.NoError(t, err)
 			require.Empty(t, recovery.SurvivorName)
 		}
@@ -71,7 +154,7 @@ func TestDiscardedReplicasDoNotServeIfTheSurvivorNeverReports(t *testing.T) {
 		}
 		time.Sleep(5 * time.Second)
 		survivor.Disk.SetSyncLatency(100 * time.Millisecond) // Delays its election, and so its report.
-		_, err := c.Admin.RecoverPartition(t.Context(), "show", id, true)
+		_, err := c.RecoverPartition(t.Context(), "show", id)
 		require.NoError(t, err)
 		survivor.Kill()
 		restartNodes(discarded)
@@ -94,9 +177,9 @@ func TestInterruptedRecoveryReportsItsEffect(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		c.Servers()[0].Disk.SetSyncLatency(100 * time.Millisecond)
 		time.AfterFunc(50*time.Millisecond, leader.Kill) // The survivor is then writing the forced membership.
-		_, err := c.Admin.RecoverPartition(t.Context(), "show", id, true)
+		_, err := c.RecoverPartition(t.Context(), "show", id)
 		require.ErrorContains(t, err, "may have recovered")
-		_, err = c.Admin.RecoverPartition(t.Context(), "show", id, true)
+		_, err = c.RecoverPartition(t.Context(), "show", id)
 		require.ErrorContains(t, err, "needs no recovery")
 	})
 }

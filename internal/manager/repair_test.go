@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/access/admin"
 	"github.com/mulberry-render-works/rangefs/internal/daemon/node"
 	"github.com/mulberry-render-works/rangefs/internal/manager"
 	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
@@ -239,7 +240,7 @@ func TestRecoveryNeverRepeatsALostInodeNumber(t *testing.T) {
 	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
 		fileSystem := c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
 		kept, id := makeDirectories(t, fileSystem, "kept", 10), c.listPartitions("show")[0].Id
-		_, err := c.Admin.RecoverPartition(t.Context(), "show", id, true)
+		_, err := c.RecoverPartition(t.Context(), "show", id)
 		require.ErrorIs(t, err, syscall.EINVAL)
 		time.Sleep(time.Second)
 		survivor := c.Servers()[0]
@@ -251,13 +252,13 @@ func TestRecoveryNeverRepeatsALostInodeNumber(t *testing.T) {
 		survivor.Start()
 		time.Sleep(5 * time.Second)
 
-		plan, err := c.Admin.RecoverPartition(t.Context(), "show", id, false)
+		plan, err := c.Admin.RecoverPartition(t.Context(), "show", id, admin.RecoveryOptions{})
 		require.NoError(t, err)
 		require.Equal(t, survivor.Name, plan.SurvivorName)
 		require.Empty(t, c.listPartitions("show")[0].LeaderName)
 		// The client reaches the recovered group before any later instruction of the manager.
 		c.Network.SetLinkDelay(c.getManagerLeader().Name, survivor.Name, 400*time.Millisecond, 400*time.Millisecond)
-		_, err = c.Admin.RecoverPartition(t.Context(), "show", id, true)
+		_, err = c.RecoverPartition(t.Context(), "show", id)
 		require.NoError(t, err)
 		dialed, _ := c.Dial(client.Config{})
 		fileSystem, err = dialed.OpenFileSystem(t.Context(), "show")
@@ -299,7 +300,7 @@ func TestRecoveryChoosesTheSurvivorWithEveryAcknowledgedMutation(t *testing.T) {
 			c.Network.Rejoin(shorter.Name)
 			time.Sleep(5*time.Second + 37*time.Millisecond) // The servers' ticks get different phases.
 
-			plan, err := c.Admin.RecoverPartition(t.Context(), "show", root.Id, false)
+			plan, err := c.Admin.RecoverPartition(t.Context(), "show", root.Id, admin.RecoveryOptions{})
 			require.NoError(t, err)
 			require.Equal(t, longer.Name, plan.SurvivorName, "round %d", round)
 			for _, server := range lost {

@@ -15,7 +15,7 @@ const versionRaiseDelay = 2 * requestTimeout
 // leaseExpiryDelay is the least time between the end of an older server and a raise, after which nothing waits for its leases.
 const leaseExpiryDelay = schema.LeaseDuration + time.Second
 
-// versionTracker is the leader's soft state about versions. The log holds none of it, because a manager of the first
+// versionTracker is the leader's soft state about versions. The log holds none of it, because a manager of an earlier
 // release stops at any new field. See journal/bug-ungated-commands.md.
 type versionTracker struct {
 	// supported maps a store id to the version in its last accepted heartbeat.
@@ -52,8 +52,12 @@ func (c *controller) checkVersion(storeID uint64, name string, supportedVersion 
 func (c *controller) planVersionRaise(managers *pb.GroupDescriptor) {
 	if c.state.GetClusterVersion() < schema.CurrentVersion && c.areAllUpgraded(managers) {
 		c.versions.planned = schema.CurrentVersion
-		c.addCommand(&pb.ManagerCommand{Operation: &pb.ManagerCommand_RaiseClusterVersion{RaiseClusterVersion: uint32(schema.CurrentVersion)}})
+		c.addCommand(newVersionRaiseCommand(schema.CurrentVersion))
 	}
+}
+
+func newVersionRaiseCommand(version schema.Version) *pb.ManagerCommand {
+	return &pb.ManagerCommand{Operation: &pb.ManagerCommand_RaiseClusterVersion{RaiseClusterVersion: uint32(version)}}
 }
 
 // areAllUpgraded reports whether every daemon of the cluster is live and supports schema.CurrentVersion. The last
@@ -62,7 +66,7 @@ func (c *controller) areAllUpgraded(managers *pb.GroupDescriptor) bool {
 	isUpgraded := func(storeID uint64) bool { return c.versions.supported[storeID] >= schema.CurrentVersion }
 	for _, stored := range c.state.ServersByName {
 		s := c.servers[stored.Record.StoreId]
-		// The removal of a lost server may need a recovery, which needs the new version.
+		// The removal of a lost server can take until its partitions are recovered.
 		if !s.isLive && s.Record.State == pb.ServerState_SERVER_STATE_REMOVING && c.isInformed {
 			continue
 		}

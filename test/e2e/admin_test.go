@@ -193,7 +193,9 @@ func TestPartitionRecover(t *testing.T) {
 	})
 	<-leaseExpiry
 	c.RequireFailure(75, "unavailable", "stat", "--timeout", "500ms", "fs:/file")
-	require.Contains(t, c.RequireSuccess("partition", "recover", "fs", id, "--accept-data-loss"), "Survivor:   server-1")
+	require.Contains(t, c.RequireSuccess("partition", "recover", "fs", id), "--stopped-servers server-2,server-3")
+	c.RequireFailure(1, "--stopped-servers server-3", "partition", "recover", "fs", id, "--erased-servers", "server-2", "--accept-data-loss")
+	require.Contains(t, c.RequireSuccess("partition", "recover", "fs", id, "--erased-servers", "server-2, server-3", "--accept-data-loss"), "Survivor:   server-1")
 	c.RequireSuccess("stat", "fs:/file")
 	require.Greater(t, harness.RunJSON[[]entry](c.CLI, "touch", "fs:/new")[0].Inode, inode)
 }

@@ -53,7 +53,7 @@ func (f recoveryFixture) makeDirectoryInPartition(path string, isLostPartition b
 func (f recoveryFixture) loseMutations(mutate func()) {
 	f.loseMajorityAfter(mutate)
 	harness.WaitUntil(f.T, "the partition is recovered", func() bool {
-		return f.Run("partition", "recover", "s", fmt.Sprint(f.partitionID), "--accept-data-loss").ExitCode == 0
+		return f.Run("partition", "recover", "s", fmt.Sprint(f.partitionID), "--stopped-servers", "server-2,server-3", "--accept-data-loss").ExitCode == 0
 	})
 	f.RestartNodes("server-2", "server-3")
 	// The other partition lacked its majority too, so the command could not check the file system.
@@ -183,7 +183,7 @@ func TestLastRecoveryChecksTheFileSystem(t *testing.T) {
 	f.loseMajorityAfter(func() {})
 	for _, partition := range harness.RunJSON[partitionList](f.CLI, "partition", "list", "s").Partitions {
 		harness.WaitUntil(t, "the partition is recovered", func() bool {
-			return f.Run("partition", "recover", "s", fmt.Sprint(partition.ID), "--accept-data-loss").ExitCode == 0
+			return f.Run("partition", "recover", "s", fmt.Sprint(partition.ID), "--stopped-servers", "server-2,server-3", "--accept-data-loss").ExitCode == 0
 		})
 	}
 	f.RequireSuccess("rm", "s:/lost/file", "s:/file")

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mulberry-render-works/rangefs/internal/access/admin"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 	"github.com/mulberry-render-works/rangefs/internal/tool/bench"
 )
@@ -26,7 +27,7 @@ func TestRecoveryOfEveryPartitionFromOneServer(t *testing.T) {
 			for _, fileSystem := range queryManagers(w, w.access.Admin.ListFileSystems) {
 				for _, partition := range w.listPartitions(fileSystem.Name) {
 					if partition.LeaderName == "" {
-						_, err := w.access.Admin.RecoverPartition(t.Context(), fileSystem.Name, partition.Id, true)
+						_, err := w.access.Admin.RecoverPartition(t.Context(), fileSystem.Name, partition.Id, admin.RecoveryOptions{AcceptDataLoss: true})
 						require.NoError(t, err)
 						recoveredCount++
 					}

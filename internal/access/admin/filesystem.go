@@ -101,11 +101,21 @@ func (c *Client) ListPartitions(ctx context.Context, fileSystemName string) (*pb
 	}
 }
 
-// RecoverPartition restarts a partition that has lost its majority permanently from its most advanced
-// live replica. Unless acceptDataLoss is set, it only describes what it would do.
-func (c *Client) RecoverPartition(ctx context.Context, fileSystemName string, partitionID uint64, acceptDataLoss bool) (*pb.PartitionRecovery, error) {
-	request := &pb.PartitionRecoveryRequest{FileSystemName: fileSystemName, PartitionId: partitionID}
-	if acceptDataLoss {
+// RecoveryOptions are the operator's statements for RecoverPartition.
+type RecoveryOptions struct {
+	// AcceptDataLoss executes the recovery, which is otherwise only described.
+	AcceptDataLoss bool
+	// StoppedServers have no running process, and ErasedServers no data directory either. Each element is a name or an
+	// address. A false statement can lose acknowledged mutations.
+	StoppedServers, ErasedServers []string
+}
+
+// RecoverPartition restarts a partition that has lost its majority permanently from its most advanced live replica.
+// It is refused while a server that is down, and that options does not name, may have a replica.
+func (c *Client) RecoverPartition(ctx context.Context, fileSystemName string, partitionID uint64, options RecoveryOptions) (*pb.PartitionRecovery, error) {
+	request := &pb.PartitionRecoveryRequest{FileSystemName: fileSystemName, PartitionId: partitionID,
+		StoppedServers: options.StoppedServers, ErasedServers: options.ErasedServers}
+	if options.AcceptDataLoss {
 		request.AcceptDataLoss, request.RequestId = true, NewRequestID()
 	}
 	return fetchResult[pb.PartitionRecovery](ctx, c, pb.ManagerMethod_MANAGER_METHOD_RECOVER_PARTITION, request)

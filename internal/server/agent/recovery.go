@@ -23,7 +23,7 @@ func (a *Agent) recoverReplica(ctx context.Context, _ *rpc.Peer, request *pb.Rep
 		return nil, fmt.Errorf("partition %d has a leader, replica %d", request.PartitionId, leader.ReplicaId)
 	}
 	progress := group.GetProgress()
-	recovery := &pb.ReplicaRecovery{LastIndex: progress.LastIndex, LastTerm: progress.LastTerm}
+	recovery := &pb.ReplicaRecovery{LastIndex: progress.LastIndex, LastTerm: progress.LastTerm, AwaitsPeers: a.Node.Store.NeedsCatchUp()}
 	if request.Assignment == nil {
 		return recovery, nil
 	}
