@@ -99,6 +99,7 @@ type Client struct {
 	clock       clock.Clock
 	transport   *rpc.Transport
 	pool        *rpc.Pool
+	idlePool    *rpc.Pool // for pollIfIdle
 	caller      *router.Caller
 	managers    *admin.Client
 	counters    counters
@@ -152,7 +153,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	c.managersHash.Store(admin.HashAddresses(config.Managers))
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.transport = rpc.NewTransport(transportConfig)
-	c.pool = c.transport.NewPool(rpc.PoolConfig{})
+	c.pool, c.idlePool = c.transport.NewPool(rpc.PoolConfig{}), c.transport.NewPool(rpc.PoolConfig{})
 	c.caller = router.NewCaller(c.pool, c.clock)
 	c.managers = admin.New(c.pool, managers)
 	return c, nil
@@ -198,6 +199,7 @@ func (c *Client) Close() error {
 	c.waitBeforeClose(c.startAcknowledgements())
 	c.endLifetime()
 	c.pool.Close()
+	c.idlePool.Close()
 	c.tasks.Wait()
 	return nil
 }
@@ -307,6 +309,7 @@ func (c *Client) attachFileSystem(ctx context.Context, info *pb.FileSystemInfo) 
 	if state == nil {
 		state = &fileSystemState{client: c, id: info.Id, name: info.Name}
 		c.fileSystems[info.Id] = state
+		state.scheduleIdlePoll(new(idlePoller))
 	}
 	c.mutex.Unlock()
 	// A file system that is still being created has no route yet.

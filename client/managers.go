@@ -34,7 +34,7 @@ func (c *Client) discoverManagers(ctx context.Context) {
 			continue
 		}
 		for _, address := range state.chooseRouteServers("") {
-			if c.fetchManagers(ctx, state.id, address) {
+			if c.fetchManagers(ctx, c.pool, state.id, address) {
 				return
 			}
 		}
@@ -48,14 +48,14 @@ func (c *Client) observeManagersHash(fileSystemID uint64, address string, hash u
 	}
 	now, next := c.clock.Now(), c.nextManagersFetchAt.Load()
 	if int64(now) >= next && c.nextManagersFetchAt.CompareAndSwap(next, int64(now+managerDiscoveryInterval)) {
-		c.startTask(managerDiscoveryInterval, func(ctx context.Context) { c.fetchManagers(ctx, fileSystemID, address) })
+		c.startTask(managerDiscoveryInterval, func(ctx context.Context) { c.fetchManagers(ctx, c.pool, fileSystemID, address) })
 	}
 }
 
 // fetchManagers reports whether it has learned the managers' addresses from the server at address.
-func (c *Client) fetchManagers(ctx context.Context, fileSystemID uint64, address string) bool {
+func (c *Client) fetchManagers(ctx context.Context, pool *rpc.Pool, fileSystemID uint64, address string) bool {
 	var reply pb.RouteDelta
-	err := c.pool.Call(ctx, address, rpc.Method(pb.Method_METHOD_GET_ROUTE), &pb.RouteRequest{FileSystemId: fileSystemID, RequestsManagers: true}, &reply)
+	err := pool.Call(ctx, address, rpc.Method(pb.Method_METHOD_GET_ROUTE), &pb.RouteRequest{FileSystemId: fileSystemID, RequestsManagers: true}, &reply)
 	if err != nil || len(reply.ManagerAddresses) == 0 {
 		return false
 	}

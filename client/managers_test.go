@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,8 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
 func TestClientLearnsReplacedManagersFromServers(t *testing.T) {
@@ -46,4 +49,49 @@ func TestClientLearnsManagersBeforeItNeedsThem(t *testing.T) {
 			manager.Start()
 		}
 	})
+}
+
+func TestIdleClientFollowsTheReplacementOfEveryNode(t *testing.T) {
+	replaceManagers := func(t *testing.T, f *fixture) {
+		for _, former := range f.Managers() {
+			added := f.AddManager()
+			f.ManagerAddresses = append(slices.Clone(f.ManagerAddresses[1:]), added.Address)
+			f.Admin.LearnManagers(f.ManagerAddresses)
+			testcluster.WaitUntil(t, time.Minute, "the new manager votes", func() bool {
+				status, err := f.Admin.GetStatus(f.ctx)
+				return err == nil && slices.ContainsFunc(status.Managers, func(info *pb.ManagerInfo) bool { return info.Name == added.Name && info.IsVoter })
+			})
+			require.NoError(t, f.Admin.RemoveManager(f.ctx, former.Name))
+			former.Kill()
+		}
+	}
+	replaceServers := func(t *testing.T, f *fixture) {
+		formerServers := f.Servers()
+		for range formerServers {
+			f.AddServer()
+		}
+		time.Sleep(time.Second)
+		for _, former := range formerServers {
+			require.NoError(t, f.Admin.RemoveServer(f.ctx, former.Name))
+			testcluster.WaitUntil(t, time.Minute, "the removed server has exited", func() bool { return !former.IsRunning() })
+		}
+	}
+	for name, steps := range map[string][]func(*testing.T, *fixture){
+		"managers first": {replaceManagers, replaceServers}, "servers first": {replaceServers, replaceManagers},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithDefaults(t, func(t *testing.T, f *fixture) {
+				dialed, _ := f.Dial(client.Config{})
+				idle, err := dialed.OpenFileSystem(f.ctx, fileSystemName)
+				require.NoError(t, err)
+				f.check(idle.Stat(f.ctx, "/"))
+				for _, step := range steps {
+					step(t, f)
+					time.Sleep(20 * time.Second)
+				}
+				f.check(idle.Mkdir(f.ctx, "/after", 0o755))
+				require.NoError(t, getError(idle.StatFS(f.ctx)))
+			})
+		})
+	}
 }

@@ -94,7 +94,7 @@ func (s *fileSystemState) refreshRoute(ctx context.Context, staleVersion uint64,
 	}
 	for _, address := range servers {
 		if !isFresh() {
-			s.fetchRouteFromServer(ctx, address)
+			s.fetchRouteFromServer(ctx, s.client.pool, address)
 		}
 	}
 	if s.endRefresh(isFresh(), reason) {
@@ -176,10 +176,10 @@ func (s *fileSystemState) chooseRouteServers(firstServer string) (servers []stri
 }
 
 // fetchRouteFromServer ignores errors, since the caller goes on to the next source.
-func (s *fileSystemState) fetchRouteFromServer(ctx context.Context, address string) {
+func (s *fileSystemState) fetchRouteFromServer(ctx context.Context, pool *rpc.Pool, address string) {
 	delta, err := route.Fetch(s.id, s.route.Load().Version(), func(request *pb.RouteRequest) (*pb.RouteDelta, error) {
 		page := new(pb.RouteDelta)
-		call := s.client.pool.Start(address, rpc.Method(pb.Method_METHOD_GET_ROUTE), request, page)
+		call := pool.Start(address, rpc.Method(pb.Method_METHOD_GET_ROUTE), request, page)
 		defer call.Cancel()
 		return page, call.Wait(ctx, router.SilenceTimeout)
 	})

@@ -110,6 +110,9 @@ func newFsSetCommand(options *globalOptions) *cobra.Command {
 	return command
 }
 
+// incompleteCountNotice applies because a new leader of the managers learns a count only from the partition's leader.
+const incompleteCountNotice = "The inode count and the size may omit the partitions without a leader."
+
 func newFsListCommand(options *globalOptions) *cobra.Command {
 	return &cobra.Command{
 		Use:     "list",
@@ -120,6 +123,10 @@ func newFsListCommand(options *globalOptions) *cobra.Command {
 			fileSystems, err := managers.ListFileSystems(ctx)
 			if err != nil {
 				return err
+			}
+			// The certificate of a client cannot read the status.
+			if status, _ := managers.GetStatus(ctx); status.GetUnavailablePartitionCount() != 0 {
+				options.printNotice(incompleteCountNotice)
 			}
 			documents, rows := []fileSystemDocument{}, [][]string{}
 			for _, info := range fileSystems {

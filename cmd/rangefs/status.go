@@ -121,6 +121,9 @@ func formatStatus(s *statusDocument) string {
 	fmt.Fprintf(&text, "File systems:  %d\n", s.FileSystemCount)
 	fmt.Fprintf(&text, "Partitions:    %d (%d creating, %d moving)\n", s.PartitionCount, s.CreatingPartitionCount, s.MovingPartitionCount)
 	fmt.Fprintf(&text, "Inodes:        %d (%s of metadata per replica)\n", s.InodeCount, humanize.IBytes(s.MetadataBytes))
+	if s.UnavailablePartitionCount != 0 {
+		fmt.Fprintf(&text, "               %s\n", incompleteCountNotice)
+	}
 	fmt.Fprintf(&text, "Requests:      %.0f/s\n", s.RequestsPerSecond)
 	return text.String()
 }

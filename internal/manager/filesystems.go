@@ -236,8 +236,8 @@ func (c *controller) describePartition(p *partition) *pb.PartitionInfo {
 	if p.report == nil {
 		info.Report = &pb.PartitionReport{}
 	}
-	if p.hasLeader() {
-		info.LeaderName, info.LeaderAddress = p.leader.Record.Name, p.leader.Record.Address
+	if leader := c.getDisplayedLeader(p); leader != nil {
+		info.LeaderName, info.LeaderAddress = leader.Record.Name, leader.Record.Address
 	}
 	for _, member := range record.Group.Members {
 		info.Replicas = append(info.Replicas, &pb.ReplicaInfo{Member: member,

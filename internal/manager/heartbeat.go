@@ -247,6 +247,7 @@ func (c *controller) applyReport(s *server, report *pb.ReplicaReport) {
 		c.countLeader(p)
 		c.classifyPartition(p)
 	} else if p.leader == s {
+		c.startHandover(p)
 		c.withdrawLeader(p)
 	}
 	if isChanged {

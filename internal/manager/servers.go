@@ -119,9 +119,9 @@ func (c *controller) countPartition(status *pb.ClusterStatus, p *partition) {
 		status.CreatingPartitionCount++
 		return
 	}
-	if !p.hasLeader() {
+	if c.getDisplayedLeader(p) == nil {
 		status.UnavailablePartitionCount++
-	} else if !p.isServing() { // Its leader has yet to apply the range, so it has no inode.
+	} else if p.report.GetAssignmentVersion() == 0 { // Its leader has yet to apply the range, so it has no inode.
 		status.CreatingPartitionCount++
 	}
 	if p.record.UncheckedRecoveryVersion != 0 {

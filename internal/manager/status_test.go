@@ -2,9 +2,11 @@ package manager_test
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
@@ -20,6 +22,30 @@ func TestGrowthIsNotReportedAsUnavailable(t *testing.T) {
 			require.Zero(t, c.getStatus().UnavailablePartitionCount)
 			time.Sleep(2 * time.Millisecond)
 		}
+		stopLoad()
+	})
+}
+
+func TestLeaderTransferIsNotReportedAsUnavailable(t *testing.T) {
+	config := testcluster.Config{ServerCount: 4, PrepareNode: func(node *testcluster.Node) { node.Disk.SetSyncLatency(5 * time.Millisecond) }}
+	runCluster(t, config, func(t *testing.T, c cluster) {
+		stopLoad := startLoad(t, c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 8}))
+		requireAvailableFor := func(duration time.Duration) {
+			for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(4 * time.Millisecond) {
+				require.Zero(t, c.getStatus().UnavailablePartitionCount)
+			}
+		}
+		c.waitUntilSettled(time.Minute)
+		stopped := c.Servers()[0]
+		var stopping sync.WaitGroup
+		stopping.Go(func() { assert.NoError(t, stopped.Stop()) })
+		requireAvailableFor(time.Second)
+		stopping.Wait()
+		stopped.Start()
+		requireAvailableFor(10 * time.Second)
+		require.NotZero(t, c.listServers().Servers[0].LeaderCount, "the balancer has transferred no leadership")
+		require.NoError(t, c.Admin.DrainServer(t.Context(), stopped.Name))
+		requireAvailableFor(2 * time.Second)
 		stopLoad()
 	})
 }

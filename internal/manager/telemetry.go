@@ -137,7 +137,7 @@ func (c *controller) listBusiestPartitions(limit int) (busiest []*partition) {
 // getStateLetter returns an element of FileSystemOverview.States.
 func (c *controller) getStateLetter(p *partition) byte {
 	switch state := p.getState(); {
-	case !p.hasLeader():
+	case c.getDisplayedLeader(p) == nil:
 		return 'u'
 	case !c.isWhole(p):
 		return 'd'

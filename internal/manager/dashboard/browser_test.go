@@ -55,13 +55,15 @@ func openPage(tab context.Context, t *testing.T, url string) (evaluateScript fun
 
 func TestPageInBrowser(t *testing.T) {
 	tab := startBrowser(t)
-	dashboard, _ := startDashboard(t)
+	dashboard, cluster := startDashboard(t)
 	server := httptest.NewServer(dashboard)
 	defer server.Close()
 	evaluateScript, waitForText := openPage(tab, t, server.URL)
 
 	waitForText("#health", "unavailable")
 	waitForText("#totals", "60,000")
+	waitForText("#totals", "may omit the unavailable partitions")
+	waitForText("#file-systems", "inodes or more")
 	waitForText("#rate-legend", "K")
 	for _, selector := range []string{"#problems", "#identity", "#servers", "#file-systems"} {
 		waitForText(selector, markupName)
@@ -84,6 +86,9 @@ func TestPageInBrowser(t *testing.T) {
 	waitForText("#servers", "meta399")
 	waitForText("#file-systems", "show0")
 	require.Equal(t, "2,1", evaluateScript("['#servers tr', '.file-system'].map((selector) => document.querySelectorAll(selector).length)"))
+
+	cluster.areManagersDown.Store(true)
+	waitForText(".is-outdated", "as of the managers' last answer")
 
 	server.Close()
 	waitForText("#health", "disconnected")

@@ -83,7 +83,7 @@ func (c *largeCluster) CollectActivity(_ context.Context, servers []*pb.ServerIn
 	buckets[len(buckets)-1] = readCount
 	activities := make([]*pb.ServerActivity, len(servers))
 	for index, server := range servers {
-		if server.IsLive && !c.areServersDown.Load() {
+		if server.IsLive && server.StoreId != 0 && !c.areServersDown.Load() {
 			activities[index] = &pb.ServerActivity{RunId: c.runID.Load(), ReadCount: readCount, ReadLatency: buckets, FsyncLatency: buckets}
 		}
 	}
@@ -156,6 +156,27 @@ func TestRatesEndWithTheLastServer(t *testing.T) {
 		time.Sleep(maxStateAge)
 		history := getState(t, dashboard).History
 		require.Equal(t, historyPoint{Time: time.Now().UnixMilli()}, history[len(history)-1])
+	})
+}
+
+func TestServersAreMeasuredWithoutTheManagers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dashboard, cluster := startDashboard(t)
+		time.Sleep(time.Second)
+		cluster.areManagersDown.Store(true)
+		for _, areServersDown := range []bool{false, true, false} {
+			cluster.areServersDown.Store(areServersDown)
+			time.Sleep(time.Minute + 2*time.Second)
+			servers := getState(t, dashboard).Servers
+			require.Equal(t, "down", servers[0].State)
+			if areServersDown {
+				require.Equal(t, "down", servers[1].State)
+				require.Zero(t, servers[1].RequestRate)
+			} else {
+				require.Equal(t, "up", servers[1].State)
+				require.InEpsilon(t, readsPerSecond, servers[1].RequestRate, 0.001)
+			}
+		}
 	})
 }
 

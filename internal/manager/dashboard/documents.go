@@ -15,7 +15,7 @@ type stateDocument struct {
 	Servers     []serverDocument     `json:"servers"`
 	FileSystems []fileSystemDocument `json:"file_systems"`
 	History     []historyPoint       `json:"history"`
-	// AreManagersDown means that Status, Servers and FileSystems are those of an earlier poll, or empty.
+	// AreManagersDown means that Status, FileSystems and the counts in Servers are those of an earlier poll, or empty.
 	AreManagersDown bool `json:"managers_down"`
 }
 

@@ -35,12 +35,20 @@ func newPoller(cluster Cluster) *poller {
 
 func (p *poller) poll(ctx context.Context) *stateDocument {
 	managerErr := p.pollManagers(ctx)
-	fsyncP99s := p.pollServers(ctx)
+	if managerErr != nil {
+		for _, server := range p.servers {
+			server.IsLive, server.IsStalled = true, false // Each may have returned, so each is polled.
+		}
+	}
+	measurements := p.pollServers(ctx)
 	state := &stateDocument{ClusterID: fmt.Sprintf("%016x", p.status.ClusterId), Status: p.status, History: p.history,
 		Servers: []serverDocument{}, FileSystems: []fileSystemDocument{}}
 	for index, server := range p.servers {
+		if managerErr != nil {
+			server.IsLive, server.RequestsPerSecond = p.activities[server.StoreId] != nil, measurements[index].requestRate
+		}
 		state.Servers = append(state.Servers, serverDocument{Name: server.Name, Zone: server.Zone, State: getServerState(server),
-			ReplicaCount: server.ReplicaCount, LeaderCount: server.LeaderCount, RequestRate: server.RequestsPerSecond, FsyncP99: fsyncP99s[index]})
+			ReplicaCount: server.ReplicaCount, LeaderCount: server.LeaderCount, RequestRate: server.RequestsPerSecond, FsyncP99: measurements[index].fsyncP99})
 	}
 	var unavailableFileSystems []string
 	for _, summary := range p.overview.FileSystems {
@@ -54,7 +62,7 @@ func (p *poller) poll(ctx context.Context) *stateDocument {
 	state.Health, state.Problems = health.Diagnose(p.status, p.servers, unavailableFileSystems)
 	if state.AreManagersDown = managerErr != nil; state.AreManagersDown {
 		state.Health, state.Problems = health.LevelUnavailable, []health.Problem{{Level: health.LevelUnavailable,
-			Summary: fmt.Sprintf("The managers do not answer, so only the charts are current: %v.", managerErr),
+			Summary: fmt.Sprintf("The managers do not answer, so only the charts and the states and rates of the servers are current: %v.", managerErr),
 			Action:  "Check that a majority of the managers is running. Running clients continue without them."}}
 	}
 	return state
@@ -79,12 +87,14 @@ func (p *poller) pollManagers(ctx context.Context) error {
 	return nil
 }
 
+type serverMeasurement struct{ requestRate, fsyncP99 float64 }
+
 // pollServers adds a point to the history. The result is parallel to p.servers.
-func (p *poller) pollServers(ctx context.Context) (fsyncP99s []float64) {
+func (p *poller) pollServers(ctx context.Context) (measurements []serverMeasurement) {
 	now, previousActivities := time.Now(), p.activities
 	seconds := now.Sub(p.activityTime).Seconds()
 	p.activities, p.activityTime = map[uint64]*pb.ServerActivity{}, now
-	fsyncP99s = make([]float64, len(p.servers))
+	measurements = make([]serverMeasurement, len(p.servers))
 	point, hasData := historyPoint{Time: now.UnixMilli()}, false
 	var reads, mutations, fsyncs telemetry.Buckets
 	activities := p.cluster.CollectActivity(ctx, p.servers, &pb.ActivityRequest{})
@@ -95,13 +105,13 @@ func (p *poller) pollServers(ctx context.Context) (fsyncP99s []float64) {
 			continue
 		}
 		hasData = true
-		point.ReadRate += float64(current.ReadCount-previous.ReadCount) / seconds
-		point.MutationRate += float64(current.MutationCount-previous.MutationCount) / seconds
+		readRate, mutationRate := float64(current.ReadCount-previous.ReadCount)/seconds, float64(current.MutationCount-previous.MutationCount)/seconds
+		point.ReadRate, point.MutationRate = point.ReadRate+readRate, point.MutationRate+mutationRate
 		point.RefusedRate += float64(current.RefusedCount-previous.RefusedCount) / seconds
 		reads = reads.AddIncrease(current.ReadLatency, previous.ReadLatency)
 		mutations = mutations.AddIncrease(current.MutationLatency, previous.MutationLatency)
 		serverFsyncs := telemetry.Buckets{}.AddIncrease(current.FsyncLatency, previous.FsyncLatency)
-		fsyncs, fsyncP99s[index] = fsyncs.AddIncrease(serverFsyncs, nil), serverFsyncs.GetQuantile(0.99).Seconds()
+		fsyncs, measurements[index] = fsyncs.AddIncrease(serverFsyncs, nil), serverMeasurement{readRate + mutationRate, serverFsyncs.GetQuantile(0.99).Seconds()}
 	}
 	point.ReadP50, point.ReadP99 = reads.GetQuantile(0.5).Seconds(), reads.GetQuantile(0.99).Seconds()
 	point.MutationP50, point.MutationP99 = mutations.GetQuantile(0.5).Seconds(), mutations.GetQuantile(0.99).Seconds()
@@ -115,5 +125,5 @@ func (p *poller) pollServers(ctx context.Context) (fsyncP99s []float64) {
 	if hasData || len(activities) != 0 && !hasAnswer {
 		p.history = append(p.history, point)
 	}
-	return fsyncP99s
+	return measurements
 }

@@ -35,7 +35,7 @@ function renderTotals({ cluster_id: clusterID, status, history, managers_down: a
   const latest = history.at(-1) ?? { read_rate: 0, mutation_rate: 0 };
   getElement("identity").textContent = `cluster ${clusterID} · leader ${managers.find((manager) => manager.is_leader)?.name ?? "unknown"}`;
   const managerTotals = [
-    ["Inodes", formatCompact(status.inode_count), formatBytes(status.size_bytes)],
+    ["Inodes", formatCompact(status.inode_count), status.unavailable_partition_count ? "may omit the unavailable partitions" : formatBytes(status.size_bytes)],
     ["Partitions", formatExact(status.partition_count), status.moving_partition_count ? `${formatExact(status.moving_partition_count)} moving` : ""],
     ["Servers up", formatExact(status.live_server_count), `of ${formatExact(status.server_count)}`],
     ["Managers up", formatExact(managers.filter((manager) => manager.is_live).length), `of ${managers.length}`],
@@ -53,7 +53,7 @@ function renderState() {
   renderTotals(state);
   renderCharts(state.history);
   renderRanges(state.file_systems, state.managers_down);
-  renderServers(state.servers);
+  renderServers(state.servers, state.managers_down);
 }
 
 async function refreshState() {

@@ -90,8 +90,11 @@ export function renderRanges(fileSystems, areManagersDown) {
     .slice(0, MAX_FILE_SYSTEM_COUNT)
     .sort((a, b) => a.name.localeCompare(b.name));
   const container = getElement("file-systems");
+  container.classList.toggle("is-outdated", areManagersDown);
   container.replaceChildren(...shown.map(({ name, states, inode_count: inodeCount, request_rate: requestRate }) => {
-    const figures = `${formatExact(states.length)} partitions · ${formatCompact(inodeCount)} inodes · ${formatCompact(requestRate)} requests/s`;
+    const inodes = `${formatCompact(inodeCount)} inodes${states.includes("u") ? " or more" : ""}`;
+    const activity = areManagersDown ? "as of the managers' last answer" : `${formatCompact(requestRate)} requests/s`;
+    const figures = `${formatExact(states.length)} partitions · ${inodes} · ${activity}`;
     const summary = createElement("div", "summary", createElement("strong", "", name), createElement("span", "muted", figures));
     return createElement("div", "file-system", summary, createElement("canvas", ""));
   }));

@@ -22,7 +22,7 @@ function drawBars(canvas, servers, maxRate) {
   };
 }
 
-export function renderServers(servers) {
+export function renderServers(servers, areManagersDown) {
   const rates = servers.map((server) => server.request_rate);
   const maxRate = Math.max(1, ...rates);
   const meanRate = rates.reduce((sum, rate) => sum + rate, 0) / servers.filter((server) => server.state === "up").length;
@@ -37,7 +37,8 @@ export function renderServers(servers) {
     .sort((a, b) => getRank(a) - getRank(b) || b.request_rate - a.request_rate);
   const rows = matches.slice(0, MAX_ROW_COUNT).map((server) => [
     server.name, server.zone || "–", createElement("span", `key ${server.state}`, server.state),
-    formatExact(server.request_rate), formatLatency(server.fsync_p99), formatExact(server.leader_count), formatExact(server.replica_count),
+    formatExact(server.request_rate), formatLatency(server.fsync_p99),
+    ...[server.leader_count, server.replica_count].map((count) => (areManagersDown ? "–" : formatExact(count))),
   ]);
   getElement("servers").replaceChildren(createTable(["Server", "Zone", "State", "Requests/s", "fsync p99", "Leaders", "Replicas"], rows, 3));
   getElement("server-note").textContent =
