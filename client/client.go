@@ -66,7 +66,7 @@ type FileSystemOptions struct {
 	RangeSize uint64
 	// OpenPartitions fixes the count of partitions that take new directories. By default it follows the load.
 	OpenPartitions int
-	// InodeQuota is the inode count at which creates fail with EDQUOT. docs/limits.md says how far it may be exceeded.
+	// InodeQuota is the inode count at which creates fail with EDQUOT. Creates near it need the managers; see docs/limits.md.
 	InodeQuota uint64
 }
 

@@ -16,24 +16,6 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
-func TestKnownBugQuotaIsExceeded(t *testing.T) {
-	runWithCluster(t, testcluster.Config{}, client.FileSystemOptions{InodeQuota: 100}, func(t *testing.T, f *fixture) {
-		u, createdCount := f.open(client.Config{}), 0
-		for _, directory := range []uint64{client.RootInode, f.createRemoteDirectory(u, "remote").Inode} {
-			for _, result := range u.CreateBatch(f.ctx, directory, getCreateRequests(generateNames("frame", 90))) {
-				if result.Err == nil {
-					createdCount++
-				}
-			}
-		}
-		var violation error
-		if createdCount > 100 {
-			violation = fmt.Errorf("%d files were created under a quota of 100", createdCount)
-		}
-		knownbug.ExpectFailure(t, "quota-exceeded", violation)
-	})
-}
-
 func TestKnownBugChurnAddsGroups(t *testing.T) {
 	runWithCluster(t, testcluster.Config{}, client.FileSystemOptions{OpenPartitions: 2, PartitionThreshold: 50, RangeSize: 100}, func(t *testing.T, f *fixture) {
 		u := f.open(client.Config{})

@@ -31,3 +31,7 @@ None.
 ## Test
 
 `TestKnownBugQuotaIsExceeded`.
+
+## Later
+
+Fixed by [quota-grants.md](quota-grants.md). The expected-to-fail test became `TestBatchesStayWithinTheQuota`.

@@ -177,6 +177,7 @@ type partition struct {
 	transferTarget   uint64
 	transferDeadline time.Duration
 	isQueued         bool
+	demand           creationDemand
 	handover         handover
 
 	// What placement currently counts for this partition.

@@ -86,6 +86,7 @@ func (c *controller) reconcileFileSystem(f *fileSystem, plan *reservations) {
 		c.addCommand(&pb.ManagerCommand{Operation: &pb.ManagerCommand_RaiseLimit{
 			RaiseLimit: &pb.LimitRaise{PartitionId: tail.record.Id, ExpectedLimit: tail.record.AllocationLimit}}})
 	}
+	c.planGrants(f)
 	c.activatePartitions(f)
 	if c.canPlace {
 		c.createPartitions(f, tail, plan)

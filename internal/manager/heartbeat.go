@@ -243,6 +243,7 @@ func (c *controller) applyReport(s *server, report *pb.ReplicaReport) {
 			p.lagStartTime = c.clock.Now()
 		}
 		p.term, p.isDurable, p.laggingReplicaIDs = report.Term, report.IsConfigurationDurable, report.LaggingReplicaIds
+		c.observeDemand(p, s, report.Partition)
 		c.storeReport(p, s, report.Partition, int64(min(max(report.RequestsPerSecond, 0), 1e9)))
 		c.countLeader(p)
 		c.classifyPartition(p)

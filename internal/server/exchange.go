@@ -259,6 +259,9 @@ func (e *exchange) setDisposition(disposition partition.Disposition) {
 	switch disposition {
 	case partition.NoRange:
 		message = "the partition has no range yet"
+	case partition.NeedsGrant:
+		// Every attempt costs a log entry, so the client needs the longer backoff.
+		status, message = pb.Status_STATUS_OVERLOADED, "the partition waits for the managers to grant it more of the inode quota"
 	case partition.NotServing:
 		status, message = pb.Status_STATUS_NOT_LEADER, ""
 		group := e.replica.group.Status()

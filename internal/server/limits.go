@@ -18,8 +18,6 @@ const (
 	cutEvictionPercent = 99
 	// memoryHysteresisPercent is how far the usage must fall below a level to leave it.
 	memoryHysteresisPercent = 3
-	// quotaReportDivisor: a partition that has used this fraction of the remaining quota reports early.
-	quotaReportDivisor = 64
 	// maxResultsWhenExhausted bounds the stored results of a partition that has stopped growing.
 	maxResultsWhenExhausted = 65536
 )
@@ -121,24 +119,9 @@ func (r *replica) attachLimits(command *pb.PartitionCommand) (isRefused bool) {
 	// A new directory may go to another partition, which costs this one only a dentry.
 	isRefused = command.IsMemoryExhausted && (command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_LINK ||
 		isCreation && inode.TypeOf(command.Mutation.Mode) != inode.TypeDirectory)
-	inodeQuota := r.inodeQuota.Load()
-	if inodeQuota == 0 || !isCreation && command.Prepare == nil {
+	if !isCreation && command.Prepare == nil {
 		return isRefused
 	}
-	quota := r.fileSystem.routes.GetQuota()
-	if quota == nil || quota.InodeQuota != inodeQuota {
-		r.server.agent.Notify()
-		return isRefused
-	}
-	reportedCount, isReported := quota.ReportedCounts[r.group.ID()]
-	if !isReported {
-		reportedCount = r.inheritedInodeCount.Load()
-	}
-	// Each partition may use all that remains, so none refuses while the file system is below its quota.
-	command.QuotaThreshold = uint64(max(int64(reportedCount)+quota.Remaining, 0)) + 1
-	count := r.inodeCount.Load()
-	if int64(count-reportedCount) >= quota.Remaining/quotaReportDivisor {
-		r.server.agent.Notify()
-	}
-	return isRefused || isCreation && count+1 >= command.QuotaThreshold
+	isOverQuota := r.attachQuotaThreshold(command)
+	return isRefused || isCreation && isOverQuota
 }

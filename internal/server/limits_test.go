@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
@@ -86,17 +87,14 @@ func TestQuotaIsExactInOnePartition(t *testing.T) {
 	})
 }
 
-func TestQuotaOvershootIsBounded(t *testing.T) {
+func TestQuotaIsExactAcrossPartitions(t *testing.T) {
 	const quota, directoryCount, interval = 4000, 16, 20 * time.Millisecond
 	for name, mode := range map[string]uint32{"files": syscall.S_IFREG, "directories": syscall.S_IFDIR} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				ctx, options := t.Context(), client.FileSystemOptions{OpenPartitions: 8, InodeQuota: quota}
 				cluster, fileSystem := startWithDirectories(t, testcluster.Config{ServerCount: 5}, options, directoryCount)
-				overshoot := 1 + directoryCount + fillUntilQuota(t, fileSystem, directoryCount, interval, mode) - quota
-				t.Logf("%d inodes over the quota at %d creates/s", overshoot, directoryCount*time.Second/interval)
-				require.GreaterOrEqual(t, overshoot, 0, "refused below the quota")
-				require.LessOrEqual(t, overshoot, int(directoryCount*quotaDelay/interval))
+				require.Equal(t, quota, 1+directoryCount+fillUntilQuota(t, fileSystem, directoryCount, interval, mode))
 
 				// The decision is replicated state: it outlives every leader, without a manager.
 				for _, node := range cluster.Nodes() {
@@ -114,7 +112,7 @@ func TestQuotaOvershootIsBounded(t *testing.T) {
 					syscall.S_IFREG: func(path string) error { return fileSystem.Unlink(ctx, path) },
 					syscall.S_IFDIR: func(path string) error { return fileSystem.Rmdir(ctx, path) },
 				}[mode]
-				for index := range overshoot + 2*directoryCount {
+				for index := range 2 * directoryCount {
 					require.NoError(t, remove(fmt.Sprintf("/%d/%d", index%4, index/4)))
 				}
 				time.Sleep(10 * time.Second)
@@ -127,19 +125,86 @@ func TestQuotaOvershootIsBounded(t *testing.T) {
 	}
 }
 
-func TestBurstWithoutManagersUsesTheRemainderOncePerPartition(t *testing.T) {
+func TestBatchesStayWithinTheQuota(t *testing.T) {
+	for name, mode := range map[string]uint32{"files": syscall.S_IFREG, "directories": syscall.S_IFDIR} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const quota, directoryCount = 1000, 8
+				options := client.FileSystemOptions{OpenPartitions: 8, PartitionThreshold: 20, InodeQuota: quota}
+				cluster, fileSystem := startWithDirectories(t, testcluster.Config{}, options, directoryCount)
+				var workers sync.WaitGroup
+				var createdCount atomic.Int64
+				for directory := range directoryCount {
+					requests := make([]client.CreateRequest, 300)
+					for index := range requests {
+						requests[index] = client.CreateRequest{Path: fmt.Sprintf("%d/%d", directory, index), Node: client.Node{Mode: mode}}
+					}
+					workers.Go(func() {
+						for _, result := range fileSystem.CreateBatch(t.Context(), client.RootInode, requests) {
+							if result.Err == nil {
+								createdCount.Add(1)
+							} else {
+								assert.ErrorIs(t, result.Err, syscall.EDQUOT)
+							}
+						}
+					})
+				}
+				workers.Wait()
+				require.EqualValues(t, quota, 1+directoryCount+createdCount.Load())
+				cluster.RequireConsistent()
+			})
+		})
+	}
+}
+
+func TestQuotaHoldsAcrossFailovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const quota, directoryCount = 1500, 8
+		cluster, fileSystem := startWithDirectories(t, testcluster.Config{}, client.FileSystemOptions{OpenPartitions: 4}, directoryCount)
+		_, err := cluster.Admin.SetFileSystem(t.Context(), "show", &pb.FileSystemSettings{InodeQuota: new(uint64(quota))}, false)
+		require.NoError(t, err)
+		var faults sync.WaitGroup
+		faults.Go(func() {
+			for index := range 6 {
+				manager, server := cluster.Managers()[index%3], cluster.Servers()[index%3]
+				manager.Kill()
+				time.Sleep(700 * time.Millisecond)
+				server.Kill()
+				time.Sleep(1500 * time.Millisecond)
+				manager.Start()
+				server.Start()
+				time.Sleep(time.Second)
+			}
+		})
+		createdCount := fillUntilQuota(t, fileSystem, directoryCount, 50*time.Millisecond, syscall.S_IFREG)
+		faults.Wait()
+		require.Equal(t, quota, 1+directoryCount+createdCount)
+	})
+}
+
+func TestPartitionsUseOnlyTheirGrantsWithoutManagers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const quota, partitionCount, directoryCount = 200, 3, 12
+		const remaining = quota - 1 - directoryCount
 		options := client.FileSystemOptions{OpenPartitions: partitionCount, InodeQuota: quota}
 		cluster, fileSystem := startWithDirectories(t, testcluster.Config{}, options, directoryCount)
 		time.Sleep(quotaDelay)
 		for _, node := range cluster.Managers() {
 			node.Kill()
 		}
-		const remaining = quota - 1 - directoryCount
-		createdCount := fillUntilQuota(t, fileSystem, directoryCount, 0, syscall.S_IFREG)
-		require.GreaterOrEqual(t, createdCount, remaining)
-		require.LessOrEqual(t, createdCount, partitionCount*remaining)
+		createdCount := 0
+		for ; createdCount <= remaining; createdCount++ {
+			if _, err := fileSystem.Create(t.Context(), fmt.Sprint("/root-", createdCount), 0o644); err != nil {
+				require.ErrorIs(t, err, client.ErrUnavailable, "the file system is below its quota")
+				break
+			}
+		}
+		require.GreaterOrEqual(t, createdCount, remaining/(4*partitionCount))
+		require.Less(t, createdCount, remaining)
+		for _, node := range cluster.Managers() {
+			node.Start()
+		}
+		require.Equal(t, remaining, createdCount+fillUntilQuota(t, fileSystem, directoryCount, 0, syscall.S_IFREG))
 	})
 }
 

@@ -84,7 +84,9 @@ func (s *State) setFileSystem(request *pb.FileSystemRequest) error {
 	if settings.ThresholdInodes != old.ThresholdInodes || settings.ThresholdBytes != old.ThresholdBytes || settings.GetInodeQuota() != old.GetInodeQuota() {
 		for _, entry := range fileSystem.Route.Entries() {
 			record := s.Partitions[entry.PartitionId].CloneVT()
-			record.AssignmentVersion++
+			if record.AssignmentVersion++; settings.GetInodeQuota() == 0 || old.GetInodeQuota() == 0 {
+				record.InodeGrant = nil
+			}
 			s.putPartition(record.Id, record)
 		}
 	}

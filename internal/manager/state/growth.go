@@ -177,6 +177,7 @@ func (s *State) GetAssignment(record *pb.PartitionRecord) *pb.PartitionAssignmen
 		RootUid:         settings.RootUid,
 		RootGid:         settings.RootGid,
 		InodeQuota:      settings.GetInodeQuota(),
+		InodeGrant:      s.getInodeGrant(record),
 		AwaitsLoad:      s.FileSystems[record.FileSystemId].IsLoading(),
 
 		UncheckedRecoveryVersion: record.UncheckedRecoveryVersion,

@@ -161,6 +161,9 @@ func (r *rebuilder) addRoutes() []*pb.PartitionRecord {
 		record := r.partitions[id]
 		record.Start, record.AllocationLimit, record.AllocationFloor = assignment.Start, assignment.AllocationLimit, assignment.AllocationFloor
 		record.UncheckedRecoveryVersion = assignment.UncheckedRecoveryVersion
+		if limit := assignment.InodeGrant; limit != nil {
+			record.InodeGrant = &pb.InodeGrant{Limit: *limit, Reserved: *limit}
+		}
 	}
 	for fileSystemID, table := range r.Routes {
 		for _, entry := range table.Entries() {

@@ -114,6 +114,8 @@ func (s *State) executeCommand(command *pb.ManagerCommand) error {
 		return s.activatePartitions(operation.ActivatePartitions)
 	case *pb.ManagerCommand_AbandonPartition:
 		return s.abandonPartition(operation.AbandonPartition)
+	case *pb.ManagerCommand_UpdateGrants:
+		return s.updateGrants(operation.UpdateGrants)
 	case *pb.ManagerCommand_RaiseLimit:
 		return s.raiseLimit(operation.RaiseLimit)
 	case *pb.ManagerCommand_UpdateConfiguration:

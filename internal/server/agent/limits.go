@@ -5,8 +5,8 @@ import "github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 // Quota is the managers' latest statement about the inode quota of a file system. It is immutable.
 type Quota struct {
 	*pb.QuotaState
-	// ReportedCounts has, per partition that this server led, the inode count that the statement includes.
-	ReportedCounts map[uint64]uint64
+	// Reports has, per partition that this server led, the report that the statement includes.
+	Reports map[uint64]*pb.PartitionReport
 }
 
 // GetQuota returns nil until the managers have stated a quota. It does not lock.
@@ -17,7 +17,7 @@ func (r *reporter) applyQuotas(updates []*pb.FileSystemUpdate) {
 	quotas := map[*FileSystem]*Quota{}
 	for _, update := range updates {
 		if update.Quota != nil {
-			quotas[r.agent.GetFileSystem(update.FileSystemId)] = &Quota{update.Quota, map[uint64]uint64{}}
+			quotas[r.agent.GetFileSystem(update.FileSystemId)] = &Quota{update.Quota, map[uint64]*pb.PartitionReport{}}
 		}
 	}
 	if len(quotas) == 0 {
@@ -25,7 +25,7 @@ func (r *reporter) applyQuotas(updates []*pb.FileSystemUpdate) {
 	}
 	for id, replica := range r.replicas {
 		if quota, report := quotas[replica.fileSystem], replica.sent.GetPartition(); quota != nil && report != nil {
-			quota.ReportedCounts[id] = report.InodeCount
+			quota.Reports[id] = report
 		}
 	}
 	for fileSystem, quota := range quotas {

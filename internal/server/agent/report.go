@@ -118,7 +118,8 @@ func (r *reporter) reportChange(replica *replicaState, now time.Duration, isPeri
 	version := status.Descriptor.ConfigurationVersion
 	isSameGroup := sent.GetTerm() == status.Term && sent.Group.ConfigurationVersion == version
 	isDurable := version == 1 || (isSameGroup && sent.IsConfigurationDurable) || isConfigurationDurable(group, version)
-	isCountDue := r.isHeartbeatDue && replica.fileSystem.GetQuota() != nil && sent.GetPartition().GetInodeCount() != partition.InodeCount
+	isCountDue := r.isHeartbeatDue && replica.fileSystem.GetQuota() != nil &&
+		(sent.GetPartition().GetInodeCount() != partition.InodeCount || sent.GetPartition().GetCreationAttemptCount() != partition.CreationAttemptCount)
 	if isSameGroup && !isCountDue && sent.IsConfigurationDurable == isDurable && sent.Partition.State == partition.State &&
 		sent.Partition.AssignmentVersion == partition.AssignmentVersion && slices.Equal(sent.LaggingReplicaIds, laggingIDs) &&
 		(!isPeriodic || (sent.RequestsPerSecond == replica.requestRate && sent.Partition.EqualVT(partition))) {
