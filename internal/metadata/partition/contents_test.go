@@ -248,6 +248,7 @@ func TestRefusedExtentChangeHasNoEffect(t *testing.T) {
 		"version without a layout": {&pb.ExtentChange{Kind: extentWrite, Extents: valid, ExpectedVersion: new(uint64)}, syscall.EUCLEAN},
 		"write into a merged hole": {&pb.ExtentChange{Kind: extentReplace, End: 30, Extents: valid, ExpectedExtents: merged.Extents}, syscall.EUCLEAN},
 		"replacement past the end": {&pb.ExtentChange{Kind: extentReplace, End: 31, Extents: valid, ExpectedExtents: before.Contents.Extents}, syscall.EUCLEAN},
+		"missing extent":           {&pb.ExtentChange{Kind: extentReplace, End: 30, Extents: valid, ExpectedExtents: slices.Concat(before.Contents.Extents, valid)}, syscall.EUCLEAN},
 		"other upload epoch":       {&pb.ExtentChange{Kind: extentWrite, Extents: valid, UploadEpoch: 5}, syscall.EKEYEXPIRED},
 		"content file":             {&pb.ExtentChange{Kind: extentWrite, Extents: newExtents(0, 5, 0, 5)}, syscall.EINVAL},
 		"past the object":          {&pb.ExtentChange{Kind: extentWrite, Extents: newExtents(0, 6, 9, 5)}, syscall.EINVAL},
@@ -265,6 +266,7 @@ func TestRefusedExtentChangeHasNoEffect(t *testing.T) {
 	}}).Result.Errno)
 	require.True(t, before.EqualVT(f.readExtents(number)))
 	require.Empty(t, f.listGarbage())
+	require.Empty(t, f.execute(&pb.Read{Kind: pb.ReadKind_READ_KIND_READ_EXTENTS, Inode: number, StartOffset: 10, EndOffset: 12}).Contents.Extents, "a hole")
 
 	foreign := f.createFile("imported", &pb.AttributeChange{Fields: fieldLayout | fieldSize, Layout: []byte("other"), Size: 5})
 	require.Equal(t, syscall.EMEDIUMTYPE, f.writeObject(foreign, 0, 1, 9))
