@@ -325,8 +325,10 @@ type ServerHeartbeat struct {
 	AllowsForwarding bool `protobuf:"varint,76,opt,name=allows_forwarding,json=allowsForwarding,proto3" json:"allows_forwarding,omitempty"`
 	// Set by that follower, from the server's handshake.
 	ForwardedStartSequence uint64 `protobuf:"varint,77,opt,name=forwarded_start_sequence,json=forwardedStartSequence,proto3" json:"forwarded_start_sequence,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// With needs_recorded_replicas: the record with which the disk ended when this run began. From cluster version 3.
+	CleanShutdown *CleanShutdown `protobuf:"bytes,120,opt,name=clean_shutdown,json=cleanShutdown,proto3" json:"clean_shutdown,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerHeartbeat) Reset() {
@@ -525,6 +527,13 @@ func (x *ServerHeartbeat) GetForwardedStartSequence() uint64 {
 		return x.ForwardedStartSequence
 	}
 	return 0
+}
+
+func (x *ServerHeartbeat) GetCleanShutdown() *CleanShutdown {
+	if x != nil {
+		return x.CleanShutdown
+	}
+	return nil
 }
 
 // StallReport replaces the heartbeats of a server whose WAL cannot be written. The server does not count as live.
@@ -1026,7 +1035,9 @@ type ServerHeartbeatResult struct {
 	// See ServerHeartbeat.needs_recorded_replicas.
 	RecordedReplicas []*RecordedReplica `protobuf:"bytes,75,rep,name=recorded_replicas,json=recordedReplicas,proto3" json:"recorded_replicas,omitempty"`
 	// The address of the leader, if the heartbeat was forwarded.
-	ForwardedTo   string `protobuf:"bytes,76,opt,name=forwarded_to,json=forwardedTo,proto3" json:"forwarded_to,omitempty"`
+	ForwardedTo string `protobuf:"bytes,76,opt,name=forwarded_to,json=forwardedTo,proto3" json:"forwarded_to,omitempty"`
+	// This run is the first that has started from ServerHeartbeat.clean_shutdown, so its disk is not old.
+	IsDiskCurrent bool `protobuf:"varint,120,opt,name=is_disk_current,json=isDiskCurrent,proto3" json:"is_disk_current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1157,6 +1168,13 @@ func (x *ServerHeartbeatResult) GetForwardedTo() string {
 		return x.ForwardedTo
 	}
 	return ""
+}
+
+func (x *ServerHeartbeatResult) GetIsDiskCurrent() bool {
+	if x != nil {
+		return x.IsDiskCurrent
+	}
+	return false
 }
 
 // HeartbeatRequest is pushed to a server that should send a heartbeat before it is due.
@@ -2166,7 +2184,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\arangefs\x1a\vgroup.proto\x1a\rmanager.proto\x1a\x13manager_state.proto\x1a\vroute.proto\"\xb2\x03\n" +
+	"\rcontrol.proto\x12\arangefs\x1a\vgroup.proto\x1a\rmanager.proto\x1a\x13manager_state.proto\x1a\vroute.proto\x1a\vstore.proto\"\xb2\x03\n" +
 	"\rReplicaReport\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x1d\n" +
 	"\n" +
@@ -2182,7 +2200,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11RouteSubscription\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12!\n" +
-	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\xb1\b\n" +
+	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\xf0\b\n" +
 	"\x0fServerHeartbeat\x12-\n" +
 	"\x06server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordR\x06server\x12!\n" +
 	"\fwal_sequence\x18\x02 \x01(\x04R\vwalSequence\x12\x15\n" +
@@ -2210,7 +2228,8 @@ const file_control_proto_rawDesc = "" +
 	"\x15lacks_snapshot_memory\x18H \x01(\bR\x13lacksSnapshotMemory\x126\n" +
 	"\x17needs_recorded_replicas\x18K \x01(\bR\x15needsRecordedReplicas\x12+\n" +
 	"\x11allows_forwarding\x18L \x01(\bR\x10allowsForwarding\x128\n" +
-	"\x18forwarded_start_sequence\x18M \x01(\x04R\x16forwardedStartSequence\"J\n" +
+	"\x18forwarded_start_sequence\x18M \x01(\x04R\x16forwardedStartSequence\x12=\n" +
+	"\x0eclean_shutdown\x18x \x01(\v2\x16.rangefs.CleanShutdownR\rcleanShutdown\"J\n" +
 	"\vStallReport\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12 \n" +
 	"\fis_disk_full\x18\x02 \x01(\bR\n" +
@@ -2250,7 +2269,7 @@ const file_control_proto_rawDesc = "" +
 	"\x10is_route_omitted\x18\x03 \x01(\bR\x0eisRouteOmitted\x12.\n" +
 	"\x04open\x18\x04 \x01(\v2\x1a.rangefs.OpenPartitionListR\x04open\x12)\n" +
 	"\x05quota\x18\n" +
-	" \x01(\v2\x13.rangefs.QuotaStateR\x05quota\"\xa6\x05\n" +
+	" \x01(\v2\x13.rangefs.QuotaStateR\x05quota\"\xce\x05\n" +
 	"\x15ServerHeartbeatResult\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x12\n" +
@@ -2268,7 +2287,8 @@ const file_control_proto_rawDesc = "" +
 	"\acatalog\x18( \x01(\v2\x17.rangefs.ClusterCatalogR\acatalog\x12'\n" +
 	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12E\n" +
 	"\x11recorded_replicas\x18K \x03(\v2\x18.rangefs.RecordedReplicaR\x10recordedReplicas\x12!\n" +
-	"\fforwarded_to\x18L \x01(\tR\vforwardedTo\"/\n" +
+	"\fforwarded_to\x18L \x01(\tR\vforwardedTo\x12&\n" +
+	"\x0fis_disk_current\x18x \x01(\bR\risDiskCurrent\"/\n" +
 	"\x10HeartbeatRequest\x12\x1b\n" +
 	"\tis_urgent\x18\x01 \x01(\bR\bisUrgent\"\x80\x01\n" +
 	"\x10ManagerBootstrap\x12\x1d\n" +
@@ -2416,10 +2436,11 @@ var file_control_proto_goTypes = []any{
 	(*ServerRecord)(nil),           // 31: rangefs.ServerRecord
 	(*ReplicaDeletion)(nil),        // 32: rangefs.ReplicaDeletion
 	(MemoryState)(0),               // 33: rangefs.MemoryState
-	(*GroupMember)(nil),            // 34: rangefs.GroupMember
-	(*PartitionAssignment)(nil),    // 35: rangefs.PartitionAssignment
-	(*RouteDelta)(nil),             // 36: rangefs.RouteDelta
-	(*ManagerRecord)(nil),          // 37: rangefs.ManagerRecord
+	(*CleanShutdown)(nil),          // 34: rangefs.CleanShutdown
+	(*GroupMember)(nil),            // 35: rangefs.GroupMember
+	(*PartitionAssignment)(nil),    // 36: rangefs.PartitionAssignment
+	(*RouteDelta)(nil),             // 37: rangefs.RouteDelta
+	(*ManagerRecord)(nil),          // 38: rangefs.ManagerRecord
 }
 var file_control_proto_depIdxs = []int32{
 	29, // 0: rangefs.ReplicaReport.group:type_name -> rangefs.GroupDescriptor
@@ -2429,43 +2450,44 @@ var file_control_proto_depIdxs = []int32{
 	2,  // 4: rangefs.ServerHeartbeat.subscriptions:type_name -> rangefs.RouteSubscription
 	32, // 5: rangefs.ServerHeartbeat.completed_deletions:type_name -> rangefs.ReplicaDeletion
 	33, // 6: rangefs.ServerHeartbeat.memory_state:type_name -> rangefs.MemoryState
-	32, // 7: rangefs.StallReportResult.deletions:type_name -> rangefs.ReplicaDeletion
-	0,  // 8: rangefs.Instruction.kind:type_name -> rangefs.InstructionKind
-	29, // 9: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
-	34, // 10: rangefs.Instruction.member:type_name -> rangefs.GroupMember
-	35, // 11: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
-	36, // 12: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
-	8,  // 13: rangefs.FileSystemUpdate.open:type_name -> rangefs.OpenPartitionList
-	9,  // 14: rangefs.FileSystemUpdate.quota:type_name -> rangefs.QuotaState
-	7,  // 15: rangefs.ServerHeartbeatResult.instructions:type_name -> rangefs.Instruction
-	10, // 16: rangefs.ServerHeartbeatResult.file_systems:type_name -> rangefs.FileSystemUpdate
-	34, // 17: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
-	21, // 18: rangefs.ServerHeartbeatResult.catalog:type_name -> rangefs.ClusterCatalog
-	6,  // 19: rangefs.ServerHeartbeatResult.recorded_replicas:type_name -> rangefs.RecordedReplica
-	29, // 20: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
-	13, // 21: rangefs.ManagerProbe.bootstrap:type_name -> rangefs.ManagerBootstrap
-	37, // 22: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
-	29, // 23: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
-	34, // 24: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
-	27, // 25: rangefs.ManagerHeartbeatResult.server_sequences:type_name -> rangefs.ManagerHeartbeatResult.ServerSequencesEntry
-	28, // 26: rangefs.ManagerHeartbeatResult.server_silence_nanoseconds:type_name -> rangefs.ManagerHeartbeatResult.ServerSilenceNanosecondsEntry
-	35, // 27: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
-	29, // 28: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
-	35, // 29: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
-	35, // 30: rangefs.InventoryReplica.unapplied_assignment:type_name -> rangefs.PartitionAssignment
-	31, // 31: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
-	19, // 32: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
-	21, // 33: rangefs.ServerInventory.catalog:type_name -> rangefs.ClusterCatalog
-	34, // 34: rangefs.StoredControlState.moved_stores:type_name -> rangefs.GroupMember
-	36, // 35: rangefs.StoredRoutes.routes:type_name -> rangefs.RouteDelta
-	29, // 36: rangefs.RecoveredGroupList.groups:type_name -> rangefs.GroupDescriptor
-	26, // 37: rangefs.RecoveredGroupList.confirming_members:type_name -> rangefs.QueriedMember
-	26, // 38: rangefs.RecoveryQuery.members:type_name -> rangefs.QueriedMember
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	34, // 7: rangefs.ServerHeartbeat.clean_shutdown:type_name -> rangefs.CleanShutdown
+	32, // 8: rangefs.StallReportResult.deletions:type_name -> rangefs.ReplicaDeletion
+	0,  // 9: rangefs.Instruction.kind:type_name -> rangefs.InstructionKind
+	29, // 10: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
+	35, // 11: rangefs.Instruction.member:type_name -> rangefs.GroupMember
+	36, // 12: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
+	37, // 13: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
+	8,  // 14: rangefs.FileSystemUpdate.open:type_name -> rangefs.OpenPartitionList
+	9,  // 15: rangefs.FileSystemUpdate.quota:type_name -> rangefs.QuotaState
+	7,  // 16: rangefs.ServerHeartbeatResult.instructions:type_name -> rangefs.Instruction
+	10, // 17: rangefs.ServerHeartbeatResult.file_systems:type_name -> rangefs.FileSystemUpdate
+	35, // 18: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
+	21, // 19: rangefs.ServerHeartbeatResult.catalog:type_name -> rangefs.ClusterCatalog
+	6,  // 20: rangefs.ServerHeartbeatResult.recorded_replicas:type_name -> rangefs.RecordedReplica
+	29, // 21: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
+	13, // 22: rangefs.ManagerProbe.bootstrap:type_name -> rangefs.ManagerBootstrap
+	38, // 23: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
+	29, // 24: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
+	35, // 25: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
+	27, // 26: rangefs.ManagerHeartbeatResult.server_sequences:type_name -> rangefs.ManagerHeartbeatResult.ServerSequencesEntry
+	28, // 27: rangefs.ManagerHeartbeatResult.server_silence_nanoseconds:type_name -> rangefs.ManagerHeartbeatResult.ServerSilenceNanosecondsEntry
+	36, // 28: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
+	29, // 29: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
+	36, // 30: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
+	36, // 31: rangefs.InventoryReplica.unapplied_assignment:type_name -> rangefs.PartitionAssignment
+	31, // 32: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
+	19, // 33: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
+	21, // 34: rangefs.ServerInventory.catalog:type_name -> rangefs.ClusterCatalog
+	35, // 35: rangefs.StoredControlState.moved_stores:type_name -> rangefs.GroupMember
+	37, // 36: rangefs.StoredRoutes.routes:type_name -> rangefs.RouteDelta
+	29, // 37: rangefs.RecoveredGroupList.groups:type_name -> rangefs.GroupDescriptor
+	26, // 38: rangefs.RecoveredGroupList.confirming_members:type_name -> rangefs.QueriedMember
+	26, // 39: rangefs.RecoveryQuery.members:type_name -> rangefs.QueriedMember
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -2477,6 +2499,7 @@ func file_control_proto_init() {
 	file_manager_proto_init()
 	file_manager_state_proto_init()
 	file_route_proto_init()
+	file_store_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -95,6 +95,7 @@ func (m *ServerHeartbeat) CloneVT() *ServerHeartbeat {
 	r.NeedsRecordedReplicas = m.NeedsRecordedReplicas
 	r.AllowsForwarding = m.AllowsForwarding
 	r.ForwardedStartSequence = m.ForwardedStartSequence
+	r.CleanShutdown = m.CleanShutdown.CloneVT()
 	if rhs := m.Reports; rhs != nil {
 		tmpContainer := make([]*ReplicaReport, len(rhs))
 		for k, v := range rhs {
@@ -305,6 +306,7 @@ func (m *ServerHeartbeatResult) CloneVT() *ServerHeartbeatResult {
 	r.Catalog = m.Catalog.CloneVT()
 	r.ClusterVersion = m.ClusterVersion
 	r.ForwardedTo = m.ForwardedTo
+	r.IsDiskCurrent = m.IsDiskCurrent
 	if rhs := m.Instructions; rhs != nil {
 		tmpContainer := make([]*Instruction, len(rhs))
 		for k, v := range rhs {
@@ -912,6 +914,9 @@ func (this *ServerHeartbeat) EqualVT(that *ServerHeartbeat) bool {
 	if this.MemoryLimitBytes != that.MemoryLimitBytes {
 		return false
 	}
+	if !this.CleanShutdown.EqualVT(that.CleanShutdown) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1264,6 +1269,9 @@ func (this *ServerHeartbeatResult) EqualVT(that *ServerHeartbeatResult) bool {
 		}
 	}
 	if this.ForwardedTo != that.ForwardedTo {
+		return false
+	}
+	if this.IsDiskCurrent != that.IsDiskCurrent {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1993,6 +2001,18 @@ func (m *ServerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CleanShutdown != nil {
+		size, err := m.CleanShutdown.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.MemoryLimitBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemoryLimitBytes))
 		i--
@@ -2715,6 +2735,18 @@ func (m *ServerHeartbeatResult) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDiskCurrent {
+		i--
+		if m.IsDiskCurrent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.ForwardedTo) > 0 {
 		i -= len(m.ForwardedTo)
@@ -3969,6 +4001,10 @@ func (m *ServerHeartbeat) SizeVT() (n int) {
 	if m.MemoryLimitBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MemoryLimitBytes))
 	}
+	if m.CleanShutdown != nil {
+		l = m.CleanShutdown.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4210,6 +4246,9 @@ func (m *ServerHeartbeatResult) SizeVT() (n int) {
 	l = len(m.ForwardedTo)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsDiskCurrent {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5629,6 +5668,42 @@ func (m *ServerHeartbeat) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 120:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CleanShutdown", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CleanShutdown == nil {
+				m.CleanShutdown = &CleanShutdown{}
+			}
+			if err := m.CleanShutdown.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7350,6 +7425,26 @@ func (m *ServerHeartbeatResult) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.ForwardedTo = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskCurrent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskCurrent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

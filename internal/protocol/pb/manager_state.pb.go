@@ -940,6 +940,7 @@ type ManagerCheckpoint struct {
 	// The latest replies to their other requests, oldest first.
 	Replies             []*StoredReply        `protobuf:"bytes,9,rep,name=replies,proto3" json:"replies,omitempty"`
 	FileSystemDeletions []*FileSystemDeletion `protobuf:"bytes,10,rep,name=file_system_deletions,json=fileSystemDeletions,proto3" json:"file_system_deletions,omitempty"`
+	ShutdownClaims      []*ShutdownClaim      `protobuf:"bytes,120,rep,name=shutdown_claims,json=shutdownClaims,proto3" json:"shutdown_claims,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1040,6 +1041,13 @@ func (x *ManagerCheckpoint) GetReplies() []*StoredReply {
 func (x *ManagerCheckpoint) GetFileSystemDeletions() []*FileSystemDeletion {
 	if x != nil {
 		return x.FileSystemDeletions
+	}
+	return nil
+}
+
+func (x *ManagerCheckpoint) GetShutdownClaims() []*ShutdownClaim {
+	if x != nil {
+		return x.ShutdownClaims
 	}
 	return nil
 }
@@ -1454,6 +1462,69 @@ func (x *ServerStateChange) GetRequestId() uint64 {
 	return 0
 }
 
+// ShutdownClaim names the first run that has started from the latest CleanShutdown of a server.
+type ShutdownClaim struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StoreId uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// CleanShutdown.sequence.
+	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// ServerHeartbeat.run_id.
+	RunId         uint64 `protobuf:"fixed64,3,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShutdownClaim) Reset() {
+	*x = ShutdownClaim{}
+	mi := &file_manager_state_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShutdownClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShutdownClaim) ProtoMessage() {}
+
+func (x *ShutdownClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_manager_state_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShutdownClaim.ProtoReflect.Descriptor instead.
+func (*ShutdownClaim) Descriptor() ([]byte, []int) {
+	return file_manager_state_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ShutdownClaim) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *ShutdownClaim) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *ShutdownClaim) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
 type ManagerCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Operation:
@@ -1481,6 +1552,7 @@ type ManagerCommand struct {
 	//	*ManagerCommand_FinishDeletion
 	//	*ManagerCommand_AcceptFileSystem
 	//	*ManagerCommand_UpdateGrants
+	//	*ManagerCommand_ClaimShutdown
 	Operation isManagerCommand_Operation `protobuf_oneof:"operation"`
 	// The administrator's request, if any, behind a put_manager, a skip_granted_range, a reset_partition or an accept_file_system.
 	RequestId uint64 `protobuf:"fixed64,16,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1492,7 +1564,7 @@ type ManagerCommand struct {
 
 func (x *ManagerCommand) Reset() {
 	*x = ManagerCommand{}
-	mi := &file_manager_state_proto_msgTypes[19]
+	mi := &file_manager_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1576,7 @@ func (x *ManagerCommand) String() string {
 func (*ManagerCommand) ProtoMessage() {}
 
 func (x *ManagerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[19]
+	mi := &file_manager_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1589,7 @@ func (x *ManagerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerCommand.ProtoReflect.Descriptor instead.
 func (*ManagerCommand) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{19}
+	return file_manager_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ManagerCommand) GetOperation() isManagerCommand_Operation {
@@ -1734,6 +1806,15 @@ func (x *ManagerCommand) GetUpdateGrants() *GrantUpdate {
 	return nil
 }
 
+func (x *ManagerCommand) GetClaimShutdown() *ShutdownClaim {
+	if x != nil {
+		if x, ok := x.Operation.(*ManagerCommand_ClaimShutdown); ok {
+			return x.ClaimShutdown
+		}
+	}
+	return nil
+}
+
 func (x *ManagerCommand) GetRequestId() uint64 {
 	if x != nil {
 		return x.RequestId
@@ -1853,6 +1934,11 @@ type ManagerCommand_UpdateGrants struct {
 	UpdateGrants *GrantUpdate `protobuf:"bytes,110,opt,name=update_grants,json=updateGrants,proto3,oneof"`
 }
 
+type ManagerCommand_ClaimShutdown struct {
+	// From cluster version 3.
+	ClaimShutdown *ShutdownClaim `protobuf:"bytes,120,opt,name=claim_shutdown,json=claimShutdown,proto3,oneof"`
+}
+
 func (*ManagerCommand_RegisterServer) isManagerCommand_Operation() {}
 
 func (*ManagerCommand_SetServerState) isManagerCommand_Operation() {}
@@ -1899,6 +1985,8 @@ func (*ManagerCommand_AcceptFileSystem) isManagerCommand_Operation() {}
 
 func (*ManagerCommand_UpdateGrants) isManagerCommand_Operation() {}
 
+func (*ManagerCommand_ClaimShutdown) isManagerCommand_Operation() {}
+
 // RecoveryCheck clears PartitionRecord.unchecked_recovery_version if that equals recovery_version.
 type RecoveryCheck struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1910,7 +1998,7 @@ type RecoveryCheck struct {
 
 func (x *RecoveryCheck) Reset() {
 	*x = RecoveryCheck{}
-	mi := &file_manager_state_proto_msgTypes[20]
+	mi := &file_manager_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +2010,7 @@ func (x *RecoveryCheck) String() string {
 func (*RecoveryCheck) ProtoMessage() {}
 
 func (x *RecoveryCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[20]
+	mi := &file_manager_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2023,7 @@ func (x *RecoveryCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryCheck.ProtoReflect.Descriptor instead.
 func (*RecoveryCheck) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{20}
+	return file_manager_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecoveryCheck) GetPartitionId() uint64 {
@@ -2039,7 +2127,7 @@ const file_manager_state_proto_rawDesc = "" +
 	"termOffset\x12'\n" +
 	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x125\n" +
 	"\x17deleted_file_system_ids\x18= \x03(\x04R\x14deletedFileSystemIds\x12:\n" +
-	"\x1amax_omitted_file_system_id\x18> \x01(\x04R\x16maxOmittedFileSystemId\"\xba\x04\n" +
+	"\x1amax_omitted_file_system_id\x18> \x01(\x04R\x16maxOmittedFileSystemId\"\xfb\x04\n" +
 	"\x11ManagerCheckpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x124\n" +
 	"\bcounters\x18\x02 \x01(\v2\x18.rangefs.ManagerCountersR\bcounters\x12/\n" +
@@ -2053,7 +2141,8 @@ const file_manager_state_proto_rawDesc = "" +
 	"\x15completed_request_ids\x18\b \x03(\x06R\x13completedRequestIds\x12.\n" +
 	"\areplies\x18\t \x03(\v2\x14.rangefs.StoredReplyR\areplies\x12O\n" +
 	"\x15file_system_deletions\x18\n" +
-	" \x03(\v2\x1b.rangefs.FileSystemDeletionR\x13fileSystemDeletions\"Y\n" +
+	" \x03(\v2\x1b.rangefs.FileSystemDeletionR\x13fileSystemDeletions\x12?\n" +
+	"\x0fshutdown_claims\x18x \x03(\v2\x16.rangefs.ShutdownClaimR\x0eshutdownClaims\"Y\n" +
 	"\vStoredReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12+\n" +
@@ -2083,7 +2172,11 @@ const file_manager_state_proto_rawDesc = "" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.rangefs.ServerStateR\x05state\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\x06R\trequestId\"\xfc\v\n" +
+	"request_id\x18\x03 \x01(\x06R\trequestId\"]\n" +
+	"\rShutdownClaim\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x15\n" +
+	"\x06run_id\x18\x03 \x01(\x06R\x05runId\"\xbd\f\n" +
 	"\x0eManagerCommand\x12@\n" +
 	"\x0fregister_server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordH\x00R\x0eregisterServer\x12F\n" +
 	"\x10set_server_state\x18\x02 \x01(\v2\x1a.rangefs.ServerStateChangeH\x00R\x0esetServerState\x129\n" +
@@ -2111,7 +2204,8 @@ const file_manager_state_proto_rawDesc = "" +
 	"\x0ffinish_recovery\x18F \x01(\v2\x16.rangefs.RecoveryCheckH\x00R\x0efinishRecovery\x12)\n" +
 	"\x0ffinish_deletion\x18H \x01(\x04H\x00R\x0efinishDeletion\x12.\n" +
 	"\x12accept_file_system\x18I \x01(\tH\x00R\x10acceptFileSystem\x12;\n" +
-	"\rupdate_grants\x18n \x01(\v2\x14.rangefs.GrantUpdateH\x00R\fupdateGrants\x12\x1d\n" +
+	"\rupdate_grants\x18n \x01(\v2\x14.rangefs.GrantUpdateH\x00R\fupdateGrants\x12?\n" +
+	"\x0eclaim_shutdown\x18x \x01(\v2\x16.rangefs.ShutdownClaimH\x00R\rclaimShutdown\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x10 \x01(\x06R\trequestId\x12\x1f\n" +
 	"\vneeds_check\x18G \x01(\bR\n" +
@@ -2133,7 +2227,7 @@ func file_manager_state_proto_rawDescGZIP() []byte {
 	return file_manager_state_proto_rawDescData
 }
 
-var file_manager_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_manager_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_manager_state_proto_goTypes = []any{
 	(*ServerRecord)(nil),        // 0: rangefs.ServerRecord
 	(*ManagerRecord)(nil),       // 1: rangefs.ManagerRecord
@@ -2154,24 +2248,25 @@ var file_manager_state_proto_goTypes = []any{
 	(*ConfigurationUpdate)(nil), // 16: rangefs.ConfigurationUpdate
 	(*ReplicaMove)(nil),         // 17: rangefs.ReplicaMove
 	(*ServerStateChange)(nil),   // 18: rangefs.ServerStateChange
-	(*ManagerCommand)(nil),      // 19: rangefs.ManagerCommand
-	(*RecoveryCheck)(nil),       // 20: rangefs.RecoveryCheck
-	(ServerState)(0),            // 21: rangefs.ServerState
-	(*FileSystemSettings)(nil),  // 22: rangefs.FileSystemSettings
-	(*GroupDescriptor)(nil),     // 23: rangefs.GroupDescriptor
-	(*GroupMember)(nil),         // 24: rangefs.GroupMember
-	(*ManagerReply)(nil),        // 25: rangefs.ManagerReply
-	(*FileSystemRequest)(nil),   // 26: rangefs.FileSystemRequest
-	(*LoadRequest)(nil),         // 27: rangefs.LoadRequest
+	(*ShutdownClaim)(nil),       // 19: rangefs.ShutdownClaim
+	(*ManagerCommand)(nil),      // 20: rangefs.ManagerCommand
+	(*RecoveryCheck)(nil),       // 21: rangefs.RecoveryCheck
+	(ServerState)(0),            // 22: rangefs.ServerState
+	(*FileSystemSettings)(nil),  // 23: rangefs.FileSystemSettings
+	(*GroupDescriptor)(nil),     // 24: rangefs.GroupDescriptor
+	(*GroupMember)(nil),         // 25: rangefs.GroupMember
+	(*ManagerReply)(nil),        // 26: rangefs.ManagerReply
+	(*FileSystemRequest)(nil),   // 27: rangefs.FileSystemRequest
+	(*LoadRequest)(nil),         // 28: rangefs.LoadRequest
 }
 var file_manager_state_proto_depIdxs = []int32{
-	21, // 0: rangefs.ServerRecord.state:type_name -> rangefs.ServerState
-	22, // 1: rangefs.FileSystemRecord.settings:type_name -> rangefs.FileSystemSettings
+	22, // 0: rangefs.ServerRecord.state:type_name -> rangefs.ServerState
+	23, // 1: rangefs.FileSystemRecord.settings:type_name -> rangefs.FileSystemSettings
 	4,  // 2: rangefs.FileSystemDeletion.partitions:type_name -> rangefs.DeletedPartition
-	23, // 3: rangefs.PartitionRecord.group:type_name -> rangefs.GroupDescriptor
-	24, // 4: rangefs.PartitionRecord.incoming:type_name -> rangefs.GroupMember
-	24, // 5: rangefs.PartitionRecord.retired:type_name -> rangefs.GroupMember
-	23, // 6: rangefs.PartitionRecord.initial_group:type_name -> rangefs.GroupDescriptor
+	24, // 3: rangefs.PartitionRecord.group:type_name -> rangefs.GroupDescriptor
+	25, // 4: rangefs.PartitionRecord.incoming:type_name -> rangefs.GroupMember
+	25, // 5: rangefs.PartitionRecord.retired:type_name -> rangefs.GroupMember
+	24, // 6: rangefs.PartitionRecord.initial_group:type_name -> rangefs.GroupDescriptor
 	6,  // 7: rangefs.PartitionRecord.inode_grant:type_name -> rangefs.InodeGrant
 	8,  // 8: rangefs.GrantUpdate.changes:type_name -> rangefs.GrantChange
 	6,  // 9: rangefs.GrantChange.grant:type_name -> rangefs.InodeGrant
@@ -2183,31 +2278,33 @@ var file_manager_state_proto_depIdxs = []int32{
 	9,  // 15: rangefs.ManagerCheckpoint.deletions:type_name -> rangefs.ReplicaDeletion
 	12, // 16: rangefs.ManagerCheckpoint.replies:type_name -> rangefs.StoredReply
 	3,  // 17: rangefs.ManagerCheckpoint.file_system_deletions:type_name -> rangefs.FileSystemDeletion
-	25, // 18: rangefs.StoredReply.reply:type_name -> rangefs.ManagerReply
-	23, // 19: rangefs.ConfigurationUpdate.group:type_name -> rangefs.GroupDescriptor
-	21, // 20: rangefs.ServerStateChange.state:type_name -> rangefs.ServerState
-	0,  // 21: rangefs.ManagerCommand.register_server:type_name -> rangefs.ServerRecord
-	18, // 22: rangefs.ManagerCommand.set_server_state:type_name -> rangefs.ServerStateChange
-	1,  // 23: rangefs.ManagerCommand.put_manager:type_name -> rangefs.ManagerRecord
-	26, // 24: rangefs.ManagerCommand.create_file_system:type_name -> rangefs.FileSystemRequest
-	26, // 25: rangefs.ManagerCommand.set_file_system:type_name -> rangefs.FileSystemRequest
-	26, // 26: rangefs.ManagerCommand.delete_file_system:type_name -> rangefs.FileSystemRequest
-	13, // 27: rangefs.ManagerCommand.create_partition:type_name -> rangefs.PartitionCreation
-	14, // 28: rangefs.ManagerCommand.activate_partitions:type_name -> rangefs.PartitionActivation
-	15, // 29: rangefs.ManagerCommand.raise_limit:type_name -> rangefs.LimitRaise
-	16, // 30: rangefs.ManagerCommand.update_configuration:type_name -> rangefs.ConfigurationUpdate
-	17, // 31: rangefs.ManagerCommand.move_replica:type_name -> rangefs.ReplicaMove
-	9,  // 32: rangefs.ManagerCommand.confirm_deletion:type_name -> rangefs.ReplicaDeletion
-	27, // 33: rangefs.ManagerCommand.control_load:type_name -> rangefs.LoadRequest
-	12, // 34: rangefs.ManagerCommand.store_reply:type_name -> rangefs.StoredReply
-	17, // 35: rangefs.ManagerCommand.reset_partition:type_name -> rangefs.ReplicaMove
-	20, // 36: rangefs.ManagerCommand.finish_recovery:type_name -> rangefs.RecoveryCheck
-	7,  // 37: rangefs.ManagerCommand.update_grants:type_name -> rangefs.GrantUpdate
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	19, // 18: rangefs.ManagerCheckpoint.shutdown_claims:type_name -> rangefs.ShutdownClaim
+	26, // 19: rangefs.StoredReply.reply:type_name -> rangefs.ManagerReply
+	24, // 20: rangefs.ConfigurationUpdate.group:type_name -> rangefs.GroupDescriptor
+	22, // 21: rangefs.ServerStateChange.state:type_name -> rangefs.ServerState
+	0,  // 22: rangefs.ManagerCommand.register_server:type_name -> rangefs.ServerRecord
+	18, // 23: rangefs.ManagerCommand.set_server_state:type_name -> rangefs.ServerStateChange
+	1,  // 24: rangefs.ManagerCommand.put_manager:type_name -> rangefs.ManagerRecord
+	27, // 25: rangefs.ManagerCommand.create_file_system:type_name -> rangefs.FileSystemRequest
+	27, // 26: rangefs.ManagerCommand.set_file_system:type_name -> rangefs.FileSystemRequest
+	27, // 27: rangefs.ManagerCommand.delete_file_system:type_name -> rangefs.FileSystemRequest
+	13, // 28: rangefs.ManagerCommand.create_partition:type_name -> rangefs.PartitionCreation
+	14, // 29: rangefs.ManagerCommand.activate_partitions:type_name -> rangefs.PartitionActivation
+	15, // 30: rangefs.ManagerCommand.raise_limit:type_name -> rangefs.LimitRaise
+	16, // 31: rangefs.ManagerCommand.update_configuration:type_name -> rangefs.ConfigurationUpdate
+	17, // 32: rangefs.ManagerCommand.move_replica:type_name -> rangefs.ReplicaMove
+	9,  // 33: rangefs.ManagerCommand.confirm_deletion:type_name -> rangefs.ReplicaDeletion
+	28, // 34: rangefs.ManagerCommand.control_load:type_name -> rangefs.LoadRequest
+	12, // 35: rangefs.ManagerCommand.store_reply:type_name -> rangefs.StoredReply
+	17, // 36: rangefs.ManagerCommand.reset_partition:type_name -> rangefs.ReplicaMove
+	21, // 37: rangefs.ManagerCommand.finish_recovery:type_name -> rangefs.RecoveryCheck
+	7,  // 38: rangefs.ManagerCommand.update_grants:type_name -> rangefs.GrantUpdate
+	19, // 39: rangefs.ManagerCommand.claim_shutdown:type_name -> rangefs.ShutdownClaim
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_manager_state_proto_init() }
@@ -2217,7 +2314,7 @@ func file_manager_state_proto_init() {
 	}
 	file_group_proto_init()
 	file_manager_proto_init()
-	file_manager_state_proto_msgTypes[19].OneofWrappers = []any{
+	file_manager_state_proto_msgTypes[20].OneofWrappers = []any{
 		(*ManagerCommand_RegisterServer)(nil),
 		(*ManagerCommand_SetServerState)(nil),
 		(*ManagerCommand_PutManager)(nil),
@@ -2241,6 +2338,7 @@ func file_manager_state_proto_init() {
 		(*ManagerCommand_FinishDeletion)(nil),
 		(*ManagerCommand_AcceptFileSystem)(nil),
 		(*ManagerCommand_UpdateGrants)(nil),
+		(*ManagerCommand_ClaimShutdown)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2248,7 +2346,7 @@ func file_manager_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_manager_state_proto_rawDesc), len(file_manager_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -52,6 +52,10 @@ const (
 	Method_METHOD_QUERY_WITNESS Method = 11
 	// Empty and ProcessUsage.
 	Method_METHOD_GET_USAGE Method = 12
+	// For administrators, and answered without a leader. Empty and DiskState.
+	Method_METHOD_GET_DISK_STATE Method = 13
+	// DiskConfirmation and Empty.
+	Method_METHOD_CONFIRM_DISK Method = 14
 )
 
 // Enum value maps for Method.
@@ -73,6 +77,8 @@ var (
 		10: "METHOD_GET_ROUTE",
 		11: "METHOD_QUERY_WITNESS",
 		12: "METHOD_GET_USAGE",
+		13: "METHOD_GET_DISK_STATE",
+		14: "METHOD_CONFIRM_DISK",
 	}
 	Method_value = map[string]int32{
 		"METHOD_UNSPECIFIED":            0,
@@ -91,6 +97,8 @@ var (
 		"METHOD_GET_ROUTE":              10,
 		"METHOD_QUERY_WITNESS":          11,
 		"METHOD_GET_USAGE":              12,
+		"METHOD_GET_DISK_STATE":         13,
+		"METHOD_CONFIRM_DISK":           14,
 	}
 )
 
@@ -276,7 +284,7 @@ const file_method_proto_rawDesc = "" +
 	"\x0eelection_count\x18\x06 \x01(\x04R\relectionCount\x12,\n" +
 	"\x12peer_message_count\x18\a \x01(\x04R\x10peerMessageCount\x12\x1d\n" +
 	"\n" +
-	"start_time\x18\b \x01(\x03R\tstartTime*\x87\x03\n" +
+	"start_time\x18\b \x01(\x03R\tstartTime*\xbb\x03\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vMETHOD_READ\x10\x01\x12\x11\n" +
@@ -294,7 +302,9 @@ const file_method_proto_rawDesc = "" +
 	"\x10METHOD_GET_ROUTE\x10\n" +
 	"\x12\x18\n" +
 	"\x14METHOD_QUERY_WITNESS\x10\v\x12\x14\n" +
-	"\x10METHOD_GET_USAGE\x10\fB?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
+	"\x10METHOD_GET_USAGE\x10\f\x12\x19\n" +
+	"\x15METHOD_GET_DISK_STATE\x10\r\x12\x17\n" +
+	"\x13METHOD_CONFIRM_DISK\x10\x0eB?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
 
 var (
 	file_method_proto_rawDescOnce sync.Once

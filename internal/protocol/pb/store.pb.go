@@ -519,6 +519,266 @@ func (x *WitnessResponse) GetSequences() *WitnessedSequences {
 	return nil
 }
 
+// StoreAddress names a store. The name is empty if the sender does not know it.
+type StoreAddress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreId       uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreAddress) Reset() {
+	*x = StoreAddress{}
+	mi := &file_store_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreAddress) ProtoMessage() {}
+
+func (x *StoreAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreAddress.ProtoReflect.Descriptor instead.
+func (*StoreAddress) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *StoreAddress) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *StoreAddress) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *StoreAddress) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+// DiskState says whose answers a daemon awaits after a reboot, to rule out that its disk is old.
+type DiskState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Store *StoreAddress          `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
+	// Random per run of the process.
+	RunId     uint64 `protobuf:"fixed64,2,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	IsManager bool   `protobuf:"varint,3,opt,name=is_manager,json=isManager,proto3" json:"is_manager,omitempty"`
+	// The store last ran on another machine, so it accepts no DiskConfirmation.
+	IsMoved bool `protobuf:"varint,4,opt,name=is_moved,json=isMoved,proto3" json:"is_moved,omitempty"`
+	// A store_id of 0 stands for a voter that the managers have recorded and the replica does not know.
+	AwaitedStoreIds []uint64 `protobuf:"varint,5,rep,packed,name=awaited_store_ids,json=awaitedStoreIds,proto3" json:"awaited_store_ids,omitempty"`
+	// The peers of the daemon and, on a manager, every daemon in its replica's state.
+	KnownStores   []*StoreAddress `protobuf:"bytes,6,rep,name=known_stores,json=knownStores,proto3" json:"known_stores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskState) Reset() {
+	*x = DiskState{}
+	mi := &file_store_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskState) ProtoMessage() {}
+
+func (x *DiskState) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskState.ProtoReflect.Descriptor instead.
+func (*DiskState) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DiskState) GetStore() *StoreAddress {
+	if x != nil {
+		return x.Store
+	}
+	return nil
+}
+
+func (x *DiskState) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *DiskState) GetIsManager() bool {
+	if x != nil {
+		return x.IsManager
+	}
+	return false
+}
+
+func (x *DiskState) GetIsMoved() bool {
+	if x != nil {
+		return x.IsMoved
+	}
+	return false
+}
+
+func (x *DiskState) GetAwaitedStoreIds() []uint64 {
+	if x != nil {
+		return x.AwaitedStoreIds
+	}
+	return nil
+}
+
+func (x *DiskState) GetKnownStores() []*StoreAddress {
+	if x != nil {
+		return x.KnownStores
+	}
+	return nil
+}
+
+// DiskConfirmation is an operator's assertion that a disk has lost no synced write.
+type DiskConfirmation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// DiskState.run_id.
+	RunId uint64 `protobuf:"fixed64,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// The stores whose answers the run need not await.
+	SilentStoreIds []uint64 `protobuf:"varint,2,rep,packed,name=silent_store_ids,json=silentStoreIds,proto3" json:"silent_store_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DiskConfirmation) Reset() {
+	*x = DiskConfirmation{}
+	mi := &file_store_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskConfirmation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskConfirmation) ProtoMessage() {}
+
+func (x *DiskConfirmation) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskConfirmation.ProtoReflect.Descriptor instead.
+func (*DiskConfirmation) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DiskConfirmation) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *DiskConfirmation) GetSilentStoreIds() []uint64 {
+	if x != nil {
+		return x.SilentStoreIds
+	}
+	return nil
+}
+
+// CleanShutdown is the last record of a server that was stopped on purpose.
+type CleanShutdown struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The store's sequence before this record.
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The highest term of the managers that the store had seen.
+	ManagerTerm   uint64 `protobuf:"varint,2,opt,name=manager_term,json=managerTerm,proto3" json:"manager_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CleanShutdown) Reset() {
+	*x = CleanShutdown{}
+	mi := &file_store_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CleanShutdown) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CleanShutdown) ProtoMessage() {}
+
+func (x *CleanShutdown) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CleanShutdown.ProtoReflect.Descriptor instead.
+func (*CleanShutdown) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CleanShutdown) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *CleanShutdown) GetManagerTerm() uint64 {
+	if x != nil {
+		return x.ManagerTerm
+	}
+	return 0
+}
+
 var File_store_proto protoreflect.FileDescriptor
 
 const file_store_proto_rawDesc = "" +
@@ -563,7 +823,25 @@ const file_store_proto_rawDesc = "" +
 	"\x0eWitnessRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\"L\n" +
 	"\x0fWitnessResponse\x129\n" +
-	"\tsequences\x18\x01 \x01(\v2\x1b.rangefs.WitnessedSequencesR\tsequencesB?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
+	"\tsequences\x18\x01 \x01(\v2\x1b.rangefs.WitnessedSequencesR\tsequences\"W\n" +
+	"\fStoreAddress\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xef\x01\n" +
+	"\tDiskState\x12+\n" +
+	"\x05store\x18\x01 \x01(\v2\x15.rangefs.StoreAddressR\x05store\x12\x15\n" +
+	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12\x1d\n" +
+	"\n" +
+	"is_manager\x18\x03 \x01(\bR\tisManager\x12\x19\n" +
+	"\bis_moved\x18\x04 \x01(\bR\aisMoved\x12*\n" +
+	"\x11awaited_store_ids\x18\x05 \x03(\x04R\x0fawaitedStoreIds\x128\n" +
+	"\fknown_stores\x18\x06 \x03(\v2\x15.rangefs.StoreAddressR\vknownStores\"S\n" +
+	"\x10DiskConfirmation\x12\x15\n" +
+	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12(\n" +
+	"\x10silent_store_ids\x18\x02 \x03(\x04R\x0esilentStoreIds\"N\n" +
+	"\rCleanShutdown\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
+	"\fmanager_term\x18\x02 \x01(\x04R\vmanagerTermB?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
 
 var (
 	file_store_proto_rawDescOnce sync.Once
@@ -577,7 +855,7 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_store_proto_goTypes = []any{
 	(*StoreRecord)(nil),        // 0: rangefs.StoreRecord
 	(*StoredReplica)(nil),      // 1: rangefs.StoredReplica
@@ -587,22 +865,28 @@ var file_store_proto_goTypes = []any{
 	(*WitnessedSequences)(nil), // 5: rangefs.WitnessedSequences
 	(*WitnessRequest)(nil),     // 6: rangefs.WitnessRequest
 	(*WitnessResponse)(nil),    // 7: rangefs.WitnessResponse
-	(*GroupDescriptor)(nil),    // 8: rangefs.GroupDescriptor
+	(*StoreAddress)(nil),       // 8: rangefs.StoreAddress
+	(*DiskState)(nil),          // 9: rangefs.DiskState
+	(*DiskConfirmation)(nil),   // 10: rangefs.DiskConfirmation
+	(*CleanShutdown)(nil),      // 11: rangefs.CleanShutdown
+	(*GroupDescriptor)(nil),    // 12: rangefs.GroupDescriptor
 }
 var file_store_proto_depIdxs = []int32{
-	1, // 0: rangefs.StoreRecord.replica:type_name -> rangefs.StoredReplica
-	3, // 1: rangefs.StoreRecord.tombstones:type_name -> rangefs.StoredTombstone
-	4, // 2: rangefs.StoreRecord.metadata:type_name -> rangefs.StoredMetadata
-	5, // 3: rangefs.StoreRecord.witnessed:type_name -> rangefs.WitnessedSequences
-	8, // 4: rangefs.StoredReplica.latest_descriptor:type_name -> rangefs.GroupDescriptor
-	2, // 5: rangefs.StoredReplica.checkpoint:type_name -> rangefs.StoredCheckpoint
-	8, // 6: rangefs.StoredCheckpoint.group:type_name -> rangefs.GroupDescriptor
-	5, // 7: rangefs.WitnessResponse.sequences:type_name -> rangefs.WitnessedSequences
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	1,  // 0: rangefs.StoreRecord.replica:type_name -> rangefs.StoredReplica
+	3,  // 1: rangefs.StoreRecord.tombstones:type_name -> rangefs.StoredTombstone
+	4,  // 2: rangefs.StoreRecord.metadata:type_name -> rangefs.StoredMetadata
+	5,  // 3: rangefs.StoreRecord.witnessed:type_name -> rangefs.WitnessedSequences
+	12, // 4: rangefs.StoredReplica.latest_descriptor:type_name -> rangefs.GroupDescriptor
+	2,  // 5: rangefs.StoredReplica.checkpoint:type_name -> rangefs.StoredCheckpoint
+	12, // 6: rangefs.StoredCheckpoint.group:type_name -> rangefs.GroupDescriptor
+	5,  // 7: rangefs.WitnessResponse.sequences:type_name -> rangefs.WitnessedSequences
+	8,  // 8: rangefs.DiskState.store:type_name -> rangefs.StoreAddress
+	8,  // 9: rangefs.DiskState.known_stores:type_name -> rangefs.StoreAddress
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -617,7 +901,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
