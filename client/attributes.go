@@ -74,7 +74,11 @@ func (f *FileSystem) changePath(ctx context.Context, operationName, path string,
 
 func (f *FileSystem) setAttributes(ctx context.Context, operationName string, directory uint64, path string, policy symlinkPolicy, change *AttributeChange) (FileInfo, error) {
 	o := f.newOperation(ctx)
-	result, err := o.changeByName(directory, path, change)
+	var result DirEntry
+	err := o.runWithHints(func() (err error) {
+		result, err = o.changeByName(directory, path, change)
+		return err
+	})
 	if errors.Is(err, errIndirect) {
 		err = o.applyToInode(directory, path, policy, func(entry resolvedInode) (err error) {
 			result, err = o.sendChange(entry, "", change)
@@ -93,10 +97,16 @@ func (o *operation) changeByName(directory uint64, path string, change *Attribut
 	if err != nil {
 		return DirEntry{}, err
 	}
-	if !last.isOrdinary() {
+	if found, exists := o.hints.find(last.directory, last.name); !last.isOrdinary() || exists && !o.isInSamePartition(last.directory, found.child) {
+		o.edges = assumedEdges{} // The caller resolves the path again.
 		return DirEntry{}, errIndirect
 	}
 	return o.sendChange(newNumberedInode(last.directory), last.name, change)
+}
+
+func (o *operation) isInSamePartition(first, second uint64) bool {
+	route := o.route.Load()
+	return route.Lookup(first) == route.Lookup(second)
 }
 
 func (o *operation) sendChange(target resolvedInode, name string, change *AttributeChange) (DirEntry, error) {
@@ -122,7 +132,7 @@ func (f *FileSystem) GetLayoutAt(ctx context.Context, directory uint64, path str
 
 func (f *FileSystem) readValueAt(ctx context.Context, kind pb.ReadKind, directory uint64, path, name string) (value []byte, err error) {
 	o := f.newOperation(ctx)
-	err = o.applyToInode(directory, path, followSymlink, func(entry resolvedInode) (err error) {
+	err = o.applyToInode(directory, path, followSymlink|hintLastDirectory, func(entry resolvedInode) (err error) {
 		value, err = o.readInodeValue(kind, entry, name)
 		return err
 	})

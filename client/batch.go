@@ -17,7 +17,7 @@ const statBatchRoundCount = 2
 func (f *FileSystem) CreateBatch(ctx context.Context, directory uint64, requests []CreateRequest) []Result {
 	o := f.newOperation(ctx)
 	results := make([]Result, len(requests))
-	o.runMutations(len(requests), func(index int, x *exchange) error {
+	o.runBatchWithHints(o.runMutations, listIndexes(len(requests)), func(index int, x *exchange) error {
 		return o.prepareCreate(x, directory, requests[index].Path, &requests[index].Node)
 	}, func(index int, x *exchange, err error) {
 		var entry DirEntry
@@ -33,7 +33,7 @@ func (f *FileSystem) CreateBatch(ctx context.Context, directory uint64, requests
 func (f *FileSystem) UnlinkBatch(ctx context.Context, directory uint64, paths []string) []error {
 	o := f.newOperation(ctx)
 	results := make([]error, len(paths))
-	o.runMutations(len(paths), func(index int, x *exchange) error {
+	o.runBatchWithHints(o.runMutations, listIndexes(len(paths)), func(index int, x *exchange) error {
 		return o.prepareUnlink(x, directory, paths[index])
 	}, func(index int, _ *exchange, err error) {
 		results[index] = wrapPathError("unlink", paths[index], err)
@@ -45,10 +45,7 @@ func (f *FileSystem) UnlinkBatch(ctx context.Context, directory uint64, paths []
 func (f *FileSystem) StatBatch(ctx context.Context, directory uint64, paths []string) []Result {
 	o := f.newOperation(ctx)
 	results := make([]Result, len(paths))
-	indexes := make([]int, len(paths))
-	for index := range indexes {
-		indexes[index] = index
-	}
+	indexes := listIndexes(len(paths))
 	for range statBatchRoundCount {
 		indexes = o.runStatRound(directory, paths, indexes, results)
 	}
@@ -68,14 +65,14 @@ func (o *operation) runStatRound(directory uint64, paths []string, indexes []int
 	var remote []*DirEntry
 	var remoteIndexes []int
 	snapshot := o.getIndexSnapshot()
-	o.runPipeline(len(indexes), func(position int, x *exchange) error {
-		return o.prepareLastLookup(x, directory, paths[indexes[position]])
-	}, func(position int, x *exchange, err error) {
+	o.runBatchWithHints(o.runPipeline, indexes, func(index int, x *exchange) error {
+		return o.prepareLastLookup(x, directory, paths[index])
+	}, func(index int, x *exchange, err error) {
 		var entry DirEntry
 		if err == nil {
 			entry, err = x.decodeEntry(0)
 		}
-		switch index := indexes[position]; {
+		switch {
 		case errors.Is(err, errIndirect) || entry.Attributes.Type() == inode.TypeSymlink:
 			results[index] = o.getStatResult(directory, paths[index])
 		case err == nil && !entry.HasAttributes:

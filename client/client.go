@@ -93,17 +93,19 @@ type counters struct {
 
 // Client holds the connections to one cluster and the path cache of all its file systems.
 type Client struct {
-	id          uint64
-	timeout     time.Duration
-	credentials Credentials
-	clock       clock.Clock
-	transport   *rpc.Transport
-	pool        *rpc.Pool
-	idlePool    *rpc.Pool // for pollIfIdle
-	caller      *router.Caller
-	managers    *admin.Client
-	counters    counters
-	isPinned    atomic.Bool
+	id      uint64
+	timeout time.Duration
+	// pathCacheEntries is zero if the path cache is disabled.
+	pathCacheEntries int
+	credentials      Credentials
+	clock            clock.Clock
+	transport        *rpc.Transport
+	pool             *rpc.Pool
+	idlePool         *rpc.Pool // for pollIfIdle
+	caller           *router.Caller
+	managers         *admin.Client
+	counters         counters
+	isPinned         atomic.Bool
 	// managersHash is that of the configured addresses, or of those last learned. No fetch starts before nextManagersFetchAt.
 	managersHash        atomic.Uint32
 	nextManagersFetchAt atomic.Int64
@@ -135,6 +137,9 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	c := &Client{
 		id: rand.Uint64() | 1, timeout: min(cmp.Or(config.Timeout, DefaultTimeout), math.MaxInt64/4),
 		clock: cmp.Or[clock.Clock](config.Clock, clock.System{}), fileSystems: map[uint64]*fileSystemState{},
+	}
+	if !config.DisablePathCache {
+		c.pathCacheEntries = cmp.Or(config.PathCacheEntries, DefaultPathCacheEntries)
 	}
 	if config.Credentials != nil {
 		c.credentials = *config.Credentials
@@ -244,6 +249,11 @@ func (c *Client) Statistics() Statistics {
 		CacheHitCount: c.counters.cacheHits.Load(), CacheMissCount: c.counters.cacheMisses.Load(),
 		RouteRefreshCount: c.counters.routeRefreshes.Load(),
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, state := range c.fileSystems {
+		statistics.CacheEntryCount += state.hints.getSize()
+	}
 	return statistics
 }
 
@@ -307,7 +317,7 @@ func (c *Client) attachFileSystem(ctx context.Context, info *pb.FileSystemInfo) 
 	c.mutex.Lock()
 	state := c.fileSystems[info.Id]
 	if state == nil {
-		state = &fileSystemState{client: c, id: info.Id, name: info.Name}
+		state = &fileSystemState{client: c, id: info.Id, name: info.Name, hints: hintTable{generationSize: (c.pathCacheEntries + 1) / 2}}
 		c.fileSystems[info.Id] = state
 		state.scheduleIdlePoll(new(idlePoller))
 	}

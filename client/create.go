@@ -115,13 +115,17 @@ func (f *FileSystem) MknodAt(ctx context.Context, directory uint64, path string,
 	return newFileInfo(path, entry, err), wrapPathError("mknod", path, err)
 }
 
-func (o *operation) create(directory uint64, path string, node *Node) (DirEntry, error) {
-	x := o.client.acquireExchange()
-	defer o.client.releaseExchange(x)
-	if err := o.prepareCreate(x, directory, path, node); err != nil {
-		return DirEntry{}, err
-	}
-	return o.executeForEntry(x, 0)
+func (o *operation) create(directory uint64, path string, node *Node) (entry DirEntry, err error) {
+	err = o.runWithHints(func() error {
+		x := o.client.acquireExchange()
+		defer o.client.releaseExchange(x)
+		if err := o.prepareCreate(x, directory, path, node); err != nil {
+			return err
+		}
+		entry, err = o.executeForEntry(x, 0)
+		return err
+	})
+	return entry, err
 }
 
 func (o *operation) prepareCreate(x *exchange, directory uint64, path string, node *Node) error {
@@ -183,7 +187,11 @@ func (f *FileSystem) Link(ctx context.Context, oldPath, newPath string) (FileInf
 // inode oldDirectory.
 func (f *FileSystem) LinkAt(ctx context.Context, oldDirectory uint64, oldPath string, newDirectory uint64, newPath string) (FileInfo, error) {
 	o := f.newOperation(ctx)
-	result, err := o.createLink(oldDirectory, oldPath, newDirectory, newPath)
+	var result DirEntry
+	err := o.runWithHints(func() (err error) {
+		result, err = o.createLink(oldDirectory, oldPath, newDirectory, newPath)
+		return err
+	})
 	return newFileInfo(newPath, result, err), wrapLinkError("link", oldPath, newPath, err)
 }
 

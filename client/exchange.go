@@ -26,7 +26,7 @@ type exchange struct {
 	response pb.Response
 	// names is the storage of the request's names.
 	names []byte
-	// path is read.Path, to which grants refer.
+	// path is read.Path, to which resolved inodes refer.
 	path string
 	// condition gets its index from conditionIndexes once the partition is known.
 	condition        pb.NameCondition

@@ -32,6 +32,9 @@ type fileSystemState struct {
 	// announcedVersion is the highest route version that a response has shown since the last refresh.
 	announcedVersion atomic.Uint64
 	indexSnapshot    atomic.Pointer[indexSnapshot]
+	hints            hintTable
+	// checksEdges is set once a response has shown that the cluster has version 3.
+	checksEdges atomic.Bool
 
 	mutex          sync.Mutex
 	refresh        refreshState
@@ -100,6 +103,9 @@ type operation struct {
 	options         requestOptions
 	// symlinkCount counts the symbolic links followed in the current path.
 	symlinkCount int
+	// isRepeatable is set inside runWithHints, and usesHints too until the call has had too many refusals.
+	isRepeatable, usesHints bool
+	edges                   assumedEdges
 	// needsEntryParent makes walk look up the last component by itself, and set entryParent to its directory.
 	// entryParent is zero otherwise, and for a cached entry.
 	needsEntryParent bool

@@ -85,7 +85,7 @@ func (f *FileSystem) ReadDirPageAt(ctx context.Context, directory uint64, path s
 }
 
 func (o *operation) readPageAt(directory uint64, path string, options ListOptions) (page Page, err error) {
-	err = o.applyToInode(directory, path, followSymlink, func(entry resolvedInode) (err error) {
+	err = o.applyToInode(directory, path, followSymlink|hintLastDirectory, func(entry resolvedInode) (err error) {
 		if path != "" && !entry.IsDir() {
 			return syscall.ENOTDIR
 		}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"syscall"
@@ -30,15 +31,17 @@ type mutationBatch struct {
 	scratch *exchange
 
 	directory uint64
-	encoded   []byte
-	members   []encodedMutation
-	singles   []encodedMutation
+	// edges are those of every member.
+	edges   []byte
+	encoded []byte
+	members []encodedMutation
+	singles []encodedMutation
 }
 
 // encodedMutation is one prepared mutation of a call.
 type encodedMutation struct {
-	index   int
-	encoded []byte
+	index          int
+	encoded, edges []byte
 	// sequence is not zero if an attempt of the batch has used it.
 	sequence uint64
 }
@@ -57,7 +60,7 @@ func (o *operation) runMutations(count int, prepare func(index int, x *exchange)
 		if err := prepare(index, b.scratch); err != nil {
 			finish(index, b.scratch, err)
 		} else {
-			b.addMutation(index, count-index, &b.scratch.mutation)
+			b.addMutation(index, count-index, &b.scratch.mutation, b.scratch.request.Edges)
 		}
 		if len(b.members)+len(b.singles) == inode.MaxBatchLength || len(b.encoded) >= maxBatchBytes || index == count-1 {
 			b.flush()
@@ -65,11 +68,11 @@ func (o *operation) runMutations(count int, prepare func(index int, x *exchange)
 	}
 }
 
-func (b *mutationBatch) addMutation(index, remainingCount int, mutation *pb.Mutation) {
+func (b *mutationBatch) addMutation(index, remainingCount int, mutation *pb.Mutation, edges []byte) {
 	size := mutation.SizeVT()
-	if inode.TypeOf(mutation.Mode) == inode.TypeDirectory || len(b.members) > 0 && mutation.Inode != b.directory {
+	if inode.TypeOf(mutation.Mode) == inode.TypeDirectory || len(b.members) > 0 && (mutation.Inode != b.directory || !bytes.Equal(edges, b.edges)) {
 		encoded, _ := mutation.MarshalVT() // Encoding has no error.
-		b.singles = append(b.singles, encodedMutation{index: index, encoded: encoded})
+		b.singles = append(b.singles, encodedMutation{index: index, encoded: encoded, edges: edges})
 		return
 	}
 	if b.members == nil {
@@ -80,7 +83,8 @@ func (b *mutationBatch) addMutation(index, remainingCount int, mutation *pb.Muta
 	start := len(b.encoded)
 	b.encoded = slices.Grow(b.encoded, size)[:start+size]
 	_, _ = mutation.MarshalToSizedBufferVT(b.encoded[start:])
-	b.directory, b.members = mutation.Inode, append(b.members, encodedMutation{index: index, encoded: b.encoded[start:]})
+	b.directory, b.edges = mutation.Inode, edges
+	b.members = append(b.members, encodedMutation{index: index, encoded: b.encoded[start:], edges: edges})
 }
 
 // flush finishes every mutation that was added.
@@ -101,7 +105,7 @@ func (b *mutationBatch) flush() {
 			x.session.LowestUnfinishedSequence, x.session.ObservedIndex = request.session.LowestUnfinishedSequence, request.session.ObservedIndex
 		}
 		err := x.setMutation(0, 0, "").UnmarshalVT(single.encoded)
-		x.owner = x.mutation.Inode
+		x.owner, x.request.Edges = x.mutation.Inode, single.edges
 		return err
 	}, func(position int, x *exchange, err error) {
 		b.endMutation(x) // It may never have been sent.
@@ -113,7 +117,7 @@ func (b *mutationBatch) flush() {
 // executeMembers sends the members as x, and returns those that have no result yet.
 func (b *mutationBatch) executeMembers(x *exchange) (deferred []encodedMutation) {
 	x.method, x.owner, x.furtherSequenceCount = pb.Method_METHOD_MUTATE, b.directory, uint64(len(b.members)-1)
-	x.request.Mutations, x.request.Session = b.encoded, &x.session
+	x.request.Mutations, x.request.Session, x.request.Edges = b.encoded, &x.session, b.edges
 	err := b.send(x, false)
 	if errors.Is(err, errWindowFull) {
 		err = b.waitAndSendBatch(x)
@@ -126,6 +130,9 @@ func (b *mutationBatch) executeMembers(x *exchange) (deferred []encodedMutation)
 	if err == nil && (len(x.response.Results) != len(b.members) || len(x.response.Deferred) != (len(b.members)+7)/8) {
 		isRefused, x.mayApply = true, true
 	}
+	if err == nil && x.response.FailedEdge != 0 {
+		b.dropFailedHint(x)
+	}
 	var kept []uint64
 	deferred = b.members[:0]
 	for position, member := range b.members {
@@ -135,6 +142,8 @@ func (b *mutationBatch) executeMembers(x *exchange) (deferred []encodedMutation)
 			deferred, kept = append(deferred, member), append(kept, member.sequence)
 		case err != nil:
 			b.finish(member.index, b.scratch, err)
+		case len(b.edges) > 0 && x.response.Results[position].Errno == uint32(syscall.ECANCELED):
+			b.finish(member.index, b.scratch, errPathRefused)
 		default:
 			b.finishMember(member.index, x.response.Results[position])
 		}

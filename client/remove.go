@@ -28,14 +28,15 @@ func (f *FileSystem) UnlinkAndRetain(ctx context.Context, directory uint64, path
 // other than expectedNumber. That is ignored if it is zero, and before cluster version 2.
 func (f *FileSystem) UnlinkExpected(ctx context.Context, directory uint64, path string, expectedNumber, retainedNumber uint64) error {
 	o := f.newOperation(ctx)
-	x := o.client.acquireExchange()
-	defer o.client.releaseExchange(x)
-	err := o.prepareUnlink(x, directory, path)
-	if err == nil {
+	return wrapPathError("unlink", path, o.runWithHints(func() error {
+		x := o.client.acquireExchange()
+		defer o.client.releaseExchange(x)
+		if err := o.prepareUnlink(x, directory, path); err != nil {
+			return err
+		}
 		x.mutation.ExpectedRemovedInode = expectedNumber
-		err = o.executeRetaining(x, retainedNumber)
-	}
-	return wrapPathError("unlink", path, err)
+		return o.executeRetaining(x, retainedNumber)
+	}))
 }
 
 // WithProtectedInodes returns a handle whose unlinks and renames fail with EUCLEAN if they would remove a link of a file
@@ -75,7 +76,7 @@ func (f *FileSystem) Rmdir(ctx context.Context, path string) error {
 // RmdirAt is [FileSystem.Rmdir] relative to directory.
 func (f *FileSystem) RmdirAt(ctx context.Context, directory uint64, path string) error {
 	o := f.newOperation(ctx)
-	return wrapPathError("rmdir", path, o.removeDirectory(directory, path))
+	return wrapPathError("rmdir", path, o.runWithHints(func() error { return o.removeDirectory(directory, path) }))
 }
 
 func (o *operation) removeDirectory(directory uint64, path string) error {

@@ -22,7 +22,9 @@ func (f *FileSystem) Rename(ctx context.Context, oldPath, newPath string) error 
 // RenameAt is [FileSystem.Rename] with each path relative to a directory, and with options.
 func (f *FileSystem) RenameAt(ctx context.Context, oldDirectory uint64, oldPath string, newDirectory uint64, newPath string, options RenameOptions) error {
 	o := f.newOperation(ctx)
-	return wrapLinkError("rename", oldPath, newPath, o.rename(oldDirectory, oldPath, newDirectory, newPath, options))
+	return wrapLinkError("rename", oldPath, newPath, o.runWithHints(func() error {
+		return o.rename(oldDirectory, oldPath, newDirectory, newPath, options)
+	}))
 }
 
 func (o *operation) rename(oldDirectory uint64, oldPath string, newDirectory uint64, newPath string, options RenameOptions) error {

@@ -14,7 +14,7 @@ import (
 
 const (
 	// slowLeaderTimeout bounds the wait for one attempt while the other replicas still name its server
-	// as the leader. It exceeds the wait for a lease.
+	// as the leader. It exceeds the wait for a transaction.
 	slowLeaderTimeout = 10 * time.Second
 	// After an overload refusal, the delay is the age of the request within these bounds, before jitter.
 	minOverloadBackoff = 50 * time.Millisecond
@@ -58,6 +58,7 @@ func (o *operation) waitAndSend(x *exchange) error {
 // for a flush of x.leader.
 func (o *operation) send(x *exchange, isQueued bool) error {
 	c := o.client
+	o.attachEdges(x)
 	if interruption := c.getInterruption(o.ctx); interruption != nil {
 		return newAbandonedError(x.mayApply, nil, interruption)
 	}
@@ -80,10 +81,13 @@ func (o *operation) send(x *exchange, isQueued bool) error {
 		x.mayApply = false
 	}
 	if cause := o.failures[entry.PartitionId]; cause != nil && x.entry == nil {
+		if len(x.request.Edges) > 0 {
+			return errPathRefused
+		}
 		return newAbandonedError(false, cause, nil)
 	}
 	if x.isMutation() && x.session.Sequence == 0 && !o.hasRecentIndex(entry.PartitionId) {
-		if err := o.fetchIndex(x.owner); err != nil {
+		if err := o.fetchIndex(x.owner, x.request.Edges); err != nil {
 			return err
 		}
 		entry, routeVersion = o.findPartition(o.ctx, x.owner)
@@ -138,8 +142,13 @@ func (o *operation) waitForResult(x *exchange) error {
 	for {
 		outcome, cause := o.waitForPass(x, startedAt+timeout)
 		if cause == nil {
+			if err := o.checkEdgeResponse(x); err != nil {
+				x.mayApply = false
+				return err
+			}
 			o.handleCancellation(x)
 			if isFinal, err := o.getResult(x); isFinal {
+				o.updateHints(x)
 				return err
 			}
 			if x.response.Status == pb.Status_STATUS_REDIRECT && o.isUnissued(x) || o.hasUnissuedOperand(x) {
@@ -150,6 +159,11 @@ func (o *operation) waitForResult(x *exchange) error {
 			return cause
 		} else {
 			x.response.Status = pb.Status_STATUS_NOT_LEADER // stands for every failed pass
+			if len(x.request.Edges) > 0 && errors.Is(cause, router.ErrNoLeader) && !errors.Is(cause, rpc.ErrOverloaded) {
+				if o.dropHintsToPartition(x); !x.mayApply && c.clock.Now()-startedAt < timeout {
+					return errPathRefused
+				}
+			}
 		}
 		if x.isDeferred && o.hasAbandonedDeferred {
 			timeout = 0
@@ -259,7 +273,7 @@ func (o *operation) prepareRetry(x *exchange, responder string, cause error, age
 		}
 	}
 	if status == pb.Status_STATUS_RETRY {
-		// The server's wait for a lock or a lease counts as backoff, so an attempt is there when that wait ends.
+		// The server's wait for a lock counts as backoff, so an attempt is there when that wait ends.
 		return router.GetBackoff(age) - (o.client.clock.Now() - x.pass.StartedAt())
 	}
 	return router.GetBackoff(age)

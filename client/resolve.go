@@ -1,8 +1,11 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -17,12 +20,15 @@ const (
 	maxStaleCount = 100
 )
 
-// symlinkPolicy says what a symbolic link in the last component stands for.
-type symlinkPolicy bool
+// symlinkPolicy says how to resolve the last component. It is a set of bits.
+type symlinkPolicy uint8
 
 const (
-	followSymlink symlinkPolicy = true
-	keepSymlink   symlinkPolicy = false
+	keepSymlink   symlinkPolicy = 0
+	followSymlink symlinkPolicy = 1
+	// hintLastDirectory takes a directory from a hint. The next request must read it, or act on a name in it: the check
+	// of a mutation's edges precedes its commit.
+	hintLastDirectory symlinkPolicy = 2
 )
 
 // applyToInode resolves path and calls apply with its inode. It repeats both if the inode is deleted or may have lost
@@ -31,6 +37,10 @@ func (o *operation) applyToInode(directory uint64, path string, policy symlinkPo
 	if path == "" {
 		return apply(newNumberedInode(directory))
 	}
+	return o.runWithHints(func() error { return o.resolveAndApply(directory, path, policy, apply) })
+}
+
+func (o *operation) resolveAndApply(directory uint64, path string, policy symlinkPolicy, apply func(resolvedInode) error) error {
 	defer func() { o.needsEntryParent = false }()
 	var deadline time.Duration
 	var staleInode uint64
@@ -75,20 +85,20 @@ func (o *operation) resolve(directory uint64, path string, policy symlinkPolicy)
 		return DirEntry{}, err
 	}
 	if parsed.hasTrailingSlash {
-		return o.walkToDirectory(parsed.directory, parsed.components)
+		return o.walkToDirectory(parsed.directory, parsed.components, policy)
 	}
 	return o.walk(parsed.directory, parsed.components, policy)
 }
 
-func (o *operation) walkToDirectory(directory uint64, components string) (DirEntry, error) {
-	entry, err := o.walk(directory, components, followSymlink)
+func (o *operation) walkToDirectory(directory uint64, components string, policy symlinkPolicy) (DirEntry, error) {
+	entry, err := o.walk(directory, components, policy|followSymlink)
 	if err == nil && !entry.IsDir() {
 		return DirEntry{}, syscall.ENOTDIR
 	}
 	return entry, err
 }
 
-// walk alternates between the cache and lookups, each of which resolves the components of one partition.
+// walk alternates between hints and lookups, each of which resolves the components of one partition.
 func (o *operation) walk(directory uint64, components string, policy symlinkPolicy) (DirEntry, error) {
 	var deadline time.Duration
 	var staleLink uint64
@@ -98,10 +108,26 @@ func (o *operation) walk(directory uint64, components string, policy symlinkPoli
 		if components == "" {
 			return DirEntry{Inode: directory, Attributes: Attributes{Mode: syscall.S_IFDIR}, name: name}, nil
 		}
+		if found, isAssumed := o.assumeEdge(directory, components, policy); isAssumed {
+			_, components, _ = strings.Cut(components, "/")
+			if found.target == "" {
+				directory = found.child
+				continue
+			}
+			entry, err := o.resolveTarget(directory, found.target, getTargetPolicy(policy, components))
+			if err != nil || components == "" {
+				return entry, err
+			}
+			if !entry.IsDir() {
+				return DirEntry{}, syscall.ENOTDIR
+			}
+			directory = entry.Inode
+			continue
+		}
 		if o.needsEntryParent {
 			if parent, _ := splitLast(components); parent != "" {
 				o.needsEntryParent = false
-				entry, err := o.walkToDirectory(directory, parent)
+				entry, err := o.walkToDirectory(directory, parent, hintLastDirectory)
 				if o.needsEntryParent = true; err != nil {
 					return DirEntry{}, err
 				}
@@ -116,17 +142,17 @@ func (o *operation) walk(directory uint64, components string, policy symlinkPoli
 		entry := step.entry
 		entry.name = name
 		resolved, rest := splitAfter(components, step.resolvedCount)
-		if entry.Attributes.Type() == inode.TypeSymlink && (rest != "" || policy == followSymlink) {
+		if entry.Attributes.Type() == inode.TypeSymlink && (rest != "" || policy&followSymlink != 0) {
 			if parent, _ := splitLast(resolved); parent != "" {
 				// The target is relative to the directory of the link, which the response does not name.
-				if entry, err = o.walkToDirectory(directory, parent); err != nil {
+				if entry, err = o.walkToDirectory(directory, parent, hintLastDirectory); err != nil {
 					return DirEntry{}, err
 				}
 				directory, components = entry.Inode, components[len(parent)+1:]
 				continue
 			}
 			symlinkCount := o.symlinkCount
-			entry, err = o.resolveSymlink(directory, step)
+			entry, err = o.resolveSymlink(directory, resolved, step, getTargetPolicy(policy, rest))
 			if errors.Is(err, syscall.ESTALE) && !o.isDeleted.Load() {
 				// The link was deleted after the lookup. symlinkCount bounds only the repetitions with the same link.
 				if step.entry.Inode != staleLink {
@@ -179,17 +205,33 @@ func (o *operation) setLookup(x *exchange, directory uint64, components string) 
 	x.setRead(pb.ReadKind_READ_KIND_LOOKUP, directory, components)
 }
 
-func (o *operation) resolveSymlink(directory uint64, link lookupStep) (DirEntry, error) {
+// getTargetPolicy returns the policy for the target of a symbolic link, after which a path with policy continues with rest.
+func getTargetPolicy(policy symlinkPolicy, rest string) symlinkPolicy {
+	if rest != "" {
+		return followSymlink | hintLastDirectory
+	}
+	return policy
+}
+
+func (o *operation) resolveSymlink(directory uint64, name string, link lookupStep, policy symlinkPolicy) (DirEntry, error) {
+	if len(link.target) == 0 && o.symlinkCount < maxSymlinkCount {
+		var err error
+		if link.target, err = o.readValue(pb.ReadKind_READ_KIND_READ_LINK, link.entry.Inode, ""); err != nil {
+			o.symlinkCount++
+			return DirEntry{}, err
+		}
+		if o.checksEdges.Load() && len(link.target) > 0 {
+			o.hints.put(directory, name, hint{child: link.entry.Inode, target: string(link.target)})
+		}
+	}
+	return o.resolveTarget(directory, string(link.target), policy)
+}
+
+func (o *operation) resolveTarget(directory uint64, target string, policy symlinkPolicy) (DirEntry, error) {
 	if o.symlinkCount++; o.symlinkCount > maxSymlinkCount {
 		return DirEntry{}, syscall.ELOOP
 	}
-	if len(link.target) == 0 {
-		var err error
-		if link.target, err = o.readValue(pb.ReadKind_READ_KIND_READ_LINK, link.entry.Inode, ""); err != nil {
-			return DirEntry{}, err
-		}
-	}
-	return o.resolve(directory, string(link.target), followSymlink)
+	return o.resolve(directory, target, policy)
 }
 
 // checkSearch fails unless directory is a directory that the caller may search.
@@ -227,6 +269,8 @@ type resolvedParent struct {
 	start      uint64
 	components string
 	directory  uint64
+	// edges were assumed on the way. Each request of a batch needs them, since it does not wait for the check of another.
+	edges assumedEdges
 }
 
 // resolveParent resolves all but the last component of path.
@@ -236,15 +280,27 @@ func (o *operation) resolveParent(directory uint64, path string) (lastComponent,
 		return lastComponent{}, err
 	}
 	parent, name := splitLast(parsed.components)
-	if o.lastParent.start != parsed.directory || o.lastParent.components != parent {
+	if !o.reuseParent(parsed.directory, parent) {
 		o.symlinkCount = 0
-		entry, err := o.walkToDirectory(parsed.directory, parent)
+		entry, err := o.walkToDirectory(parsed.directory, parent, hintLastDirectory)
 		if err != nil {
 			return lastComponent{}, err
 		}
-		o.lastParent = resolvedParent{start: parsed.directory, components: parent, directory: entry.Inode}
+		o.lastParent = resolvedParent{parsed.directory, parent, entry.Inode, assumedEdges{slices.Clip(o.edges.encoded), o.edges.count}}
 	}
 	return lastComponent{directory: o.lastParent.directory, name: name, hasTrailingSlash: parsed.hasTrailingSlash}, nil
+}
+
+// reuseParent reports whether lastParent is the directory of components, and if so assumes its edges.
+func (o *operation) reuseParent(start uint64, components string) bool {
+	last := &o.lastParent
+	switch {
+	case last.start != start || last.components != components:
+		return false
+	case last.edges.count > 0 && o.usesHints && o.edges.count == 0:
+		o.edges = last.edges
+	}
+	return last.edges.count == 0 || bytes.Equal(o.edges.encoded, last.edges.encoded)
 }
 
 // lookupLast returns the inode of a component that is not special, without following a symbolic link.

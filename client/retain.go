@@ -18,6 +18,7 @@ const retainedRenewalInterval = 15 * time.Second
 // executeRetaining executes an unlink or a rename that retains the inode number, unless that is zero.
 func (o *operation) executeRetaining(x *exchange, number uint64) error {
 	x.mutation.RetainInode = number
+	o.attachEdges(x) // The fences are requests too.
 	if number == 0 {
 		return o.execute(x)
 	}

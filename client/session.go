@@ -52,9 +52,13 @@ func (s *fileSystemState) hasRecentIndex(partitionID uint64) bool {
 
 // fetchIndex observes the applied index of the partition that owns number. With an old index, a retry after a
 // lost attempt would be refused, and its outcome would stay unknown. See journal/fault-runner.md.
-func (o *operation) fetchIndex(number uint64) error {
-	_, err := o.readValue(pb.ReadKind_READ_KIND_GET_INDEX, number, "")
-	return err
+// edges are those that led to number, if any.
+func (o *operation) fetchIndex(number uint64, edges []byte) error {
+	x := o.client.acquireExchange()
+	defer o.client.releaseExchange(x)
+	x.setRead(pb.ReadKind_READ_KIND_GET_INDEX, number, "")
+	x.request.Edges = edges
+	return o.execute(x)
 }
 
 // beginSequence fills header for a new mutation. It returns false if the window is full. The furtherCount

@@ -34,8 +34,8 @@ func (f *FileSystem) LstatAt(ctx context.Context, directory uint64, path string)
 	return newFileInfo(path, entry, err), wrapPathError("lstat", path, err)
 }
 
-// LookupAt is [FileSystem.LstatAt], except that the result for a directory may lack attributes. It sends
-// no request for a cached directory.
+// LookupAt is [FileSystem.LstatAt], except that the result for a directory may lack attributes. It does not ask
+// the partition of that directory.
 //
 // If the name has lost its inode, the error is ESTALE, and the result has the number and the type.
 func (f *FileSystem) LookupAt(ctx context.Context, directory uint64, relativePath string) (DirEntry, error) {
@@ -57,7 +57,7 @@ func (f *FileSystem) LookupAt(ctx context.Context, directory uint64, relativePat
 }
 
 func (o *operation) stat(directory uint64, path string, policy symlinkPolicy) (result DirEntry, err error) {
-	err = o.applyToInode(directory, path, policy, func(entry resolvedInode) (err error) {
+	err = o.applyToInode(directory, path, policy|hintLastDirectory, func(entry resolvedInode) (err error) {
 		result, err = o.ensureAttributes(entry)
 		return err
 	})

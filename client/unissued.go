@@ -40,5 +40,5 @@ func (o *operation) hasUnissuedOperand(x *exchange) bool {
 	if number == 0 || x.response.Status != pb.Status_STATUS_RETRY || x.response.Errno != uint32(syscall.ESTALE) {
 		return false
 	}
-	return errors.Is(o.fetchIndex(number), errUnissued) && (!x.mayApply || o.cancelSequence(x))
+	return errors.Is(o.fetchIndex(number, nil), errUnissued) && (!x.mayApply || o.cancelSequence(x))
 }

@@ -41,6 +41,9 @@ type exchange struct {
 	mutation    pb.Mutation
 	response    pb.Response
 	view        partition.View
+	path        pathCheck
+	// handleBarrier is onReadBarrier, bound once so that a read allocates nothing.
+	handleBarrier func(error)
 }
 
 func (s *server) newExchange(conn *rpc.ServerConn, requestID uint64) *exchange {
@@ -152,11 +155,14 @@ func (e *exchange) decode(payload []byte) error {
 	e.read = pb.Read{Path: e.read.Path[:0]}
 	e.session = pb.Session{}
 	e.mutation = pb.Mutation{Name: e.mutation.Name[:0], NewName: e.mutation.NewName[:0]}
-	e.request = pb.Request{Credentials: &e.credentials, Read: &e.read, Session: &e.session, Mutation: &e.mutation}
+	e.request = pb.Request{Credentials: &e.credentials, Read: &e.read, Session: &e.session, Mutation: &e.mutation, Edges: e.request.Edges[:0]}
 	if len(payload) > maxRequestSize {
 		return fmt.Errorf("%d bytes exceed the limit of %d", len(payload), maxRequestSize)
 	}
-	return e.request.UnmarshalVT(payload)
+	if err := e.request.UnmarshalVT(payload); err != nil {
+		return err
+	}
+	return e.path.decode(e.request.Edges)
 }
 
 // reply sends the response and ends the exchange.
@@ -169,6 +175,7 @@ func (e *exchange) reply() {
 // queueReply is reply without the write.
 func (e *exchange) queueReply() {
 	if e.replica != nil {
+		e.path.fillResponse(&e.response)
 		e.response.AppliedIndex, e.response.RecoveryCount = e.replica.appliedIndex.Load(), e.replica.countRecoveries()
 		e.response.ManagersHash = e.server.agent.GetManagersHash()
 		if version := e.replica.fileSystem.routes.GetRoute().Version(); version > e.request.RouteVersion {

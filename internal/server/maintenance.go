@@ -21,7 +21,7 @@ func (s *server) setLeader(target *replica, isServing bool) {
 	}
 }
 
-// runMaintenance recovers transactions and expires sessions in the partitions that this server leads.
+// runMaintenance recovers transactions and expires sessions and edge records in the partitions that this server leads.
 func (s *server) runMaintenance(ctx context.Context) {
 	ticker := time.NewTicker(transaction.RecoveryInterval)
 	defer ticker.Stop()
@@ -38,7 +38,7 @@ func (s *server) runMaintenance(ctx context.Context) {
 		btree.ReservePages()
 		s.mutex.Lock()
 		for leader := range s.leaders {
-			if leader.hasTransactions.Load() || leader.hasSessions.Load() {
+			if leader.hasTransactions.Load() || leader.hasSessions.Load() || leader.needsEdgeMaintenance() {
 				due = append(due, leader)
 			}
 		}
@@ -52,6 +52,9 @@ func (s *server) runMaintenance(ctx context.Context) {
 }
 
 func (r *replica) maintain(now time.Duration) {
+	if r.needsEdgeMaintenance() {
+		r.maintainEdges(now)
+	}
 	if r.hasTransactions.Load() {
 		r.driver.Recover()
 	}

@@ -133,6 +133,8 @@ func (e *exchange) serveTransaction(ctx context.Context) (err error) {
 	switch request := e.request.Transaction; {
 	case request.GetPrepare() != nil:
 		err = e.servePrepare(ctx, request)
+	case request.GetEdges() != nil:
+		err = e.serveEdges(ctx)
 	case request.GetQuery() != nil:
 		e.response.Participants, err = e.replica.driver.Query(ctx, request.Query)
 	case request.GetFetch() != nil:

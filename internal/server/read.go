@@ -7,6 +7,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
@@ -19,21 +20,18 @@ func (s *server) handleRead(conn *rpc.ServerConn, requestID uint64, payload []by
 		e.refuse(pb.Status_STATUS_INVALID, fmt.Sprintf("path of %d bytes exceeds the limit of %d", len(e.read.Path), inode.MaxPathLength))
 		return
 	}
-	if e.replica.group.HasLease() {
-		e.serveRead()
-		return
+	if e.handleBarrier == nil {
+		e.handleBarrier = e.onReadBarrier
 	}
-	e.replica.group.ReadBarrier(func(err error) {
-		if err != nil {
-			e.fail(err)
-			return
-		}
-		e.serveRead()
-	})
+	e.replica.group.ReadBarrier(e.handleBarrier)
 }
 
-// serveRead answers a read that has passed its barrier.
-func (e *exchange) serveRead() {
+// onReadBarrier answers a read whose barrier has ended.
+func (e *exchange) onReadBarrier(err error) {
+	if err != nil {
+		e.fail(err)
+		return
+	}
 	e.barrierIndex = e.replica.appliedIndex.Load()
 	if e.needsParentCheck() {
 		if e.exceedsFairShare() || !e.server.tasks.spawnWaiter(&e.server.clientWaiters, e.serveReadWithParentCheck) {
@@ -41,13 +39,13 @@ func (e *exchange) serveRead() {
 		}
 		return
 	}
-	if disposition := e.executeRead(); disposition != partition.Locked {
+	if disposition := e.executeRead(); disposition != partition.Locked && e.path.missingEdges == 0 {
 		e.setDisposition(disposition)
 		e.reply()
 		return
 	}
 	isSpawned := !e.exceedsFairShare() && e.server.tasks.spawnWaiter(&e.server.clientWaiters, func(ctx context.Context) {
-		e.setDisposition(e.repeatWhileLocked(ctx, e.read.Inode, e.executeRead))
+		e.setDisposition(e.repeatUntilChecked(ctx, e.read.Inode, e.executeRead))
 		e.reply()
 	})
 	if !isSpawned {
@@ -69,16 +67,22 @@ func (e *exchange) repeatWhileLocked(ctx context.Context, number uint64, execute
 	}
 }
 
+// executeRead checks the edges of the request and reads, at one instant.
 func (e *exchange) executeRead() partition.Disposition {
 	r := e.replica
 	r.mutex.RLock()
+	defer r.mutex.RUnlock()
 	if r.servingTerm.Load() == 0 { // The term ends before an entry of a later leader applies.
-		r.mutex.RUnlock()
 		return partition.NotServing
+	}
+	if len(e.path.edges) > 0 {
+		if disposition := e.checkEdges(); e.path.verdict != pathValid {
+			e.response.Status = pb.Status_STATUS_PATH_REFUSED
+			return disposition
+		}
 	}
 	// An unlink is acknowledged before its intent is resolved. Later intents are concurrent with the read.
 	if e.read.Kind == pb.ReadKind_READ_KIND_LIST_DELETED && r.state.HasPendingDeletion(e.barrierIndex) {
-		r.mutex.RUnlock()
 		return partition.Locked
 	}
 	e.view = r.state.NewView()
@@ -87,9 +91,16 @@ func (e *exchange) executeRead() partition.Disposition {
 	if disposition != partition.Done {
 		e.releaseValueBuffer()
 	}
-	r.mutex.RUnlock()
+	if e.response.ResolvedInodes != nil && (!checksMutationPaths || r.isRecoveryUnchecked.Load() || e.server.node.GetClusterVersion() < schema.Version3) {
+		e.response.ResolvedInodes = nil // They would become hints that this partition cannot check.
+	}
 	if report := e.response.Garbage; report != nil {
 		report.LeaderTime = e.server.clock.WallTime().UnixNano()
 	}
 	return disposition
 }
+
+// checksMutationPaths keeps clients from getting hints until mutations call checkMutationPath and RevokeEdges.
+const checksMutationPaths = false
+
+var _ = (*exchange).checkMutationPath

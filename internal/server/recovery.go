@@ -56,7 +56,7 @@ func (e *exchange) serveReadWithParentCheck(ctx context.Context) {
 			return
 		}
 	}
-	e.setDisposition(e.repeatWhileLocked(ctx, e.read.Inode, e.executeRead))
+	e.setDisposition(e.repeatUntilChecked(ctx, e.read.Inode, e.executeRead))
 	if err := e.replica.driver.CheckParent(ctx, e.listResultDirectories(), e.read.Inode); err != nil {
 		e.refuse(pb.Status_STATUS_RETRY, uncheckedRecoveryMessage+": "+err.Error())
 		return

@@ -30,20 +30,24 @@ type replica struct {
 	driver       *transaction.Driver
 	contention   contention
 	reservations reservationTable
+	holder       edgeHolder
+	grantor      edgeGrantor
 
 	// mutex guards state.
 	mutex sync.RWMutex
 	state *partition.Partition
 
 	// These mirror the state for readers that take no lock.
-	appliedIndex    atomic.Uint64
-	servingTerm     atomic.Uint64
-	capacity        atomic.Int32
-	hasTransactions atomic.Bool
-	hasSessions     atomic.Bool
-	servedTime      atomic.Int64
-	inodeCount      atomic.Uint64
-	inodeQuota      atomic.Uint64
+	appliedIndex         atomic.Uint64
+	servingTerm          atomic.Uint64
+	capacity             atomic.Int32
+	hasTransactions      atomic.Bool
+	hasSessions          atomic.Bool
+	hasEdgeRecords       atomic.Bool
+	flushedRecoveryCount atomic.Uint64
+	servedTime           atomic.Int64
+	inodeCount           atomic.Uint64
+	inodeQuota           atomic.Uint64
 	// inheritedInodeCount is inodeCount when the replica began to serve.
 	inheritedInodeCount atomic.Uint64
 	isRecoveryUnchecked atomic.Bool
@@ -122,6 +126,8 @@ func (r *replica) publishState() (hasCapacityChanged bool) {
 	r.hasTransactions.Store(r.state.HasTransactions())
 	r.hasSessions.Store(r.state.HasSessions() || r.state.HasRemovedInodes())
 	r.servedTime.Store(int64(r.state.GetServedTime()))
+	r.hasEdgeRecords.Store(r.state.EdgeRecordCount() > 0)
+	r.flushedRecoveryCount.Store(r.state.GetFlushedRecoveryCount())
 	r.sessionWatermark.Store(r.state.GetSessionWatermark())
 	r.inodeCount.Store(r.state.InodeCount())
 	r.isRecoveryUnchecked.Store(r.state.GetAssignment().GetUncheckedRecoveryVersion() != 0)
@@ -180,6 +186,7 @@ func (r *replica) ObserveStatus(status multiraft.Status) {
 	s, now := r.server, r.server.clock.Now()
 	r.startSessionTimer(now)
 	r.inheritedInodeCount.Store(r.inodeCount.Load())
+	r.holder.setTerm(term)
 	r.servingTerm.Store(term)
 	s.setLeader(r, term != 0)
 	s.agent.Notify()

@@ -177,7 +177,7 @@ func (p *Pass) handleResponse(answered *attempt) bool {
 			}
 		})
 		return false
-	case pb.Status_STATUS_OK, pb.Status_STATUS_INDIRECT:
+	case pb.Status_STATUS_OK, pb.Status_STATUS_INDIRECT, pb.Status_STATUS_PATH_REFUSED:
 		// Only a leader gives these statuses.
 		if p.lastError != nil && answered.forwarder == "" {
 			now := p.caller.clock.Now()

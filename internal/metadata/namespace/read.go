@@ -75,7 +75,9 @@ func (t *Tables) lookup(view ReadView, caller *pb.Credentials, read *pb.Read, re
 				return syscall.ENOENT
 			}
 		}
-		response.ResolvedCount++
+		if response.ResolvedCount++; response.ResolvedCount > 1 || isEdgeType(target.Type) {
+			response.ResolvedInodes = append(response.ResolvedInodes, target.Number)
+		}
 		response.Inode, response.Type = target.Number, uint32(target.Type)
 		if !view.Owns(target.Number) {
 			return 0

@@ -77,3 +77,6 @@ func (p *Partition) EdgeRecords(key *pb.LeaseKey) iter.Seq[*pb.EdgeRecord] {
 
 // EdgeRecordCount returns the number of edge records.
 func (p *Partition) EdgeRecordCount() int { return p.tables.EdgeRecordCount() }
+
+// GetFlushedRecoveryCount returns the highest count for which NeedsEdgeFlush is false.
+func (p *Partition) GetFlushedRecoveryCount() uint64 { return p.flushedRecoveryCount }

@@ -1,0 +1,89 @@
+package edge
+
+import (
+	"maps"
+	"sync/atomic"
+
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+)
+
+// maxCopyCount bounds a Table.
+const maxCopyCount = 1 << 16
+
+// Copy is an edge of another partition. It is pending until its grant arrives.
+type Copy struct {
+	Key
+	Child, Grantor uint64
+	// Done belongs to the registration that requests the copy. Its owner closes it after Complete.
+	Done <-chan struct{}
+	// Grant is nil while the copy is pending, and if its registration has failed.
+	Grant *pb.EdgeGrant
+
+	isUsed atomic.Bool
+}
+
+// IsGranted reports whether the grantor has recorded the copy.
+func (c *Copy) IsGranted() bool { return c.Grant.GetVerdict() == pb.EdgeVerdict_EDGE_VERDICT_GRANTED }
+
+// MarkUsed keeps the copy at the next DropUnused. Readers may call it concurrently.
+func (c *Copy) MarkUsed() {
+	if !c.isUsed.Load() {
+		c.isUsed.Store(true)
+	}
+}
+
+// Table holds the copies of one leader in one term. Find may run concurrently; the other methods need exclusion.
+type Table struct {
+	// Term is zero while the replica does not serve.
+	Term   uint64
+	copies map[Key]*Copy
+}
+
+// Find returns the usable or pending copy of the edge (parent, name), or nil.
+func (t *Table) Find(parent uint64, name []byte) *Copy { return t.copies[Key{parent, string(name)}] }
+
+// AddPending inserts a pending copy of an edge that has none. At the limit it evicts another, which is always safe.
+func (t *Table) AddPending(assumed Edge, grantor uint64, done <-chan struct{}) *Copy {
+	if t.copies == nil {
+		t.copies = map[Key]*Copy{}
+	}
+	if len(t.copies) >= maxCopyCount {
+		for key := range t.copies {
+			delete(t.copies, key)
+			break
+		}
+	}
+	pending := &Copy{Key: Key{assumed.Parent, string(assumed.Name)}, Child: assumed.Child, Grantor: grantor, Done: done}
+	pending.MarkUsed()
+	t.copies[pending.Key] = pending
+	return pending
+}
+
+// Complete records the answer to the registration of pending, or nil for its failure. It never inserts the copy: a
+// revocation may have overtaken the grant.
+func (t *Table) Complete(pending *Copy, grant *pb.EdgeGrant) {
+	if pending.Grant = grant; !pending.IsGranted() && t.copies[pending.Key] == pending {
+		t.Drop(pending.Key)
+	}
+}
+
+// Drop deletes a usable or pending copy.
+func (t *Table) Drop(key Key) {
+	if delete(t.copies, key); len(t.copies) == 0 {
+		t.copies = nil // An idle partition holds no memory.
+	}
+}
+
+// DropUnused is Drop, unless the copy was used after the previous call.
+func (t *Table) DropUnused(key Key) (isKept bool) {
+	if found := t.copies[key]; found != nil && found.isUsed.Swap(false) {
+		return true
+	}
+	t.Drop(key)
+	return false
+}
+
+// DropGrantor deletes the copies of all edges of a partition.
+func (t *Table) DropGrantor(grantor uint64) {
+	maps.DeleteFunc(t.copies, func(_ Key, found *Copy) bool { return found.Grantor == grantor })
+}

@@ -1,0 +1,156 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/mulberry-render-works/rangefs/internal/metadata/edge"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
+)
+
+// edgeHolder is a leader's copies of the edges of other partitions. Its mutex is taken after that of the replica.
+type edgeHolder struct {
+	mutex  sync.RWMutex
+	copies edge.Table
+}
+
+// setTerm drops every copy, since a leader in between may have acknowledged its revocation.
+func (h *edgeHolder) setTerm(term uint64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.copies = edge.Table{Term: term}
+}
+
+// edgeRegistration is the pending copies that one request asks of one grantor.
+type edgeRegistration struct {
+	copies []*edge.Copy
+	done   chan struct{}
+}
+
+// waitForCopies registers the missing edges of the last check, or joins their registrations. It reports whether the
+// check is worth repeating, and otherwise sets the failed edge.
+func (e *exchange) waitForCopies(ctx context.Context) bool {
+	r, path := e.replica, &e.path
+	if r.server.node.GetClusterVersion() < schema.Version3 {
+		return false
+	}
+	if e.request.RouteVersion > r.fileSystem.routes.GetRoute().Version() {
+		r.fileSystem.RefreshRoute(ctx) // A parent may be in a new partition.
+	}
+	for index, awaited := range r.startRegistrations(path.edges, path.missingEdges) {
+		if awaited == nil {
+			continue
+		}
+		// The registration of another child for that name says nothing about this edge.
+		if waitForSignal(ctx, awaited.Done) != nil || !awaited.IsGranted() && awaited.Child == path.edges[index].Child {
+			path.failedEdge = index + 1
+			return false
+		}
+	}
+	return true
+}
+
+// startRegistrations returns a copy for each edge whose bit is set in missingEdges, and nil for the others.
+func (r *replica) startRegistrations(edges []edge.Edge, missingEdges uint64) []*edge.Copy {
+	copies, registrations := make([]*edge.Copy, len(edges)), map[uint64]*edgeRegistration{}
+	r.holder.mutex.Lock()
+	for index, assumed := range edges {
+		if missingEdges&(1<<index) == 0 {
+			continue
+		}
+		if copies[index] = r.holder.copies.Find(assumed.Parent, assumed.Name); copies[index] != nil {
+			continue
+		}
+		grantor := r.fileSystem.FindOwner(assumed.Parent)
+		if registrations[grantor] == nil {
+			registrations[grantor] = &edgeRegistration{done: make(chan struct{})}
+		}
+		registration := registrations[grantor]
+		copies[index] = r.holder.copies.AddPending(assumed, grantor, registration.done)
+		registration.copies = append(registration.copies, copies[index])
+	}
+	r.holder.mutex.Unlock()
+	for grantor, registration := range registrations {
+		// It outlasts the request, since others share it.
+		if !r.server.tasks.spawnWaiter(&r.server.clientWaiters, func(ctx context.Context) {
+			r.completeRegistration(registration, r.requestGrants(ctx, grantor, registration.copies))
+		}) {
+			r.completeRegistration(registration, nil)
+		}
+	}
+	return copies
+}
+
+// requestGrants returns the answers of grantor, which are parallel to copies, or nil.
+func (r *replica) requestGrants(ctx context.Context, grantor uint64, copies []*edge.Copy) []*pb.EdgeGrant {
+	registration := &pb.EdgeRegistration{Holder: r.group.ID()}
+	for _, pending := range copies {
+		registration.Edges = append(registration.Edges, &pb.Edge{Parent: pending.Parent, Name: []byte(pending.Name), Child: pending.Child})
+	}
+	reply, err := r.callForEdges(ctx, grantor, &pb.EdgeRequest{Registration: registration})
+	// Without the barrier, a deposed leader could combine a new edge with its outdated tables.
+	if err != nil || len(reply.GetGrants()) != len(copies) || r.group.WaitReadBarrier(ctx) != nil {
+		return nil
+	}
+	return reply.Grants
+}
+
+func (r *replica) completeRegistration(registration *edgeRegistration, grants []*pb.EdgeGrant) {
+	r.holder.mutex.Lock()
+	defer r.holder.mutex.Unlock()
+	for index, pending := range registration.copies {
+		var grant *pb.EdgeGrant
+		if grants != nil {
+			grant = grants[index]
+		}
+		r.holder.copies.Complete(pending, grant)
+	}
+	close(registration.done)
+}
+
+func (r *replica) callForEdges(ctx context.Context, partitionID uint64, request *pb.EdgeRequest) (*pb.EdgeReply, error) {
+	response, err := r.fileSystem.Call(ctx, partitionID, &pb.TransactionRequest{Edges: request})
+	if err != nil {
+		return nil, err
+	}
+	if response.Status != pb.Status_STATUS_OK {
+		return nil, fmt.Errorf("refused with %s: %s", response.Status, response.Message)
+	}
+	if response.EdgeReply == nil {
+		return nil, errors.New("the response lacks edge_reply")
+	}
+	return response.EdgeReply, nil
+}
+
+// serveEdges answers a registration or a revocation.
+func (e *exchange) serveEdges(ctx context.Context) (err error) {
+	reply, request := new(pb.EdgeReply), e.request.Transaction.Edges
+	if request.Registration != nil {
+		reply.Grants, err = e.replica.grantEdges(ctx, request.Registration)
+	} else {
+		reply.IsKept = e.replica.holder.dropCopies(request.Revocation)
+		// Without the barrier, a deposed leader could acknowledge for a successor that has copies.
+		err = e.replica.group.WaitReadBarrier(ctx)
+	}
+	e.response.EdgeReply = reply
+	return err
+}
+
+func (h *edgeHolder) dropCopies(revocation *pb.EdgeRevocation) (isKept []bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if grantor := revocation.GetFlushedGrantor(); grantor != 0 {
+		h.copies.DropGrantor(grantor)
+	}
+	for _, record := range revocation.GetRecords() {
+		if key := (edge.Key{Parent: record.Parent, Name: string(record.Name)}); revocation.KeepsUsed {
+			isKept = append(isKept, h.copies.DropUnused(key))
+		} else {
+			h.copies.Drop(key)
+		}
+	}
+	return isKept
+}

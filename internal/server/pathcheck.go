@@ -1,0 +1,136 @@
+package server
+
+import (
+	"context"
+	"syscall"
+
+	"github.com/mulberry-render-works/rangefs/internal/metadata/edge"
+	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+)
+
+// maxRegistrationRounds bounds the registrations of a request whose copies are revoked before it has used them.
+const maxRegistrationRounds = 3
+
+// pathVerdict is the result of checking the edges of a request.
+type pathVerdict uint8
+
+const (
+	pathValid pathVerdict = iota
+	// pathPending means that an edge has no usable copy yet, or that an intent holds it.
+	pathPending
+	pathRefused
+	pathNotServing
+)
+
+// pathCheck holds the edges of a request, and the result of their last check.
+type pathCheck struct {
+	edges []edge.Edge
+	// term is that of the check, or zero before it.
+	term    uint64
+	verdict pathVerdict
+	// failedEdge is one more than the index of the edge that is refused or pending, or zero.
+	failedEdge int
+	// missingEdges has bit i set if edge i lacks a usable copy. It is zero if a registration would not end the wait.
+	missingEdges uint64
+	permissions  []uint32
+}
+
+func (p *pathCheck) decode(encoded []byte) (err error) {
+	*p = pathCheck{edges: p.edges[:0]}
+	p.edges, err = edge.Decode(p.edges, encoded)
+	return err
+}
+
+func (p *pathCheck) fillResponse(response *pb.Response) {
+	if p.term != 0 {
+		response.EdgesChecked, response.FailedEdge, response.EdgePermissions = true, uint32(p.failedEdge), p.permissions
+	}
+}
+
+func (p *pathCheck) setFailure(verdict pathVerdict, index int) {
+	p.verdict, p.failedEdge, p.missingEdges = verdict, index+1, 0
+}
+
+// checkEdges checks all edges and the search permission on their parents at one instant. The caller holds the replica's
+// mutex. It returns Done unless it meets an intent or the replica does not serve; e.path has the verdict.
+func (e *exchange) checkEdges() partition.Disposition {
+	r, path := e.replica, &e.path
+	r.holder.mutex.RLock()
+	defer r.holder.mutex.RUnlock()
+	*path = pathCheck{edges: path.edges, term: r.holder.copies.Term}
+	if path.term == 0 {
+		path.verdict = pathNotServing
+		return partition.NotServing
+	}
+	view := r.state.NewView()
+	for index, assumed := range path.edges {
+		var parent inode.Attributes
+		var isCurrent bool
+		if r.state.Owns(assumed.Parent) {
+			// After a recovery, only a lookup can tell a former name from the current one.
+			isCurrent = view.GetDentry(assumed.Parent, assumed.Name).Number == assumed.Child && !r.isRecoveryUnchecked.Load()
+			if e.credentials.Uid != 0 || e.request.RequestsEdgePermissions {
+				parent, _ = view.GetInode(assumed.Parent)
+			}
+			if view.Disposition != partition.Done {
+				path.setFailure(pathPending, index)
+				return view.Disposition
+			}
+		} else if found := r.holder.copies.Find(assumed.Parent, assumed.Name); found != nil && found.IsGranted() {
+			isCurrent, parent.Mode, parent.UID, parent.GID = found.Child == assumed.Child, found.Grant.ParentMode, found.Grant.ParentUid, found.Grant.ParentGid
+			found.MarkUsed()
+		} else {
+			if path.missingEdges == 0 {
+				path.setFailure(pathPending, index)
+			}
+			path.missingEdges |= 1 << index
+			continue
+		}
+		// A denial is a refusal too, so that the client gets EACCES from a lookup, in the order of its walk.
+		if parent.Mode |= syscall.S_IFDIR; !isCurrent || !parent.Permits(&e.credentials, inode.PermissionExecute) {
+			path.setFailure(pathRefused, index)
+			break
+		}
+		if e.request.RequestsEdgePermissions {
+			path.permissions = append(path.permissions, parent.Mode, parent.UID, parent.GID)
+		}
+	}
+	return partition.Done
+}
+
+// repeatUntilChecked calls execute, which calls checkEdges, until it meets neither an intent nor a missing copy, or until
+// waiting has failed. number is the inode of the request.
+func (e *exchange) repeatUntilChecked(ctx context.Context, number uint64, execute func() partition.Disposition) partition.Disposition {
+	for round := 0; ; round++ {
+		awaited := number
+		if path := &e.path; path.verdict == pathPending && path.missingEdges == 0 {
+			awaited = path.edges[path.failedEdge-1].Parent
+		}
+		disposition := e.repeatWhileLocked(ctx, awaited, execute)
+		if disposition != partition.Done || e.path.missingEdges == 0 || round == maxRegistrationRounds || !e.waitForCopies(ctx) {
+			return disposition
+		}
+	}
+}
+
+// checkMutationPath checks the edges of a mutation, and returns the term in which it may apply, or zero for any. Only
+// without mayWait can the verdict be pathPending.
+func (e *exchange) checkMutationPath(ctx context.Context, mayWait bool) (term uint64, verdict pathVerdict) {
+	if len(e.path.edges) == 0 {
+		return 0, pathValid
+	}
+	if !mayWait {
+		e.lockAndCheckEdges()
+	} else if e.repeatUntilChecked(ctx, e.mutation.Inode, e.lockAndCheckEdges); e.path.verdict == pathPending {
+		e.path.verdict = pathRefused
+	}
+	return e.path.term, e.path.verdict
+}
+
+func (e *exchange) lockAndCheckEdges() partition.Disposition {
+	e.replica.mutex.RLock()
+	defer e.replica.mutex.RUnlock()
+	return e.checkEdges()
+}
