@@ -39,6 +39,16 @@ func (f *FileSystem) ListDeleted(ctx context.Context) iter.Seq2[DeletedInode, er
 	}
 }
 
+// ListDeletedPage returns one page of [FileSystem.ListDeleted], from the number first on, within the partition that owns first.
+func (f *FileSystem) ListDeletedPage(ctx context.Context, first uint64) (page []DeletedInode, hasMore bool, _ error) {
+	o := f.newOperation(ctx)
+	deleted, hasMore, err := o.readDeleted(first)
+	for _, entry := range deleted {
+		page = append(page, DeletedInode{Inode: entry.Inode, Layout: entry.Layout})
+	}
+	return page, hasMore, wrapPathError("list deleted", o.name, err)
+}
+
 // findRangeEnd returns the end of the range of number, or zero for the tail. Only the managers know that a partition is
 // still the tail, since they cap it without asking it.
 func (o *operation) findRangeEnd(number uint64) (end uint64, err error) {

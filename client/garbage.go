@@ -46,6 +46,10 @@ type ContentsControl struct {
 	ReplaceUploadEpoch bool
 	// ExpireRemovedInodes ends the time for which deleted files stay readable. Their objects enter the queue shortly afterwards.
 	ExpireRemovedInodes bool
+	// StartHistory replaces GarbageReport.HistoryID and the upload epoch, as a recovery or a load does.
+	StartHistory bool
+	// SweptHistoryID clears GarbageReport.MayHaveLostContents if it is the current HistoryID.
+	SweptHistoryID uint64
 	// AddHold and ReleaseHold are names of holds, or empty. Adding one twice, or releasing an absent one, is no error.
 	AddHold, ReleaseHold string
 	// Acknowledged are removed from the queue of unreferenced objects. They are at most 4,096.
@@ -59,6 +63,7 @@ func (f *FileSystem) ControlContents(ctx context.Context, partition uint64, cont
 	defer o.client.releaseExchange(x)
 	x.setMutation(pb.MutationKind_MUTATION_KIND_CONTROL_CONTENTS, partition, "").ContentsControl = &pb.ContentsControl{
 		Upgrade: control.Upgrade, ReplaceUploadEpoch: control.ReplaceUploadEpoch, ExpireRemovedInodes: control.ExpireRemovedInodes,
+		StartHistory: control.StartHistory, SweptHistoryId: control.SweptHistoryID,
 		AddHold: []byte(control.AddHold), ReleaseHold: []byte(control.ReleaseHold), Acknowledged: encodeObjectReferences(control.Acknowledged),
 	}
 	return wrapPathError("control contents", formatInode(partition), o.execute(x))
@@ -71,6 +76,9 @@ type GarbageReport struct {
 	HasMore     bool
 	UploadEpoch uint64
 	IsUpgraded  bool
+	// HistoryID changes when the partition may have lost changes whose objects are on the storage. That sets MayHaveLostContents.
+	HistoryID           uint64
+	MayHaveLostContents bool
 	// Holds are sorted.
 	Holds             []string
 	QueuedObjectCount uint64
@@ -129,6 +137,7 @@ func (o *operation) readGarbage(kind pb.ReadKind, partition uint64, objects []Ob
 	}
 	report = GarbageReport{
 		HasMore: x.response.HasMore, UploadEpoch: encoded.State.GetUploadEpoch(), IsUpgraded: encoded.State.GetIsUpgraded(),
+		HistoryID: encoded.State.GetHistoryId(), MayHaveLostContents: encoded.State.GetMayHaveLostContents(),
 		QueuedObjectCount: encoded.QueuedObjectCount, RemovedInodeCount: encoded.RemovedInodeCount, LeaderTime: time.Unix(0, encoded.LeaderTime),
 	}
 	for _, hold := range encoded.State.GetHolds() {

@@ -27,6 +27,8 @@ const (
 	MaxFileSystemCount = 10_000
 	MaxNameLength      = 63
 
+	maxContentsRetentionSeconds = 100 * 365 * 24 * 3600
+
 	minRangeSize   = 2
 	maxLabelLength = 255
 	maxInode       = inode.MaxNumber
@@ -57,7 +59,13 @@ func MergeSettings(base, overrides *pb.FileSystemSettings) *pb.FileSystemSetting
 	if overrides != nil && overrides.InodeQuota != nil {
 		inodeQuota = overrides.InodeQuota
 	}
+	contentsRetention := base.ContentsRetentionSeconds
+	if overrides != nil && overrides.ContentsRetentionSeconds != nil {
+		contentsRetention = overrides.ContentsRetentionSeconds
+	}
 	return &pb.FileSystemSettings{
+		ContentsRetentionSeconds: contentsRetention,
+
 		InodeQuota:      inodeQuota,
 		ThresholdInodes: cmp.Or(overrides.GetThresholdInodes(), base.ThresholdInodes),
 		ThresholdBytes:  cmp.Or(overrides.GetThresholdBytes(), base.ThresholdBytes),
@@ -77,6 +85,7 @@ func validateSettings(settings *pb.FileSystemSettings) error {
 		// An empty partition must be below the threshold, or each successor would need one at once.
 		{"the partition threshold (bytes)", settings.GetThresholdBytes(), 256 << 10, MaxThreshold},
 		{"the inode quota", settings.GetInodeQuota(), 0, maxInode},
+		{"the contents retention (seconds)", settings.GetContentsRetentionSeconds(), 0, maxContentsRetentionSeconds},
 		{"the range size", settings.GetRangeSize(), minRangeSize, MaxRangeSize},
 		{"the count of open partitions", uint64(settings.GetOpenPartitions()), 0, MaxOpenPartitions},
 	} {

@@ -1,0 +1,112 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/contents/object"
+)
+
+// DeleteStore deletes all contents of a deleted file system of cluster, and returns the directory that held them. name is the
+// file system's name or its store id. The default credentials of cluster must be those of root.
+func DeleteStore(ctx context.Context, cluster *client.Client, dataDirectory, name string) (path string, _ error) {
+	status, err := cluster.Admin().GetStatus(ctx)
+	if err != nil {
+		return "", err
+	}
+	stored, err := findDeletedStore(ctx, cluster, status.ClusterId, dataDirectory, name)
+	if err != nil {
+		return "", err
+	}
+	path = filepath.Join(dataDirectory, stored.name)
+	if err := checkUnused(ctx, cluster, stored, path); err != nil {
+		return "", err
+	}
+	directory, err := object.OpenDirectory(path)
+	if err != nil {
+		return "", err
+	}
+	defer directory.Close()
+	// This record fails if an adoption has come first. It names no file system, so any later adoption needs a token.
+	final := ownerRecord{FileSystemName: stored.record.FileSystemName, DeletedOwner: stored.record.getLastOwner(), sequence: stored.record.sequence + 1}
+	if stored.record.DeletedOwner == (ownerID{}) {
+		if err := putOwnerRecord(ctx, directory, final); err != nil && !isFull(err) {
+			return "", fmt.Errorf("record the deletion in %q: %w", path, err)
+		}
+	}
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		// The owner records are last, so that an interrupted deletion can be repeated.
+		if err == nil && entry.Name()+"/" != ownerPrefix && entry.Name() != formerOwnerKey {
+			err = errors.Join(context.Cause(ctx), os.RemoveAll(filepath.Join(path, entry.Name())))
+		}
+	}
+	if err != nil {
+		return "", err
+	}
+	return path, os.RemoveAll(path)
+}
+
+func findDeletedStore(ctx context.Context, cluster *client.Client, clusterID uint64, dataDirectory, name string) (listedStore, error) {
+	stores, err := listStores(ctx, dataDirectory)
+	if err != nil {
+		return listedStore{}, err
+	}
+	refusal := fmt.Errorf("data directory %q has no store with the id or the file system name %q", dataDirectory, name)
+	var deleted []listedStore
+	var deletedNames []string
+	for _, stored := range stores {
+		if stored.name != name && stored.record.FileSystemName != name {
+			continue
+		}
+		conflict := "it has no owner record that would show whose it is"
+		if owner := stored.record.getLastOwner(); owner != (ownerID{}) {
+			if conflict, err = findExistingOwner(ctx, cluster, clusterID, owner); err != nil {
+				return listedStore{}, err
+			}
+		}
+		if conflict != "" {
+			refusal = fmt.Errorf("store %q is kept: %s", filepath.Join(dataDirectory, stored.name), conflict)
+		} else {
+			deleted, deletedNames = append(deleted, stored), append(deletedNames, stored.name)
+		}
+	}
+	switch len(deleted) {
+	case 0:
+		return listedStore{}, refusal
+	case 1:
+		return deleted[0], nil
+	}
+	slices.Sort(deletedNames)
+	return listedStore{}, fmt.Errorf("several deleted file systems were called %q; pass one of their store ids: %s", name, strings.Join(deletedNames, ", "))
+}
+
+// checkUnused fails if a file system that was loaded from a dump may still adopt the store at path.
+func checkUnused(ctx context.Context, cluster *client.Client, stored listedStore, path string) error {
+	infos, err := cluster.Admin().ListFileSystems(ctx)
+	if err != nil {
+		return err
+	}
+	for _, info := range infos {
+		fileSystem, err := cluster.OpenFileSystem(ctx, info.Name)
+		var location Location
+		if err == nil {
+			location, err = FetchLocation(ctx, cluster, fileSystem)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("check whether file system %q needs store %q: %w", info.Name, path, err)
+		}
+		if location.StoreID == stored.name && !location.IsOwner {
+			return fmt.Errorf("store %q is kept: file system %q was loaded from a dump that names it, and has no store of its own yet: %w", path, info.Name, syscall.EBUSY)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,195 @@
+// Package storage opens the objects of one file system in a data directory. It makes sure that the directory is the
+// right one, and that only one file system writes to it. docs/formats.md has the layout.
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/contents/object"
+)
+
+// ContentFilePrefix starts the keys of the content files that mounts of earlier releases have written.
+const ContentFilePrefix = "files/"
+
+var (
+	// ErrRefused means that a data directory has the store of a file system, in a state that needs an adoption.
+	ErrRefused = errors.New("cannot serve")
+	// ErrNotUpgraded explains why a store is read-only.
+	ErrNotUpgraded = errors.New("mounts of an earlier release have written its contents, which are read-only until 'rangefs fs upgrade-contents'")
+)
+
+// Config configures [Open].
+type Config struct {
+	// DataDirectory is on storage that all clients share. Several file systems can share one.
+	DataDirectory string
+	// AdoptionToken overrides the [ErrRefused] that has named it.
+	AdoptionToken string
+	IsReadOnly    bool
+	// Logger may be nil.
+	Logger *slog.Logger
+	// WrapObjects, if set, intercepts every access to the objects.
+	WrapObjects func(object.Store) object.Store
+}
+
+// Store is the [object.Store] of one file system. Its methods may be called concurrently.
+type Store struct {
+	cluster    *client.Client
+	fileSystem *client.FileSystem
+	config     Config
+	identity   ownerID
+	id         storeID
+	directory  *object.Directory
+	objects    object.Store
+	// mountLock is locked in shared mode by each writable store.
+	mountLock *os.File
+	// published is the last claim that the store has read or written.
+	published atomic.Pointer[claim]
+	// failure is the result of the last check by the monitor.
+	failure     atomic.Pointer[error]
+	stopMonitor context.CancelFunc
+	monitor     sync.WaitGroup
+}
+
+// Open opens the store of fileSystem, which must have the credentials of root. It creates the store of a new file system.
+// Unless it is read-only, it makes a loaded file system the owner of a store that no other one uses.
+func Open(ctx context.Context, cluster *client.Client, fileSystem *client.FileSystem, config Config) (*Store, error) {
+	s, err := locateStore(ctx, cluster, fileSystem, config)
+	if err != nil {
+		return nil, err
+	}
+	if s.id.isUpgraded {
+		err = s.claimStore(ctx)
+	} else {
+		s.config.IsReadOnly = true
+		err = s.checkFormerStore(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.releaseResources())
+	}
+	ctx, s.stopMonitor = context.WithCancel(context.WithoutCancel(ctx))
+	s.monitor.Go(func() { s.runMonitor(ctx) })
+	return s, nil
+}
+
+// locateStore finds or creates the store, and does not check its owner.
+func locateStore(ctx context.Context, cluster *client.Client, fileSystem *client.FileSystem, config Config) (s *Store, err error) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.DataDirectory, err = filepath.Abs(config.DataDirectory); err != nil {
+		return nil, err
+	}
+	info, err := cluster.Admin().GetFileSystem(ctx, fileSystem.Name())
+	if err != nil {
+		return nil, err
+	}
+	s = &Store{cluster: cluster, fileSystem: fileSystem, config: config, identity: ownerID{info.ClusterId, fileSystem.ID()}}
+	if s.id, err = fetchStoreID(ctx, fileSystem); errors.Is(err, syscall.ENODATA) {
+		s.id, err = s.registerStore(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if s.directory, err = object.OpenDirectory(s.Directory()); err != nil {
+		return nil, fmt.Errorf("data directory %q does not hold the contents of file system %q; every mount must use the same storage: %w",
+			config.DataDirectory, fileSystem.Name(), err)
+	}
+	if s.objects = s.directory; config.WrapObjects != nil {
+		s.objects = config.WrapObjects(s.directory)
+	}
+	return s, nil
+}
+
+// Close ends the use of the store. Once the last writable one has been closed, a copy of the data directory can replace it.
+func (s *Store) Close(ctx context.Context) (err error) {
+	s.stopMonitor()
+	s.monitor.Wait()
+	if !s.config.IsReadOnly && s.tryMountLock(syscall.LOCK_EX) == nil && s.tryMountLock(syscall.LOCK_UN) == nil {
+		if err = s.VerifyOwner(ctx); err == nil {
+			err = s.renewClaim(ctx, false)
+		}
+	}
+	return errors.Join(err, s.releaseResources())
+}
+
+func (s *Store) releaseResources() error {
+	if s.mountLock != nil {
+		// A child process may have a copy of the descriptor.
+		_ = errors.Join(s.tryMountLock(syscall.LOCK_UN), s.mountLock.Close())
+	}
+	return s.directory.Close()
+}
+
+// Directory returns the store's subdirectory of the data directory.
+func (s *Store) Directory() string { return filepath.Join(s.config.DataDirectory, s.id.name) }
+
+// FileSystem returns the argument of [Open].
+func (s *Store) FileSystem() *client.FileSystem { return s.fileSystem }
+
+// Cluster returns the argument of [Open].
+func (s *Store) Cluster() *client.Client { return s.cluster }
+
+// IsUpgraded is false if the store is read-only because of [ErrNotUpgraded].
+func (s *Store) IsUpgraded() bool { return s.id.isUpgraded }
+
+// Check returns the last result of [Store.VerifyOwner], which the store calls every few seconds.
+func (s *Store) Check() error {
+	if failure := s.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+func (s *Store) checkWritable() error {
+	if s.config.IsReadOnly {
+		return syscall.EROFS
+	}
+	return s.Check()
+}
+
+// PutObject implements [object.Store]. It fails while [Store.Check] does.
+func (s *Store) PutObject(ctx context.Context, key string, parts ...[]byte) error {
+	if err := s.checkWritable(); err != nil {
+		return err
+	}
+	return s.objects.PutObject(ctx, key, parts...)
+}
+
+// DeleteObject implements [object.Store]. It fails while [Store.Check] does.
+func (s *Store) DeleteObject(ctx context.Context, key string) error {
+	if err := s.checkWritable(); err != nil {
+		return err
+	}
+	return s.objects.DeleteObject(ctx, key)
+}
+
+// ReadObject implements [object.Store].
+func (s *Store) ReadObject(ctx context.Context, key string, offset int64, buffer []byte) (int, error) {
+	// The upgrade moves the content files, and can do so while this store is open.
+	if formerKey, isContentFile := strings.CutPrefix(key, ContentFilePrefix); isContentFile && !s.id.isUpgraded {
+		if count, err := s.objects.ReadObject(ctx, formerKey, offset, buffer); !isAbsent(err) {
+			return count, err
+		}
+	}
+	return s.objects.ReadObject(ctx, key, offset, buffer)
+}
+
+// ListObjects implements [object.Store].
+func (s *Store) ListObjects(ctx context.Context, prefix string) iter.Seq2[object.Info, error] {
+	return s.objects.ListObjects(ctx, prefix)
+}
+
+func isAbsent(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
+}

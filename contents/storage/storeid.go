@@ -1,0 +1,181 @@
+package storage
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/contents/object"
+	"github.com/mulberry-render-works/rangefs/internal/platform/disk"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+)
+
+const (
+	// storeIDXattr is the extended attribute of the root that names the store's directory.
+	storeIDXattr = "trusted.rangefs.store"
+	// A mount of an earlier release refuses a store id with one of these suffixes, and prints it.
+	upgradingSuffix = " (repeat 'rangefs fs upgrade-contents')"
+	upgradedSuffix  = " (immutable objects; mounts need a newer release)"
+
+	// Only the user of the mount processes may reach contents without the file system's permission checks.
+	directoryMode = 0o700
+	fileMode      = 0o600
+
+	// versionTimeout bounds a request that waits for cluster version 3.
+	versionTimeout = 15 * time.Second
+)
+
+var storeNamePattern = regexp.MustCompile(`^[A-Z2-7]{26,64}$`)
+
+// IsReservedXattr reports whether name is an extended attribute of the root that belongs to the store.
+func IsReservedXattr(name string) bool {
+	return name == storeIDXattr || name == inode.ClaimXattr || name == inode.ClockXattr || name == restoresXattr
+}
+
+// storeID is the value of storeIDXattr.
+type storeID struct {
+	name                    string
+	isUpgrading, isUpgraded bool
+}
+
+func (id storeID) encode() []byte {
+	switch {
+	case id.isUpgraded:
+		return []byte(id.name + upgradedSuffix)
+	case id.isUpgrading:
+		return []byte(id.name + upgradingSuffix)
+	}
+	return []byte(id.name)
+}
+
+// fetchStoreID fails with ENODATA for a file system without a store.
+func fetchStoreID(ctx context.Context, fileSystem *client.FileSystem) (storeID, error) {
+	encoded, err := fileSystem.GetXattr(ctx, "/", storeIDXattr)
+	if err != nil {
+		return storeID{}, err
+	}
+	value := string(encoded)
+	name, _, _ := strings.Cut(value, " ")
+	if !storeNamePattern.MatchString(name) {
+		return storeID{}, fmt.Errorf("extended attribute %s of the root is %q: expected a store id", storeIDXattr, value)
+	}
+	return storeID{name, strings.Contains(value, upgradingSuffix), strings.Contains(value, upgradedSuffix)}, nil
+}
+
+// registerStore gives a store to a file system that has none, and returns the one that was registered first.
+func (s *Store) registerStore(ctx context.Context) (storeID, error) {
+	// A recovery of the root's partition can lose the id, while files in other partitions keep their contents.
+	stores, err := listStores(ctx, s.config.DataDirectory)
+	if err != nil {
+		return storeID{}, err
+	}
+	for _, stored := range stores {
+		if stored.record.Owner == s.identity && (stored.record.sequence == 0 || stored.isClaimed) {
+			return s.publishStoreID(ctx, storeID{name: stored.name, isUpgraded: stored.record.sequence > 0})
+		}
+	}
+	if err := checkClusterVersion(ctx, s.fileSystem); err != nil {
+		return storeID{}, err
+	}
+	created := storeID{name: rand.Text(), isUpgraded: true}
+	path := filepath.Join(s.config.DataDirectory, created.name)
+	if err := s.createStore(ctx, path); err != nil {
+		return storeID{}, errors.Join(err, os.RemoveAll(path))
+	}
+	registered, err := s.publishStoreID(ctx, created)
+	if err == nil && registered.name != created.name {
+		err = os.RemoveAll(path)
+	}
+	return registered, err
+}
+
+func (s *Store) publishStoreID(ctx context.Context, id storeID) (storeID, error) {
+	err := s.fileSystem.SetXattr(ctx, "/", storeIDXattr, id.encode(), client.XattrCreate)
+	if errors.Is(err, syscall.EEXIST) {
+		return fetchStoreID(ctx, s.fileSystem)
+	}
+	return id, err
+}
+
+func (s *Store) createStore(ctx context.Context, path string) error {
+	if err := os.MkdirAll(path, directoryMode); err != nil {
+		return err
+	}
+	directory, err := object.OpenDirectory(path)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	if err := errors.Join(disk.System{}.SyncDirectory(s.config.DataDirectory), directory.PutObject(ctx, mountLockName)); err != nil {
+		return err
+	}
+	record := ownerRecord{Owner: s.identity, FileSystemName: s.fileSystem.Name(), sequence: 1}
+	if record.Fingerprint, err = readFingerprint(path); err != nil {
+		return err
+	}
+	return putOwnerRecord(ctx, directory, record)
+}
+
+// checkClusterVersion sends a mutation that changes nothing, and that the servers accept from cluster version 3 on.
+func checkClusterVersion(ctx context.Context, fileSystem *client.FileSystem) error {
+	ctx, cancel := context.WithTimeout(ctx, versionTimeout)
+	defer cancel()
+	if err := fileSystem.ControlContents(ctx, client.RootInode, client.ContentsControl{}); err != nil {
+		return fmt.Errorf("contents need an available cluster of version 3, which it has once every daemon is upgraded; see 'rangefs status': %w", err)
+	}
+	return nil
+}
+
+// listedStore is a store in a data directory.
+type listedStore struct {
+	name   string
+	record ownerRecord
+	// isClaimed is false for a store that its creator may not have registered.
+	isClaimed bool
+}
+
+// listStores omits the stores that this user cannot read.
+func listStores(ctx context.Context, dataDirectory string) (stores []listedStore, _ error) {
+	entries, err := os.ReadDir(dataDirectory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if !storeNamePattern.MatchString(entry.Name()) {
+			continue
+		}
+		stored, err := describeStore(ctx, filepath.Join(dataDirectory, entry.Name()))
+		if err == nil {
+			stores = append(stores, stored)
+		} else if !errors.Is(err, fs.ErrPermission) && !isAbsent(err) {
+			return nil, err
+		}
+	}
+	return stores, nil
+}
+
+func describeStore(ctx context.Context, path string) (stored listedStore, _ error) {
+	directory, err := object.OpenDirectory(path)
+	if err != nil {
+		return stored, err
+	}
+	defer directory.Close()
+	stored.name = filepath.Base(path)
+	if stored.record, err = readOwnerRecord(ctx, directory); err != nil {
+		return stored, err
+	}
+	for _, err := range directory.ListObjects(ctx, markerPrefix) {
+		stored.isClaimed = true
+		return stored, err
+	}
+	return stored, nil
+}

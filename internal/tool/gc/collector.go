@@ -1,0 +1,335 @@
+// Package gc deletes the objects that no file references. See journal/garbage-collection.md.
+//
+// A partition queues each object that loses its last reference. A collector moves the queue to lists on the storage, and after
+// the retention it checks the references again and deletes. Every step can be repeated, and any number of collectors can run.
+package gc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/contents/object"
+	"github.com/mulberry-render-works/rangefs/contents/storage"
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+)
+
+const (
+	// DefaultRetention applies to a file system without the setting.
+	DefaultRetention = 24 * time.Hour
+
+	requestTimeout       = 30 * time.Second
+	partitionParallelism = 4
+	deletionParallelism  = 32
+	// expiryTimeout is the time without progress after which the remaining removed inodes count as newly removed.
+	expiryTimeout = 3 * time.Second
+)
+
+// GetRetention returns the time for which an unreferenced object is kept.
+func GetRetention(settings *pb.FileSystemSettings) time.Duration {
+	if settings == nil || settings.ContentsRetentionSeconds == nil {
+		return DefaultRetention
+	}
+	return time.Duration(*settings.ContentsRetentionSeconds) * time.Second
+}
+
+// Options configure Collect.
+type Options struct {
+	// Retention, if set, replaces that of the file system.
+	Retention *time.Duration
+	// ExpiresRemovedFiles ends the time for which deleted files stay readable.
+	ExpiresRemovedFiles bool
+	// Sweeps also finds the objects that no queue has named, such as those of a writer that has crashed.
+	Sweeps bool
+	// DeletesLostContents lets a sweep take the objects that a recovery or a load has left without a file.
+	DeletesLostContents bool
+}
+
+// Summary is the result of Collect.
+type Summary struct {
+	DeletedObjectCount uint64 `json:"deleted_object_count"`
+	// WaitingObjectCount counts the unreferenced objects whose retention has not ended, or that a hold keeps.
+	WaitingObjectCount uint64 `json:"waiting_object_count"`
+	// Holds have prevented deletions.
+	Holds []string `json:"holds"`
+	// HasUncheckedRecovery has prevented all deletions.
+	HasUncheckedRecovery bool `json:"has_unchecked_recovery"`
+}
+
+// pass is one visit of some partitions.
+type pass struct {
+	store      *storage.Store
+	fileSystem *client.FileSystem
+	retention  time.Duration
+	// getStorageTime returns a time that the storage's clock has had during the pass.
+	getStorageTime func() (time.Time, error)
+
+	mutex   sync.Mutex
+	summary Summary
+}
+
+func callWithTimeout[Result any](ctx context.Context, call func(context.Context) (Result, error)) (Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return call(ctx)
+}
+
+func startPass(ctx context.Context, store *storage.Store) (*pass, error) {
+	p := &pass{store: store, fileSystem: store.FileSystem(), summary: Summary{Holds: []string{}}}
+	if !store.IsUpgraded() {
+		return nil, fmt.Errorf("file system %q: %w", p.fileSystem.Name(), storage.ErrNotUpgraded)
+	}
+	info, err := callWithTimeout(ctx, func(ctx context.Context) (*pb.FileSystemInfo, error) {
+		return store.Cluster().Admin().GetFileSystem(ctx, p.fileSystem.Name())
+	})
+	if err != nil {
+		return nil, err
+	}
+	if info.Id != p.fileSystem.ID() {
+		return nil, fmt.Errorf("file system %q was deleted: %w", info.Name, syscall.ESTALE)
+	}
+	p.retention, p.summary.HasUncheckedRecovery = GetRetention(info.Settings), info.HasUncheckedRecovery
+	p.getStorageTime = sync.OnceValues(func() (time.Time, error) { return readStorageTime(ctx, store) })
+	return p, nil
+}
+
+// Collect makes one pass over all partitions. It continues after the failure of one, and returns the first error.
+func Collect(ctx context.Context, store *storage.Store, options Options) (Summary, error) {
+	p, err := startPass(ctx, store)
+	if err != nil {
+		return Summary{}, err
+	}
+	if options.Retention != nil {
+		p.retention = *options.Retention
+	}
+	partitions, err := callWithTimeout(ctx, p.fileSystem.ListPartitions)
+	if err != nil {
+		return Summary{}, err
+	}
+	var expiryError error
+	if options.ExpiresRemovedFiles {
+		expiryError = visitPartitions(ctx, partitions, deletionParallelism, p.expireRemovedFiles)
+	}
+	if options.Sweeps {
+		if err := p.sweep(ctx, partitions, options.DeletesLostContents); err != nil {
+			return p.summary, err
+		}
+	}
+	err = visitPartitions(ctx, partitions, partitionParallelism, func(ctx context.Context, start uint64) error { return p.collectPartition(ctx, start, true) })
+	return p.summary, cmp.Or(err, expiryError)
+}
+
+// visitPartitions calls visit with the first inode number of each partition, and returns the first error.
+func visitPartitions(ctx context.Context, partitions []client.Partition, parallelism int, visit func(context.Context, uint64) error) error {
+	var group errgroup.Group
+	group.SetLimit(parallelism)
+	for _, partition := range partitions {
+		group.Go(func() error {
+			if err := visit(ctx, partition.Start); err != nil {
+				return fmt.Errorf("partition %d: %w", partition.ID, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (p *pass) listGarbage(ctx context.Context, start uint64, after *client.ObjectReference, limit int) (client.GarbageReport, error) {
+	return callWithTimeout(ctx, func(ctx context.Context) (client.GarbageReport, error) {
+		return p.fileSystem.ListGarbage(ctx, start, after, limit)
+	})
+}
+
+func (p *pass) controlContents(ctx context.Context, start uint64, control client.ContentsControl) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return p.fileSystem.ControlContents(ctx, start, control)
+}
+
+func (p *pass) verifyOwner(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return p.store.VerifyOwner(ctx)
+}
+
+// expireRemovedFiles returns once the objects of the files that are deleted by now are in the queue.
+func (p *pass) expireRemovedFiles(ctx context.Context, start uint64) error {
+	report, err := p.listGarbage(ctx, start, nil, 1)
+	if err != nil || report.RemovedInodeCount == 0 || len(report.Holds) > 0 {
+		return err
+	}
+	if err := p.controlContents(ctx, start, client.ContentsControl{ExpireRemovedInodes: true}); err != nil {
+		return err
+	}
+	for lowestCount, progressTime := report.RemovedInodeCount, time.Now(); lowestCount > 0 && time.Since(progressTime) < expiryTimeout; {
+		if err := clock.Sleep(ctx, expiryTimeout/100); err != nil {
+			return err
+		}
+		if report, err = p.listGarbage(ctx, start, nil, 1); err != nil {
+			return err
+		}
+		if report.RemovedInodeCount < lowestCount {
+			lowestCount, progressTime = report.RemovedInodeCount, time.Now()
+		}
+	}
+	return nil
+}
+
+// collectPartition empties the queues of a partition and, if readsLists, deletes the objects whose retention has ended.
+func (p *pass) collectPartition(ctx context.Context, start uint64, readsLists bool) error {
+	state, err := p.listGarbage(ctx, start, nil, 1)
+	if err != nil {
+		return err
+	}
+	p.updateSummary(func(summary *Summary) {
+		summary.Holds = slices.Compact(slices.Sorted(slices.Values(append(summary.Holds, state.Holds...))))
+	})
+	// If full storage prevents a new list, the earlier ones must still free space.
+	err = errors.Join(p.drainQueue(ctx, start, state.QueuedObjectCount), p.drainDeletedInodes(ctx, start))
+	if readsLists {
+		err = errors.Join(err, p.collectLists(ctx, start))
+	}
+	return err
+}
+
+func (p *pass) updateSummary(update func(*Summary)) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	update(&p.summary)
+}
+
+func (p *pass) mayDelete(state client.GarbageReport) bool {
+	return len(state.Holds) == 0 && !p.summary.HasUncheckedRecovery
+}
+
+// drainQueue takes about count objects from the queue, so that a busy partition does not keep the collector from the others.
+func (p *pass) drainQueue(ctx context.Context, start, count uint64) error {
+	for takenCount := uint64(0); takenCount < count; {
+		batch, err := p.listGarbage(ctx, start, nil, 0)
+		for err == nil && batch.HasMore && len(batch.Objects) <= maxListLength-inode.MaxObjectsPerRequest {
+			var page client.GarbageReport
+			page, err = p.listGarbage(ctx, start, &batch.Objects[len(batch.Objects)-1], 0)
+			batch.Objects, batch.HasMore, batch.LeaderTime = append(batch.Objects, page.Objects...), page.HasMore, page.LeaderTime
+		}
+		if err != nil || len(batch.Objects) == 0 {
+			return err
+		}
+		if err := p.retireObjects(ctx, start, batch); err != nil {
+			return err
+		}
+		for acknowledged := range slices.Chunk(batch.Objects, inode.MaxObjectsPerRequest) {
+			if err := p.controlContents(ctx, start, client.ContentsControl{Acknowledged: acknowledged}); err != nil {
+				return err
+			}
+		}
+		takenCount += uint64(len(batch.Objects))
+	}
+	return nil
+}
+
+// drainDeletedInodes takes the imported files, and the content files that were deleted before the upgrade, from the queue
+// of deleted inodes. It leaves the entries of other data layers.
+func (p *pass) drainDeletedInodes(ctx context.Context, start uint64) error {
+	var objects []client.ObjectReference
+	for next, hasMore := start, true; hasMore; {
+		page, err := callWithTimeout(ctx, func(ctx context.Context) (page []client.DeletedInode, err error) {
+			page, hasMore, err = p.fileSystem.ListDeletedPage(ctx, next)
+			return page, err
+		})
+		if err != nil {
+			return err
+		}
+		for _, deleted := range page {
+			if next = deleted.Inode + 1; storage.IsOwnLayout(deleted.Layout) {
+				objects = append(objects, client.ObjectReference{Inode: deleted.Inode})
+			}
+		}
+		if len(objects) > 0 && (!hasMore || len(objects) >= inode.MaxObjectsPerRequest) {
+			if err := p.retireDeletedInodes(ctx, start, objects); err != nil {
+				return err
+			}
+			objects = nil
+		}
+	}
+	return nil
+}
+
+func (p *pass) retireDeletedInodes(ctx context.Context, start uint64, objects []client.ObjectReference) error {
+	batch, err := p.listGarbage(ctx, start, nil, 1)
+	if err == nil && !batch.IsUpgraded { // The partition is newer than the upgrade, or a recovery has undone that.
+		err = p.controlContents(ctx, start, client.ContentsControl{Upgrade: true})
+	}
+	if batch.Objects = objects; err == nil {
+		err = p.retireObjects(ctx, start, batch)
+	}
+	if err != nil {
+		return err
+	}
+	return visitObjects(objects, func(reference client.ObjectReference) error {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		return p.fileSystem.AcknowledgeDeleted(ctx, reference.Inode)
+	})
+}
+
+// retireObjects starts the retention of the objects of batch. Without a retention it needs no space on the storage.
+func (p *pass) retireObjects(ctx context.Context, start uint64, batch client.GarbageReport) error {
+	if p.retention == 0 && p.mayDelete(batch) {
+		if isDone, err := p.deleteUnreferenced(ctx, start, batch.HistoryID, batch.Objects); isDone || err != nil {
+			return err
+		}
+	}
+	for objects := range slices.Chunk(batch.Objects, maxListLength) {
+		if err := p.store.PutObject(ctx, newListName(start, batch).formatKey(), encodeList(objects)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deleteUnreferenced deletes those of objects that are still unreferenced. It returns false if a hold or a recovery prevents that.
+func (p *pass) deleteUnreferenced(ctx context.Context, start, historyID uint64, objects []client.ObjectReference) (isDone bool, _ error) {
+	checked, err := p.checkReferences(ctx, start, objects)
+	if errors.Is(err, syscall.EBUSY) || errors.Is(err, syscall.EUCLEAN) || err == nil && checked.HistoryID != historyID {
+		return false, nil
+	}
+	if err == nil {
+		err = p.verifyOwner(ctx)
+	}
+	if err == nil {
+		err = visitObjects(checked.Objects, func(reference client.ObjectReference) error {
+			return p.store.DeleteObject(ctx, object.FormatKey(reference.Inode, reference.ObjectID))
+		})
+	}
+	if err != nil {
+		return false, err
+	}
+	p.updateSummary(func(summary *Summary) { summary.DeletedObjectCount += uint64(len(checked.Objects)) })
+	return true, nil
+}
+
+func (p *pass) checkReferences(ctx context.Context, start uint64, objects []client.ObjectReference) (client.GarbageReport, error) {
+	return callWithTimeout(ctx, func(ctx context.Context) (client.GarbageReport, error) {
+		return p.fileSystem.CheckReferences(ctx, start, objects)
+	})
+}
+
+// visitObjects calls visit concurrently. It continues after a failure, so that one object cannot keep the others.
+func visitObjects(objects []client.ObjectReference, visit func(client.ObjectReference) error) error {
+	var group errgroup.Group
+	group.SetLimit(deletionParallelism)
+	for _, reference := range objects {
+		group.Go(func() error { return visit(reference) })
+	}
+	return group.Wait()
+}

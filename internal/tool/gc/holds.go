@@ -1,0 +1,60 @@
+package gc
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/mulberry-render-works/rangefs/client"
+)
+
+// The root's partition gets a hold first and releases it last, so it lists every hold that any partition has.
+
+// ListHolds returns the holds of fileSystem, which must have the credentials of root.
+func ListHolds(ctx context.Context, fileSystem *client.FileSystem) ([]string, error) {
+	state, err := fileSystem.ListGarbage(ctx, client.RootInode, nil, 1)
+	return state.Holds, err
+}
+
+// AddHold stops all deletions in the partitions of fileSystem, and returns those.
+func AddHold(ctx context.Context, fileSystem *client.FileSystem, name string) ([]client.Partition, error) {
+	addHold := func(ctx context.Context, start uint64) error {
+		return fileSystem.ControlContents(ctx, start, client.ContentsControl{AddHold: name})
+	}
+	partitions, err := fileSystem.ListPartitions(ctx)
+	if err == nil {
+		err = addHold(ctx, client.RootInode)
+	}
+	if err == nil {
+		err = visitPartitions(ctx, partitions[1:], deletionParallelism, addHold)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("add hold %q: %w", name, err)
+	}
+	return partitions, nil
+}
+
+// ReleaseHold fails if no partition has the hold.
+func ReleaseHold(ctx context.Context, fileSystem *client.FileSystem, name string) error {
+	var isFound atomic.Bool
+	releaseHold := func(ctx context.Context, start uint64) error {
+		state, err := fileSystem.ListGarbage(ctx, start, nil, 1)
+		if err != nil || !slices.Contains(state.Holds, name) {
+			return err
+		}
+		isFound.Store(true)
+		return fileSystem.ControlContents(ctx, start, client.ContentsControl{ReleaseHold: name})
+	}
+	partitions, err := fileSystem.ListPartitions(ctx)
+	if err == nil {
+		err = visitPartitions(ctx, partitions[1:], deletionParallelism, releaseHold)
+	}
+	if err == nil {
+		err = releaseHold(ctx, client.RootInode)
+	}
+	if err == nil && !isFound.Load() {
+		return fmt.Errorf("file system %q has no hold %q; 'rangefs status' lists the holds", fileSystem.Name(), name)
+	}
+	return err
+}

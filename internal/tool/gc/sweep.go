@@ -1,0 +1,205 @@
+package gc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"sort"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/contents/object"
+	"github.com/mulberry-render-works/rangefs/contents/storage"
+)
+
+const (
+	// maxSweptObjects bounds the listed objects, and the unreferenced ones, that a sweep has in memory.
+	maxSweptObjects = 1 << 20
+	// lockPrefix holds the mounts' lock files, whose names start with the inode number.
+	lockPrefix = "locks/"
+)
+
+// ErrLostContents refuses a sweep after a recovery, a load or an adoption.
+var ErrLostContents = errors.New("a recovery or a load has undone changes, whose contents may exist only on the storage; " +
+	"to delete those too, add --delete-lost-contents")
+
+// sweeper finds the unreferenced objects of a store. It only starts their retention, since a dump may need them.
+type sweeper struct {
+	*pass
+	// historyIDs has the history of each partition, by its start, from before the listing. A later partition has none.
+	historyIDs map[uint64]uint64
+	// listed have not been checked. candidates were unreferenced once, but a writer may still commit them.
+	listed, candidates []client.ObjectReference
+}
+
+func (p *pass) sweep(ctx context.Context, partitions []client.Partition, deletesLostContents bool) error {
+	s := &sweeper{pass: p, historyIDs: map[uint64]uint64{}}
+	if p.summary.HasUncheckedRecovery {
+		return fmt.Errorf("file system %q has an unchecked recovery; run 'rangefs fsck %[1]s --link-orphans' first", p.fileSystem.Name())
+	}
+	if err := s.readHistories(ctx, partitions, deletesLostContents); err != nil {
+		return err
+	}
+	prefixes := []string{object.Prefix}
+	if deletesLostContents { // Before the upgrade, nothing recorded that a content file had lost its inode.
+		prefixes = append(prefixes, storage.ContentFilePrefix)
+	}
+	for _, prefix := range prefixes {
+		if err := s.listObjects(ctx, prefix); err != nil {
+			return err
+		}
+	}
+	if err := s.checkListed(ctx); err != nil {
+		return err
+	}
+	if err := s.retireCandidates(ctx); err != nil {
+		return err
+	}
+	if err := s.deleteLockFiles(ctx); err != nil || !deletesLostContents {
+		return err
+	}
+	return visitPartitions(ctx, partitions, partitionParallelism, func(ctx context.Context, start uint64) error {
+		if s.historyIDs[start] == 0 {
+			return nil
+		}
+		return p.controlContents(ctx, start, client.ContentsControl{SweptHistoryID: s.historyIDs[start]})
+	})
+}
+
+func (s *sweeper) readHistories(ctx context.Context, partitions []client.Partition, deletesLostContents bool) error {
+	var mutex sync.Mutex
+	return visitPartitions(ctx, partitions, partitionParallelism, func(ctx context.Context, start uint64) error {
+		state, err := s.listGarbage(ctx, start, nil, 1)
+		switch {
+		case err != nil:
+			return err
+		case len(state.Holds) > 0:
+			return fmt.Errorf("hold %q stops all deletions until 'rangefs gc %s --release NAME'", state.Holds[0], s.fileSystem.Name())
+		case state.MayHaveLostContents && !deletesLostContents:
+			return ErrLostContents
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		s.historyIDs[start] = state.HistoryID
+		return nil
+	})
+}
+
+// parseInodeNumber returns the hexadecimal number that starts the last component of key.
+func parseInodeNumber(key string) (number uint64, isValid bool) {
+	text, _, _ := strings.Cut(path.Base(key), "-")
+	number, err := strconv.ParseUint(text, 16, 64)
+	return number, err == nil && number >= client.RootInode
+}
+
+func (s *sweeper) listObjects(ctx context.Context, prefix string) error {
+	for info, err := range s.store.ListObjects(ctx, prefix) {
+		if err != nil {
+			return err
+		}
+		_, id, _ := object.ParseKey(info.Key)
+		if number, isValid := parseInodeNumber(info.Key); isValid && object.FormatKey(number, id) == info.Key {
+			s.listed = append(s.listed, client.ObjectReference{Inode: number, ObjectID: id})
+		}
+		if len(s.listed) == maxSweptObjects {
+			err = s.checkListed(ctx)
+		}
+		if err == nil && len(s.candidates) >= maxSweptObjects {
+			err = s.retireCandidates(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// visitByPartition calls visit concurrently, with those of objects that belong to each partition. The route is newer than the
+// objects, so it has the partition that allocated each inode.
+func (s *sweeper) visitByPartition(ctx context.Context, objects []client.ObjectReference, visit func(context.Context, uint64, []client.ObjectReference) error) error {
+	partitions, err := callWithTimeout(ctx, s.fileSystem.ListPartitions)
+	if err != nil {
+		return err
+	}
+	sort.Slice(objects, func(a, b int) bool { return objects[a].Inode < objects[b].Inode })
+	objectsByStart := map[uint64][]client.ObjectReference{}
+	for _, partition := range slices.Backward(partitions) {
+		index := sort.Search(len(objects), func(index int) bool { return objects[index].Inode >= partition.Start })
+		objects, objectsByStart[partition.Start] = objects[:index], objects[index:]
+	}
+	return visitPartitions(ctx, partitions, partitionParallelism, func(ctx context.Context, start uint64) error {
+		if len(objectsByStart[start]) == 0 {
+			return nil
+		}
+		return visit(ctx, start, objectsByStart[start])
+	})
+}
+
+// checkListed drops the referenced objects, so that writers lose their uploads once per sweep, and only where there is garbage.
+func (s *sweeper) checkListed(ctx context.Context) error {
+	var mutex sync.Mutex
+	defer func() { s.listed = s.listed[:0] }()
+	return s.visitByPartition(ctx, s.listed, func(ctx context.Context, start uint64, objects []client.ObjectReference) error {
+		for batch := range slices.Chunk(objects, maxListLength) {
+			checked, err := s.checkReferences(ctx, start, batch)
+			if err != nil {
+				return err
+			}
+			mutex.Lock()
+			s.candidates = append(s.candidates, checked.Objects...)
+			mutex.Unlock()
+		}
+		return nil
+	})
+}
+
+// retireCandidates first makes the candidates impossible to commit, so that one that is unreferenced afterwards stays so.
+func (s *sweeper) retireCandidates(ctx context.Context) error {
+	defer func() { s.candidates = s.candidates[:0] }()
+	// A file system that has adopted the store has created its objects after its owner record, and so none of these.
+	if err := s.verifyOwner(ctx); err != nil {
+		return err
+	}
+	return s.visitByPartition(ctx, s.candidates, func(ctx context.Context, start uint64, objects []client.ObjectReference) error {
+		if err := s.controlContents(ctx, start, client.ContentsControl{ReplaceUploadEpoch: true}); err != nil {
+			return err
+		}
+		for batch := range slices.Chunk(objects, maxListLength) {
+			checked, err := s.checkReferences(ctx, start, batch)
+			if err == nil && checked.HistoryID != s.historyIDs[start] {
+				err = errors.New("the partition was recovered during the sweep")
+			}
+			if err == nil && len(checked.Objects) > 0 {
+				err = s.retireObjects(ctx, start, checked)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// deleteLockFiles deletes the lock files of the inodes that no mount can have open.
+func (s *sweeper) deleteLockFiles(ctx context.Context) error {
+	readable := s.fileSystem.WithRemovedInodes()
+	for info, err := range s.store.ListObjects(ctx, lockPrefix) {
+		if number, isValid := parseInodeNumber(info.Key); err == nil && isValid {
+			_, err = callWithTimeout(ctx, func(ctx context.Context) (client.FileInfo, error) { return readable.LstatAt(ctx, number, "") })
+			if errors.Is(err, syscall.ESTALE) {
+				if err = s.verifyOwner(ctx); err == nil { // A deleted file system gives the same error.
+					err = s.store.DeleteObject(ctx, info.Key)
+				}
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
