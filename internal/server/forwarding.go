@@ -37,6 +37,10 @@ func (s *server) newForwardingHandler(method pb.Method) func(*rpc.ServerConn, ui
 			e.fail(multiraft.ErrNotLeader)
 		case s.forwardedCount.Load() >= limit || len(payload) > largeRequestSize && !e.admitLargeRequest(len(payload)):
 			e.refuseOverloaded()
+		case method == pb.Method_METHOD_READ:
+			// A leader of an earlier release would grant leases whose revocation does not reach the caller.
+			e.request.RenewLease, e.read.RequestGrants = false, false
+			e.forwardRequest(status.Leader, method, &e.request)
 		default:
 			e.forwardRequest(status.Leader, method, rpc.Bytes(payload))
 		}
