@@ -21,9 +21,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// LeaseKey names leasable data: the dentry of a directory, or, with an empty name, the permission
-// bits of the directory `parent`, on which every grant below it depends. The name "/" stands for
-// the name filter of `parent`.
+// LeaseKey names the dentry of a directory or, with an empty name, the inode `parent`. In commands of cluster
+// versions 1 and 2, the name "/" stands for the name filter of `parent`.
 type LeaseKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Parent        uint64                 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
@@ -76,298 +75,6 @@ func (x *LeaseKey) GetName() []byte {
 	return nil
 }
 
-// LeaseGrant lets a client cache the dentry of a directory and the permission bits of its parent.
-type LeaseGrant struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The index of the component in Read.path.
-	ComponentIndex uint32 `protobuf:"varint,1,opt,name=component_index,json=componentIndex,proto3" json:"component_index,omitempty"`
-	Parent         uint64 `protobuf:"varint,2,opt,name=parent,proto3" json:"parent,omitempty"`
-	Inode          uint64 `protobuf:"varint,3,opt,name=inode,proto3" json:"inode,omitempty"`
-	ParentMode     uint32 `protobuf:"varint,4,opt,name=parent_mode,json=parentMode,proto3" json:"parent_mode,omitempty"`
-	ParentUid      uint32 `protobuf:"varint,5,opt,name=parent_uid,json=parentUid,proto3" json:"parent_uid,omitempty"`
-	ParentGid      uint32 `protobuf:"varint,6,opt,name=parent_gid,json=parentGid,proto3" json:"parent_gid,omitempty"`
-	// If set, the component is absent, inode is zero, and the grant covers this filter of the parent's names
-	// in place of a dentry. It is encoded by package inode.
-	NameFilter    []byte `protobuf:"bytes,7,opt,name=name_filter,json=nameFilter,proto3" json:"name_filter,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LeaseGrant) Reset() {
-	*x = LeaseGrant{}
-	mi := &file_lease_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LeaseGrant) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LeaseGrant) ProtoMessage() {}
-
-func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_lease_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LeaseGrant.ProtoReflect.Descriptor instead.
-func (*LeaseGrant) Descriptor() ([]byte, []int) {
-	return file_lease_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *LeaseGrant) GetComponentIndex() uint32 {
-	if x != nil {
-		return x.ComponentIndex
-	}
-	return 0
-}
-
-func (x *LeaseGrant) GetParent() uint64 {
-	if x != nil {
-		return x.Parent
-	}
-	return 0
-}
-
-func (x *LeaseGrant) GetInode() uint64 {
-	if x != nil {
-		return x.Inode
-	}
-	return 0
-}
-
-func (x *LeaseGrant) GetParentMode() uint32 {
-	if x != nil {
-		return x.ParentMode
-	}
-	return 0
-}
-
-func (x *LeaseGrant) GetParentUid() uint32 {
-	if x != nil {
-		return x.ParentUid
-	}
-	return 0
-}
-
-func (x *LeaseGrant) GetParentGid() uint32 {
-	if x != nil {
-		return x.ParentGid
-	}
-	return 0
-}
-
-func (x *LeaseGrant) GetNameFilter() []byte {
-	if x != nil {
-		return x.NameFilter
-	}
-	return nil
-}
-
-// LeaseStatus accompanies every grant and renewal.
-type LeaseStatus struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Identifies the server's record of this connection's grants. No grant survives a change.
-	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The last revocation issued before the grant or renewal.
-	RevocationSequence uint64 `protobuf:"varint,2,opt,name=revocation_sequence,json=revocationSequence,proto3" json:"revocation_sequence,omitempty"`
-	// If not zero, every unrevoked grant of the epoch is valid for this long from the client's send time.
-	// If zero, the timer is unchanged and covers the new grants too.
-	RenewedNanoseconds int64 `protobuf:"varint,3,opt,name=renewed_nanoseconds,json=renewedNanoseconds,proto3" json:"renewed_nanoseconds,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
-}
-
-func (x *LeaseStatus) Reset() {
-	*x = LeaseStatus{}
-	mi := &file_lease_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LeaseStatus) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LeaseStatus) ProtoMessage() {}
-
-func (x *LeaseStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_lease_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LeaseStatus.ProtoReflect.Descriptor instead.
-func (*LeaseStatus) Descriptor() ([]byte, []int) {
-	return file_lease_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *LeaseStatus) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *LeaseStatus) GetRevocationSequence() uint64 {
-	if x != nil {
-		return x.RevocationSequence
-	}
-	return 0
-}
-
-func (x *LeaseStatus) GetRenewedNanoseconds() int64 {
-	if x != nil {
-		return x.RenewedNanoseconds
-	}
-	return 0
-}
-
-// LeaseRevocation is pushed to a client, which drops the entries and then acknowledges.
-type LeaseRevocation struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Epoch        uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Sequence     uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	FileSystemId uint64                 `protobuf:"varint,3,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`
-	PartitionId  uint64                 `protobuf:"varint,4,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
-	// Empty revokes every grant of the partition.
-	Keys          []*LeaseKey `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LeaseRevocation) Reset() {
-	*x = LeaseRevocation{}
-	mi := &file_lease_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LeaseRevocation) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LeaseRevocation) ProtoMessage() {}
-
-func (x *LeaseRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_lease_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LeaseRevocation.ProtoReflect.Descriptor instead.
-func (*LeaseRevocation) Descriptor() ([]byte, []int) {
-	return file_lease_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *LeaseRevocation) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *LeaseRevocation) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-func (x *LeaseRevocation) GetFileSystemId() uint64 {
-	if x != nil {
-		return x.FileSystemId
-	}
-	return 0
-}
-
-func (x *LeaseRevocation) GetPartitionId() uint64 {
-	if x != nil {
-		return x.PartitionId
-	}
-	return 0
-}
-
-func (x *LeaseRevocation) GetKeys() []*LeaseKey {
-	if x != nil {
-		return x.Keys
-	}
-	return nil
-}
-
-// LeaseAcknowledgement confirms every revocation of the epoch up to sequence.
-type LeaseAcknowledgement struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LeaseAcknowledgement) Reset() {
-	*x = LeaseAcknowledgement{}
-	mi := &file_lease_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LeaseAcknowledgement) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LeaseAcknowledgement) ProtoMessage() {}
-
-func (x *LeaseAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_lease_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LeaseAcknowledgement.ProtoReflect.Descriptor instead.
-func (*LeaseAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_lease_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *LeaseAcknowledgement) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *LeaseAcknowledgement) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
 var File_lease_proto protoreflect.FileDescriptor
 
 const file_lease_proto_rawDesc = "" +
@@ -375,33 +82,7 @@ const file_lease_proto_rawDesc = "" +
 	"\vlease.proto\x12\arangefs\"6\n" +
 	"\bLeaseKey\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"\xe3\x01\n" +
-	"\n" +
-	"LeaseGrant\x12'\n" +
-	"\x0fcomponent_index\x18\x01 \x01(\rR\x0ecomponentIndex\x12\x16\n" +
-	"\x06parent\x18\x02 \x01(\x04R\x06parent\x12\x14\n" +
-	"\x05inode\x18\x03 \x01(\x04R\x05inode\x12\x1f\n" +
-	"\vparent_mode\x18\x04 \x01(\rR\n" +
-	"parentMode\x12\x1d\n" +
-	"\n" +
-	"parent_uid\x18\x05 \x01(\rR\tparentUid\x12\x1d\n" +
-	"\n" +
-	"parent_gid\x18\x06 \x01(\rR\tparentGid\x12\x1f\n" +
-	"\vname_filter\x18\a \x01(\fR\n" +
-	"nameFilter\"\x85\x01\n" +
-	"\vLeaseStatus\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
-	"\x13revocation_sequence\x18\x02 \x01(\x04R\x12revocationSequence\x12/\n" +
-	"\x13renewed_nanoseconds\x18\x03 \x01(\x03R\x12renewedNanoseconds\"\xb3\x01\n" +
-	"\x0fLeaseRevocation\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12$\n" +
-	"\x0efile_system_id\x18\x03 \x01(\x04R\ffileSystemId\x12!\n" +
-	"\fpartition_id\x18\x04 \x01(\x04R\vpartitionId\x12%\n" +
-	"\x04keys\x18\x05 \x03(\v2\x11.rangefs.LeaseKeyR\x04keys\"H\n" +
-	"\x14LeaseAcknowledgement\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequenceB?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
+	"\x04name\x18\x02 \x01(\fR\x04nameB?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
 
 var (
 	file_lease_proto_rawDescOnce sync.Once
@@ -415,21 +96,16 @@ func file_lease_proto_rawDescGZIP() []byte {
 	return file_lease_proto_rawDescData
 }
 
-var file_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_lease_proto_goTypes = []any{
-	(*LeaseKey)(nil),             // 0: rangefs.LeaseKey
-	(*LeaseGrant)(nil),           // 1: rangefs.LeaseGrant
-	(*LeaseStatus)(nil),          // 2: rangefs.LeaseStatus
-	(*LeaseRevocation)(nil),      // 3: rangefs.LeaseRevocation
-	(*LeaseAcknowledgement)(nil), // 4: rangefs.LeaseAcknowledgement
+	(*LeaseKey)(nil), // 0: rangefs.LeaseKey
 }
 var file_lease_proto_depIdxs = []int32{
-	0, // 0: rangefs.LeaseRevocation.keys:type_name -> rangefs.LeaseKey
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	0, // [0:0] is the sub-list for method output_type
+	0, // [0:0] is the sub-list for method input_type
+	0, // [0:0] is the sub-list for extension type_name
+	0, // [0:0] is the sub-list for extension extendee
+	0, // [0:0] is the sub-list for field type_name
 }
 
 func init() { file_lease_proto_init() }
@@ -443,7 +119,7 @@ func file_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lease_proto_rawDesc), len(file_lease_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   1,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,19 +30,13 @@ const (
 	Method_METHOD_READ        Method = 1
 	Method_METHOD_MUTATE      Method = 2
 	Method_METHOD_TRANSACTION Method = 3
-	// Request with only a lease renewal, and Response.
-	Method_METHOD_RENEW_LEASE Method = 4
-	// LeaseAcknowledgement and Empty.
-	Method_METHOD_ACKNOWLEDGE_REVOCATION Method = 5
-	// Empty and Empty. The client has dropped every grant of this connection.
-	Method_METHOD_RELEASE_LEASE Method = 6
 	// Request and Response.
 	Method_METHOD_FREEZE Method = 7
 	// CutRequest and CutResponse.
 	Method_METHOD_INSPECT_CUT Method = 8
 	// Request and Response.
 	Method_METHOD_LOAD Method = 20
-	// Methods 1 to 3 for a caller that cannot reach the leader. A follower passes them on, and they obtain no lease.
+	// Methods 1 to 3 for a caller that cannot reach the leader. A follower passes them on.
 	Method_METHOD_FORWARD_READ        Method = 25
 	Method_METHOD_FORWARD_MUTATE      Method = 26
 	Method_METHOD_FORWARD_TRANSACTION Method = 27
@@ -65,9 +59,6 @@ var (
 		1:  "METHOD_READ",
 		2:  "METHOD_MUTATE",
 		3:  "METHOD_TRANSACTION",
-		4:  "METHOD_RENEW_LEASE",
-		5:  "METHOD_ACKNOWLEDGE_REVOCATION",
-		6:  "METHOD_RELEASE_LEASE",
 		7:  "METHOD_FREEZE",
 		8:  "METHOD_INSPECT_CUT",
 		20: "METHOD_LOAD",
@@ -81,24 +72,21 @@ var (
 		14: "METHOD_CONFIRM_DISK",
 	}
 	Method_value = map[string]int32{
-		"METHOD_UNSPECIFIED":            0,
-		"METHOD_READ":                   1,
-		"METHOD_MUTATE":                 2,
-		"METHOD_TRANSACTION":            3,
-		"METHOD_RENEW_LEASE":            4,
-		"METHOD_ACKNOWLEDGE_REVOCATION": 5,
-		"METHOD_RELEASE_LEASE":          6,
-		"METHOD_FREEZE":                 7,
-		"METHOD_INSPECT_CUT":            8,
-		"METHOD_LOAD":                   20,
-		"METHOD_FORWARD_READ":           25,
-		"METHOD_FORWARD_MUTATE":         26,
-		"METHOD_FORWARD_TRANSACTION":    27,
-		"METHOD_GET_ROUTE":              10,
-		"METHOD_QUERY_WITNESS":          11,
-		"METHOD_GET_USAGE":              12,
-		"METHOD_GET_DISK_STATE":         13,
-		"METHOD_CONFIRM_DISK":           14,
+		"METHOD_UNSPECIFIED":         0,
+		"METHOD_READ":                1,
+		"METHOD_MUTATE":              2,
+		"METHOD_TRANSACTION":         3,
+		"METHOD_FREEZE":              7,
+		"METHOD_INSPECT_CUT":         8,
+		"METHOD_LOAD":                20,
+		"METHOD_FORWARD_READ":        25,
+		"METHOD_FORWARD_MUTATE":      26,
+		"METHOD_FORWARD_TRANSACTION": 27,
+		"METHOD_GET_ROUTE":           10,
+		"METHOD_QUERY_WITNESS":       11,
+		"METHOD_GET_USAGE":           12,
+		"METHOD_GET_DISK_STATE":      13,
+		"METHOD_CONFIRM_DISK":        14,
 	}
 )
 
@@ -284,15 +272,12 @@ const file_method_proto_rawDesc = "" +
 	"\x0eelection_count\x18\x06 \x01(\x04R\relectionCount\x12,\n" +
 	"\x12peer_message_count\x18\a \x01(\x04R\x10peerMessageCount\x12\x1d\n" +
 	"\n" +
-	"start_time\x18\b \x01(\x03R\tstartTime*\xbb\x03\n" +
+	"start_time\x18\b \x01(\x03R\tstartTime*\xec\x02\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vMETHOD_READ\x10\x01\x12\x11\n" +
 	"\rMETHOD_MUTATE\x10\x02\x12\x16\n" +
-	"\x12METHOD_TRANSACTION\x10\x03\x12\x16\n" +
-	"\x12METHOD_RENEW_LEASE\x10\x04\x12!\n" +
-	"\x1dMETHOD_ACKNOWLEDGE_REVOCATION\x10\x05\x12\x18\n" +
-	"\x14METHOD_RELEASE_LEASE\x10\x06\x12\x11\n" +
+	"\x12METHOD_TRANSACTION\x10\x03\x12\x11\n" +
 	"\rMETHOD_FREEZE\x10\a\x12\x16\n" +
 	"\x12METHOD_INSPECT_CUT\x10\b\x12\x0f\n" +
 	"\vMETHOD_LOAD\x10\x14\x12\x17\n" +
@@ -304,7 +289,7 @@ const file_method_proto_rawDesc = "" +
 	"\x14METHOD_QUERY_WITNESS\x10\v\x12\x14\n" +
 	"\x10METHOD_GET_USAGE\x10\f\x12\x19\n" +
 	"\x15METHOD_GET_DISK_STATE\x10\r\x12\x17\n" +
-	"\x13METHOD_CONFIRM_DISK\x10\x0eB?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
+	"\x13METHOD_CONFIRM_DISK\x10\x0e\"\x04\b\x04\x10\x06B?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
 
 var (
 	file_method_proto_rawDescOnce sync.Once

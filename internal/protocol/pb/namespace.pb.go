@@ -227,7 +227,7 @@ const (
 	ReadKind_READ_KIND_UNSPECIFIED ReadKind = 0
 	// inode (a directory), path. Resolves components ("." and ".." too) until one fails, is not a directory
 	// or is in another partition. Returns resolved_count, the inode and type of the last resolved component,
-	// its attributes if it is local and the path's last, value if it is a local symbolic link, and grants.
+	// its attributes if it is local and the path's last, value if it is a local symbolic link, and resolved_inodes.
 	// An errno belongs to the first unresolved component.
 	ReadKind_READ_KIND_LOOKUP ReadKind = 1
 	// inode. Returns attributes.
@@ -840,8 +840,9 @@ type Read struct {
 	Kind  ReadKind               `protobuf:"varint,1,opt,name=kind,proto3,enum=rangefs.ReadKind" json:"kind,omitempty"`
 	Inode uint64                 `protobuf:"varint,2,opt,name=inode,proto3" json:"inode,omitempty"`
 	// Components separated by single slashes.
-	Path          []byte         `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
-	Limit         uint32         `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Path  []byte `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Only clients and servers of cluster versions 1 and 2 use it.
 	RequestGrants bool           `protobuf:"varint,5,opt,name=request_grants,json=requestGrants,proto3" json:"request_grants,omitempty"`
 	Inodes        []uint64       `protobuf:"fixed64,6,rep,packed,name=inodes,proto3" json:"inodes,omitempty"`
 	Condition     *NameCondition `protobuf:"bytes,7,opt,name=condition,proto3" json:"condition,omitempty"`

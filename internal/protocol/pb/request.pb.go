@@ -122,8 +122,7 @@ type Request struct {
 	PartitionId  uint64                 `protobuf:"varint,2,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
 	RouteVersion uint64                 `protobuf:"varint,3,opt,name=route_version,json=routeVersion,proto3" json:"route_version,omitempty"`
 	Credentials  *Credentials           `protobuf:"bytes,4,opt,name=credentials,proto3" json:"credentials,omitempty"`
-	// Asks the server to renew the path-cache lease of this connection. Honoured by reads and by
-	// METHOD_RENEW_LEASE.
+	// Only clients and servers of cluster versions 1 and 2 use it.
 	RenewLease bool `protobuf:"varint,5,opt,name=renew_lease,json=renewLease,proto3" json:"renew_lease,omitempty"`
 	// For METHOD_READ.
 	Read *Read `protobuf:"bytes,6,opt,name=read,proto3" json:"read,omitempty"`
@@ -311,8 +310,6 @@ type Response struct {
 	ResolvedCount uint32          `protobuf:"varint,8,opt,name=resolved_count,json=resolvedCount,proto3" json:"resolved_count,omitempty"`
 	Value         []byte          `protobuf:"bytes,9,opt,name=value,proto3" json:"value,omitempty"`
 	HasMore       bool            `protobuf:"varint,10,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	Grants        []*LeaseGrant   `protobuf:"bytes,11,rep,name=grants,proto3" json:"grants,omitempty"`
-	Lease         *LeaseStatus    `protobuf:"bytes,12,opt,name=lease,proto3" json:"lease,omitempty"`
 	LeaderAddress string          `protobuf:"bytes,13,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
 	LeaderTerm    uint64          `protobuf:"varint,14,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
 	Message       string          `protobuf:"bytes,15,opt,name=message,proto3" json:"message,omitempty"`
@@ -443,20 +440,6 @@ func (x *Response) GetHasMore() bool {
 		return x.HasMore
 	}
 	return false
-}
-
-func (x *Response) GetGrants() []*LeaseGrant {
-	if x != nil {
-		return x.Grants
-	}
-	return nil
-}
-
-func (x *Response) GetLease() *LeaseStatus {
-	if x != nil {
-		return x.Lease
-	}
-	return nil
 }
 
 func (x *Response) GetLeaderAddress() string {
@@ -591,7 +574,7 @@ const file_request_proto_rawDesc = "" +
 	"\n" +
 	"\rrequest.proto\x12\arangefs\x1a\x0econtents.proto\x1a\tcut.proto\x1a\n" +
 	"dump.proto\x1a\n" +
-	"edge.proto\x1a\vlease.proto\x1a\x0fnamespace.proto\x1a\x11transaction.proto\"\xbc\x05\n" +
+	"edge.proto\x1a\x0fnamespace.proto\x1a\x11transaction.proto\"\xbc\x05\n" +
 	"\aRequest\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12#\n" +
@@ -610,7 +593,7 @@ const file_request_proto_rawDesc = "" +
 	"\vtransaction\x18\t \x01(\v2\x1b.rangefs.TransactionRequestR\vtransaction\x12'\n" +
 	"\x06freeze\x18\n" +
 	" \x01(\v2\x0f.rangefs.FreezeR\x06freeze\x12&\n" +
-	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\xef\b\n" +
+	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\xa2\b\n" +
 	"\bResponse\x12'\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x0f.rangefs.StatusR\x06status\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12#\n" +
@@ -624,9 +607,7 @@ const file_request_proto_rawDesc = "" +
 	"\x0eresolved_count\x18\b \x01(\rR\rresolvedCount\x12\x14\n" +
 	"\x05value\x18\t \x01(\fR\x05value\x12\x19\n" +
 	"\bhas_more\x18\n" +
-	" \x01(\bR\ahasMore\x12+\n" +
-	"\x06grants\x18\v \x03(\v2\x13.rangefs.LeaseGrantR\x06grants\x12*\n" +
-	"\x05lease\x18\f \x01(\v2\x14.rangefs.LeaseStatusR\x05lease\x12%\n" +
+	" \x01(\bR\ahasMore\x12%\n" +
 	"\x0eleader_address\x18\r \x01(\tR\rleaderAddress\x12\x1f\n" +
 	"\vleader_term\x18\x0e \x01(\x04R\n" +
 	"leaderTerm\x12\x18\n" +
@@ -647,7 +628,7 @@ const file_request_proto_rawDesc = "" +
 	"\x10edge_permissions\x18\x1c \x03(\rR\x0fedgePermissions\x12'\n" +
 	"\x0fresolved_inodes\x18\x1d \x03(\x04R\x0eresolvedInodes\x121\n" +
 	"\n" +
-	"edge_reply\x18\x1e \x01(\v2\x12.rangefs.EdgeReplyR\tedgeReply*\xa7\x02\n" +
+	"edge_reply\x18\x1e \x01(\v2\x12.rangefs.EdgeReplyR\tedgeReplyJ\x04\b\v\x10\fJ\x04\b\f\x10\r*\xa7\x02\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x01\x12\x15\n" +
@@ -689,15 +670,13 @@ var file_request_proto_goTypes = []any{
 	(*TransactionRequest)(nil), // 7: rangefs.TransactionRequest
 	(*Freeze)(nil),             // 8: rangefs.Freeze
 	(*DumpChunk)(nil),          // 9: rangefs.DumpChunk
-	(*LeaseGrant)(nil),         // 10: rangefs.LeaseGrant
-	(*LeaseStatus)(nil),        // 11: rangefs.LeaseStatus
-	(*DeletedInode)(nil),       // 12: rangefs.DeletedInode
-	(*Participant)(nil),        // 13: rangefs.Participant
-	(*Fetched)(nil),            // 14: rangefs.Fetched
-	(*Result)(nil),             // 15: rangefs.Result
-	(*ContentsView)(nil),       // 16: rangefs.ContentsView
-	(*GarbageReport)(nil),      // 17: rangefs.GarbageReport
-	(*EdgeReply)(nil),          // 18: rangefs.EdgeReply
+	(*DeletedInode)(nil),       // 10: rangefs.DeletedInode
+	(*Participant)(nil),        // 11: rangefs.Participant
+	(*Fetched)(nil),            // 12: rangefs.Fetched
+	(*Result)(nil),             // 13: rangefs.Result
+	(*ContentsView)(nil),       // 14: rangefs.ContentsView
+	(*GarbageReport)(nil),      // 15: rangefs.GarbageReport
+	(*EdgeReply)(nil),          // 16: rangefs.EdgeReply
 }
 var file_request_proto_depIdxs = []int32{
 	3,  // 0: rangefs.Request.credentials:type_name -> rangefs.Credentials
@@ -708,20 +687,18 @@ var file_request_proto_depIdxs = []int32{
 	8,  // 5: rangefs.Request.freeze:type_name -> rangefs.Freeze
 	9,  // 6: rangefs.Request.load:type_name -> rangefs.DumpChunk
 	0,  // 7: rangefs.Response.status:type_name -> rangefs.Status
-	10, // 8: rangefs.Response.grants:type_name -> rangefs.LeaseGrant
-	11, // 9: rangefs.Response.lease:type_name -> rangefs.LeaseStatus
-	12, // 10: rangefs.Response.deleted:type_name -> rangefs.DeletedInode
-	13, // 11: rangefs.Response.participants:type_name -> rangefs.Participant
-	14, // 12: rangefs.Response.fetched:type_name -> rangefs.Fetched
-	15, // 13: rangefs.Response.results:type_name -> rangefs.Result
-	16, // 14: rangefs.Response.contents:type_name -> rangefs.ContentsView
-	17, // 15: rangefs.Response.garbage:type_name -> rangefs.GarbageReport
-	18, // 16: rangefs.Response.edge_reply:type_name -> rangefs.EdgeReply
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	10, // 8: rangefs.Response.deleted:type_name -> rangefs.DeletedInode
+	11, // 9: rangefs.Response.participants:type_name -> rangefs.Participant
+	12, // 10: rangefs.Response.fetched:type_name -> rangefs.Fetched
+	13, // 11: rangefs.Response.results:type_name -> rangefs.Result
+	14, // 12: rangefs.Response.contents:type_name -> rangefs.ContentsView
+	15, // 13: rangefs.Response.garbage:type_name -> rangefs.GarbageReport
+	16, // 14: rangefs.Response.edge_reply:type_name -> rangefs.EdgeReply
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -733,7 +710,6 @@ func file_request_proto_init() {
 	file_cut_proto_init()
 	file_dump_proto_init()
 	file_edge_proto_init()
-	file_lease_proto_init()
 	file_namespace_proto_init()
 	file_transaction_proto_init()
 	type x struct{}

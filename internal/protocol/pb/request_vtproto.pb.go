@@ -73,7 +73,6 @@ func (m *Response) CloneVT() *Response {
 	r.Type = m.Type
 	r.ResolvedCount = m.ResolvedCount
 	r.HasMore = m.HasMore
-	r.Lease = m.Lease.CloneVT()
 	r.LeaderAddress = m.LeaderAddress
 	r.LeaderTerm = m.LeaderTerm
 	r.Message = m.Message
@@ -94,13 +93,6 @@ func (m *Response) CloneVT() *Response {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Value = tmpBytes
-	}
-	if rhs := m.Grants; rhs != nil {
-		tmpContainer := make([]*LeaseGrant, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Grants = tmpContainer
 	}
 	if rhs := m.Deleted; rhs != nil {
 		tmpContainer := make([]*DeletedInode, len(rhs))
@@ -254,26 +246,6 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if this.HasMore != that.HasMore {
-		return false
-	}
-	if len(this.Grants) != len(that.Grants) {
-		return false
-	}
-	for i, vx := range this.Grants {
-		vy := that.Grants[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &LeaseGrant{}
-			}
-			if q == nil {
-				q = &LeaseGrant{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if !this.Lease.EqualVT(that.Lease) {
 		return false
 	}
 	if this.LeaderAddress != that.LeaderAddress {
@@ -812,28 +784,6 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x6a
 	}
-	if m.Lease != nil {
-		size, err := m.Lease.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x62
-	}
-	if len(m.Grants) > 0 {
-		for iNdEx := len(m.Grants) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Grants[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x5a
-		}
-	}
 	if m.HasMore {
 		i--
 		if m.HasMore {
@@ -1000,16 +950,6 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.HasMore {
 		n += 2
-	}
-	if len(m.Grants) > 0 {
-		for _, e := range m.Grants {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if m.Lease != nil {
-		l = m.Lease.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.LeaderAddress)
 	if l > 0 {
@@ -1868,76 +1808,6 @@ func (m *Response) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasMore = bool(v != 0)
-		case 11:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Grants", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Grants = append(m.Grants, &LeaseGrant{})
-			if err := m.Grants[len(m.Grants)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 12:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lease", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Lease == nil {
-				m.Lease = &LeaseStatus{}
-			}
-			if err := m.Lease.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 13:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeaderAddress", wireType)
