@@ -68,25 +68,36 @@ func (c *controller) listCandidates(storeID uint64, accept func(*partition) bool
 			if !accept(p) || !c.isStable(p) {
 				continue
 			}
-			if count++; count > maxCandidates || !yield(placement.Candidate{PartitionID: id, Servers: p.countedSet, Load: loadScale * float64(p.load)}) {
+			if count++; count > maxCandidates || !yield(placement.Candidate{PartitionID: id, Servers: p.countedSet, Load: loadScale * float64(p.load),
+				Size: float64(p.report.SizeBytes)}) {
 				return
 			}
 		}
 	}
 }
 
-// balanceReplicas runs at every tick while it finds moves, and otherwise once per review.
+// isIdle reports whether a server may take part in a move that repairs nothing.
+func (c *controller) isIdle(storeID uint64) bool {
+	return c.isSettled(c.servers[storeID]) && c.servers[storeID].incomingCount < maxIncomingPerServer/2
+}
+
+// balanceReplicas evens out the bytes, and then the counts. It runs at every tick while it finds moves, and otherwise once per review.
 func (c *controller) balanceReplicas(plan *reservations) {
 	if c.moveCount == 0 && c.reviewTime != c.tickTime && !c.isBalancing {
 		return
 	}
-	isIdle := func(id uint64) bool {
-		return c.isSettled(c.servers[id]) && c.servers[id].incomingCount < maxIncomingPerServer/2
+	memory := c.newMemoryPlan(plan)
+	moves := c.placement.PlanSizeMoves(memory, c.isIdle, c.listLargest(plan))
+	if len(moves) == 0 {
+		moves = c.placement.PlanReplicaMoves(memory, c.isIdle, func(id uint64) iter.Seq[placement.Candidate] {
+			return c.listCandidates(id, func(p *partition) bool { return !plan.moved[p.record.Id] })
+		})
 	}
-	moves := c.placement.PlanReplicaMoves(isIdle, func(id uint64) iter.Seq[placement.Candidate] {
-		return c.listCandidates(id, func(p *partition) bool { return !plan.moved[p.record.Id] })
-	})
 	c.isBalancing = len(moves) > 0
+	c.startMoves(moves, plan)
+}
+
+func (c *controller) startMoves(moves []placement.Move, plan *reservations) {
 	for _, move := range moves {
 		p := c.partitions[move.PartitionID]
 		c.startMove(p, &pb.ReplicaMove{IncomingStoreId: move.To, OutgoingReplicaId: state.FindStore(p.record.Group, move.From).ReplicaId}, plan)

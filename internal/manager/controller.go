@@ -105,6 +105,7 @@ type server struct {
 	averageLoad float64
 	// incomingCount is the count of moves to this server.
 	incomingCount int
+	memory        serverMemory
 	memoryState   pb.MemoryState
 	isDiskFull    bool
 	stall         stallState
@@ -361,7 +362,9 @@ func (c *controller) countReplicaSet(p *partition, storeIDs []uint64) {
 	if !slices.Equal(p.countedSet, storeIDs) {
 		c.placement.CountReplicaSet(p.countedSet, -1)
 		c.placement.CountReplicaSet(storeIDs, 1)
+		c.countStoredBytes(p, -1)
 		p.countedSet = storeIDs
+		c.countStoredBytes(p, 1)
 	}
 }
 
@@ -402,7 +405,9 @@ func (c *controller) storeReport(p *partition, leader *server, report *pb.Partit
 	f.sizeBytes += report.GetSizeBytes() - p.report.GetSizeBytes()
 	f.load += load - p.load
 	c.load += load - p.load
+	c.countStoredBytes(p, -1)
 	p.leader, p.report, p.load = leader, report, load
+	c.countStoredBytes(p, 1)
 }
 
 // isReplicaLive reports whether the member's server is up and runs its replica.

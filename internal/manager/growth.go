@@ -129,7 +129,7 @@ func (c *controller) activatePartitions(f *fileSystem) {
 // createPartitions starts the root, the successors that no reopened partition can replace, and a
 // fresh successor for a tail near its threshold.
 func (c *controller) createPartitions(f *fileSystem, tail *partition, plan *reservations) {
-	count := f.openTarget - f.countUsable()
+	count := c.getCreationTarget(f) - f.countUsable()
 	needsRoot := tail == nil
 	for id := range f.Creating {
 		needsRoot = needsRoot && !c.partitions[id].record.IsRoot

@@ -139,6 +139,7 @@ func (c *controller) processHeartbeat(conn connection, heartbeat *pb.ServerHeart
 	s.restarts.observeHeartbeat(s.heartbeatTime, !isSameRun, heartbeat.IsLoading)
 	s.requested = urgencyInstruction // this reply has everything, so no push is needed
 	c.updateLiveness(s)
+	s.memory.usage, s.memory.limit = heartbeat.MemoryUsageBytes, heartbeat.MemoryLimitBytes
 	c.updateMemoryState(s, heartbeat.MemoryState)
 	s.isLoading, s.isDiskFull, s.lacksSnapshotMemory = heartbeat.IsLoading, heartbeat.IsDiskFull, heartbeat.LacksSnapshotMemory
 	s.catalogVersion, s.syncedCatalogVersion, s.ignoresCatalog = heartbeat.CatalogVersion, heartbeat.SyncedCatalogVersion, heartbeat.SupportedVersion == 0

@@ -118,6 +118,9 @@ func (c *controller) reconcile(isTick bool) {
 	}
 	c.deferredFileSystems = nil
 	if c.isInformed {
+		if isTick && !c.config.DisableBalancing {
+			c.relieveServers(&plan)
+		}
 		c.startRepairs(&plan)
 		if isTick && !c.config.DisableBalancing && c.repairs.isEmpty() {
 			c.balanceReplicas(&plan)

@@ -51,6 +51,7 @@ func (s *server) checkMemory() {
 	if err != nil {
 		return
 	}
+	s.agent.SetMemoryUsage(usage, s.config.MemoryLimit)
 	exhaustedUsage := int64(s.config.MemoryLimit / 100 * exhaustedMemoryPercent)
 	s.host.SetAvailableMemory(exhaustedUsage-int64(usage), int64(s.config.MemoryLimit)-exhaustedUsage)
 	s.host.SetMemoryCritical(usage >= s.config.MemoryLimit/100*criticalMemoryPercent)

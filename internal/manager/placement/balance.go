@@ -23,8 +23,8 @@ const (
 type Candidate struct {
 	PartitionID uint64
 	Servers     []uint64
-	// Load is in requests per second.
-	Load float64
+	// Load is in requests per second, and Size in bytes.
+	Load, Size float64
 }
 
 // listAvailable returns the available servers that accept allows, in increasing order of count.
@@ -35,27 +35,38 @@ func (c *Cluster) listAvailable(accept func(id uint64) bool, count func(*member)
 }
 
 // PlanReplicaMoves returns moves, at most one per target, that bring the replica counts towards
-// their mean and share no further failure domain. isIdle selects the servers that may take part,
+// their mean, share no further failure domain, and keep the balance of memory. isIdle selects the servers that may take part,
 // and listCandidates returns the movable partitions of one.
-func (c *Cluster) PlanReplicaMoves(isIdle func(id uint64) bool, listCandidates func(id uint64) iter.Seq[Candidate]) []Move {
+func (c *Cluster) PlanReplicaMoves(plan *MemoryPlan, isIdle func(id uint64) bool, listCandidates func(id uint64) iter.Seq[Candidate]) []Move {
 	servers := c.listAvailable(isIdle, func(m *member) float64 { return float64(m.replicaCount) })
-	moves := c.planMovesAmong(servers, c.getMeanReplicaCount(), listCandidates, nil)
+	return c.planInZones(servers, func(subset []*member, moves []Move) []Move {
+		mean := getMeanReplicaCount(subset)
+		if len(subset) == len(servers) {
+			mean = c.getMeanReplicaCount()
+		}
+		return c.planMovesAmong(plan, subset, mean, listCandidates, moves)
+	})
+}
+
+// planInZones calls appendMoves for all servers and, if that finds no move, for those of each zone. A replica may be
+// confined to its zone, whose servers need not be the fullest or the emptiest of the cluster.
+func (c *Cluster) planInZones(servers []*member, appendMoves func(servers []*member, moves []Move) []Move) []Move {
+	moves := appendMoves(servers, nil)
 	if len(moves) > 0 || c.countDomains().zones == 1 {
 		return moves
 	}
-	// A replica may be confined to its zone, whose servers need not be the fullest or the emptiest of the cluster.
 	zones := map[string][]*member{}
 	for _, m := range servers {
 		zones[m.Zone] = append(zones[m.Zone], m)
 	}
 	for _, zone := range slices.Sorted(maps.Keys(zones)) {
-		moves = c.planMovesAmong(zones[zone], getMeanReplicaCount(zones[zone]), listCandidates, moves)
+		moves = appendMoves(zones[zone], moves)
 	}
 	return moves
 }
 
 // planMovesAmong appends to moves. servers is in increasing order of the replica count.
-func (c *Cluster) planMovesAmong(servers []*member, mean float64, listCandidates func(id uint64) iter.Seq[Candidate], moves []Move) []Move {
+func (c *Cluster) planMovesAmong(plan *MemoryPlan, servers []*member, mean float64, listCandidates func(id uint64) iter.Seq[Candidate], moves []Move) []Move {
 	deltas := map[*member]int{}
 	for _, target := range servers[:min(len(servers), maxBalanceTargets)] {
 		sources := slices.Clone(servers[max(0, len(servers)-maxBalanceSources):])
@@ -65,8 +76,9 @@ func (c *Cluster) planMovesAmong(servers []*member, mean float64, listCandidates
 			if target.IsFull || high-low < 2 || (high <= mean*(1+balanceTolerance) && low >= mean*(1-balanceTolerance)) {
 				break
 			}
-			if id := c.chooseMovedPartition(source, target, listCandidates(source.ID), moves); id != 0 {
-				moves = append(moves, Move{PartitionID: id, From: source.ID, To: target.ID})
+			if moved := c.chooseMovedPartition(plan, source, target, listCandidates(source.ID), moves); moved.PartitionID != 0 {
+				moves = append(moves, Move{PartitionID: moved.PartitionID, From: source.ID, To: target.ID})
+				plan.recordMove(source, target, moved.Size)
 				deltas[source], deltas[target] = deltas[source]-1, deltas[target]+1
 				break
 			}
@@ -77,26 +89,38 @@ func (c *Cluster) planMovesAmong(servers []*member, mean float64, listCandidates
 
 // chooseMovedPartition prefers a move into an existing copyset, then one out of the smallest
 // copyset, which disappears first.
-func (c *Cluster) chooseMovedPartition(source, target *member, candidates iter.Seq[Candidate], planned []Move) (partitionID uint64) {
+func (c *Cluster) chooseMovedPartition(plan *MemoryPlan, source, target *member, candidates iter.Seq[Candidate], planned []Move) (moved Candidate) {
 	var best score
 	for candidate := range candidates {
-		before := c.findMembers(candidate.Servers)
-		if slices.Contains(before, target) || containsPartition(planned, candidate.PartitionID) {
+		if !plan.keepsBalance(source, target, candidate.Size) {
 			continue
 		}
-		after := append(slices.DeleteFunc(slices.Clone(before), func(m *member) bool { return m == source }), target)
-		if rateRisk(before).isBelow(rateRisk(after)) {
+		after := c.replaceMember(candidate, source, target, planned)
+		if after == nil {
 			continue
 		}
 		candidateScore := score{countTrue(c.copysets[encodeSet(listIDs(after))] == nil)}
 		if set := c.copysets[encodeSet(candidate.Servers)]; set != nil {
 			candidateScore[1] = set.partitionCount
 		}
-		if partitionID == 0 || candidateScore.isBelow(best) {
-			partitionID, best = candidate.PartitionID, candidateScore
+		if moved.PartitionID == 0 || candidateScore.isBelow(best) {
+			moved, best = candidate, candidateScore
 		}
 	}
-	return partitionID
+	return moved
+}
+
+// replaceMember returns the servers of candidate after a move, or nil if that is impossible or raises the risk.
+func (c *Cluster) replaceMember(candidate Candidate, source, target *member, planned []Move) []*member {
+	if slices.Contains(candidate.Servers, target.ID) || containsPartition(planned, candidate.PartitionID) {
+		return nil
+	}
+	before := c.findMembers(candidate.Servers)
+	after := append(slices.DeleteFunc(slices.Clone(before), func(m *member) bool { return m == source }), target)
+	if rateRisk(before).isBelow(rateRisk(after)) {
+		return nil
+	}
+	return after
 }
 
 func containsPartition(moves []Move, partitionID uint64) bool {

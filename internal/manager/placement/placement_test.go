@@ -132,7 +132,7 @@ func TestRepairAndBalanceKeepServersEven(t *testing.T) {
 	}
 	moveCount := 0
 	for {
-		moves := l.PlanReplicaMoves(func(uint64) bool { return true }, l.listCandidates)
+		moves := l.PlanReplicaMoves(NewMemoryPlan(nil), func(uint64) bool { return true }, l.listCandidates)
 		if len(moves) == 0 {
 			break
 		}

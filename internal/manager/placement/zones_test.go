@@ -45,7 +45,7 @@ func TestAddedServerGetsReplicasAlthoughAnotherZoneIsFuller(t *testing.T) {
 	}
 	for round := 0; ; round++ {
 		require.Less(t, round, 500, "balancing does not end")
-		moves := l.PlanReplicaMoves(func(uint64) bool { return true }, listCandidates)
+		moves := l.PlanReplicaMoves(NewMemoryPlan(nil), func(uint64) bool { return true }, listCandidates)
 		if len(moves) == 0 {
 			break
 		}

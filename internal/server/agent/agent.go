@@ -48,10 +48,11 @@ type Agent struct {
 	refreshes chan *FileSystem
 	tasks     sync.WaitGroup
 	// term and addressVersion are the highest that the managers have stated.
-	term, addressVersion atomic.Uint64
-	memoryState          atomic.Int32
-	managersHash         atomic.Uint32
-	catalog              atomic.Pointer[pb.ClusterCatalog]
+	term, addressVersion     atomic.Uint64
+	memoryState              atomic.Int32
+	memoryUsage, memoryLimit atomic.Uint64
+	managersHash             atomic.Uint32
+	catalog                  atomic.Pointer[pb.ClusterCatalog]
 	// syncedCatalogVersion is that of the last catalog which is durable.
 	syncedCatalogVersion atomic.Uint64
 	// saveRequests has a value if unsavedKeys may have an element.

@@ -36,6 +36,12 @@ func (r *reporter) applyQuotas(updates []*pb.FileSystemUpdate) {
 // GetMemoryState returns the last value of SetMemoryState.
 func (a *Agent) GetMemoryState() pb.MemoryState { return pb.MemoryState(a.memoryState.Load()) }
 
+// SetMemoryUsage sets the bytes that the next heartbeat reports.
+func (a *Agent) SetMemoryUsage(usage, limit uint64) {
+	a.memoryUsage.Store(usage)
+	a.memoryLimit.Store(limit)
+}
+
 // SetMemoryState reports the server's memory state to the managers.
 func (a *Agent) SetMemoryState(state pb.MemoryState) {
 	a.memoryState.Store(int32(state))
