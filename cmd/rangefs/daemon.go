@@ -22,7 +22,6 @@ type daemonOptions struct {
 	httpAddress            string
 	logLevel, logFormat    string
 	snapshotBytesPerSecond int64
-	disableLeaderLeases    bool
 }
 
 // runDaemonFunc runs a daemon until ctx ends.
@@ -48,7 +47,7 @@ func completeDaemonCommand(options *globalOptions, command *cobra.Command, run r
 	flags.Var((*byteSize)(&daemon.snapshotBytesPerSecond), "snapshot-rate", "snapshots sent per second (default 200MiB)")
 	flags.DurationVar(&config.MaxPollInterval, "max-poll-interval", rpc.DefaultMaxPollInterval,
 		"under load from many clients, how long a request may wait to be read with others; negative: never")
-	flags.BoolVar(&daemon.disableLeaderLeases, "disable-leader-leases", true, "confirm every read with a majority; false needs a clock that never stops")
+	addRemovedFlag(flags, "disable-leader-leases", "leader leases are gone and a follower confirms every read")
 	flags.BoolVar(&config.SkipManagerWitnesses, "skip-manager-witnesses", false, "start after a reboot without a majority of the managers; only for their recovery")
 	flags.BoolVar(&config.SkipPeerWitnesses, "skip-peer-witnesses", false, "vote after a reboot without an answer from the other replicas; only if one will not return")
 	markSettings(flags)
@@ -92,7 +91,6 @@ func (d *daemonOptions) runDaemon(ctx context.Context, options *globalOptions, r
 
 func (d *daemonOptions) buildConfig(options *globalOptions) (config node.Config, err error) {
 	config = d.config
-	config.EnableLeaderLeases = !d.disableLeaderLeases
 	config.Managers, config.SnapshotBytesPerSecond = options.managers, int(d.snapshotBytesPerSecond)
 	if config.DataDirectory == "" {
 		return config, newUsageError("--data-dir is empty")

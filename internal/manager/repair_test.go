@@ -276,7 +276,9 @@ func TestRecoveryNeverRepeatsALostInodeNumber(t *testing.T) {
 
 // Followers learn the commit index at different times, so the shorter log can have the higher one.
 func TestRecoveryChoosesTheSurvivorWithEveryAcknowledgedMutation(t *testing.T) {
-	runCluster(t, testcluster.Config{ServerCount: 5}, func(t *testing.T, c cluster) {
+	config := testcluster.Config{ServerCount: 5}
+	config.Manager.RepairDelay = time.Hour // Otherwise a server that is killed in every round for a minute is in a crash loop.
+	runCluster(t, config, func(t *testing.T, c cluster) {
 		fileSystem := c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
 		for round := range 24 {
 			c.waitUntilSettled(20 * time.Second)

@@ -30,18 +30,6 @@ func startRootPartition(t *testing.T) *rootPartition {
 	return startRootPartitionWith(t, testcluster.Config{})
 }
 
-func startRootPartitionWithLeases(t *testing.T) *rootPartition {
-	var config testcluster.Config
-	config.Server.EnableLeaderLeases = true
-	return startRootPartitionWith(t, config)
-}
-
-func runWithAndWithoutLeases(t *testing.T, test func(t *testing.T, p *rootPartition)) {
-	for name, start := range map[string]func(*testing.T) *rootPartition{"default": startRootPartition, "leader leases": startRootPartitionWithLeases} {
-		t.Run(name, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { test(t, start(t)) }) })
-	}
-}
-
 func startRootPartitionWith(t *testing.T, config testcluster.Config) *rootPartition {
 	config.Server.MemoryLimit = rootMemoryLimit
 	cluster, _ := startWithDirectories(t, config, client.FileSystemOptions{}, 0)
@@ -88,7 +76,7 @@ func (p *rootPartition) lockName(name string) (abort *pb.Request) {
 }
 
 // deposeLeader sends request to the leader repeatedly until another replica serves, so that some copies are
-// still waiting there. It returns that successor with a stalled disk: it commits entries but cannot apply them.
+// still waiting there. It returns that successor with a stalled disk: it replicates entries but cannot apply them.
 func (p *rootPartition) deposeLeader(request *pb.Request) (successor string, pending []func() *pb.Response) {
 	leaderDisk := p.cluster.GetNode(p.info.LeaderAddress).Disk
 	leaderDisk.SetStalled(true) // A leader that cannot write steps down.
@@ -105,14 +93,13 @@ func (p *rootPartition) deposeLeader(request *pb.Request) (successor string, pen
 		return successor != ""
 	})
 	leaderDisk.SetStalled(false)
-	time.Sleep(150 * time.Millisecond) // The successor obtains its leader lease.
 	p.cluster.GetNode(successor).Disk.SetStalled(true)
 	return successor, pending
 }
 
 func TestDeposedLeaderDoesNotListWhatItsSuccessorHasNotApplied(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := startRootPartitionWithLeases(t)
+		p := startRootPartition(t)
 		abort := p.lockName("locked")
 		successor, listings := p.deposeLeader(newRootRead(pb.ReadKind_READ_KIND_LIST_NAMES, ""))
 		p.startRequest(successor, newRootCreate("created"))
@@ -128,7 +115,7 @@ func TestDeposedLeaderDoesNotListWhatItsSuccessorHasNotApplied(t *testing.T) {
 
 func TestDeposedLeaderDoesNotAcknowledgeWhatItsSuccessorHasNotApplied(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := startRootPartitionWithLeases(t)
+		p := startRootPartition(t)
 		abort, mkdir := p.lockName("created"), newRootCreate("created")
 		mkdir.Mutation.Mode = syscall.S_IFDIR
 		successor, attempts := p.deposeLeader(mkdir)
@@ -159,10 +146,10 @@ func (p *rootPartition) cutOffLeader() {
 	}
 }
 
-func TestLeaderWithoutLeaseServesNoRead(t *testing.T) {
-	runWithAndWithoutLeases(t, func(t *testing.T, p *rootPartition) {
+func TestCutOffLeaderServesNoRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := startRootPartition(t)
 		p.cutOffLeader()
-		time.Sleep(400 * time.Millisecond) // The lease has expired, but the leader has not stepped down.
 		var reads []func() *pb.Response
 		for range 100 {
 			reads = append(reads, p.startRequest(p.info.LeaderAddress, newRootRead(pb.ReadKind_READ_KIND_LIST_NAMES, "")))
@@ -175,7 +162,8 @@ func TestLeaderWithoutLeaseServesNoRead(t *testing.T) {
 }
 
 func TestDeposedLeaderDoesNotRefuseWhatItsSuccessorApplies(t *testing.T) {
-	runWithAndWithoutLeases(t, func(t *testing.T, p *rootPartition) {
+	synctest.Test(t, func(t *testing.T) {
+		p := startRootPartition(t)
 		// The followers receive the entry, and the leader does not receive their acknowledgements.
 		for _, node := range p.cluster.Servers() {
 			if node.Name != p.info.LeaderName {

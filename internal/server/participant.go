@@ -24,11 +24,6 @@ func (s *server) handleTransaction(conn *rpc.ServerConn, requestID uint64, paylo
 		e.proposeAsParticipant(request.EarlierResolve, &pb.PartitionCommand{Prepare: request.Prepare})
 	case request.GetResolve() != nil:
 		e.proposeAsParticipant(nil, &pb.PartitionCommand{Resolve: request.Resolve})
-	case request.GetFetch() != nil && e.replica.group.HasLease() && e.fetchKey(request.Fetch) == partition.Done:
-		e.reply()
-	case len(request.GetFetches()) > 0 && e.replica.group.HasLease():
-		e.fetchKeys(request.Fetches)
-		e.reply()
 	default:
 		e.serveBlocking((*exchange).serveTransaction)
 	}

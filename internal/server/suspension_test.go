@@ -1,7 +1,6 @@
 package server_test
 
 import (
-	"errors"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
@@ -62,17 +60,8 @@ func TestDefaultClientResolvesNoStalePathAfterItsClocksHaveStopped(t *testing.T)
 }
 
 func TestLeaderServesNoStaleReadAfterItsClockHasStopped(t *testing.T) {
-	require.NoError(t, checkReadAfterStoppedClock(t, false))
-}
-
-func TestKnownBugStoppedClockExtendsLeaderLease(t *testing.T) {
-	knownbug.ExpectFailure(t, "stopped-clock-extends-leader-lease", checkReadAfterStoppedClock(t, true))
-}
-
-func checkReadAfterStoppedClock(t *testing.T, enablesLeaderLeases bool) (violation error) {
 	synctest.Test(t, func(t *testing.T) {
 		config := testcluster.Config{PrepareNode: func(node *testcluster.Node) { node.Clock = &suspendedClock{stopsWallClock: true} }}
-		config.Server.EnableLeaderLeases = enablesLeaderLeases
 		p := startRootPartitionWith(t, config)
 		connection, _ := p.cluster.Dial(client.Config{})
 		writer, err := connection.OpenFileSystem(t.Context(), "show")
@@ -89,9 +78,6 @@ func checkReadAfterStoppedClock(t *testing.T, enablesLeaderLeases bool) (violati
 		leaderClock.lostNanoseconds.Store(int64(time.Since(start)))
 		leaderClock.stoppedAt.Store(0)
 		response := p.startRequest(p.info.LeaderAddress, newRootRead(pb.ReadKind_READ_KIND_LOOKUP, "created"))()
-		if response.Status == pb.Status_STATUS_OK {
-			violation = errors.New("a deposed leader answered a read")
-		}
+		require.NotEqual(t, pb.Status_STATUS_OK, response.Status, "a deposed leader answered a read")
 	})
-	return violation
 }

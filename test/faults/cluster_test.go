@@ -77,12 +77,6 @@ func (w *world) startProcesses() {
 	if size := w.cluster.Server.StoreTuning.CheckpointLogBytes; size != 0 {
 		config.ServerFlags = append(config.ServerFlags, fmt.Sprint("--checkpoint-log-size=", size, "B"))
 	}
-	if w.cluster.Manager.EnableLeaderLeases {
-		config.ManagerFlags = append(config.ManagerFlags, "--disable-leader-leases=false")
-	}
-	if w.cluster.Server.EnableLeaderLeases {
-		config.ServerFlags = append(config.ServerFlags, "--disable-leader-leases=false")
-	}
 	if !w.cluster.KeepDirectoriesWithParent {
 		config.ServerFlags = append(config.ServerFlags, "--spread-directories")
 	}

@@ -58,15 +58,7 @@ func cutServerLinks(cut func(network *memorynetwork.Network, name, peer string))
 	})
 }
 
-func TestFailoverStall(t *testing.T) { checkFailoverStall(t, setup{}) }
-
-func TestFailoverStallWithLeaderLeases(t *testing.T) {
-	var s setup
-	s.cluster.Manager.EnableLeaderLeases, s.cluster.Server.EnableLeaderLeases = true, true
-	checkFailoverStall(t, s)
-}
-
-func checkFailoverStall(t *testing.T, s setup) {
+func TestFailoverStall(t *testing.T) {
 	const killLimit, silenceLimit = 500 * time.Millisecond, 1500 * time.Millisecond
 	for name, test := range map[string]struct {
 		limit     time.Duration
@@ -97,7 +89,7 @@ func checkFailoverStall(t *testing.T, s setup) {
 			if test.isVirtual {
 				skipWithProcesses(t)
 			}
-			runWorld(t, s, func(t *testing.T, w *world) {
+			runWorld(t, setup{}, func(t *testing.T, w *world) {
 				ctx, fileSystem := t.Context(), w.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
 				_, err := fileSystem.MkdirAll(ctx, "/a/b", 0o755)
 				require.NoError(t, err)
@@ -134,14 +126,12 @@ func TestBusyClusterHoldsNoElection(t *testing.T) {
 
 // Scenario 16 as well: every node restarts in turn under load.
 func TestKillOfAnyProcessCausesNoError(t *testing.T) {
-	t.Run("default", func(t *testing.T) { checkKillOfAnyProcess(t, false, false) })
-	t.Run("path cache", func(t *testing.T) { checkKillOfAnyProcess(t, false, true) })
-	t.Run("leader leases", func(t *testing.T) { checkKillOfAnyProcess(t, true, true) })
+	t.Run("default", func(t *testing.T) { checkKillOfAnyProcess(t, false) })
+	t.Run("path cache", func(t *testing.T) { checkKillOfAnyProcess(t, true) })
 }
 
-func checkKillOfAnyProcess(t *testing.T, usesLeaderLeases, usesPathCache bool) {
+func checkKillOfAnyProcess(t *testing.T, usesPathCache bool) {
 	s := setup{cluster: testcluster.Config{ServerCount: 3}, needsProcesses: true}
-	s.cluster.Manager.EnableLeaderLeases, s.cluster.Server.EnableLeaderLeases = usesLeaderLeases, usesLeaderLeases
 	runWorld(t, s, func(t *testing.T, w *world) {
 		w.clientConfig.DisablePathCache = !usesPathCache
 		w.runUnderLoad(load{frames: bench.Settings{Duration: 12 * time.Second}}, func() {

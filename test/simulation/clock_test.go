@@ -5,13 +5,14 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
-
-	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 )
 
-// drawClockRate gives a quarter of the clocks the lowest rate that leases tolerate, and a quarter the highest.
+// maxRateRatio exceeds what time daemons can cause between two machines: Linux accepts a tick that is 10% off.
+const maxRateRatio = 1.25
+
+// drawClockRate gives a quarter of the clocks the lowest rate, and a quarter the highest.
 func drawClockRate(random *rand.Rand) float64 {
-	return math.Pow(clock.MaxRateRatio, min(max(2*random.Float64()-1, -0.5), 0.5))
+	return math.Pow(maxRateRatio, min(max(2*random.Float64()-1, -0.5), 0.5))
 }
 
 // machineClock is the clock of one boot of one machine, with its own origin and rate.

@@ -16,7 +16,6 @@ type scenario struct {
 	FileSystem               client.FileSystemOptions
 	Store                    store.Tuning
 	RepairDelay              time.Duration
-	DisableLeaderLeases      bool
 	DisablePathCache         bool
 	KeepDirectoriesTogether  bool
 	ClientTimeouts           [clientCount]time.Duration
@@ -41,12 +40,12 @@ func drawScenario(random *rand.Rand) scenario {
 			CheckpointLogBytes: drawElement[int64](random, 1<<10, 4<<10, 32<<10),
 			MaxLiveLogBytes:    drawElement[int64](random, 16<<10, 128<<10, 1<<20),
 		},
-		RepairDelay:             drawElement(random, 2*time.Second, 5*time.Second, time.Minute),
-		DisableLeaderLeases:     random.IntN(6) == 0,
-		KeepDirectoriesTogether: random.IntN(4) == 0,
-		BurstInterval:           drawElement(random, 150*time.Millisecond, 250*time.Millisecond),
-		FaultTime:               20 * time.Second,
+		RepairDelay: drawElement(random, 2*time.Second, 5*time.Second, time.Minute),
+		FaultTime:   20 * time.Second,
 	}
+	_ = random.IntN(6) // Without this draw, each recorded seed would get another scenario.
+	drawn.KeepDirectoriesTogether = random.IntN(4) == 0
+	drawn.BurstInterval = drawElement(random, 150*time.Millisecond, 250*time.Millisecond)
 	for index := range drawn.ClientTimeouts {
 		drawn.ClientTimeouts[index] = drawElement(random, 300*time.Millisecond, 2*time.Second, 8*time.Second, 3*time.Minute)
 	}

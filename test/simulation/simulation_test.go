@@ -45,7 +45,7 @@ func TestSimulation(t *testing.T) {
 	}
 }
 
-// These seeds use neither leader leases nor the path cache.
+// These seeds do not use the path cache.
 func TestDefaultSettings(t *testing.T) {
 	for seed := uint64(61); seed <= 68; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {

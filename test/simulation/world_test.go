@@ -77,9 +77,6 @@ func startWorld(t *testing.T, seed uint64, log io.Writer) *world {
 		busyHosts: map[string]bool{}, removedNodes: map[string]bool{}, rolledBackNodes: map[string]bool{}, faultCounts: map[string]int{},
 	}
 	w.scenario = drawScenario(w.random)
-	if (seed-1)/20%2 == 1 { // Every second block of 20 seeds uses the default, ReadIndex.
-		w.scenario.DisableLeaderLeases = true
-	}
 	w.scenario.DisablePathCache = (seed-1)/40%2 == 1 // Every second block of 40 seeds uses that default.
 	w.scenario.drawSideWorkloads(rand.New(rand.NewPCG(seed, 2)))
 	w.frames.random, w.frames.rules = w.forkRandom(), map[string]*frameRule{}
@@ -93,7 +90,6 @@ func startWorld(t *testing.T, seed uint64, log io.Writer) *world {
 	}
 	config.Manager.StoreTuning, config.Server.StoreTuning = w.scenario.Store, w.scenario.Store
 	config.Manager.RepairDelay, config.Manager.ObserveRoute = w.scenario.RepairDelay, w.routes.observeRoute
-	config.Manager.EnableLeaderLeases, config.Server.EnableLeaderLeases = !w.scenario.DisableLeaderLeases, !w.scenario.DisableLeaderLeases
 	config.KeepDirectoriesWithParent = w.scenario.KeepDirectoriesTogether
 	config.Server.MemoryLimit = memoryLimit
 	w.cluster = testcluster.Start(t, config)

@@ -109,6 +109,8 @@ func (e Emitter) emitReplication(source *Source) {
 	e.EmitCounter("raft_commands_proposed_total", "Commands in the proposed entries.", statistics.CommandsProposed)
 	e.EmitCounter("raft_messages_total", "Raft messages.", statistics.MessagesSent, "direction", "sent")
 	e.EmitCounter("raft_messages_total", "Raft messages.", statistics.MessagesReceived, "direction", "received")
+	e.EmitCounter("read_confirmations_total", "Confirmations of reads by single followers.", statistics.ReadConfirmations)
+	e.EmitCounter("read_index_rounds_total", "Rounds that asked every follower to confirm reads.", statistics.ReadIndexRounds)
 	e.EmitCounter("snapshots_total", "Raft snapshots.", statistics.SnapshotsSent, "direction", "sent")
 	e.EmitCounter("snapshots_total", "Raft snapshots.", statistics.SnapshotsReceived, "direction", "received")
 	e.EmitCounter("checkpoints_total", "Checkpoints written.", statistics.Checkpoints)

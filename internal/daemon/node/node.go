@@ -64,10 +64,6 @@ type Config struct {
 	// MaxPollInterval is that of rpc.BatchingConfig.
 	MaxPollInterval time.Duration
 
-	// EnableLeaderLeases lets a leader answer reads without a round trip to a majority. It is off because such a read can
-	// be stale if the leader's clock has stopped. Turn it on only on machines that are never suspended or migrated.
-	EnableLeaderLeases bool
-
 	// StoreTuning and SnapshotBytesPerSecond are passed to store and multiraft.
 	StoreTuning            store.Tuning
 	SnapshotBytesPerSecond int
@@ -215,7 +211,7 @@ func (n *Node) NewHost(factory func(*multiraft.Group, *pb.GroupDescriptor) multi
 		Clock:                    n.Clock,
 		Logger:                   n.Logger,
 		NewStateMachine:          factory,
-		DisableLeaderLeases:      !n.EnableLeaderLeases,
+		GetClusterVersion:        n.GetClusterVersion,
 		SnapshotBytesPerSecond:   n.SnapshotBytesPerSecond,
 		CheckpointBytesPerSecond: int(cmp.Or(n.StoreTuning.CheckpointBytesPerSecond, store.DefaultCheckpointBytesPerSecond)),
 

@@ -4,11 +4,6 @@ package clock
 
 import "time"
 
-// MaxRateRatio is the largest ratio between the rates of two machines' Now that leases must tolerate. A time daemon
-// changes that rate while it slews: chronyd by up to 8.3% by default, and Linux accepts a tick that is 10% off. One
-// clock at each extreme gives 1.1/0.9.
-const MaxRateRatio = 1.25
-
 // Clock is a source of time.
 type Clock interface {
 	// Now returns monotonic time since an arbitrary origin. It advances while the machine is

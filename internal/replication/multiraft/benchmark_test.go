@@ -82,18 +82,29 @@ func BenchmarkRaftRound(b *testing.B) {
 }
 
 func BenchmarkReadBarrier(b *testing.B) {
-	for name, config := range map[string]Config{"lease": {}, "ReadIndex": {DisableLeaderLeases: true}} {
-		b.Run(name, func(b *testing.B) {
-			_, leaders := startBenchmarkGroups(b, 1, config)
-			b.ReportAllocs()
-			start := getProcessorTime()
-			for b.Loop() {
-				if err := leaders[0].WaitReadBarrier(b.Context()); err != nil {
-					b.Fatal(err)
+	for name, config := range map[string]Config{"confirmation": {}, "ReadIndex": {GetClusterVersion: getVersion2}} {
+		for _, load := range []struct{ groupCount, concurrency int }{{1, 1}, {64, 256}} {
+			b.Run(fmt.Sprintf("%s/groups=%d/concurrency=%d", name, load.groupCount, load.concurrency), func(b *testing.B) {
+				_, leaders := startBenchmarkGroups(b, load.groupCount, config)
+				slots := make(chan struct{}, load.concurrency)
+				done := func(err error) {
+					if err != nil {
+						b.Error(err)
+					}
+					<-slots
 				}
-			}
-			b.ReportMetric(float64(getProcessorTime()-start)/float64(b.N), "cpu-ns/op")
-		})
+				b.ReportAllocs()
+				start := getProcessorTime()
+				for i := 0; b.Loop(); i++ {
+					slots <- struct{}{}
+					leaders[i%len(leaders)].ReadBarrier(done)
+				}
+				b.ReportMetric(float64(getProcessorTime()-start)/float64(b.N), "cpu-ns/op")
+				for range load.concurrency {
+					slots <- struct{}{}
+				}
+			})
+		}
 	}
 }
 

@@ -50,11 +50,7 @@ func (g *Group) isErased(m *member) bool {
 	return !g.host.config.AwaitsMembershipConfirmation
 }
 
-// canReportLogEnd excludes a store that was erased, and one of the first release, which cannot answer. The latter has
-// at least compared this store's sequence with its own record before it connected.
-func (g *Group) canReportLogEnd(m *member) bool {
-	return m.isVoter() && !m.peer.cannotReportLogEnd.Load() && !g.isErased(m)
-}
+func (g *Group) canReportLogEnd(m *member) bool { return m.isVoter() && !g.isErased(m) }
 
 func (g *Group) isLogEndAwaited(m *member) bool { return m.logEnd == nil && g.canReportLogEnd(m) }
 
@@ -77,7 +73,7 @@ func (g *Group) coversOtherVoters(position logPosition) bool {
 	})
 }
 
-// maySupport reports whether a response in term may count toward the majority of a commit, a read or a lease.
+// maySupport reports whether a response in term may count toward the majority of a commit or a read.
 func (g *Group) maySupport(term uint64) bool {
 	return !g.needsCatchUp.Load() || term == g.term && !g.hasSilentQuorum()
 }

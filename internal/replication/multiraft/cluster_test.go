@@ -21,6 +21,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/platform/disk"
 	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 	"github.com/mulberry-render-works/rangefs/internal/replication/store"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc/memorynetwork"
@@ -117,16 +118,13 @@ func (p *testProposal) Fail(err error)  { p.finish(0, err) }
 type pausableClock struct {
 	clock.Virtual
 	pausedAt atomic.Int64
-	// rateError is the share by which the clock is fast. It is set before the node starts.
-	rateError float64
 }
 
 func (c *pausableClock) Now() time.Duration {
 	if at := c.pausedAt.Load(); at != 0 {
 		return time.Duration(at)
 	}
-	now := c.Virtual.Now()
-	return now + time.Duration(float64(now)*c.rateError)
+	return c.Virtual.Now()
 }
 
 type testNode struct {
@@ -168,6 +166,9 @@ func (n *testNode) open(t testing.TB, network rpc.Network, fileSystem disk.FileS
 	n.transport.UpdateLocal(func(local *rpc.Peer) { local.Address = n.address })
 	config.Store, config.Transport, config.Server, config.Logger = n.store, n.transport, n.server, logger
 	config.NewStateMachine = func(g *Group, _ *pb.GroupDescriptor) StateMachine { return &counterMachine{node: n, groupID: g.ID()} }
+	if config.GetClusterVersion == nil {
+		config.GetClusterVersion = func() schema.Version { return schema.CurrentVersion }
+	}
 	host := NewHost(config)
 	require.NoError(t, host.Start())
 	n.server.Start()
@@ -272,7 +273,9 @@ func runCluster(t *testing.T, nodeCount int, test func(t *testing.T, c *testClus
 	})
 }
 
-func disableLeases(c *testCluster) { c.config.DisableLeaderLeases = true }
+func getVersion2() schema.Version { return schema.Version2 }
+
+func useVersion2(c *testCluster) { c.config.GetClusterVersion = getVersion2 }
 
 func checkpointOften(c *testCluster) {
 	c.tuning = store.Tuning{SegmentBytes: 64 << 10, CheckpointLogBytes: 4 << 10, MaxLiveLogBytes: 256 << 10}

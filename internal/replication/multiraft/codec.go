@@ -13,9 +13,12 @@ import (
 
 // A frame of the Raft stream is the sender's synced WAL sequence (8 bytes) followed by records.
 // Integers are uvarints, and byte strings have a length prefix. The rpc handshake carries the version.
+// The zeros were fields of the second release's leader leases, in which 0 promises nothing.
 //
-//	heartbeat: kindHeartbeat flags runID sentAt echo epoch
-//	message:   kind flags group to from term index logTerm commit rejectHint epoch
+//	heartbeat: kindHeartbeat flags runID 0 0 0
+//	request:   kindConfirmationRequest id group replica term
+//	response:  kindConfirmationResponse lastID confirmedCount
+//	message:   kind flags group to from term index logTerm commit rejectHint 0
 //	           configurationVersion context entryCount {term type data}...
 const frameHeaderSize = 8
 
@@ -24,11 +27,14 @@ const (
 	// kindQuery asks a leader for a heartbeat. Its term, if not 0, is the term in which the sender
 	// believes that the recipient leads.
 	kindQuery raftpb.MessageType = 100
-	// kindStepDown tells the recipient that its support is no longer used in any term up to the
+	// kindStepDown tells the recipient that the sender no longer leads it in any term up to the
 	// message's term.
 	kindStepDown raftpb.MessageType = 101
 	// kindHeartbeat is the heartbeat between two stores.
 	kindHeartbeat = 102
+	// These need cluster version 3.
+	kindConfirmationRequest  = 103
+	kindConfirmationResponse = 104
 )
 
 // Flags of a message.
@@ -46,12 +52,12 @@ const (
 
 // Flags of a heartbeat.
 const (
-	flagRequestsSupport = 1 << iota
+	_ = 1 << iota // The second release requests support for its leases with it.
 	flagSharesGroups
 	flagDiskSlow
 	flagMemoryExhausted
 	flagStopping
-	// flagReportsLogEnd is absent only in the first release.
+	// flagReportsLogEnd is always set. Without it, the second release does not await the sender after a reboot.
 	flagReportsLogEnd
 	flagMemoryCritical
 )
@@ -69,20 +75,27 @@ type heartbeat struct {
 	flags uint64
 	// runID changes when the sender restarts.
 	runID uint64
-	// sentAt is the sender's clock.
-	sentAt time.Duration
-	// echo is the sentAt of the last heartbeat that the sender answered with support under epoch.
-	// An epoch of 0 grants nothing.
-	echo  time.Duration
-	epoch uint64
+}
+
+// confirmationRequest asks whether a replica supports the leader of term. The ids of a connection count from 1.
+type confirmationRequest struct{ id, groupID, replicaID, term uint64 }
+
+// confirmationResponse confirms the last confirmedCount requests up to lastID, and refuses earlier unanswered ones.
+type confirmationResponse struct{ lastID, confirmedCount uint64 }
+
+// record is one record of a frame. kind selects the field.
+type record struct {
+	kind      uint64
+	heartbeat heartbeat
+	request   confirmationRequest
+	response  confirmationResponse
+	message   *message
 }
 
 // envelope holds what a message carries besides the fields of raftpb.Message.
 type envelope struct {
 	groupID uint64
 	flags   uint64
-	// epoch is, in a response, the support epoch under which it acknowledges the term, or 0.
-	epoch uint64
 	// configurationVersion is, in a response, the version that the sender has durably applied.
 	configurationVersion uint64
 }
@@ -126,7 +139,15 @@ func appendBytes(buffer, value []byte) []byte {
 }
 
 func appendHeartbeat(buffer []byte, h heartbeat) []byte {
-	return appendIntegers(buffer, kindHeartbeat, h.flags, h.runID, uint64(h.sentAt), uint64(h.echo), h.epoch)
+	return appendIntegers(buffer, kindHeartbeat, h.flags, h.runID, 0, 0, 0)
+}
+
+func appendConfirmationRequest(buffer []byte, r confirmationRequest) []byte {
+	return appendIntegers(buffer, kindConfirmationRequest, r.id, r.groupID, r.replicaID, r.term)
+}
+
+func appendConfirmationResponse(buffer []byte, r confirmationResponse) []byte {
+	return appendIntegers(buffer, kindConfirmationResponse, r.lastID, r.confirmedCount)
 }
 
 func appendMessage(buffer []byte, e envelope, m *raftpb.Message) []byte {
@@ -134,7 +155,7 @@ func appendMessage(buffer []byte, e envelope, m *raftpb.Message) []byte {
 		e.flags |= flagReject
 	}
 	buffer = appendIntegers(buffer, uint64(m.GetType()), e.flags, e.groupID, m.GetTo(), m.GetFrom(), m.GetTerm(),
-		m.GetIndex(), m.GetLogTerm(), m.GetCommit(), m.GetRejectHint(), e.epoch, e.configurationVersion)
+		m.GetIndex(), m.GetLogTerm(), m.GetCommit(), m.GetRejectHint(), 0, e.configurationVersion)
 	buffer = appendIntegers(appendBytes(buffer, m.Context), uint64(len(m.Entries)))
 	for _, entry := range m.Entries {
 		buffer = appendBytes(appendIntegers(buffer, entry.GetTerm(), uint64(entry.GetType())), entry.Data)
@@ -173,23 +194,31 @@ func (d *decoder) readBytes() []byte {
 	return value
 }
 
-// readRecord returns the next record: a message, or else a heartbeat. Neither aliases the buffer.
-func (d *decoder) readRecord() (*message, heartbeat, error) {
-	kind := d.readInteger()
-	if kind == kindHeartbeat {
-		h := heartbeat{flags: d.readInteger(), runID: d.readInteger(), sentAt: time.Duration(d.readInteger()),
-			echo: time.Duration(d.readInteger()), epoch: d.readInteger()}
-		return nil, h, d.err
+// readRecord returns the next record, which does not alias the buffer.
+func (d *decoder) readRecord() (r record, err error) {
+	switch r.kind = d.readInteger(); r.kind {
+	case kindHeartbeat:
+		r.heartbeat = heartbeat{flags: d.readInteger(), runID: d.readInteger()}
+		_, _, _ = d.readInteger(), d.readInteger(), d.readInteger()
+	case kindConfirmationRequest:
+		r.request = confirmationRequest{d.readInteger(), d.readInteger(), d.readInteger(), d.readInteger()}
+		if d.err == nil && (r.request.id == 0 || r.request.term == 0) {
+			return r, fmt.Errorf("confirmation request has id %d and term %d, expected both above 0", r.request.id, r.request.term)
+		}
+	case kindConfirmationResponse:
+		r.response = confirmationResponse{d.readInteger(), d.readInteger()}
+	default:
+		r.message, err = d.readMessage(raftpb.MessageType(min(r.kind, kindHeartbeat)))
+		return r, err
 	}
-	m, err := d.readMessage(raftpb.MessageType(min(kind, kindHeartbeat)))
-	return m, heartbeat{}, err
+	return r, d.err
 }
 
 func (d *decoder) readMessage(kind raftpb.MessageType) (*message, error) {
 	m := &message{kind: kind}
 	m.flags, m.groupID, m.to, m.from = d.readInteger(), d.readInteger(), d.readInteger(), d.readInteger()
 	m.term, m.index, m.logTerm, m.commit = d.readInteger(), d.readInteger(), d.readInteger(), d.readInteger()
-	m.rejectHint, m.epoch, m.configurationVersion = d.readInteger(), d.readInteger(), d.readInteger()
+	m.rejectHint, _, m.configurationVersion = d.readInteger(), d.readInteger(), d.readInteger()
 	m.isRejection = m.flags&flagReject != 0
 	m.raft.Context = bytes.Clone(d.readBytes())
 	m.bindFields()

@@ -46,19 +46,25 @@ func newAppendMessage() *raftpb.Message {
 }
 
 func TestRecordsRoundTrip(t *testing.T) {
-	e := envelope{groupID: 9, flags: flagReject | flagQuiesce, epoch: 1 << 60, configurationVersion: 4}
-	h := heartbeat{flags: flagDiskSlow, runID: 1, sentAt: 2, echo: 3, epoch: 4}
+	e := envelope{groupID: 9, flags: flagReject | flagQuiesce, configurationVersion: 4}
+	h := heartbeat{flags: flagDiskSlow, runID: 1}
 	encoded := appendMessage(nil, e, newAppendMessage())
-	d := decoder{data: appendHeartbeat(bytes.Clone(encoded), h)}
-	m, _, err := d.readRecord()
+	request, response := confirmationRequest{1, 2, 3, 4}, confirmationResponse{5, 6}
+	d := decoder{data: appendConfirmationResponse(appendConfirmationRequest(appendHeartbeat(bytes.Clone(encoded), h), request), response)}
+	r, err := d.readRecord()
 	require.NoError(t, err)
-	require.Equal(t, e, m.envelope)
-	require.True(t, proto.Equal(newAppendMessage(), &m.raft))
-	_, decoded, err := d.readRecord()
-	require.NoError(t, err)
-	require.Equal(t, h, decoded)
+	require.Equal(t, e, r.message.envelope)
+	require.True(t, proto.Equal(newAppendMessage(), &r.message.raft))
+	for _, expected := range []record{{kind: kindHeartbeat, heartbeat: h}, {kind: kindConfirmationRequest, request: request},
+		{kind: kindConfirmationResponse, response: response}} {
+		r, err = d.readRecord()
+		require.NoError(t, err)
+		require.Equal(t, expected, r)
+	}
+	_, err = (&decoder{data: appendConfirmationRequest(nil, confirmationRequest{id: 1})}).readRecord()
+	require.ErrorContains(t, err, "term 0", "0 is the term of a replica that confirms nothing")
 	for size := range encoded {
-		_, _, err := (&decoder{data: encoded[:size]}).readRecord()
+		_, err := (&decoder{data: encoded[:size]}).readRecord()
 		require.Error(t, err, "prefix of %d bytes", size)
 	}
 	_, err = decodeCommands([]byte{entryVersion + 1, 0}, nil)
@@ -68,14 +74,17 @@ func TestRecordsRoundTrip(t *testing.T) {
 func FuzzReadRecord(f *testing.F) {
 	f.Add(appendMessage(nil, envelope{groupID: 1}, newAppendMessage()))
 	f.Add(appendHeartbeat(nil, heartbeat{runID: 1}))
+	f.Add(appendConfirmationRequest(nil, confirmationRequest{1, 2, 3, 4}))
+	f.Add(appendConfirmationResponse(nil, confirmationResponse{1, 1}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		m, _, err := (&decoder{data: data}).readRecord()
+		r, err := (&decoder{data: data}).readRecord()
+		m := r.message
 		if err != nil || m == nil {
 			return
 		}
-		again, _, err := (&decoder{data: appendMessage(nil, m.envelope, &m.raft)}).readRecord()
+		again, err := (&decoder{data: appendMessage(nil, m.envelope, &m.raft)}).readRecord()
 		require.NoError(t, err)
-		require.True(t, proto.Equal(&m.raft, &again.raft))
+		require.True(t, proto.Equal(&m.raft, &again.message.raft))
 	})
 }
 
@@ -148,7 +157,7 @@ func newRandomMessage(random *rand.Rand, recipient *Group) (envelope, *raftpb.Me
 		}
 		m.Entries = append(m.Entries, entry)
 	}
-	return envelope{flags: random.Uint64N(4) << 1, epoch: random.Uint64N(3)}, m
+	return envelope{flags: random.Uint64N(4) << 1}, m
 }
 
 // Forged messages can destroy their group, but must not crash the process or affect another group.
@@ -168,11 +177,11 @@ func TestInconsistentMessagesDoNotPanic(t *testing.T) {
 					}
 					// Bypassing the connection keeps it open after a message that the decoder rejects.
 					e.groupID = testGroupID
-					if decoded, _, err := (&decoder{data: appendMessage(nil, e, m)}).readRecord(); err == nil {
+					if decoded, err := (&decoder{data: appendMessage(nil, e, m)}).readRecord(); err == nil {
 						host := recipient.host.Load()
 						b := host.startBurst(true)
-						decoded.sender = recipient.getPeer(c.nodes[senderIndex])
-						host.deliver(b, decoded, 0)
+						decoded.message.sender = recipient.getPeer(c.nodes[senderIndex])
+						host.deliver(b, decoded.message, 0)
 						host.endBurst(b)
 					}
 					c.startProposal(recipient.group(), 1)

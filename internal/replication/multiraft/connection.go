@@ -42,6 +42,10 @@ type connection struct {
 	peer         *peer
 	burst        burst
 	lastSequence uint64
+	// response answers the confirmation requests of the current read.
+	response confirmationResponse
+	// answered is the scratch buffer of handleConfirmationResponse.
+	answered []sentConfirmation
 
 	// peer.mutex guards these.
 	adoptedAt, heardAt time.Duration
@@ -50,6 +54,9 @@ type connection struct {
 	hasHeartbeat       bool
 	// isNeededByPeer is true while a group on the other end lists this store.
 	isNeededByPeer bool
+	// sentConfirmations is ordered by id. maxQueuedReads bounds it for each group.
+	sentConfirmations  []sentConfirmation
+	lastConfirmationID uint64
 }
 
 func (h *Host) checkRemoteStore(remote *rpc.Peer) error {
@@ -101,7 +108,7 @@ func (p *peer) dial() {
 	p.isDialing = false
 	if err != nil && p.connection == nil {
 		now := h.clock.Now()
-		p.downAt = min(p.downAt, max(now, p.supportExpiry))
+		p.downAt = min(p.downAt, now)
 		p.scheduleDialLocked(now)
 		if other, isOther := errors.AsType[otherStoreError](err); isOther && other.remote.Role == h.config.Transport.Local().Role {
 			p.occupantStoreID.Store(other.remote.StoreID)
@@ -140,9 +147,9 @@ func (c *connection) adopt() error {
 		p.address = remote.Address
 	}
 	c.peer, c.adoptedAt, c.heardAt, c.isNeededByPeer, c.burst.isInline = p, now, now, true, true
-	p.connection, p.echoEpoch = c, 0
+	p.connection = c
 	p.resetFrameLocked()
-	p.queueHeartbeatLocked(now)
+	p.queueHeartbeatLocked()
 	p.mutex.Unlock()
 	if old != nil {
 		_ = old.stream.Close()
@@ -164,9 +171,10 @@ func (c *connection) read() {
 	p.mutex.Lock()
 	if p.connection == c {
 		now := c.host.clock.Now()
-		p.dropConnectionLocked(now, max(now+reconnectGracePeriod, p.supportExpiry))
+		p.dropConnectionLocked(now, now+reconnectGracePeriod)
 	}
 	p.mutex.Unlock()
+	c.failConfirmations()
 	c.host.logger.Debug("connection to peer ended", "store", p.storeID, "error", err)
 	c.host.signalLiveness()
 }
@@ -212,15 +220,19 @@ func (c *connection) decodeFrame(frame []byte) error {
 	}
 	for d := (decoder{data: frame[frameHeaderSize:]}); len(d.data) > 0; {
 		size := len(d.data)
-		m, heartbeat, err := d.readRecord()
+		r, err := d.readRecord()
 		switch {
 		case err != nil:
 			return err
-		case m == nil:
-			c.handleHeartbeat(heartbeat)
+		case r.kind == kindHeartbeat:
+			c.handleHeartbeat(r.heartbeat)
+		case r.kind == kindConfirmationRequest:
+			c.handleConfirmationRequest(r.request)
+		case r.kind == kindConfirmationResponse:
+			c.handleConfirmationResponse(r.response)
 		default:
-			m.sender, m.connectionTime = c.peer, c.adoptedAt
-			c.host.deliver(&c.burst, m, size-len(d.data))
+			r.message.sender, r.message.connectionTime = c.peer, c.adoptedAt
+			c.host.deliver(&c.burst, r.message, size-len(d.data))
 		}
 	}
 	return nil
@@ -228,6 +240,7 @@ func (c *connection) decodeFrame(frame []byte) error {
 
 // finishRead runs the groups that received messages in one read.
 func (c *connection) finishRead() {
+	c.queueConfirmationResponse()
 	c.burst.finish()
 	if c.readCount.Load()%2 == 1 {
 		c.readCount.Add(1)

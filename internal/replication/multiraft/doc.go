@@ -10,8 +10,6 @@
 // or the group is active and silent for several seconds (election.go). Idle groups do not tick
 // (quiescence.go).
 //
-// Leases (lease.go). The heartbeats between stores grant support under an epoch. A follower's
-// acknowledgement ties the group's term to that epoch, and the follower neither votes nor campaigns
-// until the epoch has ended. A leader with a majority of such followers reads without messages;
-// otherwise it uses ReadIndex (read.go).
+// Reads. A leader asks one follower, or enough for a majority, whether it is still in the same term
+// (confirmation.go). If that fails, it uses ReadIndex (read.go). No answer depends on a clock.
 package multiraft

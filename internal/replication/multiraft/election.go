@@ -37,7 +37,7 @@ const (
 
 // electionState is the state of a replica that does not lead.
 type electionState struct {
-	// votingStart is when the support that the previous run may have promised has expired.
+	// votingStart is when a lease of the second release that rests on the previous run has expired.
 	votingStart   time.Duration
 	campaignAt    time.Duration
 	campaignedAt  time.Duration
@@ -104,13 +104,13 @@ func (g *Group) reviewElection(b *burst) {
 		if leader := g.getMember(g.leaderID); leader == nil || leader.peer.isDown() {
 			e.suspectsLeader = true
 		}
-		if !e.suspectsLeader || !g.releaseSupport() {
+		if !e.suspectsLeader {
 			return
 		}
 		_ = g.raw.ForgetLeader()
 		g.advance(b)
 	}
-	if e.deferredVote != nil && g.releaseSupport() && g.mayVoteFor(e.deferredVote) {
+	if e.deferredVote != nil && g.host.clock.Now() >= e.votingStart && g.mayVoteFor(e.deferredVote) {
 		g.stepRaft(&e.deferredVote.raft)
 		e.deferredVote = nil
 		g.advance(b)
@@ -118,7 +118,7 @@ func (g *Group) reviewElection(b *burst) {
 	if !g.isVoter || g.mayBeDiscarded.Load() || len(g.pendingWrites)+len(g.committed) > 0 || g.host.isDiskStalled.Load() || !g.hasLiveQuorum() {
 		return
 	}
-	if now := g.host.clock.Now(); now >= e.campaignAt && g.releaseSupport() && g.mayElect(g.getLogEnd()) {
+	if now := g.host.clock.Now(); now >= max(e.campaignAt, e.votingStart) && g.mayElect(g.getLogEnd()) {
 		e.campaignAt, e.campaignedAt = now+e.getBackoff(), now
 		e.campaignCount++
 		g.host.counters.campaigns.Add(1)
@@ -133,14 +133,13 @@ func (g *Group) stepVoteRequest(b *burst, sender *member, m *message) {
 	g.learnCommitIndex(b, m)
 	switch {
 	case m.kind == raftpb.MsgVote && m.term > g.term && string(m.raft.Context) == transferContext && g.mayVoteFor(m):
-		// The leader of the previous term gave up its lease before it started this election.
-		g.support = support{}
+		// The leader of the previous term has started this election.
 	case g.leadership != nil:
 		if !sender.isGuest {
 			g.broadcastHeartbeat()
 		}
 		return
-	case g.leaderID != raft.None || !g.releaseSupport() || !g.mayVoteFor(m):
+	case g.leaderID != raft.None || g.host.clock.Now() < g.election.votingStart || !g.mayVoteFor(m):
 		g.election.deferredVote = m
 		g.wakeFollower(b)
 		if m.from == g.leaderID {
@@ -183,7 +182,7 @@ func (g *Group) stepQuery(b *burst, sender *member, m *message) {
 	case g.leadership != nil && !sender.isGuest:
 		g.broadcastHeartbeat()
 	case m.term != 0 && m.term <= g.term && (m.term < g.term || g.role != raft.StateCandidate):
-		// Either this replica will never lead in that term again, or the sender is not in its lease.
+		// Either this replica will never lead in that term again, or it has removed the sender.
 		g.sendControl(b, sender, kindStepDown, m.term)
 	case g.role == raft.StatePreCandidate && !sender.isGuest:
 		g.election.campaignAt = 0 // The sender did not exist when the last request was sent.
@@ -191,9 +190,6 @@ func (g *Group) stepQuery(b *burst, sender *member, m *message) {
 }
 
 func (g *Group) handleStepDown(m *message) {
-	if g.support.leaderID == m.from && g.support.term <= m.term {
-		g.support = support{}
-	}
 	if g.leaderID == m.from && g.term <= m.term {
 		g.election.suspectsLeader = true
 	}

@@ -197,7 +197,7 @@ func TestIdleGroupsSendNothing(t *testing.T) {
 			before := countMessages(nodes...)
 			time.Sleep(10 * time.Second)
 			require.Equal(t, before, countMessages(nodes...))
-			require.True(t, c.nodes[0].group().HasLease())
+			c.measureRead(c.nodes[0].group())
 		}
 		requireSilence(c.nodes...)
 		c.nodes[2].crash()
@@ -246,12 +246,10 @@ func TestFollowersReplaceLeaderWhoseReplicaIsGone(t *testing.T) {
 		defer g.close()
 		c.nodes[1].group().Wake()
 		leader := c.waitForLeader(c.nodes[1:]...)
-		require.False(t, g.HasLease())
 		c.mustIncrement(leader, 1)
+		require.Error(t, <-startRead(g))
 		_, err := readCount(host.GetGroup(2))
 		require.NoError(t, err)
-		time.Sleep(2 * tickInterval)
-		require.True(t, host.GetGroup(2).HasLease(), "a read renews the lease under the new epoch")
 	})
 }
 

@@ -29,12 +29,17 @@ type Group struct {
 	onDurable func()
 
 	status          atomic.Pointer[Status]
-	lease           atomic.Pointer[lease]
 	acceptsRequests atomic.Bool
 	isLoaded        atomic.Bool
 	laggingVoters   atomic.Pointer[[]uint64]
 	isStopped       atomic.Bool
 	hasFailed       atomic.Bool
+	// readQuorum is nil unless the replica is a serving leader.
+	readQuorum atomic.Pointer[readQuorum]
+	// supportedTerm is the term in which the replica confirms reads, or 0.
+	supportedTerm atomic.Uint64
+	// These are copies of commitIndex and appliedIndex, for reads.
+	publishedCommitIndex, publishedAppliedIndex atomic.Uint64
 	// isDamaged is set before hasFailed if no reload can succeed.
 	isDamaged atomic.Bool
 	// needsCatchUp is true while the log may lack entries that this replica acknowledged before a reboot.
@@ -94,7 +99,6 @@ type Group struct {
 	isActive bool
 
 	election         electionState
-	support          support
 	leadership       *leadership
 	transfer         *transfer
 	handover         handover
@@ -111,8 +115,6 @@ type leadership struct {
 	change    *pendingChange
 	// syncedIndex is the last entry of this term that is durable here, or 0.
 	syncedIndex uint64
-	// isLeaseRevoked is set before MsgTimeoutNow is sent.
-	isLeaseRevoked bool
 	// isTicking is true while the heartbeats of a tick are sent.
 	isTicking bool
 	// blockedTicks counts consecutive ticks with a pending write or a stalled disk.
@@ -267,6 +269,7 @@ func (g *Group) handleEvents(b *burst, events event) {
 func (g *Group) finishRound(b *burst) {
 	g.advance(b)
 	g.reviewCatchUp()
+	g.publishSupportedTerm()
 	if g.leadership == nil {
 		g.reviewElection(b)
 	}
@@ -290,7 +293,7 @@ func (g *Group) publishStatus() {
 		g.stateMachine.ObserveStatus(status)
 		g.status.Store(&status)
 	}
-	g.publishLease()
+	g.publishReadQuorum()
 }
 
 func (g *Group) isServing() bool { return g.leadership != nil && g.appliedTerm == g.term }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 	"github.com/mulberry-render-works/rangefs/internal/replication/store"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
@@ -30,11 +31,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// NewStateMachine returns the empty state of a replica. Calls for different groups run concurrently.
 	NewStateMachine func(group *Group, descriptor *pb.GroupDescriptor) StateMachine
-	// DisableLeaderLeases confirms every read with ReadIndex. It gains a failover that does not wait
-	// for a lease, and reads that do not depend on the clock's rate. A read then costs a round
-	// trip to a majority. It is required where CLOCK_BOOTTIME can stop while peers run.
-	// See journal/leader-leases-against-readindex.md.
-	DisableLeaderLeases bool
+	// GetClusterVersion returns a lower bound of the cluster version. It is called for each read.
+	GetClusterVersion func() schema.Version
 	// AwaitsMembershipConfirmation starts each stored replica in the state of Group.MayBeDiscarded, and makes the
 	// catch-up after a reboot await SetRecordedReplicas.
 	AwaitsMembershipConfirmation bool
@@ -104,6 +102,8 @@ type Host struct {
 	// isLogFull is true while new entries wait for the checkpoint that is being written.
 	isLogFull, isWritingCheckpoint atomic.Bool
 	isCheckpointStalled            atomic.Bool
+	// isScanScheduled is true while a timer will call scanConfirmations.
+	isScanScheduled atomic.Bool
 
 	// These hold a time.Duration of clock, or 0. pauseTime is an instant within the last pause of the process.
 	managerContactTime, suspicionReviewTime, pauseTime, quorumLossTime atomic.Int64
@@ -120,7 +120,8 @@ type counters struct {
 	leaders                                                   atomic.Int64
 	campaigns, elections                                      atomic.Uint64
 	messagesSent, messagesReceived, messagesRejected, flushes atomic.Uint64
-	entriesProposed, commandsProposed, readIndexRounds        atomic.Uint64
+	entriesProposed, commandsProposed                         atomic.Uint64
+	readConfirmations, readIndexRounds                        atomic.Uint64
 	snapshotsSent, snapshotsReceived, checkpoints             atomic.Uint64
 }
 
@@ -284,6 +285,7 @@ func (h *Host) Statistics() Statistics {
 		Flushes:           c.flushes.Load(),
 		EntriesProposed:   c.entriesProposed.Load(),
 		CommandsProposed:  c.commandsProposed.Load(),
+		ReadConfirmations: c.readConfirmations.Load(),
 		ReadIndexRounds:   c.readIndexRounds.Load(),
 		SnapshotsSent:     c.snapshotsSent.Load(),
 		SnapshotsReceived: c.snapshotsReceived.Load(),

@@ -10,7 +10,7 @@ import (
 )
 
 // A joint configuration replaces one voter of an odd count with another. The voters that stay are then a quorum whenever
-// they were one before. Every majority of all voters is a quorum too, so the lease and IsConfigurationDurable count those.
+// they were one before. Every majority of all voters is a quorum too, so readQuorum and IsConfigurationDurable count those.
 
 // IsQuorum reports whether the voters of descriptor for which accept is true can commit an entry.
 func IsQuorum(descriptor *pb.GroupDescriptor, accept func(voter *pb.GroupMember) bool) bool {

@@ -13,7 +13,7 @@ const (
 	maxTicksPerInterval = 2048
 	// A connection that delivers nothing for silenceTimeout is closed, and its peer is down.
 	silenceTimeout = 700 * time.Millisecond
-	// After a reset, a peer is down when its support has expired, and no sooner than reconnectGracePeriod.
+	// After a reset, a peer is down unless it reconnects within reconnectGracePeriod.
 	reconnectGracePeriod = 50 * time.Millisecond
 	// If this process has not run for starvationThreshold, its readers have not either. It then judges
 	// no peer for the same period.
@@ -114,15 +114,14 @@ func (p *peer) examine(now time.Duration, isTick, mayJudge bool) time.Duration {
 			p.dropConnectionLocked(now, now)
 			defer c.stream.Close()
 		} else {
-			p.queueHeartbeatLocked(now)
+			p.queueHeartbeatLocked()
 			defer p.flush()
 		}
 	}
-	p.completeWithdrawalLocked(now)
-	wakeAt := now + tickInterval
-	if p.isWithdrawing {
-		wakeAt = min(wakeAt, p.supportExpiry)
+	if isTick {
+		p.roundTripTime.Add(-p.roundTripTime.Load() / roundTripDecayTicks)
 	}
+	wakeAt := now + tickInterval
 	if mayJudge && p.state.Load() == peerConnecting {
 		if now < p.downAt {
 			wakeAt = min(wakeAt, p.downAt)
@@ -184,11 +183,8 @@ func (h *Host) postToGroups(groups []*Group, e event) {
 	}
 }
 
-func (p *peer) queueHeartbeatLocked(now time.Duration) {
-	h := heartbeat{flags: flagReportsLogEnd, runID: p.host.runID, sentAt: now, echo: p.echo, epoch: p.echoEpoch}
-	if !p.host.config.DisableLeaderLeases {
-		h.flags |= flagRequestsSupport
-	}
+func (p *peer) queueHeartbeatLocked() {
+	h := heartbeat{flags: flagReportsLogEnd, runID: p.host.runID}
 	if p.sharesGroups.Load() {
 		h.flags |= flagSharesGroups
 	}
@@ -214,14 +210,10 @@ func (c *connection) handleHeartbeat(h heartbeat) {
 		p.mutex.Unlock()
 		return
 	}
-	now := c.host.clock.Now()
-	p.cannotReportLogEnd.Store(h.flags&flagReportsLogEnd == 0)
 	p.occupantStoreID.Store(0)
 	if !c.hasHeartbeat {
 		c.hasHeartbeat = true
 		if p.runID != 0 && p.runID != h.runID {
-			// The new process must not prolong the support that its predecessor's leaders have.
-			p.isWithdrawing = true
 			p.restartCount.Add(1)
 		}
 		if p.state.Swap(peerLive) == peerDown && p.runID != 0 {
@@ -236,9 +228,5 @@ func (c *connection) handleHeartbeat(h heartbeat) {
 	p.isMemoryExhausted.Store(h.flags&flagMemoryExhausted != 0)
 	p.isMemoryCritical.Store(h.flags&flagMemoryCritical != 0)
 	p.isStopping.Store(h.flags&flagStopping != 0)
-	if p.exchangeSupportLocked(h, now) {
-		p.queueHeartbeatLocked(now)
-		c.burst.markForFlush(p)
-	}
 	p.mutex.Unlock()
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
@@ -13,7 +14,7 @@ const (
 	maxGuests  = 4
 )
 
-// member is another replica of a group.
+// member is another replica of a group. Reads use id, peer and refusesConfirmations without owning the group.
 type member struct {
 	id          uint64
 	description *pb.GroupMember
@@ -27,6 +28,8 @@ type member struct {
 	logEnd *logPosition
 	// reportedVersion is the configuration version in that answer.
 	reportedVersion uint64
+	// refusesConfirmations is true from a refused confirmationRequest until the member next supports the leader.
+	refusesConfirmations atomic.Bool
 	followerState
 }
 
@@ -36,7 +39,6 @@ type followerState struct {
 	// countedIndex is the part of matchIndex that the library has been given. earlyResponse, or nil, has the rest.
 	countedIndex   uint64
 	earlyResponse  *message
-	epoch          uint64
 	durableVersion uint64
 	// respondingRun is the peer's restartCount at the last response. After a restart the replica may be loading.
 	respondingRun uint32

@@ -2,7 +2,8 @@ package multiraft
 
 import (
 	"encoding/binary"
-	"math/rand/v2"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,8 +37,6 @@ type peer struct {
 	isDiskSlow                                      atomic.Bool
 	outgoingSnapshotCount                           atomic.Int32
 	isMemoryExhausted, isMemoryCritical, isStopping atomic.Bool
-	// cannotReportLogEnd is true if the peer runs the first release.
-	cannotReportLogEnd atomic.Bool
 	// occupantStoreID is the other store, of the same role, that has answered at the peer's address, or 0.
 	occupantStoreID atomic.Uint64
 	// syncCount counts the syncs that the peer has reported since the running sync of this store became slow.
@@ -45,9 +44,8 @@ type peer struct {
 	// connectionCount increases when messages may have been lost, and restartCount when the peer's
 	// process has changed.
 	connectionCount, restartCount atomic.Uint32
-	// grant is the peer's support for this store; supportEpoch is that of this store's support for the peer.
-	grant        atomic.Pointer[grant]
-	supportEpoch atomic.Uint64
+	// roundTripTime is the time.Duration that a confirmationRequest is expected to take.
+	roundTripTime atomic.Int64
 
 	mutex      sync.Mutex
 	address    string
@@ -63,11 +61,6 @@ type peer struct {
 	isDialing   bool
 	dialAt      time.Duration
 	dialBackoff time.Duration
-
-	supportExpiry time.Duration
-	isWithdrawing bool
-	echo          time.Duration
-	echoEpoch     uint64
 }
 
 func (p *peer) isLive() bool { return p.state.Load() == peerLive }
@@ -88,14 +81,18 @@ func (h *Host) getPeerLocked(storeID uint64, address string) *peer {
 		address = override
 	}
 	p := &peer{host: h, storeID: storeID, groups: map[*Group]int{}, address: address}
-	// A random start keeps the epochs of different runs apart.
-	p.supportEpoch.Store(1 + rand.Uint64N(maxCounter))
 	now := h.clock.Now()
 	p.downAt = now + silenceTimeout
 	p.scheduleDialLocked(now)
 	h.peers[storeID] = p
 	h.signalLiveness()
 	return p
+}
+
+func (h *Host) listPeers() []*peer {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.Collect(maps.Values(h.peers))
 }
 
 func (h *Host) attachPeer(description *pb.GroupMember, g *Group) *peer {
@@ -173,6 +170,10 @@ func (p *peer) queueFrameLocked() {
 // flush writes the queued records. A failure also ends the connection's reader, which handles it.
 func (p *peer) flush() {
 	p.mutex.Lock()
+	p.flushAndUnlock()
+}
+
+func (p *peer) flushAndUnlock() {
 	c := p.connection
 	if c != nil && len(p.frame) > frameHeaderSize {
 		p.queueFrameLocked()

@@ -115,7 +115,7 @@ func TestLeaderWithoutMajorityRefusesBeforeProposing(t *testing.T) {
 		_, err := c.increment(g)
 		require.ErrorIs(t, err, ErrNoQuorum)
 		require.Equal(t, lastIndex, g.GetProgress().LastIndex)
-		time.Sleep(supportDuration)
+		time.Sleep(3 * tickInterval)
 		_, err = readCount(g)
 		require.Error(t, err)
 		require.True(t, c.nodes[0].host.Load().IsPeerDown(c.nodes[1].storeID))
@@ -160,7 +160,7 @@ func TestCallbacksMayReenterTheGroup(t *testing.T) {
 		}
 		g.Propose(proposal)
 		c.waitForCount(10, c.nodes...)
-	}, disableLeases)
+	})
 }
 
 func TestMessagesLostInResetsAreRepairedWithoutElection(t *testing.T) {
@@ -201,6 +201,6 @@ func TestSoleVoter(t *testing.T) {
 		_, err = readCount(n.group())
 		require.ErrorIs(t, err, ErrNotLeader)
 	}
-	t.Run("leases", func(t *testing.T) { runCluster(t, 2, test) })
-	t.Run("ReadIndex", func(t *testing.T) { runCluster(t, 2, test, disableLeases) })
+	t.Run("confirmation", func(t *testing.T) { runCluster(t, 2, test) })
+	t.Run("ReadIndex", func(t *testing.T) { runCluster(t, 2, test, useVersion2) })
 }

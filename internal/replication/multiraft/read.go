@@ -12,7 +12,7 @@ const (
 	readTimeoutTicks = 20
 )
 
-// readState batches read barriers. One ReadIndex request is in flight at a time, and a read never
+// readState batches the read barriers that need ReadIndex. One ReadIndex request is in flight at a time, and a read never
 // joins a request that began before it.
 type readState struct {
 	waiting, inflight []func(error)
@@ -26,13 +26,11 @@ type readState struct {
 	lastContext uint64
 }
 
-// ReadBarrier calls done(nil) when a read of the applied state is linearizable. It calls done with
-// ErrNotLeader, ErrNoQuorum (also after a timeout) or ErrOverloaded otherwise. done may run before
-// ReadBarrier returns, and must not block.
+// ReadBarrier calls done(nil) when a read of the applied state is linearizable, by messages that were sent
+// after this call. It calls done with ErrNotLeader, ErrNoQuorum (also after a timeout) or ErrOverloaded otherwise.
+// done may run before ReadBarrier returns, or concurrently with the state machine, and must not block.
 func (g *Group) ReadBarrier(done func(error)) {
 	switch {
-	case g.HasLease():
-		done(nil)
 	case !g.acceptsRequests.Load():
 		g.Wake()
 		done(ErrNotLeader)
@@ -40,19 +38,23 @@ func (g *Group) ReadBarrier(done func(error)) {
 		done(ErrOverloaded)
 	default:
 		g.queuedReadCount.Add(1)
-		g.mutex.Lock()
-		g.inbox.reads = append(g.inbox.reads, done)
-		if g.claimAndUnlock() {
-			g.runInline()
+		if !g.startConfirmation(done) {
+			g.queueReadIndex(done)
 		}
+	}
+}
+
+// queueReadIndex takes a read that queuedReadCount includes.
+func (g *Group) queueReadIndex(done func(error)) {
+	g.mutex.Lock()
+	g.inbox.reads = append(g.inbox.reads, done)
+	if g.claimAndUnlock() {
+		g.runInline()
 	}
 }
 
 // WaitReadBarrier is the blocking form of ReadBarrier.
 func (g *Group) WaitReadBarrier(ctx context.Context) error {
-	if g.HasLease() {
-		return nil
-	}
 	result := make(chan error, 1)
 	g.ReadBarrier(func(err error) { result <- err })
 	return waitForResult(ctx, result)
@@ -75,8 +77,6 @@ func (g *Group) advanceReads() {
 	}
 	switch {
 	case len(r.waiting) == 0:
-	case g.HasLease():
-		g.finishReads(&r.waiting, nil)
 	case !g.hasLiveQuorum():
 		g.finishReads(&r.waiting, ErrNoQuorum)
 	case len(r.inflight) == 0 && g.isServing():

@@ -47,6 +47,7 @@ func (g *Group) handleReady(b *burst) {
 	term, leaderID, role := g.term, g.leaderID, g.role
 	if ready.HardState != nil {
 		term, g.commitIndex = ready.GetTerm(), ready.GetCommit()
+		g.publishedCommitIndex.Store(g.commitIndex)
 	}
 	if ready.SoftState != nil {
 		leaderID, role = ready.Lead, ready.RaftState
@@ -82,12 +83,13 @@ func (g *Group) handleReady(b *burst) {
 	g.owesAppendResponse, g.isRepairing = false, false
 }
 
-// setRole records a change of term, leader or role. The lease ends first, before any message of
+// setRole records a change of term, leader or role. Reads see it first, before any message of
 // the new role can leave.
 func (g *Group) setRole(b *burst, term, leaderID uint64, role raft.StateType) {
 	oldTerm, oldLeaderID, oldLeadership := g.term, g.leaderID, g.leadership
 	g.term, g.leaderID, g.role = term, leaderID, role
-	g.lease.Store(nil)
+	g.readQuorum.Store(nil)
+	g.publishSupportedTerm()
 	g.leadership = nil
 	g.laggingVoters.Store(nil)
 	if role == raft.StateLeader {
@@ -251,6 +253,7 @@ func (g *Group) applyEntry(b *burst, entry *raftpb.Entry) {
 	}
 	isNewTerm := entry.GetTerm() != g.appliedTerm
 	g.appliedIndex, g.appliedTerm = entry.GetIndex(), entry.GetTerm()
+	g.publishedAppliedIndex.Store(g.appliedIndex)
 	if entry.GetType() != raftpb.EntryNormal {
 		g.applyMemberChange(entry)
 	} else if isNewTerm {

@@ -10,7 +10,7 @@ import (
 
 // The delay before a failed replica is loaded again doubles with each failure in this run.
 const (
-	minReloadDelay = time.Second
+	minReloadDelay = time.Second // It exceeds releasedSupportDuration.
 	maxReloadDelay = time.Minute
 )
 
@@ -35,7 +35,6 @@ func (g *Group) scheduleReload(cause error) {
 	h, delay := g.host, min(minReloadDelay<<min(g.failureCount.Add(1)-1, 8), maxReloadDelay)
 	h.logger.Error("replica is out of service until it is loaded again", "group", g.id, "replica", g.replicaID, "delay", delay, "error", cause)
 	g.hasFailed.Store(true)
-	promised, votingStart := g.support, g.election.votingStart
 	h.startGoroutine(func() {
 		// Raft takes what the store returns for durable, and the failed replica may have writes in progress.
 		if clock.Sleep(h.ctx, delay) != nil || h.store.Flush() != nil || h.lockReplicas() != nil {
@@ -47,8 +46,6 @@ func (g *Group) scheduleReload(cause error) {
 		}
 		g.close()
 		reloaded := h.addGroup(g.replica, g.needsCatchUp.Load())
-		// Unlike a restart, a reload does not end the epoch under which the leader counts this replica for its lease.
-		reloaded.support, reloaded.election.votingStart = promised, votingStart
 		reloaded.mayBeDiscarded.Store(g.mayBeDiscarded.Load())
 		reloaded.failureCount.Store(g.failureCount.Load())
 		b := h.startBurst(false)

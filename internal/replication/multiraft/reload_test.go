@@ -54,36 +54,6 @@ func TestReplicaIsReloadedAfterASnapshotFailsToInstall(t *testing.T) {
 	}, checkpointOften)
 }
 
-func TestReloadedReplicaKeepsItsPromiseOfSupport(t *testing.T) {
-	runCluster(t, 3, func(t *testing.T, c *testCluster) {
-		c.createGroups(1, c.nodes...)
-		leader, n := c.nodes[0], c.nodes[2]
-		c.mustIncrement(leader, 1)
-		c.waitForQuiescence(c.nodes...)
-		failed := n.group()
-		var promised support
-		_ = failed.execute(t.Context(), func(*burst) error {
-			promised = failed.support
-			abortOnError(syscall.EMFILE, "testing")
-			return nil
-		})
-		require.NotZero(t, promised.epoch)
-		require.Equal(t, 1, n.getStatistics().FailedGroupCount)
-		// The store goes on renewing the epoch, but the leader says nothing more about this group.
-		leaderGroup := leader.group()
-		require.NoError(t, leaderGroup.acquire(t.Context()))
-		defer leaderGroup.run(&burst{})
-		time.Sleep(2 * minReloadDelay)
-		require.Zero(t, n.getStatistics().FailedGroupCount)
-		reloaded := n.group()
-		require.NoError(t, reloaded.execute(t.Context(), func(*burst) error {
-			isEpochCurrent := promised.peer.supportEpoch.Load() == promised.epoch
-			require.True(t, !isEpochCurrent || reloaded.support == promised, "the replica may vote while the leader counts its support")
-			return nil
-		}))
-	})
-}
-
 func TestReplicaStopsAtARefusedEntryUntilItIsUpgraded(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		c.createGroups(2, c.nodes...)

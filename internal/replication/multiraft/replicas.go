@@ -6,8 +6,10 @@ import (
 	"runtime"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 	"github.com/mulberry-render-works/rangefs/internal/replication/store"
 )
 
@@ -18,11 +20,17 @@ const (
 	initialTerm  = 1
 )
 
+// releasedSupportDuration is how long a follower of the second release promises a leader with a lease not to vote. The
+// previous run of this store may have been one.
+const releasedSupportDuration = 310 * time.Millisecond
+
 func (h *Host) startLoading() {
 	replicas := h.store.Replicas()
 	groups := make(chan *Group, len(replicas))
-	// The previous run may have promised support that has not expired.
-	votingStart := h.clock.Now() + supportDuration
+	var votingStart time.Duration
+	if h.config.GetClusterVersion() < schema.Version3 {
+		votingStart = h.clock.Now() + releasedSupportDuration
+	}
 	for _, replica := range replicas {
 		g := h.addGroup(replica, h.store.NeedsGroupCatchUp(replica.GroupID()))
 		g.election.votingStart = votingStart

@@ -2,9 +2,7 @@ package multiraft
 
 import (
 	"context"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -50,13 +48,10 @@ func (h *Host) HandOverLeaderships(ctx context.Context, transfer func(ctx contex
 
 func (h *Host) announceStop() {
 	h.isStopping.Store(true)
-	h.mutex.Lock()
-	peers := slices.Collect(maps.Values(h.peers))
-	h.mutex.Unlock()
-	for _, p := range peers {
+	for _, p := range h.listPeers() {
 		p.mutex.Lock()
 		if p.connection != nil {
-			p.queueHeartbeatLocked(h.clock.Now())
+			p.queueHeartbeatLocked()
 		}
 		p.mutex.Unlock()
 		p.flush()

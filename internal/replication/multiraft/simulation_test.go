@@ -57,7 +57,7 @@ func (c *testCluster) runClient(n *testNode, groupID uint64, checker *counterChe
 			time.Sleep(time.Second) // Lets groups quiesce.
 		}
 		g := n.getGroup(groupID)
-		if g == nil || n.clock.pausedAt.Load() != 0 {
+		if g == nil {
 			continue
 		}
 		lowerBound := checker.getHighest()
@@ -68,6 +68,29 @@ func (c *testCluster) runClient(n *testNode, groupID uint64, checker *counterChe
 			value, err := readCount(g)
 			checker.record(false, lowerBound, value, err)
 		}
+	}
+}
+
+// runReader sends reads to one node until isDone, and waits for none. It thus keeps reading from a node that is stuck.
+func (c *testCluster) runReader(n *testNode, groupID uint64, checker *counterChecker, isDone *atomic.Bool) {
+	for ; !isDone.Load(); time.Sleep(20 * time.Millisecond) {
+		if g := n.getGroup(groupID); g != nil {
+			lowerBound := checker.getHighest()
+			g.ReadBarrier(func(err error) { checker.record(false, lowerBound, getState(g).Count, err) })
+		}
+	}
+}
+
+// stopLeaderClock keeps a leader's replica from running while its connections work, and stops its clock once the
+// followers have had the time to replace it.
+func (c *testCluster) stopLeaderClock(*rand.Rand) (undo func()) {
+	leader := c.waitForLeader(c.nodes...)
+	resume := leader.suspendReplica()
+	time.Sleep(leaderTimeoutTicks * tickInterval)
+	leader.stopClock()
+	return func() {
+		leader.resume()
+		resume()
 	}
 }
 
@@ -160,12 +183,12 @@ func (c *testCluster) runRebalancer(groupID uint64, storeIDs []uint64, usesJoint
 func TestCountersStayLinearizableUnderRandomFaults(t *testing.T) {
 	const groupCount = 3
 	// From firstCatchUpSeed, every crash needs a catch-up. From firstRollbackSeed, disks are rolled back too, and no replica
-	// moves, since that would need the managers' record.
-	const firstCatchUpSeed, firstRollbackSeed = 20, 24
-	for seed := range uint64(32) {
+	// moves, since that would need the managers' record. From firstStoppedClockSeed, leaders get stuck instead.
+	const firstCatchUpSeed, firstRollbackSeed, firstStoppedClockSeed = 20, 24, 32
+	for seed := range uint64(36) {
 		options := []func(*testCluster){checkpointOften}
 		if seed%4 == 3 {
-			options = append(options, disableLeases)
+			options = append(options, useVersion2)
 		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			runCluster(t, 4, func(t *testing.T, c *testCluster) {
@@ -184,6 +207,9 @@ func TestCountersStayLinearizableUnderRandomFaults(t *testing.T) {
 					for _, n := range c.nodes {
 						clientRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
 						clients.Go(func() { c.runClient(n, groupID, checker, clientRandom, &isDone) })
+						if seed >= firstStoppedClockSeed {
+							clients.Go(func() { c.runReader(n, groupID, checker, &isDone) })
+						}
 					}
 					if groupID > 1 && seed < firstRollbackSeed {
 						clients.Go(func() { c.runRebalancer(groupID, storeIDs, seed >= 12, rand.New(rand.NewPCG(seed, groupID)), &isDone) })
@@ -191,7 +217,9 @@ func TestCountersStayLinearizableUnderRandomFaults(t *testing.T) {
 				}
 				for round := range 30 {
 					injectFault := c.injectFault
-					if seed >= firstRollbackSeed && round%5 == 4 {
+					if seed >= firstStoppedClockSeed && round%5 == 4 {
+						injectFault = c.stopLeaderClock
+					} else if seed >= firstRollbackSeed && round%5 == 4 {
 						injectFault = c.rollBackDisk
 					}
 					undo := injectFault(random)

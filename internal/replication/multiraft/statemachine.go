@@ -160,6 +160,7 @@ type Statistics struct {
 	// MessagesSent and MessagesReceived count Raft messages; Flushes counts writes to peers.
 	MessagesSent, MessagesReceived, MessagesRejected, Flushes uint64
 	EntriesProposed, CommandsProposed                         uint64
-	ReadIndexRounds                                           uint64
-	SnapshotsSent, SnapshotsReceived, Checkpoints             uint64
+	// ReadConfirmations counts the confirmations that voters have given to reads without ReadIndex.
+	ReadConfirmations, ReadIndexRounds            uint64
+	SnapshotsSent, SnapshotsReceived, Checkpoints uint64
 }

@@ -138,9 +138,8 @@ func (g *Group) stepResponse(sender *member, m *message) {
 		}
 		sender.isQuiescent, sender.respondingRun = m.flags&flagQuiesce != 0, sender.peer.restartCount.Load()
 		sender.durableVersion = max(sender.durableVersion, m.configurationVersion)
-		if m.epoch != 0 && m.epoch != sender.epoch {
-			sender.epoch = m.epoch
-			g.publishLease()
+		if m.configurationVersion != 0 { // Only a replica that supports this leader states it.
+			sender.refusesConfirmations.Store(false)
 		}
 		if m.kind == raftpb.MsgAppResp && !m.isRejection && m.index > g.leadership.syncedIndex {
 			sender.earlyResponse = m
@@ -219,7 +218,7 @@ func (g *Group) send(b *burst, m *raftpb.Message) {
 		if !g.maySupport(m.GetTerm()) {
 			g.withholdSupport(m)
 		} else if m.GetTerm() == g.term && m.GetTo() == g.leaderID {
-			e.epoch, e.configurationVersion = g.promiseSupport(recipient), g.durableVersion
+			e.configurationVersion = g.durableVersion
 			if g.election.isQuiescent && m.GetType() == raftpb.MsgHeartbeatResp {
 				e.flags, isUrgent = flagQuiesce, false
 			}

@@ -80,9 +80,6 @@ func (g *Group) advanceTransfer() {
 	if target := g.getMember(t.targetID); target == nil || target.matchIndex != g.lastIndex {
 		return
 	}
-	// The target's vote requests override the followers' support.
-	g.leadership.isLeaseRevoked = true
-	g.publishLease()
 	t.isSent, t.elapsedTicks = true, 0
 	g.raw.TransferLeader(t.targetID)
 }
@@ -126,7 +123,6 @@ func (g *Group) stepTimeoutNow(b *burst, m *message) {
 	if m.term != g.term || m.from != g.leaderID || !g.mayElect(g.getLogEnd()) {
 		return
 	}
-	g.support = support{}
 	g.handover = handover{g.term + 1, m.raft.Context}
 	g.host.counters.campaigns.Add(1)
 	g.stepRaft(&m.raft)

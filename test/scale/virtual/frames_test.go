@@ -51,15 +51,12 @@ func startCluster(t *testing.T, m *meter, config testcluster.Config) *testcluste
 type frameLoad struct {
 	serverCount, clientCount, framesPerClient int
 	duration, serviceTime                     time.Duration
-	usesLeaderLeases                          bool
 }
 
 // runFrames logs the requests by kind and the round trips of each call, and returns the requests per completed frame.
 func runFrames(t *testing.T, load frameLoad) (*bench.Report, float64) {
 	m := newMeter()
-	clusterConfig := testcluster.Config{ServerCount: load.serverCount}
-	clusterConfig.Server.EnableLeaderLeases = load.usesLeaderLeases
-	cluster := startCluster(t, m, clusterConfig)
+	cluster := startCluster(t, m, testcluster.Config{ServerCount: load.serverCount})
 	rate := load.framesPerClient * load.clientCount
 	config := bench.Config{
 		Settings: bench.Settings{ClientCount: load.clientCount, FileSystemCount: *fileSystemCount, Rate: float64(rate), Duration: load.duration,
@@ -97,14 +94,9 @@ func runFrames(t *testing.T, load frameLoad) (*bench.Report, float64) {
 func countRoundTrips(milliseconds float64) float64 { return milliseconds / 1000 / roundTrip.Seconds() }
 
 func TestFrames(t *testing.T) {
-	// Without a lease, a read waits for the ReadIndex round in flight, and then for its own.
-	t.Run("default", func(t *testing.T) { checkFrames(t, false, 3.2) })
-	t.Run("leader leases", func(t *testing.T) { checkFrames(t, true, 1.1) })
-}
-
-func checkFrames(t *testing.T, usesLeaderLeases bool, maxReadRoundTrips float64) {
+	const maxReadRoundTrips = 2.1
 	synctest.Test(t, func(t *testing.T) {
-		report, requestsPerFrame := runFrames(t, frameLoad{*serverCount, *clientCount, *framesPerClient, *duration, *serviceTime, usesLeaderLeases})
+		report, requestsPerFrame := runFrames(t, frameLoad{*serverCount, *clientCount, *framesPerClient, *duration, *serviceTime})
 		if *serviceTime > 0 {
 			return
 		}
@@ -120,14 +112,8 @@ func checkFrames(t *testing.T, usesLeaderLeases bool, maxReadRoundTrips float64)
 
 // The servers can answer 1,500 of the 2,500 requests per second that the frames need.
 func TestOverloadDoesNotAmplifyItself(t *testing.T) {
-	t.Run("default", func(t *testing.T) { checkOverloadAmplification(t, false) })
-	t.Run("leader leases", func(t *testing.T) { checkOverloadAmplification(t, true) })
-}
-
-func checkOverloadAmplification(t *testing.T, usesLeaderLeases bool) {
 	synctest.Test(t, func(t *testing.T) {
-		load := frameLoad{serverCount: 3, clientCount: 200, framesPerClient: 1, duration: 20 * time.Second, serviceTime: 2 * time.Millisecond,
-			usesLeaderLeases: usesLeaderLeases}
+		load := frameLoad{serverCount: 3, clientCount: 200, framesPerClient: 1, duration: 20 * time.Second, serviceTime: 2 * time.Millisecond}
 		_, requestsPerFrame := runFrames(t, load)
 		require.Less(t, requestsPerFrame, 120.0, "about 55, because the requests of unfinished frames count too")
 	})
