@@ -36,6 +36,8 @@ const (
 	ManagerMethod_MANAGER_METHOD_GET_ROUTE ManagerMethod = 34
 	// PartitionListRequest and PartitionList.
 	ManagerMethod_MANAGER_METHOD_LIST_PARTITIONS ManagerMethod = 35
+	// StorageReport and Empty.
+	ManagerMethod_MANAGER_METHOD_REPORT_STORAGE ManagerMethod = 39
 	// Administrators.
 	// FileSystemRequest and FileSystemInfo.
 	ManagerMethod_MANAGER_METHOD_CREATE_FILE_SYSTEM ManagerMethod = 40
@@ -86,6 +88,7 @@ var (
 		33: "MANAGER_METHOD_LIST_FILE_SYSTEMS",
 		34: "MANAGER_METHOD_GET_ROUTE",
 		35: "MANAGER_METHOD_LIST_PARTITIONS",
+		39: "MANAGER_METHOD_REPORT_STORAGE",
 		40: "MANAGER_METHOD_CREATE_FILE_SYSTEM",
 		41: "MANAGER_METHOD_SET_FILE_SYSTEM",
 		42: "MANAGER_METHOD_DELETE_FILE_SYSTEM",
@@ -112,6 +115,7 @@ var (
 		"MANAGER_METHOD_LIST_FILE_SYSTEMS":     33,
 		"MANAGER_METHOD_GET_ROUTE":             34,
 		"MANAGER_METHOD_LIST_PARTITIONS":       35,
+		"MANAGER_METHOD_REPORT_STORAGE":        39,
 		"MANAGER_METHOD_CREATE_FILE_SYSTEM":    40,
 		"MANAGER_METHOD_SET_FILE_SYSTEM":       41,
 		"MANAGER_METHOD_DELETE_FILE_SYSTEM":    42,
@@ -1618,8 +1622,10 @@ type ClusterStatus struct {
 	// The file systems with FileSystemRecord.is_unverified.
 	UnverifiedFileSystems []string              `protobuf:"bytes,75,rep,name=unverified_file_systems,json=unverifiedFileSystems,proto3" json:"unverified_file_systems,omitempty"`
 	UnfinishedDeletions   []*UnfinishedDeletion `protobuf:"bytes,76,rep,name=unfinished_deletions,json=unfinishedDeletions,proto3" json:"unfinished_deletions,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The recent reports with an error, sorted by file system and client.
+	StorageFailures []*StorageReport `protobuf:"bytes,90,rep,name=storage_failures,json=storageFailures,proto3" json:"storage_failures,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -1813,6 +1819,77 @@ func (x *ClusterStatus) GetUnfinishedDeletions() []*UnfinishedDeletion {
 	return nil
 }
 
+func (x *ClusterStatus) GetStorageFailures() []*StorageReport {
+	if x != nil {
+		return x.StorageFailures
+	}
+	return nil
+}
+
+// StorageReport says whether a client can use the storage of a file system's contents. The client repeats a failure every
+// few seconds, and the managers' leader keeps it only in memory.
+type StorageReport struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FileSystem string                 `protobuf:"bytes,1,opt,name=file_system,json=fileSystem,proto3" json:"file_system,omitempty"`
+	// The host name and the mount point.
+	Client string `protobuf:"bytes,2,opt,name=client,proto3" json:"client,omitempty"`
+	// Empty once the failure has ended.
+	Error         string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StorageReport) Reset() {
+	*x = StorageReport{}
+	mi := &file_manager_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StorageReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StorageReport) ProtoMessage() {}
+
+func (x *StorageReport) ProtoReflect() protoreflect.Message {
+	mi := &file_manager_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StorageReport.ProtoReflect.Descriptor instead.
+func (*StorageReport) Descriptor() ([]byte, []int) {
+	return file_manager_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *StorageReport) GetFileSystem() string {
+	if x != nil {
+		return x.FileSystem
+	}
+	return ""
+}
+
+func (x *StorageReport) GetClient() string {
+	if x != nil {
+		return x.Client
+	}
+	return ""
+}
+
+func (x *StorageReport) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 // UnavailablePartition is a partition with a range and no serving leader.
 type UnavailablePartition struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1833,7 +1910,7 @@ type UnavailablePartition struct {
 
 func (x *UnavailablePartition) Reset() {
 	*x = UnavailablePartition{}
-	mi := &file_manager_proto_msgTypes[15]
+	mi := &file_manager_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1922,7 @@ func (x *UnavailablePartition) String() string {
 func (*UnavailablePartition) ProtoMessage() {}
 
 func (x *UnavailablePartition) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[15]
+	mi := &file_manager_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1935,7 @@ func (x *UnavailablePartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnavailablePartition.ProtoReflect.Descriptor instead.
 func (*UnavailablePartition) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{15}
+	return file_manager_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UnavailablePartition) GetFileSystemName() string {
@@ -1923,7 +2000,7 @@ type UnfinishedDeletion struct {
 
 func (x *UnfinishedDeletion) Reset() {
 	*x = UnfinishedDeletion{}
-	mi := &file_manager_proto_msgTypes[16]
+	mi := &file_manager_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2012,7 @@ func (x *UnfinishedDeletion) String() string {
 func (*UnfinishedDeletion) ProtoMessage() {}
 
 func (x *UnfinishedDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[16]
+	mi := &file_manager_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2025,7 @@ func (x *UnfinishedDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfinishedDeletion.ProtoReflect.Descriptor instead.
 func (*UnfinishedDeletion) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{16}
+	return file_manager_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UnfinishedDeletion) GetName() string {
@@ -1985,7 +2062,7 @@ type ServerStateRequest struct {
 
 func (x *ServerStateRequest) Reset() {
 	*x = ServerStateRequest{}
-	mi := &file_manager_proto_msgTypes[17]
+	mi := &file_manager_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +2074,7 @@ func (x *ServerStateRequest) String() string {
 func (*ServerStateRequest) ProtoMessage() {}
 
 func (x *ServerStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[17]
+	mi := &file_manager_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +2087,7 @@ func (x *ServerStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerStateRequest.ProtoReflect.Descriptor instead.
 func (*ServerStateRequest) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{17}
+	return file_manager_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ServerStateRequest) GetName() string {
@@ -2045,7 +2122,7 @@ type ManagerRemovalRequest struct {
 
 func (x *ManagerRemovalRequest) Reset() {
 	*x = ManagerRemovalRequest{}
-	mi := &file_manager_proto_msgTypes[18]
+	mi := &file_manager_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2134,7 @@ func (x *ManagerRemovalRequest) String() string {
 func (*ManagerRemovalRequest) ProtoMessage() {}
 
 func (x *ManagerRemovalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[18]
+	mi := &file_manager_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2147,7 @@ func (x *ManagerRemovalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerRemovalRequest.ProtoReflect.Descriptor instead.
 func (*ManagerRemovalRequest) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{18}
+	return file_manager_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ManagerRemovalRequest) GetName() string {
@@ -2107,7 +2184,7 @@ type PartitionRecoveryRequest struct {
 
 func (x *PartitionRecoveryRequest) Reset() {
 	*x = PartitionRecoveryRequest{}
-	mi := &file_manager_proto_msgTypes[19]
+	mi := &file_manager_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2196,7 @@ func (x *PartitionRecoveryRequest) String() string {
 func (*PartitionRecoveryRequest) ProtoMessage() {}
 
 func (x *PartitionRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[19]
+	mi := &file_manager_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2209,7 @@ func (x *PartitionRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*PartitionRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{19}
+	return file_manager_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PartitionRecoveryRequest) GetFileSystemName() string {
@@ -2203,7 +2280,7 @@ type PartitionRecovery struct {
 
 func (x *PartitionRecovery) Reset() {
 	*x = PartitionRecovery{}
-	mi := &file_manager_proto_msgTypes[20]
+	mi := &file_manager_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2292,7 @@ func (x *PartitionRecovery) String() string {
 func (*PartitionRecovery) ProtoMessage() {}
 
 func (x *PartitionRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[20]
+	mi := &file_manager_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2305,7 @@ func (x *PartitionRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRecovery.ProtoReflect.Descriptor instead.
 func (*PartitionRecovery) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{20}
+	return file_manager_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PartitionRecovery) GetSurvivorName() string {
@@ -2285,7 +2362,7 @@ type StrayReplica struct {
 
 func (x *StrayReplica) Reset() {
 	*x = StrayReplica{}
-	mi := &file_manager_proto_msgTypes[21]
+	mi := &file_manager_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2374,7 @@ func (x *StrayReplica) String() string {
 func (*StrayReplica) ProtoMessage() {}
 
 func (x *StrayReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[21]
+	mi := &file_manager_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2387,7 @@ func (x *StrayReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StrayReplica.ProtoReflect.Descriptor instead.
 func (*StrayReplica) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{21}
+	return file_manager_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StrayReplica) GetServerName() string {
@@ -2345,7 +2422,7 @@ type StrayReplicaList struct {
 
 func (x *StrayReplicaList) Reset() {
 	*x = StrayReplicaList{}
-	mi := &file_manager_proto_msgTypes[22]
+	mi := &file_manager_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +2434,7 @@ func (x *StrayReplicaList) String() string {
 func (*StrayReplicaList) ProtoMessage() {}
 
 func (x *StrayReplicaList) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[22]
+	mi := &file_manager_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +2447,7 @@ func (x *StrayReplicaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StrayReplicaList.ProtoReflect.Descriptor instead.
 func (*StrayReplicaList) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{22}
+	return file_manager_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StrayReplicaList) GetReplicas() []*StrayReplica {
@@ -2506,7 +2583,8 @@ const file_manager_proto_rawDesc = "" +
 	"\n" +
 	"ServerList\x12-\n" +
 	"\aservers\x18\x01 \x03(\v2\x13.rangefs.ServerInfoR\aservers\x120\n" +
-	"\bmanagers\x18\x02 \x03(\v2\x14.rangefs.ManagerInfoR\bmanagers\"\xc6\t\n" +
+	"\bmanagers\x18\x02 \x03(\v2\x14.rangefs.ManagerInfoR\bmanagers\"\x89\n" +
+	"\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x120\n" +
@@ -2534,7 +2612,13 @@ const file_manager_proto_rawDesc = "" +
 	"\x18unavailable_file_systems\x18I \x03(\tR\x16unavailableFileSystems\x124\n" +
 	"\x16unchecked_file_systems\x18J \x03(\tR\x14uncheckedFileSystems\x126\n" +
 	"\x17unverified_file_systems\x18K \x03(\tR\x15unverifiedFileSystems\x12N\n" +
-	"\x14unfinished_deletions\x18L \x03(\v2\x1b.rangefs.UnfinishedDeletionR\x13unfinishedDeletions\"\xa9\x02\n" +
+	"\x14unfinished_deletions\x18L \x03(\v2\x1b.rangefs.UnfinishedDeletionR\x13unfinishedDeletions\x12A\n" +
+	"\x10storage_failures\x18Z \x03(\v2\x16.rangefs.StorageReportR\x0fstorageFailures\"^\n" +
+	"\rStorageReport\x12\x1f\n" +
+	"\vfile_system\x18\x01 \x01(\tR\n" +
+	"fileSystem\x12\x16\n" +
+	"\x06client\x18\x02 \x01(\tR\x06client\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"\xa9\x02\n" +
 	"\x14UnavailablePartition\x12(\n" +
 	"\x10file_system_name\x18\x01 \x01(\tR\x0efileSystemName\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12!\n" +
@@ -2581,13 +2665,14 @@ const file_manager_proto_rawDesc = "" +
 	"replica_id\x18\x03 \x01(\x04R\treplicaId\"^\n" +
 	"\x10StrayReplicaList\x121\n" +
 	"\breplicas\x18\x01 \x03(\v2\x15.rangefs.StrayReplicaR\breplicas\x12\x17\n" +
-	"\anext_id\x18\x02 \x01(\x04R\x06nextId*\xe0\x06\n" +
+	"\anext_id\x18\x02 \x01(\x04R\x06nextId*\x83\a\n" +
 	"\rManagerMethod\x12\x1e\n" +
 	"\x1aMANAGER_METHOD_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eMANAGER_METHOD_GET_FILE_SYSTEM\x10 \x12$\n" +
 	" MANAGER_METHOD_LIST_FILE_SYSTEMS\x10!\x12\x1c\n" +
 	"\x18MANAGER_METHOD_GET_ROUTE\x10\"\x12\"\n" +
-	"\x1eMANAGER_METHOD_LIST_PARTITIONS\x10#\x12%\n" +
+	"\x1eMANAGER_METHOD_LIST_PARTITIONS\x10#\x12!\n" +
+	"\x1dMANAGER_METHOD_REPORT_STORAGE\x10'\x12%\n" +
 	"!MANAGER_METHOD_CREATE_FILE_SYSTEM\x10(\x12\"\n" +
 	"\x1eMANAGER_METHOD_SET_FILE_SYSTEM\x10)\x12%\n" +
 	"!MANAGER_METHOD_DELETE_FILE_SYSTEM\x10*\x12\x1f\n" +
@@ -2645,7 +2730,7 @@ func file_manager_proto_rawDescGZIP() []byte {
 }
 
 var file_manager_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_manager_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_manager_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_manager_proto_goTypes = []any{
 	(ManagerMethod)(0),               // 0: rangefs.ManagerMethod
 	(ManagerCode)(0),                 // 1: rangefs.ManagerCode
@@ -2667,17 +2752,18 @@ var file_manager_proto_goTypes = []any{
 	(*ManagerInfo)(nil),              // 17: rangefs.ManagerInfo
 	(*ServerList)(nil),               // 18: rangefs.ServerList
 	(*ClusterStatus)(nil),            // 19: rangefs.ClusterStatus
-	(*UnavailablePartition)(nil),     // 20: rangefs.UnavailablePartition
-	(*UnfinishedDeletion)(nil),       // 21: rangefs.UnfinishedDeletion
-	(*ServerStateRequest)(nil),       // 22: rangefs.ServerStateRequest
-	(*ManagerRemovalRequest)(nil),    // 23: rangefs.ManagerRemovalRequest
-	(*PartitionRecoveryRequest)(nil), // 24: rangefs.PartitionRecoveryRequest
-	(*PartitionRecovery)(nil),        // 25: rangefs.PartitionRecovery
-	(*StrayReplica)(nil),             // 26: rangefs.StrayReplica
-	(*StrayReplicaList)(nil),         // 27: rangefs.StrayReplicaList
-	(*GroupMember)(nil),              // 28: rangefs.GroupMember
-	(PartitionState)(0),              // 29: rangefs.PartitionState
-	(*PartitionReport)(nil),          // 30: rangefs.PartitionReport
+	(*StorageReport)(nil),            // 20: rangefs.StorageReport
+	(*UnavailablePartition)(nil),     // 21: rangefs.UnavailablePartition
+	(*UnfinishedDeletion)(nil),       // 22: rangefs.UnfinishedDeletion
+	(*ServerStateRequest)(nil),       // 23: rangefs.ServerStateRequest
+	(*ManagerRemovalRequest)(nil),    // 24: rangefs.ManagerRemovalRequest
+	(*PartitionRecoveryRequest)(nil), // 25: rangefs.PartitionRecoveryRequest
+	(*PartitionRecovery)(nil),        // 26: rangefs.PartitionRecovery
+	(*StrayReplica)(nil),             // 27: rangefs.StrayReplica
+	(*StrayReplicaList)(nil),         // 28: rangefs.StrayReplicaList
+	(*GroupMember)(nil),              // 29: rangefs.GroupMember
+	(PartitionState)(0),              // 30: rangefs.PartitionState
+	(*PartitionReport)(nil),          // 31: rangefs.PartitionReport
 }
 var file_manager_proto_depIdxs = []int32{
 	1,  // 0: rangefs.ManagerReply.code:type_name -> rangefs.ManagerCode
@@ -2686,9 +2772,9 @@ var file_manager_proto_depIdxs = []int32{
 	8,  // 3: rangefs.LoadRequest.file_system:type_name -> rangefs.FileSystemRequest
 	7,  // 4: rangefs.FileSystemInfo.settings:type_name -> rangefs.FileSystemSettings
 	10, // 5: rangefs.FileSystemList.file_systems:type_name -> rangefs.FileSystemInfo
-	28, // 6: rangefs.ReplicaInfo.member:type_name -> rangefs.GroupMember
-	29, // 7: rangefs.PartitionInfo.state:type_name -> rangefs.PartitionState
-	30, // 8: rangefs.PartitionInfo.report:type_name -> rangefs.PartitionReport
+	29, // 6: rangefs.ReplicaInfo.member:type_name -> rangefs.GroupMember
+	30, // 7: rangefs.PartitionInfo.state:type_name -> rangefs.PartitionState
+	31, // 8: rangefs.PartitionInfo.report:type_name -> rangefs.PartitionReport
 	13, // 9: rangefs.PartitionInfo.replicas:type_name -> rangefs.ReplicaInfo
 	14, // 10: rangefs.PartitionList.partitions:type_name -> rangefs.PartitionInfo
 	3,  // 11: rangefs.ServerInfo.state:type_name -> rangefs.ServerState
@@ -2696,15 +2782,16 @@ var file_manager_proto_depIdxs = []int32{
 	16, // 13: rangefs.ServerList.servers:type_name -> rangefs.ServerInfo
 	17, // 14: rangefs.ServerList.managers:type_name -> rangefs.ManagerInfo
 	17, // 15: rangefs.ClusterStatus.managers:type_name -> rangefs.ManagerInfo
-	20, // 16: rangefs.ClusterStatus.unavailable_partitions:type_name -> rangefs.UnavailablePartition
-	21, // 17: rangefs.ClusterStatus.unfinished_deletions:type_name -> rangefs.UnfinishedDeletion
-	3,  // 18: rangefs.ServerStateRequest.state:type_name -> rangefs.ServerState
-	26, // 19: rangefs.StrayReplicaList.replicas:type_name -> rangefs.StrayReplica
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	21, // 16: rangefs.ClusterStatus.unavailable_partitions:type_name -> rangefs.UnavailablePartition
+	22, // 17: rangefs.ClusterStatus.unfinished_deletions:type_name -> rangefs.UnfinishedDeletion
+	20, // 18: rangefs.ClusterStatus.storage_failures:type_name -> rangefs.StorageReport
+	3,  // 19: rangefs.ServerStateRequest.state:type_name -> rangefs.ServerState
+	27, // 20: rangefs.StrayReplicaList.replicas:type_name -> rangefs.StrayReplica
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_manager_proto_init() }
@@ -2721,7 +2808,7 @@ func file_manager_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_manager_proto_rawDesc), len(file_manager_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
