@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"errors"
 	"sync"
 	"syscall"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
@@ -36,7 +34,7 @@ func TestNoCallSucceedsAfterDeletionOfItsFileSystem(t *testing.T) {
 	})
 }
 
-func TestKnownBugIsolatedServersServeDeletedFileSystem(t *testing.T) {
+func TestDeletionWaitsForIsolatedServers(t *testing.T) {
 	runWithDefaults(t, func(t *testing.T, f *fixture) {
 		u, isolated := f.open(client.Config{}), f.Servers()
 		for _, manager := range f.Managers() {
@@ -51,10 +49,19 @@ func TestKnownBugIsolatedServersServeDeletedFileSystem(t *testing.T) {
 			}
 		}
 		time.Sleep(15 * time.Second)
-		var violation error
-		if f.Admin.DeleteFileSystem(f.ctx, fileSystemName) == nil && getError(u.Create(f.ctx, "file", 0o644)) == nil {
-			violation = errors.New("a create succeeded in a deleted file system")
+		err := u.client.DeleteFileSystem(f.ctx, fileSystemName)
+		require.ErrorIs(t, err, client.ErrUnknownOutcome)
+		require.ErrorContains(t, err, "--stopped-servers server-0,server-1,server-2")
+		for _, manager := range f.Managers() { // The reservation of the name is durable.
+			manager.Kill()
+			manager.Start()
 		}
-		knownbug.ExpectFailure(t, "isolated-servers-serve-deleted-file-system", violation)
+		require.ErrorIs(t, getError(u.client.CreateFileSystem(f.ctx, fileSystemName, client.FileSystemOptions{})), syscall.EEXIST)
+
+		f.Network.HealAll()
+		testcluster.WaitUntil(t, time.Minute, "the deletion has finished in the background", func() bool {
+			return getError(u.client.CreateFileSystem(f.ctx, fileSystemName, client.FileSystemOptions{})) == nil
+		})
+		require.ErrorIs(t, getError(u.Create(f.ctx, "file", 0o644)), syscall.ESTALE)
 	})
 }

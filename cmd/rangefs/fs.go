@@ -8,7 +8,6 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/access/admin"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
@@ -41,7 +40,7 @@ func buildFileSystemDocument(info *pb.FileSystemInfo) fileSystemDocument {
 
 func newFsCommand(options *globalOptions) *cobra.Command {
 	return newParentCommand("fs", "Create, list, change and delete file systems",
-		newFsCreateCommand(options), newFsListCommand(options), newFsSetCommand(options), newFsDeleteCommand(options))
+		newFsCreateCommand(options), newFsListCommand(options), newFsSetCommand(options), newFsDeleteCommand(options), newFsAcceptCommand(options))
 }
 
 // addFileSystemFlags defines the flags that fs create and fs set share, and returns their names.
@@ -144,37 +143,23 @@ func newFsListCommand(options *globalOptions) *cobra.Command {
 	}
 }
 
-type deletionDocument struct {
+type nameDocument struct {
 	Name string `json:"name"`
 }
 
-func newFsDeleteCommand(options *globalOptions) *cobra.Command {
-	var isConfirmed bool
-	command := &cobra.Command{
-		Use:   "delete NAME",
-		Short: "Delete a file system and everything in it",
-		Long:  "Delete a file system and everything in it. This cannot be undone. Without a terminal, --yes is required.",
-		Example: `  rangefs fs delete show1
-  rangefs fs delete scratch --yes`,
-		Args: cobra.ExactArgs(1),
-		RunE: options.runWithClient(func(ctx context.Context, connection *client.Client, arguments []string) error {
-			name := arguments[0]
-			lookupContext, cancel := context.WithTimeout(ctx, options.timeout)
-			defer cancel()
-			info, err := connection.Admin().GetFileSystem(lookupContext, name)
-			if err != nil {
+func newFsAcceptCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "accept NAME",
+		Short: "Let clients open a file system whose load is unverified",
+		Long: `Let clients open a file system of which a rebuild of the managers could not tell whether its load had
+finished. Accept it only if 'rangefs load' reported success. Otherwise delete it, and load the dump again.`,
+		Example: "  rangefs fs accept show1",
+		Args:    cobra.ExactArgs(1),
+		RunE: options.runWithAdmin(func(ctx context.Context, managers *admin.Client, arguments []string) error {
+			if err := managers.AcceptFileSystem(ctx, arguments[0]); err != nil {
 				return err
 			}
-			warning := fmt.Sprintf("This deletes file system %s and its %d inodes permanently.", name, info.InodeCount)
-			if err := options.confirmAction(ctx, isConfirmed, warning, name); err != nil {
-				return err
-			}
-			if err := connection.DeleteFileSystemWithID(ctx, name, info.Id); err != nil {
-				return err
-			}
-			return options.printResult(deletionDocument{name}, "Deleted file system %s.", name)
+			return options.printResult(nameDocument{arguments[0]}, "Accepted file system %s. Check it with 'rangefs fsck %[1]s'.", arguments[0])
 		}),
 	}
-	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "do not ask for confirmation")
-	return command
 }

@@ -106,7 +106,7 @@ func newManagerRemoveCommand(options *globalOptions) *cobra.Command {
 			if err := managers.RemoveManager(ctx, arguments[0]); err != nil {
 				return err
 			}
-			return options.printResult(deletionDocument{arguments[0]}, "Removed manager %s.", arguments[0])
+			return options.printResult(nameDocument{arguments[0]}, "Removed manager %s.", arguments[0])
 		}),
 	}
 }

@@ -54,7 +54,6 @@ func TestServerListMarksAStalledServerInJSON(t *testing.T) {
 func TestRecoverCommandPostponesItsCheckOnlyForAnotherPartition(t *testing.T) {
 	address := startMockManager(t, managerResults{
 		pb.ManagerMethod_MANAGER_METHOD_RECOVER_PARTITION: &pb.PartitionRecovery{IsExecuted: true},
-		pb.ManagerMethod_MANAGER_METHOD_GET_STATUS:        &pb.ClusterStatus{ClusterVersion: 2},
 		pb.ManagerMethod_MANAGER_METHOD_LIST_PARTITIONS: &pb.PartitionList{
 			Partitions: []*pb.PartitionInfo{{Id: 7, Start: 1, Replicas: []*pb.ReplicaInfo{{ServerName: "server-1"}}}}},
 	})

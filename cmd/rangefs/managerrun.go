@@ -30,7 +30,7 @@ address of each. To add one later, start it with an empty data directory and the
 	flags.StringSliceVar(&config.RebuildFrom, "rebuild-from", nil,
 		"after the permanent loss of the managers: addresses of servers from which one new manager rebuilds the cluster's state")
 	flags.StringSliceVar(&config.LostServers, "lost-servers", nil,
-		"with --rebuild-from: names or addresses of permanently lost servers, whose answers the rebuild does not require")
+		"with --rebuild-from: names, addresses or store ids of permanently lost servers, whose answers the rebuild does not require")
 	return completeDaemonCommand(options, command, func(ctx context.Context, environment node.Environment, nodeConfig node.Config) error {
 		if config.OverflowFactor == 0 {
 			return newUsageError("--overflow-factor is 0: expected 1 or more")

@@ -7,7 +7,6 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
-	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 	"github.com/mulberry-render-works/rangefs/internal/tool/cut"
 	"github.com/mulberry-render-works/rangefs/internal/tool/fsck"
 )
@@ -16,15 +15,6 @@ import (
 func checkAfterRecovery(ctx context.Context, options *globalOptions, cluster cut.Cluster, fileSystemName string, recoveredID uint64) error {
 	listContext, cancel := context.WithTimeout(ctx, options.timeout)
 	defer cancel()
-	status, err := cluster.Admin.GetStatus(listContext)
-	if err != nil {
-		return err
-	}
-	if schema.DecodeVersion(status.ClusterVersion) < schema.Version2 { // Only a manager of the first release recovers then.
-		options.printNotice("Removing a name can now delete a file that has another name. Stop the jobs that remove or rename, upgrade or remove "+
-			"every daemon of the first release, and run 'rangefs fsck %s --link-orphans'.", fileSystemName)
-		return nil
-	}
 	list, err := cluster.Admin.ListPartitions(listContext, fileSystemName)
 	if err != nil {
 		return err

@@ -31,7 +31,7 @@ func TestUsageErrorsExitWithCode2(t *testing.T) {
 	for commandLine, cause := range map[string]string{
 		"unknown":                             `unknown command "unknown"`,
 		"sttus":                               `unknown command "sttus" for "rangefs"; did you mean status?`,
-		"fs":                                  "missing subcommand: expected one of create, delete, list, set",
+		"fs":                                  "missing subcommand: expected one of accept, create, delete, list, set",
 		"fs unknown":                          `unknown subcommand "unknown"`,
 		"completion unknown":                  `unknown subcommand "unknown"`,
 		"version --unknown":                   "--unknown",

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/access/admin"
 	"github.com/mulberry-render-works/rangefs/internal/manager/health"
-	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 )
 
@@ -72,11 +70,7 @@ func readStatus(ctx context.Context, managers *admin.Client) (*statusDocument, e
 	if err != nil {
 		return nil, err
 	}
-	var unavailableFileSystems []string
-	if status.UnavailablePartitionCount != 0 {
-		unavailableFileSystems = listUnavailableFileSystems(ctx, managers)
-	}
-	level, problems := health.Diagnose(status, servers.Servers, unavailableFileSystems)
+	level, problems := health.Diagnose(status, servers.Servers, "")
 	return &statusDocument{
 		Health: level, Problems: problems, ClusterID: formatID(status.ClusterId), Managers: buildManagerDocuments(status.Managers),
 		ServerCount: status.ServerCount, LiveServerCount: status.LiveServerCount, DrainingServerCount: status.DrainingServerCount,
@@ -88,23 +82,11 @@ func readStatus(ctx context.Context, managers *admin.Client) (*statusDocument, e
 	}, nil
 }
 
-// listUnavailableFileSystems only adds detail to a problem, so it skips what it cannot read.
-func listUnavailableFileSystems(ctx context.Context, managers *admin.Client) (names []string) {
-	fileSystems, _ := managers.ListFileSystems(ctx)
-	for _, fileSystem := range fileSystems {
-		list, _ := managers.ListPartitions(ctx, fileSystem.Name)
-		if slices.ContainsFunc(list.GetPartitions(), func(p *pb.PartitionInfo) bool { return p.LeaderName == "" }) {
-			names = append(names, fileSystem.Name)
-		}
-	}
-	return names
-}
-
 func formatStatus(s *statusDocument) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "The cluster is %s.\n", s.Health)
 	for _, problem := range s.Problems {
-		fmt.Fprintf(&text, "- %s\n  Action: %s\n", escapeMessage(problem.Summary), problem.Action)
+		fmt.Fprintf(&text, "- %s\n  Action: %s\n", escapeMessage(problem.Summary), escapeMessage(problem.Action))
 	}
 	liveManagerCount, leader := 0, "none"
 	for _, manager := range s.Managers {

@@ -2,11 +2,11 @@ package manager
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/access/admin"
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
-	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/platform/compression"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
@@ -17,7 +17,6 @@ const (
 	catalogBurstDuration = 100 * time.Millisecond
 	// catalogAgePerRecord is how long an outdated catalog is kept, per record, so that encoding takes a bounded share of the time.
 	catalogAgePerRecord = 50 * time.Microsecond
-	catalogPollInterval = 10 * time.Millisecond
 	maxAwaitedVersions  = 1 << 14
 )
 
@@ -25,17 +24,19 @@ const (
 type catalogPublisher struct {
 	current   *pb.ClusterCatalog
 	isChanged bool
+	// clusterVersion is that of current.
+	clusterVersion uint32
 	// encodeTime is the earliest time of the next encoding. sendTime is when the catalogs sent so far are within the rate.
 	encodeTime, sendTime time.Duration
-	// awaitedVersions maps the request id of a recent deletion to a version that includes it.
+	// awaitedVersions maps the request id of a recent change to a version that includes it.
 	awaitedVersions map[uint64]uint64
 }
 
 // updateCatalogEntry marks the catalog as changed if its record of f is out of date.
 func (c *controller) updateCatalogEntry(f *fileSystem) {
 	entry := &pb.FileSystemRecord{Id: f.Record.Id, Name: f.Record.Name, Settings: f.Record.Settings, TailLimit: c.state.GetRoundedTailLimit(f.FileSystem)}
-	entry.LoadLimits = f.Record.LoadLimits
-	if f.Route != nil && !f.IsLoading() {
+	entry.LoadLimits, entry.IsUnverified = f.Record.LoadLimits, f.Record.IsUnverified
+	if f.Route != nil && !f.IsHidden() {
 		entry.RouteVersion = 1
 	}
 	if !entry.EqualVT(f.catalogEntry) {
@@ -46,7 +47,7 @@ func (c *controller) updateCatalogEntry(f *fileSystem) {
 // collectCatalog returns the catalog if its version is above sinceVersion and the rate limit allows it, or else nil.
 func (c *controller) collectCatalog(sinceVersion uint64) *pb.ClusterCatalog {
 	publisher, now := &c.catalog, c.clock.Now()
-	if publisher.isChanged && now >= publisher.encodeTime {
+	if (publisher.isChanged || publisher.clusterVersion != c.state.Counters.ClusterVersion) && now >= publisher.encodeTime {
 		checkpoint := &pb.ManagerCheckpoint{Counters: c.state.Counters}
 		for _, s := range c.servers {
 			checkpoint.Servers = append(checkpoint.Servers, s.Record)
@@ -60,6 +61,7 @@ func (c *controller) collectCatalog(sinceVersion uint64) *pb.ClusterCatalog {
 			return nil
 		}
 		publisher.current = &pb.ClusterCatalog{Version: c.getNextCatalogVersion(), Checkpoint: encoded}
+		publisher.clusterVersion = c.state.Counters.ClusterVersion
 		publisher.isChanged, publisher.encodeTime = false, now+time.Duration(len(c.servers)+len(c.fileSystems))*catalogAgePerRecord
 	}
 	if publisher.current.GetVersion() <= sinceVersion || publisher.sendTime > now+catalogBurstDuration {
@@ -91,7 +93,7 @@ func (c *controller) getCatalogQuorum() int {
 }
 
 // checkCatalogQuorum delays a deletion that would be visible long before it is safe from a rebuild.
-func (c *controller) checkCatalogQuorum(request *pb.FileSystemRequest) error {
+func (c *controller) checkCatalogQuorum() error {
 	runningCount := 0
 	for _, s := range c.servers {
 		// A full disk may need this deletion before it can sync the catalog.
@@ -99,42 +101,46 @@ func (c *controller) checkCatalogQuorum(request *pb.FileSystemRequest) error {
 			runningCount++
 		}
 	}
-	if _, err := c.state.FindDeletionTarget(request); err == nil && runningCount < c.getCatalogQuorum() {
+	if runningCount < c.getCatalogQuorum() {
 		return admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY, "the deletion of a file system needs %d live servers, and the cluster has %d; start or add servers",
 			c.getCatalogQuorum(), runningCount)
 	}
 	return nil
 }
 
-// waitForCatalogDelivery returns once every live server has reported a catalog with all changes applied so far, and
-// getCatalogQuorum servers have synced it.
-func (m *manager) waitForCatalogDelivery(ctx context.Context, requestID uint64) error {
+// catalogAudience says which servers must have a change before it is acknowledged.
+type catalogAudience uint8
+
+const (
+	// audienceQuorum is getCatalogQuorum servers, which must have synced the catalog.
+	audienceQuorum catalogAudience = iota
+	// audienceLiveServers also needs every live server to have received it.
+	audienceLiveServers
+)
+
+// waitForCatalog returns once audience has a catalog with all changes applied so far, so that a rebuild keeps them.
+func (m *manager) waitForCatalog(ctx context.Context, requestID uint64, audience catalogAudience) error {
 	var version uint64
-	for {
-		var isDelivered bool
-		err := m.withController(func(c *controller) error {
-			if version == 0 {
-				version = c.getAwaitedCatalogVersion(requestID)
-			}
-			isDelivered = c.isInformed // A new leader does not know yet which servers are live.
-			syncedCount := 0
-			for _, s := range c.servers {
-				if s.IsCurrent() && (s.ignoresCatalog || s.syncedCatalogVersion >= version) {
-					syncedCount++
-				} else if s.isLive {
-					isDelivered = isDelivered && (s.ignoresCatalog || s.catalogVersion >= version)
-					c.requestHeartbeat(s, urgencyUpdate)
-				}
-			}
-			isDelivered = isDelivered && syncedCount >= c.getCatalogQuorum()
-			return nil
-		})
-		if err != nil || isDelivered {
-			return err
+	return m.waitForController(ctx, func(c *controller) (string, error) {
+		if version == 0 {
+			version = c.getAwaitedCatalogVersion(requestID)
 		}
-		m.wakeReconciler()
-		if err := clock.Sleep(ctx, catalogPollInterval); err != nil {
-			return err
+		isReceived, syncedCount := c.isInformed, 0 // A new leader does not know yet which servers are live.
+		for _, s := range c.servers {
+			if s.IsCurrent() && s.syncedCatalogVersion >= version {
+				syncedCount++
+			} else if s.isLive {
+				isReceived = isReceived && s.catalogVersion >= version
+				c.requestHeartbeat(s, urgencyUpdate)
+			}
 		}
-	}
+		switch {
+		case syncedCount < c.getCatalogQuorum():
+			return fmt.Sprintf("the change is applied, but a rebuild of the managers would undo it: %d of the required %d servers have saved it",
+				syncedCount, c.getCatalogQuorum()), nil
+		case audience == audienceLiveServers && !isReceived:
+			return "the change is applied, but has not reached every live server yet", nil
+		}
+		return "", nil
+	})
 }

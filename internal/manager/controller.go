@@ -68,9 +68,8 @@ type server struct {
 	*state.Server
 	// catalogEntry is the record that the catalog has.
 	catalogEntry *pb.ServerRecord
-	// The catalog versions are those of the last heartbeat. ignoresCatalog is true for the first release.
+	// The catalog versions are those of the last heartbeat.
 	catalogVersion, syncedCatalogVersion uint64
-	ignoresCatalog                       bool
 	// inheritedSilence is how long earlier leaders had no heartbeat. It is zero after the first one of this term.
 	inheritedSilence time.Duration
 	// conn carried the last heartbeat. It is nil until the first one.

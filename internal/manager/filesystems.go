@@ -12,7 +12,6 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
-	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
@@ -84,32 +83,10 @@ func (m *manager) setFileSystem(ctx context.Context, peer *rpc.Peer, request *pb
 	if err := m.commitCommands(ctx, &pb.ManagerCommand{Operation: &pb.ManagerCommand_SetFileSystem{SetFileSystem: request}}); err != nil {
 		return nil, err
 	}
+	if err := m.waitForCatalog(ctx, request.RequestId, audienceQuorum); err != nil {
+		return nil, err
+	}
 	return m.getFileSystem(ctx, peer, request)
-}
-
-func (m *manager) deleteFileSystem(ctx context.Context, _ *rpc.Peer, request *pb.FileSystemRequest) (*pb.Empty, error) {
-	if err := state.ValidateFileSystemName(request.Name); err != nil {
-		return nil, err
-	}
-	if err := m.withController(func(c *controller) (err error) {
-		if err := c.checkCatalogQuorum(request); err != nil {
-			return err
-		}
-		// A manager of the first release cannot apply ExpectedId, so the leader alone checks it.
-		if c.state.GetClusterVersion() < schema.Version2 && request.ExpectedId != 0 {
-			if !c.state.IsRequestCompleted(request.RequestId) {
-				_, err = c.state.FindDeletionTarget(request)
-			}
-			request.ExpectedId = 0
-		}
-		return err
-	}); err != nil {
-		return nil, err
-	}
-	if err := m.commitCommands(ctx, &pb.ManagerCommand{Operation: &pb.ManagerCommand_DeleteFileSystem{DeleteFileSystem: request}}); err != nil {
-		return nil, err
-	}
-	return &pb.Empty{}, m.waitForCatalogDelivery(ctx, request.RequestId) // A rebuild from an earlier catalog would restore the file system.
 }
 
 // withFileSystem calls use with the mutex held, if this manager leads and peer may access the file system.
@@ -149,7 +126,7 @@ func (m *manager) listFileSystems(_ context.Context, peer *rpc.Peer, request *pb
 				list.NextId = id
 				break
 			}
-			if f := c.fileSystems[id]; id >= request.FirstId && !f.IsLoading() && peer.CanAccessFileSystem(f.Record.Name) {
+			if f := c.fileSystems[id]; id >= request.FirstId && !f.IsHidden() && peer.CanAccessFileSystem(f.Record.Name) {
 				list.FileSystems = append(list.FileSystems, f.describe())
 			}
 		}

@@ -73,6 +73,8 @@ func (c *controller) reconcileFileSystem(f *fileSystem, plan *reservations) {
 	c.updateCatalogEntry(f)
 	if f.IsLoading() {
 		c.reconcileLoad(f, plan)
+	}
+	if f.IsHidden() {
 		return
 	}
 	c.updateOpenTarget(f)

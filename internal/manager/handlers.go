@@ -28,6 +28,7 @@ func (m *manager) registerHandlers(ctx context.Context) {
 	handleMutation(m, pb.ManagerMethod_MANAGER_METHOD_CREATE_FILE_SYSTEM, (*pb.FileSystemRequest).GetRequestId, m.createFileSystem)
 	handleMutation(m, pb.ManagerMethod_MANAGER_METHOD_SET_FILE_SYSTEM, (*pb.FileSystemRequest).GetRequestId, m.setFileSystem)
 	handleMutation(m, pb.ManagerMethod_MANAGER_METHOD_DELETE_FILE_SYSTEM, (*pb.FileSystemRequest).GetRequestId, m.deleteFileSystem)
+	handleMutation(m, pb.ManagerMethod_MANAGER_METHOD_ACCEPT_FILE_SYSTEM, (*pb.FileSystemRequest).GetRequestId, m.acceptFileSystem)
 	handleMutation(m, pb.ManagerMethod_MANAGER_METHOD_CONTROL_LOAD, state.GetLoadRequestID, m.controlLoad)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_LIST_SERVERS, observers, m.listServers)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_GET_STATUS, observers, m.getStatus)

@@ -69,7 +69,7 @@ func (m *manager) handleServerHeartbeat(ctx context.Context, conn connection, se
 			if isRegistered {
 				result = c.processHeartbeat(conn, heartbeat)
 				result.ClusterId = clusterID
-				if !result.NeedsReset && heartbeat.SupportedVersion != 0 { // The first release stores no catalog.
+				if !result.NeedsReset {
 					result.Catalog = c.collectCatalog(heartbeat.CatalogVersion)
 				}
 				// A server that reports this catalog must have stopped every replica of a file system that it lacks.
@@ -142,7 +142,7 @@ func (c *controller) processHeartbeat(conn connection, heartbeat *pb.ServerHeart
 	s.memory.usage, s.memory.limit = heartbeat.MemoryUsageBytes, heartbeat.MemoryLimitBytes
 	c.updateMemoryState(s, heartbeat.MemoryState)
 	s.isLoading, s.isDiskFull, s.lacksSnapshotMemory = heartbeat.IsLoading, heartbeat.IsDiskFull, heartbeat.LacksSnapshotMemory
-	s.catalogVersion, s.syncedCatalogVersion, s.ignoresCatalog = heartbeat.CatalogVersion, heartbeat.SyncedCatalogVersion, heartbeat.SupportedVersion == 0
+	s.catalogVersion, s.syncedCatalogVersion = heartbeat.CatalogVersion, heartbeat.SyncedCatalogVersion
 	s.hasQuarantinedStore = len(heartbeat.QuarantinedStoreIds) > 0
 	c.updatePlacement(s)
 	c.applyReports(s, heartbeat)

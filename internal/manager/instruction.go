@@ -7,7 +7,6 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
-	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
 )
 
@@ -197,7 +196,7 @@ func (c *controller) getInstruction(p *partition, s *server) *pb.Instruction {
 // give half of the voters.
 func (c *controller) needsJointConfiguration(record *pb.PartitionRecord) bool {
 	outgoing := state.FindReplica(record.Group, record.OutgoingReplicaId)
-	if outgoing == nil || len(state.ListVoters(record.Group))%2 == 0 || c.state.GetClusterVersion() < schema.Version2 {
+	if outgoing == nil || len(state.ListVoters(record.Group))%2 == 0 {
 		return false
 	}
 	source, target := c.servers[outgoing.StoreId].Record, c.servers[record.Incoming.StoreId].Record

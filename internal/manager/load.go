@@ -2,6 +2,7 @@ package manager
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
@@ -12,7 +13,7 @@ func newLoadCommand(request *pb.LoadRequest) *pb.ManagerCommand {
 	return &pb.ManagerCommand{Operation: &pb.ManagerCommand_ControlLoad{ControlLoad: request}}
 }
 
-// controlLoad executes an action of a load, and renews the load.
+// controlLoad executes an action of a load, and renews the load. The last action returns once every partition has committed it.
 func (m *manager) controlLoad(ctx context.Context, _ *rpc.Peer, request *pb.LoadRequest) (*pb.FileSystemInfo, error) {
 	info := new(pb.FileSystemInfo)
 	if request.Action != pb.LoadAction_LOAD_ACTION_RENEW {
@@ -20,15 +21,48 @@ func (m *manager) controlLoad(ctx context.Context, _ *rpc.Peer, request *pb.Load
 			return info, err
 		}
 	}
-	err := m.withController(func(c *controller) error {
+	err := m.waitForController(ctx, func(c *controller) (string, error) {
 		stored, err := c.state.FindLoad(request.FileSystem)
-		if err == nil {
-			f := c.fileSystems[stored.Record.Id]
-			f.loadDeadline, info = c.clock.Now()+state.LoadTimeout, f.describe()
+		if err != nil {
+			return "", err
 		}
-		return err
+		f := c.fileSystems[stored.Record.Id]
+		f.loadDeadline, info = c.clock.Now()+state.LoadTimeout, f.describe()
+		if request.Action != pb.LoadAction_LOAD_ACTION_FINISH {
+			return "", nil
+		}
+		for _, entry := range f.Route.Entries() {
+			if p := c.partitions[entry.PartitionId]; p.report.GetAssignmentVersion() < p.record.AssignmentVersion {
+				return fmt.Sprintf("partition %d has not committed the end of the load; a majority of its servers must be up", p.record.Id), nil
+			}
+		}
+		return "", nil
 	})
 	return info, err
+}
+
+// acceptFileSystem exposes an unverified file system, unless a partition shows that its load did not finish.
+func (m *manager) acceptFileSystem(ctx context.Context, _ *rpc.Peer, request *pb.FileSystemRequest) (*pb.Empty, error) {
+	err := m.withController(func(c *controller) error {
+		if c.state.IsRequestCompleted(request.RequestId) {
+			return nil
+		}
+		stored, err := c.state.FindUnverifiedFileSystem(request.Name)
+		if err != nil {
+			return err
+		}
+		for _, entry := range stored.Route.Entries() {
+			if p := c.partitions[entry.PartitionId]; p.isServing() && p.report.State == pb.PartitionState_PARTITION_STATE_CREATING {
+				return fmt.Errorf("%w: partition %d of file system %q lacks a part of the dump; delete the file system and load it again",
+					state.ErrInvalid, p.record.Id, request.Name)
+			}
+		}
+		return c.checkReportsComplete()
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.Empty{}, m.commitCommands(ctx, &pb.ManagerCommand{Operation: &pb.ManagerCommand_AcceptFileSystem{AcceptFileSystem: request.Name}, RequestId: request.RequestId})
 }
 
 // reconcileLoad gives each range of the dump a partition, and aborts a load whose process has gone.

@@ -53,7 +53,7 @@ type Config struct {
 	// can never run again. Turn it on, for one manager, only after the
 	// permanent loss of a majority of the managers. See journal/explicit-recovery.md.
 	RebuildFrom []string
-	// LostServers holds the names or addresses of servers whose disks are permanently lost. A rebuild does not
+	// LostServers holds the names, addresses or store ids of servers whose disks are permanently lost. A rebuild does not
 	// require their answers, and omits what only they know.
 	LostServers []string
 	// ObserveRoute, for tests, receives the route of a file system after each command that may have

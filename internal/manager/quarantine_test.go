@@ -23,7 +23,7 @@ func TestStatusNamesNodesWithQuarantinedStores(t *testing.T) {
 		c.createFileSystem("show", client.FileSystemOptions{})
 		c.waitUntilSettled(time.Minute)
 		listProblems := func() []health.Problem {
-			_, problems := health.Diagnose(c.getStatus(), c.listServers().Servers, nil)
+			_, problems := health.Diagnose(c.getStatus(), c.listServers().Servers, "")
 			return problems
 		}
 		damagedNodes := []*testcluster.Node{c.Managers()[1], c.Servers()[2]}
@@ -66,7 +66,7 @@ func TestQuarantinedFilesDoNotBlockTheRepair(t *testing.T) {
 		node.Start()
 		c.waitUntil(time.Minute, "a snapshot finds no space", func() bool { return refusedWriteCount.Load() > 0 })
 		c.waitUntil(5*time.Minute, "no problem is listed", func() bool {
-			_, problems := health.Diagnose(c.getStatus(), c.listServers().Servers, nil)
+			_, problems := health.Diagnose(c.getStatus(), c.listServers().Servers, "")
 			return len(problems) == 0
 		})
 		requireInodes(t, fileSystem, inodes)

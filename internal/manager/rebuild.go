@@ -109,10 +109,10 @@ func (m *manager) storeTermOffset(ctx context.Context, evidence state.Evidence) 
 		}
 		calls.Go(func() error {
 			err := m.callServer(ctx, page.Server.Address, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_STORE_TERM), request, &pb.Empty{})
-			if err == nil || errors.Is(err, rpc.ErrNoHandler) { // The first release stores no term.
-				return nil
+			if err != nil {
+				return fmt.Errorf("store the managers' term on server %q: %w", page.Server.Name, err)
 			}
-			return fmt.Errorf("store the managers' term on server %q: %w", page.Server.Name, err)
+			return nil
 		})
 	}
 	return calls.Wait()

@@ -39,7 +39,7 @@ func TestDeletionDoesNotBeginWithOneLiveServer(t *testing.T) {
 		require.ErrorContains(t, dialed.DeleteFileSystem(t.Context(), "finished"), "needs 2 live servers")
 		require.EqualValues(t, 2, c.getStatus().FileSystemCount)
 		c.AddServer()
-		require.NoError(t, dialed.DeleteFileSystem(t.Context(), "finished"))
+		require.NoError(t, c.Admin.DeleteFileSystemWithID(t.Context(), "finished", 0, "server-1", "server-2"))
 	})
 }
 

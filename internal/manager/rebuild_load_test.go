@@ -2,7 +2,6 @@ package manager_test
 
 import (
 	"bytes"
-	"errors"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 	"github.com/mulberry-render-works/rangefs/internal/tool/dump"
 )
@@ -37,19 +35,61 @@ func TestRebuildWithALostServerKeepsEveryRangeOfAFinishedLoad(t *testing.T) {
 	})
 }
 
-func TestKnownBugRebuildWithLostServersExposesPartialLoad(t *testing.T) {
+// rebuildDuringLoad loses the managers and two of three servers during a load, and rebuilds the managers.
+func (c cluster) rebuildDuringLoad() {
+	c.waitForCurrentVersion()
+	_, err := c.Admin.ControlLoad(c.t.Context(), &pb.LoadRequest{Action: pb.LoadAction_LOAD_ACTION_BEGIN, RangeLimits: []uint64{1 << 20, 1 << 21},
+		FileSystem: &pb.FileSystemRequest{Name: "restored", RequestId: 1, Settings: state.GetDefaultSettings()}})
+	require.NoError(c.t, err)
+	c.loseManagers()
+	runConcurrently(c.Servers()[1:], (*testcluster.Node).Kill)
+	require.NoError(c.t, c.rebuildManager(c.Servers()[0], "server-1", "server-2"))
+}
+
+func (c cluster) requireUnverified() {
+	require.Equal(c.t, []string{"restored"}, c.getStatus().UnverifiedFileSystems)
+	_, err := c.Admin.GetFileSystem(c.t.Context(), "restored")
+	require.ErrorContains(c.t, err, "could not verify its load")
+	listed, err := c.Admin.ListFileSystems(c.t.Context())
+	require.NoError(c.t, err)
+	require.Empty(c.t, listed)
+}
+
+func TestRebuildWithLostServersHidesAPartialLoad(t *testing.T) {
 	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
-		_, err := c.Admin.ControlLoad(t.Context(), &pb.LoadRequest{Action: pb.LoadAction_LOAD_ACTION_BEGIN, RangeLimits: []uint64{1 << 20, 1 << 21},
-			FileSystem: &pb.FileSystemRequest{Name: "restored", RequestId: 1, Settings: state.GetDefaultSettings()}})
-		require.NoError(t, err)
+		c.rebuildDuringLoad()
+		time.Sleep(2 * state.LoadTimeout)
+		c.requireUnverified()
 		c.loseManagers()
-		servers := c.Servers()
-		runConcurrently(servers[1:], (*testcluster.Node).Kill)
-		require.NoError(t, c.rebuildManager(servers[0], servers[1].Name, servers[2].Name))
-		var violation error
-		if c.getStatus().FileSystemCount > 0 {
-			violation = errors.New("the file system of an unfinished load exists after the rebuild")
+		require.NoError(t, c.rebuildManager(c.Servers()[0], "server-1", "server-2"))
+		c.requireUnverified()
+		require.NoError(t, c.Admin.DeleteFileSystemWithID(t.Context(), "restored", 0, "server-1", "server-2"))
+		require.Zero(t, c.getStatus().FileSystemCount)
+	})
+}
+
+func TestPartitionThatAwaitsItsLoadRefusesTheAcceptance(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		c.rebuildDuringLoad()
+		restartNodes(c.Servers()[1:])
+		c.waitUntilSettled(time.Minute)
+		require.ErrorContains(t, c.Admin.AcceptFileSystem(t.Context(), "restored"), "lacks a part of the dump")
+		c.requireUnverified()
+	})
+}
+
+func TestAcceptedFileSystemCanBeRecovered(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		c.rebuildDuringLoad()
+		require.NoError(t, c.Admin.AcceptFileSystem(t.Context(), "restored"))
+		require.ErrorContains(t, c.Admin.AcceptFileSystem(t.Context(), "restored"), "is not unverified")
+		for _, partition := range c.listPartitions("restored") {
+			_, err := c.RecoverPartition(t.Context(), "restored", partition.Id)
+			require.NoError(t, err)
 		}
-		knownbug.ExpectFailure(t, "rebuild-with-lost-servers-exposes-partial-load", violation)
+		dialed, _ := c.Dial(client.Config{})
+		restored, err := dialed.OpenFileSystem(t.Context(), "restored")
+		require.NoError(t, err)
+		makeDirectories(t, restored, "shot", 3)
 	})
 }

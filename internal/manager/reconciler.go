@@ -147,6 +147,7 @@ func (c *controller) runTimers() {
 			c.publishLoads(f)
 		}
 		c.balanceLeaders()
+		c.finishDeletions()
 	}
 }
 

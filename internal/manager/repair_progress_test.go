@@ -93,7 +93,7 @@ func TestRepairAvoidsAServerThatCannotStoreSnapshots(t *testing.T) {
 			return nil
 		})
 		c.waitUntil(45*time.Second, "the dead server has no replica", func() bool { return c.listServers().Servers[0].ReplicaCount == 0 })
-		_, problems := health.Diagnose(c.getStatus(), c.listServers().Servers, nil)
+		_, problems := health.Diagnose(c.getStatus(), c.listServers().Servers, "")
 		require.Contains(t, fmt.Sprint(problems), "Servers with a full disk: 1 (server-4)")
 	})
 }

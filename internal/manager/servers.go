@@ -65,6 +65,7 @@ func (m *manager) listServers(context.Context, *rpc.Peer, *pb.Empty) (*pb.Server
 			} else if c.clock.Now() < s.stall.expiry {
 				info.IsStalled, info.IsDiskFull = true, s.stall.isDiskFull
 			}
+			info.HasUnavailablePartition = !s.isLive && c.hasUnavailablePartition(record.Name)
 			list.Servers = append(list.Servers, info)
 		}
 		return c.checkReportsComplete()
@@ -105,6 +106,7 @@ func (m *manager) getStatus(context.Context, *rpc.Peer, *pb.Empty) (*pb.ClusterS
 			status.SizeBytes += f.sizeBytes
 			status.RequestsPerSecond += float64(f.load)
 		}
+		c.describeOutages(status)
 		for _, p := range c.partitions {
 			c.countPartition(status, p)
 		}
@@ -119,7 +121,7 @@ func (c *controller) countPartition(status *pb.ClusterStatus, p *partition) {
 		status.CreatingPartitionCount++
 		return
 	}
-	if c.getDisplayedLeader(p) == nil {
+	if c.isUnavailable(p) {
 		status.UnavailablePartitionCount++
 	} else if p.report.GetAssignmentVersion() == 0 { // Its leader has yet to apply the range, so it has no inode.
 		status.CreatingPartitionCount++
@@ -183,10 +185,13 @@ func (m *manager) setServerState(ctx context.Context, _ *rpc.Peer, request *pb.S
 		}
 		return fmt.Errorf("server %.255q %w", request.Name, state.ErrNotFound)
 	})
-	if err != nil || change.StoreId == 0 {
-		return &pb.Empty{}, err
+	if err == nil && change.StoreId != 0 {
+		err = m.commitCommands(ctx, &pb.ManagerCommand{Operation: &pb.ManagerCommand_SetServerState{SetServerState: change}})
 	}
-	return &pb.Empty{}, m.commitCommands(ctx, &pb.ManagerCommand{Operation: &pb.ManagerCommand_SetServerState{SetServerState: change}})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.Empty{}, m.waitForCatalog(ctx, request.RequestId, audienceQuorum)
 }
 
 // listStrayReplicas pages by store id.

@@ -22,7 +22,7 @@ import (
 )
 
 func (c cluster) describeProblems() string {
-	_, problems := health.Diagnose(c.getStatus(), c.listServers().Servers, nil)
+	_, problems := health.Diagnose(c.getStatus(), c.listServers().Servers, "")
 	return fmt.Sprint(problems)
 }
 

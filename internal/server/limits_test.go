@@ -232,7 +232,7 @@ func TestFollowerNearItsMemoryLimitStopsGrowth(t *testing.T) {
 			require.NoError(t, err)
 			servers, err := cluster.Admin.ListServers(ctx)
 			require.NoError(t, err)
-			level, _ := health.Diagnose(status, servers.Servers, nil)
+			level, _ := health.Diagnose(status, servers.Servers, "")
 			require.Equal(t, expected, level)
 		}
 		requireDirectoriesElsewhere := func(prefix string) {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/mulberry-render-works/rangefs/internal/manager/health"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
@@ -59,13 +60,10 @@ type partitionList struct {
 }
 
 type status struct {
-	Health   string `json:"health"`
-	Problems []struct {
-		Summary string `json:"summary"`
-		Action  string `json:"action"`
-	} `json:"problems"`
-	ServerCount    int            `json:"server_count"`
-	ClusterVersion schema.Version `json:"cluster_version"`
+	Health         string           `json:"health"`
+	Problems       []health.Problem `json:"problems"`
+	ServerCount    int              `json:"server_count"`
+	ClusterVersion schema.Version   `json:"cluster_version"`
 }
 
 // member is an element of server list or manager list.

@@ -169,7 +169,7 @@ func TestRemovalsWaitForTheCheckAfterARecovery(t *testing.T) {
 	})
 	f.RequireSuccess("touch", "s:/lost/new")
 	f.RequireFailure(1, "link counts are unchecked", "dump", "s", t.TempDir()+"/dump")
-	f.RequireFailure(1, "problems", "fsck", "s", "--link-orphans")
+	f.RequireFailure(1, "problems", getSuggestedArguments(f.Cluster, waitForProblem(f.Cluster, "unchecked"))...)
 	require.NoError(t, removals.Wait())
 	f.RequireSuccess("stat", "s:/unlinked", "s:/batched", "s:/replaced", "s:/moved", "s:/remote", "s:/lost/linked")
 	waitForHealth(f.CLI, "healthy")

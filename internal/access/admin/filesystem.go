@@ -41,16 +41,22 @@ func (c *Client) SetFileSystem(ctx context.Context, name string, settings *pb.Fi
 		&pb.FileSystemRequest{Name: name, Settings: settings, ResetOpenPartitions: resetOpenPartitions, RequestId: NewRequestID()})
 }
 
-// DeleteFileSystem deletes a file system with all its contents. The servers delete the replicas
-// in the background.
+// DeleteFileSystem deletes a file system with all its contents, and returns once none of its partitions can serve. After
+// ErrUnavailable the deletion may continue in the background, and a repetition waits for it.
 func (c *Client) DeleteFileSystem(ctx context.Context, name string) error {
 	return c.DeleteFileSystemWithID(ctx, name, 0)
 }
 
 // DeleteFileSystemWithID is DeleteFileSystem, but fails unless expectedID is zero or the id of the file system.
-func (c *Client) DeleteFileSystemWithID(ctx context.Context, name string, expectedID uint64) error {
+// It does not wait for stoppedServers, which are as in RecoveryOptions.
+func (c *Client) DeleteFileSystemWithID(ctx context.Context, name string, expectedID uint64, stoppedServers ...string) error {
 	return c.Call(ctx, pb.ManagerMethod_MANAGER_METHOD_DELETE_FILE_SYSTEM,
-		&pb.FileSystemRequest{Name: name, RequestId: NewRequestID(), ExpectedId: expectedID}, nil)
+		&pb.FileSystemRequest{Name: name, RequestId: NewRequestID(), ExpectedId: expectedID, StoppedServers: stoppedServers}, nil)
+}
+
+// AcceptFileSystem lets clients open a file system whose load a rebuild of the managers could not verify.
+func (c *Client) AcceptFileSystem(ctx context.Context, name string) error {
+	return c.Call(ctx, pb.ManagerMethod_MANAGER_METHOD_ACCEPT_FILE_SYSTEM, &pb.FileSystemRequest{Name: name, RequestId: NewRequestID()}, nil)
 }
 
 // ControlLoad begins, renews, finishes or aborts the load of a dump.

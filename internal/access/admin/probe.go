@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
@@ -18,6 +17,5 @@ func (c *Client) IsManagerVoting(ctx context.Context, listed *pb.ManagerInfo) bo
 	defer cancel()
 	var probe pb.ManagerProbe
 	err := c.pool.Call(ctx, listed.Address, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_PROBE), &pb.Empty{}, &probe)
-	// A manager of the first release answers only the probes of other managers.
-	return errors.Is(err, rpc.ErrPermissionDenied) || err == nil && probe.StoreId == listed.StoreId
+	return err == nil && probe.StoreId == listed.StoreId
 }

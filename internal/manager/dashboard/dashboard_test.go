@@ -40,7 +40,7 @@ func (c *largeCluster) GetStatus(context.Context) (*pb.ClusterStatus, error) {
 		return nil, errors.New("managers are unavailable")
 	}
 	return &pb.ClusterStatus{ClusterId: 1, ServerCount: serverCount, LiveServerCount: serverCount - 1, PartitionCount: 60000,
-		UnavailablePartitionCount: 1, Managers: []*pb.ManagerInfo{{Name: markupName, IsLeader: true, IsLive: true}}}, nil
+		UnavailablePartitionCount: 1, UnavailableFileSystems: []string{markupName}, Managers: []*pb.ManagerInfo{{Name: markupName, IsLeader: true, IsLive: true}}}, nil
 }
 
 func (c *largeCluster) ListServers(context.Context) (*pb.ServerList, error) {

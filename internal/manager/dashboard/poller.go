@@ -1,7 +1,6 @@
 package dashboard
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -50,16 +49,12 @@ func (p *poller) poll(ctx context.Context) *stateDocument {
 		state.Servers = append(state.Servers, serverDocument{Name: server.Name, Zone: server.Zone, State: getServerState(server),
 			ReplicaCount: server.ReplicaCount, LeaderCount: server.LeaderCount, RequestRate: server.RequestsPerSecond, FsyncP99: measurements[index].fsyncP99})
 	}
-	var unavailableFileSystems []string
 	for _, summary := range p.overview.FileSystems {
 		info := summary.Info
 		state.FileSystems = append(state.FileSystems, fileSystemDocument{Name: info.Name, InodeCount: info.InodeCount,
 			RequestRate: info.RequestsPerSecond, States: string(summary.States), FillLevels: string(summary.FillLevels)})
-		if bytes.ContainsRune(summary.States, 'u') {
-			unavailableFileSystems = append(unavailableFileSystems, info.Name)
-		}
 	}
-	state.Health, state.Problems = health.Diagnose(p.status, p.servers, unavailableFileSystems)
+	state.Health, state.Problems = health.Diagnose(p.status, p.servers, "")
 	if state.AreManagersDown = managerErr != nil; state.AreManagersDown {
 		state.Health, state.Problems = health.LevelUnavailable, []health.Problem{{Level: health.LevelUnavailable,
 			Summary: fmt.Sprintf("The managers do not answer, so only the charts and the states and rates of the servers are current: %v.", managerErr),

@@ -23,6 +23,7 @@ func (s *State) GetCheckpoint() *pb.ManagerCheckpoint {
 		Partitions:          slices.AppendSeq(make([]*pb.PartitionRecord, 0, len(s.Partitions)), maps.Values(s.Partitions)),
 		CompletedRequestIds: slices.Clone(s.completedRequestIDs),
 		Replies:             slices.Clone(s.replies),
+		FileSystemDeletions: slices.Collect(maps.Values(s.FileSystemDeletions)),
 	}
 	for storeID, server := range s.Servers {
 		checkpoint.Servers = append(checkpoint.Servers, server.Record)
@@ -79,6 +80,14 @@ func (s *State) loadRecords(checkpoint *pb.ManagerCheckpoint) error {
 			return fmt.Errorf("a deletion names the unknown store %d", deletion.StoreId)
 		}
 		s.Servers[deletion.StoreId].Deletions[deletion.PartitionId] = deletion.ReplicaId
+	}
+	for _, deletion := range checkpoint.FileSystemDeletions {
+		for _, partition := range deletion.Partitions {
+			if slices.ContainsFunc(partition.VoterStoreIds, func(storeID uint64) bool { return s.Servers[storeID] == nil }) {
+				return fmt.Errorf("the deleted partition %d has an unknown store", partition.Id)
+			}
+		}
+		s.FileSystemDeletions[deletion.Name] = deletion
 	}
 	for _, record := range checkpoint.FileSystems {
 		if record.Settings == nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/platform/compression"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 )
 
 // GetGeneration returns the count of rebuilds that preceded a managers' term or a file system id.
@@ -113,11 +114,27 @@ func (r *rebuilder) checkCompleteness(rebuilt *State) error {
 	return nil
 }
 
+func (r *rebuilder) isDeclaredLost(record *pb.ServerRecord) bool {
+	return slices.ContainsFunc(r.LostServers, func(name string) bool {
+		return name == record.Name || name == record.Address || strings.EqualFold(name, fmt.Sprintf("%016x", record.StoreId))
+	})
+}
+
+// retireLostServers records each silent store in LostServers as replaced, so that no rebooted replica waits for it. Unlike a
+// removed store, it may register again if its disk is found.
+func (r *rebuilder) retireLostServers() {
+	for storeID, record := range r.servers {
+		if !r.answeredStoreIDs[storeID] && r.isDeclaredLost(record) && (&Server{Record: record}).IsCurrent() {
+			record.State = pb.ServerState_SERVER_STATE_REPLACED
+		}
+	}
+}
+
 // requireLost fails with problem unless LostServers names each of servers.
 func (r *rebuilder) requireLost(servers []*pb.ServerRecord, problem string) error {
 	var required []string
 	for _, record := range servers {
-		if !slices.Contains(r.LostServers, record.Name) && !slices.Contains(r.LostServers, record.Address) {
+		if !r.isDeclaredLost(record) {
 			required = append(required, fmt.Sprintf("%q at %s", record.Name, record.Address))
 		}
 	}
@@ -131,7 +148,8 @@ func (r *rebuilder) requireLost(servers []*pb.ServerRecord, problem string) erro
 // addCatalog adds the settings of the file systems, the states of the servers, and the servers that did not answer.
 func (r *rebuilder) addCatalog() {
 	counters := r.checkpoint.Counters
-	counters.FileSystemId, counters.ClusterVersion = r.Catalog.GetCounters().GetFileSystemId(), r.Catalog.GetCounters().GetClusterVersion()
+	counters.FileSystemId = r.Catalog.GetCounters().GetFileSystemId()
+	counters.ClusterVersion = max(r.Catalog.GetCounters().GetClusterVersion(), uint32(schema.Version2))
 	for _, record := range r.Catalog.GetFileSystems() {
 		r.catalogEntries[record.Id] = record
 	}
@@ -195,6 +213,17 @@ func (r *rebuilder) findDeletedFileSystems() map[uint64]bool {
 		}
 	}
 	return deleted
+}
+
+// isUnverified reports whether the file system with id comes from a load of which neither the catalog nor a replica shows the end.
+// See journal/load-completion.md.
+func (r *rebuilder) isUnverified(id uint64) bool {
+	entry := r.catalogEntries[id]
+	isComplete, hasAssignment := r.loadCompletions[id]
+	if isComplete || entry.GetRouteVersion() != 0 || schema.DecodeVersion(r.checkpoint.Counters.ClusterVersion) < schema.Version3 {
+		return false
+	}
+	return hasAssignment || len(entry.GetLoadLimits()) > 0 || entry.GetIsUnverified()
 }
 
 // wasOmitted reports whether an earlier rebuild with lost servers has given up the file system with id.

@@ -2,21 +2,24 @@ package state
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
-	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 )
 
 // FindFileSystem returns the file system called name.
 func (s *State) FindFileSystem(name string) (*FileSystem, error) {
 	fileSystem := s.FileSystemsByName[name]
+	if s.FileSystemDeletions[name] != nil {
+		return nil, fmt.Errorf("file system %q %w any more: it is being deleted", name, ErrNotFound)
+	}
 	if fileSystem == nil {
 		return nil, fmt.Errorf("file system %.255q %w", name, ErrNotFound)
 	}
 	if fileSystem.IsLoading() {
 		return nil, fmt.Errorf("file system %q %w yet: it is being loaded", name, ErrNotFound)
+	}
+	if fileSystem.Record.IsUnverified {
+		return nil, fmt.Errorf("file system %q %w yet: a rebuild of the managers could not verify its load; see 'rangefs status'", name, ErrNotFound)
 	}
 	return fileSystem, nil
 }
@@ -39,6 +42,9 @@ func (s *State) CheckCreation(request *pb.FileSystemRequest) error {
 		return fmt.Errorf("file system %q %w: it is being loaded; an interrupted load is removed after %v", request.Name, ErrExists, LoadTimeout)
 	} else if existing != nil {
 		return fmt.Errorf("file system %q %w", request.Name, ErrExists)
+	}
+	if s.FileSystemDeletions[request.Name] != nil {
+		return fmt.Errorf("file system %q %w: its deletion has not finished; see 'rangefs status'", request.Name, ErrExists)
 	}
 	if len(s.FileSystems) >= MaxFileSystemCount {
 		return fmt.Errorf("%w: the cluster has the maximum of %d file systems", ErrInvalid, MaxFileSystemCount)
@@ -82,51 +88,18 @@ func (s *State) setFileSystem(request *pb.FileSystemRequest) error {
 	s.completeRequest(request.RequestId)
 	s.changes.FileSystems = append(s.changes.FileSystems, fileSystem.Record.Id)
 	if settings.ThresholdInodes != old.ThresholdInodes || settings.ThresholdBytes != old.ThresholdBytes || settings.GetInodeQuota() != old.GetInodeQuota() {
-		for _, entry := range fileSystem.Route.Entries() {
-			record := s.Partitions[entry.PartitionId].CloneVT()
-			if record.AssignmentVersion++; settings.GetInodeQuota() == 0 || old.GetInodeQuota() == 0 {
-				record.InodeGrant = nil
-			}
-			s.putPartition(record.Id, record)
-		}
+		s.raiseAssignmentVersions(fileSystem, settings.GetInodeQuota() == 0 || old.GetInodeQuota() == 0)
 	}
 	return nil
 }
 
-func (s *State) deleteFileSystem(request *pb.FileSystemRequest) error {
-	if s.IsRequestCompleted(request.RequestId) {
-		return nil
-	}
-	fileSystem, err := s.FindDeletionTarget(request)
-	if err != nil {
-		return err
-	}
-	s.removeFileSystem(fileSystem)
-	s.completeRequest(request.RequestId)
-	return nil
-}
-
-// FindDeletionTarget returns the file system that has the name and the ExpectedId of request.
-func (s *State) FindDeletionTarget(request *pb.FileSystemRequest) (*FileSystem, error) {
-	fileSystem, err := s.FindFileSystem(request.Name)
-	if err == nil && request.ExpectedId != 0 && request.ExpectedId != fileSystem.Record.Id {
-		return nil, fmt.Errorf("%w: file system %q was replaced meanwhile (id %d, expected %d); nothing was deleted",
-			ErrInvalid, request.Name, fileSystem.Record.Id, request.ExpectedId)
-	}
-	return fileSystem, err
-}
-
-func (s *State) removeFileSystem(fileSystem *FileSystem) {
-	for _, id := range slices.Sorted(maps.Keys(fileSystem.Creating)) {
-		s.deletePartition(s.Partitions[id])
-	}
+// raiseAssignmentVersions makes every partition of fileSystem commit its assignment again.
+func (s *State) raiseAssignmentVersions(fileSystem *FileSystem, clearsGrants bool) {
 	for _, entry := range fileSystem.Route.Entries() {
-		s.deletePartition(s.Partitions[entry.PartitionId])
+		record := s.Partitions[entry.PartitionId].CloneVT()
+		if record.AssignmentVersion++; clearsGrants {
+			record.InodeGrant = nil
+		}
+		s.putPartition(record.Id, record)
 	}
-	if id := fileSystem.Record.Id; GetGeneration(id) < GetGeneration(s.Counters.FileSystemId) && s.GetClusterVersion() >= schema.Version2 {
-		s.Counters.DeletedFileSystemIds = append(s.Counters.DeletedFileSystemIds, id)
-	}
-	delete(s.FileSystems, fileSystem.Record.Id)
-	delete(s.FileSystemsByName, fileSystem.Record.Name)
-	s.changes.FileSystems = append(s.changes.FileSystems, fileSystem.Record.Id)
 }

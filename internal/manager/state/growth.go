@@ -178,7 +178,7 @@ func (s *State) GetAssignment(record *pb.PartitionRecord) *pb.PartitionAssignmen
 		RootGid:         settings.RootGid,
 		InodeQuota:      settings.GetInodeQuota(),
 		InodeGrant:      s.getInodeGrant(record),
-		AwaitsLoad:      s.FileSystems[record.FileSystemId].IsLoading(),
+		AwaitsLoad:      s.FileSystems[record.FileSystemId].IsHidden(),
 
 		UncheckedRecoveryVersion: record.UncheckedRecoveryVersion,
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/platform/compression"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/route"
-	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
 )
 
@@ -33,7 +32,7 @@ type Evidence struct {
 	Routes map[uint64]*route.Table
 	// Catalog is the newest ClusterCatalog, or nil if no server has one.
 	Catalog *pb.ManagerCheckpoint
-	// LostServers holds the names or addresses of the servers that the operator has declared lost.
+	// LostServers holds the names, addresses or store ids of the servers that the operator has declared lost.
 	LostServers []string
 	// IsComplete is true if every server that the catalog, a replica or a route names has answered.
 	IsComplete bool
@@ -52,6 +51,8 @@ type rebuilder struct {
 	awaitingLoadCounts map[uint64]int
 	// answeredStoreIDs holds the stores with an inventory, and nonEmptyIDs the partitions of which one may have data.
 	answeredStoreIDs, nonEmptyIDs map[uint64]bool
+	// loadCompletions has the ids of the file systems of which a replica has an assignment. The value is true unless all await a load.
+	loadCompletions map[uint64]bool
 	// unappliedIDs holds the partitions of the replicas with unapplied entries.
 	unappliedIDs []uint64
 }
@@ -62,7 +63,7 @@ func Rebuild(evidence Evidence) (*pb.ManagerCommand, error) {
 	r := &rebuilder{Evidence: evidence, checkpoint: &pb.ManagerCheckpoint{FormatVersion: formatVersion, Counters: &pb.ManagerCounters{}},
 		servers: map[uint64]*pb.ServerRecord{}, names: map[uint64]string{}, catalogEntries: map[uint64]*pb.FileSystemRecord{},
 		partitions: map[uint64]*pb.PartitionRecord{}, assignments: map[uint64]*pb.PartitionAssignment{}, awaitingLoadCounts: map[uint64]int{},
-		answeredStoreIDs: map[uint64]bool{}, nonEmptyIDs: map[uint64]bool{}}
+		answeredStoreIDs: map[uint64]bool{}, nonEmptyIDs: map[uint64]bool{}, loadCompletions: map[uint64]bool{}}
 	for _, inventory := range evidence.Inventories {
 		if err := r.addInventory(inventory); err != nil {
 			return nil, err
@@ -71,9 +72,7 @@ func Rebuild(evidence Evidence) (*pb.ManagerCommand, error) {
 	r.addCatalog()
 	counters, byFileSystem := r.checkpoint.Counters, map[uint64][]*pb.PartitionRecord{}
 	deleted := r.findDeletedFileSystems()
-	if schema.DecodeVersion(counters.ClusterVersion) >= schema.Version2 {
-		counters.DeletedFileSystemIds = slices.Sorted(maps.Keys(deleted))
-	}
+	counters.DeletedFileSystemIds = slices.Sorted(maps.Keys(deleted))
 	for _, record := range r.addRoutes() {
 		counters.FileSystemId, counters.PartitionId = max(counters.FileSystemId, record.FileSystemId), max(counters.PartitionId, record.Id)
 		if deleted[record.FileSystemId] || r.isHalfBuilt(record) {
@@ -98,9 +97,10 @@ func Rebuild(evidence Evidence) (*pb.ManagerCommand, error) {
 	// The term offset counts every earlier rebuild, even if nothing that it numbered is left.
 	counters.PartitionId = max(counters.PartitionId, r.GetTermOffset())
 	counters.TermOffset, counters.MaxOmittedFileSystemId = r.GetTermOffset(), r.Catalog.GetCounters().GetMaxOmittedFileSystemId()
-	if len(r.LostServers) > 0 && schema.DecodeVersion(counters.ClusterVersion) >= schema.Version2 {
+	if len(r.LostServers) > 0 {
 		counters.MaxOmittedFileSystemId = counters.FileSystemId
 	}
+	r.retireLostServers()
 	r.checkpoint.Servers = slices.Collect(maps.Values(r.servers))
 	rebuilt, err := Restore(r.checkpoint)
 	if err != nil {
@@ -137,6 +137,9 @@ func (r *rebuilder) addInventory(inventory *pb.ServerInventory) error {
 			r.unappliedIDs = append(r.unappliedIDs, group.GroupId)
 		} else if replica.AwaitsLoad {
 			r.awaitingLoadCounts[group.GroupId]++
+		}
+		if newest := cmp.Or(replica.UnappliedAssignment, replica.Assignment); newest != nil {
+			r.loadCompletions[identity.FileSystemId] = r.loadCompletions[identity.FileSystemId] || !newest.AwaitsLoad
 		}
 		assignment := replica.Assignment
 		if assignment == nil && len(r.LostServers) > 0 { // The group may elect no leader before the rebuild.
@@ -182,7 +185,7 @@ func (r *rebuilder) addRoutes() []*pb.PartitionRecord {
 
 func (r *rebuilder) addFileSystem(id uint64, records []*pb.PartitionRecord) error {
 	fileSystem := &pb.FileSystemRecord{Id: id, Name: r.names[id], Settings: cmp.Or(r.catalogEntries[id].GetSettings(), r.deriveSettings(records)),
-		RouteVersion: max(r.Routes[id].Version()+rebuildMargin, r.GetTermOffset())}
+		RouteVersion: max(r.Routes[id].Version()+rebuildMargin, r.GetTermOffset()), IsUnverified: r.isUnverified(id)}
 	expectedStart := uint64(1)
 	for _, record := range records {
 		// If every server has answered, numbers without an owner belong to a group that never
@@ -210,7 +213,7 @@ func (r *rebuilder) addFileSystem(id uint64, records []*pb.PartitionRecord) erro
 		record.IsRoot, record.RouteVersion = index == 0, fileSystem.RouteVersion
 		record.AssignmentVersion = max(r.assignments[record.Id].GetVersion()+rebuildMargin, r.GetTermOffset())
 		// Only the assignment of the survivor shows whether the check after a recovery has finished.
-		if r.assignments[record.Id] == nil && r.mayBeRecovered(record) && schema.DecodeVersion(r.checkpoint.Counters.ClusterVersion) >= schema.Version2 {
+		if r.assignments[record.Id] == nil && r.mayBeRecovered(record) {
 			record.UncheckedRecoveryVersion = record.AssignmentVersion
 		}
 		for _, member := range record.Group.Members {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -78,7 +79,47 @@ func TestRebuildRequiresACheckOfAPartitionWhoseSurvivorMayBeSilent(t *testing.T)
 		inventory.Replicas = inventory.Replicas[1:]
 	}
 	require.NotZero(t, applyRebuild(t, evidence).Partitions[1].UncheckedRecoveryVersion, "no replica has answered")
+}
 
-	evidence.Catalog = nil
-	require.Zero(t, applyRebuild(t, evidence).Partitions[1].UncheckedRecoveryVersion, "the first release stops at that field")
+func TestSecondRebuildKeepsADeletionFromClusterVersion1(t *testing.T) {
+	evidence, _, _ := newTwoRangeEvidence(t)
+	first := Evidence{Catalog: &pb.ManagerCheckpoint{Counters: &pb.ManagerCounters{FileSystemId: 1}}}
+	for _, inventory := range evidence.Inventories[:2] { // The third server misses the deletion and the first rebuild.
+		inventory.Replicas = nil
+		first.Inventories = append(first.Inventories, inventory)
+	}
+	evidence.Catalog = &pb.ManagerCheckpoint{Counters: applyRebuild(t, first).Counters}
+	require.Empty(t, applyRebuild(t, evidence).FileSystems)
+}
+
+func TestRebuildWithoutCatalogRetiresAnErasedStore(t *testing.T) {
+	evidence, _, _ := newTwoRangeEvidence(t)
+	erased := evidence.Inventories[2].Server
+	evidence.Inventories[2] = &pb.ServerInventory{Server: &pb.ServerRecord{StoreId: 9, Name: erased.Name, Address: erased.Address}}
+	evidence.IsComplete = false
+	require.True(t, applyRebuild(t, evidence).Servers[erased.StoreId].IsCurrent(), "the store may only be down")
+	for _, name := range []string{erased.Address, fmt.Sprintf("%016x", erased.StoreId)} {
+		evidence.LostServers = []string{name}
+		rebuilt := applyRebuild(t, evidence)
+		require.False(t, rebuilt.Servers[erased.StoreId].IsCurrent(), name)
+		require.True(t, rebuilt.Servers[9].IsCurrent(), "its successor has the same address")
+	}
+}
+
+func TestRebuildExposesALoadOnlyWithEvidenceOfItsEnd(t *testing.T) {
+	evidence, first, tail := newTwoRangeEvidence(t)
+	first.Assignment.AwaitsLoad, tail.Assignment.AwaitsLoad = true, true
+	entry := &pb.FileSystemRecord{Id: 1, LoadLimits: []uint64{100, 200}}
+	evidence.Catalog = &pb.ManagerCheckpoint{FileSystems: []*pb.FileSystemRecord{entry}, Counters: &pb.ManagerCounters{ClusterVersion: 3}}
+	isUnverified := func() bool { return applyRebuild(t, evidence).FileSystems[1].Record.IsUnverified }
+	require.True(t, isUnverified())
+
+	tail.UnappliedAssignment = &pb.PartitionAssignment{Version: 2, Start: 100, AllocationLimit: 200}
+	require.False(t, isUnverified(), "a log has the end of the load")
+
+	tail.UnappliedAssignment, entry.LoadLimits, entry.RouteVersion = nil, nil, 1
+	require.False(t, isUnverified(), "the catalog has it")
+
+	evidence.Catalog.FileSystems = nil
+	require.True(t, isUnverified(), "the catalog precedes the load")
 }

@@ -60,6 +60,8 @@ type State struct {
 	FileSystemsByName map[string]*FileSystem
 	Partitions        map[uint64]*pb.PartitionRecord
 	Counters          *pb.ManagerCounters
+	// FileSystemDeletions holds the unfinished deletions by name.
+	FileSystemDeletions map[string]*pb.FileSystemDeletion
 
 	completedRequestIDs []uint64
 	replies             []*pb.StoredReply
@@ -81,6 +83,8 @@ func New() *State {
 		FileSystemsByName: map[string]*FileSystem{},
 		Partitions:        map[uint64]*pb.PartitionRecord{},
 		Counters:          &pb.ManagerCounters{},
+
+		FileSystemDeletions: map[string]*pb.FileSystemDeletion{},
 	}
 }
 
@@ -108,6 +112,11 @@ func (s *State) executeCommand(command *pb.ManagerCommand) error {
 		return s.setFileSystem(operation.SetFileSystem)
 	case *pb.ManagerCommand_DeleteFileSystem:
 		return s.deleteFileSystem(operation.DeleteFileSystem)
+	case *pb.ManagerCommand_FinishDeletion:
+		s.finishDeletion(operation.FinishDeletion)
+		return nil
+	case *pb.ManagerCommand_AcceptFileSystem:
+		return s.acceptFileSystem(operation.AcceptFileSystem, command.RequestId)
 	case *pb.ManagerCommand_CreatePartition:
 		return s.createPartition(operation.CreatePartition)
 	case *pb.ManagerCommand_ActivatePartitions:

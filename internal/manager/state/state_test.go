@@ -287,3 +287,16 @@ func TestRebuildDeletesOnlyGroupsThatAreKnownToBeEmpty(t *testing.T) {
 	require.False(t, isDeleted(true, true, false))
 	require.False(t, isDeleted(true, true))
 }
+
+func TestUnfinishedDeletionReservesItsNameAcrossACheckpoint(t *testing.T) {
+	s := newTestState(t)
+	s.Counters.ClusterVersion = 3
+	require.NoError(t, s.deleteFileSystem(&pb.FileSystemRequest{Name: "show", RequestId: 101}))
+	s = restoreCopy(t, s)
+	require.ErrorIs(t, s.createFileSystem(newCreateRequest(102)), ErrExists)
+	require.NoError(t, s.deleteFileSystem(&pb.FileSystemRequest{Name: "show", RequestId: 103, ExpectedId: 1}))
+	s.finishDeletion(1)
+	require.NoError(t, s.createFileSystem(newCreateRequest(102)))
+	require.NoError(t, s.deleteFileSystem(&pb.FileSystemRequest{Name: "show", RequestId: 103}))
+	require.Len(t, s.FileSystems, 1, "a late attempt of the repetition has no effect")
+}

@@ -64,7 +64,7 @@ func (a *Agent) getInventory(ctx context.Context, _ *rpc.Peer, request *pb.PageR
 		report := a.Partitions.GetReport(group.ID())
 		replica.AwaitsLoad = report.GetAssignmentVersion() != 0 && report.State == pb.PartitionState_PARTITION_STATE_CREATING
 		replica.IsEmpty = report != nil && replica.Assignment == nil && progress.AppliedIndex == progress.LastIndex
-		if replica.Assignment == nil && progress.AppliedIndex < progress.LastIndex {
+		if (replica.Assignment == nil || replica.Assignment.AwaitsLoad) && progress.AppliedIndex < progress.LastIndex {
 			replica.UnappliedAssignment = findUnappliedAssignment(ctx, group)
 		}
 		inventory.Replicas = append(inventory.Replicas, replica)

@@ -1,0 +1,107 @@
+package health
+
+import (
+	"slices"
+
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+)
+
+var memoryAction = action{text: "Add servers or delete files. If the machine has free memory, raise --memory-limit."}
+
+func (d *diagnosis) listServers(accept func(*pb.ServerInfo) bool) (names []string) {
+	for _, server := range d.servers {
+		if accept(server) {
+			names = append(names, server.Name)
+		}
+	}
+	return names
+}
+
+func (d *diagnosis) listManagers(accept func(*pb.ManagerInfo) bool) (names []string) {
+	for _, manager := range d.status.Managers {
+		if accept(manager) {
+			names = append(names, manager.Name)
+		}
+	}
+	return names
+}
+
+// countRepairTargets counts the servers that take new replicas.
+func (d *diagnosis) countRepairTargets() int {
+	return len(d.listServers(func(server *pb.ServerInfo) bool {
+		return server.IsLive && server.State == pb.ServerState_SERVER_STATE_ACTIVE && !server.IsDiskFull && server.MemoryState == pb.MemoryState_MEMORY_STATE_NORMAL
+	}))
+}
+
+func (d *diagnosis) checkMemory() {
+	if names := d.listServers(func(server *pb.ServerInfo) bool { return server.MemoryState == pb.MemoryState_MEMORY_STATE_EXHAUSTED }); len(names) != 0 {
+		d.addProblem(LevelUnavailable, memoryAction, "Servers at their memory limit: %d%s. Creates in their partitions fail with ENOSPC.", len(names), formatNames(names))
+	}
+	if names := d.listServers(func(server *pb.ServerInfo) bool { return server.MemoryState == pb.MemoryState_MEMORY_STATE_HIGH }); len(names) != 0 {
+		d.addProblem(LevelDegraded, memoryAction, "Servers near their memory limit: %d%s. They take no new replicas or directories.", len(names), formatNames(names))
+	}
+}
+
+// isDown is false for a drained server, which may be stopped.
+func isDown(server *pb.ServerInfo) bool {
+	return !server.IsLive && !server.IsStalled && (server.State == pb.ServerState_SERVER_STATE_ACTIVE || server.ReplicaCount != 0)
+}
+
+// getDownServerAction suggests a removal only if it can finish, which needs a leader and a target for each replica.
+func (d *diagnosis) getDownServerAction() action {
+	removable := d.listServers(func(server *pb.ServerInfo) bool { return isDown(server) && !server.HasUnavailablePartition })
+	switch {
+	case len(removable) == 0:
+		return action{text: "Restart each one with its data directory. Partitions without a leader have replicas on them."}
+	case d.countRepairTargets() < replicaCount:
+		return action{text: "Restart each one. If its disk is lost, start it with an empty data directory, or add a server."}
+	}
+	return action{"Restart each one. If " + removable[0] + " will not return, run", formatCommand("server", "remove", removable[0])}
+}
+
+func (d *diagnosis) checkServers() {
+	if names := d.listServers(isDown); len(names) != 0 {
+		d.addProblem(LevelDegraded, d.getDownServerAction(), "Servers down: %d of %d%s.", len(names), len(d.servers), formatNames(names))
+	}
+	if names := d.listServers(func(server *pb.ServerInfo) bool { return server.IsStalled && !server.IsDiskFull }); len(names) != 0 {
+		d.addProblem(LevelDegraded, action{text: "Check the disk and the log of each one."},
+			"Servers with a stalled disk: %d%s. Their replicas count as down.", len(names), formatNames(names))
+	}
+	if names := d.listServers((*pb.ServerInfo).GetIsDiskFull); len(names) != 0 {
+		d.addProblem(LevelDegraded, action{text: "Free space in the data directory of each one."},
+			"Servers with a full disk: %d%s. They take no new replicas.", len(names), formatNames(names))
+	}
+	if names := d.listServers((*pb.ServerInfo).GetLacksSnapshotMemory); len(names) != 0 {
+		d.addProblem(LevelDegraded, memoryAction, "Servers without the memory for a snapshot: %d%s. Their replicas that need one lag.", len(names), formatNames(names))
+	}
+}
+
+func (d *diagnosis) checkManagers() {
+	if names := d.listManagers(func(manager *pb.ManagerInfo) bool { return manager.IsLive && !manager.IsVoter }); len(names) != 0 {
+		d.addProblem(LevelDegraded, action{"Stop no other manager until each one has caught up. To wait for that, run", formatCommand("manager", "add", names[0])},
+			"Managers that do not vote yet: %d of %d%s.", len(names), len(d.status.Managers), formatNames(names))
+	}
+	if names := d.listManagers(func(manager *pb.ManagerInfo) bool { return !manager.IsLive }); len(names) != 0 {
+		d.addProblem(LevelDegraded, action{"Restart each one. If " + names[0] + " will not return, start a replacement and run", formatCommand("manager", "remove", names[0])},
+			"Managers down: %d of %d%s.", len(names), len(d.status.Managers), formatNames(names))
+	}
+}
+
+func (d *diagnosis) checkQuarantines() {
+	if names := slices.Concat(d.listManagers((*pb.ManagerInfo).GetHasQuarantinedStore), d.listServers((*pb.ServerInfo).GetHasQuarantinedStore)); len(names) != 0 {
+		d.addProblem(LevelDegraded, action{text: "Check each one's disk; quarantine/*/quarantine.json in its data directory has the reason. " +
+			"The files are deleted after the repair. Delete any that remain when no other problem is listed."},
+			"Nodes that have quarantined an old or damaged store: %d%s.", len(names), formatNames(names))
+	}
+}
+
+func (d *diagnosis) checkNodeCounts() {
+	if count := d.status.ServerCount; count == 0 {
+		d.addProblem(LevelUnavailable, action{text: "Start at least three with 'rangefs server run'."}, "No server has registered.")
+	} else if count < replicaCount {
+		d.addProblem(LevelDegraded, action{text: "Start more with 'rangefs server run'."}, "Servers registered: %d. Tolerating one failure needs three.", count)
+	}
+	if len(d.status.Managers) == replicaCount-1 {
+		d.addProblem(LevelDegraded, action{text: "Start a third with 'rangefs manager run', and stop neither until then."}, "Managers: 2. Their majority needs both.")
+	}
+}
