@@ -37,6 +37,7 @@ type controller struct {
 	liveServerCount int
 	versions        versionTracker
 	catalog         catalogPublisher
+	storageFailures storageFailures
 	// load is the requests per second of all partitions.
 	load int64
 

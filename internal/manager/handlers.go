@@ -25,6 +25,7 @@ func (m *manager) registerHandlers(ctx context.Context) {
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_LIST_FILE_SYSTEMS, everyone, m.listFileSystems)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_GET_ROUTE, everyone, m.getRoute)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_LIST_PARTITIONS, everyone, m.listPartitions)
+	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_REPORT_STORAGE, everyone, m.recordStorageReport)
 	handleMutation(m, pb.ManagerMethod_MANAGER_METHOD_CREATE_FILE_SYSTEM, (*pb.FileSystemRequest).GetRequestId, m.createFileSystem)
 	handleMutation(m, pb.ManagerMethod_MANAGER_METHOD_SET_FILE_SYSTEM, (*pb.FileSystemRequest).GetRequestId, m.setFileSystem)
 	handleMutation(m, pb.ManagerMethod_MANAGER_METHOD_DELETE_FILE_SYSTEM, (*pb.FileSystemRequest).GetRequestId, m.deleteFileSystem)

@@ -110,6 +110,7 @@ func (m *manager) getStatus(context.Context, *rpc.Peer, *pb.Empty) (*pb.ClusterS
 		for _, p := range c.partitions {
 			c.countPartition(status, p)
 		}
+		status.StorageFailures = c.storageFailures.listReports(c.clock.Now())
 		status.ColocatedPartitionCount = c.countColocatedPartitions()
 		return nil
 	})

@@ -89,7 +89,9 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		e.EmitGauge("disk_available_bytes", "Free space in the file system of the data directory.", float64(device.Bavail)*float64(device.Bsize))
 	}
 	if source := c.source.Load(); source != nil {
-		e.emitReplication(source)
+		if source.Store != nil {
+			e.emitReplication(source)
+		}
 		source.CollectMetrics(e)
 	}
 }

@@ -50,8 +50,9 @@ type Config struct {
 	Logger        *slog.Logger
 }
 
-// Source is a running manager or server.
+// Source is a running manager, server or mount.
 type Source struct {
+	// Store and Host are nil for a mount.
 	Store *store.Store
 	Host  *multiraft.Host
 	// CollectMetrics emits the metrics of the role.
@@ -150,6 +151,8 @@ func (m *Monitor) checkReady() error {
 	ctx, cancel := context.WithTimeout(context.Background(), loadCheckTimeout)
 	defer cancel()
 	switch {
+	case source.Store == nil:
+		return source.CheckReady()
 	case source.Store.ClusterID() == 0:
 		return errors.New("the node has not joined a cluster yet")
 	case source.Host.WaitLoaded(ctx) != nil:

@@ -57,6 +57,7 @@ func Diagnose(status *pb.ClusterStatus, servers []*pb.ServerInfo, confirmationCo
 	d := &diagnosis{status: status, servers: servers, confirmationCommand: confirmationCommand, problems: []Problem{}}
 	d.checkLeaders()
 	d.checkFileSystems()
+	d.checkStorage()
 	d.checkMemory()
 	d.checkServers()
 	d.checkManagers()
