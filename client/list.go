@@ -206,7 +206,7 @@ func (o *operation) addRemoteAttributes(page *Page, indexes *indexSnapshot) erro
 		entry := remote[index]
 		if errors.Is(err, errIndirect) {
 			err = errListingOutdated
-		} else if errors.Is(err, syscall.ESTALE) {
+		} else if errors.Is(err, syscall.ESTALE) && firstError == nil {
 			name := entry.name
 			*entry, err = o.stat(page.Directory, name, keepSymlink)
 			entry.name = name

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -98,14 +100,22 @@ func linkOrphans(ctx context.Context, options *globalOptions, cluster cut.Cluste
 			options.reportError(finishRecoveries(ctx, options, cluster, connection, recovery.FileSystem))
 		}
 	}
+	orphans := map[string][]fsck.Orphan{}
 	for _, orphan := range report.Orphans {
-		switch path, err := fsck.LinkOrphan(ctx, connection, orphan); {
-		case errors.Is(err, syscall.EAGAIN):
-			options.printNotice("Skipped inode %d of %s, which has changed since the check.", orphan.Inode, orphan.FileSystem)
-		case err != nil:
-			return fmt.Errorf("link inode %d of file system %q: %w", orphan.Inode, orphan.FileSystem, err)
-		default:
-			options.printNotice("Linked inode %d as %s:%s.", orphan.Inode, orphan.FileSystem, path)
+		orphans[orphan.FileSystem] = append(orphans[orphan.FileSystem], orphan)
+	}
+	for _, name := range slices.Sorted(maps.Keys(orphans)) {
+		linker := fsck.OrphanLinker{Connection: connection,
+			Check: func() (*fsck.Report, error) { return checkWithProgress(ctx, options, cluster, name) },
+			OnResult: func(orphan fsck.Orphan, path string, err error) {
+				if err != nil {
+					options.printNotice("Skipped inode %d of %s: %v.", orphan.Inode, name, err)
+				} else {
+					options.printNotice("Linked inode %d as %s:%s.", orphan.Inode, name, path)
+				}
+			}}
+		if err := linker.LinkAll(ctx, orphans[name]); err != nil {
+			return fmt.Errorf("file system %q: %w", name, err)
 		}
 	}
 	return nil

@@ -1,0 +1,119 @@
+package client_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
+	"github.com/mulberry-render-works/rangefs/internal/tool/fsck"
+)
+
+// orphanFixture treats an inode as if it lacked missingCount names, less those that a linker has created.
+type orphanFixture struct {
+	*fixture
+	user         user
+	number       uint64
+	missingCount int
+}
+
+func (f *orphanFixture) takeCut() (*fsck.Report, error) {
+	orphan := fsck.Orphan{FileSystem: fileSystemName, FileSystemID: f.user.ID(), Inode: f.number, MissingLinkCount: f.missingCount,
+		ChangeTime: f.check(f.user.LstatAt(f.ctx, f.number, "")).Attributes.ChangeTime}
+	return &fsck.Report{Orphans: []fsck.Orphan{orphan}[:min(f.missingCount, 1)]}, nil
+}
+
+// runLinker calls afterCut after each cut.
+func (f *orphanFixture) runLinker(afterCut func(cutCount int)) {
+	cutCount := 0
+	linker := fsck.OrphanLinker{Connection: f.user.client,
+		Check: func() (*fsck.Report, error) {
+			cutCount++
+			defer afterCut(cutCount)
+			return f.takeCut()
+		},
+		OnResult: func(_ fsck.Orphan, _ string, err error) {
+			if err == nil {
+				f.missingCount--
+			}
+		}}
+	report, _ := linker.Check()
+	require.NoError(f.t, linker.LinkAll(f.ctx, report.Orphans))
+}
+
+func (f *orphanFixture) changeOrphan() {
+	require.NoError(f.t, f.user.SetXattrAt(f.ctx, f.number, "", "trusted.changed", nil, 0))
+}
+
+func TestChangingOrphanGetsEveryMissingName(t *testing.T) {
+	runWithDefaults(t, func(t *testing.T, base *fixture) {
+		u := base.open(client.Config{Credentials: &client.Credentials{}})
+		for _, info := range []client.FileInfo{base.check(u.Create(base.ctx, "frame", 0o644)), base.check(u.Symlink(base.ctx, "absent", "link"))} {
+			f := &orphanFixture{base, u, info.Inode, 3}
+			var isDone atomic.Bool
+			var writer sync.WaitGroup
+			writer.Go(func() {
+				for ; !isDone.Load(); time.Sleep(rand.N(5 * time.Millisecond)) {
+					f.changeOrphan()
+				}
+			})
+			f.runLinker(func(int) { time.Sleep(time.Second) })
+			isDone.Store(true)
+			writer.Wait()
+			require.Zero(t, f.missingCount)
+			names, err := u.ListXattrsAt(f.ctx, f.number, "")
+			require.NoError(t, err)
+			require.Equal(t, []string{"trusted.changed"}, names, "the claim is removed")
+		}
+		entries, err := u.ReadDir(base.ctx, "lost+found")
+		require.NoError(t, err)
+		require.Len(t, entries, 6)
+	})
+}
+
+func TestOverlappingRunsLinkAnOrphanOnce(t *testing.T) {
+	for _, overlappedCut := range []int{1, 2} {
+		t.Run(fmt.Sprint("after cut ", overlappedCut), func(t *testing.T) {
+			runWithDefaults(t, func(t *testing.T, base *fixture) {
+				u := base.open(client.Config{Credentials: &client.Credentials{}})
+				f := &orphanFixture{base, u, base.check(u.Create(base.ctx, "frame", 0o644)).Inode, 1}
+				f.runLinker(func(cutCount int) {
+					if f.changeOrphan(); cutCount == overlappedCut {
+						f.runLinker(func(int) {})
+					}
+				})
+				require.Zero(t, f.missingCount)
+			})
+		})
+	}
+}
+
+func TestListingOfDanglingNamesStopsAtTheFirst(t *testing.T) {
+	runWithTwoPartitions(t, func(t *testing.T, f *fixture, healthy, lost uint64, _ func()) {
+		u, names := f.open(client.Config{}), generateNames("frame", 20)
+		for _, name := range names {
+			f.check(u.LinkAt(f.ctx, f.check(u.CreateAt(f.ctx, lost, name, 0o644)).Inode, "", healthy, name))
+		}
+		time.Sleep(10 * time.Second)
+		partition := f.getPartition(lost)
+		for _, replica := range partition.Replicas {
+			f.GetNode(replica.ServerName).Kill()
+		}
+		for index, replica := range partition.Replicas {
+			node := f.GetNode(replica.ServerName)
+			node.Disk = memorydisk.New(uint64(90 + index))
+			node.Start()
+		}
+		time.Sleep(30 * time.Second)
+		require.NoError(t, getError(f.RecoverPartition(f.ctx, fileSystemName, partition.Id)))
+		requestCount := u.countRequests(func() { require.ErrorIs(t, getError(u.ReadDirAt(f.ctx, healthy, "")), syscall.ESTALE) })
+		require.Less(t, requestCount, 50*uint64(len(names)))
+	})
+}
