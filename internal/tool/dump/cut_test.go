@@ -16,6 +16,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
+	"github.com/mulberry-render-works/rangefs/internal/tool/fsck"
 )
 
 func TestSimultaneousDumpsSucceed(t *testing.T) {
@@ -69,7 +70,7 @@ func TestDumpTimeIsThatOfTheCut(t *testing.T) {
 	})
 }
 
-// dumpWithSlowDisks dumps while files are created in busyDirectoryCount directories.
+// dumpWithSlowDisks dumps and checks while files are created in busyDirectoryCount directories. It returns the error of either cut.
 func dumpWithSlowDisks(t *testing.T, syncLatency time.Duration, fastServerCount, busyDirectoryCount int) error {
 	w := startWorld(t, client.FileSystemOptions{OpenPartitions: 4})
 	time.Sleep(5 * time.Second)
@@ -95,8 +96,12 @@ func dumpWithSlowDisks(t *testing.T, syncLatency time.Duration, fastServerCount,
 	}
 	_, err := w.source.Create(t.Context(), "/file", 0o644)
 	require.NoError(t, err)
-	if _, err = Write(t.Context(), w.ConnectAdministrator(), "source", io.Discard, Options{}); err == nil {
-		w.RequireConsistent()
+	if _, err = Write(t.Context(), w.ConnectAdministrator(), "source", io.Discard, Options{}); err != nil {
+		return err
+	}
+	report, err := fsck.Check(t.Context(), w.ConnectAdministrator(), fsck.Options{})
+	if err == nil {
+		require.Empty(t, report.Problems)
 	}
 	return err
 }
