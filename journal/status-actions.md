@@ -20,6 +20,8 @@ Tests run that field.
 
 `server drain` is no longer suggested for memory: whether it helps depends on the free memory of the others, and balancing decides that.
 
+An operator can still run `server remove` in an outage. It now exits with 75 once a partition of the server has had no leader for the timeout.
+
 The program first listed the partitions of every file system to find the unavailable ones. One reply of the managers replaces those calls.
 
 ## Tests

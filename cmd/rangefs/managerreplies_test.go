@@ -5,9 +5,11 @@ import (
 	"encoding/json"
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mulberry-render-works/rangefs/internal/access/admin"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
@@ -62,4 +64,16 @@ func TestRecoverCommandPostponesItsCheckOnlyForAnotherPartition(t *testing.T) {
 		runCommandLine(t.Context(), []string{"partition", "recover", "show", recoveredID, "--accept-data-loss", "--managers", address}, console)
 		require.Contains(t, stderr.String(), expected)
 	}
+}
+
+func TestDrainStopsWaitingForAPartitionWithoutALeader(t *testing.T) {
+	address := startMockManager(t, managerResults{
+		pb.ManagerMethod_MANAGER_METHOD_LIST_SERVERS: &pb.ServerList{
+			Servers: []*pb.ServerInfo{{Name: "a", State: pb.ServerState_SERVER_STATE_REMOVING, ReplicaCount: 1, HasUnavailablePartition: true}}}})
+	pool := rpc.NewTransport(rpc.TransportConfig{Logger: slog.New(slog.DiscardHandler)}).NewPool(rpc.PoolConfig{})
+	defer pool.Close()
+	console, _, _ := newBufferConsole()
+	err := waitUntilDrained(t.Context(), &globalOptions{console: console, timeout: time.Millisecond}, admin.New(pool, []string{address}), []string{"a"})
+	require.ErrorContains(t, err, "has had no leader")
+	require.Equal(t, exitUnavailable, getExitCode(err))
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/access/admin"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 type serverDocument struct {
@@ -112,7 +113,7 @@ func newServerChangeCommand(options *globalOptions, change func(*admin.Client, c
 			if command.Flags().Changed("timeout") {
 				ctx = requestContext // Only an explicit timeout bounds the wait.
 			}
-			if err := waitUntilDrained(ctx, options.console, connection.Admin(), names); err != nil {
+			if err := waitUntilDrained(ctx, options, connection.Admin(), names); err != nil {
 				return err
 			}
 			state = endState
@@ -128,13 +129,23 @@ func newServerChangeCommand(options *globalOptions, change func(*admin.Client, c
 	return command
 }
 
-func waitUntilDrained(ctx context.Context, console *console, managers *admin.Client, names []string) error {
+// waitUntilDrained fails once a drain has lacked the leader of a partition for options.timeout.
+func waitUntilDrained(ctx context.Context, options *globalOptions, managers *admin.Client, names []string) error {
 	for _, name := range names {
 		var replicaCount atomic.Uint64
-		stopProgress := console.startProgress(func(time.Duration) string {
+		stopProgress := options.startProgress(func(time.Duration) string {
 			return fmt.Sprintf("%s has %d replicas left", escapeMessage(name), replicaCount.Load())
 		})
-		err := managers.WaitDrained(ctx, name, replicaCount.Store)
+		unblockedTime := time.Now()
+		err := managers.WaitDrained(ctx, name, func(server *pb.ServerInfo) error {
+			replicaCount.Store(server.ReplicaCount)
+			if !server.HasUnavailablePartition {
+				unblockedTime = time.Now()
+			} else if time.Since(unblockedTime) >= options.timeout {
+				return admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY, "one of its partitions has had no leader for %v; see 'rangefs status'", options.timeout)
+			}
+			return nil
+		})
 		stopProgress()
 		if err != nil {
 			return fmt.Errorf("wait for server %q, whose drain continues: %w", name, err)

@@ -106,8 +106,12 @@ func (c *controller) describeUnfencedServers(p *partition, survivorStoreID uint6
 	if names == "" {
 		return ""
 	}
-	return fmt.Sprintf("the servers %s are down, but may only be cut off, paused or stalled, and would then keep serving partition %d; "+
+	refusal := fmt.Sprintf("the servers %s are down, but may only be cut off, paused or stalled, and would then keep serving partition %d; "+
 		"start or reconnect them, or end their processes and add --stopped-servers %[1]s", names, p.record.Id)
+	if p.hasUnfinishedRecovery() {
+		return "the recovery has begun, and cannot finish yet: " + refusal
+	}
+	return refusal
 }
 
 // waitUntilFenced returns once each discarded replica has a synced tombstone, or is on a stopped server.

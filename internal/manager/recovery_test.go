@@ -1,6 +1,7 @@
 package manager_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"syscall"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/access/admin"
+	"github.com/mulberry-render-works/rangefs/internal/manager/health"
 	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
@@ -51,6 +53,37 @@ func TestRecoveryWaitsForTheTombstonesOfLiveVoters(t *testing.T) {
 		_, err = c.RecoverPartition(t.Context(), "show", id)
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, time.Since(startTime), 500*time.Millisecond)
+	})
+}
+
+func TestStatusNamesARecoveryWhoseCommandHasEnded(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		fileSystem := c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
+		expected := makeDirectories(t, fileSystem, "before", 1)
+		time.Sleep(2 * time.Second)
+		id, servers := c.listPartitions("show")[0].Id, c.Servers()
+		for index, server := range servers {
+			c.Network.Cut(server.Name, servers[(index+1)%len(servers)].Name)
+		}
+		restartNodes(servers)
+		time.Sleep(15 * time.Second)
+		plan, err := c.Admin.RecoverPartition(t.Context(), "show", id, admin.RecoveryOptions{})
+		require.NoError(t, err)
+		lost := plan.DiscardedNames[0]
+		stalledDisk := c.GetNode(lost).Disk
+		stalledDisk.SetStalled(true) // The server counts as live until its tombstone has waited for seconds.
+		defer stalledDisk.SetStalled(false)
+		_, err = c.RecoverPartition(t.Context(), "show", id)
+		require.ErrorContains(t, err, "the recovery has begun")
+		require.ErrorContains(t, err, "--stopped-servers "+lost)
+
+		_, problems := health.Diagnose(c.getStatus(), c.listServers().Servers, "")
+		require.Equal(t, fmt.Sprintf("rangefs partition recover show %d --stopped-servers %s --accept-data-loss", id, lost), problems[0].Command)
+		c.GetNode(lost).Kill()
+		time.Sleep(5 * time.Second)
+		_, err = c.RecoverPartition(t.Context(), "show", id)
+		require.NoError(t, err)
+		requireInodes(t, fileSystem, expected)
 	})
 }
 

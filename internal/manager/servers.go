@@ -65,7 +65,7 @@ func (m *manager) listServers(context.Context, *rpc.Peer, *pb.Empty) (*pb.Server
 			} else if c.clock.Now() < s.stall.expiry {
 				info.IsStalled, info.IsDiskFull = true, s.stall.isDiskFull
 			}
-			info.HasUnavailablePartition = !s.isLive && c.hasUnavailablePartition(record.Name)
+			info.HasUnavailablePartition = (!s.isLive || !s.isActive()) && c.hasUnavailablePartition(record.Name)
 			list.Servers = append(list.Servers, info)
 		}
 		return c.checkReportsComplete()

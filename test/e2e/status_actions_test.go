@@ -3,11 +3,15 @@ package e2e
 import (
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/manager/health"
+	"github.com/mulberry-render-works/rangefs/internal/manager/state"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/tool/localcluster"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
@@ -85,4 +89,50 @@ func TestSuggestedDeletionReleasesTheName(t *testing.T) {
 	c.RequireSuccess(getSuggestedArguments(c, waitForProblem(c, "deletion of file system fs"))...)
 	c.RequireFailure(1, "ENOENT", "fs", "delete", "fs", "--yes")
 	require.NotContains(t, c.RequireSuccess("status"), "deletion")
+}
+
+func TestSuggestedAcceptanceExposesAnUnverifiedLoad(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Config{ServerCount: 2}) // Both have every committed entry.
+	managers := c.Dial(client.Config{}).Admin()
+	_, err := managers.ControlLoad(t.Context(), &pb.LoadRequest{Action: pb.LoadAction_LOAD_ACTION_BEGIN, RangeLimits: []uint64{1 << 20},
+		FileSystem: &pb.FileSystemRequest{Name: "fs", RequestId: 1, Settings: state.GetDefaultSettings()}})
+	require.NoError(t, err)
+	harness.WaitUntil(t, "the partition has its range", func() bool {
+		status, err := managers.GetStatus(t.Context())
+		return err == nil && status.PartitionCount == 1 && status.CreatingPartitionCount+status.UnavailablePartitionCount == 0
+	})
+	require.NoError(t, c.Wipe("manager-1"))
+	require.NoError(t, c.Wipe("server-2"))
+	rebuild := c.NewCommand(append(getNode(c, "manager-1").Args[1:], "--rebuild-from", getNode(c, "server-1").Address, "--lost-servers", "server-2")...)
+	require.NoError(t, rebuild.Start())
+	defer func() {
+		require.NoError(t, rebuild.Process.Signal(syscall.SIGTERM))
+		require.NoError(t, rebuild.Wait())
+	}()
+	acceptance := waitForProblem(c, "could not verify: 1 (fs)")
+	c.RequireFailure(1, "could not verify its load", "ls", "fs:/")
+	c.RequireSuccess(getSuggestedArguments(c, acceptance)...)
+	c.RequireSuccess(getSuggestedArguments(c, waitForProblem(c, "without a leader: 1", "--erased-servers server-2"))...)
+	c.RequireSuccess("touch", "fs:/file")
+}
+
+func TestDeletionAndRecoveryNeedDeclarationsDuringAnUpgrade(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Config{Executable: harness.GetReleasedBinary(t)})
+	c.RequireSuccess("fs", "create", "kept", "--open-partitions", "1")
+	c.RequireSuccess("fs", "create", "deleted", "--open-partitions", "1")
+	c.UpgradeNode("manager-1")
+	require.NoError(t, c.Kill("server-2"))
+	c.RequireSuccess("touch", "kept:/file")
+	require.NoError(t, c.Kill("server-3"))
+	_, err := c.AddServer()
+	require.NoError(t, err)
+	recovery := waitForProblem(c, "without a leader: 2", "recover kept")
+	harness.WaitUntil(t, "the deletion is refused for its partition", func() bool {
+		return strings.Contains(c.Run("fs", "delete", "deleted", "--yes", "--timeout", "1s").Stderr, "was not deleted, since its partitions")
+	})
+	c.RequireSuccess("fs", "delete", "deleted", "--yes", "--stopped-servers", "server-2,server-3")
+	c.RequireSuccess(getSuggestedArguments(c, recovery)...)
+	c.RequireSuccess("rm", "kept:/file")
 }

@@ -43,8 +43,8 @@ func (c *Client) setServerState(ctx context.Context, name string, state pb.Serve
 }
 
 // WaitDrained returns once a draining server has no replica, or a removed one is no longer listed.
-// It passes the count of remaining replicas to onProgress, which may be nil.
-func (c *Client) WaitDrained(ctx context.Context, name string, onProgress func(replicaCount uint64)) error {
+// Until then it passes the state of the server to onProgress, which may be nil, and whose error ends the wait.
+func (c *Client) WaitDrained(ctx context.Context, name string, onProgress func(*pb.ServerInfo) error) error {
 	for {
 		list, err := c.ListServers(ctx)
 		if err != nil {
@@ -61,7 +61,9 @@ func (c *Client) WaitDrained(ctx context.Context, name string, onProgress func(r
 		case server.State == pb.ServerState_SERVER_STATE_DRAINING && server.ReplicaCount == 0:
 			return nil
 		case onProgress != nil:
-			onProgress(server.ReplicaCount)
+			if err := onProgress(server); err != nil {
+				return err
+			}
 		}
 		if clock.Sleep(ctx, drainPollInterval) != nil {
 			return &unavailableError{contextError: ctx.Err(),
