@@ -32,7 +32,7 @@ func (f *FileSystem) LsetAttrAt(ctx context.Context, directory uint64, path stri
 
 // Chmod sets the permission bits and the set-user-ID, set-group-ID and sticky bits.
 func (f *FileSystem) Chmod(ctx context.Context, path string, permissions fs.FileMode) error {
-	return f.changePath(ctx, "chmod", path, &AttributeChange{Fields: FieldMode, Mode: toUnixPermissions(permissions)})
+	return f.changePath(ctx, "chmod", path, &AttributeChange{Fields: FieldMode, Mode: ToUnixPermissions(permissions)})
 }
 
 // Chown sets the owner and the group. A value of -1 leaves that one unchanged.

@@ -25,7 +25,7 @@ func (f *FileSystem) CreateAt(ctx context.Context, directory uint64, path string
 	if strings.HasSuffix(path, "/") {
 		err = o.refuseFileWithSlash(directory, path)
 	} else {
-		entry, err = o.create(directory, path, &Node{Mode: toUnixPermissions(permissions)})
+		entry, err = o.create(directory, path, &Node{Mode: ToUnixPermissions(permissions)})
 	}
 	return newFileInfo(path, entry, err), wrapPathError("create", path, err)
 }
@@ -50,7 +50,7 @@ func (f *FileSystem) Mkdir(ctx context.Context, path string, permissions fs.File
 // MkdirAt is [FileSystem.Mkdir] relative to directory.
 func (f *FileSystem) MkdirAt(ctx context.Context, directory uint64, path string, permissions fs.FileMode) (FileInfo, error) {
 	o := f.newOperation(ctx)
-	entry, err := o.create(directory, path, &Node{Mode: syscall.S_IFDIR | toUnixPermissions(permissions)})
+	entry, err := o.create(directory, path, &Node{Mode: syscall.S_IFDIR | ToUnixPermissions(permissions)})
 	return newFileInfo(path, entry, err), wrapPathError("mkdir", path, err)
 }
 
@@ -65,7 +65,7 @@ func (f *FileSystem) MkdirAllAt(ctx context.Context, directory uint64, path stri
 	o := f.newOperation(ctx)
 	entry, err := o.stat(directory, path, followSymlink)
 	if errors.Is(err, syscall.ENOENT) {
-		entry, err = o.createDirectories(directory, path, &Node{Mode: syscall.S_IFDIR | toUnixPermissions(permissions)})
+		entry, err = o.createDirectories(directory, path, &Node{Mode: syscall.S_IFDIR | ToUnixPermissions(permissions)})
 	}
 	if err == nil && !entry.IsDir() {
 		err = syscall.ENOTDIR

@@ -4,14 +4,19 @@ import "github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 
 // requestOptions are the fields that a handle adds to its requests.
 type requestOptions struct {
-	// generation belongs to the inode generationInode.
-	generationInode, generation       uint64
+	// generations are the last two that were given, the newer one first.
+	generations                       [2]inodeGeneration
 	includesContents, includesRemoved bool
 }
 
+type inodeGeneration struct{ number, generation uint64 }
+
 func (r *requestOptions) applyTo(x *exchange) {
-	if x.owner == r.generationInode && x.mutation.Kind != pb.MutationKind_MUTATION_KIND_CANCEL {
-		x.read.Generation, x.mutation.Generation = r.generation, r.generation
+	for _, expected := range r.generations {
+		if x.owner == expected.number && x.mutation.Kind != pb.MutationKind_MUTATION_KIND_CANCEL {
+			x.read.Generation, x.mutation.Generation = expected.generation, expected.generation
+			break
+		}
 	}
 	x.read.IncludesContents, x.read.IncludesRemoved = r.includesContents, r.includesRemoved
 }
@@ -26,10 +31,11 @@ func (f *FileSystem) WithContents() *FileSystem {
 
 // WithGeneration returns a handle whose requests for the inode number, or for a name in it, fail with ESTALE unless the
 // inode has this [ContentsView] Generation. A cluster that was restored from a copy can give the number to another file.
-// A generation of zero matches any. It needs cluster version 3.
+// A generation of zero matches any. A handle keeps the last two. The new parent of a rename and the target of a link are
+// not checked. It needs cluster version 3.
 func (f *FileSystem) WithGeneration(number, generation uint64) *FileSystem {
 	other := f.WithCredentials(f.Credentials())
-	other.options.generationInode, other.options.generation = number, generation
+	other.options.generations = [2]inodeGeneration{{number, generation}, f.options.generations[0]}
 	return other
 }
 

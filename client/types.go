@@ -242,8 +242,8 @@ func toFileMode(unixMode uint32) fs.FileMode {
 	return mode
 }
 
-// toUnixPermissions converts every bit of mode but the type.
-func toUnixPermissions(mode fs.FileMode) uint32 {
+// ToUnixPermissions converts every bit of mode but the type, for [Node] and [AttributeChange].
+func ToUnixPermissions(mode fs.FileMode) uint32 {
 	unixMode := uint32(mode.Perm())
 	for _, bit := range modeBits {
 		if mode&bit.mode != 0 {

@@ -1,0 +1,202 @@
+package contents
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+)
+
+// retryDelay separates the repetitions of a request on which the client has given up.
+const retryDelay = 100 * time.Millisecond
+
+var (
+	// errRepeat means that an attempt had no effect, and that the next one can succeed.
+	errRepeat         = errors.New("the commit must be planned again")
+	errOutcomeLost    = fmt.Errorf("the result of the commit has expired, and another client has changed the file: %w", syscall.EIO)
+	errTooManyExtents = fmt.Errorf("the file would exceed %d extents: %w", inode.MaxFileExtents, syscall.EFBIG)
+)
+
+// commit is the state of the committer for the first batch of the queue.
+type commit struct {
+	*inodeState
+	batch *batch
+	// uploads are those of batch, or that of its merged segments.
+	uploads []*upload
+	// mergeBase is the view into which the segments of a kindMerge were merged.
+	mergeBase *view
+	// unresolvedVersion is set once the result of an attempt has expired. It is the version before that attempt.
+	unresolvedVersion *uint64
+	// mayBeReferenced is set if a change that names uploads may have applied.
+	mayBeReferenced bool
+	// needsCompaction is set if the change has applied, and may have left something to compact.
+	needsCompaction bool
+}
+
+// runCommitter commits the sealed batches in order, one at a time.
+func (s *inodeState) runCommitter() {
+	for {
+		s.mutex.Lock()
+		if len(s.queue) == 0 || !s.queue[0].isSealed {
+			close(s.committerDone)
+			s.committerDone = nil
+			s.fileSystem.addReferences(s, -1)
+			s.mutex.Unlock()
+			return
+		}
+		c := commit{inodeState: s, batch: s.queue[0], uploads: slices.Clone(s.queue[0].uploads)}
+		s.mutex.Unlock()
+		if c.run(); c.needsCompaction {
+			s.compact()
+		}
+	}
+}
+
+func (c *commit) run() {
+	err := errRepeat
+	for errors.Is(err, errRepeat) || isTemporary(err) && clock.Sleep(c.fileSystem.lifetime, retryDelay) == nil {
+		err = c.attempt()
+	}
+	if err == nil {
+		return
+	}
+	if !c.mayBeReferenced {
+		c.discardUploads(c.uploads)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.finishBatch(err)
+}
+
+// attempt plans and sends one change. It has finished the batch if it returns nil. After a temporary error nothing is in transit.
+func (c *commit) attempt() error {
+	b, lifetime := c.batch, c.fileSystem.lifetime
+	interrupted, interrupt := context.WithCancel(lifetime)
+	defer interrupt()
+	c.mutex.Lock()
+	b.interrupt = interrupt
+	isAbandoned, conditions := b.isAbandoned, c.getConditions()
+	c.mutex.Unlock()
+	if isAbandoned || lifetime.Err() != nil {
+		return syscall.ECANCELED
+	}
+	p, err := c.planChange(conditions)
+	if err != nil {
+		return err
+	}
+	if err := c.lockRequests(lifetime); err != nil {
+		return err
+	}
+	defer c.unlockRequests()
+	r := c.beginRequest()
+	pending := b.metadata.PrepareExtentChange(c.number, p.change)
+	if b.kind == kindAttributes {
+		pending = b.metadata.PrepareAttributeChange(c.number, p.change.Attributes)
+	}
+	result, err := sendUntilFinal(lifetime, interrupted, pending)
+	switch {
+	case err == nil:
+		c.applyResult(r, p, result)
+		return nil
+	case errors.Is(err, client.ErrSessionExpired) && len(p.change.Extents) > 0 || errors.Is(err, syscall.EUCLEAN) && c.unresolvedVersion != nil:
+		return c.resolveOutcome(p)
+	case errors.Is(err, client.ErrUnknownOutcome):
+		c.mayBeReferenced = true
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.requiredTicket = c.lastTicket + 1
+		c.finishBatch(err)
+		return nil
+	case errors.Is(err, syscall.ECANCELED):
+		return errRepeat
+	case errors.Is(err, syscall.EKEYEXPIRED) || errors.Is(err, syscall.EUCLEAN) && p.isConditional:
+		// The change could be refused again, but only after another one has applied.
+		if err := c.fetchPage(lifetime, c.getRefreshStart()); err != nil {
+			return err
+		}
+		return errRepeat
+	case errors.Is(err, syscall.ETOOMANYREFS):
+		return errTooManyExtents
+	case errors.Is(err, syscall.EMEDIUMTYPE):
+		return errForeignLayout
+	}
+	return err
+}
+
+// sendUntilFinal repeats one sequence until it has a result, or until lifetime ends. Once interrupted has ended, it cancels
+// the sequence instead. A new sequence could apply besides an attempt that is still in transit.
+func sendUntilFinal(lifetime, interrupted context.Context, pending *client.PendingChange) (result client.FileInfo, err error) {
+	defer pending.Close()
+	for {
+		if interrupted.Err() == nil {
+			result, err = pending.Send(interrupted)
+		} else {
+			result, err = pending.Cancel(lifetime)
+		}
+		if !isTemporary(err) || lifetime.Err() != nil {
+			return result, err
+		}
+		_ = clock.Sleep(interrupted, retryDelay) // The next call reports the end of a context.
+	}
+}
+
+// applyResult requires requestLock.
+func (c *commit) applyResult(r request, p *plan, result client.FileInfo) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.batch.result = result; result.Contents == nil {
+		// The size of result may be that of another version.
+		result.Contents, result.Attributes.Size = c.view.info.Contents, c.view.getSize()
+		c.view = &view{result, c.view.extents}
+	} else {
+		change := &p.change
+		if c.batch.kind == kindAttributes {
+			change = nil
+		}
+		c.needsCompaction = c.advanceLateWrites(change, result) == 0 && mayNeedCompaction(c.view, change, result)
+		c.setView(r, c.view.withChange(change, result), result.Contents.PreviousVersion)
+		c.hasCommitted = true
+	}
+	c.fileSystem.counters.commits.Add(1)
+	c.finishBatch(p.partialError)
+}
+
+// resolveOutcome follows an attempt whose result the partition has discarded. It requires requestLock. The view stays until
+// the outcome is known, since it must not contain a batch of the queue.
+func (c *commit) resolveOutcome(p *plan) error {
+	c.mayBeReferenced = true
+	if c.unresolvedVersion == nil {
+		c.unresolvedVersion = new(p.view.getVersion())
+	}
+	lifetime, r := c.fileSystem.lifetime, c.beginRequest()
+	isOwn := func(extent client.Extent) bool {
+		return slices.ContainsFunc(p.change.Extents, func(own client.Extent) bool { return own.ObjectID == extent.ObjectID })
+	}
+	for start := uint64(0); ; {
+		page, err := c.metadata.ReadExtents(lifetime, c.number, start, 0)
+		switch {
+		case isTemporary(err) && clock.Sleep(lifetime, retryDelay) == nil:
+		case err != nil:
+			return err
+		case page.Info.Contents.Version == *c.unresolvedVersion:
+			return errRepeat
+		case !slices.ContainsFunc(page.Extents, isOwn) && page.HasMore:
+			start = page.Extents[len(page.Extents)-1].End()
+		default:
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.setView(r, c.view.withPage(start, page), page.Info.Contents.Version)
+			if c.batch.result, c.hasCommitted, err = page.Info, true, p.partialError; !slices.ContainsFunc(page.Extents, isOwn) {
+				err = errOutcomeLost
+			}
+			c.finishBatch(err)
+			return nil
+		}
+	}
+}

@@ -1,0 +1,3 @@
+package contents
+
+var IsTemporary = isTemporary

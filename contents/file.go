@@ -1,0 +1,230 @@
+package contents
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"syscall"
+
+	"github.com/mulberry-render-works/rangefs/client"
+)
+
+// File is an open regular file. It has no position; the caller must call Close or Release.
+type File struct {
+	*handle
+	// metadata has the credentials of the caller.
+	metadata *client.FileSystem
+}
+
+// handle is one open of an inode. state.mutex guards its variable fields.
+type handle struct {
+	state                *inodeState
+	name                 string
+	flag                 int
+	isReleased, isLocked bool
+	// A failed commit sets both errors. The next write reports writeError, and the next Sync or Flush reports syncError.
+	writeError, syncError error
+}
+
+func (h *handle) isWritable() bool { return h.flag&syscall.O_ACCMODE != os.O_RDONLY }
+
+func (s *inodeState) addHandle(name string, options OpenOptions) *File {
+	file := &File{&handle{state: s, name: name, flag: options.Flag}, s.metadata}
+	if options.Credentials != nil {
+		file.metadata = s.metadata.WithCredentials(*options.Credentials)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.handles[file.handle] = struct{}{}
+	return file
+}
+
+// WithCredentials returns the same open file for another caller. The servers check its changes of attributes, and the commit
+// of its write clears the set-user-ID bit unless it is root.
+func (f *File) WithCredentials(credentials client.Credentials) *File {
+	return &File{f.handle, f.metadata.WithCredentials(credentials)}
+}
+
+// Info returns the last known attributes, with Contents, and with the size after the buffered writes. It sends no request.
+func (f *File) Info() client.FileInfo { return f.state.getInfo() }
+
+// GetExternalChangeCount returns a count that increases whenever the bytes of the file change other than by a call of this
+// FileSystem: the view has found another client's commit, or buffered writes were lost.
+func (f *File) GetExternalChangeCount() uint64 {
+	f.state.mutex.Lock()
+	defer f.state.mutex.Unlock()
+	return f.state.externalChangeCount
+}
+
+// Refresh makes later calls see every commit that has ended before.
+func (f *File) Refresh(ctx context.Context) error {
+	return wrapError("refresh", f.name, f.state.refresh(ctx, f.state.getNextTicket()))
+}
+
+// Stat commits the buffered writes, refreshes the view and returns [File.Info]. It works for at least two minutes after the
+// deletion of the file.
+func (f *File) Stat(ctx context.Context) (client.FileInfo, error) {
+	if err := f.state.commitAndRefresh(ctx); err != nil {
+		return client.FileInfo{}, wrapError("stat", f.name, err)
+	}
+	return f.Info(), nil
+}
+
+func (s *inodeState) commitAndRefresh(ctx context.Context) error {
+	ticket := s.getNextTicket()
+	if err := waitForSignal(ctx, s.startCommit()); err != nil {
+		return err
+	}
+	return s.refresh(ctx, ticket)
+}
+
+// Sync waits until the buffered writes of the inode are committed, except for an append that has not ended. It reports, once,
+// that writes to the inode were lost while f was open.
+func (f *File) Sync(ctx context.Context) error { return wrapError("sync", f.name, f.sync(ctx)) }
+
+func (f *File) sync(ctx context.Context) error {
+	if err := waitForSignal(ctx, f.state.startCommit()); err != nil {
+		return err
+	}
+	f.state.mutex.Lock()
+	defer f.state.mutex.Unlock()
+	err := f.syncError
+	f.writeError, f.syncError = nil, nil
+	return err
+}
+
+// Flush is Sync for a caller that is about to end. It does nothing for a read-only File.
+//
+// If ctx ends first, the caller's job may be run again elsewhere, so its writes must not replace those of that run. They are
+// committed later only where no other client has changed the file in the meantime, and are otherwise lost.
+func (f *File) Flush(ctx context.Context) error {
+	if !f.isWritable() {
+		return nil
+	}
+	err := f.sync(ctx)
+	if err != nil && ctx.Err() != nil {
+		f.state.markLate(f.handle)
+	}
+	return wrapError("close", f.name, err)
+}
+
+// Close is [File.EndAppend], Flush and Release.
+func (f *File) Close(ctx context.Context) error {
+	defer f.Release()
+	f.EndAppend()
+	return f.Flush(ctx)
+}
+
+// Release closes the file without waiting. Its buffered writes are committed in the background. It may be called again.
+func (f *File) Release() {
+	f.EndAppend()
+	s := f.state
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if f.isReleased {
+		return
+	}
+	if f.isReleased = true; f.isWritable() {
+		s.sealQueue()
+	}
+	f.setLocked(false)
+	delete(s.handles, f.handle)
+	s.fileSystem.addReferences(s, -1)
+}
+
+// SetAttr changes attributes atomically, after the buffered writes. client.FieldSize truncates the file, which needs no
+// write permission if f is writable. The result has Contents only with that field.
+func (f *File) SetAttr(ctx context.Context, change client.AttributeChange) (client.FileInfo, error) {
+	if change.Fields&client.FieldSize != 0 {
+		if change.Fields |= client.FieldExtents; f.isWritable() {
+			change.Fields |= client.FieldOpenForWrite
+		}
+	}
+	info, err := f.execute(ctx, &batch{kind: kindAttributes, change: client.ExtentChange{Attributes: change}})
+	return info, wrapError("setattr", f.name, err)
+}
+
+// PunchHole makes length bytes from offset on read as zeros, after the buffered writes. The size stays.
+func (f *File) PunchHole(ctx context.Context, offset, length int64) (err error) {
+	switch {
+	case !f.isWritable():
+		err = syscall.EBADF
+	case offset < 0 || length <= 0:
+		err = fmt.Errorf("offset %d must not be negative, and length %d must be positive: %w", offset, length, syscall.EINVAL)
+	default:
+		_, err = f.execute(ctx, &batch{kind: kindExtents, change: client.ExtentChange{
+			Kind: client.ExtentPunchHole, Start: uint64(offset), End: min(uint64(offset)+uint64(length), math.MaxInt64+1),
+		}})
+	}
+	return wrapError("punch hole", f.name, err)
+}
+
+// BeginLock follows the grant of a lock on the file, which the caller keeps elsewhere. It commits and refreshes. Until EndLock,
+// each change of the inode names the version that it follows.
+//
+// A change of a holder that has crashed can still be in transit. With followsCrash, BeginLock first replaces the version, so
+// that no such change applies afterwards. A read-only FileSystem does not.
+func (f *File) BeginLock(ctx context.Context, followsCrash bool) (err error) {
+	if followsCrash && !f.state.fileSystem.config.IsReadOnly {
+		// A truncation names the change time instead. FieldGrowOnly without a size has no effect but to advance that.
+		_, err = f.execute(ctx, &batch{kind: kindExtents, change: client.ExtentChange{
+			Kind: client.ExtentWrite, Attributes: client.AttributeChange{Fields: client.FieldGrowOnly},
+		}})
+	}
+	// Nobody can change a file for which that has failed in one of these ways.
+	if !followsCrash || f.state.fileSystem.config.IsReadOnly || errors.Is(err, errForeignLayout) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.ESTALE) {
+		err = ignoreStale(f.state.commitAndRefresh(ctx))
+	}
+	if err != nil {
+		return wrapError("lock", f.name, err)
+	}
+	f.state.mutex.Lock()
+	defer f.state.mutex.Unlock()
+	f.setLocked(!f.isReleased)
+	return nil
+}
+
+// EndLock undoes all calls of BeginLock on f. The caller must not release its lock before a Sync or a Commit has succeeded.
+func (f *File) EndLock() {
+	f.state.mutex.Lock()
+	defer f.state.mutex.Unlock()
+	f.setLocked(false)
+}
+
+// setLocked requires state.mutex.
+func (h *handle) setLocked(isLocked bool) {
+	if h.isLocked {
+		h.state.lockCount--
+	}
+	if h.isLocked = isLocked; isLocked {
+		h.state.lockCount++
+	}
+}
+
+// execute commits b after the buffered writes, and returns its result. If ctx ends first, it cancels b.
+func (f *File) execute(ctx context.Context, b *batch) (client.FileInfo, error) {
+	s := f.state
+	s.mutex.Lock()
+	var err error
+	if f.isReleased {
+		err = fs.ErrClosed
+	} else if s.fileSystem.config.IsReadOnly {
+		err = syscall.EROFS
+	}
+	if err != nil {
+		s.mutex.Unlock()
+		s.fileSystem.releaseSpace(b.reservedBytes)
+		return client.FileInfo{}, err
+	}
+	b.isSynchronous, b.isLocked, b.metadata = true, s.lockCount > 0, f.metadata
+	s.enqueue(b)
+	s.sealQueue()
+	s.mutex.Unlock()
+	if err := waitForSignal(ctx, b.done); err != nil {
+		return client.FileInfo{}, fmt.Errorf("%w: %w", s.abandon(b), err)
+	}
+	return b.result, b.err
+}

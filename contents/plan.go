@@ -1,0 +1,153 @@
+package contents
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"syscall"
+
+	"github.com/mulberry-render-works/rangefs/client"
+)
+
+var errEndMoved = fmt.Errorf("another client has written past the end of the file first: %w", syscall.EIO)
+
+// conditions are the variable fields on which the plan of a batch depends, as of one instant.
+type conditions struct {
+	view *view
+	// lateBase is nil unless the batch is late.
+	lateBase            *view
+	isLocked            bool
+	externalChangeCount uint64
+}
+
+// getConditions requires mutex.
+func (c *commit) getConditions() conditions {
+	current := conditions{view: c.view, isLocked: c.batch.isLocked || c.lockCount > 0, externalChangeCount: c.externalChangeCount}
+	if c.batch.late != nil {
+		current.lateBase = c.batch.late.base
+	}
+	return current
+}
+
+// plan is the change for one attempt.
+type plan struct {
+	change client.ExtentChange
+	// view precedes the attempt. With isConditional, the change applies only to that.
+	view          *view
+	isConditional bool
+	// partialError is set if the change omits some of the writes.
+	partialError error
+}
+
+// planChange waits for the objects of the batch. It fails with errRepeat after it has read extents into the view.
+func (c *commit) planChange(current conditions) (*plan, error) {
+	b, v := c.batch, current.view
+	p := &plan{change: b.change, view: v}
+	if b.kind == kindAttributes {
+		// A change of attributes cannot name a version, but each change of the bytes advances the change time.
+		if change := &p.change.Attributes; current.isLocked && change.Fields&client.FieldSize != 0 && change.ExpectedChangeTime == 0 && change.ExpectedModifyTime == 0 {
+			change.ExpectedChangeTime, p.isConditional = v.info.Attributes.ChangeTime, true
+		}
+		return p, nil
+	}
+	p.change.Attributes.Fields |= client.FieldOpenForWrite
+	p.isConditional = current.isLocked || current.lateBase != nil || b.kind == kindMerge || b.unusedStart != nil || b.expectedChangeCount != nil
+	if p.change.ExpectedVersion = c.unresolvedVersion; p.isConditional && c.unresolvedVersion == nil {
+		p.change.ExpectedVersion = new(v.getVersion())
+	}
+	if b.kind == kindExtents {
+		return p, nil
+	}
+	if b.expectedChangeCount != nil && *b.expectedChangeCount != current.externalChangeCount {
+		return nil, syscall.EUCLEAN
+	}
+	err := c.planWrites(p)
+	if err == nil && b.unusedStart != nil {
+		err = c.checkUnused(v, p.change.Extents, *b.unusedStart)
+	}
+	if err == nil && current.lateBase != nil {
+		err = c.restrictLateWrites(p, current.lateBase)
+	}
+	return p, err
+}
+
+func (c *commit) planWrites(p *plan) (err error) {
+	if p.change.Kind = client.ExtentWrite; c.batch.kind == kindAppend {
+		p.change.Kind = client.ExtentAppend
+	}
+	// While an attempt is unresolved, the change applies only to the version of the earlier merge.
+	if c.batch.kind == kindMerge && c.unresolvedVersion == nil {
+		if err := c.mergeSegments(p.view); err != nil {
+			return err
+		}
+	}
+	p.change.UploadEpoch = p.view.info.Contents.UploadEpoch
+	p.change.Extents, err = c.waitForUploads(c.uploads, p.change.UploadEpoch)
+	return err
+}
+
+// requireExtents fails, usually with errRepeat, unless v has the extents from start up to end.
+func (c *commit) requireExtents(v *view, start, end uint64) error {
+	if offset, found := v.extents.findUnknown(start, end); found {
+		return cmp.Or(c.fetchExtents(c.fileSystem.lifetime, offset), errRepeat)
+	}
+	return nil
+}
+
+func (c *commit) checkUnused(v *view, extents []client.Extent, unusedStart uint64) error {
+	for _, extent := range extents {
+		start := max(extent.Offset, unusedStart)
+		if err := c.requireExtents(v, start, extent.End()); err != nil {
+			return err
+		}
+		if len(v.extents.intersect(start, extent.End())) > 0 {
+			return errEndMoved
+		}
+	}
+	return nil
+}
+
+// mergeSegments sets uploads to the ranges of a kindMerge within the size of v, as v has them, with the changed bytes.
+func (c *commit) mergeSegments(v *view) error {
+	ranges := listMergedRanges(c.batch.segments, v.getSize())
+	for _, merged := range ranges {
+		if err := c.requireExtents(v, merged.Start, merged.End); err != nil {
+			return err
+		}
+	}
+	// Another client's change elsewhere in the file costs no upload.
+	if base := c.mergeBase; base != nil && slices.Equal(ranges, listMergedRanges(c.batch.segments, base.getSize())) &&
+		!slices.ContainsFunc(ranges, func(r client.ByteRange) bool { return !hasSameExtents(base.extents, v.extents, r.Start, r.End) }) {
+		return nil
+	}
+	var segments []segment
+	for _, merged := range ranges {
+		data := make([]byte, merged.End-merged.Start)
+		if isRead, err := c.readView(c.fileSystem.lifetime, v, data, merged.Start); !isRead {
+			return cmp.Or(err, errRepeat)
+		}
+		for _, changed := range c.batch.segments {
+			changed.applyTo(data, merged.Start)
+		}
+		segments = append(segments, segment{offset: merged.Start, data: data})
+	}
+	c.discardUploads(c.uploads)
+	if c.uploads, c.mergeBase = nil, v; len(segments) > 0 {
+		c.uploads = []*upload{c.startUpload(segments, v.info.Contents.UploadEpoch, 0)}
+	}
+	return nil
+}
+
+// listMergedRanges returns the union of the ranges of segments below size, sorted.
+func listMergedRanges(segments []segment, size uint64) (ranges []client.ByteRange) {
+	for _, part := range slices.SortedFunc(slices.Values(segments), func(a, b segment) int { return cmp.Compare(a.offset, b.offset) }) {
+		switch last, end := len(ranges)-1, min(part.getEnd(), size); {
+		case part.offset >= size:
+		case last >= 0 && part.offset <= ranges[last].End:
+			ranges[last].End = max(ranges[last].End, end)
+		default:
+			ranges = append(ranges, client.ByteRange{Start: part.offset, End: end})
+		}
+	}
+	return ranges
+}

@@ -1,0 +1,187 @@
+package contents
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+	"syscall"
+
+	"github.com/mulberry-render-works/rangefs/client"
+)
+
+var errForeignLayout = fmt.Errorf("the file was imported without its contents, or belongs to another data layer: %w", syscall.EIO)
+
+func checkLayout(v *view) error {
+	if v.info.Contents.Format == client.FormatForeign && v.getSize() > 0 {
+		return errForeignLayout
+	}
+	return nil
+}
+
+// write is one call that buffers data.
+type write struct {
+	kind       batchKind
+	offset     int64
+	data, base []byte
+	// isAtEnd is for batch.unusedStart, and hasNextPart for inodeState.record.
+	isAtEnd, hasNextPart bool
+}
+
+// WriteAt buffers a copy of data. Up to 8 MiB are committed atomically. It fails, once, if earlier writes were lost.
+func (f *File) WriteAt(ctx context.Context, data []byte, offset int64) error {
+	return f.write(ctx, write{kind: kindWrite, data: data, offset: offset})
+}
+
+// WriteAtEnd is WriteAt for an offset that the caller takes for the end of the file. The commit fails with EIO if it would
+// replace bytes that another client has put there.
+func (f *File) WriteAtEnd(ctx context.Context, data []byte, offset int64) error {
+	return f.write(ctx, write{kind: kindWrite, data: data, offset: offset, isAtEnd: true})
+}
+
+// Append buffers a copy of data, which is committed atomically at the end that the file has then.
+func (f *File) Append(ctx context.Context, data []byte) error {
+	return f.write(ctx, write{kind: kindAppend, data: data})
+}
+
+// AppendPart starts or continues an append that the next Append or EndAppend ends. Until then no call commits or reads it. An
+// inode has at most one such append, and one of more than 8 GiB is split.
+func (f *File) AppendPart(ctx context.Context, data []byte) error {
+	return f.write(ctx, write{kind: kindAppend, data: data, hasNextPart: true})
+}
+
+// EndAppend ends the append to which f has added a part, if any. It does not wait.
+func (f *File) EndAppend() {
+	s := f.state
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.record != nil && slices.Contains(s.record.writers, f.handle) {
+		s.enqueueRecord()
+	}
+}
+
+// WriteChanges buffers those bytes of data that differ from base, which has the same length, or all if base is nil. The commit
+// merges them into the version that the file has then, and drops those past its end. So clients can write back copies of one
+// page, in which each has changed other bytes.
+func (f *File) WriteChanges(ctx context.Context, data, base []byte, offset int64) error {
+	if base != nil && len(base) != len(data) {
+		return wrapError("write", f.name, fmt.Errorf("base has %d bytes, and data %d: %w", len(base), len(data), syscall.EINVAL))
+	}
+	if bytes.Equal(data, base) {
+		return nil
+	}
+	return f.write(ctx, write{kind: kindMerge, data: data, base: base, offset: offset})
+}
+
+// TryWriteAt commits up to 8 MiB after the buffered writes, unless another client has changed the file since the last refresh
+// before the call. It then fails with EUCLEAN, has no effect, and has refreshed the view.
+func (f *File) TryWriteAt(ctx context.Context, data []byte, offset int64) error {
+	b := &batch{kind: kindWrite, expectedChangeCount: new(f.GetExternalChangeCount()), reservedBytes: int64(len(data))}
+	err := f.checkWrite(data, offset)
+	if len(data) > objectLength {
+		err = fmt.Errorf("data has %d bytes, more than %d: %w", len(data), objectLength, syscall.EINVAL)
+	}
+	if err != nil || len(data) == 0 {
+		return wrapError("write", f.name, err)
+	}
+	if err = f.state.fileSystem.reserveSpace(ctx, b.reservedBytes); err == nil {
+		b.addSegment(uint64(offset), data, nil)
+		if _, err = f.execute(ctx, b); err == nil {
+			f.state.fileSystem.counters.writtenBytes.Add(uint64(len(data)))
+		}
+	}
+	return wrapError("write", f.name, err)
+}
+
+func (f *File) checkWrite(data []byte, offset int64) error {
+	switch {
+	case !f.isWritable():
+		return syscall.EBADF
+	case offset < 0:
+		return fmt.Errorf("offset %d is negative: %w", offset, syscall.EINVAL)
+	case offset > math.MaxInt64-int64(len(data)):
+		return syscall.EFBIG
+	}
+	return checkLayout(f.state.getView())
+}
+
+func (f *File) write(ctx context.Context, w write) error {
+	err := f.checkWrite(w.data, w.offset)
+	if err == nil {
+		err = f.bufferParts(ctx, w)
+	}
+	if err == nil && f.flag&syscall.O_DSYNC != 0 && w.kind != kindMerge && !w.hasNextPart {
+		err = f.sync(ctx)
+	}
+	return wrapError("write", f.name, err)
+}
+
+func (f *File) bufferParts(ctx context.Context, w write) (err error) {
+	if w.kind == kindAppend {
+		if err := f.state.appendLock.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer f.state.appendLock.Release(1)
+	}
+	for rest := w; err == nil && len(rest.data) > 0; {
+		part, length := rest, min(len(rest.data), objectLength)
+		if w.base != nil {
+			length = min(length, objectLength/2)
+			part.base, rest.base = rest.base[:length], rest.base[length:]
+		}
+		part.data, rest.data, rest.offset = rest.data[:length], rest.data[length:], rest.offset+int64(length)
+		part.hasNextPart = w.kind == kindAppend && (w.hasNextPart || len(rest.data) > 0)
+		err = f.bufferWrite(ctx, part)
+	}
+	if w.kind == kindAppend && len(w.data) == 0 && !w.hasNextPart {
+		f.state.endRecord()
+	} else if w.kind == kindAppend && len(w.data) > objectLength && err != nil {
+		f.state.mutex.Lock()
+		defer f.state.mutex.Unlock()
+		f.state.discardRecord()
+	}
+	return err
+}
+
+func (f *File) bufferWrite(ctx context.Context, w write) error {
+	s, space := f.state, int64(len(w.data)+len(w.base)+writeOverhead)
+	if err := s.fileSystem.reserveSpace(ctx, space); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	err := f.writeError
+	if f.writeError = nil; f.isReleased {
+		err = fs.ErrClosed
+	}
+	if err != nil {
+		s.fileSystem.releaseSpace(space)
+		return err
+	}
+	isRecord := w.kind == kindAppend && (w.hasNextPart || s.record != nil)
+	if isRecord && s.record == nil {
+		s.record = &batch{kind: kindAppend}
+	}
+	b := s.record
+	if !isRecord {
+		b = s.getOpenBatch(w.kind)
+	}
+	b.addWriter(f.handle, f.metadata)
+	b.addSegment(uint64(w.offset), w.data, w.base)
+	b.reservedBytes += space
+	if w.isAtEnd && (b.unusedStart == nil || uint64(w.offset) < *b.unusedStart) {
+		b.unusedStart = new(uint64(w.offset))
+	}
+	s.fileSystem.counters.writtenBytes.Add(uint64(len(w.data)))
+	switch {
+	case isRecord && !w.hasNextPart:
+		s.enqueueRecord()
+	case isRecord && b.isFull():
+		s.spillRecord()
+	case b.isFull():
+		s.sealQueue()
+	}
+	return nil
+}
