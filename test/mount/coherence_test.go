@@ -185,17 +185,16 @@ func TestEachDirectoryOfAPathAddsTwoServerRequests(t *testing.T) {
 			getStatus(t, m.Path(path))
 		}
 		require.Zero(t, m.Stop(syscall.SIGTERM))
-		match := regexp.MustCompile(`request_count=(\d+) retry_count=(\d+) renewal_count=(\d+)`).FindStringSubmatch(m.ReadLog())
+		match := regexp.MustCompile(`request_count=(\d+) retry_count=(\d+)`).FindStringSubmatch(m.ReadLog())
 		require.NotNil(t, match)
-		var counts [3]int
+		var counts [2]int
 		for index := range counts {
 			counts[index], _ = strconv.Atoi(match[index+1])
 		}
-		return counts[0] - counts[1] - counts[2]
+		return counts[0] - counts[1]
 	}
 	shallowCount, deepCount := countRequests("frame"), countRequests("1/2/3/4/5/6/7/frame")
 	require.GreaterOrEqual(t, shallowCount, statCount)
-	// The first stat fills the cache, and a leader change or an expired lease may empty it.
 	require.Less(t, deepCount, shallowCount+2*(depth-1)*statCount+statCount/2, "%d stats at depth %d", statCount, depth)
 }
 
