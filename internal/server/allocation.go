@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -10,8 +9,6 @@ import (
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/manager/placement"
-	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
-	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/server/agent"
 	"github.com/mulberry-render-works/rangefs/internal/server/transaction"
@@ -31,49 +28,6 @@ const (
 )
 
 var errNoInodeNumbers = fmt.Errorf("%w: no reachable partition has an unused inode number", transaction.ErrRetry)
-
-const (
-	// maxTargetLookups is the number of consecutive local inodes after which isTargetRemote stops looking.
-	maxTargetLookups = 16384
-	// maxResubmissions bounds the batches that one request joins. Execute, which has a timeout, takes it then.
-	maxResubmissions = 3
-)
-
-// resubmit queues a mutation that needed a transaction after all, or another participant, and reports whether
-// it did. When a partition fills, that is every mutation in flight.
-func (p *mutationProposal) resubmit() bool {
-	target := p.exchange.replica
-	target.targetLookupBudget.Store(maxTargetLookups)
-	if p.resubmissionCount++; p.resubmissionCount > maxResubmissions {
-		return false
-	}
-	p.unblockGrants()
-	p.command.ExceedSizeLimit = false
-	admission, releaseLeases := target.driver.Submit(target.server.tasks.ctx, &p.command, p)
-	if releaseLeases != nil {
-		releaseLeases()
-	}
-	return admission == transaction.Queued
-}
-
-// isTargetRemote predicts whether a mutation names an inode of another partition. Most partitions have none but
-// directories, so it looks up the name only after a recent mutation has met one.
-func (r *replica) isTargetRemote(mutation *pb.Mutation) (isRemote bool) {
-	if r.targetLookupBudget.Load() <= 0 || len(mutation.Name) > inode.MaxNameLength {
-		return false
-	}
-	r.Inspect(func(state *partition.Partition) {
-		view := state.NewView()
-		number := view.GetDentry(mutation.Inode, mutation.Name).Number
-		isRemote = number != 0 && !state.Owns(number)
-	})
-	if isRemote {
-		r.targetLookupBudget.Store(maxTargetLookups)
-	} else {
-		r.targetLookupBudget.Add(-1)
-	}
-	return isRemote
-}
 
 // candidate is what a server has recently learned about a partition as the home of new inodes.
 type candidate struct {
@@ -121,7 +75,7 @@ func (f *fileSystem) ReportRefusal(refused transaction.Placement, isUnreachable 
 
 // ChoosePartition implements transaction.Peers. Size limits are soft: without an open partition, any that
 // has a number takes the inode.
-func (f *fileSystem) ChoosePartition(_ context.Context, request transaction.PlacementRequest) (transaction.Placement, error) {
+func (f *fileSystem) ChoosePartition(request transaction.PlacementRequest) (transaction.Placement, error) {
 	if !request.IsDirectory && request.State != pb.PartitionState_PARTITION_STATE_FULL {
 		return transaction.Placement{PartitionID: request.PartitionID}, nil
 	}

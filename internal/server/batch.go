@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -12,7 +11,6 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
-	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
@@ -21,36 +19,6 @@ import (
 const maxBatchCommandBytes = 256 << 10
 
 var mutationSchema = schema.New(&pb.Mutation{})
-
-// mutationBatch is a request with many mutations. Each is an ordinary command of the log. One that needs a
-// transaction or a wait is deferred to the client, which sends it by itself.
-type mutationBatch struct {
-	exchange     *exchange
-	elements     []batchElement
-	commands     []byte
-	pendingCount atomic.Int32
-	// attributes has room for the result of each element.
-	attributes []byte
-	results    []*pb.Result
-}
-
-// batchElement is the proposal of one mutation of a batch.
-type batchElement struct {
-	batch *mutationBatch
-	// start and end locate the command. They are equal if it is deferred without a proposal.
-	start, end int
-	isDone     bool
-	result     pb.Result
-	err        error
-}
-
-func (p *batchElement) Command() []byte { return p.batch.commands[p.start:p.end] }
-
-func (p *batchElement) Fail(err error) {
-	if e := p.complete(nil, err); e != nil {
-		e.reply()
-	}
-}
 
 // splitMutations calls visit with each mutation of a batch, which it decodes into mutation.
 func splitMutations(encoded []byte, mutation *pb.Mutation, visit func()) error {
@@ -77,101 +45,68 @@ func splitMutations(encoded []byte, mutation *pb.Mutation, visit func()) error {
 	return nil
 }
 
-func (e *exchange) proposeBatch() {
-	s, target := e.server, e.replica
-	batch := s.batches.get()
-	batch.exchange, batch.elements, batch.commands = e, batch.elements[:0], batch.commands[:0]
-	proposedCount := 0
-	var command pb.PartitionCommand
+// executeBatch proposes each mutation of a request as an ordinary command. One that is not direct, or that ends without a result,
+// is deferred to the client, which sends it by itself.
+func (e *exchange) executeBatch(path checkedPath, reader *connection) {
+	s, set, proposedCount := e.server, e.takeProposalSet(finishBatch), 0
 	err := splitMutations(e.request.Mutations, &e.mutation, func() {
-		start := len(batch.commands)
-		e.initializeCommand(&command)
-		if isRefused := target.attachLimits(&command); (isRefused || !e.needsPlan()) && start < maxBatchCommandBytes &&
-			e.session.Sequence != 0 && e.validateMutation() == 0 && !target.exceedsSessionMemory(&e.session, &e.mutation) &&
-			!target.defersRemoval(&e.mutation) && !e.awaitsClusterVersion() {
-			size := command.SizeVT()
-			batch.commands = slices.Grow(batch.commands, size)[:start+size]
-			_, _ = command.MarshalToSizedBufferVT(batch.commands[start:]) // It has no error for a buffer of that size.
+		command := &set.mutation.Command
+		if isDirect, _ := e.buildCommand(path, command); isDirect && len(set.encoded) < maxBatchCommandBytes && e.session.Sequence != 0 {
 			proposedCount++
+		} else {
+			command = nil
 		}
-		batch.elements = append(batch.elements, batchElement{batch: batch, start: start, end: len(batch.commands)})
+		set.add(command)
 		e.session.Sequence++
 	})
 	if err != nil {
 		e.refuse(pb.Status_STATUS_INVALID, "malformed request: "+err.Error())
 		return
 	}
-	if len(batch.elements) > rpc.FairShare && s.admission.proposalCount.Load() > s.admission.fairProposalCount {
+	if len(set.proposals) > rpc.FairShare && s.admission.proposalCount.Load() > s.admission.fairProposalCount {
 		e.refuseOverloaded() // The other half of the queues is kept for the connections that send little.
 		return
 	}
-	if proposedCount > 1 {
-		target.requestCount.Add(uint64(proposedCount - 1))
-	}
+	e.replica.requestCount.Add(uint64(max(proposedCount-1, 0)))
 	// A mutation counts toward the growth budget as it would in a request of its own.
-	s.admission.admittedBytes.Add(int64(max(len(batch.commands)-len(e.request.Mutations), 0)))
-	s.admission.proposalCount.Add(int64(len(batch.elements)))
-	batch.attributes = slices.Grow(batch.attributes[:0], len(batch.elements)*inode.MaxEncodedSize)
-	batch.pendingCount.Store(int32(proposedCount) + 1)
-	connection := getConnection(e.conn)
-	for index := range batch.elements {
-		if element := &batch.elements[index]; element.end > element.start {
-			element.result.Attributes = batch.attributes[index*inode.MaxEncodedSize : index*inode.MaxEncodedSize : (index+1)*inode.MaxEncodedSize]
-			connection.enqueue(target.group, element)
-		}
-	}
-	if batch.finishElement() != nil {
-		e.reply()
-	}
+	s.admission.admittedBytes.Add(int64(max(len(set.encoded)-len(e.request.Mutations), 0)))
+	e.admitProposals(len(set.proposals))
+	set.propose(e.replica.group, reader)
 }
 
-// complete records the end of the command. It returns the exchange if the caller must send its response.
-func (p *batchElement) complete(outcome *partition.Outcome, err error) *exchange {
-	if p.err = err; err == nil && outcome.Disposition == partition.Done {
-		result := &outcome.Result
-		p.isDone, p.result.Errno, p.result.Inode, p.result.IsIndirect = true, uint32(result.Errno), result.Inode, result.IsIndirect
-		if result.Inode != 0 {
-			p.result.Attributes = result.Attributes.Append(p.result.Attributes)
-			p.result.Contents = result.Contents
-		}
-	} else if err == nil && outcome.Disposition == partition.NeedsTransaction {
-		p.batch.exchange.replica.targetLookupBudget.Store(maxTargetLookups)
-	}
-	return p.batch.finishElement()
-}
-
-// finishElement returns the exchange, with its response, after the last element. It replies itself to a failure.
-func (b *mutationBatch) finishElement() *exchange {
-	if b.pendingCount.Add(-1) > 0 {
-		return nil
-	}
-	e := b.exchange
-	e.server.admission.proposalCount.Add(-int64(len(b.elements)))
-	b.exchange, b.results, e.batch = nil, b.results[:0], b
-	deferred := make([]byte, (len(b.elements)+7)/8)
-	var failure error
+func finishBatch(set *proposalSet) (hasResponse bool) {
+	e, count := set.exchange, len(set.proposals)
+	set.results, set.attributes = slices.Grow(set.results[:0], count)[:count], slices.Grow(set.attributes[:0], count*inode.MaxEncodedSize)
+	results, deferred := make([]*pb.Result, count), make([]byte, (count+7)/8)
 	doneCount, errnoCount := 0, 0
-	for index := range b.elements {
-		element := &b.elements[index]
-		b.results = append(b.results, &element.result)
-		if !element.isDone {
-			deferred[index/8] |= 1 << (index % 8)
-		} else if doneCount++; element.result.Errno != 0 {
+	for index := range set.proposals {
+		p, result := &set.proposals[index], &set.results[index]
+		results[index], *result = result, pb.Result{}
+		if p.err != nil || p.outcome.Disposition != partition.Done {
+			if deferred[index/8] |= 1 << (index % 8); p.err == nil && p.end > p.start {
+				e.replica.executor.ObserveOutcome(&p.outcome)
+			}
+			continue
+		}
+		applied, start := &p.outcome.Result, len(set.attributes)
+		result.Errno, result.Inode, result.IsIndirect, result.Contents = uint32(applied.Errno), applied.Inode, applied.IsIndirect, applied.Contents
+		if applied.Inode != 0 {
+			set.attributes = applied.Attributes.Append(set.attributes)
+			result.Attributes = set.attributes[start:]
+		}
+		if doneCount++; applied.Errno != 0 {
 			errnoCount++
 		}
-		if element.err != nil && !errors.Is(failure, multiraft.ErrLeadershipLost) {
-			failure = element.err
-		}
 	}
-	switch {
+	switch failure := set.getFailure(); {
 	case failure == nil:
-		e.response.Results, e.response.Deferred = b.results, deferred
+		e.response.Results, e.response.Deferred = results, deferred
 		e.server.recorder.CountBatch(&e.trace, &e.request, doneCount-errnoCount, errnoCount, e.conn.Peer().Address)
-		return e
+		return true
 	case doneCount > 0: // Any other status would mean that the attempt had no effect.
 		e.refuse(pb.Status_STATUS_UNKNOWN_OUTCOME, failure.Error())
 	default:
 		e.fail(failure)
 	}
-	return nil
+	return false
 }

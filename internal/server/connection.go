@@ -22,9 +22,8 @@ func getConnection(conn *rpc.ServerConn) *connection {
 	return state
 }
 
-// enqueue defers a proposal until the socket is drained, so that pipelined mutations share a log entry.
-func (c *connection) enqueue(group *multiraft.Group, proposal multiraft.Proposal) {
-	group.Enqueue(proposal)
+// deferFlush runs a group when the socket is drained, so that pipelined mutations share a log entry.
+func (c *connection) deferFlush(group *multiraft.Group) {
 	if !slices.Contains(c.unflushed, group) {
 		c.unflushed = append(c.unflushed, group)
 	}

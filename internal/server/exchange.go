@@ -27,8 +27,9 @@ type exchange struct {
 	trace     telemetry.Trace
 	// largeSize is the size of the request if it counts toward maxLargeRequestBytes, and otherwise zero.
 	largeSize int64
-	// batch, if set, is the storage of the response's results.
-	batch *mutationBatch
+	// proposals, if set, has the commands of the request. proposalCount of them count toward admission.proposalCount.
+	proposals     *proposalSet
+	proposalCount int64
 	// barrierIndex is the applied index when a read passed its barrier.
 	barrierIndex uint64
 	// valueBuffer, if set, is the pool's element that backs response.Value.
@@ -204,10 +205,8 @@ func (e *exchange) releaseValueBuffer() {
 
 func (e *exchange) release() {
 	e.releaseValueBuffer()
-	if e.batch != nil {
-		e.response.Results = nil
-		e.server.batches.put(e.batch)
-		e.batch = nil
+	if e.proposals != nil {
+		e.releaseProposalSet()
 	}
 	if e.largeSize != 0 {
 		e.server.admission.largeBytes.Add(-e.largeSize)
@@ -277,7 +276,7 @@ func (e *exchange) setDisposition(disposition partition.Disposition) {
 		}
 	case partition.Redirect:
 		status, message = pb.Status_STATUS_REDIRECT, ""
-	case partition.Outdated, partition.NeedsRevocation:
+	case partition.Outdated, partition.NeedsRevocation, partition.NeedsRelease:
 		status, message = pb.Status_STATUS_CONFLICT, ""
 	case partition.NotOpen:
 		status, message = pb.Status_STATUS_NOT_OPEN, ""

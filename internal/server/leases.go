@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
-	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
 	"github.com/mulberry-render-works/rangefs/internal/server/transaction"
@@ -37,17 +36,17 @@ func (r *replica) getLeaseWait() time.Duration {
 	return max(time.Duration(r.leaseExpiry.Load())-r.server.clock.Now(), 0)
 }
 
-// RevokeLeases implements transaction.Replica.
-func (r *replica) RevokeLeases(ctx context.Context, _ []*pb.LeaseKey) (term uint64, release func(), err error) {
+// WaitForLeases implements transaction.Replica.
+func (r *replica) WaitForLeases(ctx context.Context) (term uint64, err error) {
 	if term = r.servingTerm.Load(); term == 0 {
-		return 0, nil, multiraft.ErrNotLeader
+		return 0, multiraft.ErrNotLeader
 	}
 	for wait := r.getLeaseWait(); wait > 0; wait = r.getLeaseWait() {
 		if clock.Sleep(ctx, wait) != nil {
-			return 0, nil, errLeasesOutstanding
+			return 0, errLeasesOutstanding
 		}
 	}
-	return term, func() {}, nil
+	return term, nil
 }
 
 // encodeHandover returns what the leader of term passes to its successor.

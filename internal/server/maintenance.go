@@ -56,7 +56,7 @@ func (r *replica) maintain(now time.Duration) {
 		r.maintainEdges(now)
 	}
 	if r.hasTransactions.Load() {
-		r.driver.Recover()
+		r.executor.Recover()
 	}
 	if r.hasSessions.Load() {
 		r.ageSessions(now)

@@ -1,17 +1,16 @@
 package server
 
 import (
+	"cmp"
 	"context"
-	"sync/atomic"
 
 	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
-	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 // handleTransaction answers a message from the leader of another partition. Only one that may have to wait for
-// more than its commit gets a goroutine.
+// more than its commit or its read barrier gets a goroutine.
 func (s *server) handleTransaction(conn *rpc.ServerConn, requestID uint64, payload []byte) {
 	e := s.accept(conn, requestID, payload)
 	if e == nil {
@@ -19,88 +18,52 @@ func (s *server) handleTransaction(conn *rpc.ServerConn, requestID uint64, paylo
 	}
 	switch request := e.request.Transaction; {
 	case e.replica.defersPrepare(request):
-		e.refuse(pb.Status_STATUS_RETRY, uncheckedRecoveryMessage)
-	case request.GetPrepare() != nil && e.replica.canPrepareAtOnce(request):
+		e.fail(errUncheckedRecovery)
+	case request.GetPrepare() != nil && e.replica.executor.IsPrepareDirect(request):
 		e.proposeAsParticipant(request.EarlierResolve, &pb.PartitionCommand{Prepare: request.Prepare})
+	case request.GetPrepare() != nil:
+		e.serveBlocking((*exchange).servePrepare)
 	case request.GetResolve() != nil:
 		e.proposeAsParticipant(nil, &pb.PartitionCommand{Resolve: request.Resolve})
+	case request.GetEdges() != nil:
+		e.serveBlocking((*exchange).serveEdges)
+	case request.GetQuery() != nil:
+		e.serveBlocking(func(e *exchange, ctx context.Context) (err error) {
+			e.response.Participants, err = e.replica.executor.Query(ctx, request.Query)
+			return err
+		})
+	case request.GetFetch() != nil || len(request.GetFetches()) > 0:
+		e.replica.group.ReadBarrier(e.serveFetch)
 	default:
-		e.serveBlocking((*exchange).serveTransaction)
+		e.refuse(pb.Status_STATUS_INVALID, "the transaction request is empty")
 	}
 }
 
-// canPrepareAtOnce reports whether a prepare need not yield to waiting requests or revoke leases.
-func (r *replica) canPrepareAtOnce(request *pb.TransactionRequest) bool {
-	if r.contention.isContended(request.Prepare.Steps) || r.getPrepareDelay(request.Prepare.Steps) > 0 {
+// proposeAsParticipant proposes earlierResolve, unless it is nil, and then command.
+func (e *exchange) proposeAsParticipant(earlierResolve *pb.Resolve, command *pb.PartitionCommand) {
+	var err error
+	set := e.takeProposalSet(finishParticipation)
+	if earlierResolve != nil {
+		err = set.addChecked(e.replica, &pb.PartitionCommand{Resolve: earlierResolve})
+	}
+	if err = cmp.Or(err, set.addChecked(e.replica, command)); err != nil {
+		e.fail(err)
+		return
+	}
+	set.propose(e.replica.group, getConnection(e.conn))
+}
+
+func finishParticipation(set *proposalSet) (hasResponse bool) {
+	e, first, last := set.exchange, &set.proposals[0], &set.proposals[len(set.proposals)-1]
+	if last.err != nil {
+		e.fail(last.err)
 		return false
 	}
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	return request.IsBatch || len(r.state.GetLeaseKeys(request.Prepare.Steps)) == 0
-}
-
-// participation is a request of a coordinator that is answered when its one or two commands have finished.
-type participation struct {
-	exchange             *exchange
-	earlierResolve, main participantProposal
-	pendingCount         atomic.Int32
-}
-
-// participantProposal is one command of a participation.
-type participantProposal struct {
-	owner       *participation
-	encoded     []byte
-	disposition partition.Disposition
-	err         error
-}
-
-func (p *participantProposal) Command() []byte { return p.encoded }
-
-func (p *participantProposal) Fail(err error) {
-	if e := p.complete(&partition.Outcome{}, err); e != nil {
-		e.reply()
+	if e.request.Transaction.Prepare != nil {
+		e.replica.executor.FinishPrepare(e.request.Transaction, &last.outcome)
 	}
-}
-
-// complete records the end of the command. It returns the exchange if the caller must send its response.
-func (p *participantProposal) complete(outcome *partition.Outcome, err error) *exchange {
-	owner, e := p.owner, p.owner.exchange
-	if p.disposition, p.err = outcome.Disposition, err; p == &owner.main {
-		e.setParticipantOutcome(outcome)
-	}
-	if owner.pendingCount.Add(-1) > 0 {
-		return nil
-	}
-	if owner.main.err != nil {
-		e.fail(owner.main.err)
-		return nil
-	}
-	if earlier := &owner.earlierResolve; earlier.owner != nil && earlier.err == nil && earlier.disposition == partition.Done {
-		e.response.ResolvedCount = 1
-	}
-	return e
-}
-
-// proposeAsParticipant proposes earlierResolve, unless it is nil, and then command. The commands of one read of
-// the socket share a log entry.
-func (e *exchange) proposeAsParticipant(earlierResolve *pb.Resolve, command *pb.PartitionCommand) {
-	state := &participation{exchange: e}
-	connection, target := getConnection(e.conn), e.replica
-	enqueue := func(proposal *participantProposal, command *pb.PartitionCommand) {
-		var err error
-		proposal.owner = state
-		if proposal.encoded, err = target.encodeCommand(command); err != nil {
-			proposal.Fail(err)
-		} else {
-			connection.enqueue(target.group, proposal)
-		}
-	}
-	state.pendingCount.Store(1)
-	if earlierResolve != nil {
-		state.pendingCount.Store(2)
-		enqueue(&state.earlierResolve, &pb.PartitionCommand{Resolve: earlierResolve})
-	}
-	enqueue(&state.main, command)
+	e.setParticipantOutcome(&last.outcome, first != last && first.err == nil && first.outcome.Disposition == partition.Done)
+	return true
 }
 
 // handleBlocking serves a request of a peer or an administrator on its own goroutine.
@@ -124,26 +87,6 @@ func (e *exchange) serveBlocking(serve func(*exchange, context.Context) error) {
 	}
 }
 
-func (e *exchange) serveTransaction(ctx context.Context) (err error) {
-	switch request := e.request.Transaction; {
-	case request.GetPrepare() != nil:
-		err = e.servePrepare(ctx, request)
-	case request.GetEdges() != nil:
-		err = e.serveEdges(ctx)
-	case request.GetQuery() != nil:
-		e.response.Participants, err = e.replica.driver.Query(ctx, request.Query)
-	case request.GetFetch() != nil:
-		err = e.serveFetch(ctx, request.Fetch)
-	case len(request.GetFetches()) > 0:
-		if err = e.replica.WaitReadBarrier(ctx); err == nil {
-			e.fetchKeys(request.Fetches)
-		}
-	default:
-		e.response.Status, e.response.Message = pb.Status_STATUS_INVALID, "the transaction request is empty"
-	}
-	return err
-}
-
 // commit proposes a command and reports its disposition and its index.
 func (e *exchange) commit(command *pb.PartitionCommand) error {
 	outcome, err := e.replica.Commit(command)
@@ -152,58 +95,53 @@ func (e *exchange) commit(command *pb.PartitionCommand) error {
 	return err
 }
 
-func (e *exchange) servePrepare(ctx context.Context, request *pb.TransactionRequest) (err error) {
-	var outcome partition.Outcome
-	isResolved := false
-	if request.EarlierResolve != nil { // The waiting requests may need it.
-		outcome, err = e.replica.Commit(&pb.PartitionCommand{Resolve: request.EarlierResolve})
+func (e *exchange) servePrepare(ctx context.Context) error {
+	request, isResolved := e.request.Transaction, false
+	if request.EarlierResolve != nil { // The operations that precede the prepare may need it.
+		outcome, err := e.replica.Commit(&pb.PartitionCommand{Resolve: request.EarlierResolve})
 		isResolved = err == nil && outcome.Disposition == partition.Done
 	}
-	if delay := e.replica.getPrepareDelay(request.Prepare.Steps); delay > 0 {
-		_ = clock.Sleep(ctx, delay) // The end of ctx only shortens the delay.
-	}
-	e.replica.contention.yield(ctx, request.Prepare.Steps)
-	if request.IsBatch {
-		outcome, err = e.replica.Commit(&pb.PartitionCommand{Prepare: request.Prepare})
-	} else {
-		outcome, err = e.replica.driver.Prepare(ctx, request.Prepare)
-	}
-	if e.setParticipantOutcome(&outcome); isResolved {
-		e.response.ResolvedCount = 1
-	}
+	outcome, err := e.replica.executor.Prepare(ctx, request)
+	e.setParticipantOutcome(&outcome, isResolved)
 	return err
 }
 
 // setParticipantOutcome sets the response to a prepare or a resolve.
-func (e *exchange) setParticipantOutcome(outcome *partition.Outcome) {
+func (e *exchange) setParticipantOutcome(outcome *partition.Outcome, isEarlierResolved bool) {
 	e.response.IntentIndex, e.response.Inode = outcome.IntentIndex, outcome.Result.Inode
-	if outcome.Disposition == partition.Locked || outcome.Disposition == partition.Outdated {
-		for _, step := range e.request.Transaction.Prepare.GetSteps() {
-			if isExclusiveStep(step) {
-				e.replica.reservations.recordConflict(step.Inode, e.server.clock.Now())
-			}
-		}
-	}
 	if outcome.Disposition == partition.Locked && e.request.Transaction.Prepare != nil {
 		e.setDisposition(partition.Outdated)
 	} else {
 		e.setDisposition(outcome.Disposition)
 	}
+	if isEarlierResolved {
+		e.response.ResolvedCount = 1
+	}
 }
 
-func (e *exchange) serveFetch(ctx context.Context, key *pb.LeaseKey) error {
-	if err := e.replica.WaitReadBarrier(ctx); err != nil {
-		return err
+// serveFetch answers the reads of a coordinator after their barrier. Only a single one waits for intents.
+func (e *exchange) serveFetch(barrierError error) {
+	switch request := e.request.Transaction; {
+	case barrierError != nil:
+		e.fail(barrierError)
+	case request.Fetch == nil:
+		e.fetchKeys(request.Fetches)
+		e.reply()
+	case e.fetchKey() == partition.Done:
+		e.reply()
+	default:
+		e.serveBlocking(func(e *exchange, ctx context.Context) error {
+			e.setDisposition(e.repeatWhileLocked(ctx, request.Fetch.Parent, e.fetchKey))
+			return nil
+		})
 	}
-	e.setDisposition(e.repeatWhileLocked(ctx, key.Parent, func() partition.Disposition { return e.fetchKey(key) }))
-	return nil
 }
 
 // fetchKey sets the response to a fetch, which is meaningful only if it returns Done.
-func (e *exchange) fetchKey(key *pb.LeaseKey) partition.Disposition {
+func (e *exchange) fetchKey() partition.Disposition {
 	var fetched pb.Fetched
 	view := e.replica.LockState().NewView()
-	disposition := view.Fetch(key, &fetched)
+	disposition := view.Fetch(e.request.Transaction.Fetch, &fetched)
 	e.replica.UnlockState()
 	e.response.Attributes, e.response.HasMore = append(e.response.Attributes[:0], fetched.Attributes...), fetched.HasEntries
 	e.response.Inode, e.response.Type = fetched.Inode, fetched.Type

@@ -55,16 +55,10 @@ func (e *exchange) onReadBarrier(err error) {
 
 // repeatWhileLocked executes a read after each applied entry, until it meets no intent or ctx ends.
 func (e *exchange) repeatWhileLocked(ctx context.Context, number uint64, execute func() partition.Disposition) partition.Disposition {
-	contention := &e.replica.contention
-	changed := contention.enter(number)
-	defer contention.leave(number)
-	for {
+	return e.replica.executor.RepeatWhileLocked(ctx, number, func() partition.Disposition {
 		e.resetResponse()
-		if disposition := execute(); disposition != partition.Locked || waitForSignal(ctx, changed) != nil {
-			return disposition
-		}
-		changed = contention.getSignal()
-	}
+		return execute()
+	})
 }
 
 // executeRead checks the edges of the request and reads, at one instant.

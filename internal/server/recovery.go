@@ -57,7 +57,7 @@ func (e *exchange) serveReadWithParentCheck(ctx context.Context) {
 		}
 	}
 	e.setDisposition(e.repeatUntilChecked(ctx, e.read.Inode, e.executeRead))
-	if err := e.replica.driver.CheckParent(ctx, e.listResultDirectories(), e.read.Inode); err != nil {
+	if err := e.replica.executor.CheckParent(ctx, e.listResultDirectories(), e.read.Inode); err != nil {
 		e.refuse(pb.Status_STATUS_RETRY, uncheckedRecoveryMessage+": "+err.Error())
 		return
 	}

@@ -24,14 +24,14 @@ var commandSchema, requestSchema = schema.New(&pb.PartitionCommand{}), schema.Ne
 // replica connects the state of one partition to its Raft group. It implements multiraft.StateMachine and
 // transaction.Replica.
 type replica struct {
-	server       *server
-	group        *multiraft.Group
-	fileSystem   *fileSystem
-	driver       *transaction.Driver
-	contention   contention
-	reservations reservationTable
-	holder       edgeHolder
-	grantor      edgeGrantor
+	server     *server
+	group      *multiraft.Group
+	fileSystem *fileSystem
+	executor   *transaction.Executor
+	holder     edgeHolder
+	grantor    edgeGrantor
+	// applied signals each applied entry.
+	applied broadcast
 
 	// mutex guards state.
 	mutex sync.RWMutex
@@ -59,8 +59,6 @@ type replica struct {
 	leaseExpiry atomic.Int64
 	// isDeletionPending is set by server.RefuseRequests.
 	isDeletionPending atomic.Bool
-	// targetLookupBudget is the number of mutations for which isTargetRemote still looks up the name.
-	targetLookupBudget atomic.Int32
 }
 
 func (s *server) newReplica(group *multiraft.Group, descriptor *pb.GroupDescriptor) multiraft.StateMachine {
@@ -70,7 +68,7 @@ func (s *server) newReplica(group *multiraft.Group, descriptor *pb.GroupDescript
 		s.node.Logger.Error("partition has a malformed identity", "partition", descriptor.GroupId, "error", err)
 	}
 	r := &replica{server: s, group: group, fileSystem: s.getFileSystem(&identity), state: partition.New()}
-	r.driver = transaction.NewDriver(descriptor.GroupId, r, r.fileSystem, s.tasks.spawn, s.clock.WallTime)
+	r.executor = transaction.NewExecutor(descriptor.GroupId, r, r.fileSystem, s.clock.WallTime)
 	return r
 }
 
@@ -100,24 +98,24 @@ func (r *replica) Apply(batch *multiraft.Batch) {
 	hasCapacityChanged := r.publishState()
 	r.mutex.Unlock()
 
-	r.contention.notify()
+	r.applied.notify()
 	if hasCapacityChanged && r.servingTerm.Load() != 0 {
 		r.server.agent.Notify()
 	}
 	buffers.outcomes = outcomes
-	if len(batch.Proposals) <= maxInlineReplies || !r.server.completeInBackground(slices.Clone(batch.Proposals), buffers) {
-		r.server.completeEntry(batch.Proposals, buffers)
+	if len(batch.Proposals) <= maxInlineReplies || !r.completeInBackground(slices.Clone(batch.Proposals), buffers) {
+		r.completeEntry(batch.Proposals, buffers)
 	}
 }
 
 // completeEntry answers the proposals of an applied entry, and recycles its buffers.
-func (s *server) completeEntry(proposals []multiraft.Proposal, buffers *applier) {
-	s.completeProposals(proposals, buffers.outcomes)
-	s.appliers.put(buffers)
+func (r *replica) completeEntry(proposals []multiraft.Proposal, buffers *applier) {
+	r.CompleteProposals(proposals, buffers.outcomes)
+	r.server.appliers.put(buffers)
 }
 
-func (s *server) completeInBackground(proposals []multiraft.Proposal, buffers *applier) (isSpawned bool) {
-	return s.tasks.trySpawn(func(context.Context) { s.completeEntry(proposals, buffers) })
+func (r *replica) completeInBackground(proposals []multiraft.Proposal, buffers *applier) (isSpawned bool) {
+	return r.server.tasks.trySpawn(func(context.Context) { r.completeEntry(proposals, buffers) })
 }
 
 // publishState updates the mirrors of the state, and reports whether the partition's capacity has changed.
@@ -136,7 +134,10 @@ func (r *replica) publishState() (hasCapacityChanged bool) {
 	return r.capacity.Swap(capacity) != capacity
 }
 
-func (r *replica) getCapacity() pb.PartitionState { return pb.PartitionState(r.capacity.Load()) }
+// IsFull implements transaction.Replica.
+func (r *replica) IsFull() bool {
+	return r.capacity.Load() == int32(pb.PartitionState_PARTITION_STATE_FULL)
+}
 
 // Snapshot implements multiraft.StateMachine.
 func (r *replica) Snapshot() multiraft.Snapshot {
@@ -162,7 +163,7 @@ func (r *replica) replaceState(state *partition.Partition) {
 	r.publishState()
 	r.mutex.Unlock()
 	previous.Free()
-	r.contention.notify()
+	r.applied.notify()
 }
 
 // Close implements multiraft.StateMachine.
@@ -214,60 +215,21 @@ func (r *replica) Inspect(read func(*partition.Partition)) {
 // WaitReadBarrier implements transaction.Replica.
 func (r *replica) WaitReadBarrier(ctx context.Context) error { return r.group.WaitReadBarrier(ctx) }
 
-// GetAppliedIndex implements transaction.Replica.
-func (r *replica) GetAppliedIndex() uint64 { return r.appliedIndex.Load() }
+// GetApplySignal implements transaction.Replica.
+func (r *replica) GetApplySignal() <-chan struct{} { return r.applied.getSignal() }
 
-// WaitForUnlock implements transaction.Replica.
-func (r *replica) WaitForUnlock(ctx context.Context, number, appliedIndex uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, unlockPollInterval)
-	defer cancel()
-	changed := r.contention.enter(number)
-	defer r.contention.leave(number)
-	if r.appliedIndex.Load() != appliedIndex {
-		return nil
+// GetRecoveryCount implements transaction.Replica. No edge has a copy below cluster version 3.
+func (r *replica) GetRecoveryCount() uint64 {
+	if r.server.node.GetClusterVersion() < schema.Version3 {
+		return 0
 	}
-	return waitForSignal(ctx, changed)
+	return r.countRecoveries()
 }
 
-func (r *replica) encodeCommand(command *pb.PartitionCommand) ([]byte, error) {
-	r.attachLimits(command)
-	partition.SetVersion(command, r.server.node.GetClusterVersion())
-	encoded, err := command.MarshalVT()
-	if err == nil {
-		err = commandSchema.Check(encoded)
-	}
-	return encoded, err
-}
+// Spawn implements transaction.Replica.
+func (r *replica) Spawn(task func(context.Context)) { r.server.tasks.spawn(task) }
 
-// Commit implements transaction.Replica.
-func (r *replica) Commit(command *pb.PartitionCommand) (partition.Outcome, error) {
-	encoded, err := r.encodeCommand(command)
-	if err != nil {
-		return partition.Outcome{}, err
-	}
-	proposal := &blockingProposal{encoded: encoded}
-	proposal.done.Add(1)
-	r.group.Propose(proposal)
-	proposal.done.Wait()
-	return proposal.outcome, proposal.err
-}
-
-// CompleteProposals implements transaction.Replica.
-func (r *replica) CompleteProposals(proposals []multiraft.Proposal, outcomes []partition.Outcome) {
-	r.server.completeProposals(proposals, outcomes)
-}
-
-// blockingProposal is a proposal for which a goroutine waits.
-type blockingProposal struct {
-	encoded []byte
-	done    sync.WaitGroup
-	outcome partition.Outcome
-	err     error
-}
-
-func (p *blockingProposal) Command() []byte { return p.encoded }
-
-func (p *blockingProposal) Fail(err error) {
-	p.err = err
-	p.done.Done()
+// SpawnRequest implements transaction.Replica.
+func (r *replica) SpawnRequest(task func(context.Context)) bool {
+	return r.server.tasks.spawnWaiter(&r.server.clientWaiters, task)
 }

@@ -69,14 +69,13 @@ type server struct {
 	forwardingPool *rpc.Pool
 	forwardedCount atomic.Int64
 
-	clientWaiters, peerWaiters atomic.Int64
-	admission                  *admission
-	recorder                   *telemetry.Recorder
-	exchanges                  pool[exchange]
-	proposals                  pool[mutationProposal]
-	valueBuffers               pool[[]byte]
-	batches                    pool[mutationBatch]
-	appliers                   pool[applier]
+	clientWaiters, peerWaiters      atomic.Int64
+	admission                       *admission
+	recorder                        *telemetry.Recorder
+	exchanges                       pool[exchange]
+	proposalSets, batchProposalSets pool[proposalSet]
+	valueBuffers                    pool[[]byte]
+	appliers                        pool[applier]
 
 	mutex       sync.Mutex
 	fileSystems map[uint64]*fileSystem

@@ -62,3 +62,32 @@ func (p *pool[Value]) get() *Value {
 }
 
 func (p *pool[Value]) put(value *Value) { p.values.Put(value) }
+
+// broadcast wakes the goroutines that wait for an event. It costs one load while there are none.
+type broadcast struct{ signal atomic.Pointer[chan struct{}] }
+
+// getSignal returns a channel that the next notify closes.
+func (b *broadcast) getSignal() <-chan struct{} {
+	for {
+		if current := b.signal.Load(); current != nil {
+			return *current
+		}
+		created := make(chan struct{})
+		b.signal.CompareAndSwap(nil, &created)
+	}
+}
+
+func (b *broadcast) notify() {
+	if current := b.signal.Load(); current != nil && b.signal.CompareAndSwap(current, nil) {
+		close(*current)
+	}
+}
+
+func waitForSignal(ctx context.Context, signal <-chan struct{}) error {
+	select {
+	case <-signal:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

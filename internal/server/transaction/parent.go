@@ -13,15 +13,15 @@ import (
 
 // CheckParent fails unless each of directories that exists in another partition has parent as its parent pointer. It
 // sends one request per partition.
-func (d *Driver) CheckParent(ctx context.Context, directories []uint64, parent uint64) error {
-	d.inspect(func(state *partition.Partition) {
+func (x *Executor) CheckParent(ctx context.Context, directories []uint64, parent uint64) error {
+	x.inspect(func(state *partition.Partition) {
 		directories = slices.DeleteFunc(slices.Clone(directories), state.Owns)
 	})
 	keysByOwner := map[uint64][]*pb.LeaseKey{}
 	for _, number := range directories {
-		owner, err := d.findRemoteOwner(number)
+		owner, err := x.findRemoteOwner(number)
 		if err != nil {
-			d.peers.RefreshRoute(ctx)
+			x.peers.RefreshRoute(ctx)
 			return err
 		}
 		keysByOwner[owner] = append(keysByOwner[owner], &pb.LeaseKey{Parent: number})
@@ -29,22 +29,22 @@ func (d *Driver) CheckParent(ctx context.Context, directories []uint64, parent u
 	owners := slices.Collect(maps.Keys(keysByOwner))
 	results := make([]error, len(owners))
 	runInParallel(len(owners), func(index int) {
-		results[index] = d.checkRemoteParent(ctx, owners[index], keysByOwner[owners[index]], parent)
+		results[index] = x.checkRemoteParent(ctx, owners[index], keysByOwner[owners[index]], parent)
 	})
 	return cmp.Or(results...)
 }
 
-func (d *Driver) checkRemoteParent(ctx context.Context, owner uint64, keys []*pb.LeaseKey, parent uint64) error {
-	response, err := d.call(ctx, owner, &pb.TransactionRequest{Fetches: keys})
+func (x *Executor) checkRemoteParent(ctx context.Context, owner uint64, keys []*pb.LeaseKey, parent uint64) error {
+	response, err := x.call(ctx, owner, &pb.TransactionRequest{Fetches: keys})
 	if err != nil || len(response.Fetched) != len(keys) {
 		return cmp.Or(err, errConflict)
 	}
 	for index, key := range keys {
 		// The view fetches an inode again if it had an intent.
-		view := &recordingView{ctx: ctx, driver: d, fetchedKeys: keys[index : index+1], fetched: response.Fetched[index:]}
+		view := &recordingView{ctx: ctx, executor: x, fetchedKeys: keys[index : index+1], fetched: response.Fetched[index:]}
 		attributes, found := view.GetInode(key.Parent)
 		if IsStaleRoute(view.err) {
-			d.peers.RefreshRoute(ctx)
+			x.peers.RefreshRoute(ctx)
 		}
 		if view.err != nil {
 			return view.err

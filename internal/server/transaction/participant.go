@@ -10,38 +10,80 @@ import (
 
 var errPending = fmt.Errorf("%w: the transaction is still being driven", ErrRetry)
 
-// Prepare commits an intent, after revoking the leases on what it changes. The intent then blocks lookups,
-// and so grants, until it is resolved.
-func (d *Driver) Prepare(ctx context.Context, prepare *pb.Prepare) (partition.Outcome, error) {
-	guard := &leaseGuard{replica: d.replica}
-	defer guard.close()
-	var keys []*pb.LeaseKey
-	d.inspect(func(state *partition.Partition) { keys = state.GetLeaseKeys(prepare.Steps) })
-	if err := guard.revoke(ctx, keys); err != nil {
-		return partition.Outcome{}, err
+// IsPrepareDirect reports whether the prepare of request can be proposed without a wait. The caller then passes its outcome to
+// FinishPrepare, and otherwise calls Prepare.
+func (x *Executor) IsPrepareDirect(request *pb.TransactionRequest) bool {
+	if x.queues.queueCount.Load() > 0 && x.queues.hasQueue(listLockedKeys(request.Prepare.Steps)) {
+		return false
 	}
-	return d.replica.Commit(&pb.PartitionCommand{Prepare: prepare, Revoked: guard.revoked})
+	keys := x.findPrepareKeys(request)
+	return len(keys.leases)+len(keys.edges) == 0
+}
+
+// findPrepareKeys returns what to revoke before a prepare. That of a batch is refused instead, since its members must not all wait.
+func (x *Executor) findPrepareKeys(request *pb.TransactionRequest) (keys changedKeys) {
+	if !request.IsBatch {
+		x.inspect(func(state *partition.Partition) { keys = x.findChangedKeys(state, request.Prepare.Steps) })
+	}
+	return keys
+}
+
+// Prepare waits for its turn, revokes the copies of what the prepare of request changes, and commits the intent. That then
+// blocks new copies until it is resolved.
+func (x *Executor) Prepare(ctx context.Context, request *pb.TransactionRequest) (outcome partition.Outcome, err error) {
+	preparer := x.takePrepareTicket(request.Prepare)
+	defer func() { x.returnPrepareTicket(preparer, request, &outcome) }()
+	if !x.queues.waitForTurn(ctx, preparer, listLockedKeys(request.Prepare.Steps), x.getStallTimeout()) {
+		return partition.Outcome{Disposition: partition.Locked}, nil
+	}
+	var revoked revocation
+	defer revoked.end()
+	if err := revoked.revoke(ctx, x.replica, x.findPrepareKeys(request)); err != nil {
+		return outcome, err
+	}
+	return revoked.commit(x.replica, &pb.PartitionCommand{Prepare: request.Prepare})
+}
+
+// FinishPrepare takes the outcome of a direct prepare.
+func (x *Executor) FinishPrepare(request *pb.TransactionRequest, outcome *partition.Outcome) {
+	if outcome.Disposition != partition.Done {
+		x.returnPrepareTicket(x.takePrepareTicket(request.Prepare), request, outcome)
+	}
+}
+
+func (x *Executor) takePrepareTicket(prepare *pb.Prepare) *ticket {
+	initial := getPreparePriority(prepare)
+	return x.queues.takeTicket(operationID{initial.coordinatorID, uint64(initial.firstAttemptTime)}, initial)
+}
+
+// returnPrepareTicket claims the keys of a prepare that has met a conflict, for its next attempt. A batch has no next attempt.
+func (x *Executor) returnPrepareTicket(preparer *ticket, request *pb.TransactionRequest, outcome *partition.Outcome) {
+	isRetried := !request.IsBatch && isConflict(getAttemptError(outcome))
+	if isRetried {
+		x.queues.claim(preparer, listExclusiveKeys(request.Prepare.Steps), false)
+	}
+	x.queues.returnTicket(preparer, isRetried)
 }
 
 // Query returns the participants of a transaction of this partition if it committed, none if it aborted,
 // and an error while it is pending.
-func (d *Driver) Query(ctx context.Context, id *pb.TransactionID) (participants []*pb.Participant, err error) {
-	// The barrier must follow this test. A driver that has lost its leadership gives up a transaction whose
+func (x *Executor) Query(ctx context.Context, id *pb.TransactionID) (participants []*pb.Participant, err error) {
+	// The barrier must follow this test. A coordinator that has lost its leadership gives up a transaction whose
 	// decision may still apply, and only a barrier that starts after that shows whether it did.
 	key := partition.GetTransactionKey(id)
-	d.mutex.Lock()
-	_, isActive := d.active[key]
-	d.mutex.Unlock()
-	term := d.replica.GetServingTerm()
-	if err := d.replica.WaitReadBarrier(ctx); err != nil {
+	x.mutex.Lock()
+	_, isActive := x.active[key]
+	x.mutex.Unlock()
+	term := x.replica.GetServingTerm()
+	if err := x.replica.WaitReadBarrier(ctx); err != nil {
 		return nil, err
 	}
-	d.inspect(func(state *partition.Partition) { participants = state.GetDecision(key) })
+	x.inspect(func(state *partition.Partition) { participants = state.GetDecision(key) })
 	if participants == nil && isActive {
 		return nil, errPending
 	}
 	// A replica that has stopped serving after the barrier may have discarded its state.
-	if participants == nil && (term == 0 || d.replica.GetServingTerm() != term) {
+	if participants == nil && (term == 0 || x.replica.GetServingTerm() != term) {
 		return nil, fmt.Errorf("%w: the coordinator's leader has changed", ErrRetry)
 	}
 	return participants, nil

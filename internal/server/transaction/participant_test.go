@@ -27,8 +27,8 @@ func (r *emptyReplica) WaitReadBarrier(context.Context) error {
 
 func TestOnlyAServingCoordinatorReportsAnAbort(t *testing.T) {
 	for termAfterBarrier, expected := range map[uint64]error{5: nil, 0: ErrRetry, 6: ErrRetry} {
-		driver := &Driver{replica: &emptyReplica{term: 5, termAfterBarrier: termAfterBarrier}}
-		participants, err := driver.Query(t.Context(), &pb.TransactionID{})
+		executor := &Executor{replica: &emptyReplica{term: 5, termAfterBarrier: termAfterBarrier}}
+		participants, err := executor.Query(t.Context(), &pb.TransactionID{})
 		require.ErrorIs(t, err, expected, "term %d", termAfterBarrier)
 		require.Empty(t, participants)
 	}

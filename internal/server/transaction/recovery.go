@@ -31,38 +31,38 @@ type recoveryState struct {
 
 // Recover starts the work that failures have left: it asks about old intents, resolves the decisions of
 // earlier leaders, and forgets the resolved ones. It does not block.
-func (d *Driver) Recover() {
+func (x *Executor) Recover() {
 	var tasks []func(context.Context)
-	d.inspect(func(state *partition.Partition) {
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
+	x.inspect(func(state *partition.Partition) {
+		x.mutex.Lock()
+		defer x.mutex.Unlock()
 		for key, intent := range state.Intents() {
-			if intent.Index <= d.recovery.previousIndex && len(tasks) < maxRecoveriesPerInterval && addKey(&d.recovery.querying, key) {
-				tasks = append(tasks, func(ctx context.Context) { d.recoverIntent(ctx, key) })
+			if intent.Index <= x.recovery.previousIndex && len(tasks) < maxRecoveriesPerInterval && addKey(&x.recovery.querying, key) {
+				tasks = append(tasks, func(ctx context.Context) { x.recoverIntent(ctx, key) })
 			}
 		}
 		for key, participants := range state.Decisions() {
-			if len(tasks) < maxRecoveriesPerInterval && addKey(&d.active, key) {
-				tasks = append(tasks, func(ctx context.Context) { d.resolveDecision(ctx, &committedTransaction{key, participants}) })
+			if len(tasks) < maxRecoveriesPerInterval && addKey(&x.active, key) {
+				tasks = append(tasks, func(ctx context.Context) { x.resolveDecision(ctx, &committedTransaction{key, participants}) })
 			}
 		}
-		d.recovery.previousIndex = state.AppliedIndex()
-		if d.recovery.intervalCount++; d.recovery.intervalCount%forgetPeriod == 0 && len(d.resolved) > 0 {
-			ids := d.resolved
-			d.resolved = nil
-			tasks = append(tasks, func(context.Context) { d.forgetDecisions(ids) })
+		x.recovery.previousIndex = state.AppliedIndex()
+		if x.recovery.intervalCount++; x.recovery.intervalCount%forgetPeriod == 0 && len(x.resolved) > 0 {
+			ids := x.resolved
+			x.resolved = nil
+			tasks = append(tasks, func(context.Context) { x.forgetDecisions(ids) })
 		}
 	})
 	for _, task := range tasks {
-		d.spawn(task)
+		x.replica.Spawn(task)
 	}
 }
 
 // repeatWhileServing calls try until it succeeds, or until the replica stops leading.
-func (d *Driver) repeatWhileServing(ctx context.Context, try func() error) error {
+func (x *Executor) repeatWhileServing(ctx context.Context, try func() error) error {
 	for start := time.Now(); ; {
 		err := try()
-		if err == nil || d.replica.GetServingTerm() == 0 || clock.Sleep(ctx, router.GetBackoff(time.Since(start))) != nil {
+		if err == nil || x.replica.GetServingTerm() == 0 || clock.Sleep(ctx, router.GetBackoff(time.Since(start))) != nil {
 			return err
 		}
 	}
@@ -77,61 +77,61 @@ func (t *committedTransaction) getResolve(index int) *pb.Resolve {
 }
 
 // resolveInBackground starts resolveDecision, unless committed is nil.
-func (d *Driver) resolveInBackground(committed *committedTransaction) {
+func (x *Executor) resolveInBackground(committed *committedTransaction) {
 	if committed != nil {
-		d.spawn(func(ctx context.Context) { d.resolveDecision(ctx, committed) })
+		x.replica.Spawn(func(ctx context.Context) { x.resolveDecision(ctx, committed) })
 	}
 }
 
 // resolveDecision tells every participant of an active transaction that it committed.
-func (d *Driver) resolveDecision(ctx context.Context, committed *committedTransaction) {
+func (x *Executor) resolveDecision(ctx context.Context, committed *committedTransaction) {
 	failures := make([]error, len(committed.participants))
 	runInParallel(len(failures), func(index int) {
 		request := &pb.TransactionRequest{Resolve: committed.getResolve(index)}
-		failures[index] = d.repeatWhileServing(ctx, func() error {
-			_, err := d.call(ctx, committed.participants[index].PartitionId, request)
+		failures[index] = x.repeatWhileServing(ctx, func() error {
+			_, err := x.call(ctx, committed.participants[index].PartitionId, request)
 			return err
 		})
 	})
 	if errors.Join(failures...) != nil {
-		d.endTransaction(committed.key)
+		x.endTransaction(committed.key)
 		return
 	}
-	d.recordResolved(committed.key)
+	x.recordResolved(committed.key)
 }
 
 // recordResolved queues a decision for forgetDecisions.
-func (d *Driver) recordResolved(key partition.TransactionKey) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.resolved = append(d.resolved, key.ID())
+func (x *Executor) recordResolved(key partition.TransactionKey) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.resolved = append(x.resolved, key.ID())
 }
 
 // forgetDecisions removes decisions from the state. If that fails, Recover finds and resolves them again.
-func (d *Driver) forgetDecisions(ids []*pb.TransactionID) {
-	_, _ = d.replica.Commit(&pb.PartitionCommand{Forget: ids})
+func (x *Executor) forgetDecisions(ids []*pb.TransactionID) {
+	_, _ = x.replica.Commit(&pb.PartitionCommand{Forget: ids})
 	for _, id := range ids {
-		d.endTransaction(partition.GetTransactionKey(id))
+		x.endTransaction(partition.GetTransactionKey(id))
 	}
 }
 
 // recoverIntent asks the coordinator for the outcome of a transaction, and resolves its intent.
-func (d *Driver) recoverIntent(ctx context.Context, key partition.TransactionKey) {
-	_ = d.repeatWhileServing(ctx, func() error {
-		response, err := d.call(ctx, key.Coordinator, &pb.TransactionRequest{Query: key.ID()})
+func (x *Executor) recoverIntent(ctx context.Context, key partition.TransactionKey) {
+	_ = x.repeatWhileServing(ctx, func() error {
+		response, err := x.call(ctx, key.Coordinator, &pb.TransactionRequest{Query: key.ID()})
 		if err != nil {
 			return err
 		}
 		resolve := &pb.Resolve{Id: key.ID()}
 		for _, participant := range response.Participants {
-			if participant.PartitionId == d.partitionID {
+			if participant.PartitionId == x.partitionID {
 				resolve.CommittedIntentIndex = participant.IntentIndex
 			}
 		}
-		_, err = d.replica.Commit(&pb.PartitionCommand{Resolve: resolve})
+		_, err = x.replica.Commit(&pb.PartitionCommand{Resolve: resolve})
 		return err
 	})
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	delete(d.recovery.querying, key)
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	delete(x.recovery.querying, key)
 }

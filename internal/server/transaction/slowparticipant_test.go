@@ -25,14 +25,14 @@ func (silentPeers) Call(ctx context.Context, _ uint64, _ *pb.TransactionRequest)
 
 func TestParticipantIsSkippedOnlyAfterARecentTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		driver := &Driver{peers: silentPeers{}}
+		executor := &Executor{peers: silentPeers{}}
 		link := &pb.Mutation{Kind: pb.MutationKind_MUTATION_KIND_LINK, Inode: 1, Name: []byte("link"), TargetInode: 1000}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		_, err := driver.callPrepare(ctx, silentPartitionID, &pb.TransactionRequest{})
+		_, err := executor.callPrepare(ctx, silentPartitionID, &pb.TransactionRequest{})
 		require.ErrorIs(t, err, ErrRetry)
-		require.ErrorIs(t, driver.CheckParticipant(link), ErrRetry)
+		require.ErrorIs(t, executor.CheckParticipant(link), ErrRetry)
 		time.Sleep(5 * time.Second)
-		require.NoError(t, driver.CheckParticipant(link))
+		require.NoError(t, executor.CheckParticipant(link))
 	})
 }

@@ -38,18 +38,18 @@ func extendDeadline(ctx context.Context, timeout time.Duration) (context.Context
 
 // callPrepare is call for a prepare. If the last prepare of that participant outlasted its ctx, this one gets
 // slowPrepareTimeout instead, since every attempt with the same timeout would fail too.
-func (d *Driver) callPrepare(ctx context.Context, partitionID uint64, request *pb.TransactionRequest) (*pb.Response, error) {
+func (x *Executor) callPrepare(ctx context.Context, partitionID uint64, request *pb.TransactionRequest) (*pb.Response, error) {
 	callContext := ctx
-	if _, isSlow := d.slowParticipants.Load(partitionID); isSlow && ctx.Err() == nil {
+	if _, isSlow := x.slowParticipants.Load(partitionID); isSlow && ctx.Err() == nil {
 		extended, cancel := extendDeadline(ctx, slowPrepareTimeout)
 		defer cancel()
 		callContext = extended
 	}
-	response, err := d.call(callContext, partitionID, request)
+	response, err := x.call(callContext, partitionID, request)
 	if ctx.Err() != nil {
-		d.slowParticipants.Store(partitionID, time.Now())
+		x.slowParticipants.Store(partitionID, time.Now())
 	} else if err == nil {
-		d.slowParticipants.Delete(partitionID)
+		x.slowParticipants.Delete(partitionID)
 	}
 	return response, err
 }
@@ -57,12 +57,13 @@ func (d *Driver) callPrepare(ctx context.Context, partitionID uint64, request *p
 // participantSkipDuration exceeds the interval of the router's timeouts while a lost participant is retried.
 const participantSkipDuration = 4 * time.Second
 
-// CheckParticipant fails if the last prepare at the partition of the inode that mutation changes has timed out
-// within participantSkipDuration.
-func (d *Driver) CheckParticipant(mutation *pb.Mutation) error {
-	partitionID := d.peers.FindOwner(d.findConflictKey(mutation).inode)
-	if timedOutAt, isSlow := d.slowParticipants.Load(partitionID); isSlow && time.Since(timedOutAt.(time.Time)) < participantSkipDuration {
-		return fmt.Errorf("%w: partition %d: the last prepare timed out", ErrRetry, partitionID)
+// CheckParticipant fails if the last prepare at the partition of a key of mutation has timed out within participantSkipDuration.
+func (x *Executor) CheckParticipant(mutation *pb.Mutation) error {
+	for _, changed := range x.appendKeys(nil, mutation) {
+		partitionID := x.peers.FindOwner(changed.inode)
+		if timedOutAt, isSlow := x.slowParticipants.Load(partitionID); isSlow && time.Since(timedOutAt.(time.Time)) < participantSkipDuration {
+			return fmt.Errorf("%w: partition %d: the last prepare timed out", ErrRetry, partitionID)
+		}
 	}
 	return nil
 }

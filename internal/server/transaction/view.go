@@ -13,27 +13,26 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
-var (
-	errLocked     = fmt.Errorf("%w: another transaction holds a lock", ErrRetry)
-	errConflict   = fmt.Errorf("%w: a concurrent mutation changed what the transaction read", ErrRetry)
-	errRemoteRead = errors.New("the plan reads another partition")
-	errStaleRoute = fmt.Errorf("%w: the server's route is out of date", ErrRetry)
-)
+// maxAncestorCount bounds the ancestors that the move of a directory reads and locks. No path of inode.MaxPathLength names more.
+const maxAncestorCount = (inode.MaxPathLength + 1) / 2
 
-// IsStaleRoute reports whether err means that no partition of the server's route owns an inode number.
-func IsStaleRoute(err error) bool { return errors.Is(err, errStaleRoute) }
+var (
+	errRemoteRead       = fmt.Errorf("%w: the timeout ended before a read from another partition", ErrRetry)
+	errTooManyAncestors = errors.New("the plan reads more than maxAncestorCount inodes")
+)
 
 // recordingView is a namespace.View of the whole file system. It records each read as a check.
 type recordingView struct {
-	ctx    context.Context
-	driver *Driver
-	// isNonBlocking limits the reads of other partitions to fetchedKeys. Any other fails with errRemoteRead.
-	isNonBlocking bool
-	fetchedKeys   []*pb.LeaseKey
-	fetched       []*pb.Fetched
+	// Once ctx has ended, a read of another partition that is not among fetchedKeys fails with errRemoteRead.
+	ctx         context.Context
+	executor    *Executor
+	fetchedKeys []*pb.LeaseKey
+	fetched     []*pb.Fetched
 	// missingKey is the read that failed with errRemoteRead.
 	missingKey *pb.LeaseKey
 	checks     []*pb.Step
+	// hasReadRemoteEdge is set by a dentry of another partition whose child is a directory or a symbolic link.
+	hasReadRemoteEdge bool
 	// firstInode and laterInodes make repeated reads of an inode consistent. Most plans read only one.
 	firstInode  recordedInode
 	laterInodes map[uint64]*recordedInode
@@ -54,9 +53,9 @@ func (v *recordingView) readLocal(read func(*partition.View)) (isRemote bool) {
 	if v.err != nil {
 		return false
 	}
-	view := v.driver.replica.LockState().NewView()
+	view := v.executor.replica.LockState().NewView()
 	read(&view)
-	v.driver.replica.UnlockState()
+	v.executor.replica.UnlockState()
 	if view.Disposition == partition.Locked {
 		v.err = errLocked
 	}
@@ -66,23 +65,28 @@ func (v *recordingView) readLocal(read func(*partition.View)) (isRemote bool) {
 // fetchRemote reads an inode, or with a name a dentry, of another partition. After a failure it returns nil.
 func (v *recordingView) fetchRemote(number uint64, name []byte) *pb.Fetched {
 	for index, key := range v.fetchedKeys {
-		if key.Parent == number && bytes.Equal(key.Name, name) && !v.fetched[index].IsUnavailable {
+		switch {
+		case key.Parent != number || !bytes.Equal(key.Name, name):
+		case !v.fetched[index].IsUnavailable:
 			return v.fetched[index]
+		case v.ctx.Err() != nil:
+			v.err = errLocked
+			return nil
 		}
 	}
 	key := &pb.LeaseKey{Parent: number, Name: name}
-	if v.isNonBlocking {
+	if v.ctx.Err() != nil {
 		v.err, v.missingKey = errRemoteRead, key
 		return nil
 	}
 	var owner uint64
-	if owner, v.err = v.driver.findRemoteOwner(number); v.err != nil {
+	if owner, v.err = v.executor.findRemoteOwner(number); v.err != nil {
 		return nil
 	}
 	var response *pb.Response
-	if response, v.err = v.driver.call(v.ctx, owner, &pb.TransactionRequest{Fetch: key}); v.err != nil {
+	if response, v.err = v.executor.call(v.ctx, owner, &pb.TransactionRequest{Fetch: key}); v.err != nil {
 		if v.ctx.Err() != nil {
-			v.driver.slowParticipants.LoadOrStore(owner, time.Time{}) // It may have waited for a slow commit.
+			v.executor.slowParticipants.LoadOrStore(owner, time.Time{}) // It may have waited for a slow commit.
 		}
 		return nil
 	}
@@ -99,6 +103,9 @@ func (v *recordingView) recordInode(number uint64) *recordedInode {
 	case v.laterInodes[number] != nil:
 		return v.laterInodes[number]
 	default:
+		if len(v.laterInodes) > maxAncestorCount && v.err == nil {
+			v.err = errTooManyAncestors
+		}
 		if record = new(recordedInode); v.laterInodes == nil {
 			v.laterInodes = map[uint64]*recordedInode{}
 		}
@@ -126,6 +133,7 @@ func (v *recordingView) GetDentry(parent uint64, name []byte) (target inode.Refe
 	if v.readLocal(func(view *partition.View) { target = view.GetDentry(parent, name) }) {
 		fetched := v.fetchRemote(parent, name)
 		target = inode.Reference{Number: fetched.GetInode(), Type: inode.Type(fetched.GetType())}
+		v.hasReadRemoteEdge = v.hasReadRemoteEdge || target.Type == inode.TypeDirectory || target.Type == inode.TypeSymlink
 	}
 	v.checks = append(v.checks, &pb.Step{Kind: pb.StepKind_STEP_KIND_CHECK_DENTRY, Inode: parent, Name: name, Child: target.Number})
 	return target
@@ -143,32 +151,4 @@ func (v *recordingView) IsEmpty(directory uint64) (isEmpty bool) {
 	}
 	v.checks = append(v.checks, check)
 	return isEmpty
-}
-
-// findRemoteOwner returns the partition of an inode that the local partition does not own.
-func (d *Driver) findRemoteOwner(number uint64) (uint64, error) {
-	if owner := d.peers.FindOwner(number); owner != 0 && owner != d.partitionID {
-		return owner, nil
-	}
-	return 0, errStaleRoute
-}
-
-// call sends a request to another partition, and turns every status but STATUS_OK into an error.
-func (d *Driver) call(ctx context.Context, partitionID uint64, request *pb.TransactionRequest) (*pb.Response, error) {
-	response, err := d.peers.Call(ctx, partitionID, request)
-	if err != nil {
-		d.unreachablePartitions.Store(partitionID, struct{}{})
-		return nil, fmt.Errorf("%w: partition %d: %s", ErrRetry, partitionID, err.Error())
-	}
-	d.unreachablePartitions.Delete(partitionID)
-	switch response.Status {
-	case pb.Status_STATUS_OK:
-		return response, nil
-	case pb.Status_STATUS_CONFLICT:
-		return response, errConflict
-	case pb.Status_STATUS_REDIRECT:
-		return response, errStaleRoute
-	default:
-		return response, fmt.Errorf("%w: partition %d: %s %s", ErrRetry, partitionID, response.Status, response.Message)
-	}
 }

@@ -1,0 +1,200 @@
+package transaction
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
+)
+
+const (
+	// maxSubmissions bounds the batches that one request joins. It then runs alone, which has a timeout. When a partition
+	// fills, every mutation in flight needs another.
+	maxSubmissions = 4
+	// maxImmediateRetries is how often a mutation that met an intent is repeated after the next entry, or after
+	// unlockPollInterval, without a backoff. The intent is most often that of the same client's previous mutation, whose
+	// resolve is already under way.
+	maxImmediateRetries = 4
+	unlockPollInterval  = 2 * time.Millisecond
+	minConflictBackoff  = 500 * time.Microsecond
+	maxConflictBackoff  = 50 * time.Millisecond
+)
+
+// Mutation is one request of a client, from its classification until its final outcome.
+type Mutation struct {
+	Command pb.PartitionCommand
+	// Proposal receives the outcome. The executor does not call its Command method.
+	Proposal multiraft.Proposal
+
+	submissionCount int
+}
+
+// Submit takes a mutation for which IsDirect is false, and does not block. If the result is true, the mutation is local after
+// all, and the caller proposes its command. Otherwise the executor completes or fails its proposal.
+func (x *Executor) Submit(mutation *Mutation) (isDirect bool) {
+	p := x.newPlan(mutation)
+	err := x.buildPlan(getCanceledContext(), p)
+	mutation.submissionCount++
+	switch {
+	case mutation.submissionCount > maxSubmissions || mutation.Command.Mutation.RepairsSurplusName || x.isContended(mutation.Command.Mutation):
+	case p.isLocal:
+		var leases revocation
+		if mutation.submissionCount == 1 && leases.revoke(getCanceledContext(), x.replica, p.changedKeys) == nil {
+			mutation.Command.Revoked, mutation.Command.ExceedSizeLimit = leases.revoked, p.placement.ExceedSizeLimit
+			return true
+		}
+	case (err == nil || errors.Is(err, errRemoteRead)) && x.joinBatch(p):
+		return false
+	}
+	x.runAlone(p, err)
+	return false
+}
+
+// Finish takes the outcome of a mutation's proposal, and reports whether that is final. Otherwise the executor continues, and
+// completes or fails the proposal again.
+func (x *Executor) Finish(mutation *Mutation, outcome *partition.Outcome) (isFinal bool) {
+	err := getAttemptError(outcome)
+	if err == nil {
+		return true
+	}
+	if x.ObserveOutcome(outcome); outcome.Disposition == partition.NeedsTransaction {
+		mutation.submissionCount = max(mutation.submissionCount, 1)
+		x.Submit(mutation)
+	} else {
+		p := x.newPlan(mutation)
+		p.isLocal = true
+		p.changedKeys.addOutcome(outcome)
+		x.runAlone(p, err)
+	}
+	return false
+}
+
+// getAttemptError returns nil if outcome is one for the client.
+func getAttemptError(outcome *partition.Outcome) error {
+	switch outcome.Disposition {
+	case partition.Locked:
+		return errLocked
+	case partition.Outdated, partition.NeedsTransaction:
+		return errConflict
+	case partition.NeedsRevocation, partition.NeedsRelease:
+		return errNeedsRevocation
+	default:
+		return nil
+	}
+}
+
+// runAlone gives a mutation a goroutine, which repeats it until it has an outcome or its timeout ends. cause is the error of its
+// last attempt, if any.
+func (x *Executor) runAlone(p *plan, cause error) {
+	isSpawned := x.replica.SpawnRequest(func(ctx context.Context) {
+		p.ticket = x.queues.takeTicket(getMutationID(p.Command.Session), p.priority)
+		p.priority = p.ticket.priority
+		if isConflict(cause) || !p.isLocal && x.isContended(p.Command.Mutation) {
+			x.claimKeys(p)
+		}
+		outcome, err := x.runAttempts(ctx, p)
+		if x.queues.returnTicket(p.ticket, errors.Is(err, ErrRetry)); err != nil {
+			p.Proposal.Fail(err)
+		} else {
+			x.replica.CompleteProposals([]multiraft.Proposal{p.Proposal}, []partition.Outcome{outcome})
+		}
+	})
+	if !isSpawned {
+		p.Proposal.Fail(multiraft.ErrOverloaded)
+	}
+}
+
+// claimKeys makes younger operations on the keys of a mutation wait for it. Only a lock can stop a local mutation, so that
+// delays nothing but prepares.
+func (x *Executor) claimKeys(p *plan) {
+	x.queues.claim(p.ticket, x.appendKeys(nil, p.Command.Mutation), p.isLocal)
+}
+
+// runAttempts returns an outcome for the client, an error that matches ErrRetry, or that of a proposal.
+func (x *Executor) runAttempts(ctx context.Context, p *plan) (partition.Outcome, error) {
+	for backoff, lockCount, hasRefreshedRoute := minConflictBackoff, 0, false; ; {
+		if !x.queues.waitForTurn(ctx, p.ticket, x.appendKeys(nil, p.Command.Mutation), x.getStallTimeout()) && !p.isLocal {
+			return partition.Outcome{}, errContended
+		}
+		applied := x.replica.GetApplySignal()
+		outcome, err := x.attempt(ctx, p)
+		if errors.Is(err, errLongPlan) {
+			extended, cancel := extendDeadline(ctx, longPlanTimeout)
+			outcome, err = x.attempt(extended, p)
+			cancel()
+		}
+		if isConflict(err) {
+			x.claimKeys(p)
+		}
+		switch {
+		case err == nil || ctx.Err() != nil:
+			return outcome, err
+		case errors.Is(err, errRefused) || errors.Is(err, errNeedsRevocation):
+			continue
+		case errors.Is(err, errLocked) && lockCount < maxImmediateRetries:
+			lockCount++
+			waitForSignal(ctx, applied, unlockPollInterval)
+			continue
+		case errors.Is(err, errStaleRoute) && !hasRefreshedRoute:
+			hasRefreshedRoute = true
+			x.peers.RefreshRoute(ctx)
+		case !isConflict(err):
+			return outcome, err
+		}
+		if clock.Sleep(ctx, rand.N(backoff)) != nil {
+			return outcome, err
+		}
+		backoff = min(2*backoff, maxConflictBackoff)
+	}
+}
+
+// attempt plans a mutation, and commits it locally or as the only member of a transaction.
+func (x *Executor) attempt(ctx context.Context, p *plan) (outcome partition.Outcome, err error) {
+	txn, wasLocal := x.newTransaction(), p.isLocal
+	defer txn.revocation.end()
+	p.time = txn.time
+	if err = x.buildPlan(ctx, p); p.isLocal != wasLocal && p.ticket.keys != nil {
+		x.claimKeys(p)
+	}
+	if err == nil {
+		err = txn.addMember(ctx, p)
+	}
+	if err != nil {
+		return outcome, err
+	}
+	command := &p.Command
+	if p.isLocal {
+		command.ExceedSizeLimit = p.placement.ExceedSizeLimit
+		outcome, err = txn.revocation.commit(x.replica, command)
+		p.changedKeys.addOutcome(&outcome)
+	} else {
+		outcome, err = txn.commit(ctx)
+		x.resolveInBackground(txn.unresolved)
+		if outcome.Disposition == partition.NotOpen || errors.Is(err, errNoDentrySpace) {
+			// An earlier attempt may still apply, so only a stored result is final.
+			outcome, err = x.replica.Commit(&pb.PartitionCommand{
+				Mutation: command.Mutation, Session: command.Session, CheckedTerm: command.CheckedTerm, LacksDentrySpace: true,
+			})
+		}
+	}
+	if err == nil {
+		err = getAttemptError(&outcome)
+	}
+	return outcome, err
+}
+
+// waitForSignal returns when signal is closed, timeout has passed or ctx has ended.
+func waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Duration) {
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	select {
+	case <-signal:
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,292 @@
+package transaction
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+)
+
+// An operation that meets a conflict claims its keys, and younger operations on those keys wait until it has finished. This
+// gives every read, mutation and prepare its turn. Safety does not depend on it, and every wait is bounded, because the
+// older operation may need a lost partition. See journal/executor.md.
+
+const (
+	// maxTurnWait leaves an operation that gets its turn enough of the request's timeout for an attempt.
+	maxTurnWait = 350 * time.Millisecond
+	// An operation stops waiting for a queue in which nothing has finished for twice the duration of the last transaction,
+	// within these bounds.
+	minStallTimeout = 200 * time.Millisecond
+	maxStallTimeout = 2 * time.Second
+	// claimDuration is how long the claim of a refused operation awaits its retry, and how long that of a read lasts.
+	claimDuration = 100 * time.Millisecond
+	// ticketRetention is how long a refused mutation keeps its priority. It exceeds a client's longest backoff.
+	ticketRetention = 2 * time.Second
+	// maxRetainedTickets bounds those mutations. Further ones lose their priority.
+	maxRetainedTickets = 16384
+)
+
+var errContended = fmt.Errorf("%w: earlier mutations of the same name or inode are waiting", ErrRetry)
+
+// key names a queue: that of a dentry, or with a nameHash of zero that of an inode.
+type key struct {
+	inode, nameHash uint64
+	// delaysOnlyPrepares selects the queue of the reads and local mutations, which only an intent can stop.
+	delaysOnlyPrepares bool
+}
+
+// priority orders the operations of all partitions, oldest first.
+type priority struct {
+	// firstAttemptTime is when the operation first reached its coordinator, in nanoseconds since the Unix epoch.
+	firstAttemptTime int64
+	coordinatorID    uint64
+	// serial orders the tickets of one table.
+	serial uint64
+}
+
+func (p priority) compare(other priority) int {
+	return cmp.Or(cmp.Compare(p.firstAttemptTime, other.firstAttemptTime), cmp.Compare(p.coordinatorID, other.coordinatorID), cmp.Compare(p.serial, other.serial))
+}
+
+func getPreparePriority(prepare *pb.Prepare) priority {
+	return priority{firstAttemptTime: partition.GetPriorityTime(prepare), coordinatorID: prepare.Id.GetCoordinator()}
+}
+
+// operationID is the same in each attempt: the client and the sequence of a mutation, or the coordinator and the first attempt
+// time of a prepare.
+type operationID [2]uint64
+
+func getMutationID(session *pb.Session) operationID {
+	return operationID{session.GetClientId(), session.GetSequence()}
+}
+
+// ticket is the position of one request in the queues of the keys that it has claimed.
+type ticket struct {
+	id       operationID
+	priority priority
+	// deadline ends the waits of this request. waitStart is when the current wait began, possibly in an earlier request.
+	deadline, waitStart time.Time
+	// keys is nil without a claim. The owner changes it under the table's mutex.
+	keys []key
+	// dequeued is closed when the ticket leaves the queues of keys, and is nil while it is in none.
+	dequeued chan struct{}
+}
+
+type queue struct {
+	// tickets is sorted by priority.
+	tickets []*ticket
+	// progressTime is when an operation of the queue last finished.
+	progressTime time.Time
+}
+
+// search returns the number of tickets that are older than limit.
+func (q *queue) search(limit priority) int {
+	count, _ := slices.BinarySearchFunc(q.tickets, limit, func(queued *ticket, limit priority) int { return queued.priority.compare(limit) })
+	return count
+}
+
+// queueTable has a queue for each claimed key. Its mutex is a leaf.
+type queueTable struct {
+	// queueCount, and exclusiveQueueCount for the keys without delaysOnlyPrepares, let operations skip the mutex.
+	queueCount, exclusiveQueueCount atomic.Int32
+
+	mutex      sync.Mutex
+	queues     map[key]*queue
+	retained   map[operationID]*ticket
+	lastSerial uint64
+}
+
+// takeTicket begins a request. One that repeats a refused request takes over its priority and its claim.
+func (t *queueTable) takeTicket(id operationID, initial priority) *ticket {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.lastSerial++
+	initial.serial = t.lastSerial
+	taken := &ticket{id: id, priority: initial, deadline: time.Now().Add(maxTurnWait)}
+	if previous := t.retained[id]; previous != nil {
+		delete(t.retained, id)
+		taken.priority, taken.waitStart = previous.priority, previous.waitStart
+		t.dequeue(previous)
+		t.enqueue(taken, previous.keys)
+	}
+	return taken
+}
+
+// returnTicket ends a request. isRetried tells whether the operation is expected to come again.
+func (t *queueTable) returnTicket(returned *ticket, isRetried bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !isRetried || len(t.retained) == maxRetainedTickets {
+		if returned.dequeued != nil && !isRetried {
+			for _, claimed := range returned.keys {
+				t.queues[claimed].progressTime = time.Now()
+			}
+		}
+		t.dequeue(returned)
+		return
+	}
+	if t.retained == nil {
+		t.retained = map[operationID]*ticket{}
+	}
+	t.retained[returned.id] = returned
+	t.expireClaim(returned)
+	time.AfterFunc(ticketRetention, func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if t.retained[returned.id] == returned {
+			delete(t.retained, returned.id)
+		}
+		if len(t.retained) == 0 {
+			t.retained = nil
+		}
+	})
+}
+
+// expireClaim dequeues a ticket after claimDuration.
+func (t *queueTable) expireClaim(expiring *ticket) *time.Timer {
+	return time.AfterFunc(claimDuration, func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.dequeue(expiring)
+	})
+}
+
+// claim replaces the keys of a ticket, and takes ownership of keys.
+func (t *queueTable) claim(claimant *ticket, keys []key, delaysOnlyPrepares bool) {
+	for index := range keys {
+		keys[index].delaysOnlyPrepares = delaysOnlyPrepares
+	}
+	slices.SortFunc(keys, func(a, b key) int { return cmp.Or(cmp.Compare(a.inode, b.inode), cmp.Compare(a.nameHash, b.nameHash)) })
+	keys = slices.Compact(keys)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !slices.Equal(keys, claimant.keys) {
+		t.dequeue(claimant)
+		t.enqueue(claimant, keys)
+	}
+}
+
+func (t *queueTable) enqueue(claimant *ticket, keys []key) {
+	if claimant.keys = keys; len(keys) > 0 {
+		claimant.dequeued = make(chan struct{})
+	}
+	for _, claimed := range keys {
+		q := t.queues[claimed]
+		if q == nil {
+			if q = new(queue); t.queues == nil {
+				t.queues = map[key]*queue{}
+			}
+			t.queues[claimed] = q
+			t.countQueue(claimed, 1)
+		}
+		q.tickets = slices.Insert(q.tickets, q.search(claimant.priority), claimant)
+	}
+}
+
+func (t *queueTable) dequeue(claimant *ticket) {
+	if claimant.dequeued == nil {
+		return
+	}
+	close(claimant.dequeued)
+	claimant.dequeued = nil
+	for _, claimed := range claimant.keys {
+		q := t.queues[claimed]
+		index := q.search(claimant.priority)
+		if q.tickets = slices.Delete(q.tickets, index, index+1); len(q.tickets) == 0 {
+			delete(t.queues, claimed)
+			t.countQueue(claimed, -1)
+		}
+	}
+	if len(t.queues) == 0 {
+		t.queues = nil
+	}
+}
+
+func (t *queueTable) countQueue(counted key, delta int32) {
+	if t.queueCount.Add(delta); !counted.delaysOnlyPrepares {
+		t.exclusiveQueueCount.Add(delta)
+	}
+}
+
+func (t *queueTable) hasQueue(keys []key) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.ContainsFunc(keys, func(candidate key) bool { return t.queues[candidate] != nil })
+}
+
+// waitForTurn waits until no older ticket claims one of keys, or their queue has stalled. It reports false if the deadline of
+// the ticket or ctx ends the wait first.
+func (t *queueTable) waitForTurn(ctx context.Context, waiter *ticket, keys []key, stallTimeout time.Duration) bool {
+	if len(waiter.keys) > 0 && waiter.keys[0].delaysOnlyPrepares {
+		return true // The prepares of the older tickets wait for this one.
+	}
+	t.mutex.Lock()
+	lastSerial := t.lastSerial
+	t.mutex.Unlock()
+	for {
+		dequeued, progressTime := t.findPredecessor(waiter, keys, lastSerial)
+		if waiter.waitStart.IsZero() {
+			waiter.waitStart = time.Now()
+		}
+		remaining := stallTimeout - min(time.Since(waiter.waitStart), time.Since(progressTime))
+		if dequeued == nil || remaining <= 0 {
+			waiter.waitStart = time.Time{}
+			return true
+		}
+		if ctx.Err() != nil || time.Until(waiter.deadline) <= 0 {
+			return false
+		}
+		waitForSignal(ctx, dequeued, min(remaining, time.Until(waiter.deadline)))
+	}
+}
+
+// findPredecessor returns the signal of a ticket that directly precedes waiter in the queue of one of keys, or nil. A prepare
+// yields to the reads and local mutations up to lastSerial, whatever the clock of its coordinator shows.
+func (t *queueTable) findPredecessor(waiter *ticket, keys []key, lastSerial uint64) (dequeued <-chan struct{}, progressTime time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, candidate := range keys {
+		q, count := t.queues[candidate], 0
+		switch {
+		case q == nil:
+		case candidate.delaysOnlyPrepares:
+			count = 1 + slices.IndexFunc(q.tickets, func(queued *ticket) bool { return queued.priority.serial <= lastSerial })
+		default:
+			count = q.search(waiter.priority)
+		}
+		if count > 0 {
+			return q.tickets[count-1].dequeued, q.progressTime
+		}
+	}
+	return nil, time.Time{}
+}
+
+func (x *Executor) getStallTimeout() time.Duration {
+	return min(max(2*time.Duration(x.lastDuration.Load()), minStallTimeout), maxStallTimeout)
+}
+
+// RepeatWhileLocked executes a read after each applied entry, until it meets no intent or ctx ends. New intents on the inode
+// number wait for it.
+func (x *Executor) RepeatWhileLocked(ctx context.Context, number uint64, execute func() partition.Disposition) partition.Disposition {
+	var reader *ticket
+	for {
+		applied := x.replica.GetApplySignal()
+		if disposition := execute(); disposition != partition.Locked || ctx.Err() != nil {
+			return disposition
+		}
+		if reader == nil {
+			reader = x.queues.takeTicket(operationID{}, priority{})
+			x.queues.claim(reader, []key{{inode: number}}, true)
+			defer x.queues.returnTicket(reader, false)
+			defer x.queues.expireClaim(reader).Stop()
+		}
+		waitForSignal(ctx, applied, math.MaxInt64)
+	}
+}
