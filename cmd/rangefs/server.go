@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -101,17 +102,22 @@ func newServerChangeCommand(options *globalOptions, change func(*admin.Client, c
 	}
 	command.Args = cobra.MinimumNArgs(1)
 	command.RunE = options.runWithClient(func(ctx context.Context, connection *client.Client, names []string) error {
-		requestContext, cancel := context.WithTimeout(ctx, options.timeout)
-		defer cancel()
-		for _, name := range names {
-			if err := change(connection.Admin(), requestContext, name); err != nil {
+		for index, name := range names {
+			requestContext, cancel := context.WithTimeout(ctx, options.timeout)
+			err := change(connection.Admin(), requestContext, name)
+			cancel()
+			if later := names[index+1:]; err != nil && len(later) != 0 {
+				return fmt.Errorf("server %q: %w; not attempted: %s", name, err, strings.Join(later, ", "))
+			} else if err != nil {
 				return err
 			}
 		}
 		state := startState
 		if !skipsWait {
-			if command.Flags().Changed("timeout") {
-				ctx = requestContext // Only an explicit timeout bounds the wait.
+			if command.Flags().Changed("timeout") { // Only an explicit timeout bounds the wait.
+				var cancel context.CancelFunc
+				ctx, cancel = context.WithTimeout(ctx, options.timeout)
+				defer cancel()
 			}
 			if err := waitUntilDrained(ctx, options, connection.Admin(), names); err != nil {
 				return err

@@ -58,7 +58,7 @@ func (p *poller) poll(ctx context.Context) *stateDocument {
 	if state.AreManagersDown = managerErr != nil; state.AreManagersDown {
 		state.Health, state.Problems = health.LevelUnavailable, []health.Problem{{Level: health.LevelUnavailable,
 			Summary: fmt.Sprintf("The managers do not answer, so only the charts and the states and rates of the servers are current: %v.", managerErr),
-			Action:  "Check that a majority of the managers is running. Running clients continue without them."}}
+			Action:  "Check that a majority of the managers is running; after a reboot, 'rangefs status' says whom they await. Running clients continue without them."}}
 	}
 	return state
 }
