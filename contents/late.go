@@ -66,6 +66,8 @@ func (c *commit) restrictLateWrites(p *plan, base *view) error {
 		}
 		if extent.End() <= v.getSize() && hasSameExtents(base.extents, v.extents, extent.Offset, extent.End()) {
 			kept = append(kept, extent)
+		} else if c.batch.kind == kindMerge && !c.hasSupersededByte(base, v, extent) {
+			kept = append(kept, extent) // It has the other client's bytes too.
 		} else {
 			p.partialError = errSuperseded
 		}
@@ -74,4 +76,20 @@ func (c *commit) restrictLateWrites(p *plan, base *view) error {
 		return p.partialError
 	}
 	return nil
+}
+
+// hasSupersededByte reports whether another client has written, between base and v, a byte of extent that the kindMerge changes.
+func (c *commit) hasSupersededByte(base, v *view, extent client.Extent) bool {
+	for _, changed := range c.batch.segments {
+		changed = changed.intersect(extent.Offset, extent.End())
+		for start, end := 0, 0; start < len(changed.data); start = end + 1 {
+			for end = start; end < len(changed.data) && (changed.base == nil || changed.data[end] != changed.base[end]); {
+				end++
+			}
+			if !hasSameExtents(base.extents, v.extents, changed.offset+uint64(start), changed.offset+uint64(end)) {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -72,6 +72,16 @@ func (f *File) WriteChanges(ctx context.Context, data, base []byte, offset int64
 	if bytes.Equal(data, base) {
 		return nil
 	}
+	if base != nil { // The late commit of another client takes each byte of an extent for changed.
+		start, end := 0, len(data)
+		for data[start] == base[start] {
+			start++
+		}
+		for data[end-1] == base[end-1] {
+			end--
+		}
+		data, base, offset = data[start:end], base[start:end], offset+int64(start)
+	}
 	return f.write(ctx, write{kind: kindMerge, data: data, base: base, offset: offset})
 }
 
