@@ -36,7 +36,7 @@ type commit struct {
 	// mayBeReferenced is set if a change that names uploads may have applied.
 	mayBeReferenced bool
 	// needsCompaction is set if the change has applied, and may have left something to compact.
-	needsCompaction bool
+	needsCompaction, isExtension bool
 }
 
 // runCommitter commits the sealed batches in order, one at a time.
@@ -53,7 +53,7 @@ func (s *inodeState) runCommitter() {
 		c := commit{inodeState: s, batch: s.queue[0], uploads: slices.Clone(s.queue[0].uploads)}
 		s.mutex.Unlock()
 		if c.run(); c.needsCompaction {
-			s.compact()
+			s.compact(c.isExtension)
 		}
 	}
 }
@@ -159,7 +159,8 @@ func (c *commit) applyResult(r request, p *plan, result client.FileInfo) {
 		if c.batch.kind == kindAttributes {
 			change = nil
 		}
-		c.needsCompaction = c.advanceLateWrites(change, result) == 0 && mayNeedCompaction(c.view, change, result)
+		c.isExtension = isExtension(c.view, change)
+		c.needsCompaction = c.advanceLateWrites(change, result) == 0 && mayNeedCompaction(change, c.isExtension, result)
 		c.setView(r, c.view.withChange(change, result), result.Contents.PreviousVersion)
 		c.hasCommitted = true
 	}

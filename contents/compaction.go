@@ -26,24 +26,26 @@ func getExtentLimit(size uint64) int {
 	return int(min(baseExtentLimit+size/bytesPerExtent, inode.MaxFileExtents-4*inode.MaxChangedExtents))
 }
 
-// mayNeedCompaction reports whether the extents must be examined after a change. previous is the view before it.
-func mayNeedCompaction(previous *view, change *client.ExtentChange, result client.FileInfo) bool {
+// isExtension reports whether change writes only past the end of previous.
+func isExtension(previous *view, change *client.ExtentChange) bool {
+	return change != nil && len(change.Extents) > 0 && (change.Kind == client.ExtentAppend || change.Extents[0].Offset >= previous.getSize())
+}
+
+// mayNeedCompaction reports whether the extents must be examined after a change.
+func mayNeedCompaction(change *client.ExtentChange, isExtension bool, result client.FileInfo) bool {
 	count := uint64(result.Contents.ExtentCount)
 	if count == 0 || change == nil || change.Kind == client.ExtentPunchHole || int(count) > getExtentLimit(result.Attributes.Size) {
 		return count > 0
 	}
-	if len(change.Extents) == 0 {
-		return false
-	}
-	isExtension := change.Kind == client.ExtentAppend || change.Extents[0].Offset >= previous.getSize()
 	// An examination takes time for each extent, so a large file gets one for a sample of its changes. The version is random.
 	return (count >= minMergedExtents || !isExtension) && result.Contents.Version%(count/baseExtentLimit+1) < uint64(len(change.Extents))
 }
 
-// compact rewrites ranges of the file until none qualifies. A failure loses nothing, and the next commit tries again.
-func (s *inodeState) compact() {
+// compact rewrites ranges of the file until none qualifies. A failure loses nothing, and the next commit tries again. Only
+// an extension sets mergesTail: overwrites would fragment the tail again and again.
+func (s *inodeState) compact(mergesTail bool) {
 	for conflictCount := 0; conflictCount < maxCompactionConflicts; {
-		isDone, err := s.compactOneRange()
+		isDone, err := s.compactOneRange(mergesTail)
 		if errors.Is(err, errRepeat) {
 			conflictCount++
 		} else if isDone || err != nil {
@@ -52,13 +54,13 @@ func (s *inodeState) compact() {
 	}
 }
 
-func (s *inodeState) compactOneRange() (isDone bool, err error) {
+func (s *inodeState) compactOneRange(mergesTail bool) (isDone bool, err error) {
 	lifetime := s.fileSystem.lifetime
 	v, err := s.loadAllExtents()
 	if err != nil {
 		return false, err
 	}
-	replaced := chooseCompaction(v.extents, v.getSize())
+	replaced := chooseCompaction(v.extents, v.getSize(), mergesTail)
 	if len(replaced) == 0 {
 		return true, nil
 	}
@@ -66,6 +68,10 @@ func (s *inodeState) compactOneRange() (isDone bool, err error) {
 		Kind: client.ExtentReplace, Start: replaced[0].Offset, End: replaced[len(replaced)-1].End(), ExpectedExtents: replaced,
 		UploadEpoch: v.info.Contents.UploadEpoch, Attributes: client.AttributeChange{Fields: client.FieldOpenForWrite},
 	}
+	if err := s.fileSystem.compactionSpace.Acquire(lifetime, int64(getSpan(replaced))); err != nil {
+		return false, err
+	}
+	defer s.fileSystem.compactionSpace.Release(int64(getSpan(replaced)))
 	data := make([]byte, change.End-change.Start)
 	if isRead, err := s.readView(lifetime, v, data, change.Start); err != nil {
 		return false, err
@@ -120,8 +126,8 @@ func (s *inodeState) loadAllExtents() (*view, error) {
 }
 
 // chooseCompaction returns adjacent extents that one new object is to replace, with the holes between them, or none.
-func chooseCompaction(extents extentList, size uint64) extentList {
-	if tail := findFragmentedTail(extents); len(tail) > 0 {
+func chooseCompaction(extents extentList, size uint64, mergesTail bool) extentList {
+	if tail := findFragmentedTail(extents); mergesTail && len(tail) > 0 {
 		return tail
 	}
 	if excess := len(extents) - getExtentLimit(size); excess > 0 {

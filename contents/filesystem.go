@@ -51,7 +51,9 @@ type FileSystem struct {
 	config      Config
 	bufferSpace *semaphore.Weighted
 	uploadSlots *semaphore.Weighted
-	counters    counters
+	// compactionSpace bounds the memory of compactions.
+	compactionSpace *semaphore.Weighted
+	counters        counters
 	// lifetime ends at Close.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -73,6 +75,7 @@ func New(metadata *client.FileSystem, config Config) *FileSystem {
 	s := &FileSystem{
 		metadata: metadata, config: config, inodes: map[uint64]*inodeState{},
 		bufferSpace: semaphore.NewWeighted(config.MaxBufferedBytes), uploadSlots: semaphore.NewWeighted(maxParallelUploads),
+		compactionSpace: semaphore.NewWeighted(object.MaxLength),
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	return s

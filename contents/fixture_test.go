@@ -1,9 +1,13 @@
 package contents_test
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"math/rand/v2"
 	"os"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,6 +23,8 @@ import (
 const (
 	fileSystemName = "show"
 	filePath       = "/file"
+	// sessionLifetime exceeds the time for which a partition keeps the results of a silent client.
+	sessionLifetime = 130 * time.Second
 )
 
 // fixture is a cluster with one file system and its store. Its time is virtual.
@@ -71,9 +77,31 @@ func (f *fixture) open(m *machine) *contents.File {
 	return file
 }
 
+func (f *fixture) write(file *contents.File, text string, offset int64) {
+	f.t.Helper()
+	require.NoError(f.t, file.WriteAt(f.ctx, []byte(text), offset))
+}
+
+func (f *fixture) commit(file *contents.File, text string, offset int64) {
+	f.t.Helper()
+	f.write(file, text, offset)
+	require.NoError(f.t, file.Sync(f.ctx))
+}
+
 func (f *fixture) truncate(file *contents.File, size uint64) {
 	f.t.Helper()
 	require.NoError(f.t, getError(file.SetAttr(f.ctx, client.AttributeChange{Fields: client.FieldSize, Size: size})))
+}
+
+// read returns up to length bytes.
+func (f *fixture) read(file *contents.File, offset int64, length int) string {
+	f.t.Helper()
+	buffer := bytes.Repeat([]byte{'?'}, length)
+	count, err := file.ReadAt(f.ctx, buffer, offset)
+	if count < length {
+		require.Equal(f.t, io.EOF, err)
+	}
+	return string(buffer[:count])
 }
 
 // readCommitted returns the committed bytes of filePath.
@@ -82,6 +110,16 @@ func (f *fixture) readCommitted() string {
 	data, err := f.observer.ReadFile(f.ctx, filePath)
 	require.NoError(f.t, err)
 	return string(data)
+}
+
+func (f *fixture) listExtents(number uint64) (extents []client.Extent) {
+	for start := uint64(0); ; start = extents[len(extents)-1].End() {
+		page, err := f.observer.metadata.ReadExtents(f.ctx, number, start, 0)
+		require.NoError(f.t, err)
+		if extents = append(extents, page.Extents...); !page.HasMore {
+			return extents
+		}
+	}
 }
 
 func (f *fixture) dropRequests(m *machine) {
@@ -111,6 +149,12 @@ func (f *fixture) delayRequests(m *machine, duration time.Duration) {
 	}
 }
 
+func (f *fixture) withTimeout(timeout time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(f.ctx, timeout)
+	f.t.Cleanup(cancel)
+	return ctx
+}
+
 // sweep deletes every object that nothing references, as a collector with a retention of zero does.
 func (f *fixture) sweep() error {
 	var objects []client.ObjectReference
@@ -133,6 +177,35 @@ func (f *fixture) sweep() error {
 		_ = f.store.DeleteObject(f.ctx, object.FormatKey(unreferenced.Inode, unreferenced.ObjectID)) // The next sweep repeats it.
 	}
 	return err
+}
+
+// blockStep makes the next call of the store that reaches step wait until the result is called.
+func (f *fixture) blockStep(step object.Step) (resume func()) {
+	var isUsed atomic.Bool
+	resumed := make(chan struct{})
+	f.store.SetFault(func(current object.Step, _ string) error {
+		if current == step && !isUsed.Swap(true) {
+			<-resumed
+		}
+		return nil
+	})
+	resume = sync.OnceFunc(func() { close(resumed) })
+	f.t.Cleanup(resume)
+	return resume
+}
+
+// startSync returns the result of a Sync, once that has done what it can within a second.
+func (f *fixture) startSync(file *contents.File) <-chan error {
+	result := make(chan error, 1)
+	go func() { result <- file.Sync(f.ctx) }()
+	time.Sleep(time.Second)
+	return result
+}
+
+func (m *machine) countRequests(action func()) uint64 {
+	before := m.client.Statistics().RequestCount
+	action()
+	return m.client.Statistics().RequestCount - before
 }
 
 func generateText(seed byte, length int) string {

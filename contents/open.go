@@ -116,7 +116,7 @@ func getRequiredPermission(flag int) (required inode.Permission) {
 func (s *inodeState) prepareView(ctx context.Context, info *client.FileInfo, recentVersion uint64) error {
 	s.mutex.Lock()
 	ticket := s.lastTicket + 1
-	if info != nil && s.view == nil && (recentVersion == 0 || recentVersion == info.Contents.Version) {
+	if info != nil && s.view == nil && s.lastTicket == 0 && (recentVersion == 0 || recentVersion == info.Contents.Version) {
 		s.view, s.checkedAt = newView(*info), time.Now()
 	}
 	isCurrent := info != nil && s.view != nil && s.view.getVersion() == info.Contents.Version &&
