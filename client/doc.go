@@ -10,8 +10,8 @@
 // from the root, and XxxAt from the inode number in its directory argument. In an XxxAt call on an
 // existing inode, an empty path means that inode itself, whatever its type, as with AT_EMPTY_PATH.
 //
-// With [Config.EnablePathCache], directories on a path are cached under leases that the servers revoke
-// before any change, and a call with a warm cache is one request at any depth.
+// The directories and symbolic links on a path are cached, and checked by the server that executes a call.
+// With a warm cache, a call is one request at any depth.
 //
 // # Errors
 //

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -134,7 +135,7 @@ func TestRenamesThatNeedALostPartitionDoNotStarveTheirTargetName(t *testing.T) {
 	}
 }
 
-// A client cannot tell a lost partition from one that serves others, so it must not use an expired entry of either.
+// A client cannot tell a lost partition from one that serves others, so no hint may stand in for either.
 func TestPathThroughUnreachablePartitionIsRefused(t *testing.T) {
 	for _, isLost := range []bool{false, true} {
 		t.Run(fmt.Sprint("isLost=", isLost), func(t *testing.T) {
@@ -154,7 +155,12 @@ func TestPathThroughUnreachablePartitionIsRefused(t *testing.T) {
 					f.Network.Isolate(u.host)
 					require.NoError(t, other.RenameAt(f.ctx, lost, "healthy", lost, "renamed", client.RenameOptions{}))
 				}
-				require.ErrorIs(t, getError(u.CreateAt(f.ctx, lost, "healthy/after", 0o644)), client.ErrUnavailable)
+				// The isolated client has sent the create, which is refused whenever it arrives.
+				expected := map[bool]error{true: client.ErrUnavailable, false: client.ErrUnknownOutcome}[isLost]
+				require.ErrorIs(t, getError(u.CreateAt(f.ctx, lost, "healthy/after", 0o644)), expected)
+				f.Network.HealAll()
+				time.Sleep(time.Minute)
+				require.ErrorIs(t, getError(other.StatAt(f.ctx, healthy, "after")), syscall.ENOENT)
 			})
 		})
 	}

@@ -282,6 +282,8 @@ func (o *operation) prepareRetry(x *exchange, responder string, cause error, age
 func (o *operation) abandon(x *exchange, cause, interruption error) error {
 	if x.isDeferred {
 		o.hasAbandonedDeferred = true
+		// The leader is up, so it can settle an unanswered probe.
+		x.mayApply = x.mayApply && (interruption != nil || x.furtherSequenceCount > 0 || x.session.Sequence == 0 || !o.cancelSequence(x))
 	} else {
 		o.recordFailure(x.entry.PartitionId, cause)
 	}

@@ -65,7 +65,7 @@ func (c *controller) listCandidates(storeID uint64, accept func(*partition) bool
 		loadScale := max(1, c.servers[storeID].averageLoad/max(1, float64(c.servers[storeID].load)))
 		for id := range c.servers[storeID].Partitions {
 			p := c.partitions[id]
-			if !accept(p) || !c.isStable(p) {
+			if !accept(p) || !c.isStable(p) || c.hasUnavailableRoot(p.fileSystem) {
 				continue
 			}
 			if count++; count > maxCandidates || !yield(placement.Candidate{PartitionID: id, Servers: p.countedSet, Load: loadScale * float64(p.load),
@@ -74,6 +74,12 @@ func (c *controller) listCandidates(storeID uint64, accept func(*partition) bool
 			}
 		}
 	}
+}
+
+// hasUnavailableRoot reports whether absolute paths depend on the copies of edges that the current leaders have.
+func (c *controller) hasUnavailableRoot(f *fileSystem) bool {
+	root := c.partitions[f.Route.Lookup(1).GetPartitionId()]
+	return root != nil && c.isUnavailable(root)
 }
 
 // isIdle reports whether a server may take part in a move that repairs nothing.

@@ -85,7 +85,7 @@ func (e *exchange) executeRead() partition.Disposition {
 	if disposition != partition.Done {
 		e.releaseValueBuffer()
 	}
-	if e.response.ResolvedInodes != nil && (!checksMutationPaths || r.isRecoveryUnchecked.Load() || e.server.node.GetClusterVersion() < schema.Version3) {
+	if e.response.ResolvedInodes != nil && (r.isRecoveryUnchecked.Load() || e.server.node.GetClusterVersion() < schema.Version3) {
 		e.response.ResolvedInodes = nil // They would become hints that this partition cannot check.
 	}
 	if report := e.response.Garbage; report != nil {
@@ -93,8 +93,3 @@ func (e *exchange) executeRead() partition.Disposition {
 	}
 	return disposition
 }
-
-// checksMutationPaths keeps clients from getting hints until mutations call checkMutationPath and RevokeEdges.
-const checksMutationPaths = false
-
-var _ = (*exchange).checkMutationPath

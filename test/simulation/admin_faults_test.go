@@ -28,12 +28,12 @@ func (f *fault) drawServerName() string {
 
 func (f *fault) drainServer() { f.drainUntilEnd(f.drawServerName()) }
 
-// drainWithoutHolder transfers leaderships while a client with leases cannot hear their revocation.
-func (f *fault) drainWithoutHolder() {
-	name, holder := f.drawServerName(), f.acquireClient().host
+// drainWithoutClient transfers leaderships from a server that a client cannot reach.
+func (f *fault) drainWithoutClient() {
+	name, host := f.drawServerName(), f.acquireClient().host
 	f.duration = drawDuration(f.random, 2*time.Second, 5*time.Second)
-	f.cluster.Network.Cut(name, holder)
-	defer f.cluster.Network.Heal(name, holder)
+	f.cluster.Network.Cut(name, host)
+	defer f.cluster.Network.Heal(name, host)
 	f.drainUntilEnd(name)
 }
 

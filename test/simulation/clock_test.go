@@ -27,6 +27,8 @@ type machineClock struct {
 	mutex      sync.Mutex
 	wallOffset time.Duration
 	pausedAt   time.Time
+	// lostTime has passed while the clock was stopped.
+	lostTime time.Duration
 }
 
 func newMachineClock(random *rand.Rand) *machineClock {
@@ -40,7 +42,7 @@ func (c *machineClock) readTime() (now time.Time, wallOffset time.Duration) {
 	if now = c.pausedAt; now.IsZero() {
 		now = time.Now()
 	}
-	return now, c.wallOffset
+	return now.Add(-c.lostTime), c.wallOffset
 }
 
 func (c *machineClock) Now() time.Duration {
@@ -59,6 +61,13 @@ func (c *machineClock) setPaused(isPaused bool) {
 	if c.pausedAt = (time.Time{}); isPaused {
 		c.pausedAt = time.Now()
 	}
+}
+
+// forgetPause makes a paused clock continue from the time at which it stopped, as in a suspended virtual machine.
+func (c *machineClock) forgetPause() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.lostTime, c.pausedAt = c.lostTime+time.Since(c.pausedAt), time.Now()
 }
 
 func (c *machineClock) setWallOffset(offset time.Duration) {

@@ -34,7 +34,7 @@ func (f *fault) cutUntilEnd(links []link) {
 }
 
 // isolateFromPeers leaves a node, and sometimes one client, on the minority side, where that client can still
-// reach a deposed leader and keep its leases.
+// reach a deposed leader.
 func (f *fault) isolateFromPeers() {
 	isolated := f.acquireNode().Name
 	var links []link
@@ -138,9 +138,13 @@ func (f *fault) duplicateRequests() {
 	f.applyFrameRule(f.listHosts(), frameRule{kinds: []byte{frameRequest}, duplicate: 0.2, maxDelay: 500 * time.Millisecond})
 }
 
-func (f *fault) loseRevocations() {
-	rule := frameRule{kinds: []byte{framePush}, drop: 0.5, delay: 0.3, maxDelay: 5 * time.Second}
-	f.applyFrameRule([]string{f.acquireClient().host}, rule)
+// reorderPeerCalls lets revocations, registrations and their replies overtake each other, within their timeouts.
+func (f *fault) reorderPeerCalls() {
+	var hosts []string
+	for _, node := range f.listNodes(f.cluster.Servers()) {
+		hosts = append(hosts, node.Name)
+	}
+	f.applyFrameRule(hosts, frameRule{kinds: []byte{frameRequest, frameReply}, delay: 0.3, maxDelay: 200 * time.Millisecond})
 }
 
 // expireSessions hides every reply from a client for longer than a partition keeps its results, while that

@@ -93,12 +93,15 @@ func (f *fault) loseAllPower() {
 	group.Wait()
 }
 
-// pauseHost is SIGSTOP and SIGCONT. The clock resumes first, so no input is processed at the old time.
+// pauseHost is SIGSTOP and SIGCONT or, half of the time, the suspension of a virtual machine, whose clocks stop.
 func (f *fault) pauseHost(host string, clock *machineClock) {
 	f.record()
 	f.cluster.Network.Pause(host)
 	clock.setPaused(true)
 	time.Sleep(f.duration)
+	if f.random.IntN(2) == 0 {
+		clock.forgetPause()
+	}
 	clock.setPaused(false)
 	f.cluster.Network.Resume(host)
 }

@@ -46,7 +46,7 @@ func TestSimulation(t *testing.T) {
 }
 
 // These seeds do not use the path cache.
-func TestDefaultSettings(t *testing.T) {
+func TestWithoutPathCache(t *testing.T) {
 	for seed := uint64(61); seed <= 68; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()

@@ -23,7 +23,7 @@ import (
 const (
 	fileSystemName = "simulation"
 	// progressTimeout bounds each step after the faults have ended. It covers the 20 s for which a rebooted
-	// node waits for silent witnesses, a lease, and the backoff of TCP after a cut.
+	// node waits for silent witnesses and the backoff of TCP after a cut.
 	progressTimeout = time.Minute
 	// repairTimeout bounds the return to full replication.
 	repairTimeout = 3 * time.Minute
@@ -42,6 +42,7 @@ type world struct {
 	// batches and quotaClient are nil unless the scenario has that workload.
 	batches     *history.BatchWorkload
 	quotaClient *client.FileSystem
+	ancestors   ancestorWorkload
 	// limitFaultCount counts the faults so far that allow ENOSPC and EDQUOT.
 	limitFaultCount atomic.Int32
 	frames          frameFaults
@@ -77,7 +78,7 @@ func startWorld(t *testing.T, seed uint64, log io.Writer) *world {
 		busyHosts: map[string]bool{}, removedNodes: map[string]bool{}, rolledBackNodes: map[string]bool{}, faultCounts: map[string]int{},
 	}
 	w.scenario = drawScenario(w.random)
-	w.scenario.DisablePathCache = (seed-1)/40%2 == 1 // Every second block of 40 seeds uses that default.
+	w.scenario.DisablePathCache = (seed-1)/40%2 == 1 // Every second block of 40 seeds.
 	w.scenario.drawSideWorkloads(rand.New(rand.NewPCG(seed, 2)))
 	w.frames.random, w.frames.rules = w.forkRandom(), map[string]*frameRule{}
 	w.routes.versions, w.routes.capped = map[uint64][]inodeRange{}, make(chan struct{})
@@ -108,6 +109,7 @@ func startWorld(t *testing.T, seed uint64, log io.Writer) *world {
 		w.clients, workloadConfig.Targets = append(w.clients, added), append(workloadConfig.Targets, added)
 	}
 	w.prepareSideWorkloads(seed, creator)
+	w.prepareAncestors(creator)
 	w.workload, err = history.NewWorkload(workloadConfig)
 	require.NoError(t, err)
 	return w
@@ -128,6 +130,7 @@ func (w *world) run() {
 		var sideWorkloads sync.WaitGroup
 		sideWorkloads.Go(func() { w.runBatches(ctx) })
 		sideWorkloads.Go(func() { w.runAtQuota(ctx) })
+		sideWorkloads.Go(func() { w.runAncestors(ctx) })
 		w.workload.Run(ctx)
 		sideWorkloads.Wait()
 	}()

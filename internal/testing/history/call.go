@@ -30,6 +30,8 @@ type call struct {
 	actionCount int
 	// reads are those of a snapshot.
 	reads []*call
+	// subtree has the operations of the subtree, if the outcome is unknown.
+	subtree []*Operation
 }
 
 func parseWalk(location Location, stopsAtParent bool) (walk, error) {
@@ -83,6 +85,11 @@ func newCall(operation *Operation, index int) (prepared *call, err error) {
 
 func (c *call) isUnknown() bool { return c.Output.Outcome == OutcomeUnknown }
 
+// precedesCreation reports whether the call, with an unknown outcome, returned before the creation of a node began.
+func (c *call) precedesCreation(id nodeID) bool {
+	return c.subtree != nil && id > rootID && c.subtree[id-rootID-1].CallOrder > c.ReturnOrder
+}
+
 // allowsErrno reports whether the recorded result is consistent with errno, which may be zero.
 func (c *call) allowsErrno(errno syscall.Errno) bool { return c.isUnknown() || c.Output.Errno == errno }
 
@@ -98,10 +105,9 @@ func (c *call) reportsNoLinks() bool {
 type stepKind uint8
 
 const (
-	// stepBegin and stepEnd are pinned to the instants at which the walks of a call can start and must end.
+	// stepBegin is pinned to the instant at which the walks of a call can start.
 	stepBegin stepKind = iota
 	stepAction
-	stepEnd
 )
 
 // step is an atomic part of a call. It takes effect between callOrder and returnOrder.
@@ -126,10 +132,8 @@ func (c *call) getSteps() (steps []step) {
 		}
 		return append(steps, c.getEntrySteps()...)
 	}
-	addStep(stepAction, 0, c.CallOrder, math.MaxInt64) // taking effect last is the same as never
-	if c.hasWalk() {
-		addStep(stepEnd, 0, c.ReturnOrder, c.ReturnOrder)
-	}
+	// Taking effect last is the same as never. The walks may be as late, since a server checks the client's hints.
+	addStep(stepAction, 0, c.CallOrder, math.MaxInt64)
 	return steps
 }
 
@@ -156,6 +160,9 @@ func convertOperations(operations []*Operation) (steps []step, err error) {
 		c, err := newCall(operation, index)
 		if err != nil {
 			return nil, err
+		}
+		if c.isUnknown() {
+			c.subtree = operations
 		}
 		steps = append(steps, c.getSteps()...)
 	}

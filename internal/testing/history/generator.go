@@ -52,6 +52,7 @@ func getActions() []weightedAction {
 		{4, false, func(g *generator) { g.runRename(syscall.S_IFDIR) }},
 		{2, false, (*generator).runCrossingMoves},
 		{3, false, (*generator).runProbe},
+		{5, false, (*generator).runAncestorChange},
 		{7, false, (*generator).runAttributeChange},
 		{3, false, (*generator).runSetXattr},
 		{1, false, onInode(KindRemoveXattr, anyType)},
@@ -209,7 +210,7 @@ func (g *generator) runRename(fileType uint32) {
 	}
 }
 
-// runProbe looks for a name until its absence may be cached, adds it through any client, and looks again.
+// runProbe looks for a name repeatedly, adds it through any client, and looks again.
 func (g *generator) runProbe() {
 	probe := Input{Kind: KindLookup, Location: g.chooseAnyEntry(), IsUnprivileged: !g.config.SystemCallsOnly && g.drawPercent(20)}
 	for range 4 {
@@ -227,6 +228,49 @@ func (g *generator) runProbe() {
 	}))
 	g.target = prober
 	g.runCall(probe)
+}
+
+// runAncestorChange uses a path until it may be cached, changes a directory on it through any client, and uses it again.
+func (g *generator) runAncestorChange() {
+	entries := g.listEntries(syscall.S_IFDIR)
+	if len(entries) == 0 {
+		g.runCreation(KindMkdir)
+		return
+	}
+	entry := chooseElement(g.random, entries)
+	directory := g.locateEntry(entry)
+	ancestor, below := directory, directory
+	below.Path = path.Join(below.Path, chooseElement(g.random, names[:]))
+	if parent := path.Dir(ancestor.Path); parent != "." && parent != "/"+g.subtree.Name && g.drawPercent(50) {
+		ancestor.Path = parent
+	}
+	probe := Input{Kind: KindLstat, Location: below, IsUnprivileged: !g.config.SystemCallsOnly && g.drawPercent(40)}
+	g.runCall(probe)
+	g.runCall(probe)
+	prober := g.target
+	g.target = g.random.IntN(len(g.config.Targets))
+	switch g.random.IntN(4) {
+	case 0:
+		g.runCall(Input{Kind: KindChmod, Location: g.locateParent(entry), Number: g.drawMode()})
+	case 1:
+		g.runCall(Input{Kind: KindRmdir, Location: directory})
+		g.runCall(Input{Kind: KindMkdir, Location: directory, Number: rootMode})
+	default:
+		g.runCall(Input{Kind: KindRename, Location: ancestor, Destination: g.chooseAnyEntry(), Flag: g.drawFlag()})
+	}
+	g.target = prober
+	if g.drawPercent(50) {
+		g.runCall(Input{Kind: KindCreate, Location: below, Number: rootMode})
+	}
+	g.runCall(probe)
+}
+
+func (g *generator) locateParent(entry dentry) Location {
+	location := g.locateEntry(entry)
+	if location.Path = path.Dir(location.Path); location.Path == "." {
+		location.Path = ""
+	}
+	return location
 }
 
 // runCrossingMoves moves two directories below each other at the same time. At most one move may succeed.

@@ -188,6 +188,14 @@ func TestUnknownChmodDoesNotResolveItsParentLate(t *testing.T) {
 	)))
 }
 
+func TestUnknownCreateMayHaveItsPathCheckedLate(t *testing.T) {
+	require.Empty(t, getViolatedProperties(newHistory(
+		newOperation(1, 2, history.KindMkdir, "a", newSuccess(11)), newRename(3, 4, "a", "b"),
+		newOperation(5, 6, history.KindCreate, "a/f", history.Output{Outcome: history.OutcomeUnknown}),
+		newRename(7, 8, "b", "a"), newOperation(9, 10, history.KindLookup, "a/f", newSuccess(12)),
+	)))
+}
+
 // FuzzRead checks that any saved history is refused or can be checked.
 func FuzzRead(f *testing.F) {
 	var buffer bytes.Buffer

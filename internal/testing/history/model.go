@@ -41,11 +41,11 @@ func (c cursor) isWalking() bool {
 	return c.phase < phaseFailed && c.position < len(c.call.walks[c.phase].components)
 }
 
-// isWalkingOnClient is false for the last component of an attribute change, which the server may look up when
-// it applies the change, even after the client has given up.
-func (c cursor) isWalkingOnClient() bool {
+// isResolvedByServer is true for the last component of an attribute change, which the server may look up when it applies
+// the change. The client resolves any other to an inode number before it returns, which the server may check later.
+func (c cursor) isResolvedByServer() bool {
 	isAttributeChange := slices.Contains([]Kind{KindChmod, KindChown, KindTruncate, KindSetLayout}, c.call.Input.Kind)
-	return c.isWalking() && (!isAttributeChange || c.position < len(c.call.walks[0].components)-1)
+	return isAttributeChange && c.position == len(c.call.walks[0].components)-1
 }
 
 // advance looks up the next component of a walk.
@@ -56,6 +56,8 @@ func (c cursor) advance(t tree) (next cursor, errno syscall.Errno) {
 	switch {
 	case errno != 0:
 		return next, errno
+	case c.call.precedesCreation(child.id) && !c.isResolvedByServer():
+		return next, syscall.ENOENT
 	case child.getType() == syscall.S_IFLNK && (!isLast || w.followsSymlink):
 		return next, syscall.ENOENT // every symbolic link of the workload dangles
 	case !child.isDirectory() && (!isLast || w.needsDirectory):
@@ -137,16 +139,14 @@ func (m *model) applyStep(current *state, next step) []*state {
 	if next.kind == stepAction {
 		return m.applyAction(current, next)
 	}
-	result := current.cloneWithout(func(candidate cursor) bool { return candidate.call == c && candidate.isWalkingOnClient() })
-	if next.kind == stepBegin {
-		result.addCursor(cursor{call: c, phase: phaseActing})
-		for phase := range c.walks {
-			if w := &c.walks[phase]; len(w.components) > 0 {
-				result.addCursor(cursor{call: c, phase: phase, node: result.findBase(w)})
-			}
+	result := &state{tree: current.tree, cursors: slices.Clone(current.cursors)}
+	result.addCursor(cursor{call: c, phase: phaseActing})
+	for phase := range c.walks {
+		if w := &c.walks[phase]; len(w.components) > 0 {
+			result.addCursor(cursor{call: c, phase: phase, node: result.findBase(w)})
 		}
-		result.extendCursors()
 	}
+	result.extendCursors()
 	return []*state{result}
 }
 

@@ -133,8 +133,8 @@ func (s *search) hashConfiguration(current configuration) uint64 {
 // isObservation reports whether applying the step in current, with no change to the tree, excludes no order.
 func (s step) isObservation(current *state) bool {
 	switch c := s.call; {
-	case s.kind != stepAction:
-		return s.kind == stepBegin // A walk that begins earlier reaches more cursors, and one that ends earlier fewer.
+	case s.kind == stepBegin:
+		return true // A walk that begins earlier reaches more cursors.
 	case c.actionCount > 1 && c.hasWalk():
 		// The first action of a listing selects its directory.
 		return !slices.Contains(current.cursors, cursor{call: c, phase: phaseActing})
