@@ -73,7 +73,7 @@ func TestCertificateRoles(t *testing.T) {
 		}, listAdmittedMethods(t, clientPool, server))
 		require.Equal(t, []int{
 			int(pb.Method_METHOD_GET_ROUTE), int(pb.ManagerMethod_MANAGER_METHOD_GET_FILE_SYSTEM), int(pb.ManagerMethod_MANAGER_METHOD_LIST_FILE_SYSTEMS),
-			int(pb.ManagerMethod_MANAGER_METHOD_GET_ROUTE), int(pb.ManagerMethod_MANAGER_METHOD_LIST_PARTITIONS),
+			int(pb.ManagerMethod_MANAGER_METHOD_GET_ROUTE), int(pb.ManagerMethod_MANAGER_METHOD_LIST_PARTITIONS), int(pb.ManagerMethod_MANAGER_METHOD_REPORT_STORAGE),
 		}, listAdmittedMethods(t, clientPool, manager))
 		requireStreamsDenied(t, clientTransport, server, rpc.StreamRaft, rpc.StreamSnapshot, rpc.StreamCut)
 		requireStreamsDenied(t, clientTransport, manager, rpc.StreamRaft, rpc.StreamSnapshot)
