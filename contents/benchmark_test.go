@@ -50,7 +50,9 @@ func BenchmarkFile(b *testing.B) {
 		}},
 	} {
 		b.Run(test.name, func(b *testing.B) {
-			dialed, _ := testcluster.Start(b, testcluster.Config{}).Dial(client.Config{})
+			cluster := testcluster.Start(b, testcluster.Config{})
+			cluster.Network.SetDelay(0, 0)
+			dialed, _ := cluster.Dial(client.Config{})
 			metadata, err := dialed.CreateFileSystem(b.Context(), fileSystemName, client.FileSystemOptions{})
 			require.NoError(b, err)
 			store, err := object.OpenDirectory(b.TempDir())
