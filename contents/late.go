@@ -82,13 +82,15 @@ func (c *commit) restrictLateWrites(p *plan, base *view) error {
 func (c *commit) hasSupersededByte(base, v *view, extent client.Extent) bool {
 	for _, changed := range c.batch.segments {
 		changed = changed.intersect(extent.Offset, extent.End())
-		for start, end := 0, 0; start < len(changed.data); start = end + 1 {
-			for end = start; end < len(changed.data) && (changed.base == nil || changed.data[end] != changed.base[end]); {
+		for start := 0; start < len(changed.data); {
+			end := start
+			for end < len(changed.data) && (changed.base == nil || changed.data[end] != changed.base[end]) {
 				end++
 			}
 			if !hasSameExtents(base.extents, v.extents, changed.offset+uint64(start), changed.offset+uint64(end)) {
 				return true
 			}
+			start = end + 1
 		}
 	}
 	return false
