@@ -22,6 +22,9 @@ func DeleteStore(ctx context.Context, cluster *client.Client, dataDirectory, nam
 	if err != nil {
 		return "", err
 	}
+	if len(status.UnverifiedFileSystems) > 0 {
+		return "", fmt.Errorf("the unverified file system %q may need the store; run 'rangefs fs accept' or 'rangefs fs delete' first", status.UnverifiedFileSystems[0])
+	}
 	stored, err := findDeletedStore(ctx, cluster, status.ClusterId, dataDirectory, name)
 	if err != nil {
 		return "", err

@@ -112,8 +112,20 @@ func locateStore(ctx context.Context, cluster *client.Client, fileSystem *client
 }
 
 // Close ends the use of the store. Once the last writable one has been closed, a copy of the data directory can replace it.
-func (s *Store) Close(ctx context.Context) (err error) {
+// It returns when ctx ends, even if the storage does not respond.
+func (s *Store) Close(ctx context.Context) error {
 	s.stopMonitor()
+	result := make(chan error, 1)
+	go func() { result <- s.endClaim(ctx) }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (s *Store) endClaim(ctx context.Context) (err error) {
 	s.monitor.Wait()
 	if !s.config.IsReadOnly && s.tryMountLock(syscall.LOCK_EX) == nil && s.tryMountLock(syscall.LOCK_UN) == nil {
 		if err = s.VerifyOwner(ctx); err == nil {
@@ -151,16 +163,20 @@ func (s *Store) Check() error {
 	return nil
 }
 
-func (s *Store) checkWritable() error {
-	if s.config.IsReadOnly {
+// checkWritable repeats a check that has failed, so that a transient error of the storage fails no later write.
+func (s *Store) checkWritable(ctx context.Context) error {
+	switch {
+	case s.config.IsReadOnly:
 		return syscall.EROFS
+	case s.Check() != nil:
+		return s.verifyDirectory(context.WithoutCancel(ctx), claim{})
 	}
-	return s.Check()
+	return nil
 }
 
 // PutObject implements [object.Store]. It fails while [Store.Check] does.
 func (s *Store) PutObject(ctx context.Context, key string, parts ...[]byte) error {
-	if err := s.checkWritable(); err != nil {
+	if err := s.checkWritable(ctx); err != nil {
 		return err
 	}
 	return s.objects.PutObject(ctx, key, parts...)
@@ -168,7 +184,7 @@ func (s *Store) PutObject(ctx context.Context, key string, parts ...[]byte) erro
 
 // DeleteObject implements [object.Store]. It fails while [Store.Check] does.
 func (s *Store) DeleteObject(ctx context.Context, key string) error {
-	if err := s.checkWritable(); err != nil {
+	if err := s.checkWritable(ctx); err != nil {
 		return err
 	}
 	return s.objects.DeleteObject(ctx, key)
