@@ -182,7 +182,7 @@ func (x *Executor) fetchMissingKeys(ctx context.Context, participantID uint64, b
 	response, err := x.call(ctx, participantID, &pb.TransactionRequest{Fetches: keys})
 	if fetched := response.GetFetched(); err == nil && len(fetched) == len(keys) {
 		for _, p := range batch {
-			p.fetched, fetched = fetched[:len(p.missingKeys)], fetched[len(p.missingKeys):]
+			p.prefetched, fetched = prefetchedReads{p.missingKeys, fetched}, fetched[len(p.missingKeys):]
 		}
 	}
 	return err

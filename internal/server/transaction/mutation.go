@@ -95,6 +95,7 @@ func (x *Executor) runAlone(p *plan, cause error) {
 		p.ticket = x.queues.takeTicket(getMutationID(p.Command.Session), p.priority)
 		p.priority = p.ticket.priority
 		if isConflict(cause) || !p.isLocal && x.isContended(p.Command.Mutation) {
+			p.prefetched = prefetchedReads{} // The older mutation changes them.
 			x.claimKeys(p)
 		}
 		outcome, err := x.runAttempts(ctx, p)
@@ -158,7 +159,8 @@ func (x *Executor) attempt(ctx context.Context, p *plan) (outcome partition.Outc
 	txn, wasLocal := x.newTransaction(), p.isLocal
 	defer txn.revocation.end()
 	p.time = txn.time
-	if err = x.buildPlan(ctx, p); p.isLocal != wasLocal && p.ticket.keys != nil {
+	err = x.buildPlan(ctx, p)
+	if p.prefetched = (prefetchedReads{}); p.isLocal != wasLocal && p.ticket.keys != nil {
 		x.claimKeys(p)
 	}
 	if err == nil {

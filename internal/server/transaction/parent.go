@@ -41,7 +41,7 @@ func (x *Executor) checkRemoteParent(ctx context.Context, owner uint64, keys []*
 	}
 	for index, key := range keys {
 		// The view fetches an inode again if it had an intent.
-		view := &recordingView{ctx: ctx, executor: x, fetchedKeys: keys[index : index+1], fetched: response.Fetched[index:]}
+		view := &recordingView{ctx: ctx, executor: x, prefetched: prefetchedReads{keys[index : index+1], response.Fetched[index:]}}
 		attributes, found := view.GetInode(key.Parent)
 		if IsStaleRoute(view.err) {
 			x.peers.RefreshRoute(ctx)

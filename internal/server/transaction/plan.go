@@ -29,10 +29,10 @@ type plan struct {
 	shares      []*share
 	placement   Placement
 	changedKeys changedKeys
-	// missingKeys are the reads from another partition that a batch makes for the plan. The next plan uses fetched, which is
-	// parallel to them.
+	// missingKeys are the reads from another partition that the plan needs from its batch.
 	missingKeys []*pb.LeaseKey
-	fetched     []*pb.Fetched
+	// prefetched serves the plans up to the first attempt that the mutation makes alone.
+	prefetched prefetchedReads
 }
 
 // share is the part of a transaction in one other partition.
@@ -51,11 +51,11 @@ func (x *Executor) newPlan(mutation *Mutation) *plan {
 }
 
 // buildPlan runs the POSIX rules and divides the checks and effects among the partitions. With the context of
-// getCanceledContext it does not block, and fails with errRemoteRead at a read that is not among p.fetched.
+// getCanceledContext it does not block, and fails with errRemoteRead at a read that is not prefetched.
 func (x *Executor) buildPlan(ctx context.Context, p *plan) error {
 	command := &p.Command
-	view := &recordingView{ctx: ctx, executor: x, fetchedKeys: p.missingKeys[:len(p.fetched)], fetched: p.fetched}
-	p.isLocal, p.localSteps, p.shares, p.placement, p.missingKeys, p.fetched = false, nil, nil, Placement{}, nil, nil
+	view := &recordingView{ctx: ctx, executor: x, prefetched: p.prefetched}
+	p.isLocal, p.localSteps, p.shares, p.placement, p.missingKeys = false, nil, nil, Placement{}, nil
 	if !isCheckedInTerm(command, x.replica.GetServingTerm()) {
 		return multiraft.ErrNotLeader
 	}
@@ -73,10 +73,7 @@ func (x *Executor) buildPlan(ctx context.Context, p *plan) error {
 	case errors.Is(ctx.Err(), context.DeadlineExceeded) && len(view.laterInodes) >= minLongPlanReads:
 		return errLongPlan
 	case errors.Is(view.err, errRemoteRead):
-		// The next plan may still use the reads that this one got.
-		if p.missingKeys, p.fetched = view.fetchedKeys, view.fetched; len(p.fetched) == 0 {
-			p.missingKeys = x.listRemoteReads(command.Mutation, view.missingKey)
-		}
+		p.missingKeys = x.listRemoteReads(command.Mutation, view.missingKey)
 	}
 	return view.err
 }

@@ -21,13 +21,18 @@ var (
 	errTooManyAncestors = errors.New("the plan reads more than maxAncestorCount inodes")
 )
 
+// prefetchedReads are the results of one request for many keys. The slices are parallel.
+type prefetchedReads struct {
+	keys    []*pb.LeaseKey
+	results []*pb.Fetched
+}
+
 // recordingView is a namespace.View of the whole file system. It records each read as a check.
 type recordingView struct {
-	// Once ctx has ended, a read of another partition that is not among fetchedKeys fails with errRemoteRead.
-	ctx         context.Context
-	executor    *Executor
-	fetchedKeys []*pb.LeaseKey
-	fetched     []*pb.Fetched
+	// Once ctx has ended, a read of another partition that is not prefetched fails with errRemoteRead.
+	ctx        context.Context
+	executor   *Executor
+	prefetched prefetchedReads
 	// missingKey is the read that failed with errRemoteRead.
 	missingKey *pb.LeaseKey
 	checks     []*pb.Step
@@ -64,11 +69,11 @@ func (v *recordingView) readLocal(read func(*partition.View)) (isRemote bool) {
 
 // fetchRemote reads an inode, or with a name a dentry, of another partition. After a failure it returns nil.
 func (v *recordingView) fetchRemote(number uint64, name []byte) *pb.Fetched {
-	for index, key := range v.fetchedKeys {
+	for index, key := range v.prefetched.keys {
 		switch {
 		case key.Parent != number || !bytes.Equal(key.Name, name):
-		case !v.fetched[index].IsUnavailable:
-			return v.fetched[index]
+		case !v.prefetched.results[index].IsUnavailable:
+			return v.prefetched.results[index]
 		case v.ctx.Err() != nil:
 			v.err = errLocked
 			return nil
