@@ -36,6 +36,8 @@ type admission struct {
 	proposalCount, largeBytes atomic.Int64
 	// admittedBytes is the size of the mutations since the last check of the memory.
 	admittedBytes atomic.Int64
+	// storedResultCount is the sum over all replicas of the server.
+	storedResultCount atomic.Int64
 }
 
 // newAdmission derives the bounds from a limit in bytes, or from zero for none.

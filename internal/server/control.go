@@ -57,7 +57,7 @@ func (s *server) TransferLeadership(ctx context.Context, partitionID, replicaID 
 	if target == nil {
 		return multiraft.ErrNotLeader
 	}
-	term := target.servingTerm.Load()
+	term := target.GetServingTerm()
 	if term == 0 {
 		return multiraft.ErrNotLeader
 	}

@@ -110,7 +110,7 @@ func (s *server) handleFreeze(conn *rpc.ServerConn, requestID uint64, payload []
 func (s *server) readCut(ctx context.Context, part *pb.CutPart, read func(*heldSnapshot) error) error {
 	ctx, cancel := context.WithTimeout(ctx, cutCatchUpTimeout)
 	defer cancel()
-	for target := s.getReplica(part.PartitionId); target != nil && target.appliedIndex.Load() < part.Index; {
+	for target := s.getReplica(part.PartitionId); target != nil && target.getStatus().appliedIndex < part.Index; {
 		if clock.Sleep(ctx, 10*time.Millisecond) != nil {
 			break
 		}

@@ -184,11 +184,11 @@ func (r *replica) flushEdges(ctx context.Context) (recoveryCount uint64, err err
 }
 
 func (r *replica) needsEdgeFlush(recoveryCount uint64) bool {
-	return recoveryCount > r.flushedRecoveryCount.Load()
+	return recoveryCount > r.getStatus().flushedRecoveryCount
 }
 
 func (r *replica) needsEdgeMaintenance() bool {
-	return r.hasEdgeRecords.Load() || r.needsEdgeFlush(r.countRecoveries())
+	return r.getStatus().hasEdgeRecords || r.needsEdgeFlush(r.countRecoveries())
 }
 
 // maintainEdges starts the flush after a recovery, and the periodic release of unused records. It does not block.

@@ -87,7 +87,7 @@ func (s *server) accept(conn *rpc.ServerConn, requestID uint64, payload []byte) 
 	if e == nil {
 		return nil
 	}
-	if e.replica.servingTerm.Load() == 0 && !e.replica.group.Status().IsLeader {
+	if e.replica.GetServingTerm() == 0 && !e.replica.group.Status().IsLeader {
 		e.replica.group.Wake()
 		e.fail(multiraft.ErrNotLeader)
 		return nil
@@ -177,7 +177,7 @@ func (e *exchange) reply() {
 func (e *exchange) queueReply() {
 	if e.replica != nil {
 		e.path.fillResponse(&e.response)
-		e.response.AppliedIndex, e.response.RecoveryCount = e.replica.appliedIndex.Load(), e.replica.countRecoveries()
+		e.response.AppliedIndex, e.response.RecoveryCount = e.replica.getStatus().appliedIndex, e.replica.countRecoveries()
 		e.response.ManagersHash = e.server.agent.GetManagersHash()
 		if version := e.replica.fileSystem.routes.GetRoute().Version(); version > e.request.RouteVersion {
 			e.response.RouteVersion = version

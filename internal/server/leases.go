@@ -17,15 +17,15 @@ import (
 
 var errLeasesOutstanding = fmt.Errorf("%w: waiting for the path-cache leases of an earlier release to expire", transaction.ErrRetry)
 
-// inheritLeases starts the wait for the leases of earlier leaders. It precedes the publication of the serving term.
-func (r *replica) inheritLeases(status multiraft.Status) {
-	wait := schema.LeaseDuration
+// getInheritedLeaseWait returns how long a new leader waits for the leases of earlier ones.
+func (r *replica) getInheritedLeaseWait(status multiraft.Status) time.Duration {
 	if firstTerm := r.state.FirstTerm(); firstTerm == 0 || firstTerm == status.Term {
-		wait = 0
-	} else if remaining, isValid := decodeHandover(status.Handover, status.Term-1); isValid {
-		wait = remaining
+		return 0
 	}
-	r.leaseExpiry.Store(int64(r.server.clock.Now() + wait))
+	if remaining, isValid := decodeHandover(status.Handover, status.Term-1); isValid {
+		return remaining
+	}
+	return schema.LeaseDuration
 }
 
 // getLeaseWait returns how long clients may still use the leases of earlier leaders.
@@ -33,12 +33,12 @@ func (r *replica) getLeaseWait() time.Duration {
 	if r.server.node.GetClusterVersion() >= schema.Version3 {
 		return 0
 	}
-	return max(time.Duration(r.leaseExpiry.Load())-r.server.clock.Now(), 0)
+	return max(r.getStatus().leaseExpiry-r.server.clock.Now(), 0)
 }
 
 // WaitForLeases implements transaction.Replica.
 func (r *replica) WaitForLeases(ctx context.Context) (term uint64, err error) {
-	if term = r.servingTerm.Load(); term == 0 {
+	if term = r.GetServingTerm(); term == 0 {
 		return 0, multiraft.ErrNotLeader
 	}
 	for wait := r.getLeaseWait(); wait > 0; wait = r.getLeaseWait() {

@@ -38,7 +38,7 @@ func (s *server) runMaintenance(ctx context.Context) {
 		btree.ReservePages()
 		s.mutex.Lock()
 		for leader := range s.leaders {
-			if leader.hasTransactions.Load() || leader.hasSessions.Load() || leader.needsEdgeMaintenance() {
+			if leader.getStatus().hasTransactions || leader.getStatus().hasSessions || leader.needsEdgeMaintenance() {
 				due = append(due, leader)
 			}
 		}
@@ -55,10 +55,10 @@ func (r *replica) maintain(now time.Duration) {
 	if r.needsEdgeMaintenance() {
 		r.maintainEdges(now)
 	}
-	if r.hasTransactions.Load() {
+	if r.getStatus().hasTransactions {
 		r.executor.Recover()
 	}
-	if r.hasSessions.Load() {
+	if r.getStatus().hasSessions {
 		r.ageSessions(now)
 		r.deleteExpiredInodes()
 	}
@@ -87,7 +87,7 @@ func (r *replica) deleteExpiredInodes() {
 // isSessionExpired lets the leader refuse without a commit. In a large cluster that is the usual answer to
 // a client's first mutation in a directory. The refusal needs no barrier, since every later state repeats it.
 func (r *replica) isSessionExpired(session *pb.Session) bool {
-	if session.ObservedIndex >= r.sessionWatermark.Load() {
+	if session.ObservedIndex >= r.getStatus().sessionWatermark {
 		return false
 	}
 	r.mutex.RLock()

@@ -70,7 +70,7 @@ func (e *exchange) checkEdges() partition.Disposition {
 		var isCurrent bool
 		if r.state.Owns(assumed.Parent) {
 			// After a recovery, only a lookup can tell a former name from the current one.
-			isCurrent = view.GetDentry(assumed.Parent, assumed.Name).Number == assumed.Child && !r.isRecoveryUnchecked.Load()
+			isCurrent = view.GetDentry(assumed.Parent, assumed.Name).Number == assumed.Child && !r.getStatus().isRecoveryUnchecked
 			if e.credentials.Uid != 0 || e.request.RequestsEdgePermissions {
 				parent, _ = view.GetInode(assumed.Parent)
 			}

@@ -9,7 +9,7 @@ const quotaReportDivisor, grantReportDivisor = 64, 8
 // attachQuotaThreshold gives command the inode count at which this partition alone would fill the file system, and reports
 // whether it has that count. Only then is EDQUOT right. The grant keeps the partitions together within the quota.
 func (r *replica) attachQuotaThreshold(command *pb.PartitionCommand) (isOverQuota bool) {
-	inodeQuota := r.inodeQuota.Load()
+	inodeQuota := r.getStatus().inodeQuota
 	if inodeQuota == 0 {
 		return false
 	}
@@ -21,10 +21,10 @@ func (r *replica) attachQuotaThreshold(command *pb.PartitionCommand) (isOverQuot
 	report := quota.Reports[r.group.ID()]
 	reportedCount := report.GetInodeCount()
 	if report == nil {
-		reportedCount = r.inheritedInodeCount.Load()
+		reportedCount = r.getStatus().inheritedInodeCount
 	}
 	command.QuotaThreshold = uint64(max(int64(reportedCount)+quota.Remaining, 0)) + 1
-	count := r.inodeCount.Load()
+	count := r.getStatus().inodeCount
 	if int64(count-reportedCount) >= min(quota.Remaining/quotaReportDivisor, int64(report.GetInodeGrant()-reportedCount)/grantReportDivisor) {
 		r.server.agent.Notify()
 	}

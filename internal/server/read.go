@@ -32,7 +32,7 @@ func (e *exchange) onReadBarrier(err error) {
 		e.fail(err)
 		return
 	}
-	e.barrierIndex = e.replica.appliedIndex.Load()
+	e.barrierIndex = e.replica.getStatus().appliedIndex
 	if e.needsParentCheck() {
 		if e.exceedsFairShare() || !e.server.tasks.spawnWaiter(&e.server.clientWaiters, e.serveReadWithParentCheck) {
 			e.refuseOverloaded()
@@ -66,7 +66,7 @@ func (e *exchange) executeRead() partition.Disposition {
 	r := e.replica
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	if r.servingTerm.Load() == 0 { // The term ends before an entry of a later leader applies.
+	if r.GetServingTerm() == 0 { // The term ends before an entry of a later leader applies.
 		return partition.NotServing
 	}
 	if len(e.path.edges) > 0 {
@@ -85,7 +85,7 @@ func (e *exchange) executeRead() partition.Disposition {
 	if disposition != partition.Done {
 		e.releaseValueBuffer()
 	}
-	if e.response.ResolvedInodes != nil && (r.isRecoveryUnchecked.Load() || e.server.node.GetClusterVersion() < schema.Version3) {
+	if e.response.ResolvedInodes != nil && (r.getStatus().isRecoveryUnchecked || e.server.node.GetClusterVersion() < schema.Version3) {
 		e.response.ResolvedInodes = nil // They would become hints that this partition cannot check.
 	}
 	if report := e.response.Garbage; report != nil {

@@ -18,7 +18,7 @@ const uncheckedRecoveryMessage = "the partition was recovered, and defers this r
 func (r *replica) defersRemoval(mutation *pb.Mutation) bool {
 	switch mutation.Kind {
 	case pb.MutationKind_MUTATION_KIND_UNLINK, pb.MutationKind_MUTATION_KIND_RMDIR, pb.MutationKind_MUTATION_KIND_RENAME:
-		return r.isRecoveryUnchecked.Load() && !mutation.RepairsSurplusName
+		return r.getStatus().isRecoveryUnchecked && !mutation.RepairsSurplusName
 	default:
 		return false
 	}
@@ -27,7 +27,7 @@ func (r *replica) defersRemoval(mutation *pb.Mutation) bool {
 // defersPrepare relies on only a rename setting a dentry outside its coordinator's partition. The check of an inode
 // waits because the plan may have followed its parent pointer.
 func (r *replica) defersPrepare(request *pb.TransactionRequest) bool {
-	return r.isRecoveryUnchecked.Load() && !request.GetIsRepair() && slices.ContainsFunc(request.GetPrepare().GetSteps(), func(step *pb.Step) bool {
+	return r.getStatus().isRecoveryUnchecked && !request.GetIsRepair() && slices.ContainsFunc(request.GetPrepare().GetSteps(), func(step *pb.Step) bool {
 		return step.Kind == pb.StepKind_STEP_KIND_SET_DENTRY || step.Kind == pb.StepKind_STEP_KIND_RELINK_INODE && step.LinkDelta < 0 ||
 			step.Kind == pb.StepKind_STEP_KIND_CHECK_INODE && r.isDirectory(step.Inode)
 	})
@@ -43,7 +43,7 @@ func (r *replica) isDirectory(number uint64) bool {
 // See journal/bug-unchecked-recovery-serves-former-names.md.
 func (e *exchange) needsParentCheck() bool {
 	kind := e.read.Kind
-	return e.replica.isRecoveryUnchecked.Load() && !e.read.IncludesUncheckedNames &&
+	return e.replica.getStatus().isRecoveryUnchecked && !e.read.IncludesUncheckedNames &&
 		(kind == pb.ReadKind_READ_KIND_LOOKUP || kind == pb.ReadKind_READ_KIND_LIST || kind == pb.ReadKind_READ_KIND_LIST_NAMES)
 }
 

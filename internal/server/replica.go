@@ -23,6 +23,13 @@ var commandSchema, requestSchema = schema.New(&pb.PartitionCommand{}), schema.Ne
 
 // replica connects the state of one partition to its Raft group. It implements multiraft.StateMachine and
 // transaction.Replica.
+//
+// Three kinds of goroutine use it. The owner of the group, one at a time, calls the methods of multiraft.StateMachine; it alone
+// changes state, and never waits for a request. The reader of a connection executes reads and proposes mutations, and waits
+// for nothing but mutexes. Tasks (tasks.go) do all that waits for a commit, a barrier or another partition.
+//
+// The lock order is mutex, then either holder.mutex or the mutex of the executor. Nobody holds any of them during such a wait,
+// or takes mutex twice, since a waiting writer blocks the second read lock.
 type replica struct {
 	server     *server
 	group      *multiraft.Group
@@ -33,30 +40,14 @@ type replica struct {
 	// applied signals each applied entry.
 	applied broadcast
 
-	// mutex guards state.
-	mutex sync.RWMutex
-	state *partition.Partition
+	// mutex guards state, and the replacement of status.
+	mutex  sync.RWMutex
+	state  *partition.Partition
+	status atomic.Pointer[replicaStatus]
 
-	// These mirror the state for readers that take no lock.
-	appliedIndex         atomic.Uint64
-	servingTerm          atomic.Uint64
-	capacity             atomic.Int32
-	hasTransactions      atomic.Bool
-	hasSessions          atomic.Bool
-	hasEdgeRecords       atomic.Bool
-	flushedRecoveryCount atomic.Uint64
-	servedTime           atomic.Int64
-	inodeCount           atomic.Uint64
-	inodeQuota           atomic.Uint64
-	// inheritedInodeCount is inodeCount when the replica began to serve.
-	inheritedInodeCount atomic.Uint64
-	isRecoveryUnchecked atomic.Bool
-	sessionTimer        atomic.Pointer[sessionTimer]
-	sessionWatermark    atomic.Uint64
-	requestCount        atomic.Uint64
-	isDeletingExpired   atomic.Bool
-	// leaseExpiry is the time of the server's clock at which the leases of earlier leaders have ended.
-	leaseExpiry atomic.Int64
+	sessionTimer      atomic.Pointer[sessionTimer]
+	requestCount      atomic.Uint64
+	isDeletingExpired atomic.Bool
 	// isDeletionPending is set by server.RefuseRequests.
 	isDeletionPending atomic.Bool
 }
@@ -68,6 +59,7 @@ func (s *server) newReplica(group *multiraft.Group, descriptor *pb.GroupDescript
 		s.node.Logger.Error("partition has a malformed identity", "partition", descriptor.GroupId, "error", err)
 	}
 	r := &replica{server: s, group: group, fileSystem: s.getFileSystem(&identity), state: partition.New()}
+	r.status.Store(new(replicaStatus))
 	r.executor = transaction.NewExecutor(descriptor.GroupId, r, r.fileSystem, s.clock.WallTime)
 	return r
 }
@@ -95,11 +87,12 @@ func (r *replica) Apply(batch *multiraft.Batch) {
 		}
 		outcomes = append(outcomes, outcome)
 	}
-	hasCapacityChanged := r.publishState()
+	previous := r.getStatus()
+	r.publishStatus(previous.leadership)
 	r.mutex.Unlock()
 
 	r.applied.notify()
-	if hasCapacityChanged && r.servingTerm.Load() != 0 {
+	if previous.servingTerm != 0 && r.getStatus().capacity != previous.capacity {
 		r.server.agent.Notify()
 	}
 	buffers.outcomes = outcomes
@@ -116,27 +109,6 @@ func (r *replica) completeEntry(proposals []multiraft.Proposal, buffers *applier
 
 func (r *replica) completeInBackground(proposals []multiraft.Proposal, buffers *applier) (isSpawned bool) {
 	return r.server.tasks.trySpawn(func(context.Context) { r.completeEntry(proposals, buffers) })
-}
-
-// publishState updates the mirrors of the state, and reports whether the partition's capacity has changed.
-func (r *replica) publishState() (hasCapacityChanged bool) {
-	r.appliedIndex.Store(r.state.AppliedIndex())
-	r.hasTransactions.Store(r.state.HasTransactions())
-	r.hasSessions.Store(r.state.HasSessions() || r.state.HasRemovedInodes())
-	r.servedTime.Store(int64(r.state.GetServedTime()))
-	r.hasEdgeRecords.Store(r.state.EdgeRecordCount() > 0)
-	r.flushedRecoveryCount.Store(r.state.GetFlushedRecoveryCount())
-	r.sessionWatermark.Store(r.state.GetSessionWatermark())
-	r.inodeCount.Store(r.state.InodeCount())
-	r.isRecoveryUnchecked.Store(r.state.GetAssignment().GetUncheckedRecoveryVersion() != 0)
-	r.inodeQuota.Store(r.state.GetAssignment().GetInodeQuota())
-	capacity := int32(r.state.GetState())
-	return r.capacity.Swap(capacity) != capacity
-}
-
-// IsFull implements transaction.Replica.
-func (r *replica) IsFull() bool {
-	return r.capacity.Load() == int32(pb.PartitionState_PARTITION_STATE_FULL)
 }
 
 // Snapshot implements multiraft.StateMachine.
@@ -160,7 +132,7 @@ func (r *replica) replaceState(state *partition.Partition) {
 	r.mutex.Lock()
 	previous := r.state
 	r.state = state
-	r.publishState()
+	r.publishStatus(r.getStatus().leadership)
 	r.mutex.Unlock()
 	previous.Free()
 	r.applied.notify()
@@ -178,23 +150,22 @@ func (r *replica) ObserveStatus(status multiraft.Status) {
 	if status.IsServing {
 		term = status.Term
 	}
-	if term == r.servingTerm.Load() {
+	if term == r.GetServingTerm() {
 		return
-	}
-	if term != 0 {
-		r.inheritLeases(status)
 	}
 	s, now := r.server, r.server.clock.Now()
 	r.startSessionTimer(now)
-	r.inheritedInodeCount.Store(r.inodeCount.Load())
 	r.holder.setTerm(term)
-	r.servingTerm.Store(term)
+	r.mutex.Lock()
+	current := leadership{servingTerm: term, inheritedInodeCount: r.state.InodeCount(), leaseExpiry: r.getStatus().leaseExpiry}
+	if term != 0 {
+		current.leaseExpiry = now + r.getInheritedLeaseWait(status)
+	}
+	r.publishStatus(current)
+	r.mutex.Unlock()
 	s.setLeader(r, term != 0)
 	s.agent.Notify()
 }
-
-// GetServingTerm implements transaction.Replica.
-func (r *replica) GetServingTerm() uint64 { return r.servingTerm.Load() }
 
 // LockState implements transaction.Replica.
 func (r *replica) LockState() *partition.Partition {

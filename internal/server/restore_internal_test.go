@@ -31,6 +31,7 @@ func TestRestoreFreesTheOldStateBeforeItReadsTheSnapshot(t *testing.T) {
 	snapshot.Release()
 
 	r := &replica{state: old}
+	r.status.Store(new(replicaStatus))
 	require.NoError(t, r.Restore(observedReader{&encoded, func() { require.Zero(t, old.AppliedIndex(), "the old state is not freed") }}))
 	require.EqualValues(t, appliedIndex, r.state.AppliedIndex())
 	r.state.Free()

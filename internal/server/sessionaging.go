@@ -24,7 +24,7 @@ type sessionTimer struct {
 
 func (r *replica) startSessionTimer(now time.Duration) {
 	timer := &sessionTimer{now, sessionAgingInterval}
-	if r.hasSessions.Load() {
+	if r.getStatus().hasSessions {
 		timer.interval = firstSessionTimerInterval
 	}
 	r.sessionTimer.Store(timer)
@@ -33,7 +33,7 @@ func (r *replica) startSessionTimer(now time.Duration) {
 // ageSessions commits the serving time or the end of the session epoch, if one is due. It does not block.
 func (r *replica) ageSessions(now time.Duration) {
 	timer := r.sessionTimer.Load()
-	elapsed, remaining := now-timer.startedAt, sessionAgingInterval-time.Duration(r.servedTime.Load())
+	elapsed, remaining := now-timer.startedAt, sessionAgingInterval-r.getStatus().servedTime
 	if timer.interval == 0 || elapsed < min(timer.interval, remaining) {
 		return
 	}
