@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 )
 
 func (f *fixture) createDirectoryChain(u user, depth int) uint64 {
@@ -19,13 +18,20 @@ func (f *fixture) createDirectoryChain(u user, depth int) uint64 {
 	return deepest
 }
 
-func TestKnownBugMoveBelowTooManyAncestorsTimesOut(t *testing.T) {
+func TestMoveBelowTooManyAncestorsIsRefused(t *testing.T) {
 	runWithDefaults(t, func(t *testing.T, f *fixture) {
 		u := f.open(client.Config{Timeout: 10 * time.Second})
-		deepest := f.createDirectoryChain(u, 1500)
-		f.check(u.Mkdir(f.ctx, "moved", 0o755))
-		f.Network.SetDelay(5*time.Millisecond, 5*time.Millisecond)
-		knownbug.ExpectFailure(t, "deep-move-times-out", u.RenameAt(f.ctx, client.RootInode, "moved", deepest, "moved", client.RenameOptions{}))
+		deepest := f.createDirectoryChain(u, 2048)
+		tooDeep := f.check(u.MkdirAt(f.ctx, f.check(u.MkdirAt(f.ctx, deepest, "child", 0o755)).Inode, "child", 0o755)).Inode
+		source := f.createRemoteDirectory(u, "source").Inode
+		for f.getPartition(source).Id == f.getPartition(tooDeep).Id { // A move within one partition has no bound.
+			source = f.check(u.MkdirAt(f.ctx, source, "source", 0o755)).Inode
+		}
+		f.check(u.MkdirAt(f.ctx, source, "moved", 0o755))
+		f.Network.SetDelay(time.Millisecond, time.Millisecond)
+		require.ErrorIs(t, u.RenameAt(f.ctx, source, "moved", tooDeep, "moved", client.RenameOptions{}), syscall.ENAMETOOLONG)
+		require.NoError(t, u.RenameAt(f.ctx, source, "moved", deepest, "moved", client.RenameOptions{}))
+		f.RequireConsistent()
 	})
 }
 

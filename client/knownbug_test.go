@@ -1,11 +1,8 @@
 package client_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -34,42 +31,6 @@ func TestKnownBugChurnAddsGroups(t *testing.T) {
 		}
 		knownbug.ExpectFailure(t, "churn-adds-groups", violation)
 	})
-}
-
-// Virtual time has no cost of processing, so this test runs in real time.
-func TestKnownBugBatchesDelayOtherClients(t *testing.T) {
-	f := &fixture{Cluster: testcluster.Start(t, testcluster.Config{}), t: t, ctx: t.Context()}
-	config := client.Config{Timeout: 5 * time.Minute}
-	creator, _ := f.Dial(config)
-	runaway, err := creator.CreateFileSystem(f.ctx, fileSystemName, client.FileSystemOptions{OpenPartitions: 1})
-	require.NoError(t, err)
-	u := f.open(config)
-	measureMedianCreate := func(prefix string) time.Duration {
-		var latencies []time.Duration
-		for _, name := range generateNames(prefix, 15) {
-			latencies = append(latencies, measure(func() { f.check(u.Create(f.ctx, name, 0o644)) }))
-		}
-		slices.Sort(latencies)
-		return latencies[len(latencies)/2]
-	}
-	idleLatency := measureMedianCreate("idle")
-	ctx, cancel := context.WithCancel(f.ctx)
-	var batches sync.WaitGroup
-	defer batches.Wait()
-	defer cancel()
-	for worker := range 8 {
-		batches.Go(func() {
-			for index := 0; index < 1000 && ctx.Err() == nil; index++ {
-				runaway.CreateBatch(ctx, client.RootInode, getCreateRequests(generateNames(fmt.Sprint(worker, "-", index), 512)))
-			}
-		})
-	}
-	testcluster.WaitUntil(t, config.Timeout, "the batches run", func() bool { return creator.Statistics().RequestCount > 16 })
-	var violation error
-	if latency := measureMedianCreate("busy"); latency > 2*idleLatency {
-		violation = fmt.Errorf("the median create took %s instead of %s", latency, idleLatency)
-	}
-	knownbug.ExpectFailure(t, "batches-delay-other-clients", violation)
 }
 
 func TestKnownBugLostPartitionFailsPathsThroughIt(t *testing.T) {

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
@@ -79,5 +81,40 @@ func runPartlyDeferredBatch(t *testing.T, faultDelay time.Duration) {
 		f.requireListed(u, names, results)
 		runWithFault(func() { require.NoError(t, errors.Join(u.UnlinkBatch(f.ctx, client.RootInode, names)...)) })
 		f.RequireConsistent()
+	})
+}
+
+// A partition numbers its inodes in the order of its log, so the numbers show how many creates of the batches a single create waits for.
+func TestBatchesOfOneClientTakeTurnsWithOtherClients(t *testing.T) {
+	runWithCluster(t, testcluster.Config{}, client.FileSystemOptions{OpenPartitions: 1}, func(t *testing.T, f *fixture) {
+		const batchLength = 512
+		u, bulk := f.open(client.Config{}), f.open(client.Config{})
+		f.check(u.Create(f.ctx, "first", 0o644))
+		for _, server := range f.Servers() {
+			server.Disk.SetSyncLatency(time.Millisecond)
+		}
+		var batches sync.WaitGroup
+		var isStopped atomic.Bool
+		for worker := range 8 {
+			batches.Go(func() {
+				for index := 0; !isStopped.Load(); index++ {
+					for _, result := range bulk.CreateBatch(f.ctx, client.RootInode, getCreateRequests(generateNames(fmt.Sprint(worker, "-", index, "-"), batchLength))) {
+						assert.NoError(t, result.Err)
+					}
+				}
+			})
+		}
+		defer batches.Wait()
+		defer isStopped.Store(true)
+		time.Sleep(5 * time.Millisecond)
+		names := generateNames("single", 10)
+		first := f.check(u.Create(f.ctx, "second", 0o644)).Inode
+		last := first
+		for _, name := range names {
+			last = f.check(u.Create(f.ctx, name, 0o644)).Inode
+		}
+		countPerCreate := int(last-first) / len(names)
+		require.Less(t, countPerCreate, 3*batchLength)
+		require.Greater(t, countPerCreate, batchLength/2, "the batches have stopped")
 	})
 }

@@ -29,3 +29,11 @@ Such a `Close` waits for one commit, at most 250 ms.
 ## Test
 
 `TestClosedClientsLeaveNoResultsOfTheirBatches`, `TestKnownBugStoredResultsGrowUpToTheMemoryLimit`.
+
+## Fix
+
+From 80% of its memory limit, a server's results have a budget of a sixteenth of the limit. Beyond it, the partitions that hold over
+4,096 results refuse what would add one, retryably. Other partitions, and clients with a session and one mutation at a time, continue.
+This accepts the cost that the earlier attempts avoided: near the limit, a job that never calls `Close` can be refused for up to 90 s, where
+it formerly took the server to the limit and failed the creates of every file system. Only the leader's server counts.
+`TestStoredResultsStayWithinTheirBudgetNearTheMemoryLimit` replaces the test of the known bug.

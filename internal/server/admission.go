@@ -23,6 +23,10 @@ const (
 	// limit. A replica also grows by what other leaders admit, and they learn of its state up to three checks
 	// late, so the average replica gains up to nine budgets after it has reached exhaustedMemoryPercent.
 	growthBudgetDivisor = 256
+
+	// From highMemoryPercent on, the stored results of a server may take this fraction of its limit, at storedResultSize bytes each.
+	resultBudgetDivisor = 16
+	storedResultSize    = 192
 )
 
 // admission keeps what a server takes on before it can react within the memory above exhaustedMemoryPercent.
@@ -31,13 +35,14 @@ type admission struct {
 	// Above fairProposalCount or fairWaiterCount, a connection gets no more than rpc.FairShare requests.
 	fairProposalCount, fairWaiterCount int64
 	maxLargeBytes, maxRetainedBytes    int64
-	growthBudget                       int64
+	growthBudget, storedResultBudget   int64
 
 	proposalCount, largeBytes atomic.Int64
 	// admittedBytes is the size of the mutations since the last check of the memory.
 	admittedBytes atomic.Int64
 	// storedResultCount is the sum over all replicas of the server.
 	storedResultCount atomic.Int64
+	isMemoryHigh      atomic.Bool
 }
 
 // newAdmission derives the bounds from a limit in bytes, or from zero for none.
@@ -47,7 +52,7 @@ func newAdmission(memoryLimit uint64) *admission {
 	return &admission{
 		fairProposalCount: scale(multiraft.MaxQueuedProposals / 2), fairWaiterCount: scale(maxWaitingRequests / 2),
 		maxLargeBytes: scale(maxLargeRequestBytes), maxRetainedBytes: scale(rpc.MaxRetainedSize),
-		growthBudget: memory / growthBudgetDivisor,
+		growthBudget: memory / growthBudgetDivisor, storedResultBudget: memory / resultBudgetDivisor / storedResultSize,
 	}
 }
 

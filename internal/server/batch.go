@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -71,11 +72,17 @@ func (e *exchange) executeBatch(path checkedPath, reader *connection) {
 	// A mutation counts toward the growth budget as it would in a request of its own.
 	s.admission.admittedBytes.Add(int64(max(len(set.encoded)-len(e.request.Mutations), 0)))
 	e.admitProposals(len(set.proposals))
-	set.propose(e.replica.group, reader)
+	target := e.replica
+	for _, due := range target.throttle.update(e.session.ClientId, target.getStatus().appliedIndex, set, nil) {
+		due.propose(target.group, reader)
+	}
 }
 
 func finishBatch(set *proposalSet) (hasResponse bool) {
-	e, count := set.exchange, len(set.proposals)
+	e, target, count := set.exchange, set.exchange.replica, len(set.proposals)
+	for _, due := range target.throttle.update(e.session.ClientId, target.getStatus().appliedIndex, nil, set) {
+		target.Spawn(func(context.Context) { due.propose(target.group, nil) })
+	}
 	set.results, set.attributes = slices.Grow(set.results[:0], count)[:count], slices.Grow(set.attributes[:0], count*inode.MaxEncodedSize)
 	results, deferred := make([]*pb.Result, count), make([]byte, (count+7)/8)
 	doneCount, errnoCount := 0, 0
@@ -84,7 +91,7 @@ func finishBatch(set *proposalSet) (hasResponse bool) {
 		results[index], *result = result, pb.Result{}
 		if p.err != nil || p.outcome.Disposition != partition.Done {
 			if deferred[index/8] |= 1 << (index % 8); p.err == nil && p.end > p.start {
-				e.replica.executor.ObserveOutcome(&p.outcome)
+				target.executor.ObserveOutcome(&p.outcome)
 			}
 			continue
 		}

@@ -3,6 +3,7 @@ package server
 import (
 	"slices"
 
+	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
@@ -65,24 +66,30 @@ func (s *server) checkMemory() {
 	}
 	s.node.Logger.Warn("memory state changed", "state", state, "usage_bytes", usage, "limit_bytes", s.config.MemoryLimit)
 	s.host.SetMemoryExhausted(state == pb.MemoryState_MEMORY_STATE_EXHAUSTED)
+	s.admission.isMemoryHigh.Store(state >= pb.MemoryState_MEMORY_STATE_HIGH)
 	s.agent.SetMemoryState(state)
 }
 
 // exceedsSessionMemory reports whether the leader must refuse a mutation before it proposes it. ENOSPC does not
 // stop the growth of sessions, because it is a stored result too. The mutations that continue at the
-// memory limit have twice the bound, so that refused ones cannot block them.
+// memory limit have twice the bounds, so that refused ones cannot block them.
 func (r *replica) exceedsSessionMemory(session *pb.Session, mutation *pb.Mutation) bool {
-	if !r.group.IsMemoryExhausted() {
+	partitionCount, factor := r.getStatus().storedResultCount, 2
+	if partitionCount <= partition.MaxStoredResults {
 		return false
 	}
-	limit := 2 * maxResultsWhenExhausted
 	if kind := mutation.Kind; kind == pb.MutationKind_MUTATION_KIND_CREATE || kind == pb.MutationKind_MUTATION_KIND_LINK ||
 		kind == pb.MutationKind_MUTATION_KIND_SET_XATTR || len(mutation.Change.GetLayout()) > 0 {
-		limit = maxResultsWhenExhausted
+		factor = 1
+	}
+	a := r.server.admission
+	exceedsBudget := a.isMemoryHigh.Load() && a.storedResultCount.Load() >= int64(factor)*a.storedResultBudget
+	if !exceedsBudget && (partitionCount < factor*maxResultsWhenExhausted || !r.group.IsMemoryExhausted()) {
+		return false
 	}
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return r.state.StoredResultCount() >= limit && r.state.AddsResult(session)
+	return r.state.AddsResult(session)
 }
 
 // attachDentryBound bounds what command adds to the dentries of servers at criticalMemoryPercent. A move from a

@@ -43,6 +43,7 @@ func (s *server) handleMutation(conn *rpc.ServerConn, requestID uint64, payload 
 	case e.exceedsFairShare() || !e.admitGrowth(len(payload)):
 		e.refuseOverloaded()
 	default:
+		e.replica.throttle.observeClient(e.session.ClientId, e.replica.getStatus().appliedIndex)
 		e.executeMutations(s.tasks.ctx, getConnection(conn))
 	}
 }

@@ -37,6 +37,7 @@ type replica struct {
 	executor   *transaction.Executor
 	holder     edgeHolder
 	grantor    edgeGrantor
+	throttle   batchThrottle
 	// applied signals each applied entry.
 	applied broadcast
 

@@ -2,7 +2,6 @@ package server_test
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"syscall"
 	"testing"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/server"
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
@@ -35,7 +33,7 @@ func storeResults(t *testing.T, cluster *testcluster.Cluster, closesClients bool
 	return storedCount, err
 }
 
-func TestKnownBugStoredResultsGrowUpToTheMemoryLimit(t *testing.T) {
+func TestStoredResultsStayWithinTheirBudgetNearTheMemoryLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, existing := startWithDirectories(t, testcluster.Config{Server: server.Config{MemoryLimit: resultTestMemoryLimit}}, client.FileSystemOptions{}, 1)
 		for _, node := range cluster.Servers() {
@@ -44,12 +42,12 @@ func TestKnownBugStoredResultsGrowUpToTheMemoryLimit(t *testing.T) {
 		time.Sleep(time.Second)
 		storedCount, err := storeResults(t, cluster, false)
 		require.NoError(t, getError(existing.Create(t.Context(), "file", 0o644)))
-		var violation error
-		if !errors.Is(err, client.ErrUnavailable) {
-			require.ErrorIs(t, err, syscall.EEXIST)
-			violation = fmt.Errorf("%d results were stored at 89%% of the memory limit", storedCount)
-		}
-		knownbug.ExpectFailure(t, "stored-results-unbounded", violation)
+		require.ErrorIs(t, err, client.ErrUnavailable, "%d results were stored", storedCount)
+		time.Sleep(2 * time.Minute) // The sessions expire.
+		connection, _ := cluster.Dial(client.Config{})
+		fileSystem, err := connection.OpenFileSystem(t.Context(), "show")
+		require.NoError(t, err)
+		require.NoError(t, getError(fileSystem.Create(t.Context(), "later", 0o644)))
 	})
 }
 
