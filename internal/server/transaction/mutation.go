@@ -91,13 +91,13 @@ func getAttemptError(outcome *partition.Outcome) error {
 // runAlone gives a mutation a goroutine, which repeats it until it has an outcome or its timeout ends. cause is the error of its
 // last attempt, if any.
 func (x *Executor) runAlone(p *plan, cause error) {
+	p.ticket = x.queues.takeTicket(getMutationID(p.Command.Session), p.priority)
+	p.priority = p.ticket.priority
+	if isConflict(cause) || !p.isLocal && x.isContended(p.Command.Mutation) {
+		p.prefetched = prefetchedReads{} // The older mutation changes them.
+		x.claimKeys(p)
+	}
 	isSpawned := x.replica.SpawnRequest(func(ctx context.Context) {
-		p.ticket = x.queues.takeTicket(getMutationID(p.Command.Session), p.priority)
-		p.priority = p.ticket.priority
-		if isConflict(cause) || !p.isLocal && x.isContended(p.Command.Mutation) {
-			p.prefetched = prefetchedReads{} // The older mutation changes them.
-			x.claimKeys(p)
-		}
 		outcome, err := x.runAttempts(ctx, p)
 		if x.queues.returnTicket(p.ticket, errors.Is(err, ErrRetry)); err != nil {
 			p.Proposal.Fail(err)
@@ -106,6 +106,7 @@ func (x *Executor) runAlone(p *plan, cause error) {
 		}
 	})
 	if !isSpawned {
+		x.queues.returnTicket(p.ticket, true)
 		p.Proposal.Fail(multiraft.ErrOverloaded)
 	}
 }
