@@ -49,7 +49,7 @@ func completeDaemonCommand(options *globalOptions, command *cobra.Command, run r
 		"under load from many clients, how long a request may wait to be read with others; negative: never")
 	addRemovedFlag(flags, "disable-leader-leases", "leader leases are gone and a follower confirms every read")
 	flags.BoolVar(&config.SkipManagerWitnesses, "skip-manager-witnesses", false, "start after a reboot without a majority of the managers; only for their recovery")
-	flags.BoolVar(&config.SkipPeerWitnesses, "skip-peer-witnesses", false, "vote after a reboot without an answer from the other replicas; only if one will not return")
+	addRemovedFlag(flags, "skip-peer-witnesses", "'rangefs confirm-disks' replaces it and needs no restart")
 	markSettings(flags)
 	_ = command.MarkFlagRequired("listen")
 	_ = command.MarkFlagRequired("data-dir")

@@ -33,6 +33,7 @@ func listCommandGroups() []commandGroup {
 			newPartitionCommand,
 			newServerCommand,
 			newManagerCommand,
+			newConfirmDisksCommand,
 			newCertCommand,
 		}},
 		{"Namespace", constructors{

@@ -47,6 +47,9 @@ to take, and totals. The exit code is 0 whenever the managers answer, and 75 if 
 		RunE: options.runWithAdmin(func(ctx context.Context, managers *admin.Client, _ []string) error {
 			document, err := readStatus(ctx, managers)
 			if errors.Is(err, admin.ErrUnavailable) {
+				if command := findConfirmationCommand(ctx, managers); command != "" {
+					return fmt.Errorf("%w. Rebooted daemons wait for some that are down. Start those or, if no disk was restored or rolled back, run: %s", err, command)
+				}
 				return fmt.Errorf("%w. Check that a majority of %s is running and that --managers is right; running clients continue without managers",
 					err, strings.Join(options.managers, ","))
 			} else if err != nil {
@@ -70,7 +73,11 @@ func readStatus(ctx context.Context, managers *admin.Client) (*statusDocument, e
 	if err != nil {
 		return nil, err
 	}
-	level, problems := health.Diagnose(status, servers.Servers, "")
+	var confirmationCommand string
+	if status.UnavailablePartitionCount > 0 {
+		confirmationCommand = findConfirmationCommand(ctx, managers)
+	}
+	level, problems := health.Diagnose(status, servers.Servers, confirmationCommand)
 	return &statusDocument{
 		Health: level, Problems: problems, ClusterID: formatID(status.ClusterId), Managers: buildManagerDocuments(status.Managers),
 		ServerCount: status.ServerCount, LiveServerCount: status.LiveServerCount, DrainingServerCount: status.DrainingServerCount,

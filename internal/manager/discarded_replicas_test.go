@@ -309,3 +309,30 @@ func TestRebuildRefusesWithoutTheSurvivorOfARecovery(t *testing.T) {
 		require.ErrorContains(t, c.rebuildManager(discarded[0]), `start the servers "server-0"`)
 	})
 }
+
+func TestInterruptedMajorityServesWithoutManagers(t *testing.T) {
+	for name, interruptServers := range map[string]func(cluster, []*testcluster.Node){
+		"pause": func(c cluster, servers []*testcluster.Node) {
+			runConcurrently(servers, c.pauseNode)
+			time.Sleep(10 * time.Second)
+			c.resumeNodes(servers...)
+		},
+		"split": func(c cluster, servers []*testcluster.Node) {
+			c.Network.Cut(servers[0].Name, servers[1].Name)
+			time.Sleep(10 * time.Second)
+			c.Network.HealAll()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, testcluster.Config{PrepareNode: usePausableClock}, func(t *testing.T, c cluster) {
+				fileSystem := c.createFileSystem("show", client.FileSystemOptions{})
+				c.waitUntilSettled(time.Minute)
+				c.Servers()[2].Kill()
+				time.Sleep(5 * time.Second)
+				runConcurrently(c.Managers(), (*testcluster.Node).Kill)
+				interruptServers(c, c.Servers()[:2])
+				makeDirectories(t, fileSystem, "afterwards", 5)
+			})
+		})
+	}
+}

@@ -34,33 +34,3 @@ func TestKnownBugRestartedMajorityHasNoLeader(t *testing.T) {
 		})
 	}
 }
-
-func TestKnownBugInterruptedMajorityHasNoLeader(t *testing.T) {
-	for name, interruptServers := range map[string]func(cluster, []*testcluster.Node){
-		"pause": func(c cluster, servers []*testcluster.Node) {
-			runConcurrently(servers, c.pauseNode)
-			time.Sleep(10 * time.Second)
-			c.resumeNodes(servers...)
-		},
-		"split": func(c cluster, servers []*testcluster.Node) {
-			c.Network.Cut(servers[0].Name, servers[1].Name)
-			time.Sleep(10 * time.Second)
-			c.Network.HealAll()
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runCluster(t, testcluster.Config{PrepareNode: usePausableClock}, func(t *testing.T, c cluster) {
-				fileSystem := c.createFileSystem("show", client.FileSystemOptions{})
-				c.waitUntilSettled(time.Minute)
-				c.Servers()[2].Kill()
-				time.Sleep(5 * time.Second)
-				runConcurrently(c.Managers(), (*testcluster.Node).Kill)
-				interruptServers(c, c.Servers()[:2])
-				_, violation := fileSystem.Mkdir(t.Context(), "/directory", 0o755)
-				c.Servers()[2].Start()
-				makeDirectories(t, fileSystem, "afterwards", 5)
-				knownbug.ExpectFailure(t, "interrupted-majority-is-leaderless", violation)
-			})
-		})
-	}
-}

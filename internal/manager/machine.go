@@ -51,6 +51,7 @@ func (s stateMachine) Apply(batch *multiraft.Batch) {
 			batch.Proposals[index].(*proposal).result <- err
 		}
 	}
+	m.node.LearnClusterVersion(m.state.Counters.ClusterVersion)
 	if m.status.IsServing {
 		m.wakeReconciler()
 	}

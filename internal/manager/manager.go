@@ -117,6 +117,7 @@ func serveNode(ctx context.Context, n *node.Node, config Config) error {
 	m.client = admin.New(n.Pool, m.listConfiguredManagers())
 	m.host = n.NewHost(func(*multiraft.Group, *pb.GroupDescriptor) multiraft.StateMachine { return m.newStateMachine() })
 	defer m.host.Close()
+	n.SetDaemonList(m.listDaemons)
 	if err := m.loadBootstrap(); err != nil {
 		return err
 	}

@@ -100,14 +100,13 @@ func TestRolledBackDiskDoesNotVoteWhileItsWitnessIsSilent(t *testing.T) {
 
 // Every machine loses power, and one server and one manager do not return with their stores.
 func TestRebootedMajorityServesWithoutALostStore(t *testing.T) {
-	for name, isErased := range map[string]bool{"erased": true, "SkipPeerWitnesses": false} {
+	for name, isErased := range map[string]bool{"erased": true, "confirmed": false} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				p := startRootPartition(t)
 				runOnEach(p.cluster.Nodes(), (*testcluster.Node).LosePower)
 				for _, node := range p.cluster.Nodes() {
 					if node.Address != p.info.LeaderAddress && node != p.cluster.Managers()[0] {
-						node.SkipPeerWitnesses = !isErased
 						node.Start()
 					} else if isErased {
 						require.NoError(t, node.Disk.RemoveAll("/data/store"))
@@ -115,6 +114,9 @@ func TestRebootedMajorityServesWithoutALostStore(t *testing.T) {
 					}
 				}
 				time.Sleep(25 * time.Second)
+				if !isErased {
+					require.NoError(t, p.cluster.ConfirmDisks(p.cluster.GetNode(p.info.LeaderAddress), p.cluster.Managers()[0]))
+				}
 				connection, _ := p.cluster.Dial(client.Config{})
 				fileSystem, err := connection.OpenFileSystem(t.Context(), "show")
 				require.NoError(t, err)

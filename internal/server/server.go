@@ -5,6 +5,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"sync"
@@ -52,7 +53,9 @@ func Run(ctx context.Context, environment node.Environment, config Config) error
 		config.GetMemoryUsage = resources.GetResidentBytes
 	}
 	return node.Run(ctx, environment, config.Config, rpc.RoleServer, func(ctx context.Context, process *node.Node) error {
-		return newServer(process, config).serve(ctx)
+		s := newServer(process, config)
+		err := s.serve(ctx)
+		return cmp.Or(err, s.agent.RecordShutdown())
 	})
 }
 

@@ -8,7 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
+	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,11 +34,15 @@ type Environment struct {
 	FileSystem disk.FileSystem
 	Clock      clock.Clock
 	Logger     *slog.Logger
+	// MachineID identifies the machine across reboots, or is empty.
+	MachineID string
 }
 
 // SystemEnvironment returns the Environment of the operating system.
 func SystemEnvironment(logger *slog.Logger) Environment {
-	return Environment{Network: rpc.TCP{}, FileSystem: disk.System{}, Clock: clock.System{}, Logger: logger}
+	machineID, _ := os.ReadFile("/etc/machine-id") // A container may have none.
+	return Environment{Network: rpc.TCP{}, FileSystem: disk.System{}, Clock: clock.System{}, Logger: logger,
+		MachineID: strings.TrimSpace(string(machineID))}
 }
 
 // Config configures a node.
@@ -57,9 +64,6 @@ type Config struct {
 	// managers. It is off because it weakens the old-disk check. Turn it on only to recover from the
 	// permanent loss of that majority (journal/old-disk-check.md).
 	SkipManagerWitnesses bool
-	// SkipPeerWitnesses lets the replicas vote after a reboot without knowing the logs of the other voters. If the disk
-	// is old, that can lose acknowledged mutations. Turn it on only if such a voter will not return.
-	SkipPeerWitnesses bool
 
 	// MaxPollInterval is that of rpc.BatchingConfig.
 	MaxPollInterval time.Duration
@@ -85,6 +89,7 @@ type Node struct {
 	clusterVersion atomic.Uint32
 	// queriedPeers has the store ids that queryRefusingPeer is asking, or that have answered it.
 	queriedPeers sync.Map
+	confirmation diskConfirmation
 }
 
 // Run opens the store, listens, answers witness queries and runs the old-disk check. Then it calls serve,
@@ -97,6 +102,7 @@ func Run(ctx context.Context, environment Environment, config Config, role rpc.R
 	environment.Logger = cmp.Or(environment.Logger, slog.New(slog.DiscardHandler))
 	for quarantineCount := 0; ctx.Err() == nil; quarantineCount++ {
 		n := &Node{Config: config, Environment: environment, role: role}
+		n.confirmation.runID, n.confirmation.confirmed = rand.Uint64(), make(chan struct{})
 		err := n.run(ctx, serve)
 		if !store.NeedsQuarantine(err) || quarantineCount == maxQuarantines {
 			return err
@@ -118,6 +124,7 @@ func (n *Node) getStoreConfig() store.Config {
 		Directory:       n.DataDirectory,
 		Role:            n.role.String(),
 		Logger:          n.Logger,
+		MachineID:       n.MachineID,
 		AwaitsWitnesses: true,
 		Tuning:          n.StoreTuning,
 
@@ -187,6 +194,8 @@ func (n *Node) listen() (err error) {
 	}
 	n.Transport.UpdateLocal(func(local *rpc.Peer) { local.Address = n.AdvertiseAddress })
 	n.Server.Handle(rpc.Method(pb.Method_METHOD_QUERY_WITNESS), rpc.DaemonRoles(), n.handleWitnessQuery)
+	rpc.HandleCall(n.Server, rpc.Method(pb.Method_METHOD_GET_DISK_STATE), []rpc.Role{rpc.RoleAdmin, rpc.RoleManager}, n.getDiskState)
+	rpc.HandleCall(n.Server, rpc.Method(pb.Method_METHOD_CONFIRM_DISK), []rpc.Role{rpc.RoleAdmin}, n.confirmDisk)
 	n.Server.Start()
 	return nil
 }
@@ -221,6 +230,7 @@ func (n *Node) NewHost(factory func(*multiraft.Group, *pb.GroupDescriptor) multi
 	for storeID, address := range n.readMovedAddresses() {
 		host.SetAddress(storeID, address)
 	}
+	n.confirmation.setHost(host)
 	return host
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/replication/store"
+	"github.com/mulberry-render-works/rangefs/internal/testing/tmpfs"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc/memorynetwork"
 )
@@ -286,7 +287,7 @@ func TestFailedSyncEndsTheProcessWithoutQuarantine(t *testing.T) {
 
 func TestSystemEnvironmentKeepsItsPortAcrossQuarantine(t *testing.T) {
 	environment := SystemEnvironment(nil)
-	environment.FileSystem = disk.System{CounterDirectory: t.TempDir()}
+	environment.FileSystem = disk.System{CounterDirectory: tmpfs.MakeDirectory(t)}
 	errFinished := errors.New("finished")
 	var addresses []string
 	err := Run(t.Context(), environment, Config{ListenAddress: "127.0.0.1:0", DataDirectory: t.TempDir()}, rpc.RoleServer, func(ctx context.Context, n *Node) error {

@@ -18,6 +18,8 @@ const (
 	counterWitnessTimeout = 100 * time.Millisecond
 	// rebootWitnessTimeout is the wait for silent witnesses when there is no counter.
 	rebootWitnessTimeout = 20 * time.Second
+	// cleanShutdownWitnessTimeout replaces it if the managers can decide whether the disk is current.
+	cleanShutdownWitnessTimeout = time.Second
 
 	queryTimeout = 2 * time.Second
 	// The delay between queries to a silent witness doubles. It stays short while the start waits for it.
@@ -102,9 +104,6 @@ func (n *Node) checkDisk(ctx context.Context, background *sync.WaitGroup) (isVer
 	if ctx.Err() != nil {
 		return false
 	}
-	if n.SkipPeerWitnesses {
-		n.Store.MarkCaughtUp()
-	}
 	n.Store.MarkVerified()
 	return n.Store.Err() == nil
 }
@@ -113,7 +112,10 @@ func (n *Node) waitForWitnesses(ctx context.Context, witnesses map[string]*witne
 	hasCounter, timeout := n.Store.HasCounter(), rebootWitnessTimeout
 	if hasCounter {
 		timeout = counterWitnessTimeout
+	} else if record, _ := n.Store.GetCleanShutdown(); record != nil {
+		timeout = cleanShutdownWitnessTimeout
 	}
+	confirmed := n.confirmation.confirmed
 	configuredManagers := n.Managers
 	if n.role == rpc.RoleManager {
 		configuredManagers = slices.Concat(n.Managers, []string{n.AdvertiseAddress})
@@ -144,7 +146,10 @@ func (n *Node) waitForWitnesses(ctx context.Context, witnesses map[string]*witne
 					"witness", result.address, "timeout", timeout, "error", result.err)
 			}
 			w.hasAnswered, w.lastErr = result.err == nil, result.err
+		case <-confirmed:
+			hasTimedOut, confirmed = true, nil
 		case <-ticker.C:
+			ticker.Reset(rebootWitnessTimeout)
 			hasTimedOut = true
 			if !hasCounter && !hasManagerMajority {
 				n.logSilentManagers(witnesses)
@@ -171,12 +176,12 @@ func (n *Node) logSilentManagers(witnesses map[string]*witness) {
 }
 
 func (n *Node) logSilentPeers(witnesses map[string]*witness) {
-	if !n.Store.NeedsCatchUp() || n.SkipPeerWitnesses {
+	if !n.Store.NeedsCatchUp() {
 		return
 	}
 	for _, address := range slices.Sorted(maps.Keys(witnesses)) {
 		if w := witnesses[address]; w.lastErr != nil && w.isManager == (n.role == rpc.RoleManager) {
-			n.Logger.Warn("after a reboot, replicas may not vote until this peer answers; if it will not return, restart once with --skip-peer-witnesses",
+			n.Logger.Warn("replicas may have to await this peer before they vote; if it stays down, see 'rangefs status' and 'rangefs confirm-disks'",
 				"peer", address, "error", w.lastErr)
 		}
 	}

@@ -99,6 +99,14 @@ func formatCommand(arguments ...string) string {
 	return command
 }
 
+// FormatConfirmationCommand returns the command that lists the disks which await silentNames, or "" without names.
+func FormatConfirmationCommand(silentNames []string) string {
+	if len(silentNames) == 0 {
+		return ""
+	}
+	return formatCommand("confirm-disks", "--silent", strings.Join(silentNames, ","))
+}
+
 func formatNames(names []string) string {
 	if len(names) > maxListedNames {
 		return fmt.Sprintf(" (%s and %d more)", strings.Join(names[:maxListedNames], ", "), len(names)-maxListedNames)

@@ -60,6 +60,8 @@ type State struct {
 	FileSystemsByName map[string]*FileSystem
 	Partitions        map[uint64]*pb.PartitionRecord
 	Counters          *pb.ManagerCounters
+	// ShutdownClaims is by store id.
+	ShutdownClaims map[uint64]*pb.ShutdownClaim
 	// FileSystemDeletions holds the unfinished deletions by name.
 	FileSystemDeletions map[string]*pb.FileSystemDeletion
 
@@ -83,6 +85,7 @@ func New() *State {
 		FileSystemsByName: map[string]*FileSystem{},
 		Partitions:        map[uint64]*pb.PartitionRecord{},
 		Counters:          &pb.ManagerCounters{},
+		ShutdownClaims:    map[uint64]*pb.ShutdownClaim{},
 
 		FileSystemDeletions: map[string]*pb.FileSystemDeletion{},
 	}
@@ -145,6 +148,8 @@ func (s *State) executeCommand(command *pb.ManagerCommand) error {
 		return s.controlLoad(operation.ControlLoad)
 	case *pb.ManagerCommand_StoreReply:
 		return s.storeReply(operation.StoreReply)
+	case *pb.ManagerCommand_ClaimShutdown:
+		return s.claimShutdown(operation.ClaimShutdown)
 	case *pb.ManagerCommand_RaiseClusterVersion:
 		s.Counters.ClusterVersion = max(s.Counters.ClusterVersion, operation.RaiseClusterVersion)
 		return nil

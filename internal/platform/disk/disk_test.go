@@ -12,11 +12,12 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/platform/disk"
 	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
+	"github.com/mulberry-render-works/rangefs/internal/testing/tmpfs"
 )
 
 // runOnBoth checks that the in-memory disk behaves as the operating system does.
 func runOnBoth(t *testing.T, test func(t *testing.T, fileSystem disk.FileSystem, directory string)) {
-	for name, fileSystem := range map[string]disk.FileSystem{"system": disk.System{CounterDirectory: t.TempDir()}, "memory": memorydisk.New(1)} {
+	for name, fileSystem := range map[string]disk.FileSystem{"system": disk.System{CounterDirectory: tmpfs.MakeDirectory(t)}, "memory": memorydisk.New(1)} {
 		t.Run(name, func(t *testing.T) {
 			directory := filepath.Join(t.TempDir(), "a", "b")
 			require.NoError(t, fileSystem.MakeDirectory(directory))
@@ -99,4 +100,16 @@ func TestLogIsOpenedForSynchronousWritesAndReportsTheirErrors(t *testing.T) {
 	require.ErrorIs(t, file.WriteDurably(disk.NewAlignedBuffer(disk.BlockSize), -disk.BlockSize), unix.EINVAL)
 	require.NoError(t, file.Close())
 	require.Error(t, file.WriteDurably(disk.NewAlignedBuffer(disk.BlockSize), 0))
+}
+
+func TestCounterIsRefusedOutsideTmpfs(t *testing.T) {
+	directory, err := os.Getwd()
+	require.NoError(t, err)
+	var status unix.Statfs_t
+	require.NoError(t, unix.Statfs(directory, &status))
+	if status.Type == unix.TMPFS_MAGIC {
+		t.Skip("the source tree is on tmpfs")
+	}
+	_, err = disk.System{CounterDirectory: directory}.OpenCounter(t.TempDir(), 1)
+	require.ErrorContains(t, err, "expected tmpfs")
 }

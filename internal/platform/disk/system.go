@@ -181,6 +181,9 @@ func (s System) OpenCounter(directory string, storeID uint64) (Counter, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := checkTmpfs(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return nil, err
@@ -195,6 +198,18 @@ func (s System) OpenCounter(directory string, storeID uint64) (Counter, error) {
 		return nil, &fs.PathError{Op: "mmap", Path: path, Err: err}
 	}
 	return &systemCounter{path: path, memory: memory}, nil
+}
+
+// checkTmpfs refuses a directory on a disk, whose counters would be rolled back together with a store and vouch for it.
+func checkTmpfs(directory string) error {
+	var status unix.Statfs_t
+	if err := unix.Statfs(directory, &status); err != nil {
+		return &fs.PathError{Op: "statfs", Path: directory, Err: err}
+	}
+	if status.Type != unix.TMPFS_MAGIC {
+		return fmt.Errorf("the counter directory %q has file system type %#x, expected tmpfs", directory, status.Type)
+	}
+	return nil
 }
 
 type systemCounter struct {

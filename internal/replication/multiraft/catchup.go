@@ -28,13 +28,8 @@ func (g *Group) getLogEnd() logPosition {
 	return logPosition{term, g.lastIndex}
 }
 
-// mayElect reports whether this replica may vote for a candidate, or be one, whose log ends at logEnd.
-func (g *Group) mayElect(logEnd logPosition) bool {
-	return !g.needsCatchUp.Load() || g.coversOtherVoters(logEnd)
-}
-
 func (g *Group) mayVoteFor(request *message) bool {
-	return g.mayElect(logPosition{request.logTerm, request.index})
+	return g.mayVote(logPosition{request.logTerm, request.index}, request.isTransferVote())
 }
 
 // isErased reports whether m has lost its store. Another store at its address is no proof, since addresses change. That
@@ -50,7 +45,9 @@ func (g *Group) isErased(m *member) bool {
 	return !g.host.config.AwaitsMembershipConfirmation
 }
 
-func (g *Group) canReportLogEnd(m *member) bool { return m.isVoter() && !g.isErased(m) }
+func (g *Group) canReportLogEnd(m *member) bool {
+	return m.isVoter() && !g.isErased(m) && !g.host.isWaived(m.peer.storeID)
+}
 
 func (g *Group) isLogEndAwaited(m *member) bool { return m.logEnd == nil && g.canReportLogEnd(m) }
 
@@ -73,11 +70,6 @@ func (g *Group) coversOtherVoters(position logPosition) bool {
 	})
 }
 
-// maySupport reports whether a response in term may count toward the majority of a commit or a read.
-func (g *Group) maySupport(term uint64) bool {
-	return !g.needsCatchUp.Load() || term == g.term && !g.hasSilentQuorum()
-}
-
 // withholdSupport reduces a response to what the leader needs to send committed entries. Those may remove a silent voter.
 func (g *Group) withholdSupport(response *raftpb.Message) {
 	response.Context = nil
@@ -88,8 +80,12 @@ func (g *Group) withholdSupport(response *raftpb.Message) {
 
 // reviewCatchUp uses the applied entry, which is durable.
 func (g *Group) reviewCatchUp() {
-	if g.needsCatchUp.Load() && g.coversOtherVoters(logPosition{g.appliedTerm, g.appliedIndex}) {
+	switch {
+	case !g.needsCatchUp.Load():
+	case g.host.isDiskCurrent.Load() || g.coversOtherVoters(logPosition{g.appliedTerm, g.appliedIndex}):
 		g.needsCatchUp.Store(false)
+	default:
+		g.publishAwaitedStores()
 	}
 }
 
@@ -98,9 +94,10 @@ func (g *Group) isAwaitingLogEnd() bool {
 	return g.needsCatchUp.Load() && slices.ContainsFunc(g.members, func(m *member) bool { return g.isLogEndAwaited(m) && m.peer.isLive() })
 }
 
-// queryLogEnds asks every voter again while there is no leader, since one may have failed after its answer.
+// queryLogEnds asks every voter again while there is no leader, since one may have failed after its answer. The
+// frame of a query has a sequence that no copy of this disk has reached.
 func (g *Group) queryLogEnds(b *burst) {
-	if !g.needsCatchUp.Load() {
+	if !g.needsCatchUp.Load() || !g.host.store.HasSyncedInThisRun() {
 		return
 	}
 	for _, m := range g.members {
@@ -110,6 +107,16 @@ func (g *Group) queryLogEnds(b *burst) {
 			b.markForFlush(m.peer)
 		}
 	}
+}
+
+// mayAnswerQueries reports whether this store has synced the sequence of the first query for a log end on c. A copy of the
+// sender's disk, which may be on a machine that has not rebooted, is then refused. The sender repeats dropped queries.
+func (c *connection) mayAnswerQueries() bool {
+	if !c.hasQuery {
+		c.hasQuery = true
+		c.host.store.SyncWitnessed(func() { c.isQueryWitnessed.Store(true) })
+	}
+	return c.isQueryWitnessed.Load()
 }
 
 func (g *Group) stepLogEnd(b *burst, sender *member, m *message) {

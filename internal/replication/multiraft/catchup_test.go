@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 )
 
 func (n *testNode) rebootWithDisk(device *memorydisk.Disk) {
@@ -284,14 +286,14 @@ func TestLeaderCommitsNoEntryBeforeItsOwnSync(t *testing.T) {
 		c.waitForQuiescence(c.nodes...)
 		backup := restored.disk.Clone()
 		setWriteLatency(leader.disk, 5*time.Second)
-		c.network.Stall(leader.name, follower.name, 300*time.Millisecond)
+		c.network.Stall(leader.name, follower.name, 500*time.Millisecond)
 		c.startProposal(leader.group(), 100)
 		time.Sleep(10 * time.Millisecond)
 		c.network.Cut(leader.name, restored.name)
 		restored.rebootWithUnwitnessedDisk(backup)
-		time.Sleep(200 * time.Millisecond)
+		c.waitUntil("the follower has answered", func() bool { return len(restored.group().ListAwaitedStores()) == 1 })
 		c.network.Cut(follower.name, restored.name)
-		time.Sleep(500 * time.Millisecond)
+		time.Sleep(700 * time.Millisecond)
 		appliedCount := getState(follower.group()).Count
 
 		leader.crash()
@@ -301,5 +303,79 @@ func TestLeaderCommitsNoEntryBeforeItsOwnSync(t *testing.T) {
 		count, err := readCount(c.waitForLeader(leader, restored).group())
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, count, appliedCount, "the new leader lacks a committed entry")
+	})
+}
+
+// Without that, a crash of the peer would let it accept a copy of the disk from before the reboot.
+func TestPeerSyncsTheSequenceOfARebootedStoreBeforeItAnswers(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		rebooted, witness := c.nodes[1], c.nodes[2]
+		c.createGroups(1, c.nodes...)
+		c.waitForQuiescence(c.nodes...)
+		rebooted.crash()
+		copiedDisk := rebooted.disk.Clone()
+		setWriteLatency(witness.disk, time.Second)
+		rebooted.disk, rebooted.mayHaveOldDisk = rebooted.disk.Clone(), true
+		setWriteLatency(rebooted.disk, 200*time.Millisecond)
+		rebooted.start()
+		c.waitUntil("both peers have answered", func() bool { return len(rebooted.group().ListAwaitedStores()) == 0 })
+		witness.crash()
+		rebooted.crash()
+		witness.start()
+		rebooted.disk = copiedDisk
+		c.network.Isolate(rebooted.name)
+		rebooted.start()
+		require.True(t, witness.store.IsPeerDiskOld(rebooted.storeID, rebooted.store.StartSequence()))
+	})
+}
+
+// The replica was down while the group replaced a voter, whose successor is now lost.
+func TestWaiverCoversAVoterThatTheReplicaDoesNotKnow(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		leader, removed, rebooted, added := c.nodes[0], c.nodes[1], c.nodes[2], c.nodes[3]
+		c.createGroups(1, c.nodes[:3]...)
+		rebooted.crash()
+		c.addVoter(leader, added, 4)
+		require.NoError(t, c.changeMembers(leader, RemoveMember, removed.describe(2)))
+		count := c.mustIncrement(leader, 3)
+		added.crash()
+		c.waitUntil("the leader steps down", func() bool { return !leader.group().Status().IsLeader })
+		rebooted.rebootWithDisk(rebooted.disk.Clone())
+		host := rebooted.host.Load()
+		host.SetRecordedReplicas([]*pb.RecordedReplica{{PartitionId: testGroupID, ReplicaId: 3, VoterIds: []uint64{1, 3, 4}}})
+		time.Sleep(10 * time.Second)
+		require.Contains(t, rebooted.group().ListAwaitedStores(), uint64(UnknownStoreID))
+		require.False(t, leader.group().Status().IsLeader)
+		host.WaiveAnswers([]uint64{added.storeID})
+		require.Equal(t, count+1, c.mustIncrement(c.waitForLeader(leader), 1))
+	}, awaitManagers)
+}
+
+// The leader holds the acknowledgement of the restored replica throughout its reboot, and is silent only to it.
+func TestKnownBugLostAcknowledgementCountsAmongFiveVoters(t *testing.T) {
+	runCluster(t, 5, func(t *testing.T, c *testCluster) {
+		leader, restored, late := c.nodes[0], c.nodes[1], c.nodes[2]
+		c.uncheckedGroupID.Store(testGroupID)
+		c.createGroups(1, c.nodes...)
+		c.waitForQuiescence(c.nodes...)
+		backup := restored.disk.Clone()
+		c.network.Stall(leader.name, late.name, 500*time.Millisecond)
+		c.network.Cut(leader.name, c.nodes[3].name)
+		c.network.Cut(leader.name, c.nodes[4].name)
+		result := c.startProposal(leader.group(), 100)
+		time.Sleep(10 * time.Millisecond)
+		c.network.Cut(leader.name, restored.name)
+		restored.rebootWithUnwitnessedDisk(backup)
+		c.waitUntil("three voters have answered", func() bool { return len(restored.group().ListAwaitedStores()) == 0 })
+		c.network.Cut(late.name, restored.name)
+		acknowledged := <-result
+		leader.crash()
+		late.crash()
+		var violation error
+		if count, err := readCount(c.waitForLeader(c.nodes...).group()); err == nil && count < acknowledged.count {
+			violation = fmt.Errorf("the new leader has count %d after %d was acknowledged", count, acknowledged.count)
+		}
+		t.Log(violation)
+		knownbug.ExpectFailure(t, "rolled-back-disk-votes-twice", violation)
 	})
 }

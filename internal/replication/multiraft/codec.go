@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -110,8 +109,6 @@ type message struct {
 	kind                                               raftpb.MessageType
 	to, from, term, index, logTerm, commit, rejectHint uint64
 	isRejection                                        bool
-	// connectionTime is the adoptedAt of the connection that delivered the message, or 0 for a snapshot.
-	connectionTime time.Duration
 }
 
 // decodedEntry does the same for a log entry.
@@ -125,6 +122,10 @@ func (m *message) bindFields() {
 	r := &m.raft
 	r.Type, r.To, r.From, r.Term, r.Index = &m.kind, &m.to, &m.from, &m.term, &m.index
 	r.LogTerm, r.Commit, r.RejectHint, r.Reject = &m.logTerm, &m.commit, &m.rejectHint, &m.isRejection
+}
+
+func (m *message) isTransferVote() bool {
+	return m.kind == raftpb.MsgVote && string(m.raft.Context) == transferContext
 }
 
 func appendIntegers(buffer []byte, values ...uint64) []byte {

@@ -64,7 +64,7 @@ func (g *Group) publishReadQuorum() {
 
 // publishSupportedTerm must run after a change of the term, before any message of the new term leaves.
 func (g *Group) publishSupportedTerm() {
-	if g.isStopped.Load() || !g.maySupport(g.term) {
+	if g.isStopped.Load() || !g.mayServe(g.term) {
 		g.supportedTerm.Store(0)
 	} else {
 		g.supportedTerm.Store(g.term)
@@ -123,7 +123,7 @@ func (r *pendingRead) countResponse(isConfirmed bool) {
 	}
 	g, done := r.group, r.done
 	quorum := g.readQuorum.Load()
-	isLeading := quorum != nil && quorum.term == r.term && !g.MayBeDiscarded()
+	isLeading := quorum != nil && quorum.term == r.term
 	isReadable := !r.hasFailed.Load() && isLeading && g.publishedAppliedIndex.Load() >= r.commitIndex
 	*r = pendingRead{}
 	pendingReadPool.Put(r)
@@ -155,7 +155,7 @@ func (p *peer) sendConfirmation(voter *member, read *pendingRead) bool {
 // handleConfirmationRequest adds a request to the response that finishRead sends.
 func (c *connection) handleConfirmationRequest(request confirmationRequest) {
 	g := c.host.GetGroup(request.groupID)
-	isConfirmed := g != nil && g.replicaID == request.replicaID && g.supportedTerm.Load() == request.term && !g.MayBeDiscarded()
+	isConfirmed := g != nil && g.replicaID == request.replicaID && g.supportedTerm.Load() == request.term
 	if c.response.confirmedCount > 0 && (!isConfirmed || request.id != c.response.lastID+1) {
 		c.queueConfirmationResponse()
 	}

@@ -236,7 +236,11 @@ func TestFollowerThatMayHaveLostATermConfirmsNoRead(t *testing.T) {
 			c.nodes[2].crash()
 			follower.rebootWithDisk(follower.disk.Clone())
 		},
-		"may be discarded": func(_ *testCluster, follower *testNode) { follower.group().mayBeDiscarded.Store(true) },
+		"may be discarded": func(c *testCluster, follower *testNode) {
+			follower.crash()
+			awaitManagers(c)
+			follower.start()
+		},
 		"deleted": func(c *testCluster, follower *testNode) {
 			require.NoError(c.t, follower.host.Load().DeleteReplica(testGroupID, 2))
 		},
@@ -260,7 +264,7 @@ func TestFollowerThatMayHaveLostATermConfirmsNoRead(t *testing.T) {
 				c.waitForQuiescence(c.nodes...)
 				defer leader.suspendReplica()()
 				prepare(c, follower)
-				if name == "catching up" {
+				if name == "catching up" || name == "may be discarded" {
 					time.Sleep(200 * time.Millisecond)
 				}
 				leader.preferPeers(follower)
@@ -269,16 +273,6 @@ func TestFollowerThatMayHaveLostATermConfirmsNoRead(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestLeaderThatMayBeDiscardedCountsNoConfirmation(t *testing.T) {
-	runCluster(t, 3, func(t *testing.T, c *testCluster) {
-		c.createGroups(1, c.nodes...)
-		g := c.nodes[0].group()
-		result := startRead(g)
-		g.mayBeDiscarded.Store(true)
-		c.requireUnconfirmed(result)
-	})
 }
 
 func TestReadWaitsForTheCommitIndexAtItsArrival(t *testing.T) {

@@ -38,7 +38,10 @@ type connection struct {
 	// readCount increases before and after each read is processed, so it is odd meanwhile.
 	readCount atomic.Uint64
 
+	isQueryWitnessed atomic.Bool
+
 	// Only the reader uses these.
+	hasQuery     bool
 	peer         *peer
 	burst        burst
 	lastSequence uint64
@@ -198,9 +201,7 @@ func (c *connection) handleFrame(frame []byte) error {
 			return err
 		}
 	}
-	if c.readCount.Or(1)%2 == 0 && c.precedesPause() {
-		return errPaused
-	}
+	c.readCount.Or(1)
 	err := c.decodeFrame(frame)
 	if err != nil {
 		c.host.counters.messagesRejected.Add(1)
@@ -230,8 +231,9 @@ func (c *connection) decodeFrame(frame []byte) error {
 			c.handleConfirmationRequest(r.request)
 		case r.kind == kindConfirmationResponse:
 			c.handleConfirmationResponse(r.response)
+		case r.message.kind == kindQuery && r.message.flags&flagRequestsLogEnd != 0 && !c.mayAnswerQueries():
 		default:
-			r.message.sender, r.message.connectionTime = c.peer, c.adoptedAt
+			r.message.sender = c.peer
 			c.host.deliver(&c.burst, r.message, size-len(d.data))
 		}
 	}

@@ -110,15 +110,15 @@ func (g *Group) reviewElection(b *burst) {
 		_ = g.raw.ForgetLeader()
 		g.advance(b)
 	}
-	if e.deferredVote != nil && g.host.clock.Now() >= e.votingStart && g.mayVoteFor(e.deferredVote) {
+	if e.deferredVote != nil && g.mayVoteFor(e.deferredVote) {
 		g.stepRaft(&e.deferredVote.raft)
 		e.deferredVote = nil
 		g.advance(b)
 	}
-	if !g.isVoter || g.mayBeDiscarded.Load() || len(g.pendingWrites)+len(g.committed) > 0 || g.host.isDiskStalled.Load() || !g.hasLiveQuorum() {
+	if !g.isVoter || len(g.pendingWrites)+len(g.committed) > 0 || g.host.isDiskStalled.Load() || !g.hasLiveQuorum() {
 		return
 	}
-	if now := g.host.clock.Now(); now >= max(e.campaignAt, e.votingStart) && g.mayElect(g.getLogEnd()) {
+	if now := g.host.clock.Now(); now >= e.campaignAt && g.mayVote(g.getLogEnd(), false) {
 		e.campaignAt, e.campaignedAt = now+e.getBackoff(), now
 		e.campaignCount++
 		g.host.counters.campaigns.Add(1)
@@ -128,18 +128,18 @@ func (g *Group) reviewElection(b *burst) {
 }
 
 func (g *Group) stepVoteRequest(b *burst, sender *member, m *message) {
-	g.confirmByMessage(m) // Only a confirmed replica campaigns, and its log may be too short to win.
+	g.ConfirmMembership() // Only a confirmed replica campaigns, and its log may be too short to win.
 	g.advance(b)
 	g.learnCommitIndex(b, m)
 	switch {
-	case m.kind == raftpb.MsgVote && m.term > g.term && string(m.raft.Context) == transferContext && g.mayVoteFor(m):
+	case m.isTransferVote() && m.term > g.term && g.mayVoteFor(m):
 		// The leader of the previous term has started this election.
 	case g.leadership != nil:
 		if !sender.isGuest {
 			g.broadcastHeartbeat()
 		}
 		return
-	case g.leaderID != raft.None || g.host.clock.Now() < g.election.votingStart || !g.mayVoteFor(m):
+	case g.leaderID != raft.None || !g.mayVoteFor(m):
 		g.election.deferredVote = m
 		g.wakeFollower(b)
 		if m.from == g.leaderID {

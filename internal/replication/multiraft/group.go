@@ -44,7 +44,9 @@ type Group struct {
 	isDamaged atomic.Bool
 	// needsCatchUp is true while the log may lack entries that this replica acknowledged before a reboot.
 	needsCatchUp atomic.Bool
-	// mayBeDiscarded is true from a start with Config.AwaitsMembershipConfirmation, or from reviewSuspicion, until ConfirmMembership.
+	// awaitedStoreIDs is nil until the first round of the catch-up.
+	awaitedStoreIDs atomic.Pointer[[]uint64]
+	// mayBeDiscarded is true from a start with Config.AwaitsMembershipConfirmation until ConfirmMembership.
 	mayBeDiscarded atomic.Bool
 	// failureCount counts the failures of this replica since the process started.
 	failureCount atomic.Uint32

@@ -54,6 +54,9 @@ const (
 type Host struct {
 	// recordedReplicas holds the argument of SetRecordedReplicas by group id. It is nil while that call is awaited.
 	recordedReplicas atomic.Pointer[map[uint64]*pb.RecordedReplica]
+	// waivedStoreIDs holds the argument of WaiveAnswers, or is nil. EndCatchUp sets isDiskCurrent.
+	waivedStoreIDs atomic.Pointer[[]uint64]
+	isDiskCurrent  atomic.Bool
 
 	config     Config
 	store      *store.Store
@@ -104,9 +107,6 @@ type Host struct {
 	isCheckpointStalled            atomic.Bool
 	// isScanScheduled is true while a timer will call scanConfirmations.
 	isScanScheduled atomic.Bool
-
-	// These hold a time.Duration of clock, or 0. pauseTime is an instant within the last pause of the process.
-	managerContactTime, suspicionReviewTime, pauseTime, quorumLossTime atomic.Int64
 
 	snapshotJobs    chan snapshotJob
 	receiveSlots    chan struct{}

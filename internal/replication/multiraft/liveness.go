@@ -61,7 +61,6 @@ func (h *Host) runLiveness() {
 		isTick := now >= tickAt
 		if isTick {
 			tickAt = now + tickInterval
-			h.reviewSuspicion(now)
 			// A replica that cannot write its checkpoint must not stop the others, so only a running one counts.
 			if isFull := h.isWritingCheckpoint.Load() && h.store.IsLogFull(); !h.isLogFull.Swap(isFull) || !isFull {
 				logFullSince = now

@@ -1,8 +1,6 @@
 package multiraft
 
 import (
-	"slices"
-
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
@@ -15,7 +13,7 @@ func (h *Host) SetRecordedReplicas(replicas []*pb.RecordedReplica) {
 		byGroupID[replica.PartitionId] = replica
 	}
 	h.recordedReplicas.Store(&byGroupID)
-	h.postToGroups(slices.DeleteFunc(h.Groups(), func(g *Group) bool { return !g.needsCatchUp.Load() }), eventPeerChange)
+	h.wakeCatchUps()
 }
 
 // listMissingReplicas returns the group id of each recorded replica that neither exists nor was deleted.
@@ -30,18 +28,30 @@ func (h *Host) listMissingReplicas(recorded map[uint64]*pb.RecordedReplica) (gro
 
 // mayHaveLaterSilentQuorum is hasSilentQuorum for a configuration that this replica has not applied.
 func (g *Group) mayHaveLaterSilentQuorum() bool {
-	recorded := g.host.recordedReplicas.Load()
-	if recorded == nil {
+	if g.host.recordedReplicas.Load() == nil {
 		return g.mayLackMemberChange()
 	}
-	voterIDs := (*recorded)[g.id].GetVoterIds()
-	silentCount := 0 // It includes this replica, and the voters that it does not know.
+	voterIDs := g.listRecordedVoters()
+	silentCount := 0
 	for _, id := range voterIDs {
-		if m := g.getMember(id); m == nil || !m.isVoter() || g.isLogEndAwaited(m) {
+		if m := g.getMember(id); id == g.replicaID || g.isUnknownVoter(id) || m != nil && g.isLogEndAwaited(m) {
 			silentCount++
 		}
 	}
 	return silentCount > max(len(voterIDs)/2, 1)
+}
+
+func (g *Group) listRecordedVoters() []uint64 {
+	if recorded := g.host.recordedReplicas.Load(); recorded != nil {
+		return (*recorded)[g.id].GetVoterIds()
+	}
+	return nil
+}
+
+// isUnknownVoter reports whether a recorded voter is awaited although this replica does not know it as one.
+func (g *Group) isUnknownVoter(replicaID uint64) bool {
+	m := g.getMember(replicaID)
+	return replicaID != g.replicaID && (m == nil || !m.isVoter()) && !g.host.isWaived(UnknownStoreID)
 }
 
 // mayLackMemberChange reports whether a voter has applied a later configuration, or the removal of one voter would

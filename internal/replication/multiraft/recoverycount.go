@@ -10,7 +10,7 @@ func CountRecoveries(descriptor *pb.GroupDescriptor) uint64 {
 }
 
 // MayBeDiscarded reports whether the replica does not campaign because ForceMembers may have excluded it while this
-// process was stopped, paused or cut off. A leader or a candidate of the group ends that state, as ConfirmMembership does.
+// process was stopped. A leader or a candidate of the group ends that state, as ConfirmMembership does.
 func (g *Group) MayBeDiscarded() bool { return g.mayBeDiscarded.Load() }
 
 // ConfirmMembership lets the replica campaign, from its next tick.
@@ -35,7 +35,7 @@ func (h *Host) RulesOutRecovery(member *pb.QueriedMember) bool {
 	}
 	version, isConfirmed := replica.Descriptor().GetConfigurationVersion(), false
 	if g := h.GetGroup(member.GroupId); g != nil {
-		isConfirmed = !h.IsLoading() && !h.hasUnhandledPause(h.clock.Now()) && !g.MayBeDiscarded()
+		isConfirmed = !h.IsLoading() && !g.MayBeDiscarded()
 		version = g.GetLatestDescriptor().GetConfigurationVersion()
 	}
 	return version <= member.ConfigurationVersion || isConfirmed && version/forcedIncrement == member.ConfigurationVersion/forcedIncrement

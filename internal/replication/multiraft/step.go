@@ -51,9 +51,7 @@ func (g *Group) step(b *burst, m *message) {
 	case raftpb.MsgApp, raftpb.MsgSnap, raftpb.MsgHeartbeat:
 		g.stepFromLeader(b, m)
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		if !g.isSuspended() {
-			g.stepResponse(sender, m)
-		}
+		g.stepResponse(sender, m)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		g.stepVoteRequest(b, sender, m)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
@@ -82,7 +80,7 @@ func (g *Group) stepFromLeader(b *burst, m *message) {
 	}
 	if m.term >= g.term {
 		g.observeLeader(m.flags&flagQuiesce != 0)
-		g.confirmByMessage(m)
+		g.ConfirmMembership()
 		if m.kind == raftpb.MsgHeartbeat && m.commit > g.lastIndex {
 			// The commit index of a heartbeat is at most what this replica has acknowledged as durable.
 			g.host.store.ReportOldDisk(fmt.Sprintf("replica %d of group %d acknowledged log index %d, but its log ends at %d",
@@ -215,7 +213,7 @@ func (g *Group) send(b *burst, m *raftpb.Message) {
 			recipient.quiesceWaitTicks = quiesceRetryTicks
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		if !g.maySupport(m.GetTerm()) {
+		if !g.mayServe(m.GetTerm()) {
 			g.withholdSupport(m)
 		} else if m.GetTerm() == g.term && m.GetTo() == g.leaderID {
 			e.configurationVersion = g.durableVersion
@@ -238,9 +236,6 @@ func (g *Group) send(b *burst, m *raftpb.Message) {
 		m.Context = g.transfer.handover
 	case raftpb.MsgSnap:
 		g.queueSnapshot(recipient)
-		return
-	}
-	if g.isSuspended() {
 		return
 	}
 	recipient.peer.queueMessage(e, m)

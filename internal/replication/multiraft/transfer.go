@@ -120,7 +120,7 @@ func (g *Group) finishTransfer(err error) {
 
 func (g *Group) stepTimeoutNow(b *burst, m *message) {
 	g.advance(b) // The library does not campaign with an unapplied membership change.
-	if m.term != g.term || m.from != g.leaderID || !g.mayElect(g.getLogEnd()) {
+	if m.term != g.term || m.from != g.leaderID || !g.mayVote(g.getLogEnd(), true) {
 		return
 	}
 	g.handover = handover{g.term + 1, m.raft.Context}

@@ -11,10 +11,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mulberry-render-works/rangefs/internal/platform/disk"
+	"github.com/mulberry-render-works/rangefs/internal/testing/tmpfs"
 )
 
 func newBenchmarkConfig(b *testing.B) Config {
-	return Config{FileSystem: disk.System{CounterDirectory: b.TempDir()}, Directory: b.TempDir()}
+	return Config{FileSystem: disk.System{CounterDirectory: tmpfs.MakeDirectory(b)}, Directory: b.TempDir()}
 }
 
 func createReplicas(b *testing.B, s *Store, count uint64) []*Replica {

@@ -49,6 +49,8 @@ type Config struct {
 	// Role is stored at creation, and must be the same at each Open.
 	Role   string
 	Logger *slog.Logger
+	// MachineID identifies the machine across reboots, or is empty.
+	MachineID string
 	// AwaitsWitnesses leaves the store unverified: until MarkVerified the caller only reads it.
 	AwaitsWitnesses bool
 	// SurvivesLastReplica keeps the store in service if the checkpoint of its only replica is missing or unreadable.

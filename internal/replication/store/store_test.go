@@ -13,10 +13,11 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/platform/disk"
 	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
+	"github.com/mulberry-render-works/rangefs/internal/testing/tmpfs"
 )
 
 func TestIdentity(t *testing.T) {
-	config := newTestConfig(disk.System{CounterDirectory: t.TempDir()})
+	config := newTestConfig(disk.System{CounterDirectory: tmpfs.MakeDirectory(t)})
 	config.Directory = filepath.Join(t.TempDir(), "new")
 	first := openStore(t, config)
 	require.True(t, first.IsNew())

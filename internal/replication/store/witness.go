@@ -31,7 +31,11 @@ type ownSequence struct {
 	synced     atomic.Uint64
 	counter    disk.Counter // nil if the machine has none
 	hasCounter bool
-	isVerified atomic.Bool
+	// wasCaughtUp is true if the counter shows that an earlier run in this boot has caught up.
+	wasCaughtUp bool
+	// cleanShutdown is the record with which the previous run ended, or nil.
+	cleanShutdown *pb.CleanShutdown
+	isVerified    atomic.Bool
 	// While needsCatchUp is true, the run bits of the counter are zero, which tells the next run in this boot.
 	needsCatchUp atomic.Bool
 	// catchUpGroupIDs is the sorted result of LimitCatchUp in this boot, or nil for all groups.
@@ -57,6 +61,9 @@ func (s *Store) startRun(frameSequence uint64) error {
 	s.own.start = frameSequence<<runBits | (1 + rand.Uint64N(1<<runBits-1))
 	s.own.synced.Store(s.own.start)
 	s.own.needsCatchUp.Store(s.config.AwaitsWitnesses && frameSequence > 0)
+	if err := s.loadCleanShutdown(); err != nil {
+		return err
+	}
 	counter, err := s.config.FileSystem.OpenCounter(s.config.Directory, s.StoreID())
 	if err != nil {
 		s.config.Logger.Warn("no tmpfs counter, so each restart waits for its witnesses as after a reboot", "error", err)
@@ -66,7 +73,7 @@ func (s *Store) startRun(frameSequence uint64) error {
 	counted := counter.Value().Load()
 	// A copy in another directory may have continued this store, or may belong to a copy of the whole cluster.
 	s.own.hasCounter = counted != 0 && getFrameSequence(s.config.FileSystem.ReadHighestCounter(s.StoreID())) <= frameSequence
-	if s.own.hasCounter && getRun(counted) != 0 {
+	if s.own.wasCaughtUp = s.own.hasCounter && getRun(counted) != 0; s.own.wasCaughtUp && s.own.cleanShutdown == nil {
 		s.own.needsCatchUp.Store(false)
 	}
 	if getFrameSequence(counted) > frameSequence {
@@ -84,14 +91,19 @@ func newOldDiskError(frameSequence uint64, witness string, witnessed uint64) err
 func (s *Store) HasCounter() bool { return s.own.hasCounter }
 
 // NeedsCatchUp reports whether the store is older than this boot, and no run in this boot has called MarkCaughtUp.
-// Its logs may then lack acknowledged entries, although no witness has objected.
+// Its logs may then lack acknowledged entries, although no witness has objected. RecordCleanShutdown sets it too.
 func (s *Store) NeedsCatchUp() bool { return s.own.needsCatchUp.Load() }
 
 // MarkCaughtUp records that no log lacks a committed entry that this store has acknowledged.
 func (s *Store) MarkCaughtUp() {
-	if o := &s.own; o.needsCatchUp.Swap(false) && o.counter != nil && o.isVerified.Load() {
+	o := &s.own
+	if !o.needsCatchUp.Swap(false) || !o.isVerified.Load() {
+		return
+	}
+	if o.counter != nil {
 		o.counter.Value().Or(getRun(o.start))
 	}
+	s.recordMachine()
 }
 
 // MarkVerified ends the old-disk check, and allows writes. Before it, a restart must find the same
@@ -102,11 +114,14 @@ func (s *Store) MarkVerified() {
 	}
 	if !s.clearFormerCatchUpLimit() { // Otherwise the sync of that record sets the counter.
 		s.own.publish(getFrameSequence(s.SyncedSequence()))
-		if !s.own.hasCounter && !s.isNew {
-			// The directory may have come from a machine whose counter still vouches for its copy. One frame lets every
-			// witness of this run refuse that copy, even if the store stays idle.
-			_ = s.QueueMetadata(catchUpKey, nil) // It fails only for a large value.
+		if s.NeedsCatchUp() || !s.own.hasCounter && !s.isNew {
+			// The first frame of this run lets its witnesses refuse every copy of the disk, even if the store stays idle: one on a
+			// machine whose counter still vouches for it, and one that has the record of a clean shutdown.
+			_ = s.QueueMetadata(cleanShutdownKey, nil) // It fails only for a large value.
 		}
+	}
+	if !s.NeedsCatchUp() {
+		s.recordMachine()
 	}
 	signal(s.wakeUpCleaner)
 	s.background.Go(s.runCleaner)
@@ -119,6 +134,9 @@ func (s *Store) StartSequence() uint64 { return s.own.start }
 // SyncedSequence returns, without a lock, the value that peers pass to ObserveSequence. It covers every
 // write whose callback has started. Sequences are opaque outside this package.
 func (s *Store) SyncedSequence() uint64 { return s.own.synced.Load() }
+
+// HasSyncedInThisRun reports whether SyncedSequence has passed StartSequence.
+func (s *Store) HasSyncedInThisRun() bool { return s.SyncedSequence() > s.own.start }
 
 // CheckTestimony fails the store with ErrOldDisk if a witness knows a write that this run did not
 // recover. It returns Err.
@@ -189,6 +207,12 @@ func (s *Store) ObserveSequence(storeID, sequence uint64) {
 		known.isUnsaved = true
 		signal(table.wakeUp)
 	}
+}
+
+// SyncWitnessed runs done, which must not block, once every observed sequence is durable. It does not wait.
+func (s *Store) SyncWitnessed(done func()) {
+	s.saveWitnessed(false)
+	s.log.Notify(done)
 }
 
 func (s *Store) getWitnessed(storeID uint64) (result witnessedStore) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/platform/disk"
 	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
+	"github.com/mulberry-render-works/rangefs/internal/testing/tmpfs"
 )
 
 func TestCounterCoversEveryAcknowledgement(t *testing.T) {
@@ -79,7 +80,7 @@ func TestWitnessedSequencesKeepTheWALBounded(t *testing.T) {
 }
 
 func TestCounterOfAFormerPathDoesNotVouchForItsCopy(t *testing.T) {
-	fileSystem, formerPath, newPath := disk.System{CounterDirectory: t.TempDir()}, t.TempDir(), t.TempDir()
+	fileSystem, formerPath, newPath := disk.System{CounterDirectory: tmpfs.MakeDirectory(t)}, t.TempDir(), t.TempDir()
 	runStore := func(directory string) (isTrusted bool) {
 		s := openStore(t, Config{FileSystem: fileSystem, Directory: directory, AwaitsWitnesses: true})
 		isTrusted = s.HasCounter() || !s.NeedsCatchUp()

@@ -51,8 +51,10 @@ type Agent struct {
 	term, addressVersion     atomic.Uint64
 	memoryState              atomic.Int32
 	memoryUsage, memoryLimit atomic.Uint64
-	managersHash             atomic.Uint32
-	catalog                  atomic.Pointer[pb.ClusterCatalog]
+	// managerContactTime is the time.Duration at which the last accepted heartbeat was sent, or 0.
+	managerContactTime atomic.Int64
+	managersHash       atomic.Uint32
+	catalog            atomic.Pointer[pb.ClusterCatalog]
 	// syncedCatalogVersion is that of the last catalog which is durable.
 	syncedCatalogVersion atomic.Uint64
 	// saveRequests has a value if unsavedKeys may have an element.

@@ -23,6 +23,8 @@ const (
 	recoveryCheckInterval = 200 * time.Millisecond
 	recoveryQueryTimeout  = time.Second
 	maxRecoveryQueries    = 64
+	// managerContactTimeout is the silence of the managers after which the peers are asked.
+	managerContactTimeout = 2 * time.Second
 )
 
 // memberKey is a comparable pb.QueriedMember.
@@ -47,55 +49,50 @@ func (a *Agent) listRecoveredGroups(_ context.Context, _ *rpc.Peer, query *pb.Re
 	return list, nil
 }
 
-// runRecoveryChecks queries each peer that may have been recovered without this server: all of them after a start
-// or a pause of the process, and otherwise those that have been unreachable. It is idle while heartbeats succeed.
+// runRecoveryChecks queries each peer that may have been recovered without this server: all of them after a start, and
+// otherwise those that have been unreachable. It is idle while heartbeats succeed.
 func (a *Agent) runRecoveryChecks(ctx context.Context) {
-	pending, answerTimes := map[uint64]bool{}, map[memberKey]time.Duration{}
-	getQueryTime := func(key memberKey) time.Duration { return answerTimes[key] }
-	for wasStopped := true; ; {
-		if contactTime := a.Host.GetManagerContactTime(); contactTime != 0 && a.Node.Clock.Now()-contactTime < multiraft.ManagerContactTimeout {
+	pending, hasRuledOut := map[uint64]bool{}, map[memberKey]bool{}
+	for isFirst := true; ; isFirst = false {
+		if a.hasManagerContact(managerContactTimeout) {
 			clear(pending)
-			clear(answerTimes)
+			clear(hasRuledOut)
 		} else {
-			addresses, queryTime := a.listPeerAddresses(), a.Node.Clock.Now()
-			members := a.collectQueriedMembers(getQueryTime)
+			addresses, members := a.listPeerAddresses(), a.collectQueriedMembers(hasRuledOut)
 			maps.DeleteFunc(addresses, func(storeID uint64, _ string) bool {
-				return !wasStopped && len(members[storeID]) == 0 && !pending[storeID] && !a.Host.IsPeerDown(storeID)
+				return !isFirst && len(members[storeID]) == 0 && !pending[storeID] && !a.Host.IsPeerDown(storeID)
 			})
 			clear(pending)
 			for storeID, answer := range a.queryRecoveries(ctx, addresses, members) {
 				pending[storeID] = answer == nil
 				for _, member := range answer.GetConfirmingMembers() {
-					answerTimes[memberKey{member.GroupId, member.ReplicaId, member.ConfigurationVersion}] = queryTime
+					hasRuledOut[memberKey{member.GroupId, member.ReplicaId, member.ConfigurationVersion}] = true
 				}
 			}
-			a.confirmMemberships(getQueryTime)
+			a.confirmMemberships(hasRuledOut)
 		}
-		sleepTime := a.Node.Clock.Now()
 		if clock.Sleep(ctx, recoveryCheckInterval) != nil {
 			return
 		}
-		wasStopped = a.Node.Clock.Now()-sleepTime >= multiraft.ManagerContactTimeout
 	}
 }
 
-// listSilentMembers returns the other members that have not ruled out a recovery. getQueryTime returns the send time of
-// the last request whose answer did so, or 0.
-func (a *Agent) listSilentMembers(descriptor *pb.GroupDescriptor, getQueryTime func(memberKey) time.Duration) []*pb.GroupMember {
+// listSilentMembers returns the other members that have not ruled out a recovery.
+func (a *Agent) listSilentMembers(descriptor *pb.GroupDescriptor, hasRuledOut map[memberKey]bool) []*pb.GroupMember {
 	return slices.DeleteFunc(slices.Clone(descriptor.GetMembers()), func(member *pb.GroupMember) bool {
-		return member.StoreId == a.Node.Store.StoreID() || getQueryTime(getMemberKey(descriptor, member)) > a.Host.GetSuspicionTime()
+		return member.StoreId == a.Node.Store.StoreID() || hasRuledOut[getMemberKey(descriptor, member)]
 	})
 }
 
 // collectQueriedMembers returns the silent members of the unconfirmed replicas' groups, by store id.
-func (a *Agent) collectQueriedMembers(getQueryTime func(memberKey) time.Duration) map[uint64][]*pb.QueriedMember {
+func (a *Agent) collectQueriedMembers(hasRuledOut map[memberKey]bool) map[uint64][]*pb.QueriedMember {
 	members := map[uint64][]*pb.QueriedMember{}
 	for _, group := range a.Host.Groups() {
 		if !group.MayBeDiscarded() {
 			continue
 		}
 		descriptor := group.GetLatestDescriptor()
-		for _, member := range a.listSilentMembers(descriptor, getQueryTime) {
+		for _, member := range a.listSilentMembers(descriptor, hasRuledOut) {
 			members[member.StoreId] = append(members[member.StoreId],
 				&pb.QueriedMember{GroupId: descriptor.GroupId, ReplicaId: member.ReplicaId, ConfigurationVersion: descriptor.ConfigurationVersion})
 		}
@@ -104,9 +101,9 @@ func (a *Agent) collectQueriedMembers(getQueryTime func(memberKey) time.Duration
 }
 
 // confirmMemberships lets each replica campaign whose group has no silent member.
-func (a *Agent) confirmMemberships(getQueryTime func(memberKey) time.Duration) {
+func (a *Agent) confirmMemberships(hasRuledOut map[memberKey]bool) {
 	for _, group := range a.Host.Groups() {
-		if group.MayBeDiscarded() && len(a.listSilentMembers(group.GetLatestDescriptor(), getQueryTime)) == 0 {
+		if group.MayBeDiscarded() && len(a.listSilentMembers(group.GetLatestDescriptor(), hasRuledOut)) == 0 {
 			group.ConfirmMembership()
 		}
 	}

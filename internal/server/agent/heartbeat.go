@@ -124,6 +124,9 @@ func (l *heartbeatLoop) sendIfDue(ctx context.Context, isNotified bool) error {
 	}
 	l.sendTime, l.dueTime = now, l.periodicTime
 	heartbeat.NeedsRecordedReplicas = l.Node.Store.NeedsCatchUp() && (isPeriodic || !l.isRegistered)
+	if heartbeat.NeedsRecordedReplicas {
+		heartbeat.CleanShutdown, _ = l.Node.Store.GetCleanShutdown()
+	}
 	result, err := l.sendHeartbeat(ctx, heartbeat)
 	if err != nil {
 		return l.handleFailure(ctx, err)
@@ -218,7 +221,7 @@ func (l *heartbeatLoop) applyResult(ctx context.Context, heartbeat *pb.ServerHea
 		l.Node.Logger.Info("registered with the managers", "cluster_id", result.ClusterId)
 	}
 	l.isRegistered = true
-	l.Host.SetManagerContactTime(l.sendTime)
+	l.managerContactTime.Store(int64(l.sendTime))
 	l.updateControlState(result.Term, result.ClusterVersion, result.MovedStores)
 	l.addressVersion.Store(result.AddressVersion)
 	l.updateInterval = time.Duration(result.UpdateIntervalNanoseconds)
@@ -234,9 +237,14 @@ func (l *heartbeatLoop) applyResult(ctx context.Context, heartbeat *pb.ServerHea
 	if heartbeat.NeedsRecordedReplicas {
 		l.Host.SetRecordedReplicas(result.RecordedReplicas)
 	}
+	if l.isDiskCurrent(result) {
+		l.Host.EndCatchUp()
+	}
 	l.startInstructions(ctx, result.Instructions)
 	if !slices.ContainsFunc(result.Instructions, isDeletion) { // Every discarded replica has been deleted.
-		l.confirmMemberships(func(memberKey) time.Duration { return l.sendTime })
+		for _, group := range l.Host.Groups() {
+			group.ConfirmMembership()
+		}
 	}
 	l.releaseQuarantined(result.ReleasedStoreIds)
 	if !slices.Equal(l.managers, result.ManagerAddresses) {

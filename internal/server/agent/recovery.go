@@ -23,7 +23,8 @@ func (a *Agent) recoverReplica(ctx context.Context, _ *rpc.Peer, request *pb.Rep
 		return nil, fmt.Errorf("partition %d has a leader, replica %d", request.PartitionId, leader.ReplicaId)
 	}
 	progress := group.GetProgress()
-	recovery := &pb.ReplicaRecovery{LastIndex: progress.LastIndex, LastTerm: progress.LastTerm, AwaitsPeers: a.Node.Store.NeedsCatchUp()}
+	recovery := &pb.ReplicaRecovery{LastIndex: progress.LastIndex, LastTerm: progress.LastTerm,
+		AwaitsPeers: len(group.ListAwaitedStores()) > 0 && !a.Node.Store.IsMoved()}
 	if request.Assignment == nil {
 		return recovery, nil
 	}

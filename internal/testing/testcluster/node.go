@@ -23,8 +23,9 @@ type Node struct {
 	Clock clock.Clock
 	// MemoryUsage is what a server compares with its MemoryLimit.
 	MemoryUsage atomic.Uint64
-	// SkipPeerWitnesses and SkipManagerWitnesses are those of node.Config, for the next Start.
-	SkipPeerWitnesses, SkipManagerWitnesses bool
+	// SkipManagerWitnesses is that of node.Config, and MachineID that of node.Environment, for the next Start.
+	SkipManagerWitnesses bool
+	MachineID            string
 
 	cluster *Cluster
 	role    rpc.Role
@@ -41,11 +42,12 @@ func (n *Node) Start() {
 	template := n.cluster.config
 	environment := node.Environment{
 		Network: n.cluster.getNetwork(n.Name), FileSystem: n.Disk, Clock: n.Clock, Logger: template.Logger.With("node", n.Name),
+		MachineID: cmp.Or(n.MachineID, n.Name),
 	}
 	for _, config := range []*node.Config{&template.Manager.Config, &template.Server.Config} {
 		config.Name, config.ListenAddress, config.DataDirectory = n.Name, n.Address, "/data"
 		config.Managers, config.Insecure = n.cluster.ManagerAddresses, true
-		config.SkipPeerWitnesses, config.SkipManagerWitnesses = n.SkipPeerWitnesses, n.SkipManagerWitnesses
+		config.SkipManagerWitnesses = n.SkipManagerWitnesses
 	}
 	template.Server.Host, template.Server.Zone = n.Name, cmp.Or(n.Zone, template.Server.Zone)
 	template.Server.SpreadDirectories = !template.KeepDirectoriesWithParent

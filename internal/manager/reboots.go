@@ -1,0 +1,42 @@
+package manager
+
+import (
+	"context"
+
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
+)
+
+// claimShutdown reports whether the sender of heartbeat is the first run that has started from its clean shutdown. It
+// returns only once no other run can be. See journal/disk-confirmation.md.
+func (m *manager) claimShutdown(ctx context.Context, heartbeat *pb.ServerHeartbeat) (isFirst bool, err error) {
+	claim := &pb.ShutdownClaim{StoreId: heartbeat.Server.StoreId, Sequence: heartbeat.CleanShutdown.GetSequence(), RunId: heartbeat.RunId}
+	m.mutex.Lock()
+	isUnclaimed := m.state.ShutdownClaims[claim.StoreId].GetSequence() < claim.Sequence && m.state.GetClusterVersion() >= schema.Version3
+	m.mutex.Unlock()
+	if isUnclaimed {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		if err := m.commitCommands(ctx, &pb.ManagerCommand{Operation: &pb.ManagerCommand_ClaimShutdown{ClaimShutdown: claim}}); err != nil {
+			return false, err
+		}
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.state.ShutdownClaims[claim.StoreId].EqualVT(claim), nil
+}
+
+// listDaemons returns the current daemons in the local state, which may be out of date.
+func (m *manager) listDaemons() (daemons []*pb.StoreAddress) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, record := range m.state.Managers {
+		if !record.IsRemoved {
+			daemons = append(daemons, &pb.StoreAddress{StoreId: record.StoreId, Name: record.Name, Address: record.Address})
+		}
+	}
+	for _, server := range m.state.ServersByName {
+		daemons = append(daemons, &pb.StoreAddress{StoreId: server.Record.StoreId, Name: server.Record.Name, Address: server.Record.Address})
+	}
+	return daemons
+}
