@@ -26,9 +26,19 @@ entry that Z has applied. `TestLeaderCommitsNoEntryBeforeItsOwnSync`.
 The leader now counts an acknowledgement only up to its own synced index. I expected that to cost latency. It costs none: the
 library applies no entry before the local sync, so no client was answered earlier.
 
-## What remains with five voters
+## Five voters
 
 With five voters X may finish its catch-up while one voter is silent. If that voter is the leader, it may still hold X's lost
 acknowledgement, and later add that of a voter which has already answered X. The same holds for a candidate and a vote. It needs a
 leader that keeps its term, and reaches nobody but X before the rollback and nobody at all during X's reboot, while the other three
 elect no successor. I found this by reading; the model has three voters. Closing it needs the answering voters to leave the term.
+
+I first meant to leave that open. It then reproduced as the loss of an acknowledged write, `TestLostAcknowledgementCommitsNothingAmongFiveVoters`, and root
+partitions and the managers have five voters. X now waits 0.5 s for the last voter. Then it takes a new term, abstains in it, sends it to the others, and counts only
+answers whose durable term is at least that. It costs one election per such group, and only when a voter is down during a reboot.
+
+- A leader's term is at most the highest first answer, since a majority voted for it.
+- A candidate could be any number of terms ahead, by pre-votes whose vote requests were all lost. A voter now takes the candidate's current term when it
+  answers a pre-vote, so that is one term at most.
+- Waiting for all four voters would give up what five voters are for.
+- Carrying each member's known restarts in every response needs no election, but the library cannot take back an acknowledgement or a vote.

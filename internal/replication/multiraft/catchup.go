@@ -63,9 +63,12 @@ func (g *Group) hasSilentQuorum() bool {
 	})
 }
 
+// hasEnoughAnswers reports whether the answers include every term and entry that the disk can have lost.
+func (g *Group) hasEnoughAnswers() bool { return !g.hasSilentQuorum() && !g.needsFence() }
+
 // coversOtherVoters reports whether enough voters have answered, and none with a later entry than position.
 func (g *Group) coversOtherVoters(position logPosition) bool {
-	return !g.hasSilentQuorum() && !slices.ContainsFunc(g.members, func(m *member) bool {
+	return g.hasEnoughAnswers() && !slices.ContainsFunc(g.members, func(m *member) bool {
 		return m.logEnd != nil && g.canReportLogEnd(m) && position.isBefore(*m.logEnd)
 	})
 }
@@ -102,6 +105,7 @@ func (g *Group) queryLogEnds(b *burst) {
 	}
 	for _, m := range g.members {
 		if g.canReportLogEnd(m) && m.peer.isLive() && (m.logEnd == nil || g.leaderID == raft.None) {
+			g.sendFence(m)
 			m.peer.queueMessage(envelope{groupID: g.id, flags: flagRequestsLogEnd},
 				&raftpb.Message{Type: kindQuery.Enum(), To: &m.id, From: &g.replicaID})
 			b.markForFlush(m.peer)
@@ -120,23 +124,23 @@ func (c *connection) mayAnswerQueries() bool {
 }
 
 func (g *Group) stepLogEnd(b *burst, sender *member, m *message) {
-	if m.flags&flagLogEnd != 0 {
-		isFirstAnswer := sender.logEnd == nil
-		sender.logEnd, sender.reportedVersion = &logPosition{m.logTerm, m.index}, m.configurationVersion
-		g.advance(b)
-		if g.needsCatchUp.Load() && m.term > g.term {
-			// Any response of a later term makes the library a follower in that term.
-			g.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), To: &g.replicaID, From: &sender.id, Term: new(m.term)})
-			g.advance(b)
-		}
-		// The first answer covers the votes before the reboot. With later ones, a candidate could be refused in every term.
-		if g.needsCatchUp.Load() && isFirstAnswer && m.term == g.term && m.term > initialTerm {
-			g.abstain(b)
+	g.advance(b)
+	if m.flags&flagLogEnd == 0 {
+		if g.durableTerm >= g.term { // Otherwise a crash could undo the answer. The sender repeats its query.
+			reportLogEnd(b, m, g.getLogEnd(), g.term, g.descriptor)
 		}
 		return
 	}
-	g.advance(b)
-	reportLogEnd(b, m, g.getLogEnd(), g.term, g.descriptor)
+	if !g.needsCatchUp.Load() || g.precedesFence(m) {
+		return
+	}
+	isFirstAnswer := sender.logEnd == nil
+	sender.logEnd, sender.reportedVersion = &logPosition{m.logTerm, m.index}, m.configurationVersion
+	g.adoptTerm(b, m.term)
+	// The first answer covers the votes before the reboot. With later ones, a candidate could be refused in every term.
+	if isFirstAnswer && m.term == g.term && m.term > initialTerm {
+		g.abstain(b)
+	}
 }
 
 // abstain stores a vote for this replica in the current term, unless it has a vote. The disk may have lost one.

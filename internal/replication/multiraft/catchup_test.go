@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 )
 
 func (n *testNode) rebootWithDisk(device *memorydisk.Disk) {
@@ -349,33 +347,4 @@ func TestWaiverCoversAVoterThatTheReplicaDoesNotKnow(t *testing.T) {
 		host.WaiveAnswers([]uint64{added.storeID})
 		require.Equal(t, count+1, c.mustIncrement(c.waitForLeader(leader), 1))
 	}, awaitManagers)
-}
-
-// The leader holds the acknowledgement of the restored replica throughout its reboot, and is silent only to it.
-func TestKnownBugLostAcknowledgementCountsAmongFiveVoters(t *testing.T) {
-	runCluster(t, 5, func(t *testing.T, c *testCluster) {
-		leader, restored, late := c.nodes[0], c.nodes[1], c.nodes[2]
-		c.uncheckedGroupID.Store(testGroupID)
-		c.createGroups(1, c.nodes...)
-		c.waitForQuiescence(c.nodes...)
-		backup := restored.disk.Clone()
-		c.network.Stall(leader.name, late.name, 500*time.Millisecond)
-		c.network.Cut(leader.name, c.nodes[3].name)
-		c.network.Cut(leader.name, c.nodes[4].name)
-		result := c.startProposal(leader.group(), 100)
-		time.Sleep(10 * time.Millisecond)
-		c.network.Cut(leader.name, restored.name)
-		restored.rebootWithUnwitnessedDisk(backup)
-		c.waitUntil("three voters have answered", func() bool { return len(restored.group().ListAwaitedStores()) == 0 })
-		c.network.Cut(late.name, restored.name)
-		acknowledged := <-result
-		leader.crash()
-		late.crash()
-		var violation error
-		if count, err := readCount(c.waitForLeader(c.nodes...).group()); err == nil && count < acknowledged.count {
-			violation = fmt.Errorf("the new leader has count %d after %d was acknowledged", count, acknowledged.count)
-		}
-		t.Log(violation)
-		knownbug.ExpectFailure(t, "rolled-back-disk-votes-twice", violation)
-	})
 }

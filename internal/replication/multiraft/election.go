@@ -148,6 +148,8 @@ func (g *Group) stepVoteRequest(b *burst, sender *member, m *message) {
 		return
 	case m.kind == raftpb.MsgPreVote && g.winsSimultaneousCampaign(m):
 		return
+	case m.kind == raftpb.MsgPreVote:
+		g.adoptTerm(b, m.term-1) // A term fence relies on no candidate being more than one term ahead of a majority.
 	}
 	g.stepRaft(&m.raft)
 	g.advance(b)

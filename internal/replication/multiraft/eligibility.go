@@ -6,7 +6,7 @@ package multiraft
 
 // mayServe reports whether a response in term may count toward the majority of a commit or a read.
 func (g *Group) mayServe(term uint64) bool {
-	return !g.MayBeDiscarded() && (!g.needsCatchUp.Load() || term == g.term && !g.hasSilentQuorum())
+	return !g.MayBeDiscarded() && (!g.needsCatchUp.Load() || term == g.term && g.hasEnoughAnswers())
 }
 
 // mayVote reports whether this replica may vote for a candidate, or be one, whose log ends at logEnd. isTransfer is true

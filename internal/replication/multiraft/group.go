@@ -91,6 +91,8 @@ type Group struct {
 	// committed holds the MsgStorageApply messages that await the state machine.
 	committed                 []*raftpb.Message
 	appliedIndex, appliedTerm uint64
+	// durableTerm is the highest term that this replica will recover.
+	durableTerm uint64
 	// durableVersion is a configuration version that this replica has applied and will recover.
 	durableVersion uint64
 	// isSlow is true if the last apply exceeded maxInlineDuration.
@@ -101,6 +103,7 @@ type Group struct {
 	isActive bool
 
 	election         electionState
+	fence            termFence
 	leadership       *leadership
 	transfer         *transfer
 	handover         handover
@@ -223,7 +226,7 @@ func (g *Group) startRaft(b *burst) {
 	abortOnError(err, "starting Raft")
 	g.raw = raw
 	status := raw.BasicStatus()
-	g.commitIndex = status.GetCommit()
+	g.commitIndex, g.durableTerm = status.GetCommit(), status.GetTerm()
 	g.lastIndex, _ = (*logStorage)(g).LastIndex()
 	g.setRole(b, status.GetTerm(), raft.None, raft.StateFollower)
 }
@@ -250,6 +253,9 @@ func (g *Group) runRound(b *burst, input *inbox) {
 func (g *Group) handleEvents(b *burst, events event) {
 	if events&eventPeerChange != 0 {
 		g.handlePeerChange(b)
+	}
+	if events&eventTick != 0 {
+		g.tickFence(b)
 	}
 	if events&(eventPeerChange|eventTick) != 0 {
 		g.queryLogEnds(b)

@@ -30,7 +30,7 @@ func (g *Group) isIdle() bool {
 func (g *Group) needsTicks() bool {
 	e := &g.election
 	switch {
-	case g.transfer != nil || e.deferredVote != nil || g.isAwaitingLogEnd():
+	case g.transfer != nil || e.deferredVote != nil || g.isAwaitingLogEnd() || g.isFenceDue():
 		return true
 	case g.leadership != nil:
 		for _, m := range g.members {

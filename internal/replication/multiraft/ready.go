@@ -16,6 +16,8 @@ type pendingWrite struct {
 	responses []*raftpb.Message
 	// configurationVersion is not 0 if the write makes that version durable.
 	configurationVersion uint64
+	// term is not 0 if the write stores a hard state.
+	term uint64
 }
 
 // advance runs the library until it has nothing to do. Messages go out before entries apply, so
@@ -138,7 +140,7 @@ func (g *Group) endLeadership(l *leadership) {
 // writeLog handles a MsgStorageAppend. If it changes only the commit index, it costs no write.
 func (g *Group) writeLog(m *raftpb.Message, mustSync bool) {
 	state := store.HardState{Term: m.GetTerm(), Vote: m.GetVote(), Commit: m.GetCommit()}
-	write := pendingWrite{responses: m.Responses}
+	write := pendingWrite{responses: m.Responses, term: state.Term}
 	if !g.owesAppendResponse && g.leadership == nil {
 		write.responses = slices.DeleteFunc(write.responses, func(r *raftpb.Message) bool {
 			return r.GetType() == raftpb.MsgAppResp && !r.GetReject() && r.GetIndex() != 0
@@ -179,6 +181,7 @@ func (g *Group) postDurable() {
 
 func (g *Group) completeWrites(b *burst, count int) {
 	for _, write := range g.pendingWrites[:count] {
+		g.durableTerm = max(g.durableTerm, write.term)
 		g.releaseResponses(write.responses)
 		if write.configurationVersion != 0 {
 			g.durableVersion = max(g.durableVersion, write.configurationVersion)
