@@ -26,8 +26,20 @@ func (m *manager) claimShutdown(ctx context.Context, heartbeat *pb.ServerHeartbe
 	return m.state.ShutdownClaims[claim.StoreId].EqualVT(claim), nil
 }
 
-// listDaemons returns the current daemons in the local state, which may be out of date.
-func (m *manager) listDaemons() (daemons []*pb.StoreAddress) {
+// listDaemons returns the current daemons in the local log, which may be out of date. After a restart, its last entries
+// do not apply until there is a leader.
+func (m *manager) listDaemons(ctx context.Context) (daemons []*pb.StoreAddress) {
+	if group := m.host.GetGroup(GroupID); group != nil && group.StateMachine() != nil {
+		_ = group.VisitUnappliedCommands(ctx, func(encoded []byte) { // After an error, those daemons have only addresses.
+			var command pb.ManagerCommand
+			_ = command.UnmarshalVT(encoded)
+			if record := command.GetPutManager(); record != nil && !record.IsRemoved {
+				daemons = append(daemons, &pb.StoreAddress{StoreId: record.StoreId, Name: record.Name, Address: record.Address})
+			} else if record := command.GetRegisterServer(); record != nil {
+				daemons = append(daemons, &pb.StoreAddress{StoreId: record.StoreId, Name: record.Name, Address: record.Address})
+			}
+		})
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, record := range m.state.Managers {

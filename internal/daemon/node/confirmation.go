@@ -25,11 +25,11 @@ type diskConfirmation struct {
 	// host is nil during the old-disk check.
 	host *multiraft.Host
 	// listDaemons is nil on a server.
-	listDaemons func() []*pb.StoreAddress
+	listDaemons func(context.Context) []*pb.StoreAddress
 }
 
 // SetDaemonList registers the source of the names and addresses that a manager adds to its pb.DiskState.
-func (n *Node) SetDaemonList(listDaemons func() []*pb.StoreAddress) {
+func (n *Node) SetDaemonList(listDaemons func(context.Context) []*pb.StoreAddress) {
 	n.confirmation.mutex.Lock()
 	defer n.confirmation.mutex.Unlock()
 	n.confirmation.listDaemons = listDaemons
@@ -43,7 +43,7 @@ func (c *diskConfirmation) setHost(host *multiraft.Host) {
 	}
 }
 
-func (n *Node) getDiskState(context.Context, *rpc.Peer, *pb.Empty) (*pb.DiskState, error) {
+func (n *Node) getDiskState(ctx context.Context, _ *rpc.Peer, _ *pb.Empty) (*pb.DiskState, error) {
 	c := &n.confirmation
 	c.mutex.Lock()
 	host, listDaemons, silentStoreIDs := c.host, c.listDaemons, c.silentStoreIDs
@@ -51,7 +51,7 @@ func (n *Node) getDiskState(context.Context, *rpc.Peer, *pb.Empty) (*pb.DiskStat
 	state := &pb.DiskState{Store: &pb.StoreAddress{StoreId: n.Store.StoreID(), Name: n.Name, Address: n.AdvertiseAddress},
 		RunId: c.runID, IsManager: n.role == rpc.RoleManager, IsMoved: n.Store.IsMoved()}
 	if listDaemons != nil {
-		state.KnownStores = listDaemons()
+		state.KnownStores = listDaemons(ctx)
 	}
 	movedAddresses, isListed := n.readMovedAddresses(), map[uint64]bool{}
 	for _, replica := range n.Store.Replicas() {
