@@ -11,9 +11,9 @@ import (
 // The layouts of files whose bytes are in no store. Reads of such a file fail, until a truncation to size 0 replaces the layout.
 const (
 	// unstoredPrefix starts the layout of an imported file.
-	unstoredPrefix = "unstored/1"
+	unstoredPrefix = inode.ImportedLayout
 	// UndecidedLayout marks a file that had a size and no layout at the upgrade. It is sparse, or the first release has imported it.
-	UndecidedLayout = "undecided/1"
+	UndecidedLayout = inode.UndecidedLayout
 )
 
 // EncodeUnstoredLayout returns the layout of the files of an import that started at importTime.

@@ -81,14 +81,18 @@ func (t *Tables) getContents(number uint64, attributes *inode.Attributes) (conte
 		return fileContents{pb.LayoutFormat_LAYOUT_FORMAT_EXTENTS, header}
 	}
 	if !bytes.HasPrefix(layout, []byte(inode.StoreLayout)) {
+		if bytes.HasPrefix(layout, []byte(inode.ImportedLayout)) || string(layout) == inode.UndecidedLayout {
+			if discarded := t.getDiscardedRange(number); !discarded.IsEmpty() && discarded.Start == 0 {
+				return contents // A truncation has removed all of the bytes that were missing.
+			}
+		}
 		return fileContents{pb.LayoutFormat_LAYOUT_FORMAT_FOREIGN, contentsHeader{version: DeriveRandom(xxhash.Sum64(layout))}}
 	}
 	// No committed byte of a content file follows the start of a discarded or an extended range.
 	length := attributes.Size
 	if attributes.HasXattrs {
-		discarded := inode.DecodeByteRange(t.GetXattr(number, []byte(inode.DiscardedXattr)))
 		extended := inode.DecodeExtendedRange(t.GetXattr(number, []byte(inode.ExtendedXattr)))
-		for _, excluded := range []inode.ByteRange{discarded, extended.ByteRange} {
+		for _, excluded := range []inode.ByteRange{t.getDiscardedRange(number), extended.ByteRange} {
 			if !excluded.IsEmpty() {
 				length = min(length, excluded.Start)
 			}
@@ -97,6 +101,10 @@ func (t *Tables) getContents(number uint64, attributes *inode.Attributes) (conte
 	return fileContents{pb.LayoutFormat_LAYOUT_FORMAT_CONTENT_FILE, contentsHeader{
 		version: DeriveRandom(xxhash.Sum64(layout), attributes.Size, length), allocatedBytes: length, extentCount: uint32(min(length, 1)),
 	}}
+}
+
+func (t *Tables) getDiscardedRange(number uint64) inode.ByteRange {
+	return inode.DecodeByteRange(t.GetXattr(number, []byte(inode.DiscardedXattr)))
 }
 
 // isManaged reports whether the servers keep track of the objects of a file with these contents.

@@ -366,6 +366,20 @@ func TestContentFileBecomesAnExtentAfterTheUpgrade(t *testing.T) {
 	require.Len(t, f.checkReferences(deleted, 0).Garbage.Objects, 1)
 }
 
+func TestImportedFileReadsAsZerosAfterATruncationToZero(t *testing.T) {
+	f := newFixture(t, 100, 0)
+	number := f.createFile("file", &pb.AttributeChange{Fields: fieldLayout | fieldSize, Layout: []byte(inode.ImportedLayout), Size: 100})
+	truncate := func(size uint64) pb.LayoutFormat {
+		require.Zero(t, f.setAttributes(number, &pb.AttributeChange{Fields: fieldSize | uint32(pb.AttributeField_ATTRIBUTE_FIELD_RECORD_DISCARDED), Size: size}))
+		return f.readExtents(number).Contents.Format
+	}
+	require.Equal(t, pb.LayoutFormat_LAYOUT_FORMAT_FOREIGN, truncate(50))
+	truncate(0)
+	require.Equal(t, pb.LayoutFormat_LAYOUT_FORMAT_NONE, truncate(70))
+	require.Zero(t, f.writeObject(number, 0, 10, 1))
+	require.NoError(t, f.partition.tables.VerifyExtents(number))
+}
+
 func TestRestoredPartitionGivesAReissuedNumberAnotherGeneration(t *testing.T) {
 	original, restored := newFixture(t, 100, 0), newFixture(t, 100, 0)
 	kept := original.createFile("kept", nil)

@@ -19,6 +19,14 @@ const (
 // ExtentsLayout starts the layout of a file that has extents. Only the servers set it.
 const ExtentsLayout = "file/2"
 
+// The layouts of files whose bytes are in no store.
+const (
+	// ImportedLayout starts the layout of an imported file.
+	ImportedLayout = "unstored/1"
+	// UndecidedLayout marks a file that had a size and no layout at the upgrade of the contents.
+	UndecidedLayout = "undecided/1"
+)
+
 // Extent is a pb.Extent as a comparable value.
 type Extent struct {
 	Offset, Length                       uint64
