@@ -48,7 +48,8 @@ to take, and totals. The exit code is 0 whenever the managers answer, and 75 if 
 			document, err := readStatus(ctx, managers)
 			if errors.Is(err, admin.ErrUnavailable) {
 				if command := findConfirmationCommand(ctx, managers); command != "" {
-					return fmt.Errorf("%w. Rebooted daemons wait for some that are down. Start those or, if no disk was restored or rolled back, run: %s", err, command)
+					return fmt.Errorf("%w. Rebooted daemons wait for some that are down. Start those or, if no disk was restored or rolled back, "+
+						"list the disks, and repeat with --yes. For the list, run: %s", err, command)
 				}
 				return fmt.Errorf("%w. Check that a majority of %s is running and that --managers is right; running clients continue without managers",
 					err, strings.Join(options.managers, ","))

@@ -47,7 +47,8 @@ func (d *diagnosis) getElectionAction(p *pb.UnavailablePartition) action {
 
 func getConfirmationAction(command string) action {
 	return action{"Rebooted daemons wait for a peer that is down, since their disks could be old. Restart that peer. " +
-		"If it cannot return soon, and no disk was restored from a copy or has a volatile write cache, run", command}
+		"If it cannot return soon, and no disk was restored from a copy or has a volatile write cache, " +
+		"list the waiting disks with this command, and repeat it with --yes", command}
 }
 
 func getRepetitionAction(p *pb.UnavailablePartition) action {
