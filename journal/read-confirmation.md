@@ -44,6 +44,11 @@ from the root, so a frame has about 23 reads.
 The second load fills both cores in both builds, so its CPU per frame says nothing. I expected more at saturation, but ReadIndex already shares its rounds
 well there. In a profile of that load, sending and answering the requests take 3% of the servers' CPU, and the writes of the replies to clients 26%.
 
+With checked paths too, against 1bb32ed without its path cache and shared polling, on a much busier host: 1,168, 1,084 and 965 µs per saturated frame against 2,529,
+2,476 and 2,163. With 12 servers at 280 frames/s, the median stat took 5.0, 5.8 and 3.8 ms against 53, 12 and 34.
+
+A client could ask a follower for its term in parallel with its read, and save the second round trip. That is neither built nor measured.
+
 ## Tests
 
 Each of these omissions fails a test of `confirmation_test.go`: a single follower among five voters or in a joint configuration; a learner; a response to an
