@@ -60,7 +60,7 @@ func runFrames(t *testing.T, load frameLoad) (*bench.Report, float64) {
 	rate := load.framesPerClient * load.clientCount
 	config := bench.Config{
 		Settings: bench.Settings{ClientCount: load.clientCount, FileSystemCount: *fileSystemCount, Rate: float64(rate), Duration: load.duration,
-			Seed: *seed, PartitionThreshold: uint64(thresholdPerFrame * rate / load.serverCount)},
+			Seed: *seed, OpenPartitions: *openPartitions, PartitionThreshold: uint64(thresholdPerFrame * rate / load.serverCount)},
 		Client: client.Config{Managers: cluster.ManagerAddresses, Network: m.wrapNetwork("client", cluster.Network.Host("client")),
 			Clock: clock.Virtual{}, Timeout: 10 * time.Minute},
 		ProcessCount: max(1, load.clientCount/clientsPerGenerator),
