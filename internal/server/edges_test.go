@@ -469,3 +469,14 @@ func TestRecoveryThatLosesARecordRevokesEveryCopy(t *testing.T) {
 		require.Equal(t, statusRefused, readThroughLink())
 	})
 }
+
+func TestReplyHasThePermissionsOfEachParent(t *testing.T) {
+	runWithEdges(t, func(t *testing.T, f *edgeFixture) {
+		link := f.check(f.admin.SymlinkAt(f.ctx, "target", f.leaf, "link")).Inode
+		f.check(f.admin.SetAttrAt(f.ctx, f.top, "", client.AttributeChange{Fields: client.FieldMode | client.FieldUID, Mode: 0o750, UID: 7}))
+		request := &pb.Request{Read: &pb.Read{Kind: pb.ReadKind_READ_KIND_GET_INDEX, Inode: f.leaf}, RequestsEdgePermissions: true}
+		request.Edges = edge.Append(edge.Append(nil, f.top, "middle", f.middle), f.leaf, "link", link)
+		require.Equal(t, []uint32{syscall.S_IFDIR | 0o750, 7, 0, syscall.S_IFDIR | 0o755, 0, 0},
+			f.holder.startRequest(f.holder.info.LeaderAddress, request)().EdgePermissions)
+	})
+}

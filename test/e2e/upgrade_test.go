@@ -109,6 +109,17 @@ func TestRollingUpgradeFromTheReleaseCausesNoError(t *testing.T) {
 	c.RequireSuccess("fsck")
 }
 
+func TestDirectoryChangeWaitsForTheLeasesOfTheRelease(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Config{Executable: harness.GetReleasedBinary(t), ManagerCount: 1, ServerCount: 1})
+	c.RequireSuccess("fs", "create", "show")
+	c.RequireSuccess("mkdir", "show:/old")
+	start := time.Now()
+	c.UpgradeNode("server-1")
+	c.RequireSuccess("mv", "show:/old", "show:/new")
+	require.GreaterOrEqual(t, time.Since(start), schema.LeaseDuration)
+}
+
 func TestIncompatibleVersionsAreRefused(t *testing.T) {
 	t.Parallel()
 	newerHello := []byte("rangefs\n\x02\x00\x00\x00")
