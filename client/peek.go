@@ -10,6 +10,12 @@ import (
 // not wait for transactions that change only its entries. If there is one, isPending is set: the mode, owner and group
 // are current, but the times, the size and the link count may lack an acknowledged change.
 func (f *FileSystem) PeekDirectory(ctx context.Context, directory uint64) (attributes Attributes, isPending bool, err error) {
+	info, isPending, err := f.PeekDirectoryInfo(ctx, directory)
+	return info.Attributes, isPending, err
+}
+
+// PeekDirectoryInfo is PeekDirectory with the Contents of [FileSystem.WithContents], unless isPending is set.
+func (f *FileSystem) PeekDirectoryInfo(ctx context.Context, directory uint64) (info FileInfo, isPending bool, err error) {
 	o := f.newOperation(ctx)
 	step, err := o.lookup(directory, ".")
 	switch {
@@ -22,7 +28,7 @@ func (f *FileSystem) PeekDirectory(ctx context.Context, directory uint64) (attri
 		err = errMalformedResponse
 	}
 	if err != nil {
-		return Attributes{}, false, wrapPathError("stat", "", err)
+		return FileInfo{}, false, wrapPathError("stat", "", err)
 	}
-	return step.entry.Attributes, !step.entry.HasAttributes, nil
+	return step.entry.getFileInfo(), !step.entry.HasAttributes, nil
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,61 +17,103 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/mount/contents"
+	"github.com/mulberry-render-works/rangefs/contents/storage"
 	"github.com/mulberry-render-works/rangefs/internal/platform/disk"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/tool/cut"
 	"github.com/mulberry-render-works/rangefs/internal/tool/dump"
+	"github.com/mulberry-render-works/rangefs/internal/tool/gc"
 )
 
 // standardStream is the FILE argument that stands for standard input or output.
 const standardStream = "-"
 
 func newDumpCommand(options *globalOptions) *cobra.Command {
-	return &cobra.Command{
+	var hold string
+	command := &cobra.Command{
 		Use:   "dump FS FILE",
 		Short: "Write a live file system to a file",
 		Long: `Write the metadata of a file system, as it was at one instant, to FILE, or with - to standard output.
 
 Mutations pause for a few milliseconds and never for more than a second. FILE appears, or is replaced, only
-when it is complete and synced. The contents of files are not part of a dump.`,
-		Example: `  rangefs dump show1 /backup/show1.dump
+when it is complete and synced. The contents of files are not part of a dump: copy the data directory
+afterwards. With --hold, no object is deleted until 'rangefs gc FS --release NAME', however long that takes.`,
+		Example: `  rangefs dump show1 /backup/show1.dump --hold nightly
   rangefs dump show1 - | zstd > show1.dump.zst`,
 		Args: cobra.ExactArgs(2),
-		RunE: options.runWithCluster(func(ctx context.Context, cluster cut.Cluster, arguments []string) error {
-			name, path := arguments[0], arguments[1]
-			if path == standardStream && (options.isStdoutTerminal || options.isJSON) {
-				return newUsageError("a dump is binary: with FILE -, standard output must not be a terminal and --json must not be set")
-			}
-			if path == standardStream && wasClosedAtStart(os.Stdout) {
-				return fmt.Errorf("standard output is closed, or is %s opened for reading and writing: %w", os.DevNull, unix.EBADF)
-			}
-			transferOptions, finish := startTransfer(options, "dumped")
-			var summary dump.Summary
-			write := func(output io.Writer) error {
-				return options.runAsRoot(ctx, name, func(connection *client.Client, fileSystem *client.FileSystem) error {
-					dumpClock, err := contents.StartDumpClock(ctx, connection, fileSystem, cluster.Clock)
-					if err != nil {
-						return err
-					}
-					transferOptions.RecordCut, transferOptions.HasStorageTime = dumpClock.RecordCut, dumpClock.HasStorageTime()
-					summary, err = dump.Write(ctx, cluster, name, output, transferOptions)
-					return err
-				})
-			}
-			if path == standardStream {
-				err := write(options.stdout)
-				if result := finish(summary); err == nil {
-					options.printNotice("Dumped %s: %s.", name, result)
-				}
+	}
+	command.RunE = options.runWithCluster(func(ctx context.Context, cluster cut.Cluster, arguments []string) error {
+		name, path := arguments[0], arguments[1]
+		switch {
+		case path == standardStream && (options.isStdoutTerminal || options.isJSON):
+			return newUsageError("a dump is binary: with FILE -, standard output must not be a terminal and --json must not be set")
+		case path == standardStream && wasClosedAtStart(os.Stdout):
+			return fmt.Errorf("standard output is closed, or is %s opened for reading and writing; to discard the dump, pass %[1]s as FILE: %w", os.DevNull, unix.EBADF)
+		case command.Flags().Changed("hold") && (hold == "" || len(hold) > inode.MaxNameLength):
+			return newUsageError("--hold has %d bytes: expected a name of 1 to %d", len(hold), inode.MaxNameLength)
+		}
+		transferOptions, finish := startTransfer(options, "dumped")
+		var summary dump.Summary
+		err := options.runAsRoot(ctx, name, func(connection *client.Client, fileSystem *client.FileSystem) error {
+			write := func(output io.Writer) (err error) {
+				summary, err = dump.Write(ctx, cluster, name, output, transferOptions)
 				return err
 			}
-			err := replaceFile(path, write)
-			if result := finish(summary); err == nil {
-				return options.printResult(summary, "Dumped %s: %s.", name, result)
+			if hold == "" {
+				return writeOutput(options, path, write)
 			}
+			return runWithHold(ctx, connection, fileSystem, hold, &transferOptions, func() error { return writeOutput(options, path, write) })
+		})
+		result := finish(summary)
+		switch {
+		case err != nil:
 			return err
-		}),
+		case path == standardStream:
+			options.printNotice("Dumped %s: %s.", name, result)
+			return nil
+		}
+		return options.printResult(summary, "Dumped %s: %s.", name, result)
+	})
+	command.Flags().StringVar(&hold, "hold", "", "keep all contents of the dump until the hold `NAME` is released")
+	return command
+}
+
+func writeOutput(options *globalOptions, path string, write func(io.Writer) error) error {
+	if path == standardStream {
+		return write(options.stdout)
 	}
+	if path == os.DevNull { // Another path of that device, such as /dev/stdout, may stand for a closed descriptor.
+		return write(io.Discard)
+	}
+	return replaceFile(path, write)
+}
+
+// runWithHold makes write add the hold called name. If write fails, it releases that hold, unless an earlier dump has it.
+func runWithHold(ctx context.Context, connection *client.Client, fileSystem *client.FileSystem, name string, transferOptions *dump.Options, write func() error) error {
+	location, err := storage.FetchLocation(ctx, connection, fileSystem)
+	if err != nil {
+		return err
+	}
+	if location.StoreID != "" && !location.IsUpgraded {
+		return fmt.Errorf("a hold cannot protect file system %q: %w", fileSystem.Name(), storage.ErrNotUpgraded)
+	}
+	earlierHolds, err := gc.ListHolds(ctx, fileSystem)
+	if err != nil {
+		return err
+	}
+	isAdded := false
+	transferOptions.AddHold = func(ctx context.Context) ([]client.Partition, error) {
+		isAdded = !slices.Contains(earlierHolds, name)
+		return gc.AddHold(ctx, fileSystem, name)
+	}
+	if err = write(); err != nil && isAdded {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), detailTimeout)
+		defer cancel()
+		if releaseError := gc.ReleaseHold(ctx, fileSystem, name); releaseError != nil && !errors.Is(releaseError, gc.ErrNoHold) {
+			return fmt.Errorf("%w; hold %q may remain", err, name)
+		}
+	}
+	return err
 }
 
 // startTransfer shows the progress of a dump or a load. finish ends that and describes the result.

@@ -4,28 +4,31 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/mulberry-render-works/rangefs/internal/access/admin"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/tool/gc"
 )
 
 type fileSystemDocument struct {
-	Name               string  `json:"name"`
-	ID                 uint64  `json:"id"`
-	PartitionThreshold uint64  `json:"partition_threshold"`
-	PartitionBytes     uint64  `json:"partition_bytes"`
-	RangeSize          uint64  `json:"range_size"`
-	OpenPartitions     uint32  `json:"open_partitions"`
-	InodeQuota         uint64  `json:"inode_quota"`
-	RouteVersion       uint64  `json:"route_version"`
-	PartitionCount     uint64  `json:"partition_count"`
-	OpenPartitionCount uint64  `json:"open_partition_count"`
-	InodeCount         uint64  `json:"inode_count"`
-	MetadataBytes      uint64  `json:"metadata_bytes"`
-	RequestsPerSecond  float64 `json:"requests_per_second"`
+	Name                     string  `json:"name"`
+	ID                       uint64  `json:"id"`
+	PartitionThreshold       uint64  `json:"partition_threshold"`
+	PartitionBytes           uint64  `json:"partition_bytes"`
+	RangeSize                uint64  `json:"range_size"`
+	OpenPartitions           uint32  `json:"open_partitions"`
+	InodeQuota               uint64  `json:"inode_quota"`
+	ContentsRetentionSeconds uint64  `json:"contents_retention_seconds"`
+	RouteVersion             uint64  `json:"route_version"`
+	PartitionCount           uint64  `json:"partition_count"`
+	OpenPartitionCount       uint64  `json:"open_partition_count"`
+	InodeCount               uint64  `json:"inode_count"`
+	MetadataBytes            uint64  `json:"metadata_bytes"`
+	RequestsPerSecond        float64 `json:"requests_per_second"`
 }
 
 func buildFileSystemDocument(info *pb.FileSystemInfo) fileSystemDocument {
@@ -35,12 +38,14 @@ func buildFileSystemDocument(info *pb.FileSystemInfo) fileSystemDocument {
 		RangeSize: settings.GetRangeSize(), OpenPartitions: settings.GetOpenPartitions(), RouteVersion: info.RouteVersion,
 		PartitionCount: info.PartitionCount, OpenPartitionCount: info.OpenPartitionCount, InodeCount: info.InodeCount,
 		MetadataBytes: info.SizeBytes, RequestsPerSecond: info.RequestsPerSecond, InodeQuota: settings.GetInodeQuota(),
+		ContentsRetentionSeconds: uint64(gc.GetRetention(settings) / time.Second),
 	}
 }
 
 func newFsCommand(options *globalOptions) *cobra.Command {
 	return newParentCommand("fs", "Create, list, change and delete file systems",
-		newFsCreateCommand(options), newFsListCommand(options), newFsSetCommand(options), newFsDeleteCommand(options), newFsAcceptCommand(options))
+		newFsCreateCommand(options), newFsListCommand(options), newFsSetCommand(options), newFsDeleteCommand(options), newFsAcceptCommand(options),
+		newFsUpgradeContentsCommand(options))
 }
 
 // addFileSystemFlags defines the flags that fs create and fs set share, and returns their names.
@@ -52,11 +57,18 @@ func addFileSystemFlags(command *cobra.Command, settings *pb.FileSystemSettings)
 	flags.Uint64Var(&settings.RangeSize, "range-size", 0, "grant `N` inode numbers to a partition at a time (initially 2^36)")
 	flags.Uint32Var(&settings.OpenPartitions, "open-partitions", 0, "keep `N` partitions open; 0 follows the load")
 	inodeQuota := flags.Uint64("inode-quota", 0, "refuse creates with EDQUOT at `N` inodes; 0 for no quota")
+	retention := flags.Duration("contents-retention", 0, "keep deleted and overwritten contents on the storage for this `DURATION` (initially 24h)")
 	positiveFlags := []string{"partition-threshold", "range-size"}
 	command.PreRunE = func(*cobra.Command, []string) error {
 		settings.ThresholdBytes = uint64(thresholdBytes)
 		if flags.Changed("inode-quota") {
 			settings.InodeQuota = inodeQuota
+		}
+		if *retention < 0 || *retention%time.Second != 0 {
+			return newUsageError("--contents-retention is %s: expected 0 or more whole seconds", *retention)
+		}
+		if flags.Changed("contents-retention") {
+			settings.ContentsRetentionSeconds = new(uint64(*retention / time.Second))
 		}
 		for _, name := range positiveFlags {
 			if flag := flags.Lookup(name); flag.Changed && flag.Value.String() == "0" {
@@ -65,7 +77,7 @@ func addFileSystemFlags(command *cobra.Command, settings *pb.FileSystemSettings)
 		}
 		return nil
 	}
-	return append(positiveFlags, "partition-bytes", "open-partitions", "inode-quota")
+	return append(positiveFlags, "partition-bytes", "open-partitions", "inode-quota", "contents-retention")
 }
 
 func newFsCreateCommand(options *globalOptions) *cobra.Command {

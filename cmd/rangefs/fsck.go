@@ -32,7 +32,7 @@ func newFsckCommand(options *globalOptions) *cobra.Command {
 Each file system is checked on one consistent cut, for which its mutations pause for a few
 milliseconds and never for more than a second. The exit code is 1 if the cut has a problem.
 A file system that is unavailable is reported, with exit code 75 and in "errors" of --json, and the others are checked.
-The content files of mounts are checked next, if the metadata is intact and this machine has their data directory.
+All contents are read and verified next, if the metadata is intact and this machine has their data directory.
 
 Nothing is changed without --link-orphans. With it, each inode that lacks a name, as after
 'partition recover', gets one in /lost+found. A file with more names than links gets another
@@ -148,8 +148,12 @@ func printFsckReport(console *console, report *fsck.Report) error {
 			fmt.Fprintln(console.stdout, escapeMessage(fmt.Sprintf("%s: %s: %s", problem.FileSystem, problem.Kind, problem.Message)))
 		}
 	}
-	err := console.printResult(report, "%d problems in %d file systems, %d partitions, %d inodes and %d dentries",
-		report.ProblemCount, report.FileSystemCount, report.PartitionCount, report.InodeCount, report.DentryCount)
+	scope := "problems in"
+	if len(report.UncheckedContents) > 0 {
+		scope = "metadata problems, with unchecked contents, in"
+	}
+	err := console.printResult(report, "%d %s %d file systems, %d partitions, %d inodes and %d dentries",
+		report.ProblemCount, scope, report.FileSystemCount, report.PartitionCount, report.InodeCount, report.DentryCount)
 	if err == nil && report.ProblemCount > 0 {
 		err = fmt.Errorf("found %d problems", report.ProblemCount)
 	}

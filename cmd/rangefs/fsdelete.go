@@ -39,10 +39,14 @@ exits with 75, the deletion continues, and the name stays reserved. Repeat the c
 			if err := options.confirmAction(ctx, isConfirmed || warning == "", warning, name); err != nil {
 				return err
 			}
+			notice := describeRemainingContents(ctx, connection, name)
 			deletionContext, cancel := context.WithTimeout(ctx, options.timeout)
 			defer cancel()
 			if err := connection.Admin().DeleteFileSystemWithID(deletionContext, name, id, stoppedServers...); err != nil {
 				return err
+			}
+			if notice != "" {
+				defer options.printNotice("%s", notice)
 			}
 			return options.printResult(nameDocument{name}, "Deleted file system %s.", name)
 		}),

@@ -13,15 +13,18 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/mulberry-render-works/rangefs/internal/daemon/monitor"
+	"github.com/mulberry-render-works/rangefs/internal/daemon/node"
 	"github.com/mulberry-render-works/rangefs/internal/mount"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 // mountOptions holds the flags of mount.
 type mountOptions struct {
-	dataDirectory, logFile string
-	adoptionToken          string
-	optionList             []string
-	isBackground           bool
+	dataDirectory, logFile     string
+	adoptionToken, httpAddress string
+	optionList                 []string
+	isBackground, isInsecure   bool
 }
 
 func newMountCommand(options *globalOptions) *cobra.Command {
@@ -73,6 +76,8 @@ as NAME=VALUE. For /etc/fstab, link /sbin/mount.rangefs to this program; see doc
 	// It is not a setting, since RANGEFS_DATA_DIR names the directory of a daemon.
 	flags.StringVar(&mounting.dataDirectory, "data-dir", "", "`DIR` on shared storage for the contents of files")
 	flags.StringVar(&mounting.adoptionToken, "adopt-data-dir", "", "use a --data-dir that was refused as stale or as another file system's; the refusal names `TOKEN`")
+	flags.StringVar(&mounting.httpAddress, "http-listen", "", "`HOST:PORT` for /metrics, /healthz, /readyz and /debug/pprof/")
+	flags.BoolVar(&mounting.isInsecure, "insecure", false, "allow --http-listen off loopback without authentication")
 	flags.StringSliceVarP(&mounting.optionList, "options", "o", nil, "comma-separated mount `OPTIONS`")
 	flags.BoolVar(&mounting.isBackground, "background", false, "return once the file system is mounted")
 	flags.StringVar(&mounting.logFile, "log-file", "", "append the log to `FILE` (default: standard error, or syslog with --background)")
@@ -130,12 +135,20 @@ func runMount(ctx context.Context, options *globalOptions, mounting mountOptions
 		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
 		defer stop()
 	}
+	var metrics *monitor.Monitor
+	if mounting.httpAddress != "" {
+		if metrics, err = startMountMonitor(mounting, config); err != nil {
+			return err
+		}
+		defer metrics.Close()
+	}
 	startContext, cancel := context.WithTimeout(ctx, options.timeout)
 	defer cancel()
 	mounted, err := mount.Start(startContext, config)
 	if err != nil {
 		return err
 	}
+	defer metrics.Attach(mounted.GetMonitorSource())()
 	config.Logger.Info("mounted", "file_system", config.FileSystemName, "mount_point", config.MountPoint, "data_dir", config.DataDirectory)
 	if mounting.isBackground {
 		releaseParentProcess()
@@ -152,4 +165,14 @@ func runMount(ctx context.Context, options *globalOptions, mounting mountOptions
 	config.Logger.Info("unmounted", "mount_point", config.MountPoint, "request_count", statistics.RequestCount,
 		"retry_count", statistics.RetryCount)
 	return nil
+}
+
+func startMountMonitor(mounting mountOptions, config mount.Config) (_ *monitor.Monitor, err error) {
+	listener := node.Config{Insecure: mounting.isInsecure}
+	if config.Client.TLSDirectory != "" {
+		if listener.TLS, err = rpc.LoadTLSConfig(config.Client.TLSDirectory); err != nil {
+			return nil, err
+		}
+	}
+	return startMonitor(mounting.httpAddress, "mount", listener, config.Logger)
 }

@@ -53,6 +53,7 @@ func listCommandGroups() []commandGroup {
 			newFsckCommand,
 			newDumpCommand,
 			newLoadCommand,
+			newGcCommand,
 			newBenchCommand,
 			newVersionCommand,
 		}},

@@ -33,6 +33,7 @@ type statusDocument struct {
 	InodeCount                    uint64            `json:"inode_count"`
 	MetadataBytes                 uint64            `json:"metadata_bytes"`
 	RequestsPerSecond             float64           `json:"requests_per_second"`
+	Holds                         []holdDocument    `json:"holds"`
 }
 
 func newStatusCommand(options *globalOptions) *cobra.Command {
@@ -56,6 +57,7 @@ to take, and totals. The exit code is 0 whenever the managers answer, and 75 if 
 			} else if err != nil {
 				return err
 			}
+			document.Holds = options.listHolds(ctx)
 			if options.isJSON {
 				return options.printJSON(document)
 			}
@@ -115,6 +117,9 @@ func formatStatus(s *statusDocument) string {
 		fmt.Fprintf(&text, "               %s\n", incompleteCountNotice)
 	}
 	fmt.Fprintf(&text, "Requests:      %.0f/s\n", s.RequestsPerSecond)
+	for _, hold := range s.Holds {
+		fmt.Fprintf(&text, "Hold:          %q keeps all contents of %s until 'rangefs gc %[2]s --release NAME'\n", hold.Name, hold.FileSystem)
+	}
 	return text.String()
 }
 

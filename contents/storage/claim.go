@@ -64,6 +64,8 @@ type Location struct {
 	DataDirectory string
 	// IsOwner is false after a load, until a writer has opened the store.
 	IsOwner bool
+	// IsUpgraded is false for [ErrNotUpgraded].
+	IsUpgraded bool
 }
 
 // FetchLocation needs the credentials of root.
@@ -79,7 +81,7 @@ func FetchLocation(ctx context.Context, cluster *client.Client, fileSystem *clie
 		return Location{}, err
 	}
 	published, err := fetchClaim(ctx, fileSystem)
-	return Location{id.name, published.DataDirectory, published.Owner == ownerID{info.ClusterId, fileSystem.ID()}}, err
+	return Location{id.name, published.DataDirectory, published.Owner == ownerID{info.ClusterId, fileSystem.ID()}, id.isUpgraded}, err
 }
 
 // publishClaim follows previous. It fails with an error that isFull if the storage or the root's partition is full.

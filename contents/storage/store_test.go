@@ -305,7 +305,7 @@ func TestLostAttributesOfTheRootAreRestored(t *testing.T) {
 		removeAttributes()
 		testcluster.WaitUntil(t, monitorTimeout, "the running store publishes them", func() bool {
 			location, err := storage.FetchLocation(t.Context(), f.client, f.original)
-			return err == nil && location == storage.Location{StoreID: filepath.Base(first.Directory()), DataDirectory: f.directory, IsOwner: true}
+			return err == nil && location == storage.Location{StoreID: filepath.Base(first.Directory()), DataDirectory: f.directory, IsOwner: true, IsUpgraded: true}
 		})
 		closeStore()
 		removeAttributes()

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
@@ -31,7 +33,7 @@ func (m *manager) createFileSystem(ctx context.Context, _ *rpc.Peer, request *pb
 		if isCommitted = c.state.IsRequestCompleted(request.RequestId); isCommitted {
 			return nil
 		}
-		if err := c.state.CheckCreation(request); err != nil {
+		if err := cmp.Or(c.state.CheckCreation(request), c.checkSettingsVersion(request.Settings)); err != nil {
 			return err
 		}
 		if c.liveServerCount == 0 {
@@ -80,6 +82,9 @@ func (m *manager) setFileSystem(ctx context.Context, peer *rpc.Peer, request *pb
 	if err := state.ValidateFileSystemName(request.Name); err != nil {
 		return nil, err
 	}
+	if err := m.withController(func(c *controller) error { return c.checkSettingsVersion(request.Settings) }); err != nil {
+		return nil, err
+	}
 	if err := m.commitCommands(ctx, &pb.ManagerCommand{Operation: &pb.ManagerCommand_SetFileSystem{SetFileSystem: request}}); err != nil {
 		return nil, err
 	}
@@ -87,6 +92,14 @@ func (m *manager) setFileSystem(ctx context.Context, peer *rpc.Peer, request *pb
 		return nil, err
 	}
 	return m.getFileSystem(ctx, peer, request)
+}
+
+// checkSettingsVersion refuses a setting that a manager of an earlier release could not apply.
+func (c *controller) checkSettingsVersion(settings *pb.FileSystemSettings) error {
+	if settings != nil && settings.ContentsRetentionSeconds != nil && c.state.GetClusterVersion() < schema.Version3 {
+		return fmt.Errorf("%w: the contents retention needs cluster version 3; finish the upgrade of all managers and servers", state.ErrInvalid)
+	}
+	return nil
 }
 
 // withFileSystem calls use with the mutex held, if this manager leads and peer may access the file system.

@@ -1,20 +1,31 @@
 package mount
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/mount/contents"
+	"github.com/mulberry-render-works/rangefs/contents"
 )
 
-// classifyWrite reports whether a write belongs at the end of the file. in.Offset is then the kernel's size, which
-// misses the changes of other mounts. The request omits the RWF flags, so isKnown is false unless current shows them.
-func classifyWrite(in *fuse.WriteIn, current systemCall) (isAppend, isKnown bool) {
+// writeKind says where a write belongs.
+type writeKind uint8
+
+const (
+	writeAtOffset writeKind = iota
+	// writeAppend has the kernel's size for its offset, which misses the changes of other mounts.
+	writeAppend
+	// writeAmbiguous may be either.
+	writeAmbiguous
+)
+
+// classifyWrite needs the RWF flags, which the request omits. isKnown is false unless current shows them.
+func (file *openFile) classifyWrite(in *fuse.WriteIn, current systemCall) (kind writeKind, isKnown bool) {
 	var flags uint64
 	switch current.number {
 	case unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
@@ -24,7 +35,16 @@ func classifyWrite(in *fuse.WriteIn, current systemCall) (isAppend, isKnown bool
 	case unix.SYS_IO_SUBMIT:
 		flags, isKnown = current.readSubmittedFlags(in.Pid)
 	}
-	return flags&unix.RWF_APPEND != 0 || in.Flags&syscall.O_APPEND != 0 && flags&unix.RWF_NOAPPEND == 0, isKnown
+	if !isKnown {
+		file.hadUnknownWrite.Store(true)
+	}
+	if flags&unix.RWF_APPEND != 0 || in.Flags&syscall.O_APPEND != 0 && flags&unix.RWF_NOAPPEND == 0 {
+		return writeAppend, isKnown
+	}
+	if !isKnown && file.kernelSizes.mayBeEnd(in.Offset, in.Pid) {
+		return writeAmbiguous, false
+	}
+	return writeAtOffset, isKnown
 }
 
 // readSubmittedFlags returns the append flags of the requests of io_submit(2), if all have the same.
@@ -48,48 +68,33 @@ func (s *systemCall) readSubmittedFlags(threadID uint32) (flags uint64, isKnown 
 	return flags, true
 }
 
-// findEnd returns the offset of an append to a file whose size lock is exclusive. Stored bytes past the size are
-// uncommitted writes, possibly of a crashed mount whose commit is still in flight. Only zeros there are not: version 1
-// erased a discarded range in place.
-func (f *fileSystem) findEnd(ctx context.Context, file *openFile, content *contents.File) (uint64, error) {
-	info, err := f.statLocked(ctx, file)
-	if err != nil {
-		return 0, err
+// writeAtKernelSize serves an ambiguous write to a locked file. If it would overwrite bytes of another mount, the kernel
+// learns their end and the caller gets EINTR. The offset of the repeated call is then right for both kinds of write.
+func (f *fileSystem) writeAtKernelSize(ctx context.Context, c call, w *writer, target *contents.File, data []byte, offset uint64) error {
+	for {
+		if err := target.Refresh(ctx); err != nil {
+			return err
+		}
+		size := target.Info().Attributes.Size
+		if size > offset {
+			stored, err := f.readContents(ctx, w.file, make([]byte, len(data)), offset, false)
+			if err != nil {
+				return err
+			}
+			if bytes.Count(stored, []byte{0}) < len(stored) {
+				w.file.kernelSizes.confirmSize(size)
+				f.raiseSizeBesideRead(c.nodeID, size)
+				return syscall.EINTR
+			}
+		}
+		// A buffered write learns of a conflict too late for EINTR, so beside other writers each one is committed.
+		if target.GetExternalChangeCount() == w.externalChangeCount {
+			return target.WriteAtEnd(ctx, data, int64(offset))
+		}
+		if err := target.TryWriteAt(ctx, data, int64(offset)); isTemporaryError(err) {
+			return errWriteUncommitted
+		} else if !errors.Is(err, syscall.EUCLEAN) {
+			return err
+		}
 	}
-	storedSize, err := content.GetSize()
-	if err != nil {
-		return 0, err
-	}
-	end := max(info.Attributes.Size, min(file.writtenEnd, storedSize))
-	if isZero, err := content.IsZero(client.ByteRange{Start: end, End: storedSize}); err != nil || isZero {
-		return end, err
-	}
-	return storedSize, nil
-}
-
-// publishAppend makes the end of the appended data visible to findEnd on other mounts.
-func (f *fileSystem) publishAppend(ctx context.Context, file *openFile, data []byte) error {
-	// findEnd would ignore trailing zeros within which a write or a fallocate(2) of another mount ends.
-	if data[len(data)-1] != 0 {
-		return f.recordWritebackError(file, file.contents.Load().Flush())
-	}
-	_, _, err := f.commitFile(ctx, file)
-	return err
-}
-
-// checkAmbiguousWrite precedes a write with unknown flags at the kernel's size, with the size lock exclusive. If it would overwrite
-// bytes of another mount, the kernel learns their end and the caller gets EINTR. The offset of the repeated call is then
-// right for both kinds of write.
-func (f *fileSystem) checkAmbiguousWrite(c call, file *openFile, content *contents.File, in *fuse.WriteIn) error {
-	storedSize, err := content.GetSize()
-	if err != nil {
-		return err
-	}
-	if isZero, err := content.IsZero(client.ByteRange{Start: in.Offset, End: min(storedSize, in.Offset+uint64(in.Size))}); err != nil || isZero {
-		return err
-	}
-	file.writtenEnd = max(file.writtenEnd, storedSize) // A later, smaller size would make the kernel zero cached bytes.
-	file.kernelSizes.confirmSize(storedSize)
-	f.raiseSizeBesideRead(c.nodeID, storedSize)
-	return syscall.EINTR
 }

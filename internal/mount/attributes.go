@@ -3,6 +3,8 @@ package mount
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -14,10 +16,8 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
-const (
-	// sectorSize is the unit of st_blocks.
-	sectorSize = 512
-)
+// sectorSize is the unit of st_blocks. blockSize is st_blksize, from which programs derive the size of their buffers.
+const sectorSize, blockSize = 512, 128 << 10
 
 // nodeMap holds a value for an inode until the kernel forgets it.
 type nodeMap[Value comparable] struct {
@@ -52,6 +52,12 @@ func (t *nodeMap[Value]) remove(number uint64) {
 	}
 }
 
+func (t *nodeMap[Value]) listValues() []Value {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return slices.Collect(maps.Values(t.byNumber))
+}
+
 // removeValue keeps any other value.
 func (t *nodeMap[Value]) removeValue(number uint64, value Value) {
 	t.mutex.Lock()
@@ -62,8 +68,8 @@ func (t *nodeMap[Value]) removeValue(number uint64, value Value) {
 }
 
 // fillEntry leaves both timeouts at zero.
-func (f *fileSystem) fillEntry(out *fuse.EntryOut, nodeID uint64, attributes *client.Attributes) {
-	out.NodeId = nodeID
+func (f *fileSystem) fillEntry(out *fuse.EntryOut, nodeID uint64, attributes *nodeAttributes) {
+	out.NodeId, out.Generation = nodeID, f.inodes.recordEntry(nodeID, attributes.view.Generation)
 	if file := f.files.find(nodeID); file != nil {
 		attributes = new(*attributes)
 		attributes.Size, _ = file.sizeLimit.limitSize(attributes)
@@ -74,17 +80,17 @@ func (f *fileSystem) fillEntry(out *fuse.EntryOut, nodeID uint64, attributes *cl
 // createdFile is the reply to a CREATE, until the GETATTR with which the kernel ends that open(2).
 type createdFile struct {
 	threadID   uint32
-	attributes client.Attributes
+	attributes nodeAttributes
 }
 
 // fillCreatedEntry is fillEntry for CREATE.
-func (f *fileSystem) fillCreatedEntry(c call, out *fuse.EntryOut, number uint64, attributes *client.Attributes) {
+func (f *fileSystem) fillCreatedEntry(c call, out *fuse.EntryOut, number uint64, attributes *nodeAttributes) {
 	f.created.put(number, createdFile{c.threadID, *attributes})
 	f.fillEntry(out, number, attributes)
 }
 
-func (f *fileSystem) fillAttributes(out *fuse.Attr, nodeID uint64, attributes *client.Attributes) {
-	number := f.nodes.getNumber(nodeID)
+func (f *fileSystem) fillAttributes(out *fuse.Attr, nodeID uint64, attributes *nodeAttributes) {
+	number, allocatedBytes := f.nodes.getNumber(nodeID), attributes.getAllocatedBytes()
 	if fileType := attributes.Type(); fileType == inode.TypeDirectory {
 		f.lastSeen.put(number, *attributes)
 	} else if fileType != inode.TypeFile && fileType != inode.TypeSymlink {
@@ -92,16 +98,17 @@ func (f *fileSystem) fillAttributes(out *fuse.Attr, nodeID uint64, attributes *c
 	} else if file := f.files.find(number); file != nil {
 		file.sizeLimit.recordVersion(attributes)
 		file.reportedSize.recordReply(attributes)
-		file.kernelSizes.recordReply(attributes, &file.isDirty)
+		file.kernelSizes.recordReply(attributes, file.isDirty)
+		if file.mayHaveDirtyPages() || file.splitAppend.Load() != nil {
+			allocatedBytes = attributes.Size
+		}
 	}
-	if !attributes.IsDirectory() && nodeID == number {
-		f.repliedSizes.put(number, attributes.Size)
-	}
+	f.inodes.recordAttributes(nodeID, attributes)
 	if state := f.getPermissionState(nodeID); state != nil {
 		state.recordReply(attributes, false)
 	}
 	*out = fuse.Attr{
-		Ino: number, Size: attributes.Size, Blocks: (attributes.Size + sectorSize - 1) / sectorSize, Blksize: maxTransferSize,
+		Ino: number, Size: attributes.Size, Blocks: (allocatedBytes + sectorSize - 1) / sectorSize, Blksize: blockSize,
 		Mode: attributes.Mode, Nlink: attributes.LinkCount, Owner: fuse.Owner{Uid: attributes.UID, Gid: attributes.GID},
 		Rdev: uint32(attributes.Device),
 	}
@@ -117,28 +124,42 @@ func splitTime(unixNanoseconds int64) (seconds uint64, nanoseconds uint32) {
 }
 
 // fetchAttributes returns the current attributes of an inode, after it has committed this mount's writes.
-func (f *fileSystem) fetchAttributes(ctx context.Context, number uint64) (client.Attributes, error) {
-	if attributes, isCommitted, err := f.commitInode(ctx, number); isCommitted || err != nil {
-		return attributes, err
-	}
-	info, err := f.statInode(ctx, number)
-	if file := f.files.find(number); file != nil && err == nil {
-		file.recordAttributes(info.Attributes)
-		if file.contents.Load() != nil && !file.isKnownIntact() {
-			_, _ = f.getDiscarded(ctx, file) // A deletion would hide the range. A read repeats a failure.
+func (f *fileSystem) fetchAttributes(ctx context.Context, number uint64) (nodeAttributes, error) {
+	return f.fetchAttributesFrom(ctx, f.root, number)
+}
+
+func (f *fileSystem) fetchAttributesFrom(ctx context.Context, source *client.FileSystem, number uint64) (nodeAttributes, error) {
+	file := f.files.find(number)
+	if file != nil {
+		if err := f.commitFile(ctx, file); err != nil {
+			return nodeAttributes{}, err
 		}
 	}
-	return info.Attributes, err
+	info, err := source.LstatAt(ctx, number, "")
+	attributes := newAttributes(info.Attributes, info.Contents)
+	if file == nil || err != nil {
+		return attributes, err
+	}
+	if f.contents != nil {
+		f.contents.Observe(info)
+	}
+	// The system call of such an append may have returned.
+	if split := file.splitAppend.Load(); split != nil && split.remainingLength == 0 {
+		attributes.Size = max(attributes.Size, split.writer.Info().Attributes.Size)
+	}
+	file.lastAttributes.Store(&attributes)
+	return attributes, nil
 }
 
 // getAttributes is fetchAttributes for an inode that the kernel may still use after its deletion.
-func (f *fileSystem) getAttributes(c call, number uint64) (client.Attributes, error) {
-	attributes, err := f.fetchAttributes(c.ctx, number)
+func (f *fileSystem) getAttributes(c call, number uint64) (nodeAttributes, error) {
+	attributes, err := f.fetchAttributesFrom(c.ctx, c.caller.FileSystem, number)
+	attributes, err = f.checkGeneration(c, attributes, err)
 	return f.recoverAttributes(c, number, attributes, err)
 }
 
 // recoverAttributes replaces the result of a read if it is an ESTALE that the program must not receive.
-func (f *fileSystem) recoverAttributes(c call, number uint64, attributes client.Attributes, err error) (client.Attributes, error) {
+func (f *fileSystem) recoverAttributes(c call, number uint64, attributes nodeAttributes, err error) (nodeAttributes, error) {
 	lookup := &c.thread.lookup
 	if !errors.Is(err, syscall.ESTALE) {
 		return attributes, err
@@ -158,7 +179,7 @@ func (f *fileSystem) recoverAttributes(c call, number uint64, attributes client.
 }
 
 // getNodeAttributes is getAttributes for GETATTR, which also precedes each permission check of the kernel.
-func (f *fileSystem) getNodeAttributes(c call, number uint64) (client.Attributes, error) {
+func (f *fileSystem) getNodeAttributes(c call, number uint64) (nodeAttributes, error) {
 	if _, isDirectory := f.nodes.getStep(c.nodeID); isDirectory || number == inode.Root {
 		attributes, err := f.fetchDirectory(c, number)
 		if err == nil {
@@ -176,9 +197,9 @@ func (f *fileSystem) getNodeAttributes(c call, number uint64) (client.Attributes
 			return created.attributes, nil
 		}
 	}
-	attributes, err = f.recoverRemoved(c, number, attributes, err)
-	if lookup := &c.thread.lookup; lookup.number != number || lookup.isHandled { // The call is on a descriptor.
-		return f.recoverDeleted(number, attributes, err)
+	if errors.Is(err, syscall.ESTALE) && !c.canRetryPath(number) {
+		attributes, err = f.fetchRemovedAttributes(c.ctx, number)
+		return f.checkGeneration(c, attributes, err)
 	}
 	return attributes, err
 }
@@ -220,7 +241,7 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 }
 
 // protectLinkCount keeps the kernel from adopting a count of one that it may decrement again. See claimTable.
-func (f *fileSystem) protectLinkCount(c call, in *fuse.GetAttrIn, attributes *client.Attributes) {
+func (f *fileSystem) protectLinkCount(c call, in *fuse.GetAttrIn, attributes *nodeAttributes) {
 	lookup := &c.thread.lookup
 	if lookup.number != in.NodeId {
 		lookup = &lastLookup{}
@@ -276,42 +297,42 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	})
 }
 
-func (f *fileSystem) setAttributes(c call, number uint64, change client.AttributeChange) (attributes client.Attributes, err error) {
+func (f *fileSystem) setAttributes(c call, number uint64, change client.AttributeChange) (attributes nodeAttributes, err error) {
 	// The kernel writes the dirty pages first, unless it has blocked them for a truncation.
-	if file := f.files.find(number); file != nil && file.wasWritable.Load() && file.hasCachedPages.Load() &&
+	if file := f.files.find(number); file != nil && file.mayHaveDirtyPages() &&
 		change.Fields&(client.FieldModifyTime|client.FieldSize) == client.FieldModifyTime {
 		f.loop.invalidateInode(number, true)
 	}
 	// A later commit would overwrite the size and the modification time, and clear a new set-user-ID bit.
-	if _, _, err := f.commitInode(c.ctx, number); err != nil {
+	if err := f.commitInode(c.ctx, number); err != nil {
 		return attributes, err
 	}
 	if change.Fields&client.FieldSize != 0 {
 		return f.truncateFile(c, number, change)
 	}
-	changeInode := f.changeInode
 	if change.Fields == 0 {
-		changeInode = f.applyEmptyChange
+		attributes, err = convertInfo(f.applyEmptyChange(c, number))
+	} else {
+		attributes, err = convertInfo(c.caller.LsetAttrAt(c.ctx, number, "", change))
 	}
-	info, err := changeInode(c, number, change)
 	if errors.Is(err, syscall.ESTALE) {
 		return f.changeLastSeen(c, number, change)
 	}
-	return info.Attributes, err
+	return attributes, err
 }
 
-// applyEmptyChange is changeInode for a chown(2) with both ids -1, which must clear the set-ID bits. The kernel sends the same
-// request before a write, so it fails for a caller other than the owner only if the system call is known to be a chown.
-func (f *fileSystem) applyEmptyChange(c call, number uint64, change client.AttributeChange) (client.FileInfo, error) {
+// applyEmptyChange serves a chown(2) with both ids -1, which must clear the set-ID bits. The kernel sends the same
+// request before a write, so it fails for a caller other than the owner only if it is known to be no write.
+func (f *fileSystem) applyEmptyChange(c call, number uint64) (client.FileInfo, error) {
 	if err := f.checkEmptyChown(c, number); err != nil {
 		return client.FileInfo{}, err
 	}
-	for info, err := f.changeInode(c, number, change); ; info, err = f.statInode(c.ctx, number) {
+	for info, err := c.caller.LsetAttrAt(c.ctx, number, "", client.AttributeChange{}); ; info, err = f.root.LstatAt(c.ctx, number, "") {
 		attributes, uid := &info.Attributes, c.caller.identity.Uid
 		if err != nil || attributes.Mode&(syscall.S_ISUID|syscall.S_ISGID) == 0 || uid != 0 && uid != attributes.UID {
 			return info, err
 		}
-		info, err = f.changeInode(c, number, client.AttributeChange{Fields: client.FieldUID, UID: attributes.UID, ExpectedChangeTime: attributes.ChangeTime})
+		info, err = c.caller.LsetAttrAt(c.ctx, number, "", client.AttributeChange{Fields: client.FieldUID, UID: attributes.UID, ExpectedChangeTime: attributes.ChangeTime})
 		if !errors.Is(err, syscall.EUCLEAN) {
 			return info, err
 		}
@@ -324,10 +345,11 @@ func (f *fileSystem) checkEmptyChown(c call, number uint64) error {
 	if uid == 0 {
 		return nil
 	}
-	if current, _ := c.readSystemCall(); !current.isChown() {
+	file := f.files.find(number)
+	if current, err := c.readSystemCall(); !current.isChown() && (err == nil || file != nil && file.hadWriter.Load()) {
 		return nil
 	}
-	info, err := f.statInode(c.ctx, number)
+	info, err := f.root.LstatAt(c.ctx, number, "")
 	if err == nil && uid != info.Attributes.UID && namespace.IsModeChangedByChown(info.Attributes, c.caller.encodeCredentials()) {
 		return syscall.EPERM
 	}

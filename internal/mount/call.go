@@ -55,10 +55,8 @@ type call struct {
 	// nodeID is the node id of the request, which may be an alias.
 	nodeID uint64
 	// thread is what the earlier requests of the system call have left.
-	thread      *threadState
-	systemCalls *systemCallReader
-	// isWriteback is set for a WRITE of mapped pages.
-	isWriteback bool
+	thread     *threadState
+	systemCall *systemCallCache
 }
 
 // interruptWatcher provides the context of a call. The kernel asks to interrupt a request for every
@@ -70,8 +68,9 @@ type interruptWatcher struct {
 	timer  *time.Timer
 	// request passes the request to the goroutine of the timer.
 	request chan watchedRequest
-	// thread is the storage of call.thread.
-	thread threadState
+	// thread and systemCall are the storage of those fields of call.
+	thread     threadState
+	systemCall systemCallCache
 }
 
 type watchedRequest struct {
@@ -87,7 +86,7 @@ func (f *fileSystem) mayWait(header *fuse.InHeader) bool {
 		return false
 	case opcodeFlush, opcodeRelease:
 		file := f.files.find(header.NodeId &^ aliasMask)
-		return file == nil || file.contents.Load() != nil || file.isRetained.Load() || len(file.lock) > 0
+		return file == nil || file.hadWriter.Load() || file.isRetained.Load() || len(file.lock) > 0 || len(f.locks.listLocks(file.number)) > 0
 	}
 	return true
 }
@@ -103,11 +102,13 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, ope
 		w.timer = time.AfterFunc(interruptInterval, w.watchRequest)
 	}
 	w.request <- watchedRequest{interrupt, header.Pid, header.Opcode == opcodeFlush}
-	c := call{ctx: w.ctx, caller: f.callers.getCaller(f.root, header.Caller), threadID: header.Pid, nodeID: header.NodeId &^ reservedNameAlias, thread: &w.thread, systemCalls: &f.systemCalls}
+	c := call{ctx: w.ctx, caller: f.callers.getCaller(f.root, header.Caller), threadID: header.Pid, nodeID: header.NodeId &^ reservedNameAlias, thread: &w.thread, systemCall: &w.systemCall}
+	w.systemCall = systemCallCache{reader: &f.systemCalls}
 	f.loadThread(c, header.Opcode)
 	header.NodeId = f.nodes.getNumber(c.nodeID)
 	if header.Opcode != opcodeGetAttr && header.Opcode != opcodeRead && header.Opcode != opcodeWrite && header.Opcode != opcodeFlush {
 		c.caller = f.inferGroups(c, header.NodeId)
+		c.caller = f.bindGeneration(c, header.NodeId)
 	}
 	err := operation(c)
 	f.threads.endRequest(c.thread)
@@ -183,14 +184,19 @@ func (f *fileSystem) convertError(err error) fuse.Status {
 	if err == nil {
 		return fuse.OK
 	}
-	if errno, found := errors.AsType[syscall.Errno](err); found && errno != syscall.EIO {
+	// These have a meaning only between the data path and the servers.
+	internal := []syscall.Errno{syscall.EIO, syscall.EMEDIUMTYPE, syscall.EKEYEXPIRED, syscall.ETOOMANYREFS}
+	if errno, found := errors.AsType[syscall.Errno](err); found && !slices.Contains(internal, errno) {
+		if errno == syscall.ENOLCK && len(err.Error()) > len(errno.Error()) {
+			f.logger.Warn("cannot take a lock", "error", err)
+		}
 		return fuse.Status(errno)
 	}
 	if errors.Is(err, context.Canceled) {
 		return fuse.EINTR
 	}
 	f.logger.Warn("operation failed", "error", err)
-	if errors.Is(err, client.ErrUnavailable) {
+	if errors.Is(err, client.ErrUnavailable) || errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, client.ErrUnknownOutcome) {
 		// EAGAIN would make a program poll the file, which is always ready.
 		return fuse.Status(syscall.ETIMEDOUT)
 	}

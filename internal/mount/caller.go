@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -78,7 +79,7 @@ func (f *fileSystem) inferGroups(c call, numbers ...uint64) *caller {
 		attributes, found := f.lastSeen.get(number)
 		if !found && number != 0 {
 			info, err := f.root.LstatAt(c.ctx, number, "") // The operation reports any failure.
-			attributes, found = info.Attributes, err == nil
+			attributes.Attributes, found = info.Attributes, err == nil
 		}
 		if groupBits, otherBits := attributes.Mode>>3&7, attributes.Mode&7; found && (groupBits == otherBits || groupBits&^otherBits != 0) {
 			c.caller = c.caller.assumeGroup(attributes.GID)
@@ -93,7 +94,7 @@ func (c *caller) encodeCredentials() *pb.Credentials {
 }
 
 // checkPermission fails with EACCES unless the attributes give the caller every right in required.
-func (c *caller) checkPermission(attributes *client.Attributes, required inode.Permission) error {
+func (c *caller) checkPermission(attributes *nodeAttributes, required inode.Permission) error {
 	if !attributes.Permits(c.encodeCredentials(), required) {
 		return syscall.EACCES
 	}
@@ -111,4 +112,12 @@ func getOpenPermission(flags uint32) inode.Permission {
 		return inode.PermissionWrite
 	}
 	return inode.PermissionRead | inode.PermissionWrite
+}
+
+// readAsCaller makes a read that needs no permission. The servers count it for the caller, unless they refuse it to that user.
+func (f *fileSystem) readAsCaller(c call, read func(source *client.FileSystem) error) error {
+	if err := read(c.caller.FileSystem); !errors.Is(err, syscall.EACCES) {
+		return err
+	}
+	return read(f.root)
 }

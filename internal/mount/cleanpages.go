@@ -10,7 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
-	"github.com/mulberry-render-works/rangefs/internal/mount/contents"
+	"github.com/mulberry-render-works/rangefs/internal/mount/lockfile"
 )
 
 // maxCleanPageBytes bounds the memory for the clean pages of all files. Further pages go to a temporary file.
@@ -48,7 +48,7 @@ type cleanPages struct {
 }
 
 // record copies the pages of data, which starts at a page boundary. Like the kernel, it pads the last one with zeros.
-func (p *cleanPages) record(store *contents.Store, data []byte, offset uint64) {
+func (p *cleanPages) record(directory lockfile.Directory, data []byte, offset uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.byOffset == nil {
@@ -59,8 +59,10 @@ func (p *cleanPages) record(store *contents.Store, data []byte, offset uint64) {
 		if _, found := p.byOffset[offset+start]; !found && (len(p.byOffset) == 0 || uint64(p.totalCount.Load())*pageSize < maxCleanPageBytes) {
 			p.byOffset[offset+start] = cleanPage{data: make([]byte, pageSize)}
 			p.totalCount.Add(1)
-		} else if !found && p.overflow == nil && store != nil {
-			p.overflow, _ = store.CreateTemporaryFile() // loadPage detects a failure.
+		} else if !found && p.overflow == nil {
+			if p.overflow, _ = os.CreateTemp(string(directory), "pages-*.tmp"); p.overflow != nil { // loadPage detects a failure.
+				_ = os.Remove(p.overflow.Name())
+			}
 		}
 		p.savePage(data[start:], offset+start)
 	}
@@ -146,11 +148,11 @@ func (p *cleanPages) update(data []byte, start, end uint64) {
 }
 
 // recordCachedWrite follows a write through the page cache, which also keeps each page that it fills.
-func (p *cleanPages) recordCachedWrite(store *contents.Store, data []byte, offset uint64) {
+func (p *cleanPages) recordCachedWrite(directory lockfile.Directory, data []byte, offset uint64) {
 	end := offset + uint64(len(data))
 	p.update(data, offset, end)
 	if first, last := (offset+pageSize-1)/pageSize*pageSize, end-end%pageSize; first < last {
-		p.record(store, data[first-offset:last-offset], first)
+		p.record(directory, data[first-offset:last-offset], first)
 	}
 }
 
@@ -184,28 +186,32 @@ func reconstructPage(hash uint64, stored, written []byte) []byte {
 	return nil
 }
 
-// mergeChanges copies to stored the bytes of data that differ from the clean pages.
-func (p *cleanPages) mergeChanges(stored, data []byte, offset uint64) error {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for start := uint64(0); start < uint64(len(stored)); start += pageSize {
-		target := limitBuffer(stored[start:], 0, pageSize)
-		if page, found := p.byOffset[offset+start]; !found || page.hash == hashPage(target) {
-			copy(target, data[start:])
-			continue
-		}
-		clean := p.loadPage(offset + start)
-		if clean == nil {
-			clean = reconstructPage(p.byOffset[offset+start].hash, target, data[start:][:len(target)])
-		}
-		if clean == nil {
-			return errPageConflict
-		}
-		for index, value := range data[start:][:len(target)] {
-			if value != clean[index] {
-				target[index] = value
+// loadBase returns what the kernel's pages held before the stores that data has. It is data itself, inverted, where no page was
+// recorded. readStored fills a buffer from the file, for a page whose copy is lost.
+func (p *cleanPages) loadBase(data []byte, offset uint64, readStored func(stored []byte, offset uint64) error) ([]byte, error) {
+	base := make([]byte, len(data))
+	for start := uint64(0); start < uint64(len(data)); start += pageSize {
+		written := limitBuffer(data[start:], 0, pageSize)
+		p.mutex.Lock()
+		page, isRecorded := p.byOffset[offset+start]
+		isCopied := copy(base[start:], p.loadPage(offset+start)) > 0
+		p.mutex.Unlock()
+		if !isRecorded {
+			for index, value := range written {
+				base[start+uint64(index)] = ^value
 			}
+		} else if !isCopied {
+			clean := make([]byte, len(written))
+			if err := readStored(clean, offset+start); err != nil {
+				return nil, err
+			}
+			if hashPage(clean) != page.hash {
+				if clean = reconstructPage(page.hash, clean, written); clean == nil {
+					return nil, errPageConflict
+				}
+			}
+			copy(base[start:], clean)
 		}
 	}
-	return nil
+	return base, nil
 }

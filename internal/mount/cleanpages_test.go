@@ -27,20 +27,26 @@ func TestCopiesSkipZerosAndLeaveFreeSpace(t *testing.T) {
 	require.Nil(t, pages.loadPage(2*pageSize))
 }
 
-func TestPageWithoutACopyIsMergedAtOneBoundary(t *testing.T) {
+// loadLostBase returns the base of a page whose copy of clean is lost.
+func loadLostBase(clean, stored, written string) (string, error) {
 	pages := cleanPages{byOffset: map[uint64]cleanPage{}}
-	pages.savePage([]byte("abcd"), 0)
-	for text, written := range map[string]string{"Abcd": "aBcD", "abCD": "Abcd"} {
-		stored := []byte(text)
-		require.NoError(t, pages.mergeChanges(stored, []byte(written), 0))
-		for index := range stored {
-			require.Equal(t, min(text[index], written[index]), stored[index])
-		}
+	pages.savePage([]byte(clean), 0)
+	base, err := pages.loadBase([]byte(written), 0, func(buffer []byte, _ uint64) error {
+		copy(buffer, stored)
+		return nil
+	})
+	return string(base), err
+}
+
+func TestPageWithoutACopyIsMergedAtOneBoundary(t *testing.T) {
+	for stored, written := range map[string]string{"abcd": "AbCd", "Abcd": "aBcD", "abCD": "Abcd"} {
+		base, err := loadLostBase("abcd", stored, written)
+		require.NoError(t, err)
+		require.Equal(t, "abcd", base)
 	}
 }
 
 func TestKnownBugPageWithoutACopyIsNotMerged(t *testing.T) {
-	pages := cleanPages{byOffset: map[uint64]cleanPage{}}
-	pages.savePage([]byte("abc"), 0)
-	knownbug.ExpectFailure(t, "hashed-page-write-back-fails", pages.mergeChanges([]byte("AbC"), []byte("aBc"), 0))
+	_, err := loadLostBase("abc", "AbC", "aBc")
+	knownbug.ExpectFailure(t, "hashed-page-write-back-fails", err)
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/mulberry-render-works/rangefs/internal/mount/contents"
+	"github.com/mulberry-render-works/rangefs/internal/mount/lockfile"
 )
 
 // A process that holds locks and waits for another publishes both in the data directory. See journal/bug-no-deadlock-detection.md.
@@ -66,13 +66,13 @@ func (t *lockTable) encodeWait(in *fuse.LkIn) []byte {
 func (t *lockTable) withdrawWaits(owner lockOwner) {
 	t.published.Range(func(waiter, publisher any) bool {
 		if publisher == owner {
-			t.withdrawWait(waiter.(*contents.Waiter))
+			t.withdrawWait(waiter.(*lockfile.Waiter))
 		}
 		return true
 	})
 }
 
-func (t *lockTable) withdrawWait(waiter *contents.Waiter) {
+func (t *lockTable) withdrawWait(waiter *lockfile.Waiter) {
 	waiter.Remove()
 	t.published.Delete(waiter)
 }
@@ -82,7 +82,7 @@ type deadlockDetector struct {
 	// searchedAge is the age of the wait at the last search.
 	searchedAge time.Duration
 	record      []byte
-	waiter      *contents.Waiter
+	waiter      *lockfile.Waiter
 	previous    map[string][]byte
 }
 
@@ -95,7 +95,7 @@ func (d *deadlockDetector) publishWait(f *fileSystem, in *fuse.LkIn) {
 	}
 	f.locks.withdrawWait(d.waiter)
 	if d.record, d.waiter = record, nil; record != nil {
-		if d.waiter, _ = f.store.PublishWaiter(record); d.waiter != nil { // The next search repeats a failure.
+		if d.waiter, _ = f.directory.PublishWaiter(record); d.waiter != nil { // The next search repeats a failure.
 			f.locks.published.Store(d.waiter, lockOwner{id: in.Owner})
 		}
 	}
@@ -112,7 +112,7 @@ func (d *deadlockDetector) isDeadlocked(f *fileSystem, in *fuse.LkIn, age time.D
 		return false
 	}
 	// The records of two consecutive listings all existed at one instant.
-	records, waits := f.store.ListWaiters(), map[string]publishedWait{}
+	records, waits := f.directory.ListWaiters(), map[string]publishedWait{}
 	for id, record := range records {
 		var wait publishedWait
 		// Only the highest ID of a cycle fails.

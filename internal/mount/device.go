@@ -12,7 +12,7 @@ import (
 )
 
 // maxTransferSize is the size of the largest FUSE read or write.
-const maxTransferSize = 128 << 10
+const maxTransferSize = 1 << 20
 
 // attachMount mounts a FUSE file system and returns its connection, which is not blocking. Without the privilege
 // to mount, it asks fusermount3.
@@ -104,4 +104,22 @@ func detachMount(path string) error {
 		return fmt.Errorf("unmount %q: %w", path, err)
 	}
 	return nil
+}
+
+// openDetachedMount returns the root of a mount that no path leads to. options are pairs of a name and a value.
+func openDetachedMount(fileSystemType string, options ...string) (root int, err error) {
+	configuration, err := unix.Fsopen(fileSystemType, unix.FSOPEN_CLOEXEC)
+	if err == nil {
+		defer unix.Close(configuration)
+	}
+	for ; err == nil && len(options) > 1; options = options[2:] {
+		err = unix.FsconfigSetString(configuration, options[0], options[1])
+	}
+	if err == nil {
+		err = unix.FsconfigCreate(configuration)
+	}
+	if err == nil {
+		root, err = unix.Fsmount(configuration, unix.FSMOUNT_CLOEXEC, 0)
+	}
+	return root, os.NewSyscallError("mount of "+fileSystemType, err)
 }

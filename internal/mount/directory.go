@@ -104,7 +104,12 @@ func (f *fileSystem) ReadDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 			directory.pages, directory.reloaded = nil, directoryPage{} // rewinddir(3) starts a new listing.
 		}
 		// The permission was checked when the directory was opened.
-		entries, offset, err := directory.getExistingEntries(c.ctx, f.root, max(in.Offset, dotEntryCount))
+		var entries []client.DirEntry
+		var offset uint64
+		err := f.readAsCaller(c, func(source *client.FileSystem) (err error) {
+			entries, offset, err = directory.getExistingEntries(c.ctx, source, max(in.Offset, dotEntryCount))
+			return err
+		})
 		if err != nil {
 			return err
 		}

@@ -16,16 +16,25 @@ import (
 // createNode creates an inode of any type. The kernel has already applied the umask.
 func (f *fileSystem) createNode(interrupt <-chan struct{}, header *fuse.InHeader, name string, node client.Node, out *fuse.EntryOut) fuse.Status {
 	return f.serve(interrupt, header, func(c call) error {
-		info, err := c.caller.MknodAt(c.ctx, header.NodeId, name, node)
+		info, attributes, err := f.addNode(c, header.NodeId, name, node)
 		if err == nil {
 			nodeID := info.Inode
 			if info.IsDir() {
 				nodeID = f.nodes.acquire(nodeRequest{number: info.Inode, parent: c.nodeID, name: name}).id
 			}
-			f.fillEntry(out, nodeID, &info.Attributes)
+			f.fillEntry(out, nodeID, &attributes)
 		}
 		return err
 	})
+}
+
+// addNode gives a regular file its layout at once, which saves its first write a commit.
+func (f *fileSystem) addNode(c call, parent uint64, name string, node client.Node) (client.FileInfo, nodeAttributes, error) {
+	if f.contents != nil && node.Mode&syscall.S_IFMT == syscall.S_IFREG {
+		node.Initial.Fields = client.FieldExtents
+	}
+	info, err := c.caller.MknodAt(c.ctx, parent, name, node)
+	return info, newAttributes(info.Attributes, info.Contents), err
 }
 
 // Mknod implements fuse.RawFileSystem.
@@ -94,13 +103,12 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 	})
 }
 
-func (f *fileSystem) addLink(c call, number, parent uint64, name string) (attributes client.Attributes, err error) {
+func (f *fileSystem) addLink(c call, number, parent uint64, name string) (attributes nodeAttributes, err error) {
 	// The kernel adopts the size in the reply.
-	if _, _, err := f.commitInode(c.ctx, number); err != nil {
+	if err := f.commitInode(c.ctx, number); err != nil {
 		return attributes, err
 	}
-	info, err := c.caller.LinkAt(c.ctx, number, "", parent, name)
-	return info.Attributes, err
+	return convertInfo(c.caller.LinkAt(c.ctx, number, "", parent, name))
 }
 
 // Rmdir implements fuse.RawFileSystem.
@@ -131,6 +139,9 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
 		newParent := f.nodes.getNumber(in.Newdir)
 		source, target := f.threads.findNode(c, c.nodeID, oldName), f.threads.findNode(c, in.Newdir, newName)
+		if err := f.commitRenamed(c, source, target, in.Flags&unix.RENAME_EXCHANGE != 0); err != nil {
+			return err
+		}
 		defer f.nodes.beginRename(source)()
 		defer f.nodes.beginRename(target)()
 		c.caller = f.inferGroups(c, newParent, f.nodes.getNumber(source), f.nodes.getNumber(target))
@@ -158,6 +169,22 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	})
 }
 
+// commitRenamed precedes a rename, so that the new name never shows a file without the writes that preceded it. A node id is
+// zero if the mount has lost its lookup.
+func (f *fileSystem) commitRenamed(c call, source, target uint64, isExchange bool) error {
+	if source == 0 || isExchange && target == 0 {
+		for _, file := range f.files.listFiles() {
+			if err := f.commitFile(c.ctx, file); err != nil {
+				return err
+			}
+		}
+	}
+	if err := f.commitInode(c.ctx, f.nodes.getNumber(source)); err != nil || !isExchange {
+		return err
+	}
+	return f.commitInode(c.ctx, f.nodes.getNumber(target))
+}
+
 // removalFunc removes a name through handle. The numbers are those of client.FileSystem.UnlinkExpected.
 type removalFunc func(handle *client.FileSystem, expectedNumber, retainedNumber uint64) error
 
@@ -170,15 +197,11 @@ func (f *fileSystem) removeName(c call, parent uint64, name string, mutate remov
 		if lookup.parent != parent || lookup.name != name {
 			commitCount := f.files.commitCount.Load()
 			entry, _ := c.caller.LookupAt(c.ctx, parent, name) // The mutation reports any failure.
-			lookup = &lastLookup{parent: parent, name: name, number: entry.Inode, attributes: entry.Attributes, commitCount: commitCount}
+			lookup = &lastLookup{parent: parent, name: name, number: entry.Inode, attributes: newAttributes(entry.Attributes, entry.Contents), commitCount: commitCount}
 		}
 		err := f.removeLink(c, lookup, func(retainedNumber uint64) error {
 			// The root has no name, so it stands for an absent one.
-			err := mutate(c.caller.FileSystem, cmp.Or(lookup.number, client.RootInode), retainedNumber)
-			if errors.Is(err, syscall.EINVAL) { // A server of the first release refuses the condition.
-				return mutate(c.caller.FileSystem, 0, retainedNumber)
-			}
-			return err
+			return mutate(c.caller.FileSystem, cmp.Or(lookup.number, client.RootInode), retainedNumber)
 		})
 		if errors.Is(err, syscall.EUCLEAN) && attemptCount >= maxConflictCount {
 			err = f.removeUnlessOpen(c, mutate)
@@ -196,7 +219,10 @@ func (f *fileSystem) removeUnlessOpen(c call, mutate removalFunc) error {
 	f.pendingRemovals.Store(done, nil)
 	defer close(done)
 	defer f.pendingRemovals.Delete(done)
-	numbers := f.files.listNumbers()
+	var numbers []uint64
+	for _, file := range f.files.listFiles() {
+		numbers = append(numbers, file.number)
+	}
 	if len(numbers) > maxProtectedCount {
 		return syscall.EUCLEAN
 	}
@@ -228,10 +254,11 @@ func (f *fileSystem) removeLink(c call, lookup *lastLookup, mutate func(retained
 		if file.handleCount == 0 {
 			return f.removeUnopened(c, lookup, mutate)
 		}
-		if file.xattrCopy == nil && lookup.attributes.LinkCount == 1 {
-			return f.removeLastLink(c.ctx, file, lookup.attributes.HasXattrs, mutate)
-		}
 		file.isRetained.Store(true)
-		return mutate(file.number)
+		err := mutate(file.number)
+		if err == nil && lookup.attributes.LinkCount > 1 && file.hadWriter.Load() {
+			f.storeLinkCount(file)
+		}
+		return err
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"syscall"
 
-	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
@@ -16,7 +15,7 @@ const maxRefusalAttempts = 100
 
 // checkForbiddenRename precedes the reply to the GETATTR of a directory. If that is the permission check at which a rename
 // fails, it returns any errno that precedes EACCES.
-func (f *fileSystem) checkForbiddenRename(c call, attributes *client.Attributes) error {
+func (f *fileSystem) checkForbiddenRename(c call, attributes *nodeAttributes) error {
 	lookup := &c.thread.lookup
 	source, target := c.thread.getOtherStep(lookup), lookup.getStep()
 	if c.nodeID != source.parentID && c.nodeID != target.parentID || c.nodeID == target.nodeID || c.caller.checkPermission(attributes, inode.PermissionWrite) == nil {

@@ -7,8 +7,6 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/mulberry-render-works/rangefs/client"
 )
 
 // The kernel resolves ".." from its dentries, which keep the former parent of a working directory that another client has
@@ -27,7 +25,11 @@ func (p *walkPath) countAscents() (ascentCount int) {
 }
 
 // checkPathAscent precedes the reply to the GETATTR of a directory, which may be the permission check for "..".
-func (f *fileSystem) checkPathAscent(c call, attributes *client.Attributes) error {
+func (f *fileSystem) checkPathAscent(c call, attributes *nodeAttributes) error {
+	if f.hasAscended(c) {
+		return syscall.ESTALE
+	}
+	f.recordMovedDirectory(c, attributes)
 	if step, found := f.nodes.getStep(c.nodeID); !found || step.parent == attributes.Parent {
 		return nil
 	}
@@ -39,6 +41,51 @@ func (f *fileSystem) checkPathAscent(c call, attributes *client.Attributes) erro
 		}
 	}
 	return nil
+}
+
+// movedDirectory is the last request of a thread, if that was the GETATTR of a directory whose dentry may have a former parent.
+type movedDirectory struct {
+	nodeID, formerParentID, parentVersion uint64
+	systemCall                            systemCall
+}
+
+// recordMovedDirectory ignores a call with two paths, whose second may start in the former parent.
+func (f *fileSystem) recordMovedDirectory(c call, attributes *nodeAttributes) {
+	formerParentID := f.nodes.findFormerParent(c.nodeID, attributes.Parent)
+	if formerParentID == 0 {
+		return
+	}
+	version, isStable := f.nodes.getParentVersion(c.nodeID)
+	if current, err := c.readSystemCall(); err == nil && isStable && current.kind != callRename && current.kind != callLink {
+		f.threads.update(c.threadID, func(state *threadState) { state.moved = movedDirectory{c.nodeID, formerParentID, version, current} })
+	}
+}
+
+// hasAscended reports whether one system call has gone from a directory to its former parent without a lookup, as only ".." does.
+func (f *fileSystem) hasAscended(c call) bool {
+	moved := &c.thread.moved
+	if moved.formerParentID != c.nodeID {
+		return false
+	}
+	if current, _ := c.readSystemCall(); current != moved.systemCall || c.isOnDescriptor() {
+		return false
+	}
+	attributes, _, err := f.root.PeekDirectory(c.ctx, f.nodes.getNumber(moved.nodeID))
+	version, _ := f.nodes.getParentVersion(moved.nodeID)
+	return err == nil && version == moved.parentVersion && attributes.Parent != f.nodes.getNumber(c.nodeID)
+}
+
+// findFormerParent returns a node under which the kernel may have nodeID although its parent is the inode parent, or zero.
+func (t *nodeTable) findFormerParent(nodeID, parent uint64) uint64 {
+	if step, found := t.getStep(nodeID); !found || step.parent != parent {
+		return step.parentID
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if node := t.byNodeID[nodeID]; node != nil && node.isUncertain {
+		return node.formerParent
+	}
+	return 0
 }
 
 // expandLinks replaces each symbolic link before a ".." of path with its target. It returns path if a lookup fails or a target is absolute.

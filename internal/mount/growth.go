@@ -3,8 +3,6 @@ package mount
 import (
 	"sync"
 	"time"
-
-	"github.com/mulberry-render-works/rangefs/client"
 )
 
 // If a truncation begins before Linux 7.3 has handled the reply to a GETATTR, stat(2) reports no size above the kernel's
@@ -27,7 +25,7 @@ type reportedSize struct {
 	changeCount uint64
 }
 
-func (r *reportedSize) recordReply(attributes *client.Attributes) {
+func (r *reportedSize) recordReply(attributes *nodeAttributes) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if version := (sizeVersion{attributes.Size, attributes.ChangeTime}); version != r.latest {
@@ -49,7 +47,7 @@ func (r *reportedSize) getRaisedSize() uint64 {
 }
 
 // getStatAttributes is getNodeAttributes, after which the kernel's size of an open file is at least that of the result.
-func (f *fileSystem) getStatAttributes(c call, number uint64) (client.Attributes, error) {
+func (f *fileSystem) getStatAttributes(c call, number uint64) (nodeAttributes, error) {
 	file := f.files.find(number)
 	if file == nil {
 		return f.getNodeAttributes(c, number)

@@ -6,14 +6,11 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"os/exec"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/mulberry-render-works/rangefs/client"
 )
 
 // kernelSizes holds the sizes that the kernel may have for an open file. It applies a reply late, or discards it.
@@ -33,12 +30,12 @@ type kernelSizes struct {
 }
 
 // recordReply ignores a decrease in a reply that a write has overtaken, as the kernel does.
-func (k *kernelSizes) recordReply(attributes *client.Attributes, isDirty *atomic.Bool) {
+func (k *kernelSizes) recordReply(attributes *nodeAttributes, isDirty func() bool) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	size := attributes.Size
 	k.coveredSize = min(k.coveredSize, size)
-	if size == k.current || size < k.current && (isDirty.Load() || attributes.ChangeTime < k.commitTime.Load()) {
+	if size == k.current || size < k.current && (isDirty() || attributes.ChangeTime < k.commitTime.Load()) {
 		k.recordIntermediate(size)
 		return
 	}
@@ -159,6 +156,12 @@ func (k *kernelSizes) mayBeEnd(offset uint64, threadID uint32) bool {
 	return offset == k.current || (threadID == 0 || threadID != k.observerID) && time.Since(k.replacedAt[offset]) < maxReplyDelay
 }
 
+func (k *kernelSizes) getCurrent() uint64 {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.current
+}
+
 func (k *kernelSizes) getLowerBound() uint64 {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
@@ -186,7 +189,7 @@ func (k *kernelSizes) reduceUpperBound(size uint64) bool {
 
 // lowerKernelSize repeats a stat(2) of a file until the kernel has applied the reply, since no notification lowers its size.
 // A child process makes that call: a process that is killed while it waits for its own reply never exits.
-func (f *fileSystem) lowerKernelSize(ctx context.Context, threadID uint32, file *openFile, attributes *client.Attributes) {
+func (f *fileSystem) lowerKernelSize(ctx context.Context, threadID uint32, file *openFile, attributes *nodeAttributes) {
 	const maxAttempts = 20
 	descriptor, err := openPath(f.findDescriptorPath(threadID, file.number))
 	if err != nil {
@@ -200,7 +203,7 @@ func (f *fileSystem) lowerKernelSize(ctx context.Context, threadID uint32, file 
 	defer file.refresh.writeGate.Unlock()
 	for attempt := 0; ; attempt++ {
 		size := readCachedStatus(fmt.Sprint("/proc/self/fd/", descriptor.Fd())).Size
-		command := exec.CommandContext(ctx, shellPath, "-c", "test -s /proc/self/fd/3 || true")
+		command := newHelperCommand(ctx, statName, "/proc/self/fd/3")
 		command.ExtraFiles = []*os.File{descriptor}
 		if last := file.lastAttributes.Load(); last != nil && last.ChangeTime > attributes.ChangeTime {
 			attributes = last

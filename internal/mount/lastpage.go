@@ -9,8 +9,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
-
-	"github.com/mulberry-render-works/rangefs/client"
 )
 
 // The kernel zeroes a cached page past its size in a write-back, and when it extends the file. Those zeros would pass for a
@@ -21,8 +19,7 @@ func (f *fileSystem) limitToCommitted(ctx context.Context, file *openFile, data 
 	if !file.wasWritable.Load() || file.kernelSizes.isCovered(data, offset) {
 		return data, nil
 	}
-	attributes, err := f.fetchAttributes(ctx, file.number)
-	attributes, err = f.recoverDeleted(file.number, attributes, err)
+	attributes, err := f.fetchOpenAttributes(ctx, file.number)
 	size, change := file.sizeLimit.limitSize(&attributes)
 	if change != nil {
 		file.pageVersion.markStale()
@@ -45,28 +42,17 @@ func (f *fileSystem) coverCachedRead(nodeID uint64, file *openFile, in *fuse.Rea
 	})
 }
 
-// findMappedEnd is findEnd for clearPageTail. It returns zero for a file without writable pages, and after a failure.
-func (f *fileSystem) findMappedEnd(ctx context.Context, file *openFile) (end uint64) {
-	if !file.wasWritable.Load() || !file.hasCachedPages.Load() || file.revalidateContents() != nil {
+// findMappedEnd returns the size for clearPageTail. It is zero for a file without writable pages, and after a failure.
+func (f *fileSystem) findMappedEnd(ctx context.Context, file *openFile) uint64 {
+	if !file.mayHaveDirtyPages() {
 		return 0
 	}
-	var err error
-	if content := file.contents.Load(); content != nil {
-		end, err = f.findEnd(ctx, file, content)
-	} else {
-		var info client.FileInfo
-		info, err = f.statLocked(ctx, file)
-		end = info.Attributes.Size
-	}
-	if err != nil {
-		return 0
-	}
-	return end
+	attributes, _ := f.fetchAttributes(ctx, file.number)
+	return attributes.Size
 }
 
-// clearPageTail zeroes what a program has stored past formerEnd in the last page of a file that is extended to size. The
-// size lock must have been exclusive since findMappedEnd, so that no write has reached those bytes. It returns the size to
-// which it has raised that of the kernel, or zero.
+// clearPageTail zeroes what a program has stored past formerEnd in the last page of a file that is extended to size.
+// It returns the size to which it has raised that of the kernel, or zero.
 func (f *fileSystem) clearPageTail(file *openFile, formerEnd, size uint64) (raisedSize uint64) {
 	start := formerEnd % pageSize
 	if start == 0 || size <= formerEnd || !file.cleanPages.hasZeroTail(formerEnd) {

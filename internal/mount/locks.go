@@ -10,11 +10,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/mulberry-render-works/rangefs/internal/mount/contents"
+	"github.com/mulberry-render-works/rangefs/internal/mount/lockfile"
 )
-
-// A lock is a lock on the content file, so the shared storage arbitrates between mounts and releases the
-// locks of one that crashes.
 
 // maxLockPollInterval bounds the delay between the attempts of a blocking lock request.
 const maxLockPollInterval = 50 * time.Millisecond
@@ -44,52 +41,68 @@ func (c call) parseLockRequest(in *fuse.LkIn) lockRecord {
 	return request
 }
 
-// applyToLocks calls action with the descriptor of the content file that holds the locks of request.owner.
-func (f *fileSystem) applyToLocks(ctx context.Context, request lockRecord, action func(*contents.File) error) error {
-	if f.store == nil {
+// applyToLocks calls action with the file locked, and with the descriptor that holds the locks of request.owner.
+func (f *fileSystem) applyToLocks(ctx context.Context, file *openFile, request lockRecord, action func(*lockfile.File) error) error {
+	if f.contents == nil {
 		return syscall.ENOLCK
 	}
-	return f.lockFile(ctx, request.number, func(file *openFile) error {
-		// As on NFS, a lock request publishes this mount's writes first. That also runs the pending unlocks.
-		if _, _, err := f.commitFile(ctx, file); err != nil {
-			return err
-		}
+	// As on NFS, a lock request publishes this mount's writes first. The pending unlocks follow that commit.
+	if err := f.runPendingUnlocks(ctx, file, f.commitFile); err != nil {
+		return err
+	}
+	return f.lockFile(ctx, file.number, func(*openFile) error {
 		if file.locks[request.owner] == nil {
-			content, err := f.openForLocks(ctx, file)
+			lock, err := f.openLockFile(file)
 			if err != nil {
 				return err
 			}
 			if file.locks == nil {
-				file.locks = map[lockOwner]*contents.File{}
+				file.locks = map[lockOwner]*lockfile.File{}
 			}
-			file.locks[request.owner] = content
+			file.locks[request.owner] = lock
 		}
-		file.pendingDiscardChecks.Add(1)
+		defer f.closeUnusedLocks(file)
 		return action(file.locks[request.owner])
 	})
 }
 
-// openForLocks returns a new descriptor of the contents of a locked file.
-func (f *fileSystem) openForLocks(ctx context.Context, file *openFile) (*contents.File, error) {
-	if _, err := f.ensureContents(ctx, file); errors.Is(err, syscall.EROFS) && !file.hasLayout {
-		return f.store.CreateForLocks(file.number)
-	} else if errors.Is(err, errUnstored) {
-		return f.store.OpenPlaceholder(file.number)
-	} else if err != nil && !contents.IsMismatch(err) {
-		return nil, err
+func (f *fileSystem) openLockFile(file *openFile) (*lockfile.File, error) {
+	shared := file.contents.Load()
+	if shared == nil {
+		return nil, syscall.ENOLCK
 	}
-	return f.store.Open(file.number)
+	return f.directory.Open(file.number, shared.Info().Contents.Generation)
+}
+
+// acquireMark returns a new descriptor that holds mark.
+func (f *fileSystem) acquireMark(file *openFile, mark lockfile.Mark, lockType int16) (*lockfile.File, error) {
+	lock, err := f.openLockFile(file)
+	if err == nil {
+		if err = lock.SetMark(mark, lockType); err != nil {
+			lock.Close()
+			return nil, err
+		}
+	}
+	return lock, err
+}
+
+// hasMark reports whether any mount holds mark.
+func (f *fileSystem) hasMark(file *openFile, mark lockfile.Mark) bool {
+	lock, err := f.openLockFile(file)
+	if err != nil {
+		return false
+	}
+	defer lock.Close()
+	return lock.HasMark(mark)
 }
 
 // GetLk implements fuse.RawFileSystem.
 func (f *fileSystem) GetLk(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
 		request := c.parseLockRequest(in)
-		return f.applyToLocks(c.ctx, request, func(content *contents.File) error {
-			var lock syscall.Flock_t
-			in.Lk.ToFlockT(&lock)
-			lock, err := content.FindRangeLock(lock)
-			out.Lk.FromFlockT(&lock)
+		return f.applyToLocks(c.ctx, f.files.find(in.NodeId), request, func(lock *lockfile.File) error {
+			conflict, err := lock.FindRange(request.getRange())
+			out.Lk = fuse.FileLock{Typ: uint32(conflict.Type), Start: conflict.Start, End: conflict.End}
 			out.Lk.Pid = f.locks.findProcessID(request, out.Lk)
 			return err
 		})
@@ -100,7 +113,7 @@ func (f *fileSystem) GetLk(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.L
 func (f *fileSystem) SetLk(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	status := f.attemptLock(interrupt, in, false)
 	for deadline, isClosing := time.Now().Add(releaseTimeout), true; status == fuse.EAGAIN && isClosing; {
-		if isClosing = time.Now().Before(deadline) && f.store.IsClosing(in.NodeId); isClosing {
+		if isClosing = time.Now().Before(deadline) && f.hasMark(f.files.find(in.NodeId), lockfile.Closing); isClosing {
 			time.Sleep(time.Millisecond)
 		}
 		status = f.attemptLock(interrupt, in, false)
@@ -116,17 +129,19 @@ func (f *fileSystem) attemptLock(interrupt <-chan struct{}, in *fuse.LkIn, isBlo
 		if request.Typ != syscall.F_WRLCK && file.hasCachedPages.Load() && f.locks.hasLock(file.number, isOwnWriteLock) {
 			f.loop.invalidateInode(c.nodeID, true) // The kernel writes the pages of shared mappings.
 		}
-		if request.Typ == syscall.F_UNLCK && f.store != nil {
+		if split := file.splitAppend.Load(); split != nil && !f.isContinuing(c, split) {
+			file.endSplitAppend(split)
+		}
+		if request.Typ == syscall.F_UNLCK && f.contents != nil {
 			return f.clearLock(c.ctx, file, request)
 		}
-		err := f.applyToLocks(c.ctx, request, func(content *contents.File) error {
+		err := f.applyToLocks(c.ctx, file, request, func(lock *lockfile.File) error {
 			if err := f.claimSQLiteIndex(file, &in.Lk); err != nil {
 				return err
 			}
-			return f.setLock(content, request)
+			return f.acquireLock(file, lock, request)
 		})
 		if err == nil {
-			err = file.revalidateContents()
 			file.permissions.waitForRefresh(c)
 			f.refreshKernel(c, file)
 		} else if errors.Is(err, syscall.EAGAIN) && isBlocking && request.isProcess && f.locks.addWaiter(in, request) {
@@ -136,17 +151,44 @@ func (f *fileSystem) attemptLock(interrupt <-chan struct{}, in *fuse.LkIn, isBlo
 	})
 }
 
+// acquireLock serves a request on a locked file.
+func (f *fileSystem) acquireLock(file *openFile, lock *lockfile.File, request lockRecord) error {
+	err := f.setLock(lock, request)
+	if errors.Is(err, syscall.EAGAIN) && request.owner.isFlock {
+		request.Typ = syscall.F_UNLCK // As on a local disk, a conversion that fails releases the lock, so two cannot deadlock.
+		return cmp.Or(f.setLock(lock, request), err)
+	}
+	if err != nil || request.Typ != syscall.F_WRLCK || file.writerSlot != nil || f.isReadOnly {
+		return err
+	}
+	if lock, err = f.openLockFile(file); err == nil {
+		file.writerSlot, err = lock.AcquireSlot()
+	}
+	if err != nil { // A program may need the lock to free the space that the slot lacks.
+		f.logger.Warn("the next holder of a lock would not notice a crash of this mount", "inode", file.number, "error", err)
+	}
+	return nil
+}
+
 // clearLock serves an unlock, which takes effect later if it is interrupted or times out.
 func (f *fileSystem) clearLock(ctx context.Context, file *openFile, request lockRecord) error {
 	var unlockError error
-	return f.commitAndUnlock(ctx, file, func() {
-		if content := file.locks[request.owner]; content != nil {
-			unlockError = f.setLock(content, request)
+	if err := f.commitAndUnlock(ctx, file, func() {
+		if lock := file.locks[request.owner]; lock != nil {
+			unlockError = f.setLock(lock, request)
+			f.closeUnusedLocks(file)
 		}
-	}, func(commitError error) error { return cmp.Or(commitError, unlockError) })
+	}); err != nil {
+		return err
+	}
+	// The next holder will not see writes that the commit has lost.
+	if w, found := f.writers.get(request.handle); found && !file.isDirty() {
+		return cmp.Or(unlockError, f.commitWriter(ctx, w, w.Sync))
+	}
+	return unlockError
 }
 
-func (f *fileSystem) setLock(content *contents.File, request lockRecord) error {
+func (f *fileSystem) setLock(lock *lockfile.File, request lockRecord) error {
 	f.locks.publication.RLock()
 	defer f.locks.publication.RUnlock()
 	if request.Typ != syscall.F_WRLCK && f.locks.hasLock(request.number, func(held lockRecord) bool {
@@ -154,36 +196,32 @@ func (f *fileSystem) setLock(content *contents.File, request lockRecord) error {
 	}) {
 		f.locks.withdrawWaits(request.owner)
 	}
-	err := setStoredLock(content, request)
+	err := setStoredLock(lock, request)
 	if err == nil {
 		f.locks.applyRequest(request)
 	}
 	return err
 }
 
-func setStoredLock(content *contents.File, request lockRecord) error {
+func setStoredLock(lock *lockfile.File, request lockRecord) error {
 	if request.owner.isFlock {
-		return content.SetFileLock(getFlockOperation(request.Typ))
+		return lock.SetMark(lockfile.Flock, int16(request.Typ))
 	}
-	var lock syscall.Flock_t
-	request.ToFlockT(&lock)
-	return content.SetRangeLock(lock)
+	return lock.SetRange(request.getRange())
 }
 
 // SetLkw implements fuse.RawFileSystem. Any signal interrupts it, as on a local file system.
 func (f *fileSystem) SetLkw(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	defer f.locks.removeWaiter(in)
-	var waitingLock *contents.File
+	var waitingMark *lockfile.File
 	var detector deadlockDetector
 	defer func() {
 		f.locks.withdrawWait(detector.waiter)
-		if waitingLock != nil {
-			waitingLock.Close()
-		}
+		waitingMark.Close()
 	}()
-	number, start := in.NodeId&^aliasMask, time.Now()
+	file, start := f.files.find(in.NodeId&^aliasMask), time.Now()
 	for delay := time.Millisecond; ; delay = min(2*delay, maxLockPollInterval) {
-		isYielding := in.Lk.Typ == syscall.F_RDLCK && f.store != nil && time.Since(start) < readerDelay && f.store.HasWaitingWriter(number)
+		isYielding := in.Lk.Typ == syscall.F_RDLCK && time.Since(start) < readerDelay && f.hasMark(file, lockfile.WaitingWriter)
 		if !isYielding {
 			if status := f.attemptLock(interrupt, in, true); status != fuse.EAGAIN {
 				return status
@@ -192,8 +230,8 @@ func (f *fileSystem) SetLkw(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Statu
 				return fuse.Status(syscall.EDEADLK)
 			}
 		}
-		if in.Lk.Typ == syscall.F_WRLCK && waitingLock == nil && time.Since(start) > starvationTimeout {
-			waitingLock, _ = f.store.LockWaiting(context.Background(), number) // The next attempt repeats a failure.
+		if in.Lk.Typ == syscall.F_WRLCK && waitingMark == nil && time.Since(start) > starvationTimeout {
+			waitingMark, _ = f.acquireMark(file, lockfile.WaitingWriter, syscall.F_RDLCK) // The next attempt repeats a failure.
 		}
 		select {
 		case <-interrupt:
@@ -203,14 +241,4 @@ func (f *fileSystem) SetLkw(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Statu
 		case <-time.After(delay):
 		}
 	}
-}
-
-func getFlockOperation(lockType uint32) int {
-	switch lockType {
-	case syscall.F_RDLCK:
-		return syscall.LOCK_SH
-	case syscall.F_WRLCK:
-		return syscall.LOCK_EX
-	}
-	return syscall.LOCK_UN
 }

@@ -6,6 +6,8 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/mulberry-render-works/rangefs/internal/mount/lockfile"
 )
 
 // lockRecord is a lock, or the request for one. Its End is inclusive.
@@ -17,6 +19,10 @@ type lockRecord struct {
 	handle uint64
 	// isProcess is set if owner is known to be a process.
 	isProcess bool
+}
+
+func (r lockRecord) getRange() lockfile.Range {
+	return lockfile.Range{Type: int16(r.Typ), Start: r.Start, End: r.End}
 }
 
 func (r lockRecord) overlaps(other lockRecord) bool {
@@ -36,7 +42,7 @@ type lockTable struct {
 	waiters  map[*fuse.LkIn]lockRecord
 	// publication is held exclusively while a wait is published, and shared while a lock changes.
 	publication sync.RWMutex
-	// published maps each *contents.Waiter to its lockOwner.
+	// published maps each *lockfile.Waiter to its lockOwner.
 	published sync.Map
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"syscall"
 	"time"
 
@@ -40,7 +39,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 		if errors.Is(err, syscall.ESTALE) && lookup.number != 0 && lookup.isRetry && lookup.systemCall.isRemoval() {
 			err = c.resolveDanglingName(&lookup)
 		}
-		var attributes client.Attributes
+		var attributes nodeAttributes
 		switch {
 		case err == nil:
 			attributes = f.chooseNode(c, &lookup)
@@ -49,7 +48,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 			}
 		case errors.Is(err, syscall.ENOENT):
 			// The absent target of a rename needs no second lookup in removeName.
-			lookup.number, lookup.attributes = 0, client.Attributes{}
+			lookup.number, lookup.attributes = 0, nodeAttributes{}
 		default:
 			return err
 		}
@@ -64,62 +63,23 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 }
 
 // chooseNode sets the node of lookup, and returns the attributes for the reply.
-func (f *fileSystem) chooseNode(c call, lookup *lastLookup) (attributes client.Attributes) {
+func (f *fileSystem) chooseNode(c call, lookup *lastLookup) (attributes nodeAttributes) {
 	if attributes = lookup.attributes; attributes.IsDirectory() {
 		lookup.node = f.chooseDirectoryNode(c, lookup)
 		return attributes
 	}
+	f.waitForLinkCount(c, lookup.number)
 	f.threads.claimName(c.threadID, lookup, false, time.Now())
 	isContended := f.threads.claims.isContended(lookup.number, c.threadID, lookup, f.systemCalls.isLinking)
 	if c.threadID == 0 {
 		lookup.node.id = f.chooseAnonymousNode(c, lookup)
 	} else {
-		lookup.node.id = f.chooseFileNode(c, lookup, isContended || f.removesLinkOfWrittenFile(c, lookup))
+		lookup.node.id = f.chooseFileNode(c, lookup, isContended)
 	}
 	if isContended {
 		attributes.LinkCount++ // No program receives the attributes of a lookup.
 	}
 	return attributes
-}
-
-// removesLinkOfWrittenFile reports whether lookup precedes the removal of one of several names of a file that is written here.
-// A write makes the kernel drop the reply, after which it could decrement a former count of one. See claimTable.
-func (f *fileSystem) removesLinkOfWrittenFile(c call, lookup *lastLookup) bool {
-	if file := f.files.find(lookup.number); lookup.attributes.LinkCount <= 1 || file == nil || !file.hadWriter.Load() {
-		return false
-	}
-	// An alias makes the kernel discard the dentry, which a call that it refuses must keep.
-	if !f.mayRemoveName(c, lookup.parent, lookup.attributes.UID) {
-		return false
-	}
-	current, _ := c.readSystemCall()
-	if rename := current.readRename(c.threadID); rename != nil {
-		source := c.thread.getOtherStep(lookup)
-		return rename.flags == 0 && rename.target.name == lookup.name && rename.source.name == source.name &&
-			!source.isDirectory() && !rename.source.hasTrailingSlash && !rename.target.hasTrailingSlash &&
-			f.mayMoveSource(c, source) && !mayBeMountPoint(c.threadID, lookup.name)
-	}
-	if current.kind != callUnlink || current.number == unix.SYS_UNLINKAT && current.arguments[2]&unix.AT_REMOVEDIR != 0 {
-		return false
-	}
-	path := current.readPaths(c.threadID)[0]
-	return path.name == lookup.name && !path.hasTrailingSlash && !mayBeMountPoint(c.threadID, lookup.name)
-}
-
-// mayRemoveName reports whether the last seen attributes of directory let the caller remove a name of a file of ownerUID.
-func (f *fileSystem) mayRemoveName(c call, directory uint64, ownerUID uint32) bool {
-	parent, _ := f.lastSeen.get(directory)
-	return c.caller.checkPermission(&parent, inode.PermissionWrite) == nil &&
-		(parent.Mode&syscall.S_ISVTX == 0 || slices.Contains([]uint32{0, parent.UID, ownerUID}, c.caller.identity.Uid))
-}
-
-// mayMoveSource is mayRemoveName for the source of a rename. It reads the owner only if that can matter.
-func (f *fileSystem) mayMoveSource(c call, source walkStep) bool {
-	if f.mayRemoveName(c, source.parent, 0) {
-		return true
-	}
-	info, err := f.root.LstatAt(c.ctx, source.number, "")
-	return err == nil && f.mayRemoveName(c, source.parent, info.Attributes.UID)
 }
 
 // chooseDirectoryNode returns the node for the lookup of a directory.
@@ -194,7 +154,7 @@ func convertStale(err error) error {
 func (f *fileSystem) resolveName(c call, lookup *lastLookup) error {
 	lookup.commitCount = f.files.commitCount.Load()
 	entry, err := c.caller.LookupAt(c.ctx, lookup.parent, lookup.name)
-	if lookup.number, lookup.attributes = entry.Inode, entry.Attributes; err != nil {
+	if lookup.number, lookup.attributes = entry.Inode, newAttributes(entry.Attributes, entry.Contents); err != nil {
 		return err
 	}
 	switch {
@@ -208,7 +168,7 @@ func (f *fileSystem) resolveName(c call, lookup *lastLookup) error {
 		}
 	case !entry.HasAttributes:
 		// The kernel may check permissions against these attributes, also for another thread.
-		lookup.attributes, lookup.isPending, err = f.root.PeekDirectory(c.ctx, entry.Inode)
+		lookup.attributes, lookup.isPending, err = f.peekDirectory(c, entry.Inode)
 		return convertStale(err)
 	case !f.files.hasNewerSize(entry.Inode, lookup.commitCount):
 		return nil
@@ -216,9 +176,6 @@ func (f *fileSystem) resolveName(c call, lookup *lastLookup) error {
 	attributes, err := f.fetchAttributes(c.ctx, entry.Inode)
 	if err == nil {
 		lookup.attributes = attributes
-	}
-	if file := f.files.find(entry.Inode); err == nil && lookup.isRetry && file != nil && attributes.HasLayout {
-		_, err = f.getDiscarded(c.ctx, file) // An open may follow the deletion.
 	}
 	return convertStale(err)
 }
@@ -229,7 +186,7 @@ func (c call) resolveDanglingName(lookup *lastLookup) error {
 	if entry.Inode != lookup.number {
 		return cmp.Or(err, error(syscall.ESTALE))
 	}
-	lookup.attributes = client.Attributes{Mode: syscall.S_IFREG, LinkCount: 1}
+	lookup.attributes = nodeAttributes{Attributes: client.Attributes{Mode: syscall.S_IFREG, LinkCount: 1}}
 	if entry.IsDir() {
 		lookup.attributes.Mode = syscall.S_IFDIR
 	}
@@ -281,9 +238,10 @@ func (f *fileSystem) applyToInode(c call, number uint64, apply func(number uint6
 // Forget implements fuse.RawFileSystem.
 func (f *fileSystem) Forget(nodeID, lookupCount uint64) {
 	f.lastSeen.remove(f.nodes.forgetLookups(nodeID, lookupCount))
-	f.linkTargets.remove(nodeID &^ aliasMask)
-	f.repliedSizes.remove(nodeID)
-	f.created.remove(nodeID)
-	f.removed.remove(nodeID)
+	if f.inodes.forgetLookups(nodeID, lookupCount) {
+		f.linkTargets.remove(nodeID &^ aliasMask)
+		f.created.remove(nodeID)
+		f.removed.remove(nodeID)
+	}
 	f.latestNames.forgetNode(nodeID)
 }

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
 	"os"
 	"sync"
@@ -87,7 +88,14 @@ func (w *worker) transfer(trap, descriptor uintptr, buffer []byte) {
 }
 
 func (l *requestLoop) runWorker() {
-	w := &worker{request: make([]byte, messageBufferSize), reply: make([]byte, messageBufferSize)}
+	// Only the touched pages of a mapping take memory, and most requests are small.
+	buffers, err := unix.Mmap(-1, 0, 2*messageBufferSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		panic(fmt.Sprintf("map the buffers of a worker: %v", err))
+	}
+	defer func() { _ = unix.Munmap(buffers) }()
+	_ = unix.Madvise(buffers, unix.MADV_NOHUGEPAGE)
+	w := &worker{request: buffers[:messageBufferSize:messageBufferSize], reply: buffers[messageBufferSize:]}
 	read := func(descriptor uintptr) { w.transfer(unix.SYS_READ, descriptor, w.request) }
 	poll := func(descriptor uintptr) bool { read(descriptor); return w.errno != syscall.EAGAIN }
 	write := func(descriptor uintptr) { w.transfer(unix.SYS_WRITE, descriptor, w.reply[:w.length]) }

@@ -2,8 +2,6 @@ package mount
 
 import (
 	"github.com/hanwen/go-fuse/v2/fuse"
-
-	"github.com/mulberry-render-works/rangefs/client"
 )
 
 // The kernel adopts the size in the reply to a CREATE even after a later write, and discards the mapped bytes past it. It holds
@@ -25,18 +23,15 @@ func (f *fileSystem) fillMappedEntry(c call, requestID uint64, file *openFile, o
 	result := make(chan error, 2)
 	go func() {
 		result <- f.lockFile(c.ctx, file.number, func(file *openFile) error {
-			if _, _, err := f.commitFile(c.ctx, file); err != nil {
-				return err
-			}
-			info, err := f.statLocked(c.ctx, file)
+			attributes, err := f.fetchAttributes(c.ctx, file.number)
 			if err != nil {
 				return err
 			}
 			defer close(creation.expired)
 			defer file.sizeLimit.endCreation()
-			info.Attributes.Size = file.sizeLimit.beginCreation(creation, &info.Attributes)
-			f.raiseSizeBesideRead(file.number, info.Attributes.Size)
-			f.fillCreatedEntry(c, out, file.number, &info.Attributes)
+			attributes.Size = file.sizeLimit.beginCreation(creation, &attributes)
+			f.raiseSizeBesideRead(file.number, attributes.Size)
+			f.fillCreatedEntry(c, out, file.number, &attributes)
 			f.loop.creations.put(requestID, creation)
 			result <- nil
 			<-creation.replied
@@ -58,7 +53,7 @@ func (l *requestLoop) endCreation(requestID uint64) {
 }
 
 // beginCreation is beginLimit for a CREATE, which can overlap a change.
-func (l *sizeLimit) beginCreation(creation *resize, attributes *client.Attributes) uint64 {
+func (l *sizeLimit) beginCreation(creation *resize, attributes *nodeAttributes) uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	size := attributes.Size

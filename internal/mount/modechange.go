@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"os/exec"
 	"sync"
 	"time"
@@ -17,7 +18,7 @@ const permissionRefreshTimeout = 5 * time.Second
 
 type permissions struct{ mode, uid, gid uint32 }
 
-func getPermissions(attributes *client.Attributes) permissions {
+func getPermissions(attributes *nodeAttributes) permissions {
 	return permissions{attributes.Mode, attributes.UID, attributes.GID}
 }
 
@@ -33,7 +34,7 @@ type permissionState struct {
 }
 
 // recordReply returns changeCount. isStored is set for a reply that the kernel never drops.
-func (s *permissionState) recordReply(attributes *client.Attributes, isStored bool) uint64 {
+func (s *permissionState) recordReply(attributes *nodeAttributes, isStored bool) uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.latest != getPermissions(attributes) && s.latest != (permissions{}) {
@@ -105,7 +106,7 @@ func (f *fileSystem) getPermissionState(nodeID uint64) *permissionState {
 }
 
 // storePermissions precedes the reply to a GETATTR. Afterwards the kernel has the permissions of attributes, or later ones.
-func (f *fileSystem) storePermissions(c call, attributes *client.Attributes) error {
+func (f *fileSystem) storePermissions(c call, attributes *nodeAttributes) error {
 	state, lookup := f.getPermissionState(c.nodeID), &c.thread.lookup
 	// Of two consecutive replies to one thread, only the first can be dropped for an older one.
 	if state == nil || attributes.IsDirectory() && c.threadID != 0 && lookup.node.id == c.nodeID && !lookup.isHandled &&
@@ -127,4 +128,43 @@ func (f *fileSystem) storePermissions(c call, attributes *client.Attributes) err
 		f.refreshProcesses.remove(uint64(started.Process.Pid))
 	}
 	return c.ctx.Err()
+}
+
+// storeLinkCount follows the removal of one of several names of a file that is written here.
+// A write may have made the kernel drop the count of the lookup, so that it now counts no link. See claimTable.
+func (f *fileSystem) storeLinkCount(file *openFile) {
+	state := &file.permissions
+	state.mutex.Lock()
+	state.changeCount++
+	changeCount := state.changeCount
+	state.mutex.Unlock()
+	var started *exec.Cmd
+	state.startRefresh(changeCount, func() (_ *exec.Cmd, err error) {
+		started, err = f.refreshProcesses.startProcess(file.number, f.getPrivatePath(file.number))
+		return started, err
+	})
+	if started != nil {
+		go func() {
+			state.waitForRefresh(call{ctx: context.Background()})
+			f.refreshProcesses.remove(uint64(started.Process.Pid))
+		}()
+	}
+}
+
+// waitForLinkCount precedes the reply to the lookup of a file, if that may be the source of link(2). An unknown call may hold
+// the lock that the process of storeLinkCount needs.
+func (f *fileSystem) waitForLinkCount(c call, number uint64) {
+	file := f.files.find(number)
+	if file == nil || !file.hadWriter.Load() {
+		return
+	}
+	current, err := c.readSystemCall()
+	if err != nil {
+		var cancel context.CancelFunc
+		c.ctx, cancel = context.WithTimeout(c.ctx, claimDuration)
+		defer cancel()
+	}
+	if err != nil || current.kind == callLink {
+		file.permissions.waitForRefresh(c)
+	}
 }

@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"math"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -24,14 +23,15 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/mount/contents"
+	"github.com/mulberry-render-works/rangefs/contents"
+	"github.com/mulberry-render-works/rangefs/contents/storage"
+	"github.com/mulberry-render-works/rangefs/internal/mount/lockfile"
+	"github.com/mulberry-render-works/rangefs/internal/tool/gc"
 )
 
 const (
 	// drainTimeout bounds each wait of Close: for the users of open files, and for the next reply of the servers.
 	drainTimeout = 3 * time.Second
-	// reclaimTimeout bounds the delay that an unavailable partition causes the reclamation in the others.
-	reclaimTimeout = 5 * time.Second
 	// maxBackgroundRequests bounds the concurrent read-ahead, write-back and release requests.
 	maxBackgroundRequests = 128
 )
@@ -58,10 +58,11 @@ type Mount struct {
 	mountPoint string
 	fileSystem *fileSystem
 	// unmounted is closed when the kernel has ended the connection.
-	unmounted     chan struct{}
-	clients       []*client.Client
-	stopReclaimer context.CancelFunc
-	reclaimer     sync.WaitGroup
+	unmounted chan struct{}
+	client    *client.Client
+	stopTasks context.CancelFunc
+	// tasks are the collector and the reports of the storage.
+	tasks sync.WaitGroup
 }
 
 // fileSystem implements the FUSE operations. Those that it omits fail with ENOSYS.
@@ -69,13 +70,16 @@ type fileSystem struct {
 	fuse.RawFileSystem
 	// root has the credentials of root.
 	root *client.FileSystem
-	// store is nil without a data directory.
-	store  *contents.Store
-	loop   requestLoop
-	logger *slog.Logger
-	// timeout bounds the wait for a size lock, unless it is zero.
-	timeout            time.Duration
-	hasStartedReadOnly bool
+	// store and contents are nil without a data directory.
+	store     *monitoredStore
+	contents  *contents.FileSystem
+	directory lockfile.Directory
+	loop      requestLoop
+	logger    *slog.Logger
+	// timeout bounds each wait for the data path, unless it is zero.
+	timeout time.Duration
+	// isReadOnly is set if the mount has started read-only.
+	isReadOnly bool
 	// mountPoint is absolute and has no symbolic link. device is the device number of the mount.
 	mountPoint string
 	device     atomic.Uint64
@@ -86,18 +90,20 @@ type fileSystem struct {
 	nodes        nodeTable
 	systemCalls  systemCallReader
 	// lastSeen holds the last attributes that the kernel received for each directory and special file.
-	lastSeen nodeMap[client.Attributes]
-	// repliedSizes holds the last size that the kernel received for each inode other than a directory.
-	repliedSizes nodeMap[uint64]
-	removed      nodeMap[client.Attributes]
-	linkTargets  nodeMap[string]
-	created      nodeMap[createdFile]
-	latestNames  latestNameTable
-	files        fileTable
-	locks        lockTable
-	directories  directoryTable
-	usage        usageCache
-	shutdown     shutdownState
+	lastSeen    nodeMap[nodeAttributes]
+	inodes      inodeTable
+	removed     nodeMap[nodeAttributes]
+	linkTargets nodeMap[string]
+	created     nodeMap[createdFile]
+	latestNames latestNameTable
+	files       fileTable
+	// writers holds the writable handles, if the mount has a data directory.
+	writers        nodeMap[*writer]
+	handleSequence atomic.Uint64
+	locks          lockTable
+	directories    directoryTable
+	usage          usageCache
+	shutdown       shutdownState
 	// rootPermissions belongs to the root, which is not in nodes.
 	rootPermissions  permissionState
 	refreshProcesses refreshProcessTable
@@ -107,12 +113,9 @@ type fileSystem struct {
 	noStoreWarning, sqliteWarning sync.Once
 }
 
-// shellPath runs the watchdog, and the children that make the kernel read attributes.
-const shellPath = "/bin/sh"
-
 // Start mounts a file system and returns once it serves. ctx bounds only the start.
 func Start(ctx context.Context, config Config) (*Mount, error) {
-	m := &Mount{unmounted: make(chan struct{}), stopReclaimer: func() {}}
+	m := &Mount{unmounted: make(chan struct{}), stopTasks: func() {}}
 	if err := m.start(ctx, config); err != nil {
 		m.releaseResources()
 		return nil, err
@@ -121,9 +124,6 @@ func Start(ctx context.Context, config Config) (*Mount, error) {
 }
 
 func (m *Mount) start(ctx context.Context, config Config) (err error) {
-	if _, err := exec.LookPath(shellPath); err != nil {
-		return fmt.Errorf("the mount needs %s to keep sizes and permissions current: %w", shellPath, err)
-	}
 	if m.mountPoint, err = prepareMountPoint(config.MountPoint); err != nil {
 		return err
 	}
@@ -132,15 +132,15 @@ func (m *Mount) start(ctx context.Context, config Config) (err error) {
 	}
 	f := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), logger: config.Logger, timeout: config.Client.Timeout,
-		mountPoint: m.mountPoint, hasStartedReadOnly: slices.Contains(config.KernelOptions, "ro"),
+		mountPoint: m.mountPoint, isReadOnly: slices.Contains(config.KernelOptions, "ro"),
 	}
 	f.shutdown.aborted, f.shutdown.abort = context.WithCancel(context.Background())
 	m.fileSystem = f
-	if f.root, err = m.openFileSystem(ctx, config, cmp.Or(config.Client.Timeout, math.MaxInt64)); err != nil {
+	if err := m.openFileSystem(ctx, config); err != nil {
 		return err
 	}
 	if config.DataDirectory != "" {
-		if err := m.openStore(ctx, config); err != nil {
+		if err := m.openStore(ctx, &config); err != nil {
 			return err
 		}
 	}
@@ -181,39 +181,37 @@ func (m *Mount) start(ctx context.Context, config Config) (err error) {
 	return nil
 }
 
-func (m *Mount) openFileSystem(ctx context.Context, config Config, timeout time.Duration) (*client.FileSystem, error) {
-	config.Client.Timeout, config.Client.Credentials, config.Client.Logger = timeout, &client.Credentials{}, config.Logger
-	connection, err := client.Dial(ctx, config.Client)
-	if err != nil {
-		return nil, err
+func (m *Mount) openFileSystem(ctx context.Context, config Config) (err error) {
+	config.Client.Timeout, config.Client.Credentials, config.Client.Logger = cmp.Or(config.Client.Timeout, math.MaxInt64), &client.Credentials{}, config.Logger
+	if m.client, err = client.Dial(ctx, config.Client); err != nil {
+		return err
 	}
-	m.clients = append(m.clients, connection)
-	return connection.OpenFileSystem(ctx, config.FileSystemName)
+	root, err := m.client.OpenFileSystem(ctx, config.FileSystemName)
+	if err == nil {
+		m.fileSystem.root = root.WithContents()
+	}
+	return err
 }
 
-// openStore also starts the reclaimer and the monitor, which have their own client because they need a short timeout.
-func (m *Mount) openStore(ctx context.Context, config Config) error {
-	isReadOnly := m.fileSystem.hasStartedReadOnly
-	store, err := contents.OpenStore(ctx, m.clients[0], m.fileSystem.root, config.DataDirectory, isReadOnly)
-	if err == nil {
-		err = store.Claim(ctx, m.clients[0], m.fileSystem.root, config.AdoptionToken)
-	}
-	if m.fileSystem.store = store; err != nil {
-		return err
-	}
-	config.Client.DisablePathCache = true
-	fileSystem, err := m.openFileSystem(ctx, config, reclaimTimeout)
+// openStore starts the collector of a writable mount. Before the upgrade of the contents, it adds ro to the options in config.
+func (m *Mount) openStore(ctx context.Context, config *Config) error {
+	f := m.fileSystem
+	store, err := storage.Open(ctx, m.client, f.root, storage.Config{
+		DataDirectory: config.DataDirectory, AdoptionToken: config.AdoptionToken, IsReadOnly: f.isReadOnly, Logger: config.Logger,
+	})
 	if err != nil {
 		return err
 	}
-	if !isReadOnly {
-		store.AnswerClockRequest(ctx, fileSystem, config.Logger)
+	if !store.IsUpgraded() && !f.isReadOnly {
+		config.Logger.Warn("mounting read-only", "error", storage.ErrNotUpgraded)
+		f.isReadOnly, config.KernelOptions = true, append(slices.Clip(config.KernelOptions), "ro")
 	}
-	ctx, m.stopReclaimer = context.WithCancel(context.Background())
-	m.reclaimer.Go(func() { store.MonitorGeneration(ctx, fileSystem, config.Logger) })
-	if !isReadOnly {
-		m.reclaimer.Go(func() { store.ServeClockRequests(ctx, fileSystem, config.Logger) })
-		m.reclaimer.Go(func() { store.RunReclaimer(ctx, fileSystem, config.Logger) })
+	f.store, f.directory = &monitoredStore{Store: store}, lockfile.Directory(store.Directory())
+	f.contents = contents.New(f.root, contents.Config{Store: f.store, IsReadOnly: f.isReadOnly, Logger: config.Logger})
+	ctx, m.stopTasks = context.WithCancel(context.Background())
+	m.tasks.Go(func() { m.reportStorage(ctx) })
+	if !f.isReadOnly {
+		m.tasks.Go(func() { gc.Run(ctx, store, config.Logger) })
 	}
 	return nil
 }
@@ -241,7 +239,7 @@ func prepareMountPoint(path string) (string, error) {
 func (m *Mount) Unmounted() <-chan struct{} { return m.unmounted }
 
 // Statistics counts the work of the client that serves system calls.
-func (m *Mount) Statistics() client.Statistics { return m.clients[0].Statistics() }
+func (m *Mount) Statistics() client.Statistics { return m.client.Statistics() }
 
 // Close unmounts the file system and disconnects. Files that stay open for longer than drainTimeout have
 // their writes committed, and then fail.
@@ -259,30 +257,32 @@ func (m *Mount) Close() (err error) {
 	case <-time.After(drainTimeout):
 	}
 	err = errors.Join(err, m.fileSystem.closeFiles(m.abortRequests))
-	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
-	defer cancel()
-	if f := m.fileSystem; f.store != nil {
-		if err := f.store.Release(ctx, f.root); ignoreStale(err) != nil {
-			f.logger.Warn("cannot record the end of the mount in the data directory", "error", err)
-		}
-	}
 	m.releaseResources()
 	return err
 }
 
-// abortRequests fails every request that waits for a server or for another mount.
+// abortRequests fails every request that waits for a server or for a commit.
 func (m *Mount) abortRequests() {
 	m.fileSystem.shutdown.abort()
-	m.clients[0].Close()
+	m.client.Close()
 }
 
 func (m *Mount) releaseResources() {
-	m.stopReclaimer()
-	m.reclaimer.Wait()
-	if m.fileSystem != nil {
-		m.fileSystem.systemCalls.close()
+	m.stopTasks()
+	m.tasks.Wait()
+	f := m.fileSystem
+	if f == nil {
+		return
 	}
-	for _, connection := range m.clients {
-		connection.Close()
+	if f.store != nil {
+		ctx, cancel := context.WithTimeout(f.shutdown.aborted, drainTimeout)
+		defer cancel()
+		if err := errors.Join(f.contents.Close(ctx), f.store.Close(ctx)); ignoreStale(err) != nil {
+			f.logger.Warn("cannot close the data directory", "error", err)
+		}
+	}
+	f.systemCalls.close()
+	if m.client != nil {
+		m.client.Close()
 	}
 }

@@ -38,7 +38,9 @@ type directoryNode struct {
 	id, number uint64
 	// parent is the node id under which the kernel has the dentry, unless isUncertain is set.
 	parent uint64
-	name   string
+	// formerParent is its value before the last lookup that has changed it.
+	formerParent uint64
+	name         string
 	// lookupCount counts the replies that the kernel has not forgotten.
 	lookupCount uint64
 	// pendingReplies keep the node from moving. After a move, the kernel would have to move it back for them.
@@ -91,7 +93,7 @@ func (n *directoryNode) moveTo(parent uint64) {
 	if n.leftAt == nil {
 		n.leftAt = map[uint64]time.Time{}
 	}
-	n.leftAt[n.parent], n.parent = time.Now(), parent
+	n.leftAt[n.parent], n.formerParent, n.parent = time.Now(), n.parent, parent
 	n.moveCount++
 }
 

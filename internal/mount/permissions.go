@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
@@ -13,12 +12,12 @@ import (
 // mount. See journal/bug-mount-misses-permission-checks.md.
 
 // fetchDirectory returns the attributes of a directory for GETATTR.
-func (f *fileSystem) fetchDirectory(c call, number uint64) (client.Attributes, error) {
-	attributes, isPending, err := f.root.PeekDirectory(c.ctx, number)
+func (f *fileSystem) fetchDirectory(c call, number uint64) (nodeAttributes, error) {
+	attributes, isPending, err := f.peekDirectory(c, number)
 	if isPending && !f.isPermissionCheck(c) {
 		attributes, err = f.fetchAttributes(c.ctx, number)
 	}
-	if err == nil {
+	if attributes, err = f.checkGeneration(c, attributes, err); err == nil {
 		err = f.storePermissions(c, &attributes)
 	}
 	return attributes, err

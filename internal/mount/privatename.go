@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -28,7 +29,7 @@ func (f *fileSystem) openKernelInode(ctx context.Context, number uint64) (*os.Fi
 	result := make(chan error)
 	go func() {
 		var err error
-		descriptor, err = openPath(f.getPrivatePath(number))
+		descriptor, err = f.openPrivateName(number)
 		select {
 		case result <- err:
 		case <-ctx.Done():
@@ -41,6 +42,20 @@ func (f *fileSystem) openKernelInode(ctx context.Context, number uint64) (*os.Fi
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+// openPrivateName uses a second, detached mount of the connection if the mount point leads elsewhere.
+func (f *fileSystem) openPrivateName(number uint64) (*os.File, error) {
+	if device, _ := getDevice(f.mountPoint); device == f.device.Load() {
+		return openPath(f.getPrivatePath(number))
+	}
+	var root int
+	var err error
+	if closeError := f.loop.connection.Control(func(device uintptr) { root, err = openDetachedMount("fuse", "fd", fmt.Sprint(device)) }); closeError != nil || err != nil {
+		return nil, cmp.Or(closeError, err)
+	}
+	defer unix.Close(root)
+	return openPath(fmt.Sprintf("/proc/self/fd/%d/%s%d", root, privateNamePrefix, number))
 }
 
 func (f *fileSystem) getPrivatePath(number uint64) string {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -85,23 +84,15 @@ func isExitingAfterSignal(threadID uint32) bool {
 }
 
 // threadMount is a line of /proc/ID/mountinfo, in whose paths the kernel escapes white space and backslashes.
-type threadMount struct{ id, root, mountPoint string }
+type threadMount struct{ id, root string }
 
 func readThreadMounts(threadID uint32) (mounts []threadMount) {
-	const rootIndex, mountPointIndex = 3, 4
+	const rootIndex = 3
 	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/mountinfo", threadID))
 	for line := range strings.Lines(string(text)) {
-		if fields := strings.Split(line, " "); len(fields) > mountPointIndex {
-			mounts = append(mounts, threadMount{fields[0], fields[rootIndex], fields[mountPointIndex]})
+		if fields := strings.Split(line, " "); len(fields) > rootIndex {
+			mounts = append(mounts, threadMount{fields[0], fields[rootIndex]})
 		}
 	}
 	return mounts
-}
-
-var mountPathEscaper = strings.NewReplacer(" ", `\040`, "\t", `\011`, "\n", `\012`, `\`, `\134`)
-
-// mayBeMountPoint reports whether the last component of any mount point of a thread is name.
-func mayBeMountPoint(threadID uint32, name string) bool {
-	suffix := "/" + mountPathEscaper.Replace(name)
-	return slices.ContainsFunc(readThreadMounts(threadID), func(mount threadMount) bool { return strings.HasSuffix(mount.mountPoint, suffix) })
 }

@@ -1,7 +1,11 @@
 package mount
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"sync"
+	"syscall"
 )
 
 // The kernel uses its own size for lseek(2), splice(2) and the offset after an append. It discards the reply to a GETATTR
@@ -11,8 +15,9 @@ import (
 // for WRITE requests.
 type refreshState struct {
 	mutex sync.Mutex
-	// changeTime is that of the inode at the last refresh.
-	changeTime int64
+	// changeTime and externalChangeCount are those of the view at the last refresh.
+	changeTime          int64
+	externalChangeCount uint64
 	// writeGate delays the direct writes during lowerKernelSize, since each makes the kernel discard the reply.
 	writeGate sync.RWMutex
 }
@@ -28,30 +33,23 @@ func (f *fileSystem) refreshKernel(c call, file *openFile) {
 	ctx, nodeID := c.ctx, c.nodeID
 	// A truncation that ends after this wait was committed after the lock was granted.
 	_ = f.loop.resizes.waitForKernel(c)
-	mayMissWrites := f.mayMissAbandonedWrites(ctx, file) // After the next read, another mount's commit could hide them.
-	if mayMissWrites {
-		file.pageVersion.markStale()
-	}
 	truncationCount := file.truncations.count.Load()
-	attributes, err := f.fetchAttributes(ctx, file.number)
+	err := f.refreshLockedView(ctx, file)
 	file.refresh.mutex.Lock()
 	defer file.refresh.mutex.Unlock()
-	if err == nil && attributes.ChangeTime < file.refresh.changeTime { // A later refresh has overtaken this one.
-		attributes, err = f.fetchAttributes(ctx, file.number)
-	}
-	if ignoreStale(err) != nil {
-		file.lastAttributes.Store(nil)
-	}
-	if err != nil || attributes.ChangeTime != file.refresh.changeTime || mayMissWrites {
+	shared := file.contents.Load()
+	externalChangeCount := shared.GetExternalChangeCount()
+	attributes, _ := convertInfo(shared.Info(), nil)
+	if err != nil || attributes.ChangeTime != file.refresh.changeTime || externalChangeCount != file.refresh.externalChangeCount {
 		_ = f.waitForAttributeChanges(c, file, attributes.Size) // Only a termination signal ends the wait early.
 		f.waitForSizeLimit(c, file, &attributes)
-		file.refresh.changeTime = attributes.ChangeTime
+		file.refresh.changeTime, file.refresh.externalChangeCount = attributes.ChangeTime, externalChangeCount
 		f.loop.invalidateInode(nodeID, false) // An earlier reply must not lower the size again.
 		file.truncations.applyLimitedSize(truncationCount, attributes.Size, func(size uint64) {
 			file.kernelSizes.recordLock(size)
 			f.raiseSizeBesideRead(nodeID, size)
 		})
-		f.loop.invalidateInode(nodeID, err != nil || !f.dropStalePages(ctx, nodeID, file, attributes.ChangeTime))
+		f.loop.invalidateInode(nodeID, err != nil || !f.dropStalePages(nodeID, file))
 	}
 	if err == nil {
 		f.forgetFormerSizes(c, file, attributes.Size)
@@ -60,4 +58,33 @@ func (f *fileSystem) refreshKernel(c call, file *openFile) {
 		}
 		f.clearExcessSize(ctx, file)
 	}
+}
+
+// refreshLockedView follows each grant of a lock. If the last holder has crashed, its commits fail from now on.
+func (f *fileSystem) refreshLockedView(ctx context.Context, file *openFile) error {
+	ctx, cancel := f.applyTimeout(ctx)
+	defer cancel()
+	lock, err := f.openLockFile(file)
+	if err == nil {
+		defer lock.Close()
+		err = lock.RecoverCrashedWriters(func(hasCrashed bool) error {
+			if f.isReadOnly && hasCrashed { // The slot stays for a mount that can replace the version.
+				return cmp.Or(file.contents.Load().BeginLock(ctx, false), error(syscall.EROFS))
+			}
+			return file.contents.Load().BeginLock(ctx, hasCrashed)
+		})
+	}
+	if errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.EMEDIUMTYPE) {
+		err = nil // No commit changes such a file.
+	}
+	file.missesLockRefresh.Store(err != nil)
+	return err
+}
+
+// repeatLockRefresh precedes each read and write. A lock is granted even if its refresh fails, since nothing can undo a conversion.
+func (f *fileSystem) repeatLockRefresh(ctx context.Context, file *openFile) error {
+	if !file.missesLockRefresh.Load() {
+		return nil
+	}
+	return f.refreshLockedView(ctx, file)
 }

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -9,7 +10,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
@@ -20,9 +20,7 @@ type refreshProcessTable struct{ nodeMap[uint64] }
 
 // startProcess starts a process that calls stat(2) on path, which leads to nodeID. The caller must remove its entry.
 func (t *refreshProcessTable) startProcess(nodeID uint64, path string) (*exec.Cmd, error) {
-	// The first replies can be dropped for a write or a reply that was already in progress.
-	command := exec.Command(shellPath, "-c", `test -e "$0"; test -e "$0"; test -e "$0"`, path)
-	command.Dir, command.Env = "/", []string{}
+	command := newHelperCommand(context.Background(), statName, path)
 	t.mutex.Lock() // The first request of the process must find the entry.
 	defer t.mutex.Unlock()
 	if err := command.Start(); err != nil {
@@ -36,7 +34,7 @@ func (t *refreshProcessTable) startProcess(nodeID uint64, path string) (*exec.Cm
 }
 
 // findNodePath returns a path by which a child process reaches the node of c. It makes no FUSE request.
-func (f *fileSystem) findNodePath(c call, attributes *client.Attributes) (path string) {
+func (f *fileSystem) findNodePath(c call, attributes *nodeAttributes) (path string) {
 	number := f.nodes.getNumber(c.nodeID)
 	workingDirectory := fmt.Sprintf("/proc/%d/cwd", c.threadID)
 	if f.isPathOf(workingDirectory, number) {
@@ -71,7 +69,7 @@ func (f *fileSystem) lookUpForRefresh(c call, nodeID uint64, name string, out *f
 		return syscall.EINTR // The kernel keeps its dentry after this error.
 	}
 	step := steps[index]
-	attributes, _, err := f.root.PeekDirectory(c.ctx, step.number)
+	attributes, _, err := f.peekDirectory(c, step.number)
 	if attributes, err = f.recoverAttributes(c, step.number, attributes, err); err != nil ||
 		f.nodes.acquireAgain(step.nodeID, nodeRequest{parent: c.nodeID, name: name}).id == 0 {
 		return syscall.EINTR

@@ -185,7 +185,7 @@ func (f *fileSystem) readAncestors(c call, directory uint64) (ancestors []uint64
 func (f *fileSystem) withdrawNode(lookup *lastLookup) {
 	if lookup.attributes.IsDirectory() {
 		f.nodes.confirmReply(lookup.node, 0)
-		f.Forget(lookup.node.id, 1)
+		f.lastSeen.remove(f.nodes.forgetLookups(lookup.node.id, 1))
 	}
 	lookup.node = nodeReply{}
 }

@@ -1,12 +1,9 @@
 package mount
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -24,48 +21,55 @@ const errShuttingDown = syscall.ENOTCONN
 type shutdownState struct {
 	// hasBegun refuses each write that the last commit of its file could miss.
 	hasBegun atomic.Bool
-	// progressCount counts the completed write-backs and the files that closeFiles has finished.
-	progressCount atomic.Uint64
-	// syncCount counts the calls of runSync in progress.
-	syncCount atomic.Int64
-	// aborted ends every wait for a size lock.
+	// lostWrite is the first failure of a write-back since then.
+	lostWrite atomic.Pointer[error]
+	// aborted ends every wait for a commit.
 	aborted context.Context
 	abort   context.CancelFunc
 }
 
-// runSync counts the duration of syncContents as progress, since a large file can take longer than drainTimeout.
-func (s *shutdownState) runSync(syncContents func() error) error {
-	s.syncCount.Add(1)
-	defer s.syncCount.Add(-1)
-	defer s.progressCount.Add(1)
-	return syncContents()
+func (s *shutdownState) recordLoss(err error) {
+	if s.hasBegun.Load() {
+		s.lostWrite.CompareAndSwap(nil, &err)
+	}
 }
 
 // closeFiles commits and releases the files that are open when the mount ends. After drainTimeout without progress it
 // calls abort, which must fail every request. It waits even then: a process cannot exit during an invalidation.
 func (f *fileSystem) closeFiles(abort func()) error {
 	f.shutdown.hasBegun.Store(true)
-	f.files.mutex.Lock()
-	files := slices.Collect(maps.Values(f.files.byNumber))
-	f.files.mutex.Unlock()
-	handle := f.files.handleSequence.Add(1) | writableHandleBit
+	var closedCount atomic.Uint64
 	result := make(chan error, 1)
 	go func() {
 		var group errgroup.Group
 		group.SetLimit(closeConcurrency)
-		for _, file := range files {
-			group.Go(func() error { return f.closeFile(file, handle) })
+		for _, file := range f.files.listFiles() {
+			group.Go(func() error {
+				defer closedCount.Add(1)
+				return ignoreStale(f.closeFile(file))
+			})
 		}
-		result <- group.Wait()
+		err := group.Wait()
+		if lost := f.shutdown.lostWrite.Load(); lost != nil {
+			err = *lost
+		}
+		result <- err
 	}()
+	countProgress := func() (count uint64, isUploading bool) {
+		if f.store != nil {
+			count = f.store.endedCount.Load()
+			isUploading = f.store.startedCount.Load() > count
+		}
+		return count + closedCount.Load(), isUploading
+	}
 	for {
-		progressCount := f.shutdown.progressCount.Load()
+		formerCount, _ := countProgress()
 		select {
 		case err := <-result:
 			return err
 		case <-time.After(drainTimeout):
 		}
-		if f.shutdown.syncCount.Load() == 0 && f.shutdown.progressCount.Load() == progressCount {
+		if count, isUploading := countProgress(); count == formerCount && !isUploading {
 			abort()
 			if <-result != nil {
 				return fmt.Errorf("writes to open files may be lost: no commit completed for %v", drainTimeout)
@@ -75,18 +79,25 @@ func (f *fileSystem) closeFiles(abort func()) error {
 	}
 }
 
-// closeFile reports the write-back errors since handle was issued.
-func (f *fileSystem) closeFile(file *openFile, handle uint64) error {
-	defer f.shutdown.progressCount.Add(1)
-	if file.wasWritable.Load() {
-		// The kernel writes the dirty pages and drops them. A later store needs a READ, which is refused.
-		for _, alias := range [...]uint64{0, linkAlias, removalAlias, targetAlias} {
-			f.loop.invalidateInode(file.number|alias, true)
-		}
-	}
+// closeFile reports the writes that are lost from now on.
+func (f *fileSystem) closeFile(file *openFile) error {
 	ctx := f.shutdown.aborted
-	return ignoreStale(f.lockFile(ctx, file.number, func(file *openFile) error {
-		_, _, err := f.commitFile(ctx, file)
-		return errors.Join(cmp.Or(err, file.getWritebackError(handle)), f.releaseRetained(ctx, file))
-	}))
+	var w *writer
+	// The lock follows the last write.
+	err := f.lockFile(ctx, file.number, func(*openFile) (err error) {
+		if shared := file.contents.Load(); shared != nil && file.hadWriter.Load() {
+			w, err = f.openWriter(ctx, file, new(shared.Info()))
+		}
+		return err
+	})
+	if w != nil {
+		defer w.Release()
+		if file.wasWritable.Load() {
+			// The kernel writes the dirty pages and drops them. A later store needs a READ, which is refused.
+			f.loop.invalidateInode(file.number, true)
+		}
+		file.endSplitAppend(file.splitAppend.Load())
+		err = w.Sync(ctx)
+	}
+	return errors.Join(err, f.releaseRetained(ctx, file))
 }

@@ -2,8 +2,6 @@ package mount
 
 import (
 	"sync"
-
-	"github.com/mulberry-render-works/rangefs/client"
 )
 
 // If the size in the reply to a SETATTR or a LINK differs from the kernel's, its caller zeroes the cached page from the smaller
@@ -22,7 +20,7 @@ type sizeLimit struct {
 	creationSize uint64
 }
 
-func (l *sizeLimit) recordVersion(attributes *client.Attributes) {
+func (l *sizeLimit) recordVersion(attributes *nodeAttributes) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if attributes.ChangeTime > l.newest.changeTime {
@@ -37,7 +35,7 @@ func (l *sizeLimit) getNewestSize() uint64 {
 }
 
 // limitSize returns the size of attributes, or the smaller size of a change that the kernel may not have applied.
-func (l *sizeLimit) limitSize(attributes *client.Attributes) (uint64, *resize) {
+func (l *sizeLimit) limitSize(attributes *nodeAttributes) (uint64, *resize) {
 	l.recordVersion(attributes)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -60,7 +58,7 @@ func (l *sizeLimit) limitLocked(size uint64) (limit uint64, change *resize) {
 
 // beginLimit returns the size for the reply to change, whose result is attributes. With mayShrink it is never a later,
 // larger size, at which the kernel would keep the truncated pages.
-func (l *sizeLimit) beginLimit(change *resize, attributes *client.Attributes, mayShrink bool) uint64 {
+func (l *sizeLimit) beginLimit(change *resize, attributes *nodeAttributes, mayShrink bool) uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.change, l.size = change, attributes.Size; l.newest.changeTime > attributes.ChangeTime && (!mayShrink || l.newest.size < l.size) {
@@ -79,7 +77,7 @@ func (l *sizeLimit) endLimit(change *resize) {
 }
 
 // equalizeKernelSize precedes the reply to a SETATTR or a LINK, and may update the size in attributes, which no program receives.
-func (f *fileSystem) equalizeKernelSize(c call, attributes *client.Attributes, isTruncation, mayShrink bool) {
+func (f *fileSystem) equalizeKernelSize(c call, attributes *nodeAttributes, isTruncation, mayShrink bool) {
 	file := f.files.find(c.nodeID)
 	change, found := f.loop.attributeChanges.get(c.nodeID)
 	if !found || file == nil || !file.wasWritable.Load() {
@@ -98,7 +96,7 @@ func (f *fileSystem) equalizeKernelSize(c call, attributes *client.Attributes, i
 }
 
 // waitForSizeLimit returns once the kernel may have the size of attributes.
-func (f *fileSystem) waitForSizeLimit(c call, file *openFile, attributes *client.Attributes) {
+func (f *fileSystem) waitForSizeLimit(c call, file *openFile, attributes *nodeAttributes) {
 	defer file.sizeLimit.waitForCreation()
 	_, change := file.sizeLimit.limitSize(attributes)
 	if change == nil {

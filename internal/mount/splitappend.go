@@ -7,20 +7,23 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/contents"
 )
 
-// nextPartTimeout bounds the time for which an append keeps the size lock for the next request of its system call.
+// nextPartTimeout bounds the time for which an append waits for the next request of its system call.
 const nextPartTimeout = 5 * time.Second
 
-// splitAppend is a system call that keeps the size lock, so that no other mount appends between its requests.
+// splitAppend is a system call that may send further requests. Its commit waits for them, so that no other mount appends in between.
 type splitAppend struct {
+	writer     *writer
 	systemCall systemCall
 	threadID   uint32
+	// owner is the lock owner of the process.
+	owner uint64
 	// remainingLength is zero if the length of the system call is unknown.
 	remainingLength uint64
-	// wasRunning is set once a timeout has found the thread running.
-	wasRunning bool
-	timer      *time.Timer
+	expiresAt       time.Time
 }
 
 // readWriteLength returns the byte count of a system call of the write(2) family, or zero. The caller must hold no lock
@@ -38,62 +41,72 @@ func (s *systemCall) readWriteLength(threadID uint32) (length uint64) {
 // mayHaveNextPart reports whether the kernel may have split a system call after this request. It splits at its limit
 // of pages, and a buffered write also at the end of a page.
 func mayHaveNextPart(in *fuse.WriteIn) bool {
-	return in.Size > maxTransferSize/2 || !isDirectWrite(in) && (in.Offset+uint64(in.Size))%pageSize == 0
+	return in.Size > maxTransferSize*3/4 || !isDirectWrite(in) && (in.Offset+uint64(in.Size))%pageSize == 0
 }
 
-// updateSplitAppend follows an append to a locked file. It keeps the size lock if the system call has another part.
-func (f *fileSystem) updateSplitAppend(file *openFile, in *fuse.WriteIn, next *splitAppend) {
-	previous := file.splitAppend
-	if next.remainingLength == 0 {
-		if !mayHaveNextPart(in) {
-			file.endSplitAppend()
-		} else if previous == nil { // A new timer for each request could keep the lock forever.
-			f.beginSplitAppend(file, next)
+func (s *splitAppend) isContinuedBy(w *writer, in *fuse.WriteIn, current systemCall) bool {
+	return s.writer == w && s.threadID == in.Pid && s.owner == in.LockOwner && s.systemCall == current
+}
+
+// findNextPart returns nil if an append is the last request of the system call current. previous may be nil.
+func findNextPart(in *fuse.WriteIn, current systemCall, previous *splitAppend) *splitAppend {
+	length, expiresAt := current.readWriteLength(in.Pid), time.Now().Add(nextPartTimeout)
+	if previous != nil && previous.isContinuedBy(previous.writer, in, current) {
+		if length = previous.remainingLength; length == 0 {
+			expiresAt = previous.expiresAt // A new timeout for each request could postpone the commit forever.
 		}
-		return
 	}
-	if previous != nil && previous.systemCall == next.systemCall && previous.threadID == in.Pid {
-		next.remainingLength = previous.remainingLength
+	if length == 0 && !mayHaveNextPart(in) || length != 0 && length <= uint64(in.Size) {
+		return nil
 	}
-	file.endSplitAppend()
-	if next.remainingLength > uint64(in.Size) {
-		next.remainingLength -= uint64(in.Size)
-		f.beginSplitAppend(file, next)
+	return &splitAppend{
+		systemCall: current, threadID: in.Pid, owner: in.LockOwner, remainingLength: length - min(length, uint64(in.Size)), expiresAt: expiresAt,
 	}
 }
 
-// beginSplitAppend keeps the size lock of a locked file until endSplitAppend or nextPartTimeout.
-func (f *fileSystem) beginSplitAppend(file *openFile, split *splitAppend) {
-	file.sizeLockCount++
-	file.splitAppend = split
-	split.timer = time.AfterFunc(nextPartTimeout, func() {
-		_ = f.lockFile(context.Background(), file.number, func(file *openFile) error {
-			if file.splitAppend != split {
-				return nil
-			}
-			if f.mayContinue(split) {
-				split.timer.Reset(nextPartTimeout)
-			} else {
-				file.endSplitAppend()
-			}
+// appendPart buffers an append to a locked file through target. next is the result of findNextPart.
+func (f *fileSystem) appendPart(ctx context.Context, w *writer, target *contents.File, data []byte, next *splitAppend) (err error) {
+	file := w.file
+	if next != nil {
+		next.writer = w
+		file.splitAppend.Store(next)
+		if err = target.AppendPart(ctx, data); err == nil {
+			f.scheduleAppendTimeout(next, time.Until(next.expiresAt), false)
 			return nil
-		})
+		}
+	} else {
+		err = target.Append(ctx, data)
+	}
+	file.endSplitAppend(file.splitAppend.Load())
+	return err
+}
+
+// scheduleAppendTimeout ends split after delay, unless its thread may still be in the system call, as after a pause of this process.
+func (f *fileSystem) scheduleAppendTimeout(split *splitAppend, delay time.Duration, wasRunning bool) {
+	time.AfterFunc(delay, func() {
+		file := split.writer.file
+		if file.splitAppend.Load() != split {
+			return
+		}
+		current, err := f.systemCalls.read(split.threadID)
+		if isRunning := errors.Is(err, errThreadRunning); split.remainingLength > 0 && (current == split.systemCall || isRunning && !wasRunning) {
+			f.scheduleAppendTimeout(split, nextPartTimeout, wasRunning || isRunning)
+		} else {
+			file.endSplitAppend(split)
+		}
 	})
 }
 
-// mayContinue reports whether the thread may still be in the system call of split, as after a pause of this process.
-func (f *fileSystem) mayContinue(split *splitAppend) bool {
+// isContinuing reports whether the thread of split is seen to be in its system call, or to run.
+func (f *fileSystem) isContinuing(c call, split *splitAppend) bool {
 	current, err := f.systemCalls.read(split.threadID)
-	if errors.Is(err, errThreadRunning) && !split.wasRunning {
-		split.wasRunning, current = true, split.systemCall
-	}
-	return split.remainingLength > 0 && current == split.systemCall
+	return split.remainingLength > 0 && split.threadID != c.threadID && (current == split.systemCall || errors.Is(err, errThreadRunning))
 }
 
-func (file *openFile) endSplitAppend() {
-	if file.splitAppend != nil {
-		file.splitAppend.timer.Stop()
-		file.splitAppend = nil
-		file.releaseSizeLock()
+// endSplitAppend lets the commit of split begin, unless it is nil or a later request has replaced it.
+func (file *openFile) endSplitAppend(split *splitAppend) {
+	if split != nil && file.splitAppend.Load() == split {
+		split.writer.EndAppend() // It precedes the swap, for waitForCommit.
+		file.splitAppend.CompareAndSwap(split, nil)
 	}
 }

@@ -2,7 +2,9 @@ package mount
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -31,9 +33,9 @@ func (f *fileSystem) StatFs(interrupt <-chan struct{}, header *fuse.InHeader, ou
 	return f.serve(interrupt, header, func(c call) error {
 		*out = fuse.StatfsOut{Blocks: nominalBlocks, Bfree: nominalBlocks, Bavail: nominalBlocks, Bsize: nominalBlockSize, Frsize: nominalBlockSize}
 		if f.store != nil {
-			space, err := f.store.GetSpace()
-			if err != nil {
-				return err
+			var space syscall.Statfs_t
+			if err := syscall.Statfs(f.store.Directory(), &space); err != nil {
+				return fmt.Errorf("%w: statfs of %s: %w", syscall.EIO, f.store.Directory(), err)
 			}
 			out.FromStatfsT(&space)
 		}

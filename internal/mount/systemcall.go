@@ -2,6 +2,7 @@ package mount
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -124,11 +125,28 @@ func parseSystemCall(text string, threadID uint32) (current systemCall, err erro
 	return current, nil
 }
 
-// readSystemCall waits for a thread that is still running. It cannot run far, since it needs the reply to c.
+// systemCallCache holds the system call of one request.
+type systemCallCache struct {
+	reader  *systemCallReader
+	isRead  bool
+	current systemCall
+	err     error
+}
+
+// readSystemCall reads /proc at most once for each request.
 func (c call) readSystemCall() (systemCall, error) {
+	if cache := c.systemCall; !cache.isRead {
+		cache.current, cache.err = cache.reader.waitForSystemCall(c.ctx, c.threadID)
+		cache.isRead = true
+	}
+	return c.systemCall.current, c.systemCall.err
+}
+
+// waitForSystemCall waits for a thread that is still running. It cannot run far, since it needs the reply to its request.
+func (r *systemCallReader) waitForSystemCall(ctx context.Context, threadID uint32) (systemCall, error) {
 	const shortWaitCount, maxAttempts = 4, 30_000
-	for attempt := 0; attempt < maxAttempts && c.ctx.Err() == nil; attempt++ {
-		if current, err := c.systemCalls.read(c.threadID); !errors.Is(err, errThreadRunning) {
+	for attempt := 0; attempt < maxAttempts && ctx.Err() == nil; attempt++ {
+		if current, err := r.read(threadID); !errors.Is(err, errThreadRunning) {
 			return current, err
 		}
 		if attempt < shortWaitCount {

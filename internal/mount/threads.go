@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-
-	"github.com/mulberry-render-works/rangefs/client"
 )
 
 const (
@@ -29,7 +27,7 @@ type lastLookup struct {
 	name             string
 	number           uint64
 	node             nodeReply
-	attributes       client.Attributes
+	attributes       nodeAttributes
 	requestedAt      time.Time
 	// commitCount is fileTable.commitCount before the attributes were read.
 	commitCount uint64
@@ -64,6 +62,7 @@ type threadState struct {
 	retryLookupCount int
 	// claimedNumber is the file of the thread's nameClaim, or zero.
 	claimedNumber uint64
+	moved         movedDirectory
 }
 
 // isRetrying reports whether no system call has ended since an ESTALE. It has no timeout, because the thread or
@@ -174,7 +173,7 @@ func (t *threadTable) beginRequest(threadID, opcode uint32, endsCall bool) (prev
 		if endsCall {
 			*state = threadState{threadID: threadID, steps: state.steps[:0], claimedNumber: state.claimedNumber}
 		} else {
-			state.lookup.isHandled = true
+			state.lookup.isHandled, state.moved = true, movedDirectory{}
 		}
 	})
 	return previous

@@ -4,9 +4,12 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
-	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/contents"
 )
 
 // ownTruncations keeps a notification from restoring the kernel's size from before a truncation by this mount.
@@ -35,84 +38,82 @@ func (t *ownTruncations) applyLimitedSize(count, size uint64, apply func(size ui
 }
 
 // truncateFile applies a change that includes the size.
-func (f *fileSystem) truncateFile(c call, number uint64, change client.AttributeChange) (client.Attributes, error) {
-	attributes, err := f.fetchAttributes(c.ctx, number)
-	switch {
-	case err != nil:
-		return attributes, err
-	case f.store == nil && attributes.HasLayout:
-		return attributes, f.refuseContents()
-	case f.store == nil:
-		info, err := c.caller.LsetAttrAt(c.ctx, number, "", change)
-		return info.Attributes, err
-	case attributes.HasLayout && change.Size > 0:
-		// Only a truncation to size 0 can replace a content file that is missing.
-		if err := f.lockFile(c.ctx, number, func(file *openFile) error {
-			content, err := f.openContentFile(c.ctx, file)
-			if err == nil {
-				content.Close()
-			}
-			return err
-		}); err != nil {
+func (f *fileSystem) truncateFile(c call, number uint64, change client.AttributeChange) (nodeAttributes, error) {
+	if f.contents == nil {
+		attributes, err := f.fetchAttributes(c.ctx, number)
+		if err == nil && attributes.HasLayout && attributes.Size > 0 {
+			err = f.refuseContents()
+		}
+		if err != nil {
 			return attributes, err
 		}
+		return convertInfo(c.caller.LsetAttrAt(c.ctx, number, "", change))
 	}
-	// An interrupt ends the wait but not the commit. The size lock orders later writes after it.
-	var committed client.Attributes
-	result := make(chan error, 1)
+	// An interrupt ends the wait but not the change. The lock of the file orders later writes after it.
+	var committed nodeAttributes
+	result, ctx := make(chan error, 1), context.WithoutCancel(c.ctx)
+	change.Fields |= client.FieldExtents
 	go func() {
-		result <- f.lockFileForChange(c.ctx, number, syscall.F_WRLCK, func(file *openFile) error {
-			return f.tryLockSize(c.ctx, file, syscall.F_WRLCK, func() (err error) {
-				if number == c.nodeID { // Once the size is committed, a store to the added bytes is valid.
-					if raisedSize := f.clearPageTail(file, f.findMappedEnd(c.ctx, file), change.Size); raisedSize > 0 {
-						file.kernelSizes.recordLock(raisedSize) // The kernel keeps it if the commit fails.
-					}
+		result <- f.lockFile(c.ctx, number, func(file *openFile) (err error) {
+			if number == c.nodeID { // Once the size is committed, a store to the added bytes is valid.
+				if raisedSize := f.clearPageTail(file, f.findMappedEnd(c.ctx, file), change.Size); raisedSize > 0 {
+					file.kernelSizes.recordLock(raisedSize) // The kernel keeps it if the commit fails.
 				}
-				committed, err = f.commitSize(context.WithoutCancel(c.ctx), c.caller, file, change)
-				if err == nil {
-					file.truncations.recordCommit(committed.Size)
-					file.kernelSizes.confirmSize(committed.Size)
-				}
-				return err
-			})
+			}
+			if shared := file.contents.Load(); shared != nil {
+				committed, err = convertInfo(shared.WithCredentials(c.caller.Credentials()).SetAttr(ctx, change))
+			} else {
+				committed, err = convertInfo(c.caller.LsetAttrAt(ctx, number, "", change))
+			}
+			if err == nil {
+				file.truncations.recordCommit(committed.Size)
+				file.kernelSizes.confirmSize(committed.Size)
+			}
+			return err
 		})
 	}()
 	select {
 	case err := <-result:
 		return committed, err
 	case <-c.ctx.Done():
-		return attributes, c.ctx.Err()
+		return nodeAttributes{}, c.ctx.Err()
 	}
 }
 
-// commitSize truncates a file whose size lock is exclusive. The commit records the discarded range, so after any later
-// failure readers mask that range and the next writer erases it.
-func (f *fileSystem) commitSize(ctx context.Context, caller *caller, file *openFile, change client.AttributeChange) (client.Attributes, error) {
-	number := file.number
-	if err := f.store.EraseAbandoned(ctx, f.root, number); err != nil {
-		return client.Attributes{}, err
-	}
-	if err := f.store.PrepareShrink(ctx, f.root, number); err != nil {
-		return client.Attributes{}, err
-	}
-	if err := f.store.LogTruncation(number, change.Size); err != nil {
-		return client.Attributes{}, err
-	}
-	change.Fields |= client.FieldAbandonedErased
-	info, err := f.changeLocked(ctx, caller, file, change)
-	if err == nil && info.Attributes.HasLayout {
-		err = f.store.Shrink(number, change.Size) // The range omits the uncommitted writes of other mounts.
-	}
-	if err != nil {
-		return info.Attributes, err
-	}
-	if info.Attributes.HasLayout && info.Attributes.HasXattrs {
-		if err := f.store.EraseDiscarded(ctx, f.root, number); ignoreStale(err) != nil {
-			f.logger.Warn("cannot erase a discarded range; the next write erases it", "inode", number, "error", err)
-			file.recordAttributes(info.Attributes)
-			return info.Attributes, nil
+// Fallocate implements fuse.RawFileSystem. The kernel passes only modes that move no data. Objects reserve no space.
+func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+	return f.serve(interrupt, &in.InHeader, func(c call) error {
+		w, found := f.writers.get(in.Fh)
+		if !found {
+			return f.refuseContents()
 		}
-	}
-	file.recordOwnSize(info.Attributes)
-	return info.Attributes, nil
+		file, isHole := w.file, in.Mode&^unix.FALLOC_FL_KEEP_SIZE != 0
+		f.loop.attributeChanges.recordWrite(c.nodeID)
+		f.recordInodeLock(c.nodeID)
+		file.hasCapabilityProbe.Store(false)
+		if isHole && file.wasWritable.Load() {
+			// The kernel would zero its pages at an unknown time after the reply, so their clean copies could not follow.
+			defer f.loop.invalidateRange(c.nodeID, int64(in.Offset), int64(in.Length))
+		}
+		if err := f.commitInode(c.ctx, file.number); err != nil {
+			return err
+		}
+		end, formerEnd := in.Offset+in.Length, f.findMappedEnd(c.ctx, file)
+		return f.changeContents(c.ctx, c, w, func(target *contents.File) (err error) {
+			if isHole {
+				err = target.PunchHole(c.ctx, int64(in.Offset), int64(in.Length))
+			}
+			if err != nil || in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0 {
+				return err
+			}
+			if _, err := target.SetAttr(c.ctx, client.AttributeChange{Fields: client.FieldSize | client.FieldGrowOnly | client.FieldOpenForWrite, Size: end}); err != nil {
+				return err
+			}
+			if file.kernelSizes.recordWrite(end); file.wasWritable.Load() {
+				f.clearPageTail(file, formerEnd, end)
+				f.raiseSizeBesideRead(c.nodeID, end) // The caller would zero the cached page from the former size on.
+			}
+			return nil
+		})
+	})
 }

@@ -2,13 +2,11 @@ package mount
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"syscall"
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/mount/contents"
+	"github.com/mulberry-render-works/rangefs/internal/mount/lockfile"
 )
 
 // releaseTimeout bounds the wait of a lock request for the RELEASE that may follow a close(2) by the holder.
@@ -18,6 +16,8 @@ const releaseTimeout = 250 * time.Millisecond
 type unlockQueue struct {
 	mutex   sync.Mutex
 	unlocks []func()
+	// finishedCount counts the unlocks that have left the queue.
+	finishedCount uint64
 }
 
 // enqueue needs no lock of the file, so an interrupted wait for that lock loses no unlock.
@@ -27,42 +27,49 @@ func (q *unlockQueue) enqueue(unlock func()) {
 	q.unlocks = append(q.unlocks, unlock)
 }
 
-func isTemporaryCommitError(err error) bool {
-	return errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrUnknownOutcome) || errors.Is(err, context.Canceled)
-}
-
-// runAfterCommit runs the unlocks of a locked file, unless commitError leaves them to the retry of the commit.
-func (q *unlockQueue) runAfterCommit(commitError error) {
-	if isTemporaryCommitError(commitError) {
-		return
-	}
+// dequeue returns nil once finishedCount has reached endCount.
+func (q *unlockQueue) dequeue(endCount uint64) (unlock func()) {
 	q.mutex.Lock()
-	unlocks := q.unlocks
-	q.unlocks = nil
-	q.mutex.Unlock()
-	for _, unlock := range unlocks {
-		unlock()
+	defer q.mutex.Unlock()
+	if q.finishedCount < endCount {
+		unlock, q.unlocks = q.unlocks[0], q.unlocks[1:]
+		q.finishedCount++
 	}
+	return unlock
 }
 
-// commitAndUnlock commits a file and calls unlock with the file locked. If the commit fails temporarily, both follow later.
-// Unless the wait for the file is interrupted, it returns the result of finish, which is also called with the file locked.
-func (f *fileSystem) commitAndUnlock(ctx context.Context, file *openFile, unlock func(), finish func(commitError error) error) error {
-	commit := func(ctx context.Context, finish func(error) error) error {
-		return f.lockFile(ctx, file.number, func(file *openFile) error {
-			_, _, err := f.commitFile(ctx, file)
-			return finish(err)
-		})
+// runPendingUnlocks calls commit, and then the unlocks that have preceded it, with the file locked.
+func (f *fileSystem) runPendingUnlocks(ctx context.Context, file *openFile, commit func(context.Context, *openFile) error) error {
+	q := &file.pendingUnlocks
+	q.mutex.Lock()
+	endCount := q.finishedCount + uint64(len(q.unlocks))
+	q.mutex.Unlock()
+	if err := commit(ctx, file); err != nil {
+		return err
 	}
+	return f.lockFile(ctx, file.number, func(*openFile) error {
+		for unlock := q.dequeue(endCount); unlock != nil; unlock = q.dequeue(endCount) {
+			unlock()
+		}
+		return nil
+	})
+}
+
+// commitAndUnlock commits a file and calls unlock with the file locked. After a failure, both follow later.
+func (f *fileSystem) commitAndUnlock(ctx context.Context, file *openFile, unlock func()) error {
 	file.pendingUnlocks.enqueue(unlock)
-	err := commit(ctx, finish)
-	if ctx.Err() != nil {
-		go func() { _ = commit(context.Background(), ignoreStale) }() // The commit timer retries a failure.
+	err := f.runPendingUnlocks(ctx, file, f.commitFile)
+	if err != nil {
+		f.files.acquire(file.number)
+		go func() {
+			defer f.files.release(file)
+			_ = f.runPendingUnlocks(f.shutdown.aborted, file, f.waitForCommit) // The end of the process ends the locks too.
+		}()
 	}
 	return err
 }
 
-// dropLocks releases the selected locks of a locked file, and closes the descriptors of the owners that have no other.
+// dropLocks releases the selected locks of a locked file.
 func (f *fileSystem) dropLocks(file *openFile, isSelected func(lockRecord) bool) {
 	f.locks.publication.RLock()
 	defer f.locks.publication.RUnlock()
@@ -70,41 +77,49 @@ func (f *fileSystem) dropLocks(file *openFile, isSelected func(lockRecord) bool)
 	for _, held := range removed {
 		f.locks.withdrawWaits(held.owner)
 	}
-	for owner, content := range file.locks {
-		if !f.locks.hasLock(file.number, func(held lockRecord) bool { return held.owner == owner }) {
-			content.Close()
-			delete(file.locks, owner)
-		}
-	}
+	f.closeUnusedLocks(file)
 	for _, held := range removed {
-		if content := file.locks[held.owner]; content != nil {
+		if lock := file.locks[held.owner]; lock != nil {
 			held.Typ = syscall.F_UNLCK
-			_ = setStoredLock(content, held) // After a failure, the lock ends with the owner's last one.
+			_ = setStoredLock(lock, held) // After a failure, the lock ends with the owner's last one.
 		}
 	}
 }
 
-// markClosing tells every mount that the locks of a handle of a locked file may be about to end. The kernel sends RELEASE
-// after the last close(2) has returned, and does not tell which one is the last.
+// closeUnusedLocks closes the descriptors of the owners that have no lock on a locked file.
+func (f *fileSystem) closeUnusedLocks(file *openFile) {
+	if len(file.locks) > 0 && len(f.locks.listLocks(file.number)) == 0 {
+		file.contents.Load().EndLock()
+		file.missesLockRefresh.Store(false)
+		file.writerSlot.Release()
+		file.writerSlot = nil
+	}
+	for owner, lock := range file.locks {
+		if !f.locks.hasLock(file.number, func(held lockRecord) bool { return held.owner == owner }) {
+			lock.Close()
+			delete(file.locks, owner)
+		}
+	}
+}
+
+// markClosing tells every mount that the locks of a handle may be about to end. The kernel sends RELEASE after the last
+// close(2) has returned, and does not tell which one is the last. After a failure, a contender may get EAGAIN until then.
 func (f *fileSystem) markClosing(ctx context.Context, file *openFile, handle uint64) {
 	if !f.locks.hasLock(file.number, func(held lockRecord) bool { return held.handle == handle && !held.isProcess }) {
 		return
 	}
-	lock, err := f.store.LockClosing(ctx, file.number)
-	if err != nil {
-		return // A contender may get EAGAIN until the RELEASE.
-	}
-	time.AfterFunc(releaseTimeout, func() { lock.Close() })
-	file.unmarkClosing(handle)
-	if file.closingLocks == nil {
-		file.closingLocks = map[uint64]*contents.File{}
-	}
-	file.closingLocks[handle] = lock
+	_ = f.lockFile(ctx, file.number, func(*openFile) error {
+		mark, err := f.acquireMark(file, lockfile.Closing, syscall.F_RDLCK)
+		time.AfterFunc(releaseTimeout, mark.Close)
+		if file.unmarkClosing(handle); file.closingMarks == nil {
+			file.closingMarks = map[uint64]*lockfile.File{}
+		}
+		file.closingMarks[handle] = mark
+		return err
+	})
 }
 
 func (file *openFile) unmarkClosing(handle uint64) {
-	if lock := file.closingLocks[handle]; lock != nil {
-		lock.Close()
-		delete(file.closingLocks, handle)
-	}
+	file.closingMarks[handle].Close()
+	delete(file.closingMarks, handle)
 }

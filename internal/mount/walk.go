@@ -36,15 +36,15 @@ func (s *walkStep) hasNameOf(other walkStep) bool {
 type walkPath struct {
 	threadID uint32
 	// descriptor is the directory of a relative path, or AT_FDCWD.
-	descriptor                   int32
-	isAbsolute, hasTrailingSlash bool
+	descriptor int32
+	isAbsolute bool
 	// directories holds the components before name, without ".".
 	directories []string
 	name        string
 }
 
 func parseWalkPath(threadID uint32, descriptor int32, path string) walkPath {
-	parsed := walkPath{threadID: threadID, descriptor: descriptor, isAbsolute: strings.HasPrefix(path, "/"), hasTrailingSlash: strings.HasSuffix(path, "/")}
+	parsed := walkPath{threadID: threadID, descriptor: descriptor, isAbsolute: strings.HasPrefix(path, "/")}
 	components := slices.DeleteFunc(strings.Split(path, "/"), func(component string) bool { return component == "" || component == "." })
 	if last := len(components) - 1; last >= 0 {
 		parsed.directories, parsed.name = components[:last], components[last]

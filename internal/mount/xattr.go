@@ -1,15 +1,12 @@
 package mount
 
 import (
-	"cmp"
-	"strings"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
-	"github.com/mulberry-render-works/rangefs/internal/mount/contents"
+	"github.com/mulberry-render-works/rangefs/contents/storage"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
@@ -17,11 +14,10 @@ import (
 // writes and ls(1) for each file. After EOPNOTSUPP, ls stops asking.
 func isXattrSupported(name string) bool {
 	switch name {
-	case contents.StoreIDXattr, contents.ClaimXattr, contents.ClockXattr, contents.RestoresXattr, readOnlyXattr,
-		"security.capability", "security.selinux", "system.posix_acl_access", "system.posix_acl_default":
+	case readOnlyXattr, "security.capability", "security.selinux", "system.posix_acl_access", "system.posix_acl_default":
 		return false
 	}
-	return !inode.IsUnlistedXattr(name)
+	return !inode.IsUnlistedXattr(name) && !storage.IsReservedXattr(name)
 }
 
 // copyValue returns the size of value even if it does not fit, which go-fuse needs for a size query.
@@ -34,24 +30,18 @@ func copyValue(destination, value []byte) (uint32, error) {
 
 // GetXAttr implements fuse.RawFileSystem.
 func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (size uint32, status fuse.Status) {
-	if name == readOnlyXattr && f.hasStartedReadOnly {
+	if name == readOnlyXattr && f.isReadOnly {
 		return 0, fuse.OK
 	}
 	if !isXattrSupported(name) {
-		f.recordCapabilityProbe(header, name, len(destination))
+		f.recordCapabilityProbe(header.NodeId, name, len(destination))
 		return 0, fuse.ENOTSUP
 	}
 	status = f.serve(interrupt, header, func(c call) error {
 		var value []byte
-		err := f.applyToXattrs(c, header.NodeId, func(number uint64, file *openFile) (err error) {
-			value, err = c.caller.GetXattrAt(c.ctx, number, "", name)
-			if !strings.HasPrefix(name, "trusted.") || header.Uid == 0 { // Other users get ENODATA for such a name.
-				file.recordXattr(name, value, err)
-			}
+		err := f.readXattrs(c, header.NodeId, func(source *client.FileSystem, number uint64) (err error) {
+			value, err = source.GetXattrAt(c.ctx, number, "", name)
 			return err
-		}, func(xattrs *namespace.XattrSet) (errno syscall.Errno) {
-			value, errno = xattrs.GetValue(name)
-			return errno
 		})
 		if err == nil {
 			size, err = copyValue(destination, value)
@@ -65,14 +55,9 @@ func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, header *fuse.InHeader, 
 func (f *fileSystem) ListXAttr(interrupt <-chan struct{}, header *fuse.InHeader, destination []byte) (size uint32, status fuse.Status) {
 	status = f.serve(interrupt, header, func(c call) error {
 		var names []string
-		err := f.applyToXattrs(c, header.NodeId, func(number uint64, file *openFile) (err error) {
-			if names, err = c.caller.ListXattrsAt(c.ctx, number, ""); err == nil && file != nil {
-				err = f.copyXattrs(c.ctx, file)
-			}
+		err := f.readXattrs(c, header.NodeId, func(source *client.FileSystem, number uint64) (err error) {
+			names, err = source.ListXattrsAt(c.ctx, number, "")
 			return err
-		}, func(xattrs *namespace.XattrSet) syscall.Errno {
-			names = xattrs.ListNames()
-			return 0
 		})
 		if err != nil {
 			return err
@@ -95,25 +80,31 @@ func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, na
 		return fuse.ENOTSUP
 	}
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
-		return f.applyToXattrs(c, in.NodeId, func(number uint64, file *openFile) error {
-			err := c.caller.SetXattrAt(c.ctx, number, "", name, value, client.XattrFlags(in.Flags))
-			file.recordXattr(name, value, err)
-			return err
-		}, func(xattrs *namespace.XattrSet) syscall.Errno { return xattrs.SetValue(name, value, in.Flags) })
+		return f.changeXattrs(c, in.NodeId, func(number uint64) error {
+			return c.caller.SetXattrAt(c.ctx, number, "", name, value, client.XattrFlags(in.Flags))
+		})
 	})
 }
 
 // RemoveXAttr implements fuse.RawFileSystem.
 func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	// An operator removes RestoresXattr to read the contents from after a restored dump.
-	if !isXattrSupported(name) && name != contents.RestoresXattr {
+	if !isXattrSupported(name) {
 		return fuse.ENOTSUP
 	}
 	return f.serve(interrupt, header, func(c call) error {
-		return f.applyToXattrs(c, header.NodeId, func(number uint64, file *openFile) error {
-			err := c.caller.RemoveXattrAt(c.ctx, number, "", name)
-			file.recordXattr(name, nil, cmp.Or(err, error(syscall.ENODATA)))
-			return err
-		}, func(xattrs *namespace.XattrSet) syscall.Errno { return xattrs.RemoveValue(name) })
+		return f.changeXattrs(c, header.NodeId, func(number uint64) error { return c.caller.RemoveXattrAt(c.ctx, number, "", name) })
 	})
+}
+
+// readXattrs also finds a removed file, whose last state was current during a call by path.
+func (f *fileSystem) readXattrs(c call, number uint64, read func(source *client.FileSystem, number uint64) error) error {
+	return f.applyToInode(c, number, func(number uint64) error { return read(c.caller.WithRemovedInodes(), number) })
+}
+
+// changeXattrs commits first, since an attribute can be the checksum of the contents, or say that they are complete.
+func (f *fileSystem) changeXattrs(c call, number uint64, change func(number uint64) error) error {
+	if err := f.commitInode(c.ctx, number); err != nil {
+		return err
+	}
+	return f.applyToInode(c, number, change)
 }

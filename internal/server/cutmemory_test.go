@@ -1,7 +1,6 @@
 package server_test
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"sync"
@@ -62,16 +61,23 @@ func TestKnownBugDumpFailsAtTheMemoryLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		config := testcluster.Config{Server: server.Config{MemoryLimit: 100 << 30}}
 		cluster, _ := startWithDirectories(t, config, client.FileSystemOptions{}, 1)
-		raiseUsage := func(context.Context, time.Duration) (time.Time, error) {
+		raiseUsage := sync.OnceFunc(func() {
 			for _, percent := range []uint64{90, 99} {
 				for _, node := range cluster.Servers() {
 					node.MemoryUsage.Store(percent << 30)
 				}
 				time.Sleep(time.Second)
 			}
-			return time.Now(), nil
-		}
-		_, violation := dump.Write(t.Context(), cluster.ConnectAdministrator(), "show", io.Discard, dump.Options{RecordCut: raiseUsage})
+		})
+		_, violation := dump.Write(t.Context(), cluster.ConnectAdministrator(), "show", hookedWriter(raiseUsage), dump.Options{})
 		knownbug.ExpectFailure(t, "dump-fails-at-memory-limit", violation)
 	})
+}
+
+// hookedWriter calls itself at each write, and discards the data. A dump first writes its header, just after the cut.
+type hookedWriter func()
+
+func (w hookedWriter) Write(data []byte) (int, error) {
+	w()
+	return len(data), nil
 }

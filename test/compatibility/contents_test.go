@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/mulberry-render-works/rangefs/internal/tool/fsck"
 	"github.com/mulberry-render-works/rangefs/internal/tool/localcluster"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
@@ -105,9 +106,16 @@ func forEachContentsArchive(t *testing.T, check func(*testing.T, contentsFixture
 	}
 }
 
-// mountContents takes the steps that the documentation requires for the fixture's storage, and mounts it.
-func (f contentsFixture) mountContents(cluster *harness.Cluster) *harness.Mount {
-	return cluster.StartMount(fileSystemName, "--data-dir", f.getPath(storageName))
+var adoptionTokenPattern = regexp.MustCompile(`--adopt-data-dir (\S+)`)
+
+// upgradeContents takes the steps that the documentation requires for the fixture's storage.
+func (f contentsFixture) upgradeContents(cluster *harness.Cluster, flags ...string) {
+	arguments := append([]string{"fs", "upgrade-contents", fileSystemName, "--data-dir", f.getPath(storageName), "--assume-sparse-files"}, flags...)
+	// The first release recorded no owner, so the directory of a loaded file system has to be adopted.
+	if match := adoptionTokenPattern.FindStringSubmatch(cluster.Run(arguments...).Stderr); match != nil && len(flags) > 0 {
+		arguments = append(arguments, "--adopt-data-dir", match[1])
+	}
+	cluster.RequireSuccess(arguments...)
 }
 
 // requireFiles reads every listed file below mountPoint.
@@ -154,11 +162,31 @@ func (f contentsFixture) requireWritable(t *testing.T, mountPoint string) {
 	}
 }
 
-func (f contentsFixture) requireContents(t *testing.T, cluster *harness.Cluster) {
-	mount := f.mountContents(cluster)
+// requireOnlyImportsAreReported runs fsck, which must name the files without contents and no other.
+func (f contentsFixture) requireOnlyImportsAreReported(t *testing.T, cluster *harness.Cluster) {
+	var report fsck.Report
+	require.NoError(t, json.Unmarshal([]byte(cluster.Run("fsck", fileSystemName, "--data-dir", f.getPath(storageName), "--json").Stdout), &report))
+	var expected, actual []string
+	for _, file := range f.files {
+		if file.IsImported && file.HasLayout {
+			expected = append(expected, fmt.Sprintf("%q: it was imported, and its contents have not been copied", filepath.Join("/", file.Path)))
+		}
+	}
+	for _, problem := range report.Problems {
+		actual = append(actual, problem.Message)
+	}
+	require.ElementsMatch(t, expected, actual)
+	require.Empty(t, report.Errors)
+	require.Empty(t, report.UncheckedContents)
+}
+
+func (f contentsFixture) requireContents(t *testing.T, cluster *harness.Cluster, upgradeFlags ...string) {
+	f.upgradeContents(cluster, upgradeFlags...)
+	f.requireOnlyImportsAreReported(t, cluster)
+	mount := cluster.StartMount(fileSystemName, "--data-dir", f.getPath(storageName))
 	f.requireFiles(t, mount.Directory)
 	f.requireWritable(t, mount.Directory)
-	cluster.RequireSuccess("fsck", fileSystemName, "--data-dir", f.getPath(storageName))
+	f.requireOnlyImportsAreReported(t, cluster)
 }
 
 func TestStoredContentsOpenInTheirCluster(t *testing.T) {
@@ -171,6 +199,7 @@ func TestStoredContentsOpenAfterALoad(t *testing.T) {
 	forEachContentsArchive(t, func(t *testing.T, fixture contentsFixture) {
 		cluster := harness.StartCluster(t, localcluster.Config{})
 		cluster.RequireSuccess("load", fileSystemName, fixture.getPath(dumpName))
-		fixture.requireContents(t, cluster)
+		require.Contains(t, cluster.Run("fs", "upgrade-contents", fileSystemName, "--data-dir", fixture.getPath(storageName)).Stderr, "--accept-unverified-contents")
+		fixture.requireContents(t, cluster, "--accept-unverified-contents")
 	})
 }

@@ -60,21 +60,23 @@ func StartCluster(t testing.TB, config localcluster.Config) *Cluster {
 		"RANGEFS_MANAGERS=" + strings.Join(cluster.Managers(), ","),
 		"RANGEFS_TLS_DIR=" + cluster.AdminTLSDirectory(),
 	}}}
-	if isNew {
-		c.waitForVersionRaise()
+	if isNew && config.Executable == GetBinary(t) {
+		c.waitForVersion(schema.CurrentVersion)
+	} else if isNew {
+		c.waitForVersion(schema.Version2)
 	}
 	return c
 }
 
-// waitForVersionRaise waits until a new cluster has left version 1, which it keeps until every daemon has sent a heartbeat.
+// waitForVersion waits until a new cluster has the version of its program, which it gets once every daemon has sent a heartbeat.
 // A server learns the version before it gets a replica of a file system that is created later.
-func (c *Cluster) waitForVersionRaise() {
+func (c *Cluster) waitForVersion(version schema.Version) {
 	c.T.Helper()
 	WaitUntil(c.T, "the cluster version is raised", func() bool {
 		var status struct {
 			ClusterVersion schema.Version `json:"cluster_version"`
 		}
-		return json.Unmarshal([]byte(c.Run("status", "--json").Stdout), &status) == nil && status.ClusterVersion != schema.Version1
+		return json.Unmarshal([]byte(c.Run("status", "--json").Stdout), &status) == nil && status.ClusterVersion >= version
 	})
 }
 

@@ -7,8 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 )
 
 func TestChownWithoutIDsClearsSetIDBits(t *testing.T) {
@@ -40,18 +38,4 @@ func TestChownWithoutIDsNeedsOwnershipToClearSetIDBits(t *testing.T) {
 			writeAt(t, file, "x", 0)
 		})
 	}
-}
-
-func TestKnownBugInvisibleEmptyChownSucceeds(t *testing.T) {
-	skipUnlessRoot(t)
-	path := startFixture(t).mountInPIDNamespace().Path("program")
-	runScript(t, `touch "$1"; chmod 6755 "$1"`, path)
-	var err, violation error
-	runAs(t, ownerID, ownerID, nil, func() { err = unix.Chown(path, -1, -1) })
-	if !errors.Is(err, unix.EPERM) {
-		require.NoError(t, err)
-		violation = errors.New("chown(-1, -1) of another user's set-ID file succeeded")
-	}
-	require.EqualValues(t, unix.S_IFREG|0o6755, getStatus(t, path).Mode)
-	knownbug.ExpectFailure(t, "empty-chown-ignores-ownership", violation)
 }

@@ -7,7 +7,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -119,18 +118,6 @@ func TestContents(t *testing.T) {
 	t.Run("a program runs from the mount", func(t *testing.T) {
 		require.Equal(t, "ran\n", runScript(t, `cp /bin/sh "$1/sh"; "$2/sh" -c 'echo ran'`, a.Directory, b.Directory))
 	})
-	t.Run("a lost content file is an error", func(t *testing.T) {
-		writeFile(t, a.Path("lost"), "data")
-		for _, path := range f.listContentFiles() {
-			if strings.HasSuffix(path, fmt.Sprintf("/%x", getStatus(t, a.Path("lost")).Ino)) {
-				require.NoError(t, os.Remove(path))
-			}
-		}
-		_, err := os.ReadFile(b.Path("lost"))
-		require.ErrorIs(t, err, syscall.EIO)
-		writeFile(t, b.Path("lost"), "new")
-		requireText(t, "new", b.Path("lost"))
-	})
 	t.Run("another data directory is refused", func(t *testing.T) {
 		f.ForTest(t).RequireFailure(1, "does not hold the contents", "mount", fileSystemName, harness.CreateMountPoint(t), "--data-dir", t.TempDir())
 	})
@@ -239,9 +226,9 @@ func TestUnlinkedOpenFileLivesUntilClose(t *testing.T) {
 		status := getOpenStatus(t, file)
 		require.Zero(t, status.Nlink)
 		require.NoError(t, file.Close())
-		harness.WaitUntil(t, "the inode and its contents are deleted", func() bool {
+		harness.WaitUntil(t, "the inode is deleted", func() bool {
 			_, err := fileSystem.LstatAt(t.Context(), status.Ino, "")
-			return errors.Is(err, syscall.ESTALE) && len(f.listContentFiles()) == 0
+			return errors.Is(err, syscall.ESTALE)
 		})
 	}
 
@@ -255,13 +242,9 @@ func TestUnlinkedOpenFileLivesUntilClose(t *testing.T) {
 		require.NoError(t, os.Remove(b.Path("remote")))
 		require.ErrorIs(t, file.Close(), syscall.ESTALE)
 	}()
-	harness.WaitUntil(t, "the contents and the queue are empty", func() bool {
-		queuedCount := 0
-		for _, err := range fileSystem.ListDeleted(t.Context()) {
-			require.NoError(t, err)
-			queuedCount++
-		}
-		return queuedCount == 0 && len(f.listContentFiles()) == 0
+	harness.WaitUntil(t, "the garbage is deleted", func() bool { // Only a sweep finds the object of the last write.
+		f.RequireSuccess("gc", fileSystemName, "--data-dir", f.dataDirectory, "--retention", "0", "--sweep")
+		return len(f.listObjects(0)) == 0
 	})
 }
 
@@ -280,38 +263,18 @@ func TestCrashedMountLeavesNoInodeOrContents(t *testing.T) {
 	}
 	for index := range fileCount {
 		path := m.Path(fmt.Sprint("scratch", index))
-		writeAt(t, openFile(t, path, os.O_CREATE|os.O_RDWR), "data", 0)
+		writeAt(t, openFile(t, path, os.O_CREATE|os.O_RDWR|os.O_SYNC), "data", 0)
 		require.NoError(t, os.Remove(path))
 	}
 	harness.WaitUntil(t, "the managers count the inodes", func() bool { return countInodes() == 1+fileCount })
 	m.Stop(syscall.SIGKILL)
-	require.Len(t, f.listContentFiles(), fileCount)
+	require.Len(t, f.listObjects(0), fileCount)
 	crashedAt := time.Now()
 	harness.WaitUntil(t, "only the root remains", func() bool { return countInodes() == 1 })
 	t.Logf("the inodes were released after %s", time.Since(crashedAt))
 
 	// The new mount also replaces the dead one.
 	f.StartMountOn(m.Directory, fileSystemName, "--data-dir", f.dataDirectory)
-	harness.WaitUntil(t, "the contents are reclaimed", func() bool { return len(f.listContentFiles()) == 0 })
+	f.waitUntilCollected(0)
 	f.RequireSuccess("fsck", fileSystemName)
-}
-
-// A data directory that is newer than a restored dump has contents under numbers that are issued again.
-func TestNewFileDoesNotShowContentsLeftUnderItsNumber(t *testing.T) {
-	f := startFixture(t)
-	first, second := f.mount(), f.mount()
-	writeFile(t, first.Path("earlier"), "text")
-	storeDirectory := filepath.Dir(filepath.Dir(f.listContentFiles()[0]))
-	firstFile := openFile(t, first.Path("file"), os.O_CREATE|os.O_RDWR)
-	secondFile := openFile(t, second.Path("file"), os.O_RDWR)
-	number := getOpenStatus(t, firstFile).Ino
-	leftover := fmt.Sprintf("%s/%02x/%x", storeDirectory, number&0xff, number)
-	require.NoError(t, os.MkdirAll(filepath.Dir(leftover), 0o700))
-	writeFile(t, leftover, "secret of another file")
-
-	writeAt(t, firstFile, "a", 2)
-	// This mount has not learned of the layout, and must not take the first write for a leftover.
-	writeAt(t, secondFile, "b", 5)
-	require.NoError(t, errors.Join(firstFile.Close(), secondFile.Close()))
-	requireText(t, "\x00\x00a\x00\x00b", first.Path("file"))
 }

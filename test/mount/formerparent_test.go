@@ -9,8 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 )
 
 func TestDotDotDoesNotReachFormerParent(t *testing.T) {
@@ -52,17 +50,6 @@ func TestDotDotSucceedsBesideRenamesOfTheSameMount(t *testing.T) {
 	defer startLoops(t, statSibling, statSibling)()
 	for range 50 {
 		require.NoError(t, errors.Join(unix.Rename(m.Path("old/work"), m.Path("new/work")), unix.Rename(m.Path("new/work"), m.Path("old/work"))))
-	}
-}
-
-func TestKnownBugDotDotOfMovedDirectoryMissesNewParent(t *testing.T) {
-	f := startFixture(t)
-	m, invisible := f.mount(), f.mountInPIDNamespace()
-	runScript(t, `cd "$1"; mkdir -p old/work new; touch new/x`, m.Directory)
-	directories := []*os.File{openFile(t, m.Path("old/work"), os.O_RDONLY), openFile(t, invisible.Path("old/work"), os.O_RDONLY)}
-	require.NoError(t, f.openFileSystem().Rename(t.Context(), "old/work", "new/work"))
-	for _, directory := range directories {
-		knownbug.ExpectFailure(t, "dotdot-resolves-to-former-parent", unix.Fstatat(int(directory.Fd()), "../x", &unix.Stat_t{}, 0))
 	}
 }
 

@@ -1,15 +1,12 @@
 package mount
 
 import (
-	"errors"
 	"os"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 )
 
 // openMovedDirectoryWithLinks returns the descriptor of a directory that another client has moved. Only its former parent contains x.
@@ -29,15 +26,8 @@ func TestDotDotAfterSymlinkInMovedDirectory(t *testing.T) {
 	for path, expected := range map[string]error{
 		"deep/../../x": nil, "deep/../../../x": nil, "a/b/top/x": nil,
 		"deep/../../../../x": syscall.ESTALE, "a/b/top/../x": syscall.ESTALE, "self/../x": syscall.ESTALE, "self/..": syscall.ESTALE,
+		"a/b/chain": syscall.ESTALE,
 	} {
 		require.ErrorIs(t, unix.Fstatat(work, path, &unix.Stat_t{}, 0), expected, path)
 	}
-}
-
-func TestKnownBugNestedSymlinkReachesFormerParent(t *testing.T) {
-	var violation error
-	if unix.Fstatat(openMovedDirectoryWithLinks(t), "a/b/chain", &unix.Stat_t{}, 0) == nil {
-		violation = errors.New("a/b/chain resolves to x in the former parent")
-	}
-	knownbug.ExpectFailure(t, "nested-symlink-reaches-former-parent", violation)
 }

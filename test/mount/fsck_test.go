@@ -1,49 +1,59 @@
 package mount
 
 import (
-	"errors"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestFsckReportsMissingAndStaleContents(t *testing.T) {
+func TestFsckNamesEachFileThatCannotBeRead(t *testing.T) {
 	f := startFixture(t)
-	f.importFrame(t)
 	m := f.mount()
-	for _, name := range []string{"missing", "stale", "intact"} {
-		writeFile(t, m.Path(name), "pixels")
+	// A file has several objects if a parallel test forks during its write, since the child closes the descriptor.
+	objects := map[string][]string{}
+	for _, name := range []string{"intact", "flipped", "short", "missing"} {
+		require.NoError(t, os.WriteFile(m.Path(name), make([]byte, 3<<20), 0o644))
+		objects[name] = f.listObjects(getStatus(t, m.Path(name)).Ino)
 	}
-	f.RequireSuccess("fsck", fileSystemName)
-	contentPaths := f.listContentFiles()
-	require.Len(t, contentPaths, 3)
-	require.NoError(t, errors.Join(os.Remove(contentPaths[0]), os.Chtimes(contentPaths[1], time.Time{}, time.Unix(1000, 0))))
-	result := f.Run("fsck", fileSystemName)
-	require.Equal(t, 1, result.ExitCode)
-	require.Regexp(t, `"/missing".* lacks its content file.*\n.*"/stale".* lacks committed writes.*\n2 problems`, result.Stdout)
-	f.RequireSuccess("fsck", "--data-dir=")
-
 	require.Zero(t, m.Stop(syscall.SIGTERM))
-	movedPath := t.TempDir() + "/moved"
-	require.NoError(t, os.Rename(f.dataDirectory, movedPath))
-	result = f.Run("fsck")
-	require.Zero(t, result.ExitCode)
-	require.Contains(t, result.Stderr, "were not checked")
-	f.RequireFailure(1, "2 problems", "fsck", "--data-dir", movedPath)
-	f.RequireFailure(1, "does not hold the contents", "fsck", "--data-dir", t.TempDir())
+	require.Contains(t, f.RequireSuccess("fsck"), "0 problems")
+
+	for name, damage := range map[string]func(stored []byte) []byte{
+		"flipped": func(stored []byte) []byte { stored[len(stored)*2/3] ^= 1; return stored },
+		"short":   func(stored []byte) []byte { return stored[:len(stored)-1] },
+	} {
+		for _, path := range objects[name] {
+			stored, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(path, damage(stored), 0o600))
+		}
+	}
+	for _, path := range objects["missing"] {
+		require.NoError(t, os.Remove(path))
+	}
+	source := t.TempDir()
+	writeFile(t, filepath.Join(source, "imported"), "text")
+	f.RequireSuccess("import", source, fileSystemName+":/tree")
+
+	output := f.RequireFailure(1, "found 4 problems", "fsck").Stdout
+	m = f.mount()
+	for _, name := range []string{"flipped", "short", "missing", "tree/imported"} {
+		require.Contains(t, output, `"/`+name+`": `)
+		requireUnreadable(t, m.Path(name))
+	}
 }
 
-func TestFsckReportsRolledBackDataDirectory(t *testing.T) {
+func TestFsckSaysThatUnreachableContentsAreUnchecked(t *testing.T) {
 	f := startFixture(t)
-	require.Zero(t, f.mount().Stop(syscall.SIGTERM))
-	snapshot, m := f.copyDataDirectory(t), f.mount()
-	writeFile(t, m.Path("frame"), "pixels")
+	m := f.mount()
+	writeFile(t, m.Path("file"), "text")
 	require.Zero(t, m.Stop(syscall.SIGTERM))
-	runScript(t, `rm -r "$2"/*; cp -a "$1/." "$2"`, snapshot.dataDirectory, f.dataDirectory)
-	result := f.Run("fsck")
-	require.Equal(t, 1, result.ExitCode)
-	require.Contains(t, result.Stdout, "is a stale copy")
+	require.NoError(t, os.Rename(f.dataDirectory, filepath.Join(t.TempDir(), "moved")))
+	output := f.RequireSuccess("fsck")
+	require.Contains(t, output, "unchecked contents")
+	require.NotContains(t, output, "0 problems")
+	f.RequireFailure(1, "does not hold the contents", "fsck", "--data-dir", t.TempDir())
 }

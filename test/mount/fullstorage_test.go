@@ -2,7 +2,9 @@ package mount
 
 import (
 	"bytes"
+	"errors"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -28,13 +30,12 @@ func mapFile(t *testing.T, file *os.File, length int) []byte {
 	return mapping
 }
 
-func TestPartialWriteReportsItsCount(t *testing.T) {
+func TestFullStorageFailsCloseAndKeepsTheFile(t *testing.T) {
 	path := startSmallStorageFixture(t).mount().Path("log")
-	record := bytes.Repeat([]byte("x"), 100_000)
-	count, err := openFile(t, path, os.O_CREATE|os.O_WRONLY|os.O_APPEND).Write(record)
-	require.ErrorIs(t, err, syscall.ENOSPC)
-	require.NoError(t, os.Truncate(path, int64(count+1)))
-	requireText(t, string(record[:count])+"\x00", path)
+	writeFile(t, path, "old")
+	require.ErrorIs(t, writeDurably(path, os.O_APPEND, strings.Repeat("x", 100_000)), syscall.ENOSPC)
+	require.NoError(t, errors.Join(os.Truncate(path, 4), writeDurably(path, os.O_APPEND, "new")))
+	requireText(t, "old\x00new", path)
 }
 
 func TestWriterLearnsOfLostMappedWrites(t *testing.T) {

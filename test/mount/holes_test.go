@@ -2,6 +2,7 @@ package mount
 
 import (
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -35,4 +36,25 @@ func TestSeekFindsHolesAndSkipsNoData(t *testing.T) {
 	mapping[0] = 'x'
 	require.Zero(t, seek(writer, 0, unix.SEEK_DATA))
 	require.NoError(t, unix.Munmap(mapping))
+}
+
+func TestSparseFileStaysSparseInCopy(t *testing.T) {
+	m := startFixture(t).mount()
+	file := openFile(t, m.Path("sparse"), os.O_RDWR|os.O_CREATE)
+	writeAt(t, file, strings.Repeat("x", 4096), 128<<20)
+	require.NoError(t, file.Truncate(256<<20))
+	require.EqualValues(t, 8, getOpenStatus(t, file).Blocks)
+	runScript(t, `cp "$1" "$1.copy"`, file.Name())
+	copied := openFile(t, m.Path("sparse.copy"), os.O_RDWR)
+	require.EqualValues(t, 256<<20, getOpenStatus(t, copied).Size)
+	require.EqualValues(t, 8, getOpenStatus(t, copied).Blocks)
+	data := make([]byte, 2)
+	_, err := copied.ReadAt(data, 128<<20-1)
+	require.NoError(t, err)
+	require.Equal(t, "\x00x", string(data))
+
+	require.NoError(t, unix.Fallocate(int(copied.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, 256<<20))
+	require.Zero(t, getOpenStatus(t, copied).Blocks)
+	mapFile(t, copied, 1)[0] = 'x'
+	require.NotZero(t, getOpenStatus(t, copied).Blocks, "tar(1) would skip the store")
 }

@@ -154,21 +154,6 @@ func TestProtectedHardLinksAreEnforced(t *testing.T) {
 	require.Equal(t, results[0], results[1])
 }
 
-// TestFailedTruncationLeavesNoFormerBytes makes the data directory refuse a truncation, as an outage of the storage would.
-func TestFailedTruncationLeavesNoFormerBytes(t *testing.T) {
-	f := startFixture(t)
-	m := f.mount()
-	writeFile(t, m.Path("file"), "former")
-	content := f.listContentFiles()[0]
-	require.NoError(t, os.Rename(content, content+".saved"))
-	require.NoError(t, os.Mkdir(content, 0o700))
-	require.Error(t, os.Truncate(m.Path("file"), 2))
-	require.NoError(t, os.Remove(content))
-	require.NoError(t, os.Rename(content+".saved", content))
-	require.EqualValues(t, len("former"), getStatus(t, m.Path("file")).Size, "the size must not change while the bytes remain")
-	requireText(t, "former", m.Path("file"))
-}
-
 func TestInterruptedTruncationLeavesNoFormerBytes(t *testing.T) {
 	f := startFixture(t)
 	m, other := f.mount(), f.mount()

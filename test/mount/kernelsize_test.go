@@ -13,6 +13,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -112,15 +113,6 @@ func TestLockOutsideThePIDNamespaceLowersKernelSize(t *testing.T) {
 	require.NoError(t, lockAfterTruncations(t, f.mountInPIDNamespace().Path("spool"), f.mount().Path("spool")))
 }
 
-func TestKnownBugInvisibleOverwriteIsInterrupted(t *testing.T) {
-	skipUnlessRoot(t)
-	f := startFixture(t)
-	file := openFile(t, f.mountInPIDNamespace().Path("file"), os.O_CREATE|os.O_WRONLY)
-	require.NoError(t, writeDurably(f.mount().Path("file"), 0, "old"))
-	_, err := unix.Pwrite(int(file.Fd()), []byte("new"), 0)
-	knownbug.ExpectFailure(t, "invisible-append-overwrites", err)
-}
-
 // lockAfterTruncations returns an error if the kernel's size of path misses a truncation of otherPath after a lock.
 func lockAfterTruncations(t *testing.T, path, otherPath string) error {
 	writeFile(t, path, "header")
@@ -152,17 +144,20 @@ func TestLockKeepsSizeBesideInvisibleAttributeChanges(t *testing.T) {
 	require.NoError(t, checkSizeBesideAttributeChanges(t, isolated, f.mount()))
 }
 
-// runOnProcessor returns a function that runs a command on the first processor of the test.
-func runOnProcessor(t *testing.T, arguments ...string) func() error {
+// newCommandOnProcessor returns a command that runs on the first processor of the test.
+func newCommandOnProcessor(t *testing.T, arguments ...string) *exec.Cmd {
 	var allowed unix.CPUSet
-	require.NoError(t, unix.SchedGetaffinity(0, &allowed))
+	assert.NoError(t, unix.SchedGetaffinity(0, &allowed))
 	processor := 0
 	for !allowed.IsSet(processor) {
 		processor++
 	}
-	return func() error {
-		return exec.Command("taskset", append([]string{"-c", fmt.Sprint(processor)}, arguments...)...).Run()
-	}
+	return exec.Command("taskset", append([]string{"-c", fmt.Sprint(processor)}, arguments...)...)
+}
+
+// runOnProcessor returns a function that runs such a command.
+func runOnProcessor(t *testing.T, arguments ...string) func() error {
+	return func() error { return newCommandOnProcessor(t, arguments...).Run() }
 }
 
 func TestLockKeepsSizeBesideStarvedTruncation(t *testing.T) {
@@ -178,10 +173,16 @@ func TestKnownBugStarvedCallerRestoresFormerSize(t *testing.T) {
 
 func checkSizeBesideStarvedTruncation(t *testing.T, f fixture, m *harness.Mount) error {
 	file, otherPath := openFile(t, m.Path("file"), os.O_CREATE|os.O_RDWR), f.mount().Path("file")
-	sizeLock, result := f.holdSizeLock(getOpenStatus(t, file).Ino), make(chan error, 1)
-	truncate := runOnProcessor(t, "chrt", "--idle", "0", "truncate", "-s", "1", file.Name())
-	go func() { result <- truncate() }()
-	harness.WaitUntil(t, "the truncation waits", func() bool { return f.hasLockWaiter("size.lock") })
+	result := make(chan error, 1)
+	command := newCommandOnProcessor(t, "chrt", "--idle", "0", "perl", "-e", `$| = 1; open(F, "+<", $ARGV[0]); print "\n"; <STDIN>; truncate(F, 1) or die`, file.Name())
+	input, inputError := command.StdinPipe()
+	output, outputError := command.StdoutPipe()
+	require.NoError(t, errors.Join(inputError, outputError, command.Start()))
+	_, outputError = output.Read(make([]byte, 1))
+	resumeServers := f.pauseServers()
+	require.NoError(t, errors.Join(outputError, input.Close()))
+	waitUntilBlocked(t, command.Process)
+	go func() { result <- command.Wait() }()
 	// The load ends by itself, since a lock that waits for the truncation returns only afterwards.
 	runBusyLoop, deadline := runOnProcessor(t, "sh", "-c", "i=0; while [ $((i+=1)) -lt 100000 ]; do :; done"), time.Now().Add(4*time.Second)
 	stop := startLoops(t, slices.Repeat([]func() error{func() error {
@@ -192,7 +193,7 @@ func checkSizeBesideStarvedTruncation(t *testing.T, f fixture, m *harness.Mount)
 		return nil
 	}}, 12)...)
 	time.Sleep(200 * time.Millisecond)
-	sizeLock.Close()
+	resumeServers()
 	harness.WaitUntil(t, "the truncation is committed", func() bool { return getStatus(t, otherPath).Size == 1 })
 	err := errors.Join(os.Truncate(otherPath, 2), tryFlock(file, syscall.LOCK_EX))
 	stop()
@@ -255,7 +256,8 @@ func TestInvisibleAsynchronousFaultKeepsOtherChanges(t *testing.T) {
 			submitUnreadableAppend(t, file)
 			requireText(t, text, other.Path(text))
 		}
-		require.NoError(t, unix.Ftruncate(int(file.Fd()), 2))
+		getOpenStatus(t, file)
+		require.NoError(t, file.Truncate(2))
 		require.EqualValues(t, 2, getStatus(t, other.Path(text)).Size)
 	}
 }
@@ -265,28 +267,10 @@ func TestInvisibleFaultAfterCapabilityReadKeepsOtherWrites(t *testing.T) {
 	f := startFixture(t)
 	file, otherPath := openFile(t, f.mountInPIDNamespace().Path("log"), os.O_CREATE|os.O_WRONLY), f.mount().Path("log")
 	writeFile(t, otherPath, "synced")
-	readCapability := func() {
-		_, err := unix.Fgetxattr(int(file.Fd()), "security.capability", make([]byte, 24))
-		require.ErrorIs(t, err, syscall.EOPNOTSUPP)
-	}
-	readCapability()
-	submitUnreadableAppend(t, file)
-	requireText(t, "synced", otherPath)
-	require.NoError(t, writeDurably(otherPath, os.O_APPEND, " and truncated"))
-	readCapability()
-	require.NoError(t, unix.Ftruncate(int(file.Fd()), int64(len("synced"))))
-	requireText(t, "synced", otherPath)
-}
-
-func TestKnownBugInvisibleFaultAfterProbeTruncates(t *testing.T) {
-	skipUnlessRoot(t)
-	f := startFixture(t)
-	file, otherPath := openFile(t, f.mountInPIDNamespace().Path("log"), os.O_CREATE|os.O_WRONLY), f.mount().Path("log")
-	writeFile(t, otherPath, "synced")
 	_, err := unix.Fgetxattr(int(file.Fd()), "security.capability", nil)
 	require.ErrorIs(t, err, syscall.EOPNOTSUPP)
 	submitUnreadableAppend(t, file)
-	knownbug.ExpectFailure(t, "failed-asynchronous-write-truncates", compareText(t, "synced", otherPath))
+	requireText(t, "synced", otherPath)
 }
 
 // allocateInvisibly returns a file to which fallocate(2) gave size 1, and to which another mount then wrote "synced".
@@ -314,21 +298,23 @@ func TestInvisibleAsynchronousFaultAfterFallocateKeepsOtherWrites(t *testing.T) 
 	requireText(t, "s\x00\x00\x00\x00\x00", otherPath)
 }
 
-func TestKnownBugInvisibleTruncationAfterFallocateIsInterrupted(t *testing.T) {
+// The request equals the truncation with which the kernel ends a failed asynchronous write.
+func TestInvisibleTruncationToFormerSizeIsInterruptedOnce(t *testing.T) {
 	file, otherPath := allocateInvisibly(t)
-	knownbug.ExpectFailure(t, "truncation-after-failed-write-is-interrupted", unix.Ftruncate(int(file.Fd()), 1))
+	require.ErrorIs(t, unix.Ftruncate(int(file.Fd()), 1), syscall.EINTR)
+	requireText(t, "synced", otherPath)
 	require.NoError(t, unix.Ftruncate(int(file.Fd()), 1))
 	requireText(t, "s", otherPath)
 }
 
 func TestInvisibleTruncationAfterFailedWriteSucceeds(t *testing.T) {
 	f := startSmallStorageFixture(t)
-	file, otherPath := openFile(t, f.mountInPIDNamespace().Path("log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND), f.mount().Path("log")
+	file, otherPath := openFile(t, f.mountInPIDNamespace().Path("log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND|os.O_SYNC), f.mount().Path("log")
 	record := slices.Repeat([]byte("x"), 100_000)
-	require.ErrorIs(t, os.WriteFile(otherPath, record, 0o666), syscall.ENOSPC)
+	writeFile(t, otherPath, "other")
 	_, err := file.Write(record)
 	require.ErrorIs(t, err, syscall.ENOSPC)
-	require.NoError(t, unix.Ftruncate(int(file.Fd()), 0))
+	require.NoError(t, file.Truncate(0)) // It repeats the call after EINTR.
 	requireText(t, "", otherPath)
 }
 
@@ -338,14 +324,6 @@ func submitUnreadableAppend(t *testing.T, file *os.File) {
 	require.NoError(t, err)
 	submitAppend(t, file, unreadable)
 	require.NoError(t, unix.Munmap(unreadable))
-}
-
-func TestKnownBugInvisibleAppendMissesTruncation(t *testing.T) {
-	skipUnlessRoot(t)
-	f := startFixture(t)
-	file, otherPath := openFile(t, f.mountInPIDNamespace().Path("log"), os.O_CREATE|os.O_WRONLY), f.mount().Path("log")
-	require.NoError(t, errors.Join(appendWithFlag(file, "old"), file.Sync(), os.Truncate(otherPath, 0), appendWithFlag(file, "new"), file.Sync()))
-	knownbug.ExpectFailure(t, "invisible-append-misses-truncation", compareText(t, "new", otherPath))
 }
 
 func TestInvisibleExtensionAfterFailedWriteSucceeds(t *testing.T) {
@@ -362,24 +340,10 @@ func TestInterruptedInvisibleAppendKeepsRaisedSize(t *testing.T) {
 	skipUnlessRoot(t)
 	f := startSerialFixture(t)
 	file := openFile(t, f.mountInPIDNamespace().Path("log"), os.O_CREATE|os.O_RDWR)
-	writeAt(t, openFile(t, f.mount().Path("log"), os.O_WRONLY), "old", 0)
+	writeAt(t, openFile(t, f.mount().Path("log"), os.O_WRONLY|os.O_SYNC), "old", 0)
 	_, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("new")}, -1, unix.RWF_APPEND)
 	require.ErrorIs(t, err, syscall.EINTR)
 	require.EqualValues(t, len("old"), getOpenStatus(t, file).Size)
-}
-
-func TestKnownBugInvisibleSetxattrStalls(t *testing.T) {
-	skipUnlessRoot(t)
-	f := startFixture(t)
-	file, otherPath := openFile(t, f.mountInPIDNamespace().Path("file"), os.O_CREATE|os.O_RDWR), f.mount().Path("file")
-	require.NoError(t, errors.Join(file.Chmod(0o664), writeDurably(otherPath, os.O_APPEND, "x")))
-	start := time.Now()
-	require.NoError(t, unix.Fsetxattr(int(file.Fd()), "user.a", nil, 0))
-	var violation error
-	if elapsed := time.Since(start); elapsed > time.Second {
-		violation = fmt.Errorf("fsetxattr took %v", elapsed.Round(time.Second))
-	}
-	knownbug.ExpectFailure(t, "setxattr-waits-for-own-lock", violation)
 }
 
 func TestInvisibleAppendBesideLocksKeepsOtherAppends(t *testing.T) {
@@ -388,6 +352,7 @@ func TestInvisibleAppendBesideLocksKeepsOtherAppends(t *testing.T) {
 	f := startFixture(t)
 	file := openFile(t, f.mountInPIDNamespace().Path("log"), os.O_CREATE|os.O_WRONLY)
 	locked, other := openFile(t, file.Name(), os.O_RDONLY), openFile(t, f.mount().Path("log"), os.O_WRONLY|os.O_APPEND|unix.O_DSYNC)
+	require.NoError(t, appendWithFlag(other, "h"))
 	stop := startLoops(t, func() error { return appendWithFlag(file, "a") }, func() error { return tryFlock(locked, syscall.LOCK_SH) }, func() error {
 		_, err := locked.Seek(0, unix.SEEK_END)
 		return err
@@ -400,4 +365,18 @@ func TestInvisibleAppendBesideLocksKeepsOtherAppends(t *testing.T) {
 	data, err := os.ReadFile(other.Name())
 	require.NoError(t, err)
 	require.Equal(t, recordCount, bytes.Count(data, []byte("b")))
+}
+
+// The first write beside another mount is buffered, so it learns too late that it may have been an append at a former size.
+func TestBufferedInvisibleAppendNeverReplacesOtherAppend(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startSerialFixture(t)
+	file, otherPath := openFile(t, f.mountInPIDNamespace().Path("log"), os.O_CREATE|os.O_WRONLY), f.mount().Path("log")
+	require.NoError(t, errors.Join(appendWithFlag(file, "a"), writeDurably(otherPath, os.O_APPEND, "b")))
+	if err := file.Close(); err != nil {
+		require.ErrorIs(t, err, syscall.EIO)
+		requireText(t, "b", otherPath)
+	} else { // The commit after 3 s was first.
+		requireText(t, "ab", otherPath)
+	}
 }

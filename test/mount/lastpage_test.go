@@ -43,7 +43,7 @@ func TestLastMappedPageKeepsAppendOfOtherMount(t *testing.T) {
 func TestSendfileOfTruncatedLogSucceedsAfterOpen(t *testing.T) {
 	f := startFixture(t)
 	log, otherPath := openFile(t, f.mount().Path("log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND), f.mount().Path("log")
-	require.NoError(t, errors.Join(appendWithFlag(log, "former"), os.Truncate(otherPath, 0), appendWithFlag(log, "new")))
+	require.NoError(t, errors.Join(appendWithFlag(log, "former"), log.Sync(), os.Truncate(otherPath, 0), appendWithFlag(log, "new")))
 	text, err := readWithSendfile(t, openFile(t, log.Name(), os.O_RDONLY))
 	require.NoError(t, err)
 	require.Equal(t, "new", text)

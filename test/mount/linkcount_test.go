@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
@@ -65,9 +64,10 @@ func TestLinkBesideWritesKeepsItsSource(t *testing.T) {
 	require.NoError(t, linkBesideWrites(t, f.mount(), f.mount()))
 }
 
-func TestKnownBugInvisibleLinkLosesItsSource(t *testing.T) {
+func TestInvisibleLinkBesideWritesKeepsItsSource(t *testing.T) {
+	skipUnlessRoot(t)
 	f := startFixture(t)
-	knownbug.ExpectFailure(t, "stalled-link-loses-source", linkBesideWrites(t, f.mountInPIDNamespace(), f.mount()))
+	require.NoError(t, linkBesideWrites(t, f.mountInPIDNamespace(), f.mount()))
 }
 
 // requireMappedAppends extends a new file byte by byte beside loops, and stores to each byte through a mapping.

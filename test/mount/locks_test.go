@@ -2,6 +2,7 @@ package mount
 
 import (
 	"bufio"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -17,7 +18,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
@@ -35,29 +35,29 @@ func tryFlock(file *os.File, operation int) error {
 }
 
 // delayReleases fills the kernel's queue of background requests with reads that wait until resume is called.
-func (f fixture) delayReleases(t *testing.T, m *harness.Mount) (resume func()) {
+func (s *faultyStorage) delayReleases(t *testing.T, m *harness.Mount) (resume func()) {
 	const requestCount, stride = 128, 1 << 20
-	file := openFile(t, m.Path("sparse"), os.O_CREATE|os.O_RDWR)
-	require.NoError(t, file.Truncate((requestCount+1)*stride))
-	number := getOpenStatus(t, file).Ino
-	writeAt(t, file, "x", 0)
-	lock := f.holdSizeLock(number)
-	for index := range int64(requestCount) {
-		require.NoError(t, unix.Fadvise(int(file.Fd()), (index+1)*stride, 1, unix.FADV_WILLNEED))
+	file := openFile(t, m.Path(rand.Text()), os.O_CREATE|os.O_RDWR)
+	for index := range int64(requestCount + 1) { // The kernel has the last page already.
+		writeAt(t, file, "x", index*stride)
 	}
-	return func() { lock.Close() }
+	blocked := addBlockage(t, &s.blockedReads, getOpenStatus(t, file).Ino)
+	for index := range int64(requestCount) {
+		require.NoError(t, unix.Fadvise(int(file.Fd()), index*stride, 1, unix.FADV_WILLNEED))
+	}
+	blocked.waitForCalls(1)
+	return blocked.resume
 }
 
 // The kernel reuses the owner id of a closed descriptor. A mount in a PID namespace cannot tell OFD locks from others.
 func TestLateReleaseEndsOnlyItsOwnLocks(t *testing.T) {
 	const closedCount = 20
-	skipUnlessRoot(t)
-	f := startSerialFixture(t)
+	f, storage := startFaultyFixture(t)
 	observer := f.mount()
 	for index, m := range []*harness.Mount{f.mount(), f.StartMountInPIDNamespace(fileSystemName, "--data-dir", f.dataDirectory)} {
 		for _, command := range []int{unix.F_OFD_SETLK, unix.F_SETLK} {
 			name := fmt.Sprint(index, "-", command)
-			other, resume := openFile(t, observer.Path(name), os.O_CREATE|os.O_RDWR), f.delayReleases(t, m)
+			other, resume := openFile(t, observer.Path(name), os.O_CREATE|os.O_RDWR), storage.delayReleases(t, m)
 			for offset := range int64(closedCount + 1) {
 				file := openFile(t, m.Path(name), os.O_RDWR)
 				require.NoError(t, errors.Join(setRangeLock(file, command, unix.F_WRLCK, offset, 1), tryFlock(file, unix.LOCK_SH)))
@@ -77,12 +77,11 @@ func TestLateReleaseEndsOnlyItsOwnLocks(t *testing.T) {
 
 // lockAfterClose returns the result and the duration of a flock(2) whose conflict is a closed descriptor.
 func lockAfterClose(t *testing.T, releaseDelay time.Duration) (time.Duration, error) {
-	skipUnlessRoot(t)
-	f := startSerialFixture(t)
+	f, storage := startFaultyFixture(t)
 	m := f.mount()
 	holder, contender := openFile(t, m.Path("lock"), os.O_CREATE), openFile(t, f.mount().Path("lock"), os.O_RDONLY)
 	require.NoError(t, tryFlock(holder, unix.LOCK_EX))
-	resume := f.delayReleases(t, m)
+	resume := storage.delayReleases(t, m)
 	defer resume()
 	start := time.Now()
 	require.NoError(t, holder.Close())
@@ -97,25 +96,20 @@ func TestLockWaitsForReleaseOfClosedDescriptor(t *testing.T) {
 	}
 }
 
-func TestKnownBugFlockOutlivesClose(t *testing.T) {
-	_, err := lockAfterClose(t, time.Minute)
-	knownbug.ExpectFailure(t, "lock-outlives-close", err)
-}
-
 func TestWaitingReleasesDoNotBlockOtherFiles(t *testing.T) {
-	f := startSerialFixture(t)
+	f, storage := startFaultyFixture(t)
 	m := f.mount()
 	writer := openFile(t, m.Path("blocked"), os.O_CREATE|os.O_RDWR)
 	var mappings [][]byte
 	for range 130 {
-		file := openFile(t, m.Path("blocked"), os.O_RDONLY)
+		file := openFile(t, m.Path("blocked"), os.O_RDWR)
 		mapping, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ, unix.MAP_PRIVATE)
 		require.NoError(t, errors.Join(err, file.Close()))
 		mappings = append(mappings, mapping)
 	}
 	number := getOpenStatus(t, writer).Ino
+	storage.blockCommits(t, number)
 	writeAt(t, writer, "x", 0)
-	f.holdSizeLock(number)
 	for _, mapping := range mappings {
 		require.NoError(t, unix.Munmap(mapping))
 	}
@@ -125,8 +119,8 @@ func TestWaitingReleasesDoNotBlockOtherFiles(t *testing.T) {
 }
 
 func TestUnlockFollowsDelayedCommit(t *testing.T) {
-	f := startSerialFixture(t)
-	m, observer := f.mount("--timeout", "3s"), f.mount()
+	f, storage := startFaultyFixture(t)
+	m, observer := f.mount("--timeout", "2s"), f.mount()
 	for name, unlock := range map[string]func(*os.File) error{
 		"unlock": func(file *os.File) error { return setRangeLock(file, unix.F_SETLK, unix.F_UNLCK, 0, 0) },
 		"close":  (*os.File).Close,
@@ -134,13 +128,11 @@ func TestUnlockFollowsDelayedCommit(t *testing.T) {
 		holder, contender := openFile(t, m.Path(name), os.O_CREATE|os.O_RDWR), openFile(t, observer.Path(name), os.O_RDWR)
 		number := getOpenStatus(t, holder).Ino
 		require.NoError(t, setRangeLock(holder, unix.F_SETLK, unix.F_WRLCK, 0, 0))
+		blocked := storage.blockCommits(t, number)
 		writeAt(t, holder, "record", 0)
-		sizeLock := f.holdSizeLock(number)
-		if err := unlock(holder); err != nil { // Otherwise the commit timer was first.
-			require.ErrorIs(t, err, syscall.ETIMEDOUT)
-			require.ErrorIs(t, setRangeLock(contender, unix.F_SETLK, unix.F_WRLCK, 0, 0), syscall.EAGAIN, name)
-		}
-		sizeLock.Close()
+		require.ErrorIs(t, unlock(holder), syscall.ETIMEDOUT)
+		require.ErrorIs(t, setRangeLock(contender, unix.F_SETLK, unix.F_WRLCK, 0, 0), syscall.EAGAIN, name)
+		blocked.resume()
 		harness.WaitUntil(t, "the lock has ended", func() bool { return setRangeLock(contender, unix.F_SETLK, unix.F_WRLCK, 0, 0) == nil })
 		require.EqualValues(t, len("record"), getOpenStatus(t, contender).Size)
 	}
@@ -317,4 +309,39 @@ func TestReopenedFileIsNoSQLiteIndex(t *testing.T) {
 		file := openFile(t, fmt.Sprint("/proc/self/fd/", original.Fd()), os.O_RDWR)
 		require.NoError(t, setRangeLock(file, unix.F_OFD_SETLK, unix.F_RDLCK, 128, 1))
 	}
+}
+
+// A commit that the holder has sent before its crash carries the former version, and so fails whenever it arrives.
+func TestLockAfterCrashOfHolderReplacesVersion(t *testing.T) {
+	f := startSerialFixture(t)
+	victim, fileSystem := f.mount(), f.openFileSystem().WithContents()
+	holder, contender := openFile(t, victim.Path("database"), os.O_CREATE|os.O_RDWR), openFile(t, f.mount().Path("database"), os.O_RDWR)
+	getVersion := func() uint64 {
+		info, err := fileSystem.Stat(t.Context(), "database")
+		require.NoError(t, err)
+		return info.Contents.Version
+	}
+	lockAndUnlock := func(file *os.File) {
+		require.NoError(t, errors.Join(setRangeLock(file, unix.F_SETLK, unix.F_WRLCK, 0, 1), setRangeLock(file, unix.F_SETLK, unix.F_UNLCK, 0, 0)))
+	}
+	version := getVersion()
+	lockAndUnlock(holder)
+	require.NoError(t, setRangeLock(holder, unix.F_SETLK, unix.F_WRLCK, 1, 1))
+	lockAndUnlock(contender)
+	require.Equal(t, version, getVersion())
+
+	victim.Stop(syscall.SIGKILL)
+	lockAndUnlock(contender)
+	require.NotEqual(t, version, getVersion())
+	version = getVersion()
+	lockAndUnlock(contender)
+	require.Equal(t, version, getVersion())
+}
+
+func TestFailedFlockConversionReleasesTheLock(t *testing.T) {
+	f := startFixture(t)
+	first, second := openFile(t, f.mount().Path("lock"), os.O_CREATE), openFile(t, f.mount().Path("lock"), os.O_RDONLY)
+	require.NoError(t, errors.Join(tryFlock(first, unix.LOCK_SH), tryFlock(second, unix.LOCK_SH)))
+	require.ErrorIs(t, tryFlock(first, unix.LOCK_EX), syscall.EAGAIN)
+	require.NoError(t, tryFlock(second, unix.LOCK_EX))
 }

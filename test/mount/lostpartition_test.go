@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
@@ -15,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/tool/localcluster"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
@@ -84,11 +82,6 @@ func startWithUnfinishedTransaction(t *testing.T) (*harness.Mount, int) {
 		return false
 	})
 	return m, root
-}
-
-func TestKnownBugStatWaitsForTransactionOfAncestor(t *testing.T) {
-	m, _ := startWithUnfinishedTransaction(t)
-	knownbug.ExpectFailure(t, "stat-waits-for-ancestor-transaction", unix.Stat(m.Path("../"+filepath.Base(m.Directory)+"/file"), &unix.Stat_t{}))
 }
 
 func TestUnfinishedTransactionBlocksOnlyTheStatOfItsDirectory(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/contents/object"
 	"github.com/mulberry-render-works/rangefs/internal/tool/localcluster"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
@@ -58,10 +59,31 @@ func (f fixture) openFileSystem() *client.FileSystem {
 	return fileSystem
 }
 
-func (f fixture) listContentFiles() []string {
-	paths, err := filepath.Glob(f.dataDirectory + "/*/??/*")
+// listObjects returns the paths of the objects of an inode, or of all if number is zero.
+func (f fixture) listObjects(number uint64) []string {
+	paths, err := filepath.Glob(f.dataDirectory + "/*/objects/??/??/*")
 	require.NoError(f.T, err)
-	return paths
+	return slices.DeleteFunc(paths, func(path string) bool { return number != 0 && getObjectInode(path) != number })
+}
+
+// getObjectInode returns zero unless path is that of an object.
+func getObjectInode(path string) uint64 {
+	number, _, _ := object.ParseKey(path[max(0, strings.LastIndex(path, object.Prefix)):])
+	return number
+}
+
+// waitUntilCollected collects the garbage of removed files until objectCount objects remain.
+func (f fixture) waitUntilCollected(objectCount int) {
+	harness.WaitUntil(f.T, "the garbage is deleted", func() bool {
+		f.RequireSuccess("gc", fileSystemName, "--data-dir", f.dataDirectory, "--retention", "0")
+		return len(f.listObjects(0)) == objectCount
+	})
+}
+
+func requireUnreadable(t *testing.T, path string) {
+	t.Helper()
+	_, err := os.ReadFile(path)
+	require.ErrorIs(t, err, syscall.EIO)
 }
 
 func writeFile(t *testing.T, path, text string) {

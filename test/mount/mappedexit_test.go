@@ -6,15 +6,13 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"path/filepath"
-	"sync"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
@@ -45,9 +43,9 @@ func TestTimeoutKeepsMappedWritesOfKilledJob(t *testing.T) {
 }
 
 func killJobWithMappedWrites(t *testing.T, flags ...string) {
-	f := startFixture(t)
+	f, storage := startFaultyFixture(t)
 	m, observer := f.mount(flags...), f.mount()
-	runScript(t, `printf old >"$1"`, m.Path("mapped")) // No child of a parallel test inherits this descriptor.
+	writeFile(t, m.Path("mapped"), "old")
 	number := getStatus(t, observer.Path("mapped")).Ino
 	job := exec.CommandContext(t.Context(), "/proc/self/exe")
 	job.Env = append(os.Environ(), mappedPathVariable+"="+m.Path("mapped"))
@@ -57,13 +55,13 @@ func killJobWithMappedWrites(t *testing.T, flags ...string) {
 	_, err := output.Read(make([]byte, 1))
 	require.NoError(t, err)
 
-	sizeLock := f.holdSizeLock(number)
+	blocked := storage.blockCommits(t, number)
 	require.NoError(t, job.Process.Kill())
 	exited := make(chan error, 1)
 	go func() { exited <- job.Wait() }()
 	harness.WaitUntil(t, "the job has exited", func() bool { return len(exited) > 0 })
 
-	sizeLock.Close()
+	blocked.resume()
 	harness.WaitUntil(t, "its page is written", func() bool {
 		data, _ := os.ReadFile(observer.Path("mapped"))
 		return string(data) == "new"
@@ -71,55 +69,44 @@ func killJobWithMappedWrites(t *testing.T, flags ...string) {
 }
 
 func TestSyncWaitsForDeferredWriteback(t *testing.T) {
-	f := startSerialFixture(t)
+	f, storage := startFaultyFixture(t)
 	path, otherPath := f.mount("--timeout", "2s").Path("file"), f.mount().Path("file")
 	writeFile(t, otherPath, "old")
 	file, contender := openFile(t, path, os.O_RDWR), openFile(t, otherPath, os.O_RDONLY)
 	require.NoError(t, tryFlock(file, unix.LOCK_EX))
 	mapping := mapFile(t, file, 3)
 	copy(mapping, "new")
-	sizeLock := f.holdSizeLock(getOpenStatus(t, contender).Ino)
+	blocked := storage.blockCommits(t, getOpenStatus(t, contender).Ino)
 	require.ErrorIs(t, unix.Msync(mapping, unix.MS_SYNC), unix.ETIMEDOUT)
 	require.ErrorIs(t, tryFlock(file, unix.LOCK_UN), unix.ETIMEDOUT)
 	require.ErrorIs(t, tryFlock(contender, unix.LOCK_EX), unix.EAGAIN)
-	sizeLock.Close()
+	blocked.resume()
 	harness.WaitUntil(t, "the lock has ended", func() bool { return tryFlock(contender, unix.LOCK_EX) == nil })
 	requireText(t, "new", otherPath)
 	require.NoError(t, file.Sync())
 	require.Equal(t, "new", string(mapping))
 }
 
-// writeDuringDeferral changes "old" to "olD" through a mapping. While that write-back is deferred, it writes text as a mount
-// of the first release would.
-func writeDuringDeferral(t *testing.T, text string) (otherPath string, syncError error) {
-	f := startSerialFixture(t)
-	path, otherPath := f.mount("--timeout", "2s").Path("file"), f.mount().Path("file")
-	writeFile(t, otherPath, "old")
-	file := openFile(t, path, os.O_RDWR)
-	mapFile(t, file, 3)[2] = 'D'
-	sizeLock := f.holdSizeLock(getStatus(t, otherPath).Ino)
-	require.ErrorIs(t, file.Sync(), unix.ETIMEDOUT)
-	require.NoError(t, writeDurably(f.listContentFiles()[0], 0, text))
-	sizeLock.Close()
-	return otherPath, file.Sync()
-}
-
-func TestDeferredWritebackKeepsLaterWrites(t *testing.T) {
-	path, err := writeDuringDeferral(t, "two")
-	require.ErrorIs(t, err, unix.EIO)
-	requireText(t, "two", path)
+// delayWriteback changes a file from initial to changed through a mapping. Its commit waits until blocked resumes, and the
+// close(2) of a duplicate descriptor gives up.
+func delayWriteback(t *testing.T, storage *faultyStorage, path, initial, changed string) (file *os.File, mapping []byte, blocked *blockage) {
+	writeFile(t, path, initial)
+	file = openFile(t, path, os.O_RDWR)
+	blocked, mapping = storage.blockCommits(t, getOpenStatus(t, file).Ino), mapFile(t, file, len(initial))
+	copy(mapping, changed)
+	duplicate, err := unix.Dup(int(file.Fd()))
+	require.NoError(t, err)
+	require.ErrorIs(t, unix.Close(duplicate), unix.ETIMEDOUT)
+	storage.admitLaterCommits(blocked, 1)
+	return file, mapping, blocked
 }
 
 func TestDiscardedWritebackStaysDiscarded(t *testing.T) {
-	f := startSerialFixture(t)
+	f, storage := startFaultyFixture(t)
 	path, otherPath := f.mount("--timeout", "2s").Path("file"), f.mount().Path("file")
-	writeFile(t, otherPath, "old.")
-	file := openFile(t, path, os.O_RDWR)
-	mapping := mapFile(t, file, 4)
-	copy(mapping, "OLD")
-	sizeLock := f.holdSizeLock(getStatus(t, otherPath).Ino)
-	require.ErrorIs(t, file.Sync(), unix.ETIMEDOUT)
-	require.NoError(t, errors.Join(writeDurably(f.listContentFiles()[0], 0, "new"), sizeLock.Close()))
+	file, mapping, blocked := delayWriteback(t, storage, path, "old.", "OLD.")
+	require.NoError(t, writeDurably(otherPath, 0, "new"))
+	blocked.resume()
 	require.ErrorIs(t, file.Sync(), unix.EIO)
 	mapping[3] = '!'
 	require.ErrorIs(t, file.Sync(), unix.EIO) // The descriptor keeps its error.
@@ -127,87 +114,54 @@ func TestDiscardedWritebackStaysDiscarded(t *testing.T) {
 }
 
 func TestDeferredWritebackIsMergedWithOtherMounts(t *testing.T) {
-	f := startSerialFixture(t)
+	f, storage := startFaultyFixture(t)
 	m, other := f.mount("--timeout", "2s"), f.mount()
-	cases := []struct {
-		initial, written, expected string
-		syncError                  error
+	write := func(text string) func(string) error {
+		return func(path string) error { return writeDurably(path, 0, text) }
+	}
+	for name, scenario := range map[string]struct {
+		change    func(path string) error
+		expected  string
+		syncError error
 	}{
-		{"old", "O", "OlD", nil},
-		{"", "O", "O\x00D", nil},
-		{"old", "two", "two", unix.EIO},
-		{"old", "old", "old", unix.EIO},
+		"other bytes":  {write("O"), "OlD", nil},
+		"same bytes":   {write("two"), "two", unix.EIO},
+		"former value": {write("old"), "old", unix.EIO},
+		"truncation":   {func(path string) error { return os.Truncate(path, 2) }, "ol", unix.EIO},
+		"allocation":   {func(path string) error { return unix.Fallocate(int(openFile(t, path, os.O_WRONLY).Fd()), 0, 0, 4) }, "olD\x00", nil},
+		"later store": {func(path string) error {
+			file := openFile(t, path, os.O_RDWR)
+			mapFile(t, file, 3)[1] = 'L'
+			return file.Sync()
+		}, "oLD", nil},
+	} {
+		file, _, blocked := delayWriteback(t, storage, m.Path(name), "old", "olD")
+		require.NoError(t, scenario.change(other.Path(name)), name)
+		blocked.resume()
+		assert.ErrorIs(t, file.Sync(), scenario.syncError, name)
+		assert.NoError(t, compareText(t, scenario.expected, other.Path(name)), name)
 	}
-	var files []*os.File
-	var sizeLocks []io.Closer
-	var syncs sync.WaitGroup
-	for index, c := range cases {
-		writeFile(t, other.Path(fmt.Sprint(index)), c.initial)
-		require.NoError(t, os.Truncate(other.Path(fmt.Sprint(index)), 3))
-		file := openFile(t, m.Path(fmt.Sprint(index)), os.O_RDWR)
-		// A write-back needs the exclusive lock, and a write only the shared one.
-		files, sizeLocks = append(files, file), append(sizeLocks, f.holdSizeLockInMode(getOpenStatus(t, file).Ino, unix.F_RDLCK))
-		mapFile(t, file, 3)[2] = 'D'
-		syncs.Go(func() { assert.ErrorIs(t, file.Sync(), unix.ETIMEDOUT) })
-	}
-	syncs.Wait()
-	for index, c := range cases {
-		syncs.Go(func() { assert.NoError(t, writeDurably(other.Path(fmt.Sprint(index)), 0, c.written)) })
-	}
-	syncs.Wait()
-	for index, c := range cases {
-		require.NoError(t, sizeLocks[index].Close())
-		require.ErrorIs(t, files[index].Sync(), c.syncError)
-		requireText(t, c.expected, other.Path(fmt.Sprint(index)))
-	}
-	logs, err := filepath.Glob(f.dataDirectory + "/*/changes/*")
-	require.NoError(t, err)
-	require.Empty(t, logs)
 }
 
-func TestDeferredWritebackSurvivesAllocation(t *testing.T) {
-	f := startSerialFixture(t)
-	m, otherPath := f.mount("--timeout", "2s"), f.mount().Path("file")
-	writeFile(t, otherPath, "old")
-	file, other := openFile(t, m.Path("file"), os.O_RDWR), openFile(t, otherPath, os.O_WRONLY)
-	sizeLock, result := f.holdSizeLock(getOpenStatus(t, file).Ino), make(chan error, 1)
-	mapFile(t, file, 3)[2] = 'D'
-	go func() { result <- unix.Fallocate(int(other.Fd()), 0, 0, 4) }()
-	harness.WaitUntil(t, "the allocation waits first", func() bool { return f.hasLockWaiter("size.lock") })
-	require.ErrorIs(t, file.Sync(), unix.ETIMEDOUT)
-	require.NoError(t, errors.Join(sizeLock.Close(), <-result, file.Sync()))
-	requireText(t, "olD\x00", otherPath)
-}
-
-func TestKnownBugUnloggedWriteDiscardsDeferredWriteback(t *testing.T) {
-	path, err := writeDuringDeferral(t, "O")
-	knownbug.ExpectFailure(t, "unlogged-write-discards-deferred-pages", errors.Join(err, compareText(t, "OlD", path)))
-}
-
-// deferTwoWritebacks changes "ab" to "AB" through the mappings of two mounts, whose write-backs are both deferred. With
-// isSequential, the second store follows the first deferral.
-func deferTwoWritebacks(t *testing.T, isSequential bool) (violation error) {
-	f := startSerialFixture(t)
-	paths := []string{f.mount("--timeout", "3s").Path("file"), f.mount("--timeout", "3s").Path("file")}
-	writeFile(t, paths[0], "ab")
-	files := []*os.File{openFile(t, paths[0], os.O_RDWR), openFile(t, paths[1], os.O_RDWR)}
-	sizeLock := f.holdSizeLock(getStatus(t, paths[0]).Ino)
-	var syncs sync.WaitGroup
-	for index, file := range files {
-		mapFile(t, file, 2)[index] = "AB"[index]
-		if syncs.Go(func() { assert.ErrorIs(t, file.Sync(), unix.ETIMEDOUT) }); isSequential {
-			syncs.Wait()
-		}
-	}
-	syncs.Wait()
-	require.NoError(t, sizeLock.Close())
-	return errors.Join(files[0].Sync(), files[1].Sync(), compareText(t, "AB", paths[0]))
-}
-
+// Two mounts store to alternate bytes of the same 200 pages, and both commits wait.
 func TestConcurrentDeferredWritebacksAreMerged(t *testing.T) {
-	require.NoError(t, deferTwoWritebacks(t, false))
-}
-
-func TestKnownBugLaterStoreDiscardsDeferredPage(t *testing.T) {
-	knownbug.ExpectFailure(t, "deferred-pages-of-two-mounts", deferTwoWritebacks(t, true))
+	const size = 200 * 4096
+	f, storage := startFaultyFixture(t)
+	paths := []string{f.mount("--timeout", "2s").Path("file"), f.mount("--timeout", "2s").Path("file")}
+	writeFile(t, paths[0], strings.Repeat("ab", size/2))
+	blocked := storage.blockCommits(t, getStatus(t, paths[0]).Ino)
+	var files []*os.File
+	for index, path := range paths {
+		files = append(files, openFile(t, path, os.O_RDWR))
+		for mapping, offset := mapFile(t, files[index], size), index; offset < size; offset += 2 {
+			mapping[offset] = "AB"[index]
+		}
+		require.ErrorIs(t, files[index].Sync(), unix.ETIMEDOUT)
+	}
+	blocked.resume()
+	for _, file := range files {
+		harness.WaitUntil(t, "the pages are committed", func() bool { return !errors.Is(file.Sync(), unix.ETIMEDOUT) })
+		require.NoError(t, file.Sync())
+	}
+	require.NoError(t, compareText(t, strings.Repeat("AB", size/2), paths[0]))
 }

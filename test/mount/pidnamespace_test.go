@@ -10,8 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 )
 
 func readDescriptorPath(t *testing.T, file *os.File) string {
@@ -145,11 +143,6 @@ func TestSignalOutsideThePIDNamespaceOutlastsFailover(t *testing.T) {
 	if duration, err := makeDirectoryInOutage(t, "5s"); duration < 10*time.Second {
 		require.ErrorIs(t, err, syscall.ETIMEDOUT)
 	}
-}
-
-func TestKnownBugAnySignalInterruptsOutsideThePIDNamespace(t *testing.T) {
-	_, err := makeDirectoryInOutage(t, "15s")
-	knownbug.ExpectFailure(t, "any-signal-interrupts-invisible-caller", ignoreErrnos(err, syscall.ETIMEDOUT))
 }
 
 func TestInvisibleOpenAfterOtherLookupIsNoSQLiteIndex(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
@@ -27,20 +28,35 @@ func TestReaderFinishesRemotelyReplacedFile(t *testing.T) {
 	require.NoError(t, unix.Setxattr(a.Path("file"), "user.take", []byte("1"), 0))
 	reader := openFile(t, b.Path("file"), os.O_RDONLY)
 	require.NoError(t, errors.Join(replaceFile(a.Path("file"), "second"), replaceFile(a.Path("file"), "third")))
-	harness.WaitUntil(t, "the second version is reclaimed", func() bool { return len(f.listContentFiles()) < 3 })
 	data, err := io.ReadAll(reader)
 	require.NoError(t, err)
 	require.Equal(t, former, string(data))
 	require.Zero(t, getOpenStatus(t, reader).Nlink)
-	require.Len(t, f.listContentFiles(), 2)
 	requireText(t, "third", b.Path("file"))
 	require.NoError(t, reader.Close())
-	harness.WaitUntil(t, "the first version is reclaimed", func() bool { return len(f.listContentFiles()) == 1 })
+	f.waitUntilCollected(1)
 
 	defer startLoops(t, func() error { return replaceFile(a.Path("file"), "third") })()
 	for range 300 {
 		requireText(t, "third", b.Path("file"))
 	}
+}
+
+// The servers delete a removed inode after 120 s, and its objects stay for the retention.
+func TestReaderOutlivesRemovedInode(t *testing.T) {
+	f := startFixture(t)
+	a, b, root := f.mount(), f.mount(), f.openFileSystem().WithCredentials(client.Credentials{})
+	writeFile(t, a.Path("program"), "text")
+	reader := openFile(t, b.Path("program"), os.O_RDONLY)
+	requireOpenText(t, "text", reader)
+	number := getOpenStatus(t, reader).Ino
+	require.NoError(t, errors.Join(os.Remove(a.Path("program")), root.ControlContents(t.Context(), number, client.ContentsControl{ExpireRemovedInodes: true})))
+	harness.WaitUntil(t, "the inode is deleted", func() bool {
+		_, err := root.WithRemovedInodes().LstatAt(t.Context(), number, "")
+		return errors.Is(err, unix.ESTALE)
+	})
+	requireOpenText(t, "text", reader)
+	require.Zero(t, getOpenStatus(t, reader).Nlink)
 }
 
 func TestReaderThatSawTruncationGetsNoFormerBytes(t *testing.T) {
@@ -61,17 +77,14 @@ func TestRemotelyRemovedFileHasNoFalseEnd(t *testing.T) {
 	create := func(name string) *os.File { return openFile(t, a.Path(name), os.O_CREATE|os.O_RDWR|os.O_SYNC) }
 	empty, written, extended, moved := create("empty"), create("written"), create("extended"), create("former")
 	writeFile(t, b.Path("written"), "unseen")
-	writeFile(t, b.Path("closed"), "text")
 	writeAt(t, extended, "abc", 0)
 	writeAt(t, moved, "data", 0)
 	require.NoError(t, errors.Join(extended.Truncate(2), extended.Truncate(4), unix.Fsetxattr(int(moved.Fd()), "user.take", nil, 0), os.Rename(b.Path("former"), b.Path("moved"))))
 	getOpenStatus(t, moved)
-	for _, name := range []string{"empty", "written", "extended", "moved", "closed"} {
+	for _, name := range []string{"empty", "written", "extended", "moved"} {
 		require.NoError(t, os.Remove(b.Path(name)))
 	}
-	harness.WaitUntil(t, "the closed file is reclaimed", func() bool { return len(f.listContentFiles()) < 4 })
-	_, err := written.Read(make([]byte, 1))
-	require.ErrorIs(t, err, unix.ESTALE)
+	requireOpenText(t, "unseen", written)
 	requireOpenText(t, "", empty)
 	requireOpenText(t, "ab\x00\x00", extended)
 	requireOpenText(t, "data", moved)

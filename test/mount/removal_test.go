@@ -19,7 +19,6 @@ import (
 func TestUnlinkOfContendedNameKeepsOpenFiles(t *testing.T) {
 	const roundCount, fileCount = 16, 64
 	f := startFixture(t)
-	f.waitForClusterVersion2()
 	m, other := f.mount(), f.openFileSystem()
 	var exchanges []func() error
 	for index := range fileCount {
@@ -74,7 +73,6 @@ func TestPathDescriptorKeepsFinalAttributesOfRemovedFile(t *testing.T) {
 	}
 }
 
-// A read of a file with extended attributes needs its discarded range, which the servers delete with the inode.
 func TestReadOfReplacedFileWithXattrsIsNeverStale(t *testing.T) {
 	skipUnlessRoot(t)
 	f := startFixture(t)
@@ -90,4 +88,23 @@ func TestReadOfReplacedFileWithXattrsIsNeverStale(t *testing.T) {
 	}
 	defer startLoops(t, loops...)()
 	require.NoError(t, findViolation(func(int64) error { return compareText(t, "text", mounts[0].Path("published")) }))
+}
+
+// TestUnlinkRetainsInodeThatReplacedItsLookup unlinks a name while another mount exchanges the two files that are open here.
+func TestUnlinkRetainsInodeThatReplacedItsLookup(t *testing.T) {
+	f := startFixture(t)
+	a, b := f.mount(), f.mount()
+	defer startLoops(t, func() error {
+		return ignoreErrnos(unix.Renameat2(unix.AT_FDCWD, b.Path("x"), unix.AT_FDCWD, b.Path("y"), unix.RENAME_EXCHANGE), syscall.ENOENT)
+	})()
+	for range 60 {
+		files := []*os.File{openFile(t, a.Path("x"), os.O_CREATE|os.O_RDWR), nil}
+		require.NoError(t, os.WriteFile(a.Path("z"), nil, 0o666))
+		files[1] = openFile(t, a.Path("z"), os.O_RDWR)
+		require.NoError(t, errors.Join(unix.Rename(a.Path("z"), a.Path("y")), unix.Unlink(a.Path("x"))))
+		for _, file := range files {
+			_, err := file.WriteString("text")
+			require.NoError(t, errors.Join(err, file.Close()))
+		}
+	}
 }

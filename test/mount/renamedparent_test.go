@@ -24,7 +24,8 @@ func TestKnownBugRenameBesideStatBreaksGetcwd(t *testing.T) {
 	}))
 }
 
-func TestKnownBugDotDotAfterFailedMoveReachesFormerParent(t *testing.T) {
+func TestDotDotAfterFailedMoveDoesNotReachFormerParent(t *testing.T) {
+	skipUnlessRoot(t)
 	f := startFixture(t)
 	m, other := f.mount(), f.openFileSystem()
 	runScript(t, `cd "$1"; mkdir old new a b; touch old/x a/x`, m.Directory)
@@ -41,5 +42,5 @@ func TestKnownBugDotDotAfterFailedMoveReachesFormerParent(t *testing.T) {
 			violation = fmt.Errorf("../x in %s resolves to old/x", target)
 		}
 	}
-	knownbug.ExpectFailure(t, "dotdot-after-failed-move", violation)
+	require.NoError(t, violation)
 }

@@ -11,9 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/mount/contents"
 )
 
 func TestTerminationKeepsAcknowledgedWrites(t *testing.T) {
@@ -56,26 +53,29 @@ func TestTerminationKeepsMappedWrites(t *testing.T) {
 	requireText(t, "new", observer.Path("mapped"))
 }
 
-// holdSizeLock makes every write and commit of an inode wait until the result is closed.
-func (f fixture) holdSizeLock(number uint64) *contents.File {
-	return f.holdSizeLockInMode(number, syscall.F_WRLCK)
-}
-
-func (f fixture) holdSizeLockInMode(number uint64, lockType int16) *contents.File {
-	store, err := contents.OpenStore(f.T.Context(), f.Dial(client.Config{}), f.openFileSystem().WithCredentials(client.Credentials{}), f.dataDirectory, false)
-	require.NoError(f.T, err)
-	lock, err := store.LockSize(f.T.Context(), number, lockType)
-	require.NoError(f.T, err)
-	f.T.Cleanup(func() { lock.Close() })
-	return lock
-}
-
 func TestTerminationReportsLostMappedWrites(t *testing.T) {
-	f := startSerialFixture(t)
-	m, observer := f.mount(), f.mount()
-	changeMapping(t, m.Path("blocked"))
-	changeMapping(t, m.Path("healthy"))
-	f.holdSizeLock(getStatus(t, observer.Path("blocked")).Ino)
+	f, storage := startFaultyFixture(t)
+	m := f.mount()
+	changeMapping(t, m.Path("mapped"))
+	storage.writeErrno.Store(uintptr(syscall.ENOSPC))
 	require.Equal(t, 1, m.Stop(syscall.SIGTERM))
-	requireText(t, "new", observer.Path("healthy"))
+}
+
+func TestTerminationInOutageReportsLostWrites(t *testing.T) {
+	f := startSerialFixture(t)
+	m := f.mount()
+	changeMapping(t, m.Path("mapped"))
+	f.pauseServers()
+	require.Equal(t, 1, m.Stop(syscall.SIGTERM))
+}
+
+func TestTerminationWaitsForSlowUpload(t *testing.T) {
+	f, storage := startFaultyFixture(t)
+	m, observer := f.mount(), f.mount()
+	file := openFile(t, m.Path("frame"), os.O_CREATE|os.O_WRONLY)
+	blocked := storage.blockCommits(t, getOpenStatus(t, file).Ino)
+	writeAt(t, file, "pixels", 0)
+	time.AfterFunc(7*time.Second, blocked.resume) // It exceeds both waits of the mount.
+	require.Zero(t, m.Stop(syscall.SIGTERM))
+	requireText(t, "pixels", observer.Path("frame"))
 }

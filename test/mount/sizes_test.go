@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -17,8 +16,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
@@ -53,12 +50,13 @@ func TestSizeCloseKeepsTruncationOfOtherMount(t *testing.T) {
 	a, b := f.mount(), f.mount()
 	writer, appender := openFile(t, a.Path("frame"), os.O_CREATE|os.O_WRONLY), openFile(t, a.Path("log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND)
 	writeAt(t, writer, "former contents", 0)
+	require.NoError(t, writer.Sync())
 	writeFile(t, b.Path("frame"), "new")
 	require.NoError(t, writer.Close())
 	requireText(t, "new", b.Path("frame"))
 
 	_, firstError := appender.WriteString("former line\n")
-	require.NoError(t, os.Truncate(b.Path("log"), 0))
+	require.NoError(t, errors.Join(appender.Sync(), os.Truncate(b.Path("log"), 0)))
 	_, secondError := appender.WriteString("new\n")
 	require.NoError(t, errors.Join(firstError, secondError, appender.Close()))
 	requireText(t, "new\n", b.Path("log"))
@@ -81,7 +79,7 @@ func TestSizeKeepsConcurrentAppends(t *testing.T) {
 	f := startFixture(t)
 	mounts := []*harness.Mount{f.mount(), f.mount()}
 	for _, method := range []string{"open", "fcntl", "pwritev2"} {
-		for _, recordSize := range []int{1000, 300_000} {
+		for _, recordSize := range []int{1000, 1_200_000} {
 			name := fmt.Sprint(method, recordSize)
 			writeFile(t, mounts[0].Path(name), "")
 			var group errgroup.Group
@@ -92,7 +90,16 @@ func TestSizeKeepsConcurrentAppends(t *testing.T) {
 					require.NoError(t, err)
 				}
 				record := bytes.Repeat([]byte{'a' + byte(index)}, recordSize)
+				reader := openFile(t, m.Path(name), os.O_RDONLY)
+				var isDone atomic.Bool
+				group.Go(func() (err error) { // Each of these calls commits.
+					for !isDone.Load() && err == nil {
+						err = errors.Join(unix.Fstat(int(reader.Fd()), new(unix.Stat_t)), tryOpen(reader.Name(), os.O_WRONLY))
+					}
+					return err
+				})
 				group.Go(func() (err error) {
+					defer isDone.Store(true)
 					for count := 0; count < recordCount && err == nil; count++ {
 						_, err = unix.Pwritev2(int(file.Fd()), [][]byte{record}, -1, map[string]int{"pwritev2": unix.RWF_APPEND}[method])
 					}
@@ -119,18 +126,6 @@ func TestSizeOfOpenFileIsCommitted(t *testing.T) {
 	harness.WaitUntil(t, "the size is committed", func() bool { return getStatus(t, b.Path("log")).Size > 0 })
 	a.Stop(syscall.SIGKILL)
 	requireText(t, "line\n", b.Path("log"))
-}
-
-func TestSizeChangeDoesNotHideLostContentFile(t *testing.T) {
-	f := startFixture(t)
-	a, b := f.mount(), f.mount()
-	writeFile(t, a.Path("file"), "former")
-	require.NoError(t, os.Remove(f.listContentFiles()[0]))
-	for _, size := range []int64{3, 9} {
-		require.ErrorIs(t, os.Truncate(b.Path("file"), size), syscall.EIO)
-	}
-	_, err := os.ReadFile(b.Path("file"))
-	require.ErrorIs(t, err, syscall.EIO)
 }
 
 // TestSizeMatchesModelAfterPausesAndKills truncates files to their header and appends to them through a mount that is paused
@@ -195,119 +190,46 @@ func TestSizeMatchesModelAfterPausesAndKills(t *testing.T) {
 	}
 }
 
-func TestSizeLockEndsWithLargeAppend(t *testing.T) {
-	f := startFixture(t)
-	appender := openFile(t, f.mount().Path("log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND)
-	for _, size := range []int{100_000, 500_000} {
-		_, err := appender.Write(bytes.Repeat([]byte("x"), size))
-		require.NoError(t, err)
-		lock := unix.Flock_t{Type: unix.F_RDLCK} // A commit may hold the lock in shared mode.
-		lockFile := openFile(t, filepath.Join(f.listContentFiles()[0], "../../size.lock"), os.O_RDWR)
-		require.NoError(t, unix.FcntlFlock(lockFile.Fd(), unix.F_OFD_GETLK, &lock))
-		require.EqualValues(t, unix.F_UNLCK, lock.Type)
-	}
-}
-
-func TestSizeExtensionHidesWritesOfKilledMount(t *testing.T) {
+func TestLargeAppendIsCommittedWithoutFurtherCall(t *testing.T) {
+	const size = 2 << 20
+	skipUnlessRoot(t)
 	f := startSerialFixture(t)
-	survivor := f.mount()
-	for name, extend := range map[string]func(*os.File){
-		"truncate": func(file *os.File) { require.NoError(t, file.Truncate(8)) },
-		"write":    func(file *os.File) { writeAt(t, file, "\x00", 7) },
-	} {
-		victim := f.mount()
-		writeAt(t, openFile(t, victim.Path(name), os.O_CREATE|os.O_WRONLY), "former", 0)
-		victim.Stop(syscall.SIGKILL)
-		committed, err := os.ReadFile(survivor.Path(name)) // It is empty unless the kill took 3 s.
+	observer := f.mount()
+	for name, m := range map[string]*harness.Mount{"visible": f.mount(), "invisible": f.mountInPIDNamespace()} {
+		appender := openFile(t, m.Path(name), os.O_CREATE|os.O_WRONLY|os.O_APPEND)
+		// The last request has the largest size, as if another followed.
+		record, err := unix.Mmap(-1, 0, size, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 		require.NoError(t, err)
-		extend(openFile(t, survivor.Path(name), os.O_WRONLY))
-		requireText(t, string(committed)+strings.Repeat("\x00", 8-len(committed)), survivor.Path(name))
+		_, err = appender.Write(record)
+		require.NoError(t, errors.Join(err, unix.Munmap(record)))
+		require.EqualValues(t, size, getOpenStatus(t, appender).Size, name)
+		harness.WaitUntil(t, "the append is committed", func() bool { return getStatus(t, observer.Path(name)).Size == size })
 	}
-}
-
-func TestSizeCommitIsFencedByTruncation(t *testing.T) {
-	f := startFixture(t)
-	path, fileSystem := f.mount().Path("file"), f.openFileSystem()
-	writeFile(t, path, "former")
-	info, err := fileSystem.Stat(t.Context(), "/file")
-	require.NoError(t, err)
-	harness.WaitUntil(t, "the servers have cluster version 2", func() bool {
-		writeFile(t, path, "new")
-		_, err := fileSystem.SetAttr(t.Context(), "/file", client.AttributeChange{
-			Fields: client.FieldSize | client.FieldGrowOnly, Size: 100, ExpectedChangeTime: info.Attributes.ChangeTime,
-		})
-		return errors.Is(err, syscall.EUCLEAN)
-	})
-	requireText(t, "new", path)
 }
 
 // TestSizePauseKeepsLargeAppendWhole delays a part of an append past the timeout. Its source is a mapping of a paused mount.
 func TestSizePauseKeepsLargeAppendWhole(t *testing.T) {
-	const headSize, pauseDuration = 300_000, 5500 * time.Millisecond
+	const headSize, pauseDuration = 2_500_000, 5500 * time.Millisecond
 	f := startSerialFixture(t)
 	a, b, source := f.mount(), f.mount(), f.mount()
 	writeFile(t, source.Path("tail"), "a")
 	parts := [][]byte{bytes.Repeat([]byte("a"), headSize), mapFile(t, openFile(t, source.Path("tail"), os.O_RDWR), 1)}
 	appender := openFile(t, a.Path("log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND|os.O_SYNC)
 	source.SendSignal(syscall.SIGSTOP)
-	time.AfterFunc(pauseDuration, func() { source.SendSignal(syscall.SIGCONT) })
+	defer source.SendSignal(syscall.SIGCONT)
 	var group errgroup.Group
 	group.Go(func() error {
 		_, err := unix.Writev(int(appender.Fd()), parts)
 		return err
 	})
-	harness.WaitUntil(t, "the append has begun", func() bool { return getStatus(t, b.Path("log")).Size > 0 })
-	require.NoError(t, errors.Join(writeDurably(b.Path("log"), os.O_APPEND, "b"), group.Wait()))
+	time.Sleep(pauseDuration)
+	require.NoError(t, writeDurably(b.Path("log"), os.O_APPEND, "b"))
+	source.SendSignal(syscall.SIGCONT)
+	require.NoError(t, group.Wait())
 	data, err := os.ReadFile(b.Path("log"))
 	require.NoError(t, err)
-	require.Equal(t, headSize+1, bytes.IndexByte(data, 'b'))
-}
-
-// A mount of the first release stores its writes with no lock and no mode bit.
-func TestSizeCommitKeepsWritesOfFirstRelease(t *testing.T) {
-	f := startFixture(t)
-	files := []*os.File{openFile(t, f.mount().Path("file"), os.O_CREATE|os.O_WRONLY), openFile(t, f.mount().Path("file"), os.O_WRONLY)}
-	writeAt(t, files[0], "a", 0)
-	contentPath := f.listContentFiles()[0]
-	writeAt(t, openFile(t, contentPath, os.O_WRONLY), "released", 2)
-	for range 2 {
-		writeAt(t, files[0], "a", 0)
-		writeAt(t, files[1], "b", 1)
-		require.NoError(t, errors.Join(files[0].Sync(), files[1].Sync()))
-	}
-	requireText(t, "abreleased", contentPath)
-}
-
-func TestSizeLockWaiterDoesNotBlockReaders(t *testing.T) {
-	require.NoError(t, callBesideBlockedAppend(t, 20*time.Second, func(path string) error {
-		_, err := openFile(t, path, os.O_RDONLY).Read(make([]byte, 1))
-		return err
-	}))
-}
-
-func TestKnownBugSizeLockWaiterBlocksRename(t *testing.T) {
-	knownbug.ExpectFailure(t, "size-lock-waiter-blocks-readers", callBesideBlockedAppend(t, 2*time.Second, func(path string) error {
-		return errors.Join(os.Rename(path, path+".1"), os.Rename(path+".1", path))
-	}))
-}
-
-// callBesideBlockedAppend returns an error if call takes longer than timeout while an append waits for the size lock.
-func callBesideBlockedAppend(t *testing.T, timeout time.Duration, call func(path string) error) error {
-	f := startSerialFixture(t)
-	m := f.mount()
-	writeFile(t, m.Path("log"), "a")
-	lock, result := f.holdSizeLock(getStatus(t, m.Path("log")).Ino), make(chan error, 1)
-	timer := time.AfterFunc(timeout, func() { lock.Close() })
-	go func() { result <- writeDurably(m.Path("log"), os.O_APPEND, "b") }()
-	harness.WaitUntil(t, "the append waits for the size lock", func() bool { return f.hasLockWaiter("size.lock") })
-	require.NoError(t, call(m.Path("log")))
-	hasWaited := !timer.Stop()
-	lock.Close()
-	require.NoError(t, <-result)
-	if requireText(t, "ab", m.Path("log")); hasWaited {
-		return errors.New("the call waited for the size lock")
-	}
-	return nil
+	require.Len(t, data, headSize+2)
+	require.Zero(t, bytes.IndexByte(data, 'b'))
 }
 
 func TestAppendFlagOfInvisibleCallerKeepsOtherAppends(t *testing.T) {
@@ -329,21 +251,17 @@ func TestAppendFlagOfInvisibleCallerKeepsOtherAppends(t *testing.T) {
 	requireText(t, expected+"new", otherPath)
 }
 
-func TestDelayedLargeAppendKeepsSizeLock(t *testing.T) {
-	const recordSize = 16 << 20
+func TestLargeAppendBesideOtherAppendsIsWhole(t *testing.T) {
+	const recordSize = 80 << 20
 	f := startFixture(t)
 	path, otherPath := f.mount().Path("log"), f.mount().Path("log")
 	writeFile(t, path, "h")
-	other, appendCount := openFile(t, otherPath, os.O_WRONLY|os.O_APPEND), 0
-	lock, result := f.holdSizeLock(getStatus(t, path).Ino), make(chan error, 1)
-	go func() { result <- writeDurably(path, os.O_APPEND, strings.Repeat("a", recordSize)) }()
-	harness.WaitUntil(t, "the append waits for the size lock", func() bool { return f.hasLockWaiter("size.lock") })
-	openFile(t, path, os.O_RDONLY) // It returns once the append waits with the file unlocked.
+	other, appendCount := openFile(t, otherPath, os.O_WRONLY|os.O_APPEND|unix.O_DSYNC), 0
 	stop := startLoops(t, func() error {
 		appendCount++
 		return appendWithFlag(other, "b")
 	})
-	err := errors.Join(lock.Close(), <-result)
+	err := writeDurably(path, os.O_APPEND, strings.Repeat("a", recordSize))
 	stop()
 	require.NoError(t, errors.Join(err, other.Sync()))
 	data, err := os.ReadFile(otherPath)

@@ -1,45 +1,26 @@
 package mount
 
 import (
-	"context"
 	"errors"
 	"os"
 	"syscall"
 	"testing"
 
-	gofuse "github.com/hanwen/go-fuse/v2/fs"
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/require"
 )
 
-func (n *writebackNode) Create(ctx context.Context, name string, flags, mode uint32, out *fuse.EntryOut) (*gofuse.Inode, gofuse.FileHandle, uint32, syscall.Errno) {
-	if n.storage.hasCreateConflicts.Load() && flags&syscall.O_EXCL == 0 {
-		_ = syscall.Mknod(n.RootData.Path+"/"+n.Path(nil)+"/"+name, syscall.S_IFREG|mode, 0) // A later open reports a failure.
-		return nil, nil, 0, syscall.EEXIST
-	}
-	return n.LoopbackNode.Create(ctx, name, flags, mode, out)
-}
-
-func TestFirstWriteSurvivesCreateConflictOfStorage(t *testing.T) {
-	skipUnlessRoot(t)
-	f := startSerialFixture(t)
-	var storage *writebackStorage
-	f.dataDirectory, storage = mountWritebackStorage(t)
-	path := f.mount().Path("log")
+func TestFirstLockSurvivesCreateConflictOfStorage(t *testing.T) {
+	f, storage := startFaultyFixture(t)
+	file, contender := openFile(t, f.mount().Path("lock"), os.O_CREATE), openFile(t, f.mount().Path("lock"), os.O_RDONLY)
 	storage.hasCreateConflicts.Store(true)
-	err := writeDurably(path, os.O_CREATE|os.O_APPEND, "text")
-	storage.hasCreateConflicts.Store(false)
-	require.NoError(t, err)
-	requireText(t, "text", path)
+	require.NoError(t, tryFlock(file, syscall.LOCK_EX))
+	require.ErrorIs(t, tryFlock(contender, syscall.LOCK_SH), syscall.EAGAIN)
 }
 
 func TestStorageErrorsReachTheWriter(t *testing.T) {
-	skipUnlessRoot(t)
-	f := startSerialFixture(t)
-	var storage *writebackStorage
-	f.dataDirectory, storage = mountWritebackStorage(t)
+	f, storage := startFaultyFixture(t)
 	path, otherPath := f.mount().Path("log"), f.mount().Path("log")
-	for _, errno := range []syscall.Errno{syscall.EIO, syscall.EDQUOT, syscall.EROFS} {
+	for errno, expected := range map[syscall.Errno]error{syscall.EIO: syscall.EIO, syscall.EDQUOT: syscall.EDQUOT, syscall.EROFS: syscall.EIO} {
 		writeFile(t, path, "old")
 		file := openFile(t, path, os.O_RDWR)
 		mapping := mapFile(t, file, 3)
@@ -47,18 +28,15 @@ func TestStorageErrorsReachTheWriter(t *testing.T) {
 		mapping[0] = 'O'
 		syncError, appendError := file.Sync(), writeDurably(otherPath, os.O_APPEND, "lost")
 		storage.writeErrno.Store(0)
-		require.Error(t, syncError) // The kernel turns the errno of a write-back into EIO.
-		require.ErrorIs(t, appendError, errno)
+		require.ErrorIs(t, syncError, expected)
+		require.ErrorIs(t, appendError, expected)
 		require.Error(t, file.Close())
 		require.NoError(t, errors.Join(writeDurably(otherPath, os.O_APPEND, "new"), compareText(t, "oldnew", otherPath), os.Remove(path)))
 	}
 }
 
 func TestOpenDropsPagesOfFailedWriteback(t *testing.T) {
-	skipUnlessRoot(t)
-	f := startSerialFixture(t)
-	var storage *writebackStorage
-	f.dataDirectory, storage = mountWritebackStorage(t)
+	f, storage := startFaultyFixture(t)
 	path := f.mount().Path("file")
 	writeFile(t, path, "old")
 	file := openFile(t, path, os.O_RDWR)
@@ -70,4 +48,28 @@ func TestOpenDropsPagesOfFailedWriteback(t *testing.T) {
 	text, err := readWithSendfile(t, openFile(t, path, os.O_RDONLY))
 	require.NoError(t, err)
 	require.Equal(t, "old", text)
+}
+
+func TestDamagedObjectFailsRead(t *testing.T) {
+	f := startFixture(t)
+	writer := f.mount()
+	damages := map[string]func(path string) error{
+		"missing": os.Remove,
+		"short":   func(path string) error { return os.Truncate(path, 3) },
+		"flipped": func(path string) error { return writeDurably(path, 0, "P") },
+	}
+	for name, damage := range damages {
+		writeFile(t, writer.Path(name), "pixels")
+		require.NoError(t, damage(f.listObjects(getStatus(t, writer.Path(name)).Ino)[0]))
+	}
+	m := f.mount()
+	for name := range damages {
+		requireUnreadable(t, m.Path(name))
+		for _, size := range []int64{3, 9} {
+			require.NoError(t, os.Truncate(m.Path(name), size))
+			requireUnreadable(t, m.Path(name))
+		}
+		writeFile(t, m.Path(name), "new")
+		requireText(t, "new", writer.Path(name))
+	}
 }

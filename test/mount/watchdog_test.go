@@ -47,7 +47,7 @@ func killDuringNotification(t *testing.T, killsWatchdog bool, timeout time.Durat
 		return text
 	}
 	watchdogID := 0
-	harness.WaitUntil(t, "the watchdog handles its signal", func() bool {
+	harness.WaitUntil(t, "the watchdog runs", func() bool {
 		watchdogID = findWatchdog(m)
 		return watchdogID != 0
 	})
@@ -75,17 +75,13 @@ func killDuringNotification(t *testing.T, killsWatchdog bool, timeout time.Durat
 	return nil
 }
 
-// findWatchdog returns the id of the child of m that catches SIGUSR1, or zero.
+// findWatchdog returns the id of the watchdog of m, or zero.
 func findWatchdog(m *harness.Mount) int {
-	pattern := regexp.MustCompile(fmt.Sprintf(`(?s)\nPPid:\t%d\n.*\nSigCgt:\t(\w+)`, m.GetProcessID()))
-	paths, _ := filepath.Glob("/proc/[0-9]*/status")
+	paths, _ := filepath.Glob("/proc/[0-9]*/cmdline")
 	for _, path := range paths {
-		status, _ := os.ReadFile(path) // The process may have exited.
-		if match := pattern.FindSubmatch(status); match != nil {
-			if mask, _ := strconv.ParseUint(string(match[1]), 16, 64); mask>>(syscall.SIGUSR1-1)&1 != 0 {
-				processID, _ := strconv.Atoi(strings.Split(path, "/")[2])
-				return processID
-			}
+		if text, _ := os.ReadFile(path); string(text) == fmt.Sprintf("rangefs-watchdog\x00%d\x00", m.GetProcessID()) {
+			processID, _ := strconv.Atoi(strings.Split(path, "/")[2])
+			return processID
 		}
 	}
 	return 0

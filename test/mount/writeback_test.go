@@ -2,17 +2,11 @@ package mount
 
 import (
 	"bytes"
-	"context"
 	"io"
 	"os"
-	"path/filepath"
-	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
-	gofuse "github.com/hanwen/go-fuse/v2/fs"
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -66,117 +60,31 @@ func TestLockPublishesMappedWrites(t *testing.T) {
 	require.Equal(t, "new", string(data))
 }
 
-// writebackStorage is a data directory that defers write errors. While isFull is set it discards each write, and
-// reports ENOSPC once, at the next flush or fsync of that file.
-type writebackStorage struct {
-	isFull    atomic.Bool
-	syncCount atomic.Int64
-	// hasCreateConflicts fails each create with EEXIST, as if another host had been first. writeErrno fails each write.
-	hasCreateConflicts atomic.Bool
-	writeErrno         atomic.Uintptr
-	// syncDelay is the duration of the next fsync of a content file.
-	syncDelay atomic.Int64
-	// afterSizeRead is called once, before the reply to a stat of a file with flushed, uncommitted writes.
-	afterSizeRead atomic.Pointer[func(contentPath string)]
-	// beforeTruncate is called once, before a content file is truncated.
-	beforeTruncate atomic.Pointer[func(contentPath string)]
-	// beforeSync is called in each fsync, with the path of the file.
-	beforeSync atomic.Pointer[func(path string)]
-}
-
-type writebackNode struct {
-	*gofuse.LoopbackNode
-	storage         *writebackStorage
-	hasPendingError atomic.Bool
-	isFlushed       atomic.Bool
-}
-
-func (n *writebackNode) WrapChild(_ context.Context, child gofuse.InodeEmbedder) gofuse.InodeEmbedder {
-	return &writebackNode{LoopbackNode: child.(*gofuse.LoopbackNode), storage: n.storage}
-}
-
-func (n *writebackNode) Write(ctx context.Context, file gofuse.FileHandle, data []byte, offset int64) (uint32, syscall.Errno) {
-	if errno := n.storage.writeErrno.Load(); errno != 0 {
-		return 0, syscall.Errno(errno)
-	}
-	if n.storage.isFull.Load() {
-		n.hasPendingError.Store(true)
-		return uint32(len(data)), 0
-	}
-	return file.(gofuse.FileWriter).Write(ctx, data, offset)
-}
-
-func (n *writebackNode) takeError() syscall.Errno {
-	if n.hasPendingError.Swap(false) {
-		return syscall.ENOSPC
-	}
-	return 0
-}
-
-func (n *writebackNode) Flush(context.Context, gofuse.FileHandle) syscall.Errno {
-	n.isFlushed.Store(true)
-	return n.takeError()
-}
-
-func (n *writebackNode) Getattr(ctx context.Context, file gofuse.FileHandle, out *fuse.AttrOut) syscall.Errno {
-	errno := n.LoopbackNode.Getattr(ctx, file, out)
-	if n.isFlushed.Load() && out.Size > 0 && out.Mode&syscall.S_IXUSR != 0 {
-		if hook := n.storage.afterSizeRead.Swap(nil); hook != nil {
-			(*hook)(n.RootData.Path + "/" + n.Path(nil))
-		}
-	}
-	return errno
-}
-
-func (n *writebackNode) Fsync(context.Context, gofuse.FileHandle, uint32) syscall.Errno {
-	n.storage.syncCount.Add(1)
-	if isContent, _ := filepath.Match("*/??/*", n.Path(nil)); isContent {
-		time.Sleep(time.Duration(n.storage.syncDelay.Swap(0)))
-	}
-	if hook := n.storage.beforeSync.Load(); hook != nil {
-		(*hook)(n.RootData.Path + "/" + n.Path(nil))
-	}
-	return n.takeError()
-}
-
-func mountWritebackStorage(t *testing.T) (directory string, storage *writebackStorage) {
-	directory, storage = t.TempDir(), &writebackStorage{}
-	root, err := gofuse.NewLoopbackRoot(t.TempDir())
-	require.NoError(t, err)
-	_, err = gofuse.Mount(directory, &writebackNode{LoopbackNode: root.(*gofuse.LoopbackNode), storage: storage},
-		&gofuse.Options{MountOptions: fuse.MountOptions{DirectMount: true, MaxBackground: 512, DisabledCapabilities: fuse.CAP_PASSTHROUGH}})
-	require.NoError(t, err)
-	// Server.Unmount would wait for every mount namespace that another process has created meanwhile.
-	t.Cleanup(func() { assert.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
-	return directory, storage
-}
-
 // TestWriterLearnsOfWritebackError checks that a writer's fsync(2) or close(2) fails when its bytes were lost.
 func TestWriterLearnsOfWritebackError(t *testing.T) {
-	skipUnlessRoot(t)
-	f := startSerialFixture(t)
-	var storage *writebackStorage
-	f.dataDirectory, storage = mountWritebackStorage(t)
+	f, storage := startFaultyFixture(t)
 	m := f.mount()
 	for name, intervene := range map[string]func(path string){
 		"nothing":       func(string) {},
 		"stat":          func(path string) { _, _ = os.Stat(path) },
+		"reader_fsync":  nil,
+		"child_close":   func(string) { runScript(t, "true") },
 		"another_fsync": nil,
 	} {
 		path := m.Path(name)
 		writer := openFile(t, path, os.O_CREATE|os.O_WRONLY)
 		if intervene == nil {
-			other := openFile(t, path, os.O_WRONLY)
-			intervene = func(string) { _ = other.Sync() }
+			other := openFile(t, path, map[string]int{"another_fsync": os.O_WRONLY}[name])
+			intervene = func(string) { assert.ErrorIs(t, other.Sync(), syscall.ENOSPC) }
 		}
 		storage.isFull.Store(true)
 		writeAt(t, writer, "frame", 0)
-		storage.isFull.Store(false)
 		intervene(path)
-		syncError, closeError := writer.Sync(), writer.Close()
-		data, _ := os.ReadFile(path)
-		t.Logf("after %s: fsync returned %v, close returned %v, and the file holds %q", name, syncError, closeError, data)
-		assert.True(t, syncError != nil || closeError != nil, "after %s, the writer saw no error", name)
+		storage.isFull.Store(name == "nothing")
+		assert.ErrorIs(t, writer.Sync(), syscall.ENOSPC, name)
+		assert.ErrorIs(t, writer.Close(), syscall.ENOSPC, name)
+		storage.isFull.Store(false)
+		requireText(t, "", path)
 	}
 }
 
@@ -205,18 +113,6 @@ func TestMappedPageKeepsWritesOfOtherMount(t *testing.T) {
 	getStatus(t, a.Path("grown"))
 	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
 	requireText(t, "Headtail", b.Path("grown"))
-}
-
-func TestFsyncCoversFirstWriteOfOtherMount(t *testing.T) {
-	skipUnlessRoot(t)
-	f := startSerialFixture(t)
-	var storage *writebackStorage
-	f.dataDirectory, storage = mountWritebackStorage(t)
-	file := openFile(t, f.mount().Path("file"), os.O_CREATE|os.O_RDWR)
-	writeFile(t, f.mount().Path("file"), "text")
-	syncCount := storage.syncCount.Load()
-	require.NoError(t, file.Sync())
-	require.Greater(t, storage.syncCount.Load(), syncCount)
 }
 
 func TestMappedPagePastTheCopyLimitIsMerged(t *testing.T) {
@@ -259,5 +155,7 @@ func TestWriteClearsSetUserIDBitThatFollowedOpen(t *testing.T) {
 	file := openFile(t, path, os.O_WRONLY)
 	require.NoError(t, unix.Chmod(otherPath, 0o4777))
 	runAs(t, 1000, 1000, nil, func() { writeAt(t, file, "new", 0) })
+	require.NoError(t, file.Sync())
+	requireText(t, "new", otherPath)
 	require.Zero(t, getStatus(t, otherPath).Mode&unix.S_ISUID)
 }

@@ -122,16 +122,6 @@ func (t *Tables) PutRecords(chunk []byte, start, limit uint64) (highestNumber ui
 	return highestNumber, nil
 }
 
-// VisitLayouts calls visit with each layout in a chunk of records, up to a record that is truncated.
-func VisitLayouts(chunk []byte, visit func(layout []byte)) {
-	var current record
-	for len(chunk) > 0 {
-		if chunk = current.decodeNext(chunk); chunk != nil && current.kind == recordLayout {
-			visit(current.value)
-		}
-	}
-}
-
 // decodeNext replaces r with the record that follows it at the start of chunk. It returns the rest of
 // chunk, which is nil if the record is truncated.
 func (r *record) decodeNext(chunk []byte) []byte {

@@ -59,14 +59,12 @@ func TestDumpTimeIsThatOfTheCut(t *testing.T) {
 		w.Network.Isolate(w.Servers()[0].Name)
 		time.Sleep(8 * time.Second)
 		var output bytes.Buffer
-		_, err := Write(t.Context(), w.ConnectAdministrator(), "source", &output, Options{RecordCut: func(_ context.Context, age time.Duration) (time.Time, error) {
-			assert.GreaterOrEqual(t, age, time.Second, "the age includes the wait for the silent replica")
-			return time.Unix(0, 42), nil
-		}})
+		cluster := w.ConnectAdministrator()
+		_, err := Write(t.Context(), cluster, "source", &output, Options{})
 		require.NoError(t, err)
 		decoder, err := newDecoder(&output)
 		require.NoError(t, err)
-		require.EqualValues(t, 42, decoder.header.Time)
+		require.GreaterOrEqual(t, cluster.Clock.WallTime().Sub(time.Unix(0, decoder.header.Time)), time.Second, "the time precedes the wait for the silent replica")
 	})
 }
 

@@ -14,10 +14,10 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/access/admin"
 	"github.com/mulberry-render-works/rangefs/internal/access/router"
-	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/route"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 	"github.com/mulberry-render-works/rangefs/internal/tool/cut"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
@@ -48,6 +48,9 @@ func Load(ctx context.Context, cluster cut.Cluster, name string, input io.Reader
 	if err != nil {
 		return Summary{}, err
 	}
+	if err := checkClusterVersion(ctx, cluster, options); err != nil {
+		return Summary{}, err
+	}
 	l := &loader{
 		cluster: cluster, options: options, caller: router.NewCaller(cluster.Pool, cluster.Clock),
 		identity: &pb.FileSystemRequest{Name: name, RequestId: admin.NewRequestID(), Settings: decoder.header.Settings},
@@ -56,10 +59,27 @@ func Load(ctx context.Context, cluster cut.Cluster, name string, input io.Reader
 		abortContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
 		defer cancel()
 		_, _ = l.sendAction(abortContext, pb.LoadAction_LOAD_ACTION_ABORT, nil)
-	} else if options.OnLoaded != nil {
-		err = options.OnLoaded(&decoder.header)
 	}
 	return decoder.summary, err
+}
+
+const versionPollInterval = 250 * time.Millisecond
+
+// checkClusterVersion applies to every dump: only a partition of version 3 records that it was loaded, which protects the contents.
+func checkClusterVersion(ctx context.Context, cluster cut.Cluster, options Options) error {
+	ctx, cancel := context.WithTimeout(ctx, options.getTimeout())
+	defer cancel()
+	for {
+		status, err := cluster.Admin.GetStatus(ctx)
+		version := schema.DecodeVersion(status.GetClusterVersion())
+		if err != nil || version >= schema.Version3 {
+			return err
+		}
+		// A new cluster reaches its version once every daemon has sent a heartbeat.
+		if deadline, _ := ctx.Deadline(); time.Until(deadline) < 2*versionPollInterval || clock.Sleep(ctx, versionPollInterval) != nil {
+			return fmt.Errorf("a load needs cluster version 3, not %d; finish the upgrade of all managers and servers, or load with the former program", version)
+		}
+	}
 }
 
 func (l *loader) sendAction(ctx context.Context, action pb.LoadAction, rangeLimits []uint64) (*pb.FileSystemInfo, error) {
@@ -120,9 +140,6 @@ func (l *loader) sendChunks(ctx context.Context, decoder *decoder) error {
 		}
 		if chunk == nil {
 			break
-		}
-		if l.options.OnLayout != nil {
-			namespace.VisitLayouts(chunk.Records, l.options.OnLayout)
 		}
 		previous, committed := lastCommitted[chunk.RangeIndex], make(chan struct{})
 		lastCommitted[chunk.RangeIndex] = committed

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/tool/cut"
 )
@@ -21,14 +22,8 @@ const rangeParallelism = 16
 type Options struct {
 	// OnProgress, if set, is called after each chunk.
 	OnProgress func(Summary)
-	// RecordCut, if set, returns the time of the dump, whose cut began age ago. The default is the wall clock's.
-	RecordCut func(ctx context.Context, age time.Duration) (time.Time, error)
-	// HasStorageTime is set if the result of RecordCut is by the clock of the mounts' storage.
-	HasStorageTime bool
-	// OnLayout, if set, is called by Load with each layout, which it must not retain.
-	OnLayout func(layout []byte)
-	// OnLoaded, if set, is called with the header of the dump once the file system is visible. Load returns its error.
-	OnLoaded func(*pb.DumpHeader) error
+	// AddHold, if set, is called by Write before the cut, and returns the partitions that have the hold.
+	AddHold func(context.Context) ([]client.Partition, error)
 	// Timeout bounds the retries of each request. The default is 30 s.
 	Timeout time.Duration
 }
@@ -53,19 +48,13 @@ func Write(ctx context.Context, cluster cut.Cluster, name string, output io.Writ
 	if info.HasUncheckedRecovery { // In the loaded file system, a removal could delete a file that has another name.
 		return Summary{}, fmt.Errorf("file system %q has a recovered partition whose link counts are unchecked; run 'rangefs fsck %s --link-orphans' first", name, name)
 	}
-	taken, err := cut.Take(ctx, cluster, info.Id)
+	taken, err := takeHeldCut(ctx, cluster, info.Id, options)
 	if err != nil {
 		return Summary{}, err
 	}
 	defer taken.Close()
 	dumpTime := cluster.Clock.WallTime().Add(-time.Since(taken.StartTime))
-	if options.RecordCut != nil {
-		if dumpTime, err = options.RecordCut(ctx, time.Since(taken.StartTime)); err != nil {
-			return Summary{}, err
-		}
-	}
 	header := &pb.DumpHeader{FileSystemName: name, Settings: info.Settings, Time: dumpTime.UnixNano(), ClusterId: info.ClusterId, FileSystemId: info.Id}
-	header.HasStorageTime = options.HasStorageTime
 	if header.RangeLimits, err = listRangeLimits(ctx, cluster, name, taken.Parts, options); err != nil {
 		return Summary{}, err
 	}

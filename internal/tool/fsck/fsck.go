@@ -59,6 +59,8 @@ type Report struct {
 	PartitionCount  int      `json:"partition_count"`
 	InodeCount      uint64   `json:"inode_count"`
 	DentryCount     uint64   `json:"dentry_count"`
+	// UncheckedContents names the file systems whose data directory could not be opened.
+	UncheckedContents []string `json:"unchecked_contents,omitempty"`
 	// IntactFileSystems have no problem in their metadata. They are the arguments for CheckContents.
 	IntactFileSystems []string `json:"-"`
 	// Orphans are the arguments for LinkOrphan.
@@ -67,6 +69,9 @@ type Report struct {
 	SurplusNames []SurplusName `json:"-"`
 	// UncheckedRecoveries are the arguments for admin.Client.FinishRecovery.
 	UncheckedRecoveries []UncheckedRecovery `json:"-"`
+
+	// hasLayouts has the file systems in which some file has a layout.
+	hasLayouts map[string]bool
 }
 
 // Options select what Check does.
@@ -112,7 +117,7 @@ func Check(ctx context.Context, cluster cut.Cluster, options Options) (*Report, 
 	if err != nil {
 		return nil, err
 	}
-	report := &Report{Problems: []Problem{}, Warnings: []string{}}
+	report := &Report{Problems: []Problem{}, Warnings: []string{}, hasLayouts: map[string]bool{}}
 	var failures []error
 	recordFailure := func(err error) {
 		failures, report.Errors = append(failures, err), append(report.Errors, err.Error())
@@ -185,9 +190,10 @@ func checkFileSystem(ctx context.Context, cluster cut.Cluster, id uint64, findin
 				return err
 			}
 			defer content.Tables.Free()
-			checker.checkPartition(part.Entry, content)
+			hasLayouts := checker.checkPartition(part.Entry, content)
 			findings.update(func(report *Report) {
 				report.PartitionCount++
+				report.hasLayouts[findings.fileSystem] = report.hasLayouts[findings.fileSystem] || hasLayouts
 				if version := content.Assignment.GetUncheckedRecoveryVersion(); version != 0 {
 					report.UncheckedRecoveries = append(report.UncheckedRecoveries, UncheckedRecovery{findings.fileSystem, part.Entry.PartitionId, version})
 				}

@@ -2,6 +2,7 @@ package gc
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -10,6 +11,9 @@ import (
 )
 
 // The root's partition gets a hold first and releases it last, so it lists every hold that any partition has.
+
+// ErrNoHold means that no partition has the hold to release.
+var ErrNoHold = errors.New("no hold")
 
 // ListHolds returns the holds of fileSystem, which must have the credentials of root.
 func ListHolds(ctx context.Context, fileSystem *client.FileSystem) ([]string, error) {
@@ -35,7 +39,7 @@ func AddHold(ctx context.Context, fileSystem *client.FileSystem, name string) ([
 	return partitions, nil
 }
 
-// ReleaseHold fails if no partition has the hold.
+// ReleaseHold releases the hold in every partition, or fails with ErrNoHold.
 func ReleaseHold(ctx context.Context, fileSystem *client.FileSystem, name string) error {
 	var isFound atomic.Bool
 	releaseHold := func(ctx context.Context, start uint64) error {
@@ -54,7 +58,7 @@ func ReleaseHold(ctx context.Context, fileSystem *client.FileSystem, name string
 		err = releaseHold(ctx, client.RootInode)
 	}
 	if err == nil && !isFound.Load() {
-		return fmt.Errorf("file system %q has no hold %q; 'rangefs status' lists the holds", fileSystem.Name(), name)
+		return fmt.Errorf("file system %q has %w %q; 'rangefs status' lists the holds", fileSystem.Name(), ErrNoHold, name)
 	}
 	return err
 }

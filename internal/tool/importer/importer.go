@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/mount/contents"
+	"github.com/mulberry-render-works/rangefs/contents/storage"
 	"github.com/mulberry-render-works/rangefs/internal/platform/forkjoin"
 	"github.com/mulberry-render-works/rangefs/internal/tool/treewalk"
 )
@@ -119,7 +119,7 @@ func Import(ctx context.Context, config Config, statistics *Statistics) error {
 		return treewalk.ReplacePath("stat", config.Source, err)
 	}
 	i := &importer{Config: config, statistics: statistics, sourceDevice: status.Dev,
-		pendingCreates: semaphore.NewWeighted(maxPendingCreates), layout: contents.EncodeUnstoredLayout(time.Now())}
+		pendingCreates: semaphore.NewWeighted(maxPendingCreates), layout: storage.EncodeUnstoredLayout(time.Now())}
 	root := &directory{file: file}
 	created, err := i.createDestination(ctx, &status.Stat_t)
 	if err != nil {

@@ -1,0 +1,185 @@
+package mount
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/contents"
+)
+
+// Writes are buffered. They are committed at close(2), fsync(2), each lock and unlock, before this mount reads or changes the
+// inode's attributes or names, and otherwise after 3 s. See journal/mount-on-immutable-objects.md.
+
+// writer is a handle that was opened for writing.
+type writer struct {
+	*contents.File
+	file *openFile
+	// externalChangeCount is that of the file at the open.
+	externalChangeCount uint64
+	// lostWrite is the first failure of a write that had been acknowledged. It stays, since the close(2) that receives it
+	// first may be that of a child process.
+	lostWrite atomic.Pointer[error]
+	// hasUnreportedWrite makes the next write fail with errWriteUncommitted.
+	hasUnreportedWrite atomic.Bool
+}
+
+// recordResult takes the result of a commit, and returns the one for the program.
+func (w *writer) recordResult(err error) error {
+	if err != nil && !isTemporaryError(err) {
+		w.lostWrite.CompareAndSwap(nil, &err)
+	}
+	if lost := w.lostWrite.Load(); lost != nil {
+		return *lost
+	}
+	return err
+}
+
+// isTemporaryError reports whether the writes of a commit that gave err stay buffered.
+func isTemporaryError(err error) bool {
+	return errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
+}
+
+// applyTimeout bounds a wait for the data path, which retries without limit.
+func (f *fileSystem) applyTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if f.timeout == 0 {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, f.timeout)
+}
+
+// waitForCommit returns once the earlier writes to file are committed or lost, apart from a splitAppend.
+func (f *fileSystem) waitForCommit(ctx context.Context, file *openFile) error {
+	changeCount := file.changeCount.Load()
+	if !file.isDirty() {
+		return nil
+	}
+	if err := f.contents.Commit(ctx, file.number); err != nil {
+		return err
+	}
+	if shared := file.contents.Load(); shared != nil {
+		file.kernelSizes.commitTime.Store(shared.Info().Attributes.ChangeTime)
+	}
+	if file.splitAppend.Load() == nil {
+		f.files.recordCommit(file, changeCount)
+	}
+	return nil
+}
+
+// commitFile is waitForCommit with the timeout of the mount. A failed commit is reported only to the writers.
+func (f *fileSystem) commitFile(ctx context.Context, file *openFile) error {
+	if !file.isDirty() {
+		return nil
+	}
+	ctx, cancel := f.applyTimeout(ctx)
+	defer cancel()
+	return f.waitForCommit(ctx, file)
+}
+
+// commitInode precedes a change of an inode whose caller holds the kernel's lock of it, so that no write is in progress.
+func (f *fileSystem) commitInode(ctx context.Context, number uint64) error {
+	file := f.files.find(number)
+	if file == nil {
+		return nil
+	}
+	file.endSplitAppend(file.splitAppend.Load())
+	return f.commitFile(ctx, file)
+}
+
+// commitWriter calls commit, which is Sync or Flush of w.
+func (f *fileSystem) commitWriter(ctx context.Context, w *writer, commit func(context.Context) error) error {
+	ctx, cancel := f.applyTimeout(ctx)
+	defer cancel()
+	return w.recordResult(commit(ctx))
+}
+
+// Fsync implements fuse.RawFileSystem.
+func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	return f.serve(interrupt, &in.InHeader, func(c call) error {
+		file := f.files.find(in.NodeId)
+		file.endSplitAppend(file.splitAppend.Load())
+		if w, found := f.writers.get(in.Fh); found {
+			return f.commitWriter(c.ctx, w, w.Sync)
+		}
+		// A reader's fsync(2) covers the writes of every descriptor.
+		shared := file.contents.Load()
+		if shared == nil || !file.isDirty() {
+			return nil
+		}
+		w, err := f.openWriter(c.ctx, file, new(shared.Info()))
+		if err != nil {
+			return err
+		}
+		defer w.Release()
+		return f.commitWriter(c.ctx, w, w.Sync)
+	})
+}
+
+func (f *fileSystem) openWriter(ctx context.Context, file *openFile, info *client.FileInfo) (*writer, error) {
+	opened, err := f.openContents(ctx, file.number, info, true)
+	if err != nil {
+		return nil, err
+	}
+	return &writer{File: opened, file: file, externalChangeCount: opened.GetExternalChangeCount()}, nil
+}
+
+// Flush implements fuse.RawFileSystem. The kernel sends it in each close(2).
+func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	return f.serve(interrupt, &in.InHeader, func(c call) (err error) {
+		file, owner := f.files.find(in.NodeId), lockOwner{id: in.LockOwner}
+		if split := file.splitAppend.Load(); split != nil && split.owner == in.LockOwner && !f.isContinuing(c, split) {
+			file.endSplitAppend(split)
+		}
+		if w, found := f.writers.get(in.Fh); found {
+			err = f.commitWriter(c.ctx, w, w.Flush)
+		}
+		if isOwned := func(held lockRecord) bool { return held.owner == owner }; f.locks.hasLock(file.number, isOwned) {
+			ctx, cancel := context.WithCancel(c.ctx)
+			defer cancel()
+			if isTemporaryError(err) {
+				cancel() // The timeout has passed.
+			}
+			err = cmp.Or(err, f.commitAndUnlock(ctx, file, func() { f.dropLocks(file, isOwned) }))
+		}
+		f.markClosing(c.ctx, file, in.Fh)
+		return err
+	})
+}
+
+// Release implements fuse.RawFileSystem. No program waits for it.
+func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	file, handle := f.files.find(in.NodeId&^aliasMask), in.Fh
+	if f.mayWait(&in.InHeader) {
+		go f.releaseHandle(file, handle) // The request must not keep one of maxBackgroundRequests.
+	} else {
+		f.releaseHandle(file, handle)
+	}
+}
+
+// releaseHandle commits what was written through a memory mapping, and then ends the locks of the handle.
+func (f *fileSystem) releaseHandle(file *openFile, handle uint64) {
+	defer f.dropReference(file.number)
+	w, isWriter := f.writers.get(handle)
+	if isWriter {
+		if split := file.splitAppend.Load(); split != nil && split.writer == w {
+			file.endSplitAppend(split)
+		}
+		f.writers.remove(handle)
+		defer w.Release()
+	}
+	isOwned := func(held lockRecord) bool { return held.handle == handle }
+	if isWriter || f.locks.hasLock(file.number, isOwned) {
+		if f.waitForCommit(f.shutdown.aborted, file) != nil {
+			return // The end of the process ends the locks, as a crash.
+		}
+	}
+	_ = f.lockFile(context.Background(), file.number, func(*openFile) error {
+		f.dropLocks(file, isOwned)
+		file.unmarkClosing(handle)
+		return nil
+	})
+}
