@@ -68,7 +68,7 @@ a hold then lack contents, and programs that still read a deleted file get an er
 			if err := gc.ReleaseHold(ctx, fileSystem, flags.releasedHold); err != nil {
 				return err
 			}
-			return options.printResult(holdDocument{name, flags.releasedHold}, "Released hold %s of %s.", escapeMessage(flags.releasedHold), name)
+			return options.printResult(holdDocument{name, flags.releasedHold}, "Released hold %s of %s.", flags.releasedHold, name)
 		})
 	})
 	addStorageFlags(command, &flags.storage)
@@ -117,7 +117,7 @@ func collectGarbage(ctx context.Context, options *globalOptions, cluster cut.Clu
 		return errors.Join(migrationError, err)
 	}
 	if len(document.Holds) > 0 {
-		options.printNotice("Holds stop all deletions until 'rangefs gc %s --release NAME': %s.", name, escapeMessage(strings.Join(document.Holds, ", ")))
+		options.printNotice("Holds stop all deletions until 'rangefs gc %s --release NAME': %s.", name, strings.Join(document.Holds, ", "))
 	}
 	if document.HasUncheckedRecovery {
 		options.printNotice("A recovery stops all deletions until 'rangefs fsck %s --link-orphans'.", name)
@@ -139,5 +139,5 @@ func deleteStore(ctx context.Context, options *globalOptions, dataDirectory, nam
 	if err != nil {
 		return err
 	}
-	return options.printResult(deletedStoreDocument{path}, "Deleted %s.", escapeMessage(path))
+	return options.printResult(deletedStoreDocument{path}, "Deleted %s.", path)
 }

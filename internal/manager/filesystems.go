@@ -97,7 +97,7 @@ func (m *manager) setFileSystem(ctx context.Context, peer *rpc.Peer, request *pb
 // checkSettingsVersion refuses a setting that a manager of an earlier release could not apply.
 func (c *controller) checkSettingsVersion(settings *pb.FileSystemSettings) error {
 	if settings != nil && settings.ContentsRetentionSeconds != nil && c.state.GetClusterVersion() < schema.Version3 {
-		return fmt.Errorf("%w: the contents retention needs cluster version 3; finish the upgrade of all managers and servers", state.ErrInvalid)
+		return admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY, "the contents retention needs cluster version 3; finish the upgrade of all managers and servers")
 	}
 	return nil
 }
