@@ -185,6 +185,11 @@ func (f contentsFixture) requireContents(t *testing.T, cluster *harness.Cluster,
 	f.requireOnlyImportsAreReported(t, cluster)
 	mount := cluster.StartMount(fileSystemName, "--data-dir", f.getPath(storageName))
 	f.requireFiles(t, mount.Directory)
+	if len(upgradeFlags) > 0 { // The other test writes to files that still have their content file.
+		cluster.RequireSuccess("gc", fileSystemName, "--migrate", "--retention", "0")
+		f.requireFiles(t, mount.Directory)
+		require.Contains(t, cluster.Run("gc", fileSystemName, "--migrate").Stderr, " 0 files")
+	}
 	f.requireWritable(t, mount.Directory)
 	f.requireOnlyImportsAreReported(t, cluster)
 }
