@@ -68,6 +68,10 @@ A listing fills no hints, so a scan registers only where it uses a directory twi
 fetches. The busiest server had 1.43 times the mean, and the root's leader 1.01. A create takes 2.2 round trips at the median and 8.2 at p99, where
 a client's first call in a directory dials, looks up and waits for the registration. A rmdir takes 10.4.
 
+With `-server-count 400 -client-count 3000 -frames-per-client 8 -duration 5s -open-partitions 400`: 12.70 requests per frame. The busiest server had 2.08 times
+the mean, which misses the target of 1.5, and the root's leader 1.50. The three busiest served almost only file lookups and mutations, so the excess is the
+placement of 7.5 directories per server, in a run too short for the balancer. That run took 9 minutes, and no longer one was made.
+
 `bench --local --server-count 3 --clients 400 --rate 0 --duration 8s` on 2 server cores of a busy machine, alternating with 1bb32ed at its defaults:
 1,225, 993 and 1,407 µs of server CPU per frame, against 2,673, 2,292 and 2,122. That includes the new read confirmation and the executor.
 
