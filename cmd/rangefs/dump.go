@@ -98,7 +98,9 @@ func runWithHold(ctx context.Context, connection *client.Client, fileSystem *cli
 		return fmt.Errorf("a hold cannot protect file system %q: %w", fileSystem.Name(), storage.ErrNotUpgraded)
 	}
 	earlierHolds, err := gc.ListHolds(ctx, fileSystem)
-	if err != nil {
+	if errors.Is(err, unix.ENOTSUP) {
+		return fmt.Errorf("a hold needs cluster version 3; finish the upgrade of all managers and servers: %w", err)
+	} else if err != nil {
 		return err
 	}
 	isAdded := false

@@ -94,6 +94,9 @@ func newFsCreateCommand(options *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if settings.ContentsRetentionSeconds != nil && info.Settings.ContentsRetentionSeconds == nil { // A manager of an earlier release drops it.
+				return fmt.Errorf("file system %q was created without --contents-retention, which needs cluster version 3; use 'rangefs fs set' after the upgrade", info.Name)
+			}
 			return options.printResult(buildFileSystemDocument(info), "Created file system %s.", info.Name)
 		}),
 	}

@@ -3,6 +3,7 @@ package compatibility
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -91,4 +92,22 @@ func TestUpgradeExcludesTheMountsOfTheRelease(t *testing.T) {
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, summary.WaitingObjectCount, uint64(2), "the content files of deleted and changed")
 	requireFile(files, "kept", "former")
+}
+
+func TestCommandsForContentsNameTheClusterVersion(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, localcluster.Config{Executable: harness.GetReleasedBinary(t)})
+	dumpPath := filepath.Join(t.TempDir(), "dump")
+	cluster.RequireSuccess("fs", "create", fileSystemName)
+	cluster.RequireSuccess("dump", fileSystemName, dumpPath)
+	cluster.RequireSuccess("status")
+	for _, arguments := range [][]string{
+		{"load", "restored", dumpPath, "--timeout", "10s"},
+		{"dump", fileSystemName, dumpPath, "--hold", "nightly"},
+		{"fs", "create", "other", "--contents-retention", "1h"},
+		{"fs", "upgrade-contents", fileSystemName, "--data-dir", t.TempDir()},
+	} {
+		cluster.RequireFailure(1, "version 3", arguments...)
+	}
+	cluster.RequireFailure(1, "must be upgraded", "fs", "set", fileSystemName, "--contents-retention", "1h")
 }
