@@ -100,7 +100,8 @@ func (o *operation) attachEdges(x *exchange) {
 // assumeEdge returns the hint for the first of components, and appends it to the assumed edges.
 func (o *operation) assumeEdge(directory uint64, components string, policy symlinkPolicy) (found hint, isAssumed bool) {
 	name, _, hasRest := strings.Cut(components, "/")
-	if !o.usesHints || o.edges.count == edge.MaxCount || !hasRest && policy == keepSymlink {
+	// Only a request for directory checks its generation.
+	if !o.usesHints || o.edges.count == edge.MaxCount || !hasRest && policy == keepSymlink || o.options.getGeneration(directory) != 0 {
 		return hint{}, false
 	}
 	found, exists := o.hints.find(directory, name)

@@ -31,6 +31,20 @@ func TestCreateFollowsTheRenameOfACachedDirectory(t *testing.T) {
 	})
 }
 
+func TestCachedPathChecksTheGenerationOfItsStart(t *testing.T) {
+	runWithDefaults(t, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		f.check(u.MkdirAll(f.ctx, "a/b", 0o755))
+		f.check(u.Create(f.ctx, "a/b/file", 0o644))
+		start := f.check(u.WithContents().Stat(f.ctx, "a"))
+		stale := u.WithGeneration(start.Inode, start.Contents.Generation+1)
+		require.ErrorIs(t, getError(stale.StatAt(f.ctx, start.Inode, "b")), syscall.ESTALE)
+		require.ErrorIs(t, getError(stale.ReadDirAt(f.ctx, start.Inode, "b")), syscall.ESTALE)
+		require.ErrorIs(t, stale.UnlinkAt(f.ctx, start.Inode, "b/file"), syscall.ESTALE)
+		require.NoError(t, u.WithGeneration(start.Inode, start.Contents.Generation).UnlinkAt(f.ctx, start.Inode, "b/file"))
+	})
+}
+
 func TestChmodRevokesCachedSearchPermission(t *testing.T) {
 	runWithDefaults(t, func(t *testing.T, f *fixture) {
 		owner, other := f.open(client.Config{}), f.open(client.Config{})

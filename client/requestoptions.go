@@ -11,12 +11,19 @@ type requestOptions struct {
 
 type inodeGeneration struct{ number, generation uint64 }
 
-func (r *requestOptions) applyTo(x *exchange) {
+// getGeneration returns the expected generation of the inode number, or zero for any.
+func (r *requestOptions) getGeneration(number uint64) uint64 {
 	for _, expected := range r.generations {
-		if x.owner == expected.number && x.mutation.Kind != pb.MutationKind_MUTATION_KIND_CANCEL {
-			x.read.Generation, x.mutation.Generation = expected.generation, expected.generation
-			break
+		if expected.number == number {
+			return expected.generation
 		}
+	}
+	return 0
+}
+
+func (r *requestOptions) applyTo(x *exchange) {
+	if generation := r.getGeneration(x.owner); generation != 0 && x.mutation.Kind != pb.MutationKind_MUTATION_KIND_CANCEL {
+		x.read.Generation, x.mutation.Generation = generation, generation
 	}
 	x.read.IncludesContents, x.read.IncludesRemoved = r.includesContents, r.includesRemoved
 }
