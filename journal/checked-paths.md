@@ -47,6 +47,12 @@ docs/architecture.md has the protocol. These were decided while building it.
 - A change that a lost holder blocked ended with `ErrUnknownOutcome`: a probe of a follower was unanswered when the leader's refusal arrived.
   A client that gives up on a live leader now cancels its sequence, and so reports `ErrUnavailable`.
 - The deletion of the leases also deleted the code that strips lease requests from a forwarded read. A leader of the earlier release still needs it.
+- **A pause that ended after 1 s.** With syncs of 600 ms, a holder registered again between the prepare and the decision of a rename, which then
+  failed for its whole timeout of 30 s. A pause now lasts as long as its change, and after 1 s refuses registrations, so that clients walk.
+- **Waiting for the registrations in flight within the request's timeout.** With syncs of 1.5 s none finishes in time, so some were always in flight,
+  and the wait used up each attempt of a chmod. Keeping the pause for the client's retry was not enough, since that starts with a refused commit.
+  The executor now repeats the attempt at once, with a longer timeout.
+- **A hint in a directory of `WithGeneration`.** It replaced the only request that checks the generation, so such a directory gets a lookup.
 
 ## Measurements
 

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -15,18 +14,26 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/server/transaction"
 )
 
-// maxPauseDuration bounds how long one change keeps registrations of its edges waiting.
-const maxPauseDuration = time.Second
+const (
+	// maxPauseWait is the age from which a pause refuses registrations at once, so that clients walk without hints.
+	maxPauseWait = time.Second
+	// pauseRetention is how long a pause awaits the retry of a change that has timed out behind earlier registrations. It
+	// exceeds a client's longest backoff.
+	pauseRetention = 2 * time.Second
+)
 
-var errEdgesNeedVersion3 = fmt.Errorf("%w: this server has not learned of cluster version 3 yet", transaction.ErrRetry)
+var (
+	errEdgesNeedVersion3 = fmt.Errorf("%w: this server has not learned of cluster version 3 yet", transaction.ErrRetry)
+	errEdgePaused        = fmt.Errorf("%w: an edge is being changed", transaction.ErrRetry)
+)
 
 // edgeGrantor orders the registrations of a partition's edges and their changes. It affects only liveness: the records
 // are replicated, and apply checks them.
 type edgeGrantor struct {
 	mutex  sync.Mutex
 	pauses map[edge.Key]*registrationPause
-	// proposed has a channel for each registration that has passed the pauses. It is closed after the apply.
-	proposed map[chan struct{}]struct{}
+	// proposed has the edges of each registration that has passed the pauses. Its channel is closed after the apply.
+	proposed map[chan struct{}][]*pb.Edge
 	// silentHolders are the partitions that did not answer their last revocation.
 	silentHolders map[uint64]struct{}
 	// flushedHolders are the partitions that have dropped all copies since the recovery with flushRecoveryCount.
@@ -40,6 +47,7 @@ type edgeGrantor struct {
 // registrationPause keeps the registrations of a key from starving changeCount changes of it.
 type registrationPause struct {
 	changeCount int
+	startTime   time.Time
 	done        chan struct{}
 }
 
@@ -77,14 +85,14 @@ func (g *edgeGrantor) beginRegistration(ctx context.Context, edges []*pb.Edge) (
 	g.mutex.Lock()
 	for pause := g.findPause(edges); pause != nil; pause = g.findPause(edges) {
 		g.mutex.Unlock()
-		if err := waitForSignal(ctx, pause.done); err != nil {
-			return nil, fmt.Errorf("%w: an edge is being changed", transaction.ErrRetry)
+		if time.Since(pause.startTime) >= maxPauseWait || waitForSignal(ctx, pause.done) != nil {
+			return nil, errEdgePaused
 		}
 		g.mutex.Lock()
 	}
 	defer g.mutex.Unlock()
 	applied := make(chan struct{})
-	putInMap(&g.proposed, applied, struct{}{})
+	putInMap(&g.proposed, applied, edges)
 	return func() {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
@@ -104,28 +112,32 @@ func (g *edgeGrantor) findPause(edges []*pb.Edge) *registrationPause {
 	return nil
 }
 
-// pauseRegistrations returns once no registration of keys can apply before resume, or when ctx ends.
-func (g *edgeGrantor) pauseRegistrations(ctx context.Context, keys []*pb.LeaseKey) (resume func()) {
+// pauseRegistrations returns once no registration of keys can apply before resume.
+func (g *edgeGrantor) pauseRegistrations(ctx context.Context, keys []*pb.LeaseKey) (resume func(), err error) {
 	paused := make([]edge.Key, len(keys))
 	g.mutex.Lock()
 	for index, key := range keys {
 		paused[index] = edge.Key{Parent: key.Parent, Name: string(key.Name)}
 		if g.pauses[paused[index]] == nil {
-			putInMap(&g.pauses, paused[index], &registrationPause{done: make(chan struct{})})
+			putInMap(&g.pauses, paused[index], &registrationPause{startTime: time.Now(), done: make(chan struct{})})
 		}
 		g.pauses[paused[index]].changeCount++
 	}
-	proposed := slices.Collect(maps.Keys(g.proposed))
-	g.mutex.Unlock()
-	timer := time.AfterFunc(maxPauseDuration, func() { g.endPauses(paused) })
-	for _, applied := range proposed {
-		_ = waitForSignal(ctx, applied) // The end of ctx fails the revocation too.
-	}
-	return func() {
-		if timer.Stop() {
-			g.endPauses(paused)
+	var awaited []chan struct{}
+	for applied, edges := range g.proposed {
+		if g.findPause(edges) != nil {
+			awaited = append(awaited, applied)
 		}
 	}
+	g.mutex.Unlock()
+	resume = func() { g.endPauses(paused) }
+	for _, applied := range awaited {
+		if waitForSignal(ctx, applied) != nil {
+			time.AfterFunc(pauseRetention, resume) // The retry would otherwise wait for new registrations.
+			return nil, transaction.ErrSlowRegistration
+		}
+	}
+	return resume, nil
 }
 
 func (g *edgeGrantor) endPauses(keys []edge.Key) {

@@ -62,7 +62,9 @@ func (r *replica) RevokeEdges(ctx context.Context, keys []*pb.LeaseKey) (release
 	}); err != nil {
 		return nil, nil, err
 	}
-	resume = r.grantor.pauseRegistrations(ctx, keys)
+	if resume, err = r.grantor.pauseRegistrations(ctx, keys); err != nil {
+		return nil, nil, err
+	}
 	release.Records, err = r.revokeRecords(ctx, r.listRecords(keys...), false)
 	if excess := len(release.Records) - maxRecordsPerMessage; err == nil && excess > 0 {
 		release.Records, err = release.Records[excess:], r.releaseRecords(release.Records[:excess])
@@ -118,10 +120,10 @@ func (r *replica) callHolders(ctx context.Context, holders []uint64, call func(h
 	calls.SetLimit(maxParallelHolders)
 	for _, holder := range holders {
 		calls.Go(func() error {
-			err := ctx.Err()
-			if err == nil {
-				err = call(holder)
+			if err := ctx.Err(); err != nil { // That says nothing about holder.
+				return fmt.Errorf("%w: the request ended before the revocation at partition %d: %s", transaction.ErrRetry, holder, err.Error())
 			}
+			err := call(holder)
 			r.grantor.mutex.Lock()
 			defer r.grantor.mutex.Unlock()
 			if err == nil {

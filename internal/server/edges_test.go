@@ -340,6 +340,41 @@ func TestChmodFinishesUnderContinuousReads(t *testing.T) {
 	})
 }
 
+func TestDirectoryChangesFinishOnSlowDisksUnderContinuousReads(t *testing.T) {
+	for _, syncLatency := range []time.Duration{600 * time.Millisecond, 1500 * time.Millisecond} {
+		t.Run(syncLatency.String(), func(t *testing.T) {
+			runWithEdges(t, func(t *testing.T, f *edgeFixture) {
+				f.cluster.Network.SetDelay(time.Millisecond, time.Millisecond)
+				changer, _ := f.open(client.Config{})
+				ctx, cancel := context.WithCancel(f.ctx)
+				var readers sync.WaitGroup
+				defer readers.Wait()
+				defer cancel()
+				for range 4 {
+					reader := f.openWarm(client.Config{})
+					readers.Go(func() {
+						for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+							if _, err := reader.Stat(f.ctx, "/top/middle/leaf/file"); err != nil {
+								assert.ErrorIs(t, err, syscall.ENOENT)
+							}
+						}
+					})
+					time.Sleep(130 * time.Millisecond)
+				}
+				for _, name := range append(listServers(f.grantor.info), listServers(f.holder.info)...) {
+					f.cluster.GetNode(name).Disk.SetSyncLatency(syncLatency)
+					defer f.cluster.GetNode(name).Disk.SetSyncLatency(0)
+				}
+				for _, mode := range []fs.FileMode{0o775, 0o755} {
+					require.NoError(t, changer.Chmod(f.ctx, "/top", mode))
+					time.Sleep(3 * time.Second)
+				}
+				require.NoError(t, changer.Rename(f.ctx, "/top/middle/leaf", "/top/middle/renamed"))
+			})
+		})
+	}
+}
+
 func TestLostHolderBlocksOnlyChangesOfItsPaths(t *testing.T) {
 	runWithEdges(t, func(t *testing.T, f *edgeFixture) {
 		require.Equal(t, statusOK, f.readThroughTop())

@@ -125,7 +125,7 @@ func (x *Executor) runAttempts(ctx context.Context, p *plan) (partition.Outcome,
 		}
 		applied := x.replica.GetApplySignal()
 		outcome, err := x.attempt(ctx, p)
-		if errors.Is(err, errLongPlan) {
+		if errors.Is(err, errLongPlan) || errors.Is(err, ErrSlowRegistration) {
 			extended, cancel := extendDeadline(ctx, longPlanTimeout)
 			outcome, err = x.attempt(extended, p)
 			cancel()

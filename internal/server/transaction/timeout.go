@@ -22,6 +22,9 @@ const (
 
 var errLongPlan = fmt.Errorf("%w: reading the ancestors of the directory exceeded the timeout", ErrRetry)
 
+// ErrSlowRegistration is an error of [Replica.RevokeEdges], after which the mutation is also repeated with longPlanTimeout.
+var ErrSlowRegistration = fmt.Errorf("%w: an earlier registration of a path through this directory or link has not committed yet", ErrRetry)
+
 // extendDeadline replaces the deadline of ctx. A cancellation before that deadline still ends the result.
 func extendDeadline(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	extended, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
