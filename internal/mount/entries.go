@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"syscall"
 	"time"
 
@@ -107,6 +108,14 @@ func (f *fileSystem) addLink(c call, number, parent uint64, name string) (attrib
 	// The kernel adopts the size in the reply.
 	if err := f.commitInode(c.ctx, number); err != nil {
 		return attributes, err
+	}
+	// The servers check no generation of the source. A lookup has just done that, unless the call names a descriptor.
+	if !slices.ContainsFunc(c.thread.steps, func(step walkStep) bool { return step.number == number }) {
+		c.nodeID = number
+		attributes, err = f.fetchAttributes(c.ctx, number)
+		if _, err := f.checkGeneration(c, attributes, err); err != nil {
+			return attributes, err
+		}
 	}
 	return convertInfo(c.caller.LinkAt(c.ctx, number, "", parent, name))
 }

@@ -96,6 +96,7 @@ func limitBuffer(buffer []byte, offset, end uint64) []byte {
 func (f *fileSystem) Lseek(interrupt <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
 		attributes, err := f.fetchOpenAttributes(c.ctx, in.NodeId)
+		attributes, err = f.checkGeneration(c, attributes, err)
 		file, offset := f.files.find(in.NodeId), int64(in.Offset)
 		shared := file.contents.Load()
 		ctx, cancel := f.applyTimeout(c.ctx)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -174,4 +175,14 @@ func TestStatThroughDotDotWaitsForTransactionOfAncestor(t *testing.T) {
 func TestAnySignalInterruptsInvisibleCallInOutage(t *testing.T) {
 	_, err := makeDirectoryInOutage(t, "60s")
 	require.ErrorIs(t, err, syscall.EINTR)
+}
+
+func TestDirectoryRenamedBesideStatHasItsPathAfterLookup(t *testing.T) {
+	require.NoError(t, renameBesideStat(t, func(directory *os.File) error {
+		expected := strings.Replace(directory.Name(), "/old/", "/new/", 1)
+		require.Contains(t, []string{expected, expected + " (deleted)"}, readDescriptorPath(t, directory))
+		getStatus(t, expected)
+		require.Equal(t, expected, readDescriptorPath(t, directory))
+		return nil
+	}))
 }

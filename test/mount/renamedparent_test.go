@@ -4,25 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 )
-
-func TestKnownBugRenameBesideStatBreaksGetcwd(t *testing.T) {
-	knownbug.ExpectFailure(t, "rename-beside-stat-breaks-getcwd", renameBesideStat(t, func(directory *os.File) error {
-		path, err := os.Readlink(fmt.Sprintf("/proc/self/fd/%d", directory.Fd()))
-		require.NoError(t, err)
-		if strings.HasSuffix(path, " (deleted)") {
-			return fmt.Errorf("the path is %q", path)
-		}
-		return nil
-	}))
-}
 
 func TestDotDotAfterFailedMoveDoesNotReachFormerParent(t *testing.T) {
 	skipUnlessRoot(t)

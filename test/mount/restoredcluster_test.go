@@ -48,6 +48,9 @@ func TestRunningMountCannotChangeNewFileOfRestoredCluster(t *testing.T) {
 	require.ErrorIs(t, unix.Mkdirat(int(lost.Fd()), "child", 0o755), syscall.ESTALE)
 
 	require.ErrorIs(t, log.Chmod(0o600), syscall.ESTALE)
+	require.ErrorIs(t, unix.Linkat(int(log.Fd()), "", unix.AT_FDCWD, m.Path("link"), unix.AT_EMPTY_PATH), syscall.ENOENT) // As for a deleted file.
+	_, seekError := log.Seek(0, unix.SEEK_HOLE)
+	require.ErrorIs(t, seekError, syscall.ESTALE)
 	require.ErrorIs(t, log.Truncate(1), syscall.ESTALE)
 	require.ErrorIs(t, unix.Fsetxattr(int(log.Fd()), "trusted.name", nil, 0), syscall.ESTALE)
 	_, err := log.WriteString("LOG")
