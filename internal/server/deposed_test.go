@@ -113,6 +113,19 @@ func TestDeposedLeaderDoesNotListWhatItsSuccessorHasNotApplied(t *testing.T) {
 	})
 }
 
+func TestDeposedLeaderAnswersNoReadFromTheEntriesOfItsSuccessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := startRootPartition(t)
+		abort := p.lockName("locked")
+		successor, listings := p.deposeLeader(newRootRead(pb.ReadKind_READ_KIND_LIST_NAMES, ""))
+		p.cluster.GetNode(successor).Disk.SetStalled(false)
+		require.Equal(t, pb.Status_STATUS_OK, p.startRequest(successor, abort)().Status)
+		for _, waitForResponse := range listings {
+			require.NotEqual(t, pb.Status_STATUS_OK, waitForResponse().Status)
+		}
+	})
+}
+
 func TestDeposedLeaderDoesNotAcknowledgeWhatItsSuccessorHasNotApplied(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := startRootPartition(t)
