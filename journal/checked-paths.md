@@ -112,3 +112,17 @@ Each was planted by itself. The last column counts the failed seeds of the 28 in
 
 The subtrees of the history end within seconds, so they missed a copy that outlived its term. `ancestorWorkload` returns to former names much later.
 The omissions with no failed seed need two or three events within a few round trips; only their own tests find them.
+
+## Against the second release, on a quiet machine
+
+Server µs per frame in three alternating runs on 32 cores, with the two commands of docs/performance.md:
+
+| | 1bb32ed | Checked paths and read confirmation | Ratio of the medians |
+|---|---|---|---|
+| Saturated, with the former `default.pgo`; busy host | 1,658, 1,830, 1,638 | 726, 721, 715 | 0.435 |
+| The studio's load, the same | 2,501, 2,723, 3,098 | 2,111, 2,121, 1,995 | 0.78 |
+| Saturated, with a new `default.pgo`; quiet host | 1,533, 1,443, 1,419 | 612, 613, 587 | 0.424 |
+| The studio's load, the same | 3,156, 3,114, 3,137 | 1,817, 1,756, 1,718 | 0.56 |
+
+The targets were 0.42 and 0.65. The hosts differed, so these runs do not show what the profile gains by itself. On the busy host the second release
+fell behind at the studio's load and batched more, which made it look cheaper.

@@ -71,3 +71,10 @@ mounts kept 600 of 600 transactions. Three jobs had 2,000 files open each on a m
 
 A test that faults on a mapping hung for good. Its own process served the storage, and a garbage collection had stopped that server while it waited for the
 faulting thread. Those tests now turn the collection off.
+
+## The model of three mounts
+
+`TestMountsEqualAModelUnderFaults` first waited for two sweeps between faults. A sweep lists every object through the test's FUSE storage, so the sweeps took
+0.3, 1.2, 6, 28 and 71 s, and the test timed out. Sweeps now run beside the faults, which wait only for ordinary collections, and a step follows the previous one after 50 ms, not 5.
+It passed 26 of 26 runs, two of them on two cores. Of three planted omissions it caught the missing sync of an object. In three runs each, it missed an ignored upload epoch
+and a rename without its commit.
