@@ -126,7 +126,7 @@ func TestBusyClusterHoldsNoElection(t *testing.T) {
 
 // Scenario 16 as well: every node restarts in turn under load.
 func TestKillOfAnyProcessCausesNoError(t *testing.T) {
-	t.Run("default", func(t *testing.T) { checkKillOfAnyProcess(t, false) })
+	t.Run("no path cache", func(t *testing.T) { checkKillOfAnyProcess(t, false) })
 	t.Run("path cache", func(t *testing.T) { checkKillOfAnyProcess(t, true) })
 }
 
