@@ -49,3 +49,9 @@ A false declaration still loses data. The managers refuse one for a server that 
 `TestRecoveryRefusesWhileADiscardedServerMayRun` replaces the two tests in which paused and cut-off replicas were discarded.
 Also `TestRecoveryRefusesWhileAFormerMemberMayRun`, `TestRecoveryWaitsForTheTombstonesOfLiveVoters`, `TestEmptyRestartNeedsAnErasedMajority`,
 `TestRecoveryRefusesFalseDeclarations` and `TestRecoveryRefusesAMajorityThatOnlyWaitsAfterAReboot`.
+
+## A declared server that is starting
+
+After an unclean reboot with a peer down, a server sends no heartbeat for 20 s, while it waits for its witnesses. `status` counted it as down and suggested
+`partition recover --erased-servers` for it, which was accepted in 40 of 40 runs and discarded its intact replica. A recovery now asks each declared server for
+its disk state, which a starting process answers, and is refused if the same store answers. The advice itself is still wrong for those 20 s.

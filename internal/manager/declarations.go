@@ -1,11 +1,17 @@
 package manager
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 // This file decides whether a server that does not answer can still serve a replica that the managers discard.
@@ -41,6 +47,38 @@ func (c *controller) checkDeclarations(declared declarations) error {
 		}
 	}
 	return nil
+}
+
+// declarationProbeTimeout bounds the wait for a declared server, which is expected not to answer.
+const declarationProbeTimeout = time.Second
+
+// listDeclaredServers returns the records of the servers that declared names.
+func (c *controller) listDeclaredServers(declared declarations) (records []*pb.ServerRecord) {
+	for _, s := range c.servers {
+		if s.isNamedIn(declared.stopped) || s.isNamedIn(declared.erased) {
+			records = append(records, s.Record.CloneVT())
+		}
+	}
+	return records
+}
+
+// probeDeclaredServers fails if one of the stores answers. After a reboot, a server sends no heartbeat while it checks its disk.
+func (m *manager) probeDeclaredServers(ctx context.Context, records []*pb.ServerRecord) error {
+	ctx, cancel := context.WithTimeout(ctx, declarationProbeTimeout)
+	defer cancel()
+	var probes errgroup.Group
+	for _, record := range records {
+		probes.Go(func() error {
+			var disk pb.DiskState
+			err := m.node.Pool.Call(ctx, record.Address, rpc.Method(pb.Method_METHOD_GET_DISK_STATE), &pb.Empty{}, &disk)
+			if err != nil || disk.Store.GetStoreId() != record.StoreId {
+				return nil
+			}
+			return fmt.Errorf("%w: server %q is declared stopped or erased, but it is running with its data directory; after a reboot, "+
+				"run 'rangefs status' again in 20 s", state.ErrInvalid, record.Name)
+		})
+	}
+	return probes.Wait()
 }
 
 // hasSuccessorAtAddress reports whether another store has taken over the address of s, whose process has therefore ended.

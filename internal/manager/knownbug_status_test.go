@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/access/admin"
 	"github.com/mulberry-render-works/rangefs/internal/manager/health"
 	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
@@ -34,6 +35,10 @@ func TestKnownBugStatusSuggestsRecoveryAfterAReboot(t *testing.T) {
 				violation = fmt.Errorf("status suggests %q while %s runs with an intact replica", problem.Command, rebooted.Name)
 			}
 		}
+		_, err = c.Admin.RecoverPartition(t.Context(), "show", c.listPartitions("show")[0].Id, admin.RecoveryOptions{
+			AcceptDataLoss: true, ErasedServers: []string{rebooted.Name, lost.Name},
+		})
+		require.ErrorContains(t, err, "is running with its data directory", "following the advice must discard nothing")
 		require.NoError(t, c.ConfirmDisks(lost))
 		requireInodes(t, fileSystem, expected)
 		knownbug.ExpectFailure(t, "status-suggests-recovery-after-reboot", violation)

@@ -31,8 +31,10 @@ func (m *manager) recoverPartition(ctx context.Context, peer *rpc.Peer, request 
 	}
 	var info *pb.PartitionInfo
 	var hasLiveMajority bool
+	var declared []*pb.ServerRecord
 	err := m.withRecoveredPartition(peer, request, func(c *controller, p *partition) error {
 		info, hasLiveMajority = c.describePartition(p), c.hasLiveMajority(p) && !p.hasUnfinishedRecovery()
+		declared = c.listDeclaredServers(getDeclarations(request))
 		err := c.checkMajorityLost(p)
 		if errors.Is(err, state.ErrInvalid) && c.state.HasRecoveryBegun(request.RequestId) {
 			return fmt.Errorf("%w: an interrupted attempt of this request may have recovered partition %d, which has a majority now: run fsck",
@@ -40,6 +42,9 @@ func (m *manager) recoverPartition(ctx context.Context, peer *rpc.Peer, request 
 		}
 		return cmp.Or(err, c.checkDeclarations(getDeclarations(request)))
 	})
+	if err == nil {
+		err = m.probeDeclaredServers(ctx, declared)
+	}
 	if err != nil {
 		return nil, err
 	}
