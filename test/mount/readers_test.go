@@ -50,8 +50,10 @@ func TestReaderOutlivesRemovedInode(t *testing.T) {
 	reader := openFile(t, b.Path("program"), os.O_RDONLY)
 	requireOpenText(t, "text", reader)
 	number := getOpenStatus(t, reader).Ino
-	require.NoError(t, errors.Join(os.Remove(a.Path("program")), root.ControlContents(t.Context(), number, client.ContentsControl{ExpireRemovedInodes: true})))
+	require.NoError(t, os.Remove(a.Path("program")))
 	harness.WaitUntil(t, "the inode is deleted", func() bool {
+		// The mount retains the inode until its RELEASE, which a child of a parallel test can delay beyond the removal.
+		require.NoError(t, root.ControlContents(t.Context(), number, client.ContentsControl{ExpireRemovedInodes: true}))
 		_, err := root.WithRemovedInodes().LstatAt(t.Context(), number, "")
 		return errors.Is(err, unix.ESTALE)
 	})
