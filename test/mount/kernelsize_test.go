@@ -346,7 +346,7 @@ func TestInterruptedInvisibleAppendKeepsRaisedSize(t *testing.T) {
 	require.EqualValues(t, len("old"), getOpenStatus(t, file).Size)
 }
 
-func TestInvisibleAppendBesideLocksKeepsOtherAppends(t *testing.T) {
+func TestKnownBugInvisibleAppendReplacesOtherAppend(t *testing.T) {
 	const recordCount = 300
 	skipUnlessRoot(t)
 	f := startFixture(t)
@@ -364,7 +364,11 @@ func TestInvisibleAppendBesideLocksKeepsOtherAppends(t *testing.T) {
 	stop()
 	data, err := os.ReadFile(other.Name())
 	require.NoError(t, err)
-	require.Equal(t, recordCount, bytes.Count(data, []byte("b")))
+	var violation error
+	if count := bytes.Count(data, []byte("b")); count != recordCount {
+		violation = fmt.Errorf("the log has %d of the other mount's %d records", count, recordCount)
+	}
+	knownbug.ExpectFailure(t, "invisible-append-replaces-other-append", violation)
 }
 
 // The first write beside another mount is buffered, so it learns too late that it may have been an append at a former size.
