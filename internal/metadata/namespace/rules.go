@@ -41,8 +41,16 @@ func GetRules(mutation *pb.Mutation, caller *pb.Credentials) (rules Rules) {
 	return rules
 }
 
+// GetOperand returns the new parent of a rename, the target of a link, or zero.
+func GetOperand(mutation *pb.Mutation) uint64 {
+	if mutation.Kind == pb.MutationKind_MUTATION_KIND_LINK {
+		return mutation.TargetInode
+	}
+	return mutation.NewParent
+}
+
 // NeedsVersion3 reports whether a replica of cluster version 2 would refuse or misread the mutation.
 func NeedsVersion3(mutation *pb.Mutation) bool {
-	return mutation.Kind >= pb.MutationKind_MUTATION_KIND_CHANGE_EXTENTS || mutation.Generation != 0 || mutation.ExtentChange != nil ||
+	return mutation.Kind >= pb.MutationKind_MUTATION_KIND_CHANGE_EXTENTS || mutation.Generation|mutation.OperandGeneration != 0 || mutation.ExtentChange != nil ||
 		mutation.ContentsControl != nil || hasField(mutation.Change, pb.AttributeField_ATTRIBUTE_FIELD_EXTENTS)
 }

@@ -202,7 +202,7 @@ func (a *Applier) executeMutation(p *Partition, entry Entry) Outcome {
 	if a.command.LacksDentrySpace {
 		return Outcome{Result: namespace.Result{Errno: syscall.ENOSPC}}
 	}
-	if !p.HasGeneration(a.mutation.Inode, a.mutation.Generation) {
+	if !p.HasGenerations(&a.mutation) {
 		return Outcome{Result: namespace.Result{Errno: syscall.ESTALE}}
 	}
 	if p.version < pb.CommandVersion_COMMAND_VERSION_3 && a.mutation.Kind >= pb.MutationKind_MUTATION_KIND_CHANGE_EXTENTS {

@@ -25,7 +25,11 @@ func (p *Partition) recordGeneration(entry Entry, command *pb.PartitionCommand) 
 	}
 }
 
+// getGeneration returns zero for an owned number that has not been issued.
 func (p *Partition) getGeneration(number uint64) uint64 {
+	if number >= p.nextInode {
+		return 0
+	}
 	index := sort.Search(len(p.generations), func(index int) bool { return p.generations[index].FirstInode > number })
 	if index == 0 {
 		return initialGeneration
@@ -36,7 +40,13 @@ func (p *Partition) getGeneration(number uint64) uint64 {
 // HasGeneration reports whether a request for an owned number may proceed with this generation. For a generation that a
 // client has read, the result never changes.
 func (p *Partition) HasGeneration(number, generation uint64) bool {
-	return generation == 0 || number < p.nextInode && generation == p.getGeneration(number)
+	return generation == 0 || generation == p.getGeneration(number)
+}
+
+// HasGenerations is HasGeneration for the inode of mutation, and for its operand if the partition owns that.
+func (p *Partition) HasGenerations(mutation *pb.Mutation) bool {
+	operand := namespace.GetOperand(mutation)
+	return p.HasGeneration(mutation.Inode, mutation.Generation) && (p.HasGeneration(operand, mutation.OperandGeneration) || !p.Owns(operand))
 }
 
 // getRandom covers a command of version 2 too, which a leader with an outdated cluster version can still propose.

@@ -62,7 +62,10 @@ func (v *View) Fetch(key *pb.LeaseKey, fetched *pb.Fetched) Disposition {
 	if len(key.Name) > 0 {
 		target := v.GetDentry(key.Parent, key.Name)
 		fetched.Inode, fetched.Type = target.Number, uint32(target.Type)
-	} else if attributes, found := v.GetInode(key.Parent); found {
+		return v.Disposition
+	}
+	fetched.Generation = v.partition.getGeneration(key.Parent)
+	if attributes, found := v.GetInode(key.Parent); found {
 		fetched.Attributes = attributes.Append(make([]byte, 0, inode.MaxEncodedSize))
 		// A pending entry makes this stale, which the transaction finds out when it checks the emptiness.
 		fetched.HasEntries = attributes.IsDirectory() && !v.partition.tables.IsEmpty(key.Parent)

@@ -406,9 +406,11 @@ type Mutation struct {
 	// stops renewing it.
 	RetainInode uint64 `protobuf:"varint,12,opt,name=retain_inode,json=retainInode,proto3" json:"retain_inode,omitempty"`
 	// Unless it is zero, ESTALE if inode has another ContentsView.generation. Cluster version 3.
-	Generation      uint64           `protobuf:"fixed64,13,opt,name=generation,proto3" json:"generation,omitempty"`
-	ExtentChange    *ExtentChange    `protobuf:"bytes,14,opt,name=extent_change,json=extentChange,proto3" json:"extent_change,omitempty"`
-	ContentsControl *ContentsControl `protobuf:"bytes,15,opt,name=contents_control,json=contentsControl,proto3" json:"contents_control,omitempty"`
+	Generation uint64 `protobuf:"fixed64,13,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The same for the new_parent of a rename, or the target_inode of a link. Cluster version 3.
+	OperandGeneration uint64           `protobuf:"fixed64,45,opt,name=operand_generation,json=operandGeneration,proto3" json:"operand_generation,omitempty"`
+	ExtentChange      *ExtentChange    `protobuf:"bytes,14,opt,name=extent_change,json=extentChange,proto3" json:"extent_change,omitempty"`
+	ContentsControl   *ContentsControl `protobuf:"bytes,15,opt,name=contents_control,json=contentsControl,proto3" json:"contents_control,omitempty"`
 	// Unless it is zero, EUCLEAN if the mutation would remove a link of another inode that is no directory. Cluster version 2.
 	ExpectedRemovedInode uint64 `protobuf:"varint,60,opt,name=expected_removed_inode,json=expectedRemovedInode,proto3" json:"expected_removed_inode,omitempty"`
 	// EUCLEAN if the mutation would remove a link of one of these inodes that is no directory. Cluster version 2.
@@ -556,6 +558,13 @@ func (x *Mutation) GetRetainInode() uint64 {
 func (x *Mutation) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *Mutation) GetOperandGeneration() uint64 {
+	if x != nil {
+		return x.OperandGeneration
 	}
 	return 0
 }
@@ -1070,7 +1079,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\vCredentials\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xc1\b\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xf0\b\n" +
 	"\bMutation\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.rangefs.MutationKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1088,7 +1097,8 @@ const file_namespace_proto_rawDesc = "" +
 	"\fretain_inode\x18\f \x01(\x04R\vretainInode\x12\x1e\n" +
 	"\n" +
 	"generation\x18\r \x01(\x06R\n" +
-	"generation\x12:\n" +
+	"generation\x12-\n" +
+	"\x12operand_generation\x18- \x01(\x06R\x11operandGeneration\x12:\n" +
 	"\rextent_change\x18\x0e \x01(\v2\x15.rangefs.ExtentChangeR\fextentChange\x12C\n" +
 	"\x10contents_control\x18\x0f \x01(\v2\x18.rangefs.ContentsControlR\x0fcontentsControl\x124\n" +
 	"\x16expected_removed_inode\x18< \x01(\x04R\x14expectedRemovedInode\x12)\n" +

@@ -58,6 +58,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.Device = m.Device
 	r.RetainInode = m.RetainInode
 	r.Generation = m.Generation
+	r.OperandGeneration = m.OperandGeneration
 	r.ExtentChange = m.ExtentChange.CloneVT()
 	r.ContentsControl = m.ContentsControl.CloneVT()
 	r.ExpectedRemovedInode = m.ExpectedRemovedInode
@@ -321,6 +322,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 		return false
 	}
 	if string(this.TargetName) != string(that.TargetName) {
+		return false
+	}
+	if this.OperandGeneration != that.OperandGeneration {
 		return false
 	}
 	if this.RemovesDanglingName != that.RemovesDanglingName {
@@ -716,6 +720,14 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.OperandGeneration != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OperandGeneration))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe9
 	}
 	if len(m.TargetName) > 0 {
 		i -= len(m.TargetName)
@@ -1310,6 +1322,9 @@ func (m *Mutation) SizeVT() (n int) {
 	l = len(m.TargetName)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OperandGeneration != 0 {
+		n += 10
 	}
 	if m.RemovesDanglingName {
 		n += 3
@@ -2188,6 +2203,16 @@ func (m *Mutation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.TargetName = []byte{}
 			}
 			iNdEx = postIndex
+		case 45:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OperandGeneration", wireType)
+			}
+			m.OperandGeneration = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OperandGeneration = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RemovesDanglingName", wireType)

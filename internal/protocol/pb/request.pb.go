@@ -338,8 +338,10 @@ type Response struct {
 	// symbolic link.
 	ResolvedInodes []uint64   `protobuf:"varint,29,rep,packed,name=resolved_inodes,json=resolvedInodes,proto3" json:"resolved_inodes,omitempty"`
 	EdgeReply      *EdgeReply `protobuf:"bytes,30,opt,name=edge_reply,json=edgeReply,proto3" json:"edge_reply,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For TransactionRequest.fetch: Fetched.generation.
+	Generation    uint64 `protobuf:"fixed64,45,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -568,6 +570,13 @@ func (x *Response) GetEdgeReply() *EdgeReply {
 	return nil
 }
 
+func (x *Response) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
@@ -593,7 +602,7 @@ const file_request_proto_rawDesc = "" +
 	"\vtransaction\x18\t \x01(\v2\x1b.rangefs.TransactionRequestR\vtransaction\x12'\n" +
 	"\x06freeze\x18\n" +
 	" \x01(\v2\x0f.rangefs.FreezeR\x06freeze\x12&\n" +
-	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\xa2\b\n" +
+	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\xc2\b\n" +
 	"\bResponse\x12'\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x0f.rangefs.StatusR\x06status\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12#\n" +
@@ -628,7 +637,10 @@ const file_request_proto_rawDesc = "" +
 	"\x10edge_permissions\x18\x1c \x03(\rR\x0fedgePermissions\x12'\n" +
 	"\x0fresolved_inodes\x18\x1d \x03(\x04R\x0eresolvedInodes\x121\n" +
 	"\n" +
-	"edge_reply\x18\x1e \x01(\v2\x12.rangefs.EdgeReplyR\tedgeReplyJ\x04\b\v\x10\fJ\x04\b\f\x10\r*\xa7\x02\n" +
+	"edge_reply\x18\x1e \x01(\v2\x12.rangefs.EdgeReplyR\tedgeReply\x12\x1e\n" +
+	"\n" +
+	"generation\x18- \x01(\x06R\n" +
+	"generationJ\x04\b\v\x10\fJ\x04\b\f\x10\r*\xa7\x02\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x01\x12\x15\n" +

@@ -84,6 +84,7 @@ func (m *Response) CloneVT() *Response {
 	r.EdgesChecked = m.EdgesChecked
 	r.FailedEdge = m.FailedEdge
 	r.EdgeReply = m.EdgeReply.CloneVT()
+	r.Generation = m.Generation
 	if rhs := m.Attributes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -370,6 +371,9 @@ func (this *Response) EqualVT(that *Response) bool {
 	if !this.EdgeReply.EqualVT(that.EdgeReply) {
 		return false
 	}
+	if this.Generation != that.Generation {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -578,6 +582,14 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Generation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Generation))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe9
 	}
 	if m.EdgeReply != nil {
 		size, err := m.EdgeReply.MarshalToSizedBufferVT(dAtA[:i])
@@ -1030,6 +1042,9 @@ func (m *Response) SizeVT() (n int) {
 	if m.EdgeReply != nil {
 		l = m.EdgeReply.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Generation != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2408,6 +2423,16 @@ func (m *Response) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 45:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
+			}
+			m.Generation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Generation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -654,6 +654,8 @@ type Fetched struct {
 	Type  uint32 `protobuf:"varint,4,opt,name=type,proto3" json:"type,omitempty"`
 	// An intent holds the key, or the partition does not own it.
 	IsUnavailable bool `protobuf:"varint,5,opt,name=is_unavailable,json=isUnavailable,proto3" json:"is_unavailable,omitempty"`
+	// Of an inode number; zero if it has not been issued.
+	Generation    uint64 `protobuf:"fixed64,45,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -721,6 +723,13 @@ func (x *Fetched) GetIsUnavailable() bool {
 		return x.IsUnavailable
 	}
 	return false
+}
+
+func (x *Fetched) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 // Session makes a mutation apply at most once. Sequences count per client and partition, from 1.
@@ -1116,7 +1125,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\x0fearlier_resolve\x18\x06 \x01(\v2\x10.rangefs.ResolveR\x0eearlierResolve\x12\x19\n" +
 	"\bis_batch\x18\a \x01(\bR\aisBatch\x12\x1b\n" +
 	"\tis_repair\x18\b \x01(\bR\bisRepair\x12*\n" +
-	"\x05edges\x18\t \x01(\v2\x14.rangefs.EdgeRequestR\x05edges\"\x9b\x01\n" +
+	"\x05edges\x18\t \x01(\v2\x14.rangefs.EdgeRequestR\x05edges\"\xbb\x01\n" +
 	"\aFetched\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\fR\n" +
@@ -1125,7 +1134,10 @@ const file_transaction_proto_rawDesc = "" +
 	"hasEntries\x12\x14\n" +
 	"\x05inode\x18\x03 \x01(\x04R\x05inode\x12\x12\n" +
 	"\x04type\x18\x04 \x01(\rR\x04type\x12%\n" +
-	"\x0eis_unavailable\x18\x05 \x01(\bR\risUnavailable\"\xa7\x01\n" +
+	"\x0eis_unavailable\x18\x05 \x01(\bR\risUnavailable\x12\x1e\n" +
+	"\n" +
+	"generation\x18- \x01(\x06R\n" +
+	"generation\"\xa7\x01\n" +
 	"\aSession\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12<\n" +

@@ -189,6 +189,7 @@ func (m *Fetched) CloneVT() *Fetched {
 	r.Inode = m.Inode
 	r.Type = m.Type
 	r.IsUnavailable = m.IsUnavailable
+	r.Generation = m.Generation
 	if rhs := m.Attributes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -583,6 +584,9 @@ func (this *Fetched) EqualVT(that *Fetched) bool {
 		return false
 	}
 	if this.IsUnavailable != that.IsUnavailable {
+		return false
+	}
+	if this.Generation != that.Generation {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1303,6 +1307,14 @@ func (m *Fetched) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Generation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Generation))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe9
+	}
 	if m.IsUnavailable {
 		i--
 		if m.IsUnavailable {
@@ -1873,6 +1885,9 @@ func (m *Fetched) SizeVT() (n int) {
 	}
 	if m.IsUnavailable {
 		n += 2
+	}
+	if m.Generation != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3423,6 +3438,16 @@ func (m *Fetched) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsUnavailable = bool(v != 0)
+		case 45:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
+			}
+			m.Generation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Generation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
