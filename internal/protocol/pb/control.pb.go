@@ -327,8 +327,14 @@ type ServerHeartbeat struct {
 	ForwardedStartSequence uint64 `protobuf:"varint,77,opt,name=forwarded_start_sequence,json=forwardedStartSequence,proto3" json:"forwarded_start_sequence,omitempty"`
 	// With needs_recorded_replicas: the record with which the disk ended when this run began. From cluster version 3.
 	CleanShutdown *CleanShutdown `protobuf:"bytes,120,opt,name=clean_shutdown,json=cleanShutdown,proto3" json:"clean_shutdown,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The durations of the WAL's syncs. Absent without recent syncs, and below cluster version 3.
+	SyncDelay *DelaySummary `protobuf:"bytes,55,opt,name=sync_delay,json=syncDelay,proto3" json:"sync_delay,omitempty"`
+	// How late the process runs after a timer expires, unless its own load is the cause. Absent below cluster version 3.
+	SchedulingDelay *DelaySummary `protobuf:"bytes,56,opt,name=scheduling_delay,json=schedulingDelay,proto3" json:"scheduling_delay,omitempty"`
+	// The reads that the server answers as a follower. No ReplicaReport includes them.
+	FollowerReadsPerSecond float32 `protobuf:"fixed32,57,opt,name=follower_reads_per_second,json=followerReadsPerSecond,proto3" json:"follower_reads_per_second,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ServerHeartbeat) Reset() {
@@ -536,6 +542,81 @@ func (x *ServerHeartbeat) GetCleanShutdown() *CleanShutdown {
 	return nil
 }
 
+func (x *ServerHeartbeat) GetSyncDelay() *DelaySummary {
+	if x != nil {
+		return x.SyncDelay
+	}
+	return nil
+}
+
+func (x *ServerHeartbeat) GetSchedulingDelay() *DelaySummary {
+	if x != nil {
+		return x.SchedulingDelay
+	}
+	return nil
+}
+
+func (x *ServerHeartbeat) GetFollowerReadsPerSecond() float32 {
+	if x != nil {
+		return x.FollowerReadsPerSecond
+	}
+	return 0
+}
+
+// DelaySummary describes the mean delays of a server's last few measurement windows.
+type DelaySummary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lowest of them, or zero if there are too few windows.
+	PersistentNanoseconds int64 `protobuf:"varint,1,opt,name=persistent_nanoseconds,json=persistentNanoseconds,proto3" json:"persistent_nanoseconds,omitempty"`
+	MeanNanoseconds       int64 `protobuf:"varint,2,opt,name=mean_nanoseconds,json=meanNanoseconds,proto3" json:"mean_nanoseconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *DelaySummary) Reset() {
+	*x = DelaySummary{}
+	mi := &file_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DelaySummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DelaySummary) ProtoMessage() {}
+
+func (x *DelaySummary) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DelaySummary.ProtoReflect.Descriptor instead.
+func (*DelaySummary) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DelaySummary) GetPersistentNanoseconds() int64 {
+	if x != nil {
+		return x.PersistentNanoseconds
+	}
+	return 0
+}
+
+func (x *DelaySummary) GetMeanNanoseconds() int64 {
+	if x != nil {
+		return x.MeanNanoseconds
+	}
+	return 0
+}
+
 // StallReport replaces the heartbeats of a server whose WAL cannot be written. The server does not count as live.
 type StallReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -547,7 +628,7 @@ type StallReport struct {
 
 func (x *StallReport) Reset() {
 	*x = StallReport{}
-	mi := &file_control_proto_msgTypes[3]
+	mi := &file_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +640,7 @@ func (x *StallReport) String() string {
 func (*StallReport) ProtoMessage() {}
 
 func (x *StallReport) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[3]
+	mi := &file_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +653,7 @@ func (x *StallReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StallReport.ProtoReflect.Descriptor instead.
 func (*StallReport) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{3}
+	return file_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StallReport) GetStoreId() uint64 {
@@ -601,7 +682,7 @@ type StallReportResult struct {
 
 func (x *StallReportResult) Reset() {
 	*x = StallReportResult{}
-	mi := &file_control_proto_msgTypes[4]
+	mi := &file_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +694,7 @@ func (x *StallReportResult) String() string {
 func (*StallReportResult) ProtoMessage() {}
 
 func (x *StallReportResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[4]
+	mi := &file_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +707,7 @@ func (x *StallReportResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StallReportResult.ProtoReflect.Descriptor instead.
 func (*StallReportResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{4}
+	return file_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StallReportResult) GetTerm() uint64 {
@@ -658,7 +739,7 @@ type RecordedReplica struct {
 
 func (x *RecordedReplica) Reset() {
 	*x = RecordedReplica{}
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +751,7 @@ func (x *RecordedReplica) String() string {
 func (*RecordedReplica) ProtoMessage() {}
 
 func (x *RecordedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +764,7 @@ func (x *RecordedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedReplica.ProtoReflect.Descriptor instead.
 func (*RecordedReplica) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{5}
+	return file_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecordedReplica) GetPartitionId() uint64 {
@@ -733,7 +814,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +826,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +839,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{6}
+	return file_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Instruction) GetKind() InstructionKind {
@@ -830,7 +911,7 @@ type OpenPartitionList struct {
 
 func (x *OpenPartitionList) Reset() {
 	*x = OpenPartitionList{}
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +923,7 @@ func (x *OpenPartitionList) String() string {
 func (*OpenPartitionList) ProtoMessage() {}
 
 func (x *OpenPartitionList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +936,7 @@ func (x *OpenPartitionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenPartitionList.ProtoReflect.Descriptor instead.
 func (*OpenPartitionList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7}
+	return file_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OpenPartitionList) GetVersion() uint64 {
@@ -890,7 +971,7 @@ type QuotaState struct {
 
 func (x *QuotaState) Reset() {
 	*x = QuotaState{}
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +983,7 @@ func (x *QuotaState) String() string {
 func (*QuotaState) ProtoMessage() {}
 
 func (x *QuotaState) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +996,7 @@ func (x *QuotaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaState.ProtoReflect.Descriptor instead.
 func (*QuotaState) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
+	return file_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *QuotaState) GetInodeQuota() uint64 {
@@ -948,7 +1029,7 @@ type FileSystemUpdate struct {
 
 func (x *FileSystemUpdate) Reset() {
 	*x = FileSystemUpdate{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1041,7 @@ func (x *FileSystemUpdate) String() string {
 func (*FileSystemUpdate) ProtoMessage() {}
 
 func (x *FileSystemUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1054,7 @@ func (x *FileSystemUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileSystemUpdate.ProtoReflect.Descriptor instead.
 func (*FileSystemUpdate) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FileSystemUpdate) GetFileSystemId() uint64 {
@@ -1044,7 +1125,7 @@ type ServerHeartbeatResult struct {
 
 func (x *ServerHeartbeatResult) Reset() {
 	*x = ServerHeartbeatResult{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1137,7 @@ func (x *ServerHeartbeatResult) String() string {
 func (*ServerHeartbeatResult) ProtoMessage() {}
 
 func (x *ServerHeartbeatResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1150,7 @@ func (x *ServerHeartbeatResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerHeartbeatResult.ProtoReflect.Descriptor instead.
 func (*ServerHeartbeatResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ServerHeartbeatResult) GetClusterId() uint64 {
@@ -1188,7 +1269,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1281,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1294,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HeartbeatRequest) GetIsUrgent() bool {
@@ -1236,7 +1317,7 @@ type ManagerBootstrap struct {
 
 func (x *ManagerBootstrap) Reset() {
 	*x = ManagerBootstrap{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1329,7 @@ func (x *ManagerBootstrap) String() string {
 func (*ManagerBootstrap) ProtoMessage() {}
 
 func (x *ManagerBootstrap) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1342,7 @@ func (x *ManagerBootstrap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerBootstrap.ProtoReflect.Descriptor instead.
 func (*ManagerBootstrap) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ManagerBootstrap) GetClusterId() uint64 {
@@ -1299,7 +1380,7 @@ type ManagerProbe struct {
 
 func (x *ManagerProbe) Reset() {
 	*x = ManagerProbe{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1392,7 @@ func (x *ManagerProbe) String() string {
 func (*ManagerProbe) ProtoMessage() {}
 
 func (x *ManagerProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1405,7 @@ func (x *ManagerProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerProbe.ProtoReflect.Descriptor instead.
 func (*ManagerProbe) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ManagerProbe) GetStoreId() uint64 {
@@ -1372,7 +1453,7 @@ type ManagerHeartbeat struct {
 
 func (x *ManagerHeartbeat) Reset() {
 	*x = ManagerHeartbeat{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1465,7 @@ func (x *ManagerHeartbeat) String() string {
 func (*ManagerHeartbeat) ProtoMessage() {}
 
 func (x *ManagerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1478,7 @@ func (x *ManagerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerHeartbeat.ProtoReflect.Descriptor instead.
 func (*ManagerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ManagerHeartbeat) GetManager() *ManagerRecord {
@@ -1455,7 +1536,7 @@ type ManagerHeartbeatResult struct {
 
 func (x *ManagerHeartbeatResult) Reset() {
 	*x = ManagerHeartbeatResult{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1548,7 @@ func (x *ManagerHeartbeatResult) String() string {
 func (*ManagerHeartbeatResult) ProtoMessage() {}
 
 func (x *ManagerHeartbeatResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1561,7 @@ func (x *ManagerHeartbeatResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerHeartbeatResult.ProtoReflect.Descriptor instead.
 func (*ManagerHeartbeatResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ManagerHeartbeatResult) GetGroup() *GroupDescriptor {
@@ -1537,7 +1618,7 @@ type ReplicaRecoveryRequest struct {
 
 func (x *ReplicaRecoveryRequest) Reset() {
 	*x = ReplicaRecoveryRequest{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1630,7 @@ func (x *ReplicaRecoveryRequest) String() string {
 func (*ReplicaRecoveryRequest) ProtoMessage() {}
 
 func (x *ReplicaRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1643,7 @@ func (x *ReplicaRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReplicaRecoveryRequest) GetPartitionId() uint64 {
@@ -1599,7 +1680,7 @@ type ReplicaRecovery struct {
 
 func (x *ReplicaRecovery) Reset() {
 	*x = ReplicaRecovery{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1692,7 @@ func (x *ReplicaRecovery) String() string {
 func (*ReplicaRecovery) ProtoMessage() {}
 
 func (x *ReplicaRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1705,7 @@ func (x *ReplicaRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecovery.ProtoReflect.Descriptor instead.
 func (*ReplicaRecovery) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplicaRecovery) GetLastIndex() uint64 {
@@ -1670,7 +1751,7 @@ type InventoryReplica struct {
 
 func (x *InventoryReplica) Reset() {
 	*x = InventoryReplica{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1763,7 @@ func (x *InventoryReplica) String() string {
 func (*InventoryReplica) ProtoMessage() {}
 
 func (x *InventoryReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1776,7 @@ func (x *InventoryReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReplica.ProtoReflect.Descriptor instead.
 func (*InventoryReplica) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *InventoryReplica) GetGroup() *GroupDescriptor {
@@ -1767,7 +1848,7 @@ type ServerInventory struct {
 
 func (x *ServerInventory) Reset() {
 	*x = ServerInventory{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1860,7 @@ func (x *ServerInventory) String() string {
 func (*ServerInventory) ProtoMessage() {}
 
 func (x *ServerInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1873,7 @@ func (x *ServerInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerInventory.ProtoReflect.Descriptor instead.
 func (*ServerInventory) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ServerInventory) GetServer() *ServerRecord {
@@ -1864,7 +1945,7 @@ type ClusterCatalog struct {
 
 func (x *ClusterCatalog) Reset() {
 	*x = ClusterCatalog{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1957,7 @@ func (x *ClusterCatalog) String() string {
 func (*ClusterCatalog) ProtoMessage() {}
 
 func (x *ClusterCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1970,7 @@ func (x *ClusterCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterCatalog.ProtoReflect.Descriptor instead.
 func (*ClusterCatalog) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ClusterCatalog) GetVersion() uint64 {
@@ -1918,7 +1999,7 @@ type StoredControlState struct {
 
 func (x *StoredControlState) Reset() {
 	*x = StoredControlState{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2011,7 @@ func (x *StoredControlState) String() string {
 func (*StoredControlState) ProtoMessage() {}
 
 func (x *StoredControlState) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2024,7 @@ func (x *StoredControlState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredControlState.ProtoReflect.Descriptor instead.
 func (*StoredControlState) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoredControlState) GetTerm() uint64 {
@@ -1977,7 +2058,7 @@ type StoredRoutes struct {
 
 func (x *StoredRoutes) Reset() {
 	*x = StoredRoutes{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2070,7 @@ func (x *StoredRoutes) String() string {
 func (*StoredRoutes) ProtoMessage() {}
 
 func (x *StoredRoutes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2083,7 @@ func (x *StoredRoutes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRoutes.ProtoReflect.Descriptor instead.
 func (*StoredRoutes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StoredRoutes) GetRoutes() []*RouteDelta {
@@ -2024,7 +2105,7 @@ type RecoveredGroupList struct {
 
 func (x *RecoveredGroupList) Reset() {
 	*x = RecoveredGroupList{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2117,7 @@ func (x *RecoveredGroupList) String() string {
 func (*RecoveredGroupList) ProtoMessage() {}
 
 func (x *RecoveredGroupList) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2130,7 @@ func (x *RecoveredGroupList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredGroupList.ProtoReflect.Descriptor instead.
 func (*RecoveredGroupList) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecoveredGroupList) GetGroups() []*GroupDescriptor {
@@ -2077,7 +2158,7 @@ type RecoveryQuery struct {
 
 func (x *RecoveryQuery) Reset() {
 	*x = RecoveryQuery{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2170,7 @@ func (x *RecoveryQuery) String() string {
 func (*RecoveryQuery) ProtoMessage() {}
 
 func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2183,7 @@ func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryQuery.ProtoReflect.Descriptor instead.
 func (*RecoveryQuery) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecoveryQuery) GetStoreId() uint64 {
@@ -2131,7 +2212,7 @@ type QueriedMember struct {
 
 func (x *QueriedMember) Reset() {
 	*x = QueriedMember{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2224,7 @@ func (x *QueriedMember) String() string {
 func (*QueriedMember) ProtoMessage() {}
 
 func (x *QueriedMember) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2237,7 @@ func (x *QueriedMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueriedMember.ProtoReflect.Descriptor instead.
 func (*QueriedMember) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *QueriedMember) GetGroupId() uint64 {
@@ -2200,7 +2281,8 @@ const file_control_proto_rawDesc = "" +
 	"\x11RouteSubscription\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12!\n" +
-	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\xf0\b\n" +
+	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\xa3\n" +
+	"\n" +
 	"\x0fServerHeartbeat\x12-\n" +
 	"\x06server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordR\x06server\x12!\n" +
 	"\fwal_sequence\x18\x02 \x01(\x04R\vwalSequence\x12\x15\n" +
@@ -2229,7 +2311,14 @@ const file_control_proto_rawDesc = "" +
 	"\x17needs_recorded_replicas\x18K \x01(\bR\x15needsRecordedReplicas\x12+\n" +
 	"\x11allows_forwarding\x18L \x01(\bR\x10allowsForwarding\x128\n" +
 	"\x18forwarded_start_sequence\x18M \x01(\x04R\x16forwardedStartSequence\x12=\n" +
-	"\x0eclean_shutdown\x18x \x01(\v2\x16.rangefs.CleanShutdownR\rcleanShutdown\"J\n" +
+	"\x0eclean_shutdown\x18x \x01(\v2\x16.rangefs.CleanShutdownR\rcleanShutdown\x124\n" +
+	"\n" +
+	"sync_delay\x187 \x01(\v2\x15.rangefs.DelaySummaryR\tsyncDelay\x12@\n" +
+	"\x10scheduling_delay\x188 \x01(\v2\x15.rangefs.DelaySummaryR\x0fschedulingDelay\x129\n" +
+	"\x19follower_reads_per_second\x189 \x01(\x02R\x16followerReadsPerSecond\"p\n" +
+	"\fDelaySummary\x125\n" +
+	"\x16persistent_nanoseconds\x18\x01 \x01(\x03R\x15persistentNanoseconds\x12)\n" +
+	"\x10mean_nanoseconds\x18\x02 \x01(\x03R\x0fmeanNanoseconds\"J\n" +
 	"\vStallReport\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12 \n" +
 	"\fis_disk_full\x18\x02 \x01(\bR\n" +
@@ -2400,94 +2489,97 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_control_proto_goTypes = []any{
 	(InstructionKind)(0),           // 0: rangefs.InstructionKind
 	(*ReplicaReport)(nil),          // 1: rangefs.ReplicaReport
 	(*RouteSubscription)(nil),      // 2: rangefs.RouteSubscription
 	(*ServerHeartbeat)(nil),        // 3: rangefs.ServerHeartbeat
-	(*StallReport)(nil),            // 4: rangefs.StallReport
-	(*StallReportResult)(nil),      // 5: rangefs.StallReportResult
-	(*RecordedReplica)(nil),        // 6: rangefs.RecordedReplica
-	(*Instruction)(nil),            // 7: rangefs.Instruction
-	(*OpenPartitionList)(nil),      // 8: rangefs.OpenPartitionList
-	(*QuotaState)(nil),             // 9: rangefs.QuotaState
-	(*FileSystemUpdate)(nil),       // 10: rangefs.FileSystemUpdate
-	(*ServerHeartbeatResult)(nil),  // 11: rangefs.ServerHeartbeatResult
-	(*HeartbeatRequest)(nil),       // 12: rangefs.HeartbeatRequest
-	(*ManagerBootstrap)(nil),       // 13: rangefs.ManagerBootstrap
-	(*ManagerProbe)(nil),           // 14: rangefs.ManagerProbe
-	(*ManagerHeartbeat)(nil),       // 15: rangefs.ManagerHeartbeat
-	(*ManagerHeartbeatResult)(nil), // 16: rangefs.ManagerHeartbeatResult
-	(*ReplicaRecoveryRequest)(nil), // 17: rangefs.ReplicaRecoveryRequest
-	(*ReplicaRecovery)(nil),        // 18: rangefs.ReplicaRecovery
-	(*InventoryReplica)(nil),       // 19: rangefs.InventoryReplica
-	(*ServerInventory)(nil),        // 20: rangefs.ServerInventory
-	(*ClusterCatalog)(nil),         // 21: rangefs.ClusterCatalog
-	(*StoredControlState)(nil),     // 22: rangefs.StoredControlState
-	(*StoredRoutes)(nil),           // 23: rangefs.StoredRoutes
-	(*RecoveredGroupList)(nil),     // 24: rangefs.RecoveredGroupList
-	(*RecoveryQuery)(nil),          // 25: rangefs.RecoveryQuery
-	(*QueriedMember)(nil),          // 26: rangefs.QueriedMember
-	nil,                            // 27: rangefs.ManagerHeartbeatResult.ServerSequencesEntry
-	nil,                            // 28: rangefs.ManagerHeartbeatResult.ServerSilenceNanosecondsEntry
-	(*GroupDescriptor)(nil),        // 29: rangefs.GroupDescriptor
-	(*PartitionReport)(nil),        // 30: rangefs.PartitionReport
-	(*ServerRecord)(nil),           // 31: rangefs.ServerRecord
-	(*ReplicaDeletion)(nil),        // 32: rangefs.ReplicaDeletion
-	(MemoryState)(0),               // 33: rangefs.MemoryState
-	(*CleanShutdown)(nil),          // 34: rangefs.CleanShutdown
-	(*GroupMember)(nil),            // 35: rangefs.GroupMember
-	(*PartitionAssignment)(nil),    // 36: rangefs.PartitionAssignment
-	(*RouteDelta)(nil),             // 37: rangefs.RouteDelta
-	(*ManagerRecord)(nil),          // 38: rangefs.ManagerRecord
+	(*DelaySummary)(nil),           // 4: rangefs.DelaySummary
+	(*StallReport)(nil),            // 5: rangefs.StallReport
+	(*StallReportResult)(nil),      // 6: rangefs.StallReportResult
+	(*RecordedReplica)(nil),        // 7: rangefs.RecordedReplica
+	(*Instruction)(nil),            // 8: rangefs.Instruction
+	(*OpenPartitionList)(nil),      // 9: rangefs.OpenPartitionList
+	(*QuotaState)(nil),             // 10: rangefs.QuotaState
+	(*FileSystemUpdate)(nil),       // 11: rangefs.FileSystemUpdate
+	(*ServerHeartbeatResult)(nil),  // 12: rangefs.ServerHeartbeatResult
+	(*HeartbeatRequest)(nil),       // 13: rangefs.HeartbeatRequest
+	(*ManagerBootstrap)(nil),       // 14: rangefs.ManagerBootstrap
+	(*ManagerProbe)(nil),           // 15: rangefs.ManagerProbe
+	(*ManagerHeartbeat)(nil),       // 16: rangefs.ManagerHeartbeat
+	(*ManagerHeartbeatResult)(nil), // 17: rangefs.ManagerHeartbeatResult
+	(*ReplicaRecoveryRequest)(nil), // 18: rangefs.ReplicaRecoveryRequest
+	(*ReplicaRecovery)(nil),        // 19: rangefs.ReplicaRecovery
+	(*InventoryReplica)(nil),       // 20: rangefs.InventoryReplica
+	(*ServerInventory)(nil),        // 21: rangefs.ServerInventory
+	(*ClusterCatalog)(nil),         // 22: rangefs.ClusterCatalog
+	(*StoredControlState)(nil),     // 23: rangefs.StoredControlState
+	(*StoredRoutes)(nil),           // 24: rangefs.StoredRoutes
+	(*RecoveredGroupList)(nil),     // 25: rangefs.RecoveredGroupList
+	(*RecoveryQuery)(nil),          // 26: rangefs.RecoveryQuery
+	(*QueriedMember)(nil),          // 27: rangefs.QueriedMember
+	nil,                            // 28: rangefs.ManagerHeartbeatResult.ServerSequencesEntry
+	nil,                            // 29: rangefs.ManagerHeartbeatResult.ServerSilenceNanosecondsEntry
+	(*GroupDescriptor)(nil),        // 30: rangefs.GroupDescriptor
+	(*PartitionReport)(nil),        // 31: rangefs.PartitionReport
+	(*ServerRecord)(nil),           // 32: rangefs.ServerRecord
+	(*ReplicaDeletion)(nil),        // 33: rangefs.ReplicaDeletion
+	(MemoryState)(0),               // 34: rangefs.MemoryState
+	(*CleanShutdown)(nil),          // 35: rangefs.CleanShutdown
+	(*GroupMember)(nil),            // 36: rangefs.GroupMember
+	(*PartitionAssignment)(nil),    // 37: rangefs.PartitionAssignment
+	(*RouteDelta)(nil),             // 38: rangefs.RouteDelta
+	(*ManagerRecord)(nil),          // 39: rangefs.ManagerRecord
 }
 var file_control_proto_depIdxs = []int32{
-	29, // 0: rangefs.ReplicaReport.group:type_name -> rangefs.GroupDescriptor
-	30, // 1: rangefs.ReplicaReport.partition:type_name -> rangefs.PartitionReport
-	31, // 2: rangefs.ServerHeartbeat.server:type_name -> rangefs.ServerRecord
+	30, // 0: rangefs.ReplicaReport.group:type_name -> rangefs.GroupDescriptor
+	31, // 1: rangefs.ReplicaReport.partition:type_name -> rangefs.PartitionReport
+	32, // 2: rangefs.ServerHeartbeat.server:type_name -> rangefs.ServerRecord
 	1,  // 3: rangefs.ServerHeartbeat.reports:type_name -> rangefs.ReplicaReport
 	2,  // 4: rangefs.ServerHeartbeat.subscriptions:type_name -> rangefs.RouteSubscription
-	32, // 5: rangefs.ServerHeartbeat.completed_deletions:type_name -> rangefs.ReplicaDeletion
-	33, // 6: rangefs.ServerHeartbeat.memory_state:type_name -> rangefs.MemoryState
-	34, // 7: rangefs.ServerHeartbeat.clean_shutdown:type_name -> rangefs.CleanShutdown
-	32, // 8: rangefs.StallReportResult.deletions:type_name -> rangefs.ReplicaDeletion
-	0,  // 9: rangefs.Instruction.kind:type_name -> rangefs.InstructionKind
-	29, // 10: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
-	35, // 11: rangefs.Instruction.member:type_name -> rangefs.GroupMember
-	36, // 12: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
-	37, // 13: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
-	8,  // 14: rangefs.FileSystemUpdate.open:type_name -> rangefs.OpenPartitionList
-	9,  // 15: rangefs.FileSystemUpdate.quota:type_name -> rangefs.QuotaState
-	7,  // 16: rangefs.ServerHeartbeatResult.instructions:type_name -> rangefs.Instruction
-	10, // 17: rangefs.ServerHeartbeatResult.file_systems:type_name -> rangefs.FileSystemUpdate
-	35, // 18: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
-	21, // 19: rangefs.ServerHeartbeatResult.catalog:type_name -> rangefs.ClusterCatalog
-	6,  // 20: rangefs.ServerHeartbeatResult.recorded_replicas:type_name -> rangefs.RecordedReplica
-	29, // 21: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
-	13, // 22: rangefs.ManagerProbe.bootstrap:type_name -> rangefs.ManagerBootstrap
-	38, // 23: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
-	29, // 24: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
-	35, // 25: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
-	27, // 26: rangefs.ManagerHeartbeatResult.server_sequences:type_name -> rangefs.ManagerHeartbeatResult.ServerSequencesEntry
-	28, // 27: rangefs.ManagerHeartbeatResult.server_silence_nanoseconds:type_name -> rangefs.ManagerHeartbeatResult.ServerSilenceNanosecondsEntry
-	36, // 28: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
-	29, // 29: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
-	36, // 30: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
-	36, // 31: rangefs.InventoryReplica.unapplied_assignment:type_name -> rangefs.PartitionAssignment
-	31, // 32: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
-	19, // 33: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
-	21, // 34: rangefs.ServerInventory.catalog:type_name -> rangefs.ClusterCatalog
-	35, // 35: rangefs.StoredControlState.moved_stores:type_name -> rangefs.GroupMember
-	37, // 36: rangefs.StoredRoutes.routes:type_name -> rangefs.RouteDelta
-	29, // 37: rangefs.RecoveredGroupList.groups:type_name -> rangefs.GroupDescriptor
-	26, // 38: rangefs.RecoveredGroupList.confirming_members:type_name -> rangefs.QueriedMember
-	26, // 39: rangefs.RecoveryQuery.members:type_name -> rangefs.QueriedMember
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	33, // 5: rangefs.ServerHeartbeat.completed_deletions:type_name -> rangefs.ReplicaDeletion
+	34, // 6: rangefs.ServerHeartbeat.memory_state:type_name -> rangefs.MemoryState
+	35, // 7: rangefs.ServerHeartbeat.clean_shutdown:type_name -> rangefs.CleanShutdown
+	4,  // 8: rangefs.ServerHeartbeat.sync_delay:type_name -> rangefs.DelaySummary
+	4,  // 9: rangefs.ServerHeartbeat.scheduling_delay:type_name -> rangefs.DelaySummary
+	33, // 10: rangefs.StallReportResult.deletions:type_name -> rangefs.ReplicaDeletion
+	0,  // 11: rangefs.Instruction.kind:type_name -> rangefs.InstructionKind
+	30, // 12: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
+	36, // 13: rangefs.Instruction.member:type_name -> rangefs.GroupMember
+	37, // 14: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
+	38, // 15: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
+	9,  // 16: rangefs.FileSystemUpdate.open:type_name -> rangefs.OpenPartitionList
+	10, // 17: rangefs.FileSystemUpdate.quota:type_name -> rangefs.QuotaState
+	8,  // 18: rangefs.ServerHeartbeatResult.instructions:type_name -> rangefs.Instruction
+	11, // 19: rangefs.ServerHeartbeatResult.file_systems:type_name -> rangefs.FileSystemUpdate
+	36, // 20: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
+	22, // 21: rangefs.ServerHeartbeatResult.catalog:type_name -> rangefs.ClusterCatalog
+	7,  // 22: rangefs.ServerHeartbeatResult.recorded_replicas:type_name -> rangefs.RecordedReplica
+	30, // 23: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
+	14, // 24: rangefs.ManagerProbe.bootstrap:type_name -> rangefs.ManagerBootstrap
+	39, // 25: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
+	30, // 26: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
+	36, // 27: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
+	28, // 28: rangefs.ManagerHeartbeatResult.server_sequences:type_name -> rangefs.ManagerHeartbeatResult.ServerSequencesEntry
+	29, // 29: rangefs.ManagerHeartbeatResult.server_silence_nanoseconds:type_name -> rangefs.ManagerHeartbeatResult.ServerSilenceNanosecondsEntry
+	37, // 30: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
+	30, // 31: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
+	37, // 32: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
+	37, // 33: rangefs.InventoryReplica.unapplied_assignment:type_name -> rangefs.PartitionAssignment
+	32, // 34: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
+	20, // 35: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
+	22, // 36: rangefs.ServerInventory.catalog:type_name -> rangefs.ClusterCatalog
+	36, // 37: rangefs.StoredControlState.moved_stores:type_name -> rangefs.GroupMember
+	38, // 38: rangefs.StoredRoutes.routes:type_name -> rangefs.RouteDelta
+	30, // 39: rangefs.RecoveredGroupList.groups:type_name -> rangefs.GroupDescriptor
+	27, // 40: rangefs.RecoveredGroupList.confirming_members:type_name -> rangefs.QueriedMember
+	27, // 41: rangefs.RecoveryQuery.members:type_name -> rangefs.QueriedMember
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -2506,7 +2598,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -96,6 +96,9 @@ func (m *ServerHeartbeat) CloneVT() *ServerHeartbeat {
 	r.AllowsForwarding = m.AllowsForwarding
 	r.ForwardedStartSequence = m.ForwardedStartSequence
 	r.CleanShutdown = m.CleanShutdown.CloneVT()
+	r.SyncDelay = m.SyncDelay.CloneVT()
+	r.SchedulingDelay = m.SchedulingDelay.CloneVT()
+	r.FollowerReadsPerSecond = m.FollowerReadsPerSecond
 	if rhs := m.Reports; rhs != nil {
 		tmpContainer := make([]*ReplicaReport, len(rhs))
 		for k, v := range rhs {
@@ -130,6 +133,24 @@ func (m *ServerHeartbeat) CloneVT() *ServerHeartbeat {
 }
 
 func (m *ServerHeartbeat) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *DelaySummary) CloneVT() *DelaySummary {
+	if m == nil {
+		return (*DelaySummary)(nil)
+	}
+	r := new(DelaySummary)
+	r.PersistentNanoseconds = m.PersistentNanoseconds
+	r.MeanNanoseconds = m.MeanNanoseconds
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *DelaySummary) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -887,6 +908,15 @@ func (this *ServerHeartbeat) EqualVT(that *ServerHeartbeat) bool {
 	if this.SyncedCatalogVersion != that.SyncedCatalogVersion {
 		return false
 	}
+	if !this.SyncDelay.EqualVT(that.SyncDelay) {
+		return false
+	}
+	if !this.SchedulingDelay.EqualVT(that.SchedulingDelay) {
+		return false
+	}
+	if this.FollowerReadsPerSecond != that.FollowerReadsPerSecond {
+		return false
+	}
 	if this.SupportedVersion != that.SupportedVersion {
 		return false
 	}
@@ -922,6 +952,28 @@ func (this *ServerHeartbeat) EqualVT(that *ServerHeartbeat) bool {
 
 func (this *ServerHeartbeat) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*ServerHeartbeat)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *DelaySummary) EqualVT(that *DelaySummary) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.PersistentNanoseconds != that.PersistentNanoseconds {
+		return false
+	}
+	if this.MeanNanoseconds != that.MeanNanoseconds {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *DelaySummary) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*DelaySummary)
 	if !ok {
 		return false
 	}
@@ -2101,6 +2153,38 @@ func (m *ServerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.FollowerReadsPerSecond != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.FollowerReadsPerSecond))))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xcd
+	}
+	if m.SchedulingDelay != nil {
+		size, err := m.SchedulingDelay.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc2
+	}
+	if m.SyncDelay != nil {
+		size, err := m.SyncDelay.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xba
+	}
 	if m.SyncedCatalogVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncedCatalogVersion))
 		i--
@@ -2235,6 +2319,49 @@ func (m *ServerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *DelaySummary) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *DelaySummary) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *DelaySummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MeanNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MeanNanoseconds))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.PersistentNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PersistentNanoseconds))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -3974,6 +4101,17 @@ func (m *ServerHeartbeat) SizeVT() (n int) {
 	if m.SyncedCatalogVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SyncedCatalogVersion))
 	}
+	if m.SyncDelay != nil {
+		l = m.SyncDelay.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SchedulingDelay != nil {
+		l = m.SchedulingDelay.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FollowerReadsPerSecond != 0 {
+		n += 6
+	}
 	if m.SupportedVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SupportedVersion))
 	}
@@ -4004,6 +4142,22 @@ func (m *ServerHeartbeat) SizeVT() (n int) {
 	if m.CleanShutdown != nil {
 		l = m.CleanShutdown.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *DelaySummary) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PersistentNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PersistentNanoseconds))
+	}
+	if m.MeanNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MeanNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5492,6 +5646,89 @@ func (m *ServerHeartbeat) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 55:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncDelay", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SyncDelay == nil {
+				m.SyncDelay = &DelaySummary{}
+			}
+			if err := m.SyncDelay.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 56:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SchedulingDelay", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SchedulingDelay == nil {
+				m.SchedulingDelay = &DelaySummary{}
+			}
+			if err := m.SchedulingDelay.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 57:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowerReadsPerSecond", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.FollowerReadsPerSecond = float32(math.Float32frombits(v))
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SupportedVersion", wireType)
@@ -5704,6 +5941,103 @@ func (m *ServerHeartbeat) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *DelaySummary) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *DelaySummary) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: DelaySummary: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: DelaySummary: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PersistentNanoseconds", wireType)
+			}
+			m.PersistentNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PersistentNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeanNanoseconds", wireType)
+			}
+			m.MeanNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MeanNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -82,9 +82,11 @@ type Freeze struct {
 	CutId uint64                 `protobuf:"fixed64,1,opt,name=cut_id,json=cutId,proto3" json:"cut_id,omitempty"`
 	// Zero starts the freeze, and the response's intent_index is its log index. With that index, ends it; the
 	// status is STATUS_CONFLICT if it had already ended.
-	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// For a start: the time after which the freeze ends by itself, if that is above the default. From cluster version 3.
+	DurationNanoseconds int64 `protobuf:"varint,55,opt,name=duration_nanoseconds,json=durationNanoseconds,proto3" json:"duration_nanoseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Freeze) Reset() {
@@ -127,6 +129,13 @@ func (x *Freeze) GetCutId() uint64 {
 func (x *Freeze) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *Freeze) GetDurationNanoseconds() int64 {
+	if x != nil {
+		return x.DurationNanoseconds
 	}
 	return 0
 }
@@ -346,10 +355,11 @@ var File_cut_proto protoreflect.FileDescriptor
 
 const file_cut_proto_rawDesc = "" +
 	"\n" +
-	"\tcut.proto\x12\arangefs\x1a\x11transaction.proto\"5\n" +
+	"\tcut.proto\x12\arangefs\x1a\x11transaction.proto\"h\n" +
 	"\x06Freeze\x12\x15\n" +
 	"\x06cut_id\x18\x01 \x01(\x06R\x05cutId\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"B\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x121\n" +
+	"\x14duration_nanoseconds\x187 \x01(\x03R\x13durationNanoseconds\"B\n" +
 	"\aCutPart\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"`\n" +

@@ -27,6 +27,7 @@ func (m *Freeze) CloneVT() *Freeze {
 	r := new(Freeze)
 	r.CutId = m.CutId
 	r.Index = m.Index
+	r.DurationNanoseconds = m.DurationNanoseconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -138,6 +139,9 @@ func (this *Freeze) EqualVT(that *Freeze) bool {
 		return false
 	}
 	if this.Index != that.Index {
+		return false
+	}
+	if this.DurationNanoseconds != that.DurationNanoseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -309,6 +313,13 @@ func (m *Freeze) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DurationNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DurationNanoseconds))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.Index != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
@@ -535,6 +546,9 @@ func (m *Freeze) SizeVT() (n int) {
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
 	}
+	if m.DurationNanoseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DurationNanoseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -675,6 +689,25 @@ func (m *Freeze) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Index |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DurationNanoseconds", wireType)
+			}
+			m.DurationNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DurationNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

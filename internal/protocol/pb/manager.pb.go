@@ -396,6 +396,57 @@ func (MemoryState) EnumDescriptor() ([]byte, []int) {
 	return file_manager_proto_rawDescGZIP(), []int{4}
 }
 
+type SlowCause int32
+
+const (
+	SlowCause_SLOW_CAUSE_NONE SlowCause = 0
+	// The syncs of the WAL are slow.
+	SlowCause_SLOW_CAUSE_DISK SlowCause = 1
+	// The process is often not running, although it has work.
+	SlowCause_SLOW_CAUSE_SCHEDULING SlowCause = 2
+)
+
+// Enum value maps for SlowCause.
+var (
+	SlowCause_name = map[int32]string{
+		0: "SLOW_CAUSE_NONE",
+		1: "SLOW_CAUSE_DISK",
+		2: "SLOW_CAUSE_SCHEDULING",
+	}
+	SlowCause_value = map[string]int32{
+		"SLOW_CAUSE_NONE":       0,
+		"SLOW_CAUSE_DISK":       1,
+		"SLOW_CAUSE_SCHEDULING": 2,
+	}
+)
+
+func (x SlowCause) Enum() *SlowCause {
+	p := new(SlowCause)
+	*p = x
+	return p
+}
+
+func (x SlowCause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SlowCause) Descriptor() protoreflect.EnumDescriptor {
+	return file_manager_proto_enumTypes[5].Descriptor()
+}
+
+func (SlowCause) Type() protoreflect.EnumType {
+	return &file_manager_proto_enumTypes[5]
+}
+
+func (x SlowCause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SlowCause.Descriptor instead.
+func (SlowCause) EnumDescriptor() ([]byte, []int) {
+	return file_manager_proto_rawDescGZIP(), []int{5}
+}
+
 type ManagerReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          ManagerCode            `protobuf:"varint,1,opt,name=code,proto3,enum=rangefs.ManagerCode" json:"code,omitempty"`
@@ -1286,8 +1337,12 @@ type ServerInfo struct {
 	// Set for a server that is down: a partition with a replica on it has no leader, so its removal would not finish.
 	HasUnavailablePartition bool `protobuf:"varint,75,opt,name=has_unavailable_partition,json=hasUnavailablePartition,proto3" json:"has_unavailable_partition,omitempty"`
 	HasQuarantinedStore     bool `protobuf:"varint,80,opt,name=has_quarantined_store,json=hasQuarantinedStore,proto3" json:"has_quarantined_store,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The process runs the old-disk check, which precedes its first heartbeat. is_live is false.
+	IsStarting bool `protobuf:"varint,55,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
+	// Set if the server is much slower than the others, and therefore gets no leaders.
+	SlowCause     SlowCause `protobuf:"varint,56,opt,name=slow_cause,json=slowCause,proto3,enum=rangefs.SlowCause" json:"slow_cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerInfo) Reset() {
@@ -1437,6 +1492,20 @@ func (x *ServerInfo) GetHasQuarantinedStore() bool {
 		return x.HasQuarantinedStore
 	}
 	return false
+}
+
+func (x *ServerInfo) GetIsStarting() bool {
+	if x != nil {
+		return x.IsStarting
+	}
+	return false
+}
+
+func (x *ServerInfo) GetSlowCause() SlowCause {
+	if x != nil {
+		return x.SlowCause
+	}
+	return SlowCause_SLOW_CAUSE_NONE
 }
 
 type ManagerInfo struct {
@@ -2549,7 +2618,7 @@ const file_manager_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x03 \x03(\v2\x16.rangefs.PartitionInfoR\n" +
 	"partitions\x12\x17\n" +
-	"\anext_id\x18\x04 \x01(\x04R\x06nextId\"\x89\x05\n" +
+	"\anext_id\x18\x04 \x01(\x04R\x06nextId\"\xdd\x05\n" +
 	"\n" +
 	"ServerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
@@ -2571,7 +2640,11 @@ const file_manager_proto_rawDesc = "" +
 	"\n" +
 	"is_stalled\x18J \x01(\bR\tisStalled\x12:\n" +
 	"\x19has_unavailable_partition\x18K \x01(\bR\x17hasUnavailablePartition\x122\n" +
-	"\x15has_quarantined_store\x18P \x01(\bR\x13hasQuarantinedStore\"\xdb\x01\n" +
+	"\x15has_quarantined_store\x18P \x01(\bR\x13hasQuarantinedStore\x12\x1f\n" +
+	"\vis_starting\x187 \x01(\bR\n" +
+	"isStarting\x121\n" +
+	"\n" +
+	"slow_cause\x188 \x01(\x0e2\x12.rangefs.SlowCauseR\tslowCause\"\xdb\x01\n" +
 	"\vManagerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x18\n" +
@@ -2715,7 +2788,11 @@ const file_manager_proto_rawDesc = "" +
 	"\vMemoryState\x12\x17\n" +
 	"\x13MEMORY_STATE_NORMAL\x10\x00\x12\x15\n" +
 	"\x11MEMORY_STATE_HIGH\x10\x01\x12\x1a\n" +
-	"\x16MEMORY_STATE_EXHAUSTED\x10\x02B?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
+	"\x16MEMORY_STATE_EXHAUSTED\x10\x02*P\n" +
+	"\tSlowCause\x12\x13\n" +
+	"\x0fSLOW_CAUSE_NONE\x10\x00\x12\x13\n" +
+	"\x0fSLOW_CAUSE_DISK\x10\x01\x12\x19\n" +
+	"\x15SLOW_CAUSE_SCHEDULING\x10\x02B?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
 
 var (
 	file_manager_proto_rawDescOnce sync.Once
@@ -2729,7 +2806,7 @@ func file_manager_proto_rawDescGZIP() []byte {
 	return file_manager_proto_rawDescData
 }
 
-var file_manager_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_manager_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
 var file_manager_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_manager_proto_goTypes = []any{
 	(ManagerMethod)(0),               // 0: rangefs.ManagerMethod
@@ -2737,61 +2814,63 @@ var file_manager_proto_goTypes = []any{
 	(LoadAction)(0),                  // 2: rangefs.LoadAction
 	(ServerState)(0),                 // 3: rangefs.ServerState
 	(MemoryState)(0),                 // 4: rangefs.MemoryState
-	(*ManagerReply)(nil),             // 5: rangefs.ManagerReply
-	(*PageRequest)(nil),              // 6: rangefs.PageRequest
-	(*FileSystemSettings)(nil),       // 7: rangefs.FileSystemSettings
-	(*FileSystemRequest)(nil),        // 8: rangefs.FileSystemRequest
-	(*LoadRequest)(nil),              // 9: rangefs.LoadRequest
-	(*FileSystemInfo)(nil),           // 10: rangefs.FileSystemInfo
-	(*FileSystemList)(nil),           // 11: rangefs.FileSystemList
-	(*PartitionListRequest)(nil),     // 12: rangefs.PartitionListRequest
-	(*ReplicaInfo)(nil),              // 13: rangefs.ReplicaInfo
-	(*PartitionInfo)(nil),            // 14: rangefs.PartitionInfo
-	(*PartitionList)(nil),            // 15: rangefs.PartitionList
-	(*ServerInfo)(nil),               // 16: rangefs.ServerInfo
-	(*ManagerInfo)(nil),              // 17: rangefs.ManagerInfo
-	(*ServerList)(nil),               // 18: rangefs.ServerList
-	(*ClusterStatus)(nil),            // 19: rangefs.ClusterStatus
-	(*StorageReport)(nil),            // 20: rangefs.StorageReport
-	(*UnavailablePartition)(nil),     // 21: rangefs.UnavailablePartition
-	(*UnfinishedDeletion)(nil),       // 22: rangefs.UnfinishedDeletion
-	(*ServerStateRequest)(nil),       // 23: rangefs.ServerStateRequest
-	(*ManagerRemovalRequest)(nil),    // 24: rangefs.ManagerRemovalRequest
-	(*PartitionRecoveryRequest)(nil), // 25: rangefs.PartitionRecoveryRequest
-	(*PartitionRecovery)(nil),        // 26: rangefs.PartitionRecovery
-	(*StrayReplica)(nil),             // 27: rangefs.StrayReplica
-	(*StrayReplicaList)(nil),         // 28: rangefs.StrayReplicaList
-	(*GroupMember)(nil),              // 29: rangefs.GroupMember
-	(PartitionState)(0),              // 30: rangefs.PartitionState
-	(*PartitionReport)(nil),          // 31: rangefs.PartitionReport
+	(SlowCause)(0),                   // 5: rangefs.SlowCause
+	(*ManagerReply)(nil),             // 6: rangefs.ManagerReply
+	(*PageRequest)(nil),              // 7: rangefs.PageRequest
+	(*FileSystemSettings)(nil),       // 8: rangefs.FileSystemSettings
+	(*FileSystemRequest)(nil),        // 9: rangefs.FileSystemRequest
+	(*LoadRequest)(nil),              // 10: rangefs.LoadRequest
+	(*FileSystemInfo)(nil),           // 11: rangefs.FileSystemInfo
+	(*FileSystemList)(nil),           // 12: rangefs.FileSystemList
+	(*PartitionListRequest)(nil),     // 13: rangefs.PartitionListRequest
+	(*ReplicaInfo)(nil),              // 14: rangefs.ReplicaInfo
+	(*PartitionInfo)(nil),            // 15: rangefs.PartitionInfo
+	(*PartitionList)(nil),            // 16: rangefs.PartitionList
+	(*ServerInfo)(nil),               // 17: rangefs.ServerInfo
+	(*ManagerInfo)(nil),              // 18: rangefs.ManagerInfo
+	(*ServerList)(nil),               // 19: rangefs.ServerList
+	(*ClusterStatus)(nil),            // 20: rangefs.ClusterStatus
+	(*StorageReport)(nil),            // 21: rangefs.StorageReport
+	(*UnavailablePartition)(nil),     // 22: rangefs.UnavailablePartition
+	(*UnfinishedDeletion)(nil),       // 23: rangefs.UnfinishedDeletion
+	(*ServerStateRequest)(nil),       // 24: rangefs.ServerStateRequest
+	(*ManagerRemovalRequest)(nil),    // 25: rangefs.ManagerRemovalRequest
+	(*PartitionRecoveryRequest)(nil), // 26: rangefs.PartitionRecoveryRequest
+	(*PartitionRecovery)(nil),        // 27: rangefs.PartitionRecovery
+	(*StrayReplica)(nil),             // 28: rangefs.StrayReplica
+	(*StrayReplicaList)(nil),         // 29: rangefs.StrayReplicaList
+	(*GroupMember)(nil),              // 30: rangefs.GroupMember
+	(PartitionState)(0),              // 31: rangefs.PartitionState
+	(*PartitionReport)(nil),          // 32: rangefs.PartitionReport
 }
 var file_manager_proto_depIdxs = []int32{
 	1,  // 0: rangefs.ManagerReply.code:type_name -> rangefs.ManagerCode
-	7,  // 1: rangefs.FileSystemRequest.settings:type_name -> rangefs.FileSystemSettings
+	8,  // 1: rangefs.FileSystemRequest.settings:type_name -> rangefs.FileSystemSettings
 	2,  // 2: rangefs.LoadRequest.action:type_name -> rangefs.LoadAction
-	8,  // 3: rangefs.LoadRequest.file_system:type_name -> rangefs.FileSystemRequest
-	7,  // 4: rangefs.FileSystemInfo.settings:type_name -> rangefs.FileSystemSettings
-	10, // 5: rangefs.FileSystemList.file_systems:type_name -> rangefs.FileSystemInfo
-	29, // 6: rangefs.ReplicaInfo.member:type_name -> rangefs.GroupMember
-	30, // 7: rangefs.PartitionInfo.state:type_name -> rangefs.PartitionState
-	31, // 8: rangefs.PartitionInfo.report:type_name -> rangefs.PartitionReport
-	13, // 9: rangefs.PartitionInfo.replicas:type_name -> rangefs.ReplicaInfo
-	14, // 10: rangefs.PartitionList.partitions:type_name -> rangefs.PartitionInfo
+	9,  // 3: rangefs.LoadRequest.file_system:type_name -> rangefs.FileSystemRequest
+	8,  // 4: rangefs.FileSystemInfo.settings:type_name -> rangefs.FileSystemSettings
+	11, // 5: rangefs.FileSystemList.file_systems:type_name -> rangefs.FileSystemInfo
+	30, // 6: rangefs.ReplicaInfo.member:type_name -> rangefs.GroupMember
+	31, // 7: rangefs.PartitionInfo.state:type_name -> rangefs.PartitionState
+	32, // 8: rangefs.PartitionInfo.report:type_name -> rangefs.PartitionReport
+	14, // 9: rangefs.PartitionInfo.replicas:type_name -> rangefs.ReplicaInfo
+	15, // 10: rangefs.PartitionList.partitions:type_name -> rangefs.PartitionInfo
 	3,  // 11: rangefs.ServerInfo.state:type_name -> rangefs.ServerState
 	4,  // 12: rangefs.ServerInfo.memory_state:type_name -> rangefs.MemoryState
-	16, // 13: rangefs.ServerList.servers:type_name -> rangefs.ServerInfo
-	17, // 14: rangefs.ServerList.managers:type_name -> rangefs.ManagerInfo
-	17, // 15: rangefs.ClusterStatus.managers:type_name -> rangefs.ManagerInfo
-	21, // 16: rangefs.ClusterStatus.unavailable_partitions:type_name -> rangefs.UnavailablePartition
-	22, // 17: rangefs.ClusterStatus.unfinished_deletions:type_name -> rangefs.UnfinishedDeletion
-	20, // 18: rangefs.ClusterStatus.storage_failures:type_name -> rangefs.StorageReport
-	3,  // 19: rangefs.ServerStateRequest.state:type_name -> rangefs.ServerState
-	27, // 20: rangefs.StrayReplicaList.replicas:type_name -> rangefs.StrayReplica
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	5,  // 13: rangefs.ServerInfo.slow_cause:type_name -> rangefs.SlowCause
+	17, // 14: rangefs.ServerList.servers:type_name -> rangefs.ServerInfo
+	18, // 15: rangefs.ServerList.managers:type_name -> rangefs.ManagerInfo
+	18, // 16: rangefs.ClusterStatus.managers:type_name -> rangefs.ManagerInfo
+	22, // 17: rangefs.ClusterStatus.unavailable_partitions:type_name -> rangefs.UnavailablePartition
+	23, // 18: rangefs.ClusterStatus.unfinished_deletions:type_name -> rangefs.UnfinishedDeletion
+	21, // 19: rangefs.ClusterStatus.storage_failures:type_name -> rangefs.StorageReport
+	3,  // 20: rangefs.ServerStateRequest.state:type_name -> rangefs.ServerState
+	28, // 21: rangefs.StrayReplicaList.replicas:type_name -> rangefs.StrayReplica
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_manager_proto_init() }
@@ -2807,7 +2886,7 @@ func file_manager_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_manager_proto_rawDesc), len(file_manager_proto_rawDesc)),
-			NumEnums:      5,
+			NumEnums:      6,
 			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -310,6 +310,8 @@ func (m *ServerInfo) CloneVT() *ServerInfo {
 	r.IsStalled = m.IsStalled
 	r.HasUnavailablePartition = m.HasUnavailablePartition
 	r.HasQuarantinedStore = m.HasQuarantinedStore
+	r.IsStarting = m.IsStarting
+	r.SlowCause = m.SlowCause
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1099,6 +1101,12 @@ func (this *ServerInfo) EqualVT(that *ServerInfo) bool {
 		return false
 	}
 	if this.MemoryState != that.MemoryState {
+		return false
+	}
+	if this.IsStarting != that.IsStarting {
+		return false
+	}
+	if this.SlowCause != that.SlowCause {
 		return false
 	}
 	if this.IsDiskFull != that.IsDiskFull {
@@ -2516,6 +2524,25 @@ func (m *ServerInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.SlowCause != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlowCause))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.IsStarting {
+		i--
+		if m.IsStarting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.MemoryState != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemoryState))
 		i--
@@ -3865,6 +3892,12 @@ func (m *ServerInfo) SizeVT() (n int) {
 	}
 	if m.MemoryState != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MemoryState))
+	}
+	if m.IsStarting {
+		n += 3
+	}
+	if m.SlowCause != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SlowCause))
 	}
 	if m.IsDiskFull {
 		n += 3
@@ -6575,6 +6608,45 @@ func (m *ServerInfo) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MemoryState |= MemoryState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStarting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStarting = bool(v != 0)
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowCause", wireType)
+			}
+			m.SlowCause = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SlowCause |= SlowCause(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
