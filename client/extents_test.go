@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -40,6 +41,29 @@ func TestExtentsAreReadUntilAfterTheDeletion(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []client.Extent{{Offset: 10, Length: 5, ObjectID: 2, ObjectLength: 10}}, page.Extents)
 		require.EqualValues(t, 15, page.Info.Contents.AllocatedBytes)
+	})
+}
+
+func TestRenameAndLinkCheckTheGenerationOfTheirOperand(t *testing.T) {
+	runWithDefaults(t, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{}).WithContents()
+		f.check(u.Create(f.ctx, "/source", 0o644))
+		for index := range 12 { // The first directories stay in the partition of the root, and later ones leave it.
+			name := fmt.Sprint("directory", index)
+			f.check(u.Mkdir(f.ctx, name, 0o755))
+			f.check(u.Create(f.ctx, name+"/file", 0o644))
+			directory, file := f.check(u.Stat(f.ctx, name)), f.check(u.Stat(f.ctx, name+"/file"))
+			rename := func(generation uint64) error {
+				return u.WithGeneration(directory.Inode, generation).RenameAt(f.ctx, client.RootInode, "source", directory.Inode, "moved", client.RenameOptions{})
+			}
+			link := func(generation uint64) error {
+				return getError(u.WithGeneration(file.Inode, generation).LinkAt(f.ctx, file.Inode, "", client.RootInode, "source"))
+			}
+			require.ErrorIs(t, rename(directory.Contents.Generation+1), syscall.ESTALE)
+			require.NoError(t, rename(directory.Contents.Generation))
+			require.ErrorIs(t, link(file.Contents.Generation+1), syscall.ESTALE)
+			require.NoError(t, link(file.Contents.Generation))
+		}
 	})
 }
 

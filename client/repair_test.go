@@ -112,7 +112,14 @@ func TestListingOfDanglingNamesStopsAtTheFirst(t *testing.T) {
 			node.Start()
 		}
 		time.Sleep(30 * time.Second)
-		require.NoError(t, getError(f.RecoverPartition(f.ctx, fileSystemName, partition.Id)))
+		list, err := f.Admin.ListPartitions(f.ctx, fileSystemName)
+		require.NoError(t, err)
+		for _, info := range list.Partitions { // A recovered partition serves once all others do.
+			if info.LeaderName == "" {
+				require.NoError(t, getError(f.RecoverPartition(f.ctx, fileSystemName, info.Id)))
+			}
+		}
+		time.Sleep(5 * time.Second)
 		requestCount := u.countRequests(func() { require.ErrorIs(t, getError(u.ReadDirAt(f.ctx, healthy, "")), syscall.ESTALE) })
 		require.Less(t, requestCount, 50*uint64(len(names)))
 	})

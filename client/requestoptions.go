@@ -1,6 +1,10 @@
 package client
 
-import "github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+import (
+	"cmp"
+
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+)
 
 // requestOptions are the fields that a handle adds to its requests.
 type requestOptions struct {
@@ -25,6 +29,7 @@ func (r *requestOptions) applyTo(x *exchange) {
 	if generation := r.getGeneration(x.owner); generation != 0 && x.mutation.Kind != pb.MutationKind_MUTATION_KIND_CANCEL {
 		x.read.Generation, x.mutation.Generation = generation, generation
 	}
+	x.mutation.OperandGeneration = r.getGeneration(cmp.Or(x.mutation.NewParent, x.mutation.TargetInode))
 	x.read.IncludesContents, x.read.IncludesRemoved = r.includesContents, r.includesRemoved
 }
 
@@ -38,8 +43,8 @@ func (f *FileSystem) WithContents() *FileSystem {
 
 // WithGeneration returns a handle whose requests for the inode number, or for a name in it, fail with ESTALE unless the
 // inode has this [ContentsView] Generation. A cluster that was restored from a copy can give the number to another file.
-// A generation of zero matches any. A handle keeps the last two. The new parent of a rename and the target of a link are
-// not checked. It needs cluster version 3.
+// A generation of zero matches any. A handle keeps the last two, for both parents of a rename, or the parent and the
+// target of a link. It needs cluster version 3.
 func (f *FileSystem) WithGeneration(number, generation uint64) *FileSystem {
 	other := f.WithCredentials(f.Credentials())
 	other.options.generations = [2]inodeGeneration{{number, generation}, f.options.generations[0]}

@@ -108,7 +108,7 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, ope
 	header.NodeId = f.nodes.getNumber(c.nodeID)
 	if header.Opcode != opcodeGetAttr && header.Opcode != opcodeRead && header.Opcode != opcodeWrite && header.Opcode != opcodeFlush {
 		c.caller = f.inferGroups(c, header.NodeId)
-		c.caller = f.bindGeneration(c, header.NodeId)
+		c.caller = f.bindGeneration(c, c.nodeID, header.NodeId)
 	}
 	err := operation(c)
 	f.threads.endRequest(c.thread)

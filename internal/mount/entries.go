@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"syscall"
 	"time"
 
@@ -109,15 +108,7 @@ func (f *fileSystem) addLink(c call, number, parent uint64, name string) (attrib
 	if err := f.commitInode(c.ctx, number); err != nil {
 		return attributes, err
 	}
-	// The servers check no generation of the source. A lookup has just done that, unless the call names a descriptor.
-	if !slices.ContainsFunc(c.thread.steps, func(step walkStep) bool { return step.number == number }) {
-		c.nodeID = number
-		attributes, err = f.fetchAttributes(c.ctx, number)
-		if _, err := f.checkGeneration(c, attributes, err); err != nil {
-			return attributes, err
-		}
-	}
-	return convertInfo(c.caller.LinkAt(c.ctx, number, "", parent, name))
+	return convertInfo(f.bindGeneration(c, number, number).LinkAt(c.ctx, number, "", parent, name))
 }
 
 // Rmdir implements fuse.RawFileSystem.
@@ -154,6 +145,7 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 		defer f.nodes.beginRename(source)()
 		defer f.nodes.beginRename(target)()
 		c.caller = f.inferGroups(c, newParent, f.nodes.getNumber(source), f.nodes.getNumber(target))
+		c.caller = f.bindGeneration(c, in.Newdir, newParent)
 		rename := func(handle *client.FileSystem, expectedNumber, retainedNumber uint64) error {
 			err := handle.RenameAt(c.ctx, in.NodeId, oldName, newParent, newName, client.RenameOptions{
 				NoReplace: in.Flags&unix.RENAME_NOREPLACE != 0, Exchange: in.Flags&unix.RENAME_EXCHANGE != 0,

@@ -126,9 +126,9 @@ func isOtherGeneration(first, second uint64) bool {
 	return first != second && first != 0 && second != 0
 }
 
-// bindGeneration returns the caller of c, whose requests by number reach only the inode that the kernel means.
-func (f *fileSystem) bindGeneration(c call, number uint64) *caller {
-	generation := f.inodes.get(c.nodeID).generation
+// bindGeneration returns the caller of c, whose requests by number reach only the inode that the kernel means by nodeID.
+func (f *fileSystem) bindGeneration(c call, nodeID, number uint64) *caller {
+	generation := f.inodes.get(nodeID).generation
 	if generation == 0 {
 		return c.caller
 	}

@@ -468,7 +468,7 @@ func TestDirectoryChangeFollowsAFailoverPromptly(t *testing.T) {
 func TestRecoveryThatLosesARecordRevokesEveryCopy(t *testing.T) {
 	runWithEdges(t, func(t *testing.T, f *edgeFixture) {
 		recovered, root := f.holder, f.grantor
-		link := f.check(f.admin.SymlinkAt(f.ctx, "target", f.leaf, "link")).Inode
+		var link uint64
 		readThroughLink := func() pb.Status {
 			read := newRootRead(pb.ReadKind_READ_KIND_GET_INDEX, "")
 			read.Edges, read.Credentials = edge.Append(nil, f.leaf, "link", link), &pb.Credentials{Uid: 7}
@@ -478,6 +478,7 @@ func TestRecoveryThatLosesARecordRevokesEveryCopy(t *testing.T) {
 		followers := listFollowers(recovered.info)
 		survivor, lost := followers[0], []string{recovered.info.LeaderName, followers[1]}
 		f.cluster.Network.Cut(survivor, lost[0])
+		link = f.check(f.admin.SymlinkAt(f.ctx, "target", f.leaf, "link")).Inode
 		require.Equal(t, statusOK, readThroughLink())
 		f.cluster.GetNode(lost[0]).LosePower()
 		f.cluster.GetNode(lost[1]).LosePower()
@@ -497,10 +498,12 @@ func TestRecoveryThatLosesARecordRevokesEveryCopy(t *testing.T) {
 		chmod := func() error {
 			return getError(f.admin.SetAttrAt(f.ctx, f.leaf, "", client.AttributeChange{Fields: client.FieldMode, Mode: 0o700}))
 		}
-		require.ErrorContains(t, chmod(), "may serve paths")
+		require.ErrorContains(t, chmod(), "has dropped the paths through it")
+		require.ErrorIs(t, getError(f.admin.LstatAt(f.ctx, f.leaf, "link")), client.ErrUnavailable, "no answer may contradict the copy")
 		require.Equal(t, statusOK, readThroughLink(), "the holder still has its copy")
 		f.cluster.Network.HealAll()
 		testcluster.WaitUntil(t, time.Minute, "the chmod succeeds", func() bool { return chmod() == nil })
+		require.ErrorIs(t, getError(f.admin.LstatAt(f.ctx, f.leaf, "link")), syscall.ENOENT)
 		require.Equal(t, statusRefused, readThroughLink())
 	})
 }

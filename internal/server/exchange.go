@@ -113,7 +113,7 @@ func (s *server) acceptFromClient(conn *rpc.ServerConn, requestID uint64, payloa
 		return nil
 	}
 	e := s.accept(conn, requestID, payload)
-	if e == nil {
+	if e == nil || e.refuseUnflushed() {
 		return nil
 	}
 	if len(payload) > largeRequestSize && !e.admitLargeRequest(len(payload)) {

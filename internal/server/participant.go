@@ -17,6 +17,7 @@ func (s *server) handleTransaction(conn *rpc.ServerConn, requestID uint64, paylo
 		return
 	}
 	switch request := e.request.Transaction; {
+	case (request.GetPrepare() != nil || request.GetFetch() != nil || len(request.GetFetches()) > 0) && e.refuseUnflushed():
 	case e.replica.defersPrepare(request):
 		e.fail(errUncheckedRecovery)
 	case request.GetPrepare() != nil && e.replica.executor.IsPrepareDirect(request):
@@ -144,7 +145,7 @@ func (e *exchange) fetchKey() partition.Disposition {
 	disposition := view.Fetch(e.request.Transaction.Fetch, &fetched)
 	e.replica.UnlockState()
 	e.response.Attributes, e.response.HasMore = append(e.response.Attributes[:0], fetched.Attributes...), fetched.HasEntries
-	e.response.Inode, e.response.Type = fetched.Inode, fetched.Type
+	e.response.Inode, e.response.Type, e.response.Generation = fetched.Inode, fetched.Type, fetched.Generation
 	return disposition
 }
 

@@ -3,10 +3,12 @@ package server
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/server/transaction"
 )
 
 // A recovery can restore a dentry that was removed, or lose the increment of a link count. Removing such a name would
@@ -14,6 +16,20 @@ import (
 // partition defers removals, until the link counts are repaired. See journal/bug-recovery-duplicates-name.md.
 
 const uncheckedRecoveryMessage = "the partition was recovered, and defers this request until 'rangefs partition recover' or 'rangefs fsck --link-orphans' has checked its file system"
+
+var errUnflushedRecovery = fmt.Errorf("%w: the partition was recovered, and serves once every partition of its file system has dropped "+
+	"the paths through it; start or recover those that are unavailable", transaction.ErrRetry)
+
+// refuseUnflushed reports whether it has refused the request because another partition may still accept a path that a recovery of
+// this one has lost. Any answer from the recovered state could contradict that. See journal/bug-recovery-leaves-copies.md.
+func (e *exchange) refuseUnflushed() bool {
+	r := e.replica
+	if !r.needsEdgeFlush(r.GetRecoveryCount()) || e.read.Kind == pb.ReadKind_READ_KIND_GET_INDEX && len(e.path.edges) == 0 {
+		return false
+	}
+	e.fail(errUnflushedRecovery)
+	return true
+}
 
 func (r *replica) defersRemoval(mutation *pb.Mutation) bool {
 	switch mutation.Kind {

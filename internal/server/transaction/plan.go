@@ -68,6 +68,9 @@ func (x *Executor) buildPlan(ctx context.Context, p *plan) error {
 	case errors.Is(view.err, errTooManyAncestors):
 		p.planner.Steps, p.planner.Result = nil, namespace.Result{Errno: syscall.ENAMETOOLONG}
 		return nil
+	case view.hasStaleOperand(command.Mutation):
+		p.planner.Steps, p.planner.Result = nil, namespace.Result{Errno: syscall.ESTALE}
+		return nil
 	case view.err == nil:
 		return x.assignSteps(p, view)
 	case errors.Is(ctx.Err(), context.DeadlineExceeded) && len(view.laterInodes) >= minLongPlanReads:
@@ -94,7 +97,7 @@ func (x *Executor) needsPlan(command *pb.PartitionCommand) bool {
 	_, isAnswered := state.CheckSession(command.Session)
 	// Only the owner of the parent may coordinate: it holds the client's result, and its plan allocates. Neither the owner
 	// nor the generation of a number changes, so the decision need not check them again.
-	return !isAnswered && state.CheckOwnership(mutation.Inode) == partition.Done && state.HasGeneration(mutation.Inode, mutation.Generation)
+	return !isAnswered && state.CheckOwnership(mutation.Inode) == partition.Done && state.HasGenerations(mutation)
 }
 
 // listRemoteReads returns first, and the dentry that the plan is going to read from the same partition.

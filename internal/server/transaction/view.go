@@ -95,7 +95,7 @@ func (v *recordingView) fetchRemote(number uint64, name []byte) *pb.Fetched {
 		}
 		return nil
 	}
-	return &pb.Fetched{Attributes: response.Attributes, HasEntries: response.HasMore, Inode: response.Inode, Type: response.Type}
+	return &pb.Fetched{Attributes: response.Attributes, HasEntries: response.HasMore, Inode: response.Inode, Type: response.Type, Generation: response.Generation}
 }
 
 // recordInode reads an inode once per plan.
@@ -127,6 +127,15 @@ func (v *recordingView) recordInode(number uint64) *recordedInode {
 		Kind: pb.StepKind_STEP_KIND_CHECK_INODE, Inode: number, Attributes: namespace.AppendFingerprint(nil, record.attributes, record.found),
 	})
 	return record
+}
+
+// hasStaleOperand reports whether another partition has answered that the operand of mutation has another generation.
+func (v *recordingView) hasStaleOperand(mutation *pb.Mutation) bool {
+	if mutation.OperandGeneration == 0 || v.err != nil {
+		return false
+	}
+	remote := v.recordInode(namespace.GetOperand(mutation)).remote
+	return remote != nil && remote.Generation != mutation.OperandGeneration
 }
 
 func (v *recordingView) GetInode(number uint64) (attributes inode.Attributes, found bool) {
