@@ -57,6 +57,14 @@ type Series struct {
 	ReadP99Milliseconds   []float64 `json:"read_p99_ms"`
 }
 
+// PhaseTime is the time from the start of a phase until the last generator of a shard finished it. That of the
+// measurement includes the tasks that were in progress at its end.
+type PhaseTime struct {
+	Phase     Phase     `json:"phase"`
+	StartTime time.Time `json:"start_time"`
+	Seconds   float64   `json:"seconds"`
+}
+
 // Report is the result of a run or of one shard. Its error and wrong answer counts cover all phases.
 type Report struct {
 	Metrics
@@ -88,6 +96,9 @@ type Report struct {
 	RefillCount uint64 `json:"refill_count,omitempty"`
 	// UndecidedInodeCount counts the inode numbers that were checked for duplicates only within their shard.
 	UndecidedInodeCount uint64 `json:"undecided_inode_count,omitempty"`
+
+	// Phases is absent from a merged report.
+	Phases []PhaseTime `json:"phases,omitempty"`
 
 	Operations []OperationMetrics `json:"operations"`
 	Windows    []Window           `json:"windows"`

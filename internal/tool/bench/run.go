@@ -45,6 +45,7 @@ type coordinator struct {
 	cluster   cluster
 	nodes     []clusterNode
 	executors []executor
+	phases    []PhaseTime
 }
 
 func runOnCluster(ctx context.Context, config *Config, target cluster) (*Report, error) {
@@ -80,7 +81,7 @@ func runOnCluster(ctx context.Context, config *Config, target cluster) (*Report,
 		measurement.Usage = nil
 	}
 	report := newReport(&c.Settings, measurement)
-	report.StartTime = startAt.Add(c.getWarmUp()).UTC()
+	report.StartTime, report.Phases = startAt.Add(c.getWarmUp()).UTC(), c.phases
 	if c.ShardCount > 1 {
 		measurement.Usage = usage
 		measurement.compact()
@@ -92,6 +93,7 @@ func runOnCluster(ctx context.Context, config *Config, target cluster) (*Report,
 // prepare creates the file systems, the generators and the start state.
 func (c *coordinator) prepare(ctx context.Context) error {
 	c.announce(PhaseSetup)
+	setupStart := time.Now()
 	var err error
 	if c.nodes, err = c.cluster.ListNodes(ctx); err != nil {
 		return err
@@ -112,6 +114,7 @@ func (c *coordinator) prepare(ctx context.Context) error {
 	if _, err := c.executeStep(ctx, step{Phase: PhaseSetup}); err != nil {
 		return err
 	}
+	c.recordPhase(PhaseSetup, setupStart)
 	if c.needsCalibration() {
 		if _, err := c.runPhase(ctx, PhaseCalibration); err != nil {
 			return err
@@ -127,8 +130,14 @@ func (c *coordinator) announce(phase Phase) {
 	}
 }
 
+// recordPhase records a phase that ends now.
+func (c *coordinator) recordPhase(phase Phase, start time.Time) {
+	c.phases = append(c.phases, PhaseTime{Phase: phase, StartTime: start.UTC(), Seconds: divide(time.Since(start).Seconds(), 1)})
+}
+
 func (c *coordinator) runPhase(ctx context.Context, phase Phase) ([]*Measurement, error) {
 	c.announce(phase)
+	defer c.recordPhase(phase, time.Now())
 	return c.executeStep(ctx, step{Phase: phase})
 }
 
@@ -155,6 +164,7 @@ func (c *coordinator) runLoad(ctx context.Context, startAt time.Time) (usage *Cl
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		_, err := c.executeStep(ctx, step{Phase: PhaseWarmUp, StartAt: startAt})
+		c.recordPhase(PhaseMeasurement, measurementStart)
 		return err
 	})
 	if c.ShardIndex == 0 {

@@ -18,8 +18,8 @@ const (
 	roundTripTimeout = 500 * time.Millisecond
 )
 
-// sample is one line of the output. A second in which the managers do not answer has none.
-type sample struct {
+// clusterSample is one line of the output. A second in which the managers do not answer has none.
+type clusterSample struct {
 	Time                 float64 `json:"time"`
 	LiveServerCount      uint64  `json:"live_servers"`
 	PartitionCount       uint64  `json:"partitions"`
@@ -57,19 +57,19 @@ func (s *session) observeCluster(ctx context.Context) error {
 }
 
 // takeSample also returns the live servers.
-func (s *session) takeSample(ctx context.Context) (sample, []*pb.ServerInfo, error) {
+func (s *session) takeSample(ctx context.Context) (clusterSample, []*pb.ServerInfo, error) {
 	ctx, cancel := context.WithTimeout(ctx, 3*sampleInterval)
 	defer cancel()
 	status, err := s.managers.GetStatus(ctx)
 	if err != nil {
-		return sample{}, nil, err
+		return clusterSample{}, nil, err
 	}
-	result := sample{Time: getUnixSeconds(time.Now()), LiveServerCount: status.LiveServerCount, PartitionCount: status.PartitionCount,
+	result := clusterSample{Time: getUnixSeconds(time.Now()), LiveServerCount: status.LiveServerCount, PartitionCount: status.PartitionCount,
 		CreatingCount: status.CreatingPartitionCount, UnavailableCount: status.UnavailablePartitionCount,
 		UnderReplicatedCount: status.UnderReplicatedPartitionCount, MovingCount: status.MovingPartitionCount, InodeCount: status.InodeCount}
 	fileSystems, err := s.managers.ListFileSystems(ctx)
 	if err != nil {
-		return sample{}, nil, err
+		return clusterSample{}, nil, err
 	}
 	highestRate := -1.0
 	for _, info := range fileSystems {
