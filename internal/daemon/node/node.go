@@ -36,6 +36,8 @@ type Environment struct {
 	Logger     *slog.Logger
 	// MachineID identifies the machine across reboots, or is empty.
 	MachineID string
+	// ObserveApply is multiraft.Config.ObserveApply. It is nil outside tests.
+	ObserveApply func(groupID uint64, batch *multiraft.Batch, stateMachine multiraft.StateMachine)
 }
 
 // SystemEnvironment returns the Environment of the operating system.
@@ -226,6 +228,7 @@ func (n *Node) NewHost(factory func(*multiraft.Group, *pb.GroupDescriptor) multi
 
 		AwaitsMembershipConfirmation: n.role == rpc.RoleServer,
 		QueryWitness:                 n.queryRefusingPeer,
+		ObserveApply:                 n.ObserveApply,
 	})
 	for storeID, address := range n.readMovedAddresses() {
 		host.SetAddress(storeID, address)

@@ -51,15 +51,20 @@ func (g *Group) canReportLogEnd(m *member) bool {
 
 func (g *Group) isLogEndAwaited(m *member) bool { return m.logEnd == nil && g.canReportLogEnd(m) }
 
+// hasLostLog reports whether the voter m has no log, so that it cannot show what it has acknowledged.
+func (g *Group) hasLostLog(m *member) bool {
+	return g.isErased(m) || m.logEnd != nil && *m.logEnd == logPosition{}
+}
+
 // hasSilentQuorum reports whether the voters that have not answered could have committed an entry, or elected a
-// leader, together with this replica.
+// leader, together with this replica and the voters that have lost their logs.
 func (g *Group) hasSilentQuorum() bool {
 	if g.mayHaveLaterSilentQuorum() {
 		return true
 	}
 	return slices.ContainsFunc(g.members, g.isLogEndAwaited) && IsQuorum(g.descriptor, func(voter *pb.GroupMember) bool {
 		m := g.getMember(voter.ReplicaId)
-		return m == nil || g.isLogEndAwaited(m) // nil is this replica.
+		return m == nil || g.isLogEndAwaited(m) || g.hasLostLog(m) // nil is this replica.
 	})
 }
 
@@ -94,7 +99,9 @@ func (g *Group) reviewCatchUp() {
 
 // isAwaitingLogEnd reports whether a query to a live voter may need a repetition.
 func (g *Group) isAwaitingLogEnd() bool {
-	return g.needsCatchUp.Load() && slices.ContainsFunc(g.members, func(m *member) bool { return g.isLogEndAwaited(m) && m.peer.isLive() })
+	return g.needsCatchUp.Load() && slices.ContainsFunc(g.members, func(m *member) bool {
+		return g.canReportLogEnd(m) && (m.logEnd == nil || g.hasLostLog(m)) && m.peer.isLive()
+	})
 }
 
 // queryLogEnds asks every voter again while there is no leader, since one may have failed after its answer. The
@@ -104,7 +111,7 @@ func (g *Group) queryLogEnds(b *burst) {
 		return
 	}
 	for _, m := range g.members {
-		if g.canReportLogEnd(m) && m.peer.isLive() && (m.logEnd == nil || g.leaderID == raft.None) {
+		if g.canReportLogEnd(m) && m.peer.isLive() && (m.logEnd == nil || g.hasLostLog(m) || g.leaderID == raft.None) {
 			g.sendFence(m)
 			m.peer.queueMessage(envelope{groupID: g.id, flags: flagRequestsLogEnd},
 				&raftpb.Message{Type: kindQuery.Enum(), To: &m.id, From: &g.replicaID})

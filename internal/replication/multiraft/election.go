@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -19,6 +20,10 @@ const (
 	maxCampaignBackoff   = 1600 * time.Millisecond
 	// A replica that has granted a vote gives the candidate voteGracePeriod before it campaigns.
 	voteGracePeriod = 400 * time.Millisecond
+	// While a voter's disk is slow, an election gets slowElectionTimeout. That doubles with each term that commits nothing,
+	// up to maxSlowElectionDoublings times, and so comes to exceed the two syncs that the election needs.
+	slowElectionTimeout      = time.Second
+	maxSlowElectionDoublings = 5
 
 	// leaderTimeoutTicks is how long an active group tolerates silence between replicas whose stores
 	// are live. Failures of a store are detected much sooner.
@@ -42,6 +47,8 @@ type electionState struct {
 	campaignAt    time.Duration
 	campaignedAt  time.Duration
 	campaignCount int
+	// slowElectionEnd ends the election that this replica last took part in, if a voter's disk is slow.
+	slowElectionEnd time.Duration
 	// formerLeaderID is the last leader, who campaigns after all others.
 	formerLeaderID uint64
 	// deferredVote is the last request that arrived while this replica was not free to vote.
@@ -63,7 +70,7 @@ func (g *Group) observeRole(oldLeaderID uint64) {
 	switch {
 	case g.leaderID != raft.None:
 		g.ConfirmMembership()
-		e.campaignCount, e.formerLeaderID, e.deferredVote = 0, raft.None, nil
+		e.campaignCount, e.slowElectionEnd, e.formerLeaderID, e.deferredVote = 0, 0, raft.None, nil
 	case oldLeaderID != raft.None:
 		e.formerLeaderID, e.isQuiescent = oldLeaderID, false
 		g.scheduleCampaign()
@@ -118,13 +125,26 @@ func (g *Group) reviewElection(b *burst) {
 	if !g.isVoter || len(g.pendingWrites)+len(g.committed) > 0 || g.host.isDiskStalled.Load() || !g.hasLiveQuorum() {
 		return
 	}
-	if now := g.host.clock.Now(); now >= e.campaignAt && g.mayVote(g.getLogEnd(), false) {
+	if now := g.host.clock.Now(); now >= e.campaignAt && !g.isElectionAwaitingSync(now) && g.mayVote(g.getLogEnd(), false) {
 		e.campaignAt, e.campaignedAt = now+e.getBackoff(), now
 		e.campaignCount++
 		g.host.counters.campaigns.Add(1)
 		_ = g.raw.Campaign()
 		g.advance(b)
 	}
+}
+
+// startSlowElectionTimeout runs when this replica requests or grants a vote, or grants a pre-vote.
+func (g *Group) startSlowElectionTimeout() {
+	failedTermCount := g.term - min(g.term, g.appliedTerm+1)
+	timeout := slowElectionTimeout << min(failedTermCount, maxSlowElectionDoublings)
+	g.election.slowElectionEnd = g.host.clock.Now() + timeout + rand.N(timeout/2)
+}
+
+// isElectionAwaitingSync reports whether a campaign would cancel an election whose votes may be waiting for a slow disk.
+func (g *Group) isElectionAwaitingSync(now time.Duration) bool {
+	return now < g.election.slowElectionEnd &&
+		slices.ContainsFunc(g.members, func(m *member) bool { return m.isVoter() && m.peer.isLive() && m.peer.isDiskSlow.Load() })
 }
 
 func (g *Group) stepVoteRequest(b *burst, sender *member, m *message) {
@@ -173,6 +193,7 @@ func (g *Group) observeOwnVote(isGranted bool) {
 	if isGranted {
 		e.campaignAt = max(e.campaignAt, g.host.clock.Now()+voteGracePeriod)
 		e.campaignCount = max(e.campaignCount, 1)
+		g.startSlowElectionTimeout()
 	} else if e.campaignCount == 0 {
 		e.campaignAt = 0
 	}

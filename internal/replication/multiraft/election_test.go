@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -277,4 +278,30 @@ func TestSimultaneousCampaignsDoNotSplitTheVote(t *testing.T) {
 		require.Equal(t, term+1, leader.group().Status().Term)
 		require.Less(t, time.Since(start), campaignStagger)
 	})
+}
+
+// The leader is lost while the last slowCount voters need syncLatency for each sync. An election takes two syncs in a row,
+// and its first entry a third.
+func TestElectionEndsWhileSyncsAreSlow(t *testing.T) {
+	for _, counts := range [][2]int{{3, 1}, {3, 3}, {5, 2}, {5, 5}} {
+		for _, syncLatency := range []time.Duration{200 * time.Millisecond, 600 * time.Millisecond, 2 * time.Second, 6 * time.Second} {
+			voterCount, slowCount := counts[0], counts[1]
+			t.Run(fmt.Sprintf("%d of %d voters need %v", slowCount, voterCount, syncLatency), func(t *testing.T) {
+				runCluster(t, voterCount, func(t *testing.T, c *testCluster) {
+					c.createGroups(1, c.nodes...)
+					c.waitForQuiescence(c.nodes...)
+					for _, n := range c.nodes[voterCount-slowCount:] {
+						n.disk.SetSyncLatency(syncLatency)
+					}
+					c.nodes[0].crash()
+					isServing := func(n *testNode) bool { return n.group().Status().IsServing }
+					start := time.Now()
+					for ; !slices.ContainsFunc(c.nodes[1:], isServing); time.Sleep(tickInterval) {
+						require.Less(t, time.Since(start), 2*time.Second+20*syncLatency, "no leader serves")
+					}
+					t.Logf("a leader serves after %.1f syncs", time.Since(start).Seconds()/syncLatency.Seconds())
+				})
+			})
+		}
+	}
 }

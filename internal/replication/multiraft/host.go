@@ -39,6 +39,8 @@ type Config struct {
 	// QueryWitness, unless nil, is called for a peer that closed a connection without a heartbeat, as it does if it
 	// knows that this store's disk is old. It may block until ctx ends.
 	QueryWitness func(ctx context.Context, peer *rpc.Peer)
+	// ObserveApply, unless nil, runs after each StateMachine.Apply that was not refused. Tests compare replicas with it.
+	ObserveApply func(groupID uint64, batch *Batch, stateMachine StateMachine)
 	// SnapshotBytesPerSecond limits the sum of all outgoing snapshots.
 	SnapshotBytesPerSecond int
 	// CheckpointBytesPerSecond limits the writing of checkpoints.

@@ -238,6 +238,9 @@ func sumDataBytes(entries []*raftpb.Entry) (size int) {
 }
 
 func (g *Group) applyEntry(b *burst, entry *raftpb.Entry) {
+	if entry.GetIndex() != g.appliedIndex+1 {
+		abortOnError(fmt.Errorf("entry %d follows entry %d", entry.GetIndex(), g.appliedIndex), "applying the log")
+	}
 	batch := &b.batch
 	*batch = Batch{Index: entry.GetIndex(), Term: entry.GetTerm(), Commands: batch.Commands}
 	if entry.GetType() == raftpb.EntryNormal {
@@ -250,6 +253,9 @@ func (g *Group) applyEntry(b *burst, entry *raftpb.Entry) {
 		batch.Proposals = g.takeProposals(batch.Index, batch.Term)
 	}
 	g.stateMachine.Apply(batch)
+	if observe := g.host.config.ObserveApply; observe != nil && batch.Refusal == nil {
+		observe(g.id, batch, g.stateMachine)
+	}
 	batch.Commands, batch.Proposals = clearSlice(batch.Commands), nil
 	if batch.Refusal != nil {
 		abortOnError(batch.Refusal, fmt.Sprintf("applying entry %d", entry.GetIndex()))

@@ -32,13 +32,16 @@ func (g *Group) mayHaveLaterSilentQuorum() bool {
 		return g.mayLackMemberChange()
 	}
 	voterIDs := g.listRecordedVoters()
-	silentCount := 0
+	silentCount, lostCount := 0, 0
 	for _, id := range voterIDs {
-		if m := g.getMember(id); id == g.replicaID || g.isUnknownVoter(id) || m != nil && g.isLogEndAwaited(m) {
+		switch m := g.getMember(id); {
+		case g.isUnknownVoter(id) || m != nil && g.isLogEndAwaited(m):
 			silentCount++
+		case id == g.replicaID || m != nil && g.hasLostLog(m):
+			lostCount++
 		}
 	}
-	return silentCount > max(len(voterIDs)/2, 1)
+	return silentCount > 0 && silentCount+lostCount > max(len(voterIDs)/2, 1)
 }
 
 func (g *Group) listRecordedVoters() []uint64 {

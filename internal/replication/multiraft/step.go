@@ -226,6 +226,7 @@ func (g *Group) send(b *burst, m *raftpb.Message) {
 	case raftpb.MsgVote:
 		g.attachAppliedEntry(m)
 		g.election.campaignAt = g.host.clock.Now() + 2*g.election.getBackoff() // The votes need a sync.
+		g.startSlowElectionTimeout()
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 		g.attachAppliedEntry(m)
 		g.observeOwnVote(!m.GetReject())

@@ -39,12 +39,12 @@ func (g *Group) tickFence(b *burst) {
 	if g.fence.waitedTicks < fenceDelayTicks {
 		return
 	}
+	for _, m := range g.members {
+		m.logEnd = nil // First, or the answers from before the fence would let the replica serve in its term.
+	}
 	g.fence.term = g.term + 1
 	g.adoptTerm(b, g.fence.term)
 	g.abstain(b)
-	for _, m := range g.members {
-		m.logEnd = nil
-	}
 }
 
 // precedesFence reports whether the sender of an answer could still support a silent voter. Term 0 means that it has no log.

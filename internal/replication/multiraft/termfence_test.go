@@ -1,11 +1,18 @@
 package multiraft
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
 )
 
 // The leader's clock stops while it holds the acknowledgement of the restored replica. The entry reaches one more
@@ -101,4 +108,80 @@ func TestPreVoteLeavesTheVoterOneTermBehindTheCandidate(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 		require.EqualValues(t, 9, voter.group().Status().Term)
 	})
+}
+
+// The last entry is on the leader, which is down, on a disk that is rolled back, and on a disk that is erased.
+func TestRolledBackDiskAwaitsTheLastCopyBesideAnErasedVoter(t *testing.T) {
+	runCluster(t, 5, func(t *testing.T, c *testCluster) {
+		leader, restored, erased := c.nodes[0], c.nodes[1], c.nodes[2]
+		c.createGroups(1, c.nodes...)
+		c.waitForQuiescence(c.nodes...)
+		backup := restored.disk.Clone()
+		for _, n := range c.nodes[3:] {
+			n.crash()
+		}
+		acknowledgedCount := c.mustIncrement(leader, 10)
+		leader.crash()
+		erased.rebootWithDisk(memorydisk.New(9))
+		restored.rebootWithUnwitnessedDisk(backup)
+		for _, n := range c.nodes[3:] {
+			n.start()
+		}
+		time.Sleep(10 * time.Second)
+		leader.start()
+		count, err := readCount(c.waitForLeader(c.nodes...).group())
+		require.NoError(t, err)
+		require.Equal(t, acknowledgedCount, count, "the new leader lacks committed entries")
+	})
+}
+
+// One disk at a time is rolled back, while random links are cut and other voters crash.
+func TestFiveVotersKeepCommittedEntriesUnderRandomRollbacks(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			runCluster(t, 5, func(t *testing.T, c *testCluster) {
+				c.createGroups(1, c.nodes...)
+				random := rand.New(rand.NewPCG(seed, 0))
+				checker := &counterChecker{t: t, increments: map[uint64]bool{}}
+				var isDone atomic.Bool
+				var clients sync.WaitGroup
+				defer clients.Wait()
+				defer isDone.Store(true)
+				for _, n := range c.nodes {
+					n.mayHaveOldDisk = true
+					clientRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
+					clients.Go(func() { c.runClient(n, testGroupID, checker, clientRandom, &isDone) })
+				}
+				changeLinks := func() {
+					for i, first := range c.nodes {
+						for _, second := range c.nodes[:i] {
+							if c.network.Heal(first.name, second.name); random.IntN(3) == 0 {
+								c.network.Cut(first.name, second.name)
+							}
+						}
+					}
+					time.Sleep(time.Duration(random.IntN(1200)) * time.Millisecond)
+				}
+				for range 6 {
+					order := random.Perm(len(c.nodes))
+					restored, other := c.nodes[order[0]], c.nodes[order[1]]
+					backup := restored.disk.Clone()
+					changeLinks()
+					restored.rebootWithUnwitnessedDisk(backup)
+					changeLinks()
+					other.rebootWithDisk(other.disk.Clone())
+					changeLinks()
+					changeLinks()
+					c.network.HealAll()
+					c.waitUntil("every store has caught up", func() bool {
+						if restored.store.Err() != nil { // A leader that remembers a lost acknowledgement has reported the old disk.
+							c.waitForLeader(c.nodes...).rebootWithDisk(c.waitForLeader(c.nodes...).disk.Clone())
+							restored.rebootWithDisk(restored.disk.Clone())
+						}
+						return !slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.store.NeedsCatchUp() })
+					})
+				}
+			})
+		})
+	}
 }
