@@ -112,12 +112,16 @@ func (o *operation) assumeEdge(directory uint64, components string, policy symli
 	if !exists || !hasRest && policy&required == 0 {
 		return hint{}, false
 	}
+	o.appendEdge(directory, name, found.child)
+	return found, true
+}
+
+func (o *operation) appendEdge(directory uint64, name string, child uint64) {
 	if o.edges.encoded == nil {
 		o.edges.encoded = make([]byte, 0, typicalEdgesSize)
 	}
-	o.edges = assumedEdges{edge.Append(o.edges.encoded, directory, name, found.child), o.edges.count + 1}
+	o.edges = assumedEdges{edge.Append(o.edges.encoded, directory, name, child), o.edges.count + 1}
 	o.client.counters.cacheHits.Add(1)
-	return found, true
 }
 
 // checkEdgeResponse returns errPathRefused, and drops the failed hint, unless the response of x says that its edges hold.

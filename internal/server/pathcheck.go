@@ -44,8 +44,8 @@ func (p *pathCheck) decode(encoded []byte) (err error) {
 }
 
 func (p *pathCheck) fillResponse(response *pb.Response) {
-	if p.term != 0 {
-		response.EdgesChecked, response.FailedEdge, response.EdgePermissions = true, uint32(p.failedEdge), p.permissions
+	if response.EdgePermissions = p.permissions; p.term != 0 {
+		response.EdgesChecked, response.FailedEdge = true, uint32(p.failedEdge)
 	}
 }
 

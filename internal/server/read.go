@@ -84,6 +84,10 @@ func (e *exchange) executeRead() partition.Disposition {
 	disposition := e.view.Read(&e.credentials, &e.read, &e.response)
 	if disposition != partition.Done {
 		e.releaseValueBuffer()
+	} else if e.request.RequestsEdgePermissions && e.read.Kind == pb.ReadKind_READ_KIND_LOOKUP {
+		if directory, found := e.view.GetInode(e.read.Inode); found { // Its permissions follow those of the edges.
+			e.path.permissions = append(e.path.permissions, directory.Mode, directory.UID, directory.GID)
+		}
 	}
 	if e.response.ResolvedInodes != nil && (r.getStatus().isRecoveryUnchecked || e.server.node.GetClusterVersion() < schema.Version3) {
 		e.response.ResolvedInodes = nil // They would become hints that this partition cannot check.
