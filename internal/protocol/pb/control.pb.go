@@ -1530,8 +1530,10 @@ type ManagerHeartbeatResult struct {
 	ServerSequences map[uint64]uint64 `protobuf:"bytes,80,rep,name=server_sequences,json=serverSequences,proto3" json:"server_sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The nanoseconds since the last heartbeat of each server that is down, by store id, for the next leader's repair delay.
 	ServerSilenceNanoseconds map[uint64]int64 `protobuf:"bytes,81,rep,name=server_silence_nanoseconds,json=serverSilenceNanoseconds,proto3" json:"server_silence_nanoseconds,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// FileSystemInfo.cold_start_id, for the next leader.
+	ColdStartId   uint64 `protobuf:"fixed64,60,opt,name=cold_start_id,json=coldStartId,proto3" json:"cold_start_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ManagerHeartbeatResult) Reset() {
@@ -1604,6 +1606,13 @@ func (x *ManagerHeartbeatResult) GetServerSilenceNanoseconds() map[uint64]int64 
 		return x.ServerSilenceNanoseconds
 	}
 	return nil
+}
+
+func (x *ManagerHeartbeatResult) GetColdStartId() uint64 {
+	if x != nil {
+		return x.ColdStartId
+	}
+	return 0
 }
 
 // ReplicaRecoveryRequest inspects a replica, or with an assignment makes it the only voter of its group.
@@ -2396,14 +2405,15 @@ const file_control_proto_rawDesc = "" +
 	"\fwal_sequence\x18\x02 \x01(\x04R\vwalSequence\x12#\n" +
 	"\rfailure_count\x18\x03 \x01(\rR\ffailureCount\x12+\n" +
 	"\x11supported_version\x18< \x01(\rR\x10supportedVersion\x122\n" +
-	"\x15has_quarantined_store\x18P \x01(\bR\x13hasQuarantinedStore\"\xbd\x04\n" +
+	"\x15has_quarantined_store\x18P \x01(\bR\x13hasQuarantinedStore\"\xe1\x04\n" +
 	"\x16ManagerHeartbeatResult\x12.\n" +
 	"\x05group\x18\x01 \x01(\v2\x18.rangefs.GroupDescriptorR\x05group\x120\n" +
 	"\bmanagers\x18\x02 \x03(\v2\x14.rangefs.GroupMemberR\bmanagers\x12,\n" +
 	"\x12must_replace_store\x18\x03 \x01(\bR\x10mustReplaceStore\x12$\n" +
 	"\x0eis_group_whole\x18\x04 \x01(\bR\fisGroupWhole\x12_\n" +
 	"\x10server_sequences\x18P \x03(\v24.rangefs.ManagerHeartbeatResult.ServerSequencesEntryR\x0fserverSequences\x12{\n" +
-	"\x1aserver_silence_nanoseconds\x18Q \x03(\v2=.rangefs.ManagerHeartbeatResult.ServerSilenceNanosecondsEntryR\x18serverSilenceNanoseconds\x1aB\n" +
+	"\x1aserver_silence_nanoseconds\x18Q \x03(\v2=.rangefs.ManagerHeartbeatResult.ServerSilenceNanosecondsEntryR\x18serverSilenceNanoseconds\x12\"\n" +
+	"\rcold_start_id\x18< \x01(\x06R\vcoldStartId\x1aB\n" +
 	"\x14ServerSequencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aK\n" +

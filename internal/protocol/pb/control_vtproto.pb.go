@@ -462,6 +462,7 @@ func (m *ManagerHeartbeatResult) CloneVT() *ManagerHeartbeatResult {
 	r.Group = m.Group.CloneVT()
 	r.MustReplaceStore = m.MustReplaceStore
 	r.IsGroupWhole = m.IsGroupWhole
+	r.ColdStartId = m.ColdStartId
 	if rhs := m.Managers; rhs != nil {
 		tmpContainer := make([]*GroupMember, len(rhs))
 		for k, v := range rhs {
@@ -1469,6 +1470,9 @@ func (this *ManagerHeartbeatResult) EqualVT(that *ManagerHeartbeatResult) bool {
 		return false
 	}
 	if this.IsGroupWhole != that.IsGroupWhole {
+		return false
+	}
+	if this.ColdStartId != that.ColdStartId {
 		return false
 	}
 	if len(this.ServerSequences) != len(that.ServerSequences) {
@@ -3319,6 +3323,14 @@ func (m *ManagerHeartbeatResult) MarshalToSizedBufferVT(dAtA []byte) (int, error
 			dAtA[i] = 0x82
 		}
 	}
+	if m.ColdStartId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ColdStartId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe1
+	}
 	if m.IsGroupWhole {
 		i--
 		if m.IsGroupWhole {
@@ -4512,6 +4524,9 @@ func (m *ManagerHeartbeatResult) SizeVT() (n int) {
 	}
 	if m.IsGroupWhole {
 		n += 2
+	}
+	if m.ColdStartId != 0 {
+		n += 10
 	}
 	if len(m.ServerSequences) > 0 {
 		for k, v := range m.ServerSequences {
@@ -8499,6 +8514,16 @@ func (m *ManagerHeartbeatResult) unmarshalVTDepth(dAtA []byte, dEpTh int) error 
 				}
 			}
 			m.IsGroupWhole = bool(v != 0)
+		case 60:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ColdStartId", wireType)
+			}
+			m.ColdStartId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ColdStartId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ServerSequences", wireType)

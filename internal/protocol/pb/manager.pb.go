@@ -837,8 +837,10 @@ type FileSystemInfo struct {
 	ClusterId uint64 `protobuf:"varint,15,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// A partition has a PartitionAssignment.unchecked_recovery_version.
 	HasUncheckedRecovery bool `protobuf:"varint,70,opt,name=has_unchecked_recovery,json=hasUncheckedRecovery,proto3" json:"has_unchecked_recovery,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// A random value that the managers keep only in memory. It changes if all of them were stopped at once, as for a restore.
+	ColdStartId   uint64 `protobuf:"fixed64,60,opt,name=cold_start_id,json=coldStartId,proto3" json:"cold_start_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileSystemInfo) Reset() {
@@ -946,6 +948,13 @@ func (x *FileSystemInfo) GetHasUncheckedRecovery() bool {
 		return x.HasUncheckedRecovery
 	}
 	return false
+}
+
+func (x *FileSystemInfo) GetColdStartId() uint64 {
+	if x != nil {
+		return x.ColdStartId
+	}
+	return 0
 }
 
 type FileSystemList struct {
@@ -2571,7 +2580,7 @@ const file_manager_proto_rawDesc = "" +
 	"\x06action\x18\x01 \x01(\x0e2\x13.rangefs.LoadActionR\x06action\x12;\n" +
 	"\vfile_system\x18\x02 \x01(\v2\x1a.rangefs.FileSystemRequestR\n" +
 	"fileSystem\x12!\n" +
-	"\frange_limits\x18\x03 \x03(\x04R\vrangeLimits\"\xb2\x03\n" +
+	"\frange_limits\x18\x03 \x03(\x04R\vrangeLimits\"\xd6\x03\n" +
 	"\x0eFileSystemInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x127\n" +
@@ -2586,7 +2595,8 @@ const file_manager_proto_rawDesc = "" +
 	"\x13requests_per_second\x18\t \x01(\x01R\x11requestsPerSecond\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x0f \x01(\x04R\tclusterId\x124\n" +
-	"\x16has_unchecked_recovery\x18F \x01(\bR\x14hasUncheckedRecovery\"e\n" +
+	"\x16has_unchecked_recovery\x18F \x01(\bR\x14hasUncheckedRecovery\x12\"\n" +
+	"\rcold_start_id\x18< \x01(\x06R\vcoldStartId\"e\n" +
 	"\x0eFileSystemList\x12:\n" +
 	"\ffile_systems\x18\x01 \x03(\v2\x17.rangefs.FileSystemInfoR\vfileSystems\x12\x17\n" +
 	"\anext_id\x18\x02 \x01(\x04R\x06nextId\"[\n" +

@@ -157,6 +157,7 @@ func (m *FileSystemInfo) CloneVT() *FileSystemInfo {
 	r.RequestsPerSecond = m.RequestsPerSecond
 	r.ClusterId = m.ClusterId
 	r.HasUncheckedRecovery = m.HasUncheckedRecovery
+	r.ColdStartId = m.ColdStartId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -858,6 +859,9 @@ func (this *FileSystemInfo) EqualVT(that *FileSystemInfo) bool {
 		return false
 	}
 	if this.ClusterId != that.ClusterId {
+		return false
+	}
+	if this.ColdStartId != that.ColdStartId {
 		return false
 	}
 	if this.HasUncheckedRecovery != that.HasUncheckedRecovery {
@@ -2052,6 +2056,14 @@ func (m *FileSystemInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.ColdStartId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ColdStartId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe1
 	}
 	if m.ClusterId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterId))
@@ -3708,6 +3720,9 @@ func (m *FileSystemInfo) SizeVT() (n int) {
 	}
 	if m.ClusterId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterId))
+	}
+	if m.ColdStartId != 0 {
+		n += 10
 	}
 	if m.HasUncheckedRecovery {
 		n += 3
@@ -5423,6 +5438,16 @@ func (m *FileSystemInfo) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ColdStartId", wireType)
+			}
+			m.ColdStartId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ColdStartId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasUncheckedRecovery", wireType)
