@@ -13,30 +13,58 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
-// A lost disk counts against its groups until they are repaired, and two in one group exceed what is promised.
+// A lost disk counts against its groups until they are repaired, and two in a group of three exceed what is promised.
 // So the faults of this file start from full replication, and no other fault starts until it is restored.
 
-// isolatePeer isolates another node of the same role until the returned function is called.
-func (f *fault) isolatePeer(node *testcluster.Node) (rejoin func()) {
+// acquireDiskOwners returns one node, or sometimes two of five managers.
+func (f *fault) acquireDiskOwners() []*testcluster.Node {
+	if f.scenario.ManagerCount < 5 || f.random.IntN(3) > 0 {
+		return []*testcluster.Node{f.acquireNode()}
+	}
+	nodes := []*testcluster.Node{f.acquireFrom(f.cluster.Managers())}
+	if f.random.IntN(2) == 0 {
+		nodes = append(nodes, f.acquireFrom(f.cluster.Managers()))
+	}
+	return nodes
+}
+
+// isolatePeers isolates other nodes of the same role until the returned function is called: one, or up to two where a
+// group can have five voters.
+func (f *fault) isolatePeers(node *testcluster.Node) (rejoin func()) {
 	peers := f.cluster.Servers()
 	if !slices.Contains(peers, node) {
 		peers = f.cluster.Managers()
 	}
-	peer := f.acquireFrom(peers)
-	f.cluster.Network.Isolate(peer.Name)
-	return func() { f.cluster.Network.Rejoin(peer.Name) }
+	peerCount := 1
+	if len(f.listNodes(peers)) >= 5 {
+		peerCount = drawElement(f.random, 1, 2, 2)
+	}
+	var isolatedNames []string
+	for range peerCount {
+		if peer := f.acquireFrom(peers); peer != nil {
+			f.cluster.Network.Isolate(peer.Name)
+			isolatedNames = append(isolatedNames, peer.Name)
+		}
+	}
+	return func() {
+		for _, name := range isolatedNames {
+			f.cluster.Network.Rejoin(name)
+		}
+	}
 }
 
-// loseWrites makes node lose writes that only it and one peer have, and then leaves it alone with the replica
-// that lacks them. If node voted, the two would form a majority without those writes.
-func (f *fault) loseWrites(node *testcluster.Node, replaceDisk func()) {
-	rejoinLagging := f.isolatePeer(node)
+// loseWrites makes nodes lose writes that only a bare majority has, and then leaves them alone with the replicas
+// that lack them. If nodes voted, these would form a majority without those writes.
+func (f *fault) loseWrites(nodes []*testcluster.Node, replaceDisk func(*testcluster.Node)) {
+	rejoinLagging := f.isolatePeers(nodes[0])
 	time.Sleep(drawDuration(f.random, 300*time.Millisecond, 3*time.Second))
 	f.waitForBurst()
-	rejoinCurrent := f.isolatePeer(node)
+	rejoinCurrent := f.isolatePeers(nodes[0])
 	f.record()
-	replaceDisk()
-	node.Start()
+	for _, node := range nodes {
+		replaceDisk(node)
+		node.Start()
+	}
 	rejoinLagging()
 	time.Sleep(f.duration)
 	rejoinCurrent()
@@ -49,8 +77,7 @@ func (f *fault) wipeDisk() {
 	if !f.requireRepair() {
 		return
 	}
-	node := f.acquireNode()
-	f.loseWrites(node, func() {
+	f.loseWrites(f.acquireDiskOwners(), func(node *testcluster.Node) {
 		node.Kill()
 		node.Disk = memorydisk.New(f.random.Uint64())
 		node.Disk.SetSyncLatency(f.scenario.SyncTime)
@@ -62,16 +89,18 @@ func (f *fault) rollBackDisk() {
 	if !f.requireRepair() {
 		return
 	}
-	node := f.acquireNode()
-	backup := node.Disk.Clone()
-	f.allowQuarantine(node)
-	f.loseWrites(node, func() {
+	nodes, backups := f.acquireDiskOwners(), map[*testcluster.Node]*memorydisk.Disk{}
+	for _, node := range nodes {
+		backups[node] = node.Disk.Clone()
+	}
+	f.loseWrites(nodes, func(node *testcluster.Node) {
+		f.allowQuarantine(node)
 		if f.random.IntN(2) == 0 {
 			node.Kill()
-			node.Disk = node.Disk.RollBack(backup)
+			node.Disk = node.Disk.RollBack(backups[node])
 		} else {
 			node.LosePower()
-			node.Disk, node.Clock = backup, newMachineClock(f.random)
+			node.Disk, node.Clock = backups[node], newMachineClock(f.random)
 		}
 	})
 }
@@ -87,9 +116,8 @@ func (f *fault) damageDisk() {
 	if !f.requireRepair() {
 		return
 	}
-	node := f.acquireNode()
-	f.allowQuarantine(node)
-	f.loseWrites(node, func() {
+	f.loseWrites(f.acquireDiskOwners(), func(node *testcluster.Node) {
+		f.allowQuarantine(node)
 		if f.random.IntN(2) == 0 {
 			node.Kill()
 		} else {

@@ -11,15 +11,15 @@ import (
 
 // scenario is the configuration that a seed selects. Its fields are exported for the log.
 type scenario struct {
-	ServerCount              int
-	NetworkDelay, SyncTime   time.Duration
-	FileSystem               client.FileSystemOptions
-	Store                    store.Tuning
-	RepairDelay              time.Duration
-	DisablePathCache         bool
-	KeepDirectoriesTogether  bool
-	ClientTimeouts           [clientCount]time.Duration
-	BurstInterval, FaultTime time.Duration
+	ManagerCount, ServerCount int
+	NetworkDelay, SyncTime    time.Duration
+	FileSystem                client.FileSystemOptions
+	Store                     store.Tuning
+	RepairDelay               time.Duration
+	DisablePathCache          bool
+	KeepDirectoriesTogether   bool
+	ClientTimeouts            [clientCount]time.Duration
+	BurstInterval, FaultTime  time.Duration
 	// MaxBatchLength and InodeQuota are zero unless the seed has that side workload.
 	MaxBatchLength, InodeQuota int
 }

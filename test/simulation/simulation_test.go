@@ -87,6 +87,12 @@ func checkRecords(t *testing.T, seed uint64, w *world, recorded *history.History
 	for _, problem := range w.routes.problems {
 		t.Error(problem)
 	}
+	for _, problem := range w.replicas.problems {
+		t.Error(problem)
+	}
+	if w.replicas.comparisonCount == 0 {
+		t.Error("no log index was compared between replicas")
+	}
 	for _, match := range regexp.MustCompile(`msg="quarantined the store[^\n]* node=(\S+)[^\n]*`).FindAllSubmatch(log, -1) {
 		if !w.rolledBackNodes[string(match[1])] {
 			t.Errorf("a store that lost no synced write was quarantined: %s", match[0])

@@ -47,6 +47,7 @@ type world struct {
 	limitFaultCount atomic.Int32
 	frames          frameFaults
 	routes          routeChecker
+	replicas        *replicaChecker
 
 	mutex  sync.Mutex
 	random *rand.Rand
@@ -74,17 +75,21 @@ func newLogger(output io.Writer) *slog.Logger {
 
 func startWorld(t *testing.T, seed uint64, log io.Writer) *world {
 	w := &world{
-		t: t, logger: newLogger(log), random: rand.New(rand.NewPCG(seed, 0)),
+		t: t, logger: newLogger(log), random: rand.New(rand.NewPCG(seed, 0)), replicas: newReplicaChecker(),
 		busyHosts: map[string]bool{}, removedNodes: map[string]bool{}, rolledBackNodes: map[string]bool{}, faultCounts: map[string]int{},
 	}
 	w.scenario = drawScenario(w.random)
 	w.scenario.DisablePathCache = (seed-1)/40%2 == 1 // Every second block of 40 seeds.
 	w.scenario.drawSideWorkloads(rand.New(rand.NewPCG(seed, 2)))
+	w.scenario.ManagerCount = drawElement(rand.New(rand.NewPCG(seed, 3)), 3, 3, 5)
 	w.frames.random, w.frames.rules = w.forkRandom(), map[string]*frameRule{}
 	w.routes.versions, w.routes.capped = map[uint64][]inodeRange{}, make(chan struct{})
 	w.logger.Info("starting", "seed", seed, "scenario", w.scenario)
 
-	config := testcluster.Config{ServerCount: w.scenario.ServerCount, Seed: seed, Logger: w.logger, WrapNetwork: w.frames.wrapNetwork}
+	config := testcluster.Config{
+		ManagerCount: w.scenario.ManagerCount, ServerCount: w.scenario.ServerCount, Seed: seed, Logger: w.logger,
+		WrapNetwork: w.frames.wrapNetwork, ObserveApply: w.replicas.observeApply,
+	}
 	config.PrepareNode = func(node *testcluster.Node) {
 		node.Clock = newMachineClock(w.forkRandom())
 		node.Disk.SetSyncLatency(w.scenario.SyncTime)

@@ -18,6 +18,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/manager"
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
+	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
 	"github.com/mulberry-render-works/rangefs/internal/server"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc/memorynetwork"
@@ -37,6 +38,8 @@ type Config struct {
 	Logger *slog.Logger
 	// WrapNetwork, if set, decorates the network of each run of a node and of each client.
 	WrapNetwork func(host string, network rpc.Network) rpc.Network
+	// ObserveApply, if set, is called after a node has applied an entry.
+	ObserveApply func(nodeName string, groupID uint64, batch *multiraft.Batch, stateMachine multiraft.StateMachine)
 	// PrepareNode, if set, may change the Disk and the Clock of a node before its first start.
 	PrepareNode func(*Node)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/manager"
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
+	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
 	"github.com/mulberry-render-works/rangefs/internal/server"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
@@ -43,6 +44,11 @@ func (n *Node) Start() {
 	environment := node.Environment{
 		Network: n.cluster.getNetwork(n.Name), FileSystem: n.Disk, Clock: n.Clock, Logger: template.Logger.With("node", n.Name),
 		MachineID: cmp.Or(n.MachineID, n.Name),
+	}
+	if template.ObserveApply != nil {
+		environment.ObserveApply = func(groupID uint64, batch *multiraft.Batch, stateMachine multiraft.StateMachine) {
+			template.ObserveApply(n.Name, groupID, batch, stateMachine)
+		}
 	}
 	for _, config := range []*node.Config{&template.Manager.Config, &template.Server.Config} {
 		config.Name, config.ListenAddress, config.DataDirectory = n.Name, n.Address, "/data"
