@@ -172,10 +172,12 @@ func (c *connection) cork() {
 	c.mutex.Unlock()
 }
 
-func (c *connection) uncork() {
+// uncork reports whether there are frames to flush.
+func (c *connection) uncork() bool {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.isCorked = false
-	c.writeAndUnlock()
+	return c.pending != nil
 }
 
 // flushCorked writes the queued frames and leaves the connection corked.

@@ -1,228 +1,271 @@
 package rpc
 
 import (
-	"errors"
+	"math"
 	"os"
-	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
-	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-const (
-	maxEventsPerPoll = 1024
-	socketEvents     = unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET
-)
+const never = time.Duration(math.MaxInt64)
 
-// eventLoop reads the TCP sockets of one daemon. One goroutine at a time, the dispatcher, polls them and
-// serves those that are ready (worker.go). Under load from many clients it polls at intervals (pacer.go), so
-// that requests share wake-ups, messages to peers and syncs. See journal/event-loop.md.
-//
-// The sockets are not in the Go runtime's poller, where each packet would wake a thread. The dispatcher waits
-// there for one descriptor, the gate. The gate is an epoll set that holds the timer of the next poll, the
-// urgent sockets and, unless the loop is paced, the set of all sockets.
+// eventLoop reads and writes the TCP sockets of one daemon in cycles: a poll, and then the tasks of each Phase.
+// One worker runs the whole cycle, unless there is enough work for more (worker.go). The first to find no task
+// starts the next cycle, and waits for no other. Under load from many clients, cycles start at intervals (pacer.go),
+// so that requests share wake-ups, messages to peers and syncs. See journal/event-loop.md.
 type eventLoop struct {
-	socketSet, gate, timer int
-	gateFile               *os.File
-	gateConn               syscall.RawConn
-	stopped                chan struct{}
+	workers sync.WaitGroup
+	// poller and pacer belong to the worker that polls.
+	poller *poller
+	pacer  pacer
 
-	// These belong to the dispatcher.
-	pacer      pacer
-	backlog    backlog
-	events     [maxEventsPerPoll]unix.EpollEvent
-	eventCount int
-	waitCount  int
-	mayWait    bool
-	checkGate  func(uintptr) bool
+	mutex  sync.Mutex
+	queues [phaseCount]taskQueue
+	// requestDeadline ends phaseRequest in this cycle. It is zero before that phase.
+	requestDeadline time.Duration
+	// sources is indexed by descriptor. A stale event for a reused descriptor costs one empty read.
+	sources []*Task
+	// unfinished has the sockets that may have input which no further event will announce.
+	unfinished []*polledSocket
+	// scheduled has the tasks of PostAfter, the first of which is due at nextDueAt.
+	scheduled []*Task
+	nextDueAt time.Duration
 
-	deferred deferredFlushes
-	// requestCost is the recent time, in nanoseconds, for serving a socket that is not a stream.
-	requestCost atomic.Int64
+	// A worker polls, is idle, is detached or counts as running.
+	runningCount, idleCount, maxWorkerCount int
+	hasWork                                 sync.Cond
+	// isWaiting means that the worker which polls may sleep, and has not been woken.
+	isPolling, isWaiting bool
+	isPaced, isClosed    bool
 
-	mutex sync.Mutex
-	// sockets is indexed by descriptor. A stale event for a reused descriptor costs one empty read.
-	sockets           []*polledSocket
-	isPaced, isClosed bool
+	cycleCount, checkedCycleCount uint64
+	stallTimer                    *time.Timer
+	isStallCheckArmed             bool
 }
 
-func startEventLoop(config BatchingConfig) (_ *eventLoop, err error) {
-	l := &eventLoop{stopped: make(chan struct{}), pacer: newPacer(config)}
-	l.backlog.initialize()
-	var failures [3]error
-	l.socketSet, failures[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	l.gate, failures[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	l.timer, failures[2] = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
-	if err = errors.Join(failures[:]...); err == nil {
-		err = errors.Join(unix.SetNonblock(l.gate, true),
-			controlEpoll(l.gate, unix.EPOLL_CTL_ADD, l.timer, unix.EPOLLIN), controlEpoll(l.gate, unix.EPOLL_CTL_ADD, l.socketSet, unix.EPOLLIN))
-	}
-	if l.gateFile = os.NewFile(uintptr(l.gate), "event loop"); err == nil {
-		l.gateConn, err = l.gateFile.SyscallConn()
-	}
+func startEventLoop(config BatchingConfig) (*eventLoop, error) {
+	poller, err := newPoller()
 	if err != nil {
-		l.closeDescriptors()
 		return nil, os.NewSyscallError("create the event loop", err)
 	}
-	l.checkGate = l.isGateOpen
-	go (&worker{loop: l, isDispatcher: true}).run()
+	l := &eventLoop{poller: poller, pacer: newPacer(config), maxWorkerCount: poller.processorCount, nextDueAt: never, isStallCheckArmed: true}
+	l.hasWork.L = &l.mutex
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.stallTimer = time.AfterFunc(stallCheckInterval, l.checkStall)
+	l.startWorkerLocked()
 	return l, nil
 }
 
-func controlEpoll(set, operation, descriptor int, events uint32) error {
-	return unix.EpollCtl(set, operation, descriptor, &unix.EpollEvent{Events: events, Fd: int32(descriptor)})
-}
-
-func pollEpoll(set int, events []unix.EpollEvent) int {
-	count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(set), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
-	if errno != 0 {
-		return 0
-	}
-	return int(count)
-}
-
-func (l *eventLoop) closeDescriptors() {
-	_, _, _ = l.gateFile.Close(), unix.Close(l.socketSet), unix.Close(l.timer)
-}
-
-// stop ends the dispatcher and every socket that is still polled.
+// stop runs the queued and the scheduled tasks, and ends the workers and every socket that is still polled.
 func (l *eventLoop) stop() {
-	_ = l.gateFile.SetReadDeadline(time.Unix(1, 0))
-	<-l.stopped
-	l.pacer.config.notify(false)
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	l.isClosed = true
-	l.closeDescriptors()
-	for _, polled := range l.backlog.sockets {
-		polled.finished <- ErrClosed
+	l.stallTimer.Stop()
+	l.poller.wake()
+	l.queueDueTasksLocked(never)
+	for l.idleCount > 0 {
+		l.startWorkerLocked()
 	}
-	for _, polled := range l.sockets {
-		if polled != nil {
-			_ = unix.Shutdown(polled.descriptor, unix.SHUT_RDWR)
-			if polled.claim() {
-				polled.finished <- ErrClosed
-			}
+	for _, source := range l.sources {
+		if source != nil && source.socket != nil {
+			_ = unix.Shutdown(source.socket.descriptor, unix.SHUT_RDWR)
+			l.queueSocketLocked(source.socket, 0)
 		}
 	}
+	l.mutex.Unlock()
+	l.workers.Wait()
+	l.pacer.config.notify(false)
+	l.poller.close()
 }
 
-// requeue gives up the ownership of a socket that may have more input, and raises its event again.
-func (l *eventLoop) requeue(polled *polledSocket) {
+func (l *eventLoop) deferTask(task *Task) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.runningCount == 0 {
+		return false
+	}
+	l.queues[task.Phase].push(task)
+	l.balanceLocked()
+	return true
+}
+
+func (l *eventLoop) postTask(task *Task) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isClosed {
-		polled.finished <- ErrClosed
+		return false
+	}
+	if l.runningCount > 0 {
+		l.queues[task.Phase].push(task)
+		return true
+	}
+	l.queues[phaseEvent].push(task)
+	if !l.isPaced {
+		l.wakePollerLocked()
+	}
+	return true
+}
+
+func (l *eventLoop) scheduleTask(task *Task, delay time.Duration) bool {
+	dueAt := l.pacer.getTime() + max(delay, 1)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isClosed {
+		return false
+	}
+	if task.dueAt == 0 {
+		task.dueAt, l.scheduled = dueAt, append(l.scheduled, task)
+	}
+	if task.dueAt = min(task.dueAt, dueAt); dueAt < l.nextDueAt {
+		if l.nextDueAt = dueAt; !l.isPaced {
+			l.wakePollerLocked()
+		}
+	}
+	return true
+}
+
+func (l *eventLoop) queueDueTasksLocked(now time.Duration) {
+	if now < l.nextDueAt {
 		return
 	}
-	polled.pendingEvents.Store(0)
-	_ = controlEpoll(l.socketSet, unix.EPOLL_CTL_MOD, polled.descriptor, socketEvents)
-	if polled.isUrgent {
-		_ = controlEpoll(l.gate, unix.EPOLL_CTL_MOD, polled.descriptor, unix.EPOLLIN|unix.EPOLLET)
+	l.nextDueAt = never
+	l.scheduled = slices.DeleteFunc(l.scheduled, func(task *Task) bool {
+		if task.dueAt > now {
+			l.nextDueAt = min(l.nextDueAt, task.dueAt)
+			return false
+		}
+		task.dueAt = 0
+		l.queues[phaseEvent].push(task)
+		return true
+	})
+}
+
+func (l *eventLoop) wakePollerLocked() {
+	if l.isWaiting {
+		l.isWaiting = false
+		l.poller.wake()
 	}
-	// The input has waited already, so the next poll is due.
-	if l.isPaced {
-		l.setTimer(time.Nanosecond)
+}
+
+func (l *eventLoop) addSourceLocked(descriptor int, task *Task) error {
+	if l.isClosed {
+		return ErrClosed
 	}
+	if err := l.poller.add(descriptor); err != nil {
+		return err
+	}
+	if missingCount := descriptor + 1 - len(l.sources); missingCount > 0 {
+		l.sources = append(l.sources, make([]*Task, missingCount)...)
+	}
+	l.sources[descriptor] = task
+	return nil
+}
+
+func (l *eventLoop) watch(descriptor int, task *Task, isUrgent bool) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	err := l.addSourceLocked(descriptor, task)
+	if err == nil && isUrgent {
+		l.poller.setUrgent(descriptor, true)
+	}
+	return err
 }
 
 // receive serves a socket until it fails, and returns the cause.
 func (l *eventLoop) receive(polled *polledSocket) error {
-	l.mutex.Lock()
-	err := ErrClosed
-	if !l.isClosed {
-		err = os.NewSyscallError("epoll_ctl", controlEpoll(l.socketSet, unix.EPOLL_CTL_ADD, polled.descriptor, socketEvents))
+	if polled.task.socket = polled; !polled.isStream {
+		polled.task.Phase = phaseRequest
 	}
+	l.mutex.Lock()
+	err := l.addSourceLocked(polled.descriptor, &polled.task)
+	l.mutex.Unlock()
 	if err != nil {
-		l.mutex.Unlock()
 		return err
 	}
-	if missingCount := polled.descriptor + 1 - len(l.sockets); missingCount > 0 {
-		l.sockets = append(l.sockets, make([]*polledSocket, missingCount)...)
-	}
-	l.sockets[polled.descriptor] = polled
-	l.mutex.Unlock()
-
 	err = <-polled.finished
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.sockets[polled.descriptor] = nil
+	l.sources[polled.descriptor] = nil
 	if !l.isClosed {
-		_ = controlEpoll(l.socketSet, unix.EPOLL_CTL_DEL, polled.descriptor, 0)
+		l.poller.remove(polled.descriptor)
 		l.setUrgentLocked(polled, false)
 	}
 	return err
 }
 
-// poll adds the ready sockets to the backlog, and waits for one if there is none. It fails once the loop has stopped.
-func (l *eventLoop) poll() error {
-	l.mayWait = l.eventCount < maxEventsPerPoll && len(l.backlog.sockets) == 0
-	l.waitCount, l.eventCount = 0, 0
-	if err := l.gateConn.Read(l.checkGate); err != nil {
-		return err
+func (l *eventLoop) queueSocketLocked(polled *polledSocket, now time.Duration) {
+	if polled.owner != nil {
+		polled.hasEvent = true
+	} else if !polled.task.isQueued {
+		polled.readyAt = now
+		l.queues[polled.task.Phase].push(&polled.task)
 	}
-	if l.waitCount == 0 {
-		// The dispatcher has not left its processor since the last poll, and other goroutines may need it.
-		runtime.Gosched()
+}
+
+// pollLocked waits until the next cycle is due, and queues its tasks. It releases the mutex meanwhile.
+func (l *eventLoop) pollLocked() {
+	hasBacklog := l.queues[phaseRequest].getLength() > 0
+	mayWait := !hasBacklog && len(l.unfinished) == 0
+	if hasBacklog || l.runningCount+1 >= l.maxWorkerCount && l.pacer.getTime() > l.pacer.nextPoll {
+		l.pacer.saturatedPollCount++
 	}
-	if l.eventCount == 0 {
-		l.eventCount = pollEpoll(l.socketSet, l.events[:])
+	l.isPolling, l.isWaiting = true, mayWait
+	nextDueAt := l.nextDueAt
+	l.mutex.Unlock()
+	l.pacer.finishCycle()
+	var events []unix.EpollEvent
+	switch {
+	case !mayWait:
+		events = l.poller.pollAt(l.pacer.origin)
+	case l.pacer.interval == 0:
+		if nextDueAt != never {
+			l.poller.setTimer(nextDueAt - l.pacer.getTime())
+		}
+		events = l.poller.waitForEvents()
+	default:
+		events = l.poller.pollAt(l.pacer.origin.Add(l.pacer.nextPoll))
 	}
+	now := l.pacer.getTime()
 
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	now := l.pacer.getTime()
-	for _, event := range l.events[:l.eventCount] {
-		polled := l.sockets[event.Fd]
-		if polled == nil {
-			continue
-		}
-		if !polled.isStream {
-			l.pacer.countEvent(polled)
-		}
-		if polled.claim() {
-			l.backlog.add(polled, now)
-		}
+	l.isPolling, l.isWaiting, l.requestDeadline = false, false, 0
+	if l.isClosed {
+		return
 	}
+	l.queueDueTasksLocked(now)
+	for _, event := range events {
+		l.queueEventLocked(event, now)
+	}
+	for _, polled := range l.unfinished {
+		l.queueSocketLocked(polled, now)
+	}
+	l.unfinished = slices.Delete(l.unfinished, 0, len(l.unfinished))
 	l.updatePaceLocked()
-	return nil
-}
-
-// isGateOpen reports whether the dispatcher may go on. The runtime calls it at the start of a wait and after
-// each event of the gate.
-func (l *eventLoop) isGateOpen(uintptr) bool {
-	switch {
-	case !l.mayWait:
-		return true
-	case l.pacer.interval == 0:
-		if l.eventCount = pollEpoll(l.socketSet, l.events[:]); l.eventCount > 0 {
-			return true
-		}
-	case l.waitCount > 0:
-		return true
-	default:
-		remaining := l.pacer.nextPoll - l.pacer.getTime()
-		if remaining < minSleep {
-			return true
-		}
-		l.setTimer(remaining)
-		if len(l.pacer.urgent) > 0 && pollEpoll(l.gate, l.events[:1]) > 0 {
-			return true
-		}
+	if l.cycleCount++; !l.isStallCheckArmed {
+		l.isStallCheckArmed = true
+		l.stallTimer.Reset(stallCheckInterval)
 	}
-	l.waitCount++
-	return false
 }
 
-// setTimer makes the timer unreadable until delay has passed, or for ever if that is zero.
-func (l *eventLoop) setTimer(delay time.Duration) {
-	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}
-	_, _, _ = syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(l.timer), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+func (l *eventLoop) queueEventLocked(event unix.EpollEvent, now time.Duration) {
+	if int(event.Fd) >= len(l.sources) || l.sources[event.Fd] == nil {
+		return
+	}
+	task := l.sources[event.Fd]
+	polled := task.socket
+	if polled == nil {
+		l.queues[phaseEvent].push(task)
+		return
+	}
+	if !polled.isStream {
+		l.pacer.countEvent(polled)
+	}
+	polled.hasHungUp = polled.hasHungUp || event.Events != unix.EPOLLIN
+	l.queueSocketLocked(polled, now)
 }
 
 // updatePaceLocked schedules the next poll, and at the end of a window applies the pacer's new choice.
@@ -239,24 +282,13 @@ func (l *eventLoop) updatePaceLocked() {
 	}
 	if isPaced := l.pacer.interval != 0; isPaced != l.isPaced {
 		l.isPaced = isPaced
-		events := uint32(0)
-		if !isPaced {
-			events = unix.EPOLLIN
-			l.setTimer(0)
-		}
-		_ = controlEpoll(l.gate, unix.EPOLL_CTL_MOD, l.socketSet, events)
 		l.pacer.config.notify(isPaced)
 	}
 }
 
 func (l *eventLoop) setUrgentLocked(polled *polledSocket, isUrgent bool) {
-	isUrgent = isUrgent && l.sockets[polled.descriptor] == polled
-	if isUrgent == polled.isUrgent {
-		return
+	if isUrgent = isUrgent && l.sources[polled.descriptor] == &polled.task; isUrgent != polled.isUrgent {
+		polled.isUrgent = isUrgent
+		l.poller.setUrgent(polled.descriptor, isUrgent)
 	}
-	operation := unix.EPOLL_CTL_DEL
-	if polled.isUrgent = isUrgent; isUrgent {
-		operation = unix.EPOLL_CTL_ADD
-	}
-	_ = controlEpoll(l.gate, operation, polled.descriptor, unix.EPOLLIN|unix.EPOLLET)
 }

@@ -241,6 +241,7 @@ func (s *Server) addConnection(c *connection) {
 		}
 	}
 	conn := &ServerConn{server: s, connection: c}
+	conn.flushTask = Task{Run: conn.flushNow, Phase: phaseReplyWrite}
 	conn.lastUsedEpoch.Store(s.acceptCount.Add(1))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -305,7 +306,7 @@ func (s *Server) runHandshake(conn *ServerConn) {
 			return
 		}
 		conn.activeCount.Add(1) // A stream is never idle.
-		stream.handle(&Stream{transport: s.transport, connection: conn.connection})
+		stream.handle(s.transport.newStream(conn.connection))
 	})
 }
 

@@ -28,6 +28,7 @@ type ServerConn struct {
 
 	server     *Server
 	connection *connection
+	flushTask  Task
 	// activeCount is the number of requests without a reply.
 	activeCount   atomic.Int64
 	lastUsedEpoch atomic.Uint64
@@ -55,8 +56,14 @@ func (c *ServerConn) QueueReply(requestID uint64, m Message) {
 	c.queueReply(requestID, statusOK, m)
 }
 
-// Flush writes the queued replies.
+// Flush writes the queued replies, at the end of the cycle if one is running.
 func (c *ServerConn) Flush() {
+	if loop := c.server.loop; loop == nil || !loop.deferTask(&c.flushTask) {
+		c.flushNow()
+	}
+}
+
+func (c *ServerConn) flushNow() {
 	c.connection.flush()
 	c.checkRetention()
 }
@@ -187,18 +194,23 @@ func (c *ServerConn) endBatch() {
 		c.queueOrClose(frameHeader{kind: framePong}, nil)
 	}
 	c.runDrainHook()
-	c.connection.uncork()
 	if partial := c.connection.decoder.partial; partial != nil {
 		c.partialSize.Store(int64(cap(partial.data)))
 	} else if c.partialSize.Load() != 0 {
 		c.partialSize.Store(0)
 	}
-	c.checkRetention()
+	if c.connection.uncork() {
+		c.Flush()
+	} else {
+		c.checkRetention()
+	}
 }
 
 func (c *ServerConn) runDrainHook() {
 	if hook := c.server.drainHook.Load(); hook != nil && c.batchRequestCount > 0 {
-		c.connection.flushCorked() // Replies that are ready do not wait for the hook.
+		if c.server.loop == nil {
+			c.connection.flushCorked() // Replies that are ready do not wait for the hook.
+		}
 		(*hook)(c)
 	}
 	c.batchRequestCount = 0

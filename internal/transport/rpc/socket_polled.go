@@ -82,7 +82,6 @@ func (s *socket) writePolled(data []byte, timeout time.Duration) error {
 func (s *socket) prepareToBlock() {
 	if s.polled != nil {
 		s.polled.owner.detach()
-		s.polled.owner.releaseSlot()
 	}
 }
 

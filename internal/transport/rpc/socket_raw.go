@@ -60,16 +60,29 @@ func (s *rawSocket) receive(consume func(chunk []byte) error) error {
 // readSocket passes the input of one read to consume, and reports whether the next read would block.
 func readSocket(descriptor uintptr, destination *readBuffer, consume func(chunk []byte) error) (isDrained bool, err error) {
 	size, isDrained, errno := receiveOnce(descriptor, destination)
+	if size, err = convertReadResult(size, errno); size == 0 {
+		return true, err
+	}
+	return isDrained, consume(destination[:size])
+}
+
+// receiveChunk reads without blocking. It returns zero and no error if there is no input.
+func receiveChunk(descriptor int, destination *readBuffer) (int, error) {
+	size, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, uintptr(descriptor), uintptr(unsafe.Pointer(destination)), readBufferSize, unix.MSG_DONTWAIT, 0, 0)
+	return convertReadResult(int(size), errno)
+}
+
+func convertReadResult(size int, errno syscall.Errno) (int, error) {
 	switch {
-	case errno == syscall.EAGAIN, errno == syscall.EINTR:
-		return errno == syscall.EAGAIN, nil
+	case errno == syscall.EAGAIN:
+		return 0, nil
 	case errno != 0:
-		return false, os.NewSyscallError("recvmsg", errno)
+		return 0, os.NewSyscallError("recv", errno)
 	case size == 0:
-		return false, io.EOF
+		return 0, io.EOF
 	}
 	annotateReceive()
-	return isDrained, consume(destination[:size])
+	return size, nil
 }
 
 // receiveOnce reads into destination. isDrained means that the next read would return EAGAIN. A short

@@ -16,6 +16,7 @@ const streamReadSize = 128 << 10
 type Stream struct {
 	transport  *Transport
 	connection *connection
+	flushTask  Task
 
 	readBuffer []byte
 	// unread is the part of the last frame that Read has not returned.
@@ -31,7 +32,11 @@ func (t *Transport) DialStream(ctx context.Context, address string, kind StreamK
 	if err != nil {
 		return nil, wrapNotSent(err)
 	}
-	return &Stream{transport: t, connection: c}, nil
+	return t.newStream(c), nil
+}
+
+func (t *Transport) newStream(c *connection) *Stream {
+	return &Stream{transport: t, connection: c, flushTask: Task{Run: c.flush, Phase: phaseStreamWrite}}
 }
 
 // Peer returns the identity of the other end.
@@ -53,9 +58,9 @@ func (s *Stream) QueueFrame(m Message) error {
 	return s.connection.queueFrame(frameHeader{kind: frameData}, m)
 }
 
-// Flush writes the queued frames and never blocks. It returns an error if the stream has ended.
+// Flush writes the queued frames, at the end of the cycle if one is running, and never blocks. It returns an error if the stream has ended.
 func (s *Stream) Flush() error {
-	if loop := s.transport.loop.Load(); loop == nil || !loop.deferred.add(s.connection) {
+	if !s.transport.Defer(&s.flushTask) {
 		s.connection.flush()
 	}
 	return s.Err()

@@ -1,205 +1,239 @@
 package rpc
 
 import (
-	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 )
 
 const (
+	// minShareDuration is the queued work, for each running worker, that is worth waking another thread for.
+	minShareDuration = 300 * time.Microsecond
+	// maxRequestDuration ends the reading of requests in one cycle, so that streams and replies wait for no backlog.
+	maxRequestDuration = 2 * time.Millisecond
+	// maxQueueDelay is the wait of a ready socket beyond which the loop counts as overloaded.
+	maxQueueDelay = 50 * time.Millisecond
 	// maxSampledCost keeps one preempted or blocked goroutine from distorting the estimates of cost.
 	maxSampledCost = time.Millisecond
-	// maxSharedChunkSize is the largest read that is served while other sockets wait for the same goroutine.
+	// maxSharedChunkSize is the largest read that is served while other tasks wait for the same goroutine.
 	maxSharedChunkSize = 8 << 10
+	// A stream carries the work of many clients, so it gets maxStreamReadCount reads per cycle, and a client gets one.
+	maxStreamReadCount = 8
+	// maxWriteBatch is the number of writes that a worker takes at once.
+	maxWriteBatch = 8
+	// stallCheckInterval bounds, at twice its length, the time for which blocked workers keep the loop from polling.
+	stallCheckInterval = 50 * time.Millisecond
 )
 
 // polledSocket is a socket of an eventLoop.
 type polledSocket struct {
+	task       Task
 	descriptor int
 	isStream   bool
 	consume    func(chunk []byte) error
-	// finished receives the cause of the end from the last owner.
+	// finished receives the cause of the end, once no worker uses the socket.
 	finished chan error
-	// pendingEvents is zero while the socket has no owner.
-	pendingEvents atomic.Int32
-	// owner is the worker that reads the socket.
+
+	// eventLoop.mutex guards these. owner is the worker that reads the socket, which may use it and isLate without the mutex.
 	owner *worker
-	// streamCost is the recent time for serving a stream. It belongs to the owner.
-	streamCost time.Duration
+	// isLate means that the socket has waited for longer than maxQueueDelay since readyAt.
+	isLate  bool
+	readyAt time.Duration
+	// hasEvent means that input has arrived since the owner took the socket.
+	hasEvent bool
+	// hasHungUp means that the input ends with an error or a FIN, which a short read does not return.
+	hasHungUp, isUrgent bool
 
-	// isLate tells the owner that the socket waited for longer than maxQueueDelay.
-	isLate bool
-
-	// These belong to the dispatcher.
-	claimedAt  time.Duration
+	// These belong to the pacer.
 	window     uint32
 	eventCount int
-	// isUrgent is guarded by eventLoop.mutex.
-	isUrgent bool
 }
 
-// claim records an event, and reports whether the caller has become the owner.
-func (p *polledSocket) claim() bool { return p.pendingEvents.Add(1) == 1 }
-
-// worker is a goroutine that serves a batch of claimed sockets.
+// worker is a goroutine that runs the tasks of an eventLoop, and polls when there are none.
 type worker struct {
-	loop         *eventLoop
-	queue        []*polledSocket
-	isDispatcher bool
-	hasSlot      bool
-	isInBatch    bool
-	// lastTime is when the previous socket was finished.
-	lastTime, requestCost time.Duration
-	// serviceTime is the sum of the costs of this batch.
-	serviceTime time.Duration
+	loop   *eventLoop
+	buffer *readBuffer
+	// isDetached means that the worker does not count in runningCount, because its task may take long.
+	isDetached bool
+	// lastTime is when its previous task or poll ended.
+	lastTime time.Duration
+}
+
+// startWorkerLocked adds a running worker.
+func (l *eventLoop) startWorkerLocked() {
+	l.runningCount++
+	if l.idleCount > 0 {
+		l.idleCount--
+		l.hasWork.Signal()
+		return
+	}
+	l.workers.Go((&worker{loop: l}).run)
 }
 
 func (w *worker) run() {
-	growStack(0)
-	buffer := acquireReadBuffer()
-	defer buffer.release()
-	w.serveQueue(buffer)
-	for w.isDispatcher {
-		var err error
-		if w.queue, err = w.loop.takeShare(); err != nil {
-			close(w.loop.stopped)
-			return
+	l := w.loop
+	w.buffer = acquireReadBuffer()
+	defer w.buffer.release()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for w.lastTime = l.pacer.getTime(); ; {
+		if phase := l.findPhaseLocked(w.lastTime); phase < phaseCount {
+			w.runNextLocked(phase)
+			continue
 		}
-		w.serveQueue(buffer)
-	}
-	w.releaseSlot()
-}
-
-// growStack gives a new goroutine the stack that a Raft round needs. Growing an empty stack once is much cheaper
-// than doubling a deep one several times.
-//
-//go:noinline
-func growStack(index int) byte {
-	var frame [12 << 10]byte
-	return frame[index]
-}
-
-// releaseSlot stops counting the worker against the limit of the loop.
-func (w *worker) releaseSlot() {
-	if w.hasSlot {
-		w.hasSlot = false
-		w.loop.backlog.releaseSlot()
+		l.runningCount--
+		switch {
+		case l.isClosed:
+			return
+		case !l.isPolling:
+			l.pollLocked()
+			l.runningCount++
+		case l.idleCount >= l.maxWorkerCount:
+			return
+		default:
+			l.idleCount++
+			l.hasWork.Wait()
+		}
+		w.lastTime = l.pacer.getTime()
 	}
 }
 
-// averageCost moves a moving average toward a sample.
-func averageCost(average, sample time.Duration) time.Duration {
-	return average + (sample-average)/8
+// findPhaseLocked returns the earliest phase that has a task for this cycle, or phaseCount.
+func (l *eventLoop) findPhaseLocked(now time.Duration) (phase Phase) {
+	for ; phase < phaseCount; phase++ {
+		if l.queues[phase].getLength() == 0 {
+			continue
+		}
+		if phase != phaseRequest || l.isClosed {
+			break
+		}
+		if l.requestDeadline == 0 {
+			l.requestDeadline = now + maxRequestDuration
+		}
+		if now < l.requestDeadline {
+			break
+		}
+	}
+	return phase
 }
 
-func (w *worker) serveQueue(buffer *readBuffer) {
-	if len(w.queue) == 0 {
+// balanceLocked starts another worker if the queued tasks are enough for it.
+func (l *eventLoop) balanceLocked() {
+	if l.runningCount >= l.maxWorkerCount || l.isClosed {
 		return
 	}
-	w.isInBatch = true
-	w.loop.deferred.beginBatch()
-	w.requestCost, w.lastTime, w.serviceTime = time.Duration(w.loop.requestCost.Load()), w.loop.pacer.getTime(), 0
-	for len(w.queue) > 0 {
-		polled := w.queue[0]
-		w.queue = w.queue[1:]
-		w.serve(polled, buffer)
+	var queuedCost time.Duration
+	for phase := range l.queues {
+		queuedCost += l.queues[phase].cost * time.Duration(l.queues[phase].getLength())
 	}
-	w.loop.requestCost.Store(int64(w.requestCost))
-	w.loop.pacer.serviceTime.Add(int64(w.serviceTime))
-	w.endBatch()
-}
-
-func (w *worker) endBatch() {
-	if w.isInBatch {
-		w.isInBatch = false
-		w.loop.deferred.endBatch()
+	if queuedCost > minShareDuration*time.Duration(l.runningCount) {
+		l.startWorkerLocked()
 	}
 }
 
-// serve gives a socket one read, and then gives up its ownership. If more input is pending, the socket goes
-// through the poll again, so that connections take turns however much one of them sends. A stream carries the
-// work of many clients, and is drained.
-func (w *worker) serve(polled *polledSocket, buffer *readBuffer) {
-	seenEvents := polled.pendingEvents.Load()
-	polled.owner = w
-	consume := func(chunk []byte) error {
-		if len(chunk) > maxSharedChunkSize {
-			w.detach()
+// runNextLocked runs the oldest task of phase, or several if they are writes. It releases the mutex meanwhile.
+func (w *worker) runNextLocked(phase Phase) {
+	l, queue := w.loop, &w.loop.queues[phase]
+	var batch [maxWriteBatch]*Task
+	count := 1
+	if phase == phaseReplyWrite {
+		count = min(queue.getLength(), maxWriteBatch)
+	}
+	for index := range count {
+		batch[index] = queue.pop()
+	}
+	l.balanceLocked()
+	if polled := batch[0].socket; polled != nil {
+		w.serveLocked(polled)
+	} else {
+		l.mutex.Unlock()
+		for _, task := range batch[:count] {
+			task.Run()
 		}
-		return polled.consume(chunk)
+		l.mutex.Lock()
 	}
-	isDrained, err := readSocket(uintptr(polled.descriptor), buffer, consume)
-	for polled.isStream && !isDrained && err == nil {
-		w.detach()
-		isDrained, err = readSocket(uintptr(polled.descriptor), buffer, consume)
+	now := l.pacer.getTime()
+	cost := min(now-w.lastTime, maxSampledCost)
+	queue.cost += (cost/time.Duration(count) - queue.cost) / 8
+	l.pacer.serviceTime.Add(int64(cost))
+	w.lastTime = now
+}
+
+// serveLocked reads a socket, and releases the mutex meanwhile. If more input is pending, the socket waits for the
+// next cycle, so that connections take turns however much one of them sends.
+func (w *worker) serveLocked(polled *polledSocket) {
+	l := w.loop
+	isDrained, hasHungUp, err := false, polled.hasHungUp, ErrClosed
+	polled.owner, polled.hasEvent, polled.hasHungUp, polled.isLate = w, false, false, w.lastTime-polled.readyAt > maxQueueDelay
+	if !l.isClosed {
+		l.mutex.Unlock()
+		isDrained, err = w.readSocket(polled, hasHungUp)
+		l.mutex.Lock()
+	}
+	if w.isDetached {
+		w.isDetached = false
+		l.runningCount++
+	}
+	if err == nil && l.isClosed {
+		err = ErrClosed
 	}
 	if err != nil {
-		polled.finished <- err
+		polled.finished <- err // The socket keeps its owner, so it is never queued again.
 		return
 	}
-	w.recordCost(polled)
-	if !isDrained || !polled.pendingEvents.CompareAndSwap(seenEvents, 0) {
-		w.loop.requeue(polled)
+	polled.owner, polled.hasHungUp = nil, polled.hasHungUp || hasHungUp && !isDrained
+	if polled.hasEvent || !isDrained {
+		l.unfinished = append(l.unfinished, polled)
+		l.wakePollerLocked()
 	}
 }
 
-func (w *worker) recordCost(polled *polledSocket) {
-	average, now := &w.requestCost, w.loop.pacer.getTime()
-	if polled.isStream {
-		average = &polled.streamCost
-	}
-	cost := min(now-w.lastTime, maxSampledCost)
-	*average, w.serviceTime, w.lastTime = averageCost(*average, cost), w.serviceTime+cost, now
-}
-
-// detach passes the worker's other duties to a new goroutine, so that the current socket may take long.
-func (w *worker) detach() {
-	if len(w.queue) > 0 || w.isDispatcher {
-		if w.isDispatcher {
-			w.hasSlot = true
-			w.loop.backlog.workerCount.Add(1)
-			go (&worker{loop: w.loop, queue: w.queue, isDispatcher: true}).run()
-		} else {
-			w.loop.startWorker(w.queue)
+func (w *worker) readSocket(polled *polledSocket, hasHungUp bool) (isDrained bool, err error) {
+	for readCount := 0; !isDrained && err == nil && (readCount == 0 || polled.isStream && readCount < maxStreamReadCount); readCount++ {
+		var size int
+		if size, err = receiveChunk(polled.descriptor, w.buffer); size > 0 {
+			if size > maxSharedChunkSize {
+				w.detach()
+			}
+			err = polled.consume(w.buffer[:size])
 		}
-		w.queue, w.isDispatcher = nil, false
+		isDrained = size == 0 || size < len(w.buffer) && !hasHungUp
 	}
-	w.endBatch()
+	return isDrained, err
 }
 
-// deferredFlushes holds back the writes to streams while a batch runs, so that each peer gets one per batch.
-type deferredFlushes struct {
-	mutex       sync.Mutex
-	batchCount  int
-	connections []*connection
-}
-
-func (d *deferredFlushes) beginBatch() {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.batchCount++
-}
-
-// add reports whether c will be flushed at the end of a running batch.
-func (d *deferredFlushes) add(c *connection) bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.batchCount > 0 && !slices.Contains(d.connections, c) {
-		d.connections = append(d.connections, c)
+// detach leaves the cycle to other workers, so that the current socket may take long.
+func (w *worker) detach() {
+	if w.isDetached {
+		return
 	}
-	return d.batchCount > 0
+	l := w.loop
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	w.isDetached = true
+	if l.runningCount--; l.runningCount == 0 && (!l.isPolling || l.hasTasksLocked()) {
+		l.startWorkerLocked()
+	}
 }
 
-func (d *deferredFlushes) endBatch() {
-	var buffer [32]*connection
-	d.mutex.Lock()
-	d.batchCount--
-	due := append(buffer[:0], d.connections...)
-	clear(d.connections)
-	d.connections = d.connections[:0]
-	d.mutex.Unlock()
-	for _, c := range due {
-		c.flush()
+func (l *eventLoop) hasTasksLocked() bool {
+	for phase := range l.queues {
+		if l.queues[phase].getLength() > 0 {
+			return true
+		}
 	}
+	return false
+}
+
+// checkStall adds a worker if no cycle has started since the last check although none of the workers polls.
+func (l *eventLoop) checkStall() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	hasCycled := l.cycleCount != l.checkedCycleCount
+	l.checkedCycleCount = l.cycleCount
+	if l.isStallCheckArmed = !l.isClosed && (hasCycled || l.runningCount > 0); !l.isStallCheckArmed {
+		return
+	}
+	if !hasCycled && (!l.isPolling || l.hasTasksLocked()) {
+		l.startWorkerLocked()
+	}
+	l.stallTimer.Reset(stallCheckInterval)
 }
