@@ -59,6 +59,7 @@ const (
 	// flagReportsLogEnd is always set. Without it, the second release does not await the sender after a reboot.
 	flagReportsLogEnd
 	flagMemoryCritical
+	flagMemoryLow
 )
 
 const (

@@ -32,6 +32,8 @@ type readQuorum struct {
 	// voters holds the other voters. Any requiredCount of them form a quorum with the leader.
 	voters        []*member
 	requiredCount int
+	// members holds the learners too.
+	members []*member
 }
 
 // pendingRead is a read that awaits the responses of voters.
@@ -59,7 +61,8 @@ func (g *Group) publishReadQuorum() {
 		return
 	}
 	voters := slices.DeleteFunc(slices.Clone(g.members), func(m *member) bool { return !m.isVoter() })
-	g.readQuorum.Store(&readQuorum{term: g.term, voters: voters, requiredCount: countVoters(g.descriptor) / 2})
+	members := slices.DeleteFunc(slices.Clone(g.members), func(m *member) bool { return m.isGuest })
+	g.readQuorum.Store(&readQuorum{term: g.term, voters: voters, requiredCount: countVoters(g.descriptor) / 2, members: members})
 }
 
 // publishSupportedTerm must run after a change of the term, before any message of the new term leaves.
@@ -90,17 +93,22 @@ func (q *readQuorum) chooseVoters(chosen []*member) []*member {
 	return chosen
 }
 
-// startConfirmation returns false, and does nothing, if the read needs ReadIndex.
-func (g *Group) startConfirmation(done func(error)) bool {
-	quorum := g.readQuorum.Load()
+// startConfirmation returns false, and does nothing, if the read needs ReadIndex. confirmer is nil, or a voter of quorum
+// that has confirmed the read already.
+func (g *Group) startConfirmation(quorum *readQuorum, confirmer *member, done func(error)) bool {
 	if quorum == nil || g.host.config.GetClusterVersion() < schema.Version3 {
 		return false
 	}
 	var buffer [maxMembers / 2]*member
-	voters := quorum.chooseVoters(buffer[:0])
+	confirmers := buffer[:0]
+	if confirmer != nil {
+		confirmers = append(confirmers, confirmer)
+	}
+	voters := quorum.chooseVoters(confirmers)
 	if len(voters) < quorum.requiredCount {
 		return false
 	}
+	voters = voters[len(confirmers):]
 	read := pendingReadPool.Get().(*pendingRead)
 	read.group, read.done, read.term, read.commitIndex = g, done, quorum.term, g.publishedCommitIndex.Load()
 	read.awaitedCount.Store(int32(len(voters)) + 1)

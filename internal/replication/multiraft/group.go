@@ -280,6 +280,8 @@ func (g *Group) finishRound(b *burst) {
 	g.publishSupportedTerm()
 	if g.leadership == nil {
 		g.reviewElection(b)
+	} else {
+		g.announceCommitIndex(b)
 	}
 	g.updateActivity()
 }

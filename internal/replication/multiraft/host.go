@@ -92,18 +92,18 @@ type Host struct {
 	// completion goroutine uses it.
 	completions burst
 
-	livenessSignal                                  chan struct{}
-	isDiskSlow                                      atomic.Bool
-	isMemoryExhausted, isMemoryCritical, isStopping atomic.Bool
+	livenessSignal                                               chan struct{}
+	isDiskSlow                                                   atomic.Bool
+	isMemoryLow, isMemoryExhausted, isMemoryCritical, isStopping atomic.Bool
 	// availableMemory is what remains of the value of SetAvailableMemory.
 	availableMemory, reserveMemory atomic.Int64
 	// lacksMemoryUntil is the time.Duration at which LacksSnapshotMemory ends.
 	lacksMemoryUntil atomic.Int64
 	// exhaustedPeers holds the store ids of the live peers that are out of memory, or is nil.
 	exhaustedPeers atomic.Pointer[[]uint64]
-	// criticalPeers is the same for those that have called SetMemoryCritical.
-	criticalPeers atomic.Pointer[[]uint64]
-	isDiskStalled atomic.Bool
+	// These are the same for those that have called SetMemoryCritical and SetMemoryLow.
+	criticalPeers, lowMemoryPeers atomic.Pointer[[]uint64]
+	isDiskStalled                 atomic.Bool
 	// isLogFull is true while new entries wait for the checkpoint that is being written.
 	isLogFull, isWritingCheckpoint atomic.Bool
 	isCheckpointStalled            atomic.Bool

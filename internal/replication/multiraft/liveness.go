@@ -193,6 +193,9 @@ func (p *peer) queueHeartbeatLocked() {
 	if p.host.isMemoryExhausted.Load() {
 		h.flags |= flagMemoryExhausted
 	}
+	if p.host.isMemoryLow.Load() {
+		h.flags |= flagMemoryLow
+	}
 	if p.host.isMemoryCritical.Load() {
 		h.flags |= flagMemoryCritical
 	}
@@ -225,6 +228,7 @@ func (c *connection) handleHeartbeat(h heartbeat) {
 	c.isNeededByPeer = h.flags&flagSharesGroups != 0
 	p.isDiskSlow.Store(h.flags&flagDiskSlow != 0)
 	p.isMemoryExhausted.Store(h.flags&flagMemoryExhausted != 0)
+	p.isMemoryLow.Store(h.flags&flagMemoryLow != 0)
 	p.isMemoryCritical.Store(h.flags&flagMemoryCritical != 0)
 	p.isStopping.Store(h.flags&flagStopping != 0)
 	p.mutex.Unlock()

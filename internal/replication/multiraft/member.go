@@ -14,7 +14,7 @@ const (
 	maxGuests  = 4
 )
 
-// member is another replica of a group. Reads use id, peer and refusesConfirmations without owning the group.
+// member is another replica of a group. Reads use id, peer and the atomic fields without owning the group.
 type member struct {
 	id          uint64
 	description *pb.GroupMember
@@ -30,6 +30,9 @@ type member struct {
 	reportedVersion uint64
 	// refusesConfirmations is true from a refused confirmationRequest until the member next supports the leader.
 	refusesConfirmations atomic.Bool
+	// announcedCommitIndex is the last commit index that SendCommitIndex has sent. awaitsCommitIndex requests another.
+	announcedCommitIndex atomic.Uint64
+	awaitsCommitIndex    atomic.Bool
 	followerState
 }
 

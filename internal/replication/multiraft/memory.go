@@ -25,12 +25,23 @@ func (h *Host) SetMemoryExhausted(isExhausted bool) { h.isMemoryExhausted.Store(
 
 // IsMemoryExhausted reports whether the host of this replica, or of another live one, has set that flag.
 func (g *Group) IsMemoryExhausted() bool {
-	storeIDs := g.host.exhaustedPeers.Load()
-	return g.host.isMemoryExhausted.Load() || storeIDs != nil &&
+	return g.host.isMemoryExhausted.Load() || g.hasMemberOnStores(g.host.exhaustedPeers.Load())
+}
+
+// SetMemoryLow sets such a flag for memory that is nearly exhausted. See Group.IsMemoryLow.
+func (h *Host) SetMemoryLow(isLow bool) { h.isMemoryLow.Store(isLow) }
+
+// IsMemoryLow reports whether the host of this replica, or of another live one, has set that flag.
+func (g *Group) IsMemoryLow() bool {
+	return g.host.isMemoryLow.Load() || g.hasMemberOnStores(g.host.lowMemoryPeers.Load())
+}
+
+func (g *Group) hasMemberOnStores(storeIDs *[]uint64) bool {
+	return storeIDs != nil &&
 		slices.ContainsFunc(g.Status().Descriptor.GetMembers(), func(member *pb.GroupMember) bool { return slices.Contains(*storeIDs, member.StoreId) })
 }
 
-// SetMemoryCritical sets a second such flag. See Group.ListMemoryCriticalStores.
+// SetMemoryCritical sets a third such flag. See Group.ListMemoryCriticalStores.
 func (h *Host) SetMemoryCritical(isCritical bool) { h.isMemoryCritical.Store(isCritical) }
 
 // ListMemoryCriticalStores returns the store ids of the live replicas whose hosts have set that flag.
@@ -98,6 +109,7 @@ func (g *Group) reserveSnapshotMemory(header *pb.RaftSnapshotHeader, size int64)
 
 func (h *Host) publishExhaustedPeers(peers []*peer) {
 	h.exhaustedPeers.Store(selectLivePeers(peers, func(p *peer) bool { return p.isMemoryExhausted.Load() }))
+	h.lowMemoryPeers.Store(selectLivePeers(peers, func(p *peer) bool { return p.isMemoryLow.Load() }))
 	h.criticalPeers.Store(selectLivePeers(peers, func(p *peer) bool { return p.isMemoryCritical.Load() }))
 }
 

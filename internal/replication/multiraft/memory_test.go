@@ -55,3 +55,17 @@ func TestRefusedSnapshotSizeExpires(t *testing.T) {
 		c.waitForCount(count, c.nodes[2])
 	}, checkpointOften)
 }
+
+func TestLowMemoryIsKnownToTheGroupsOfAStore(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.createGroups(2, c.nodes[:2]...)
+		require.NoError(t, c.nodes[0].createGroup(describeGroup(3, c.nodes[0])))
+		c.nodes[1].host.Load().SetMemoryLow(true)
+		c.waitUntil("the leader knows", c.nodes[0].group().IsMemoryLow)
+		require.True(t, c.nodes[1].group().IsMemoryLow())
+		require.False(t, c.nodes[0].group().IsMemoryExhausted())
+		require.False(t, c.nodes[0].getGroup(3).IsMemoryLow())
+		c.nodes[1].host.Load().SetMemoryLow(false)
+		c.waitUntil("the flag is cleared", func() bool { return !c.nodes[0].group().IsMemoryLow() })
+	})
+}

@@ -32,11 +32,11 @@ type peer struct {
 	// groups counts, per local group, its members on this store. Host.mutex guards it.
 	groups map[*Group]int
 
-	state                                           atomic.Int32
-	sharesGroups                                    atomic.Bool
-	isDiskSlow                                      atomic.Bool
-	outgoingSnapshotCount                           atomic.Int32
-	isMemoryExhausted, isMemoryCritical, isStopping atomic.Bool
+	state                                                        atomic.Int32
+	sharesGroups                                                 atomic.Bool
+	isDiskSlow                                                   atomic.Bool
+	outgoingSnapshotCount                                        atomic.Int32
+	isMemoryLow, isMemoryExhausted, isMemoryCritical, isStopping atomic.Bool
 	// occupantStoreID is the other store, of the same role, that has answered at the peer's address, or 0.
 	occupantStoreID atomic.Uint64
 	// syncCount counts the syncs that the peer has reported since the running sync of this store became slow.

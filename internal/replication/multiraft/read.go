@@ -29,7 +29,9 @@ type readState struct {
 // ReadBarrier calls done(nil) when a read of the applied state is linearizable, by messages that were sent
 // after this call. It calls done with ErrNotLeader, ErrNoQuorum (also after a timeout) or ErrOverloaded otherwise.
 // done may run before ReadBarrier returns, or concurrently with the state machine, and must not block.
-func (g *Group) ReadBarrier(done func(error)) {
+func (g *Group) ReadBarrier(done func(error)) { g.startReadBarrier(g.readQuorum.Load(), nil, done) }
+
+func (g *Group) startReadBarrier(quorum *readQuorum, confirmer *member, done func(error)) {
 	switch {
 	case !g.acceptsRequests.Load():
 		g.Wake()
@@ -38,7 +40,7 @@ func (g *Group) ReadBarrier(done func(error)) {
 		done(ErrOverloaded)
 	default:
 		g.queuedReadCount.Add(1)
-		if !g.startConfirmation(done) {
+		if !g.startConfirmation(quorum, confirmer, done) {
 			g.queueReadIndex(done)
 		}
 	}

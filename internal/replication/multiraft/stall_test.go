@@ -38,3 +38,20 @@ func TestStalledLeaderYieldsToAMajorityWithASlowDisk(t *testing.T) {
 		})
 	}
 }
+
+func TestReadsDoNotWaitForTheSyncsOfTheLeader(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		g := func() *Group { return c.nodes[0].group() }
+		c.createGroups(1, c.nodes...)
+		c.nodes[0].disk.SetSyncLatency(400 * time.Millisecond)
+		for range 500 {
+			c.startProposal(g(), 100)
+			time.Sleep(3 * time.Millisecond)
+			start := time.Now()
+			_, err := readCount(g())
+			require.NoError(t, err)
+			require.Less(t, time.Since(start), 2*time.Millisecond)
+		}
+		require.NotZero(t, getState(g()).Count)
+	})
+}
