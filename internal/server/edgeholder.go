@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/mulberry-render-works/rangefs/internal/metadata/edge"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
@@ -15,13 +16,19 @@ import (
 type edgeHolder struct {
 	mutex  sync.RWMutex
 	copies edge.Table
+	// epoch is edge.PathVersion.CopyEpoch. It changes under mutex.
+	epoch atomic.Uint64
 }
+
+// lastCopyEpoch makes the epochs of all holders distinct.
+var lastCopyEpoch atomic.Uint64
 
 // setTerm drops every copy, since a leader in between may have acknowledged its revocation.
 func (h *edgeHolder) setTerm(term uint64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.copies = edge.Table{Term: term}
+	h.epoch.Store(lastCopyEpoch.Add(1))
 }
 
 // edgeRegistration is the pending copies that one request asks of one grantor.
@@ -142,6 +149,7 @@ func (e *exchange) serveEdges(ctx context.Context) (err error) {
 func (h *edgeHolder) dropCopies(revocation *pb.EdgeRevocation) (isKept []bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	h.epoch.Store(lastCopyEpoch.Add(1)) // The next check of each path also marks its copies as used again.
 	if grantor := revocation.GetFlushedGrantor(); grantor != 0 {
 		h.copies.DropGrantor(grantor)
 	}

@@ -294,6 +294,34 @@ func TestLocalEdgeWaitsForItsIntent(t *testing.T) {
 	})
 }
 
+// Each case first lets the partition cache the path.
+func TestCachedPathEndsWithItsLocalEdges(t *testing.T) {
+	for name, test := range map[string]struct {
+		change   func(f *edgeFixture)
+		expected pb.Status
+	}{
+		"rename": {func(f *edgeFixture) { require.NoError(f.t, f.admin.Rename(f.ctx, "/top/middle", "/top/moved")) }, statusRefused},
+		"chmod":  {func(f *edgeFixture) { require.NoError(f.t, f.admin.Chmod(f.ctx, "/top", 0o700)) }, statusRefused},
+		"intent": {func(f *edgeFixture) { f.grantor.lockName("top") }, pb.Status_STATUS_RETRY},
+		"file":   {func(f *edgeFixture) { f.check(f.admin.Create(f.ctx, "/top/file", 0o644)) }, statusOK},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithEdges(t, func(t *testing.T, f *edgeFixture) {
+				read := func(uid uint32) pb.Status {
+					request := newRootRead(pb.ReadKind_READ_KIND_GET_INDEX, "")
+					request.Edges, request.Credentials = edge.Append(f.getTopEdge(), f.top, "middle", f.middle), &pb.Credentials{Uid: uid, Gid: uid}
+					return f.grantor.startRequest(f.grantor.info.LeaderAddress, request)().Status
+				}
+				require.Equal(t, statusOK, read(7))
+				test.change(f)
+				require.Equal(t, test.expected, read(7))
+				read(0) // The path that root has verified is no permission for others.
+				require.Equal(t, test.expected, read(7))
+			})
+		})
+	}
+}
+
 func TestEveryAttemptOfAMutationGetsOneResult(t *testing.T) {
 	runWithEdges(t, func(t *testing.T, f *edgeFixture) {
 		applied := f.createThroughTop("applied", 1).Inode

@@ -152,6 +152,7 @@ func hasForeignField(payload []byte) bool {
 }
 
 func (e *exchange) decode(payload []byte) error {
+	e.path.reset()
 	e.credentials = pb.Credentials{Groups: e.credentials.Groups[:0]}
 	e.read = pb.Read{Path: e.read.Path[:0]}
 	e.session = pb.Session{}
@@ -163,7 +164,7 @@ func (e *exchange) decode(payload []byte) error {
 	if err := e.request.UnmarshalVT(payload); err != nil {
 		return err
 	}
-	return e.path.decode(e.request.Edges)
+	return e.decodePath()
 }
 
 // reply sends the response and ends the exchange.
@@ -176,7 +177,7 @@ func (e *exchange) reply() {
 // queueReply is reply without the write.
 func (e *exchange) queueReply() {
 	if e.replica != nil {
-		e.path.fillResponse(&e.response)
+		e.path.fillResponse(&e.response, e.request.RequestsEdgePermissions)
 		e.response.AppliedIndex, e.response.RecoveryCount = e.replica.getStatus().appliedIndex, e.replica.countRecoveries()
 		e.response.ManagersHash = e.server.agent.GetManagersHash()
 		if version := e.replica.fileSystem.routes.GetRoute().Version(); version > e.request.RouteVersion {

@@ -1,7 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"syscall"
 
 	"github.com/mulberry-render-works/rangefs/internal/metadata/edge"
@@ -10,8 +12,13 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
-// maxRegistrationRounds bounds the registrations of a request whose copies are revoked before it has used them.
-const maxRegistrationRounds = 3
+const (
+	// maxRegistrationRounds bounds the registrations of a request whose copies are revoked before it has used them.
+	maxRegistrationRounds = 3
+	// A cached path takes about 300 bytes, and at most 1.4 KiB. The cache has one per memoryPerCachedPath of the memory limit.
+	maxCachedPaths      = 32768
+	memoryPerCachedPath = 128 << 10
+)
 
 // pathVerdict is the result of checking the edges of a request.
 type pathVerdict uint8
@@ -26,7 +33,9 @@ const (
 
 // pathCheck holds the edges of a request, and the result of their last check.
 type pathCheck struct {
-	edges []edge.Edge
+	// verified is an earlier result for the same edges, or nil. edges stays empty while that result serves.
+	verified *edge.VerifiedPath
+	edges    []edge.Edge
 	// term is that of the check, or zero before it.
 	term    uint64
 	verdict pathVerdict
@@ -34,17 +43,32 @@ type pathCheck struct {
 	failedEdge int
 	// missingEdges has bit i set if edge i lacks a usable copy. It is zero if a registration would not end the wait.
 	missingEdges uint64
-	permissions  []uint32
+	// permissions is as in edge.VerifiedPath. It may be empty unless the request asks for it.
+	permissions []uint32
 }
 
-func (p *pathCheck) decode(encoded []byte) (err error) {
-	*p = pathCheck{edges: p.edges[:0]}
-	p.edges, err = edge.Decode(p.edges, encoded)
+func newPathCache(memoryLimit uint64) *edge.PathCache {
+	return edge.NewPathCache(int(min(cmp.Or(memoryLimit, math.MaxUint64)/memoryPerCachedPath, maxCachedPaths)))
+}
+
+func (p *pathCheck) reset() { *p = pathCheck{edges: p.edges[:0], permissions: p.permissions[:0]} }
+
+// decodePath finds the edges of the request in the cache, or else decodes them.
+func (e *exchange) decodePath() (err error) {
+	if len(e.request.Edges) == 0 {
+		return nil
+	}
+	if e.path.verified = e.server.paths.Find(e.request.PartitionId, e.request.Edges); e.path.verified == nil {
+		e.path.edges, err = edge.Decode(e.path.edges, e.request.Edges)
+	}
 	return err
 }
 
-func (p *pathCheck) fillResponse(response *pb.Response) {
-	if response.EdgePermissions = p.permissions; p.term != 0 {
+func (p *pathCheck) fillResponse(response *pb.Response, includesPermissions bool) {
+	if includesPermissions {
+		response.EdgePermissions = p.permissions
+	}
+	if p.term != 0 {
 		response.EdgesChecked, response.FailedEdge = true, uint32(p.failedEdge)
 	}
 }
@@ -53,13 +77,38 @@ func (p *pathCheck) setFailure(verdict pathVerdict, index int) {
 	p.verdict, p.failedEdge, p.missingEdges = verdict, index+1, 0
 }
 
+func (r *replica) getPathVersion() edge.PathVersion {
+	return edge.PathVersion{LocalChangeCount: r.getStatus().edgeChangeCount, CopyEpoch: r.holder.epoch.Load()}
+}
+
+// acceptVerifiedPath reports whether an earlier check of the same edges still holds for this caller. It needs no lock: both parts
+// of the version only rise, so if they are unchanged, they were so together when the first was loaded.
+func (e *exchange) acceptVerifiedPath() bool {
+	path, verified := &e.path, e.path.verified
+	if verified == nil {
+		return false
+	}
+	if verified.Version == e.replica.getPathVersion() && !e.replica.getStatus().isRecoveryUnchecked && verified.Permits(&e.credentials) {
+		if path.term = verified.Term; e.request.RequestsEdgePermissions {
+			path.permissions = append(path.permissions[:0], verified.Permissions...)
+		}
+		return true
+	}
+	path.verified, path.term = nil, 0
+	path.edges, _ = edge.Decode(path.edges, e.request.Edges) // They have been decoded before.
+	return false
+}
+
 // checkEdges checks all edges and the search permission on their parents at one instant. The caller holds the replica's
 // mutex. It returns Done unless it meets an intent or the replica does not serve; e.path has the verdict.
 func (e *exchange) checkEdges() partition.Disposition {
+	if e.acceptVerifiedPath() {
+		return partition.Done
+	}
 	r, path := e.replica, &e.path
 	r.holder.mutex.RLock()
 	defer r.holder.mutex.RUnlock()
-	*path = pathCheck{edges: path.edges, term: r.holder.copies.Term}
+	*path = pathCheck{edges: path.edges, permissions: path.permissions[:0], term: r.holder.copies.Term}
 	if path.term == 0 {
 		path.verdict = pathNotServing
 		return partition.NotServing
@@ -71,13 +120,11 @@ func (e *exchange) checkEdges() partition.Disposition {
 		if r.state.Owns(assumed.Parent) {
 			// After a recovery, only a lookup can tell a former name from the current one.
 			isCurrent = view.GetDentry(assumed.Parent, assumed.Name).Number == assumed.Child && !r.getStatus().isRecoveryUnchecked
-			if e.credentials.Uid != 0 || e.request.RequestsEdgePermissions {
-				parent, _ = view.GetInode(assumed.Parent)
-			}
 			if view.Disposition != partition.Done {
 				path.setFailure(pathPending, index)
 				return view.Disposition
 			}
+			parent, _ = view.GetTables().GetInode(assumed.Parent) // No intent changes permissions.
 		} else if found := r.holder.copies.Find(assumed.Parent, assumed.Name); found != nil && found.IsGranted() {
 			isCurrent, parent.Mode, parent.UID, parent.GID = found.Child == assumed.Child, found.Grant.ParentMode, found.Grant.ParentUid, found.Grant.ParentGid
 			found.MarkUsed()
@@ -93,9 +140,10 @@ func (e *exchange) checkEdges() partition.Disposition {
 			path.setFailure(pathRefused, index)
 			break
 		}
-		if e.request.RequestsEdgePermissions {
-			path.permissions = append(path.permissions, parent.Mode, parent.UID, parent.GID)
-		}
+		path.permissions = append(path.permissions, parent.Mode, parent.UID, parent.GID)
+	}
+	if path.verdict == pathValid {
+		e.server.paths.Add(r.group.ID(), e.request.Edges, r.getPathVersion(), path.term, path.permissions)
 	}
 	return partition.Done
 }
@@ -118,8 +166,8 @@ func (e *exchange) repeatUntilChecked(ctx context.Context, number uint64, execut
 // checkMutationPath checks the edges of a mutation, and returns the term in which it may apply, or zero for any. Only
 // without mayWait can the verdict be pathPending.
 func (e *exchange) checkMutationPath(ctx context.Context, mayWait bool) (term uint64, verdict pathVerdict) {
-	if len(e.path.edges) == 0 {
-		return 0, pathValid
+	if len(e.request.Edges) == 0 || e.acceptVerifiedPath() {
+		return e.path.term, pathValid
 	}
 	if !mayWait {
 		e.lockAndCheckEdges()

@@ -69,7 +69,7 @@ func (e *exchange) executeRead() partition.Disposition {
 	if r.GetServingTerm() == 0 { // The term ends before an entry of a later leader applies.
 		return partition.NotServing
 	}
-	if len(e.path.edges) > 0 {
+	if len(e.request.Edges) > 0 {
 		if disposition := e.checkEdges(); e.path.verdict != pathValid {
 			e.response.Status = pb.Status_STATUS_PATH_REFUSED
 			return disposition

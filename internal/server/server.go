@@ -15,6 +15,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/access/router"
 	"github.com/mulberry-render-works/rangefs/internal/daemon/node"
 	"github.com/mulberry-render-works/rangefs/internal/daemon/resources"
+	"github.com/mulberry-render-works/rangefs/internal/metadata/edge"
 	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
@@ -68,6 +69,7 @@ type server struct {
 	caller *router.Caller
 	tasks  taskGroup
 	cuts   cutTable
+	paths  *edge.PathCache
 	// forwardingPool keeps forwarded requests of clients off the connections that carry transactions.
 	forwardingPool *rpc.Pool
 	forwardedCount atomic.Int64
@@ -97,6 +99,7 @@ func newServer(process *node.Node, config Config) *server {
 		config: config, node: process, clock: process.Clock,
 		caller:      router.NewCaller(process.Pool, process.Clock),
 		admission:   newAdmission(config.MemoryLimit),
+		paths:       newPathCache(config.MemoryLimit),
 		recorder:    telemetry.NewRecorder(),
 		fileSystems: map[uint64]*fileSystem{},
 		leaders:     map[*replica]struct{}{},

@@ -18,6 +18,7 @@ type replicaStatus struct {
 	sessionWatermark     uint64
 	servedTime           time.Duration
 	flushedRecoveryCount uint64
+	edgeChangeCount      uint64
 	hasTransactions      bool
 	// hasSessions is set while the session epoch must advance.
 	hasSessions         bool
@@ -44,8 +45,8 @@ func (r *replica) publishStatus(current leadership) {
 		leadership: current, appliedIndex: state.AppliedIndex(), capacity: state.GetState(),
 		inodeCount: state.InodeCount(), inodeQuota: state.GetAssignment().GetInodeQuota(),
 		storedResultCount: state.StoredResultCount(), sessionWatermark: state.GetSessionWatermark(), servedTime: state.GetServedTime(),
-		flushedRecoveryCount: state.GetFlushedRecoveryCount(),
-		hasTransactions:      state.HasTransactions(), hasSessions: state.HasSessions() || state.HasRemovedInodes(),
+		flushedRecoveryCount: state.GetFlushedRecoveryCount(), edgeChangeCount: state.CountEdgeChanges(),
+		hasTransactions: state.HasTransactions(), hasSessions: state.HasSessions() || state.HasRemovedInodes(),
 		hasEdgeRecords: state.EdgeRecordCount() > 0, isRecoveryUnchecked: state.GetAssignment().GetUncheckedRecoveryVersion() != 0,
 	}
 	if delta := status.storedResultCount - r.status.Swap(status).storedResultCount; delta != 0 {

@@ -75,3 +75,20 @@ func TestTableDropsUnusedAndFlushedCopiesAndIsBounded(t *testing.T) {
 	}
 	require.Len(t, table.copies, maxCopyCount)
 }
+
+func TestPathCacheReturnsOnlyTheSamePathOfTheSamePartition(t *testing.T) {
+	cache := NewPathCache(64)
+	encode := func(index uint64) []byte { return Append(nil, 1, "name", index+1) }
+	for index := range uint64(1000) {
+		cache.Add(index%2, encode(index/2), PathVersion{CopyEpoch: index}, 1, nil)
+		require.Equal(t, index, cache.Find(index%2, encode(index/2)).Version.CopyEpoch)
+	}
+	foundCount := 0
+	for index := range uint64(1000) {
+		if found := cache.Find(index%2, encode(index/2)); found != nil {
+			foundCount++
+			require.Equal(t, index, found.Version.CopyEpoch)
+		}
+	}
+	require.Equal(t, 64, foundCount)
+}

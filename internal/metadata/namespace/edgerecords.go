@@ -105,3 +105,13 @@ func (t *Tables) ChangesEdge(step *pb.Step) bool {
 		return false
 	}
 }
+
+// CountEdgeChanges returns a count that rises whenever an edge is replaced or removed, and at each ObserveEdgeChange.
+func (t *Tables) CountEdgeChanges() uint64 { return t.edgeChangeCount }
+
+// ObserveEdgeChange raises CountEdgeChanges if step would change an edge.
+func (t *Tables) ObserveEdgeChange(step *pb.Step) {
+	if t.ChangesEdge(step) {
+		t.edgeChangeCount++
+	}
+}

@@ -109,6 +109,9 @@ func (t *Tables) GetDentryGrowth(steps []*pb.Step) (growth int) {
 func (t *Tables) Apply(step *pb.Step, now int64) {
 	switch step.Kind {
 	case pb.StepKind_STEP_KIND_CREATE_INODE, pb.StepKind_STEP_KIND_SET_ATTRIBUTES:
+		if step.Kind == pb.StepKind_STEP_KIND_SET_ATTRIBUTES {
+			t.ObserveEdgeChange(step)
+		}
 		t.putEncodedInode(step.Inode, step.Attributes)
 		if len(step.Value) > 0 {
 			t.putValue(step.Inode, valueSymlinkTarget, nil, step.Value)

@@ -47,6 +47,8 @@ type Tables struct {
 	sizeBytes uint64
 	// contents is nil before EnableExtents. It is immutable.
 	contents *pb.ContentsState
+	// edgeChangeCount is local to the replica. See CountEdgeChanges.
+	edgeChangeCount uint64
 	// isWriting is set while the writer has excluded the readers, so that its reads may update caches.
 	isWriting bool
 	// cachedNumber, unless it is zero, is the directory that the writer used last, and cachedAttributes is a copy of

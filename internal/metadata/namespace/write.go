@@ -1,5 +1,7 @@
 package namespace
 
+import "github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+
 // rowValue is the value of one key, or its absence.
 type rowValue struct {
 	bytes  []byte
@@ -21,6 +23,9 @@ func (t *Tables) writeRow(table int, key []byte, after rowValue) (existed bool) 
 	t.sizeBytes += getNominalSize(table, key, after) - getNominalSize(table, key, before)
 	if table == tableInodes && decodeNumber(key) == t.cachedNumber {
 		t.cachedNumber = 0
+	}
+	if table == tableDentries && before.exists && isEdgeType(inode.DecodeReference(before.bytes).Type) {
+		t.edgeChangeCount++
 	}
 	if after.exists {
 		tree.Put(key, after.bytes)

@@ -80,3 +80,7 @@ func (p *Partition) EdgeRecordCount() int { return p.tables.EdgeRecordCount() }
 
 // GetFlushedRecoveryCount returns the highest count for which NeedsEdgeFlush is false.
 func (p *Partition) GetFlushedRecoveryCount() uint64 { return p.flushedRecoveryCount }
+
+// CountEdgeChanges returns a count that rises whenever an edge or the permissions of a directory change, or an intent locks
+// an edge for a change. It is local to the replica.
+func (p *Partition) CountEdgeChanges() uint64 { return p.tables.CountEdgeChanges() }

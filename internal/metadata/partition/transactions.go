@@ -91,6 +91,9 @@ func (p *Partition) applyPrepare(entry Entry, command *pb.PartitionCommand) Outc
 		}
 		intent = &pb.Intent{Prepare: prepare, Index: entry.Index}
 		p.addIntent(intent)
+		for _, step := range prepare.Steps {
+			p.tables.ObserveEdgeChange(step)
+		}
 	}
 	return Outcome{IntentIndex: intent.Index, Result: namespace.Result{Inode: namespace.FindCreation(intent.Prepare.Steps).GetInode()}}
 }
