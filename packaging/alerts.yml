@@ -21,6 +21,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} servers are down. Run 'rangefs status'."
+      - alert: RangefsServerSlow
+        # Two scrapes need not be consecutive, since a throttled server is slow only while it leads.
+        expr: sum by (job, server) (sum_over_time(rangefs_cluster_server_slow[10m])) >= 2
+        labels: {severity: warning}
+        annotations:
+          summary: "Server {{ $labels.server }} is much slower than the others. Run 'rangefs status'."
       - alert: RangefsManagersDown
         expr: max by (job) (rangefs_cluster_down_managers) > 0
         for: 2m

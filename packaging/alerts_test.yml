@@ -9,6 +9,7 @@ tests:
       - {series: 'up{job="rangefs"}', values: '1x90'}
       - {series: 'rangefs_manager_leader{job="rangefs"}', values: '1x29 stale'}
       - {series: 'rangefs_cluster_down_servers{job="rangefs"}', values: '0x29 1x60'}
+      - {series: 'rangefs_cluster_server_slow{job="rangefs", server="a"}', values: '0x9 1 0x18 1x60'}
       - {series: 'rangefs_cluster_down_managers{job="rangefs"}', values: '0x29 1x60'}
       - {series: 'rangefs_cluster_under_replicated_partitions{job="rangefs"}', values: '0x9 5x9 0x9 5x60'}
       - {series: 'rangefs_ready{job="rangefs"}', values: '0 0 1x27 0x60'}
@@ -36,6 +37,7 @@ tests:
           - {labels: '{alertname="RangefsPartitionsUnavailable"}', value: 1}
           - {labels: '{alertname="RangefsNoManagerLeader"}', value: 1}
           - {labels: '{alertname="RangefsServersDown"}', value: 1}
+          - {labels: '{alertname="RangefsServerSlow"}', value: 1}
           - {labels: '{alertname="RangefsManagersDown"}', value: 1}
           - {labels: '{alertname="RangefsUnderReplicated"}', value: 1}
           - {labels: '{alertname="RangefsNodeNotReady"}', value: 1}

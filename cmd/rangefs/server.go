@@ -19,6 +19,8 @@ type serverDocument struct {
 	Address           string  `json:"address"`
 	IsLive            bool    `json:"up"`
 	IsStalled         bool    `json:"stalled"`
+	IsStarting        bool    `json:"starting"`
+	IsSlow            bool    `json:"slow"`
 	State             string  `json:"state"`
 	Zone              string  `json:"zone"`
 	Host              string  `json:"host"`
@@ -75,11 +77,17 @@ func newServerListCommand(options *globalOptions) *cobra.Command {
 				silence, state := time.Duration(s.SilenceNanoseconds), formatEnum(s.State, "SERVER_STATE_")
 				documents = append(documents, serverDocument{
 					Name: s.Name, Address: s.Address, IsLive: s.IsLive, IsStalled: s.IsStalled, State: state, Zone: s.Zone, Host: s.Host, StoreID: formatID(s.StoreId),
+					IsStarting: s.IsStarting, IsSlow: s.SlowCause != pb.SlowCause_SLOW_CAUSE_NONE,
 					ReplicaCount: s.ReplicaCount, LeaderCount: s.LeaderCount, RequestsPerSecond: s.RequestsPerSecond, SilenceSeconds: silence.Seconds(),
 				})
 				liveness := formatLiveness(s.IsLive)
-				if s.IsStalled {
+				switch {
+				case s.IsStalled:
 					liveness = "stalled"
+				case s.IsStarting:
+					liveness = "starting"
+				case s.SlowCause != pb.SlowCause_SLOW_CAUSE_NONE:
+					liveness = "slow"
 				}
 				if !s.IsLive {
 					liveness += " " + silence.Round(time.Second).String()

@@ -31,7 +31,7 @@ const (
 )
 
 func (c *controller) isSettled(s *server) bool {
-	return s.isLive && s.isReported && s.isActive() && c.clock.Now()-s.livenessTime >= settleDuration
+	return s.isLive && s.isReported && s.isActive() && c.clock.Now()-s.getReturnTime() >= settleDuration
 }
 
 // getLoadLimit returns the load up to which a settled server accepts transfers. No client is connected to a server
@@ -39,9 +39,9 @@ func (c *controller) isSettled(s *server) bool {
 // See journal/returning-servers.md.
 func (c *controller) getLoadLimit(storeID uint64) float64 {
 	s := c.servers[storeID]
-	elapsed := c.clock.Now() - s.livenessTime - settleDuration
+	elapsed := c.clock.Now() - s.getReturnTime() - settleDuration
 	// A server that reported at the start of this term has not been away, as far as this leader knows.
-	if elapsed >= slowStartDuration || s.livenessTime-c.startTime < serverTimeout {
+	if elapsed >= slowStartDuration || s.getReturnTime()-c.startTime < serverTimeout {
 		return math.Inf(1)
 	}
 	return slowStartLoad * math.Exp2(elapsed.Seconds()/slowStartInterval.Seconds())
@@ -131,17 +131,21 @@ func (c *controller) balanceLeaders() {
 	})
 	for _, move := range moves {
 		p := c.partitions[move.PartitionID]
-		if c.wouldShareOpenLeader(p, move.To) { // after an earlier transfer of this plan
-			continue
+		if !c.wouldShareOpenLeader(p, move.To) { // after an earlier transfer of this plan
+			c.startTransfer(p, c.servers[move.To])
 		}
-		p.transferTarget, p.transferDeadline = state.FindStore(p.record.Group, move.To).ReplicaId, now+transferTimeout
-		// The averages take the load along, or else the source would keep shedding until they catch up.
-		source, target := c.servers[move.From], c.servers[move.To]
-		shifted := min(float64(p.load), source.averageLoad)
-		source.averageLoad, target.averageLoad = source.averageLoad-shifted, target.averageLoad+shifted
-		c.countLeader(p)
-		c.changedPartitions[move.PartitionID] = p
 	}
+}
+
+// startTransfer makes the leader of p pass its leadership to the voter on target.
+func (c *controller) startTransfer(p *partition, target *server) {
+	p.transferTarget, p.transferDeadline = state.FindStore(p.record.Group, target.getID()).ReplicaId, c.clock.Now()+transferTimeout
+	// The averages take the load along, or else the source would keep shedding until they catch up.
+	source := p.leader
+	shifted := min(float64(p.load), source.averageLoad)
+	source.averageLoad, target.averageLoad = source.averageLoad-shifted, target.averageLoad+shifted
+	c.countLeader(p)
+	c.changedPartitions[p.record.Id] = p
 }
 
 // wouldShareOpenLeader reports whether p is one of few open partitions of its file system, and the store leads one

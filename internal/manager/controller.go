@@ -109,6 +109,9 @@ type server struct {
 	memoryState   pb.MemoryState
 	isDiskFull    bool
 	stall         stallState
+	slowness      slowness
+	// startExpiry ends the time for which a server without a heartbeat is known to run its old-disk check.
+	startExpiry time.Duration
 
 	hasQuarantinedStore bool
 	lacksSnapshotMemory bool
@@ -252,7 +255,7 @@ func (c *controller) mirrorServer(id uint64) {
 func (c *controller) updatePlacement(s *server) {
 	description := placement.Server{ID: s.getID(), Zone: s.Record.Zone, Host: cmp.Or(s.Record.Host, "/"+s.Record.Name), IsActive: s.isActive(), IsLive: s.isLive && !s.isDead,
 		IsDead: s.isDead, IsFull: s.isMemoryHigh() || s.isDiskFull, IsDraining: !s.isActive() && c.state.CanJoinNewPartition(s.Server),
-		LacksOnlyDiskSpace: s.isDiskFull && !s.isMemoryHigh()}
+		LacksOnlyDiskSpace: s.isDiskFull && !s.isMemoryHigh(), IsSlow: s.isSlow()}
 	if c.placement.PutServer(description) {
 		c.examineServer(s)
 	}

@@ -74,8 +74,8 @@ func (m *manager) probeDeclaredServers(ctx context.Context, records []*pb.Server
 			if err != nil || disk.Store.GetStoreId() != record.StoreId {
 				return nil
 			}
-			return fmt.Errorf("%w: server %q is declared stopped or erased, but it is running with its data directory; after a reboot, "+
-				"run 'rangefs status' again in 20 s", state.ErrInvalid, record.Name)
+			return fmt.Errorf("%w: server %q is declared stopped or erased, but it is running with its data directory; "+
+				"run 'rangefs status' again", state.ErrInvalid, record.Name)
 		})
 	}
 	return probes.Wait()

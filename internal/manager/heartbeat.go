@@ -138,7 +138,8 @@ func (c *controller) processHeartbeat(conn connection, heartbeat *pb.ServerHeart
 		return result
 	}
 	s.conn, s.heartbeatTime, s.runID, s.sequence = conn, c.clock.Now(), heartbeat.RunId, heartbeat.Sequence
-	s.inheritedSilence = 0
+	s.inheritedSilence, s.startExpiry = 0, 0
+	s.slowness.syncDelay, s.slowness.schedulingDelay = heartbeat.SyncDelay, heartbeat.SchedulingDelay
 	s.restarts.observeHeartbeat(s.heartbeatTime, !isSameRun, heartbeat.IsLoading)
 	s.requested = urgencyInstruction // this reply has everything, so no push is needed
 	c.updateLiveness(s)

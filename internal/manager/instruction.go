@@ -241,8 +241,8 @@ func (c *controller) getRemovalStep(p *partition, outgoing *pb.GroupMember) (pb.
 	return pb.InstructionKind_INSTRUCTION_KIND_TRANSFER_LEADERSHIP, c.chooseNextLeader(p)
 }
 
-// chooseNextLeader prefers an active server, then the one with the fewest leaders. A refused transfer has no reply, so
-// each transferTimeout of the move selects the next candidate.
+// chooseNextLeader prefers an active server that is not slow, then the one with the fewest leaders. A refused transfer has no
+// reply, so each transferTimeout of the move selects the next candidate.
 func (c *controller) chooseNextLeader(p *partition) *pb.GroupMember {
 	candidates := slices.DeleteFunc(slices.Clone(p.record.Group.Members), func(member *pb.GroupMember) bool {
 		return member.IsLearner || member.StoreId == p.leader.getID() || !c.canReplicaCommit(p, member)
@@ -252,7 +252,7 @@ func (c *controller) chooseNextLeader(p *partition) *pb.GroupMember {
 	}
 	getCost := func(member *pb.GroupMember) int {
 		cost := c.placement.GetLeaderCount(member.StoreId)
-		if !c.servers[member.StoreId].isActive() {
+		if s := c.servers[member.StoreId]; !s.isActive() || s.isSlow() {
 			cost += len(c.partitions)
 		}
 		return cost

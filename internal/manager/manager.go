@@ -86,6 +86,8 @@ type manager struct {
 	heartbeatSenders map[uint64]*pb.ServerRecord
 	// serverSilences is the last ManagerHeartbeatResult.ServerSilenceNanoseconds.
 	serverSilences map[uint64]int64
+	// coldStartID is FileSystemInfo.ColdStartId, or zero.
+	coldStartID uint64
 	// controller is nil unless this manager is the serving leader.
 	controller *controller
 }
@@ -118,6 +120,7 @@ func serveNode(ctx context.Context, n *node.Node, config Config) error {
 	m.host = n.NewHost(func(*multiraft.Group, *pb.GroupDescriptor) multiraft.StateMachine { return m.newStateMachine() })
 	defer m.host.Close()
 	n.SetDaemonList(m.listDaemons)
+	n.SetWitnessObserver(m.observeWitnessQuery)
 	if err := m.loadBootstrap(); err != nil {
 		return err
 	}

@@ -15,6 +15,14 @@ func (c *controller) isUnavailable(p *partition) bool {
 	return !p.isCreating() && c.getDisplayedLeader(p) == nil
 }
 
+// hasRunningMajority also counts the replicas of starting servers, which a recovery would discard although they are intact.
+func (c *controller) hasRunningMajority(p *partition) bool {
+	runningCount, voterCount := p.countVoters(0, func(p *partition, member *pb.GroupMember) bool {
+		return c.isReplicaLive(p, member) || c.isStarting(c.servers[member.StoreId])
+	})
+	return runningCount > voterCount/2
+}
+
 // describeOutages fills in the fields of status from which package health derives its actions.
 func (c *controller) describeOutages(status *pb.ClusterStatus) {
 	type cause struct{ hasLiveMajority, hasUnfinishedRecovery bool }
@@ -30,7 +38,7 @@ func (c *controller) describeOutages(status *pb.ClusterStatus) {
 			uncheckedNames[p.fileSystem.Record.Name] = true
 		}
 		if c.isUnavailable(p) {
-			key := cause{c.hasLiveMajority(p), p.hasUnfinishedRecovery()}
+			key := cause{c.hasRunningMajority(p), p.hasUnfinishedRecovery()}
 			byCause[key] = append(byCause[key], p)
 		}
 	}
@@ -57,8 +65,8 @@ func (c *controller) describeUnavailablePartition(p *partition) *pb.UnavailableP
 		members = append(members, c.servers[member.StoreId])
 	}
 	return &pb.UnavailablePartition{FileSystemName: p.fileSystem.Record.Name, Id: p.record.Id,
-		HasLiveMajority: c.hasLiveMajority(p), HasUnfinishedRecovery: p.hasUnfinishedRecovery(),
-		DownServers:     listServerNames(c.listUnfencedServers(p.record.Id, 0, declarations{}), (*server).isDown),
+		HasLiveMajority: c.hasRunningMajority(p), HasUnfinishedRecovery: p.hasUnfinishedRecovery(),
+		DownServers:     listServerNames(c.listUnfencedServers(p.record.Id, 0, declarations{}), func(s *server) bool { return s.isDown() && !c.isStarting(s) }),
 		ReplacedServers: listServerNames(members, c.hasSuccessorAtAddress),
 		FailedServers:   listServerNames(members, func(s *server) bool { return s.isLive && s.failureCounts[p.record.Id] != 0 })}
 }

@@ -7,6 +7,20 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 )
 
+// observeWitnessQuery notes that the store's process runs. Until its old-disk check ends, it repeats the query in place of heartbeats.
+func (m *manager) observeWitnessQuery(storeID uint64) {
+	_ = m.withController(func(c *controller) error { // Only the leader describes servers.
+		if s := c.servers[storeID]; s != nil && s.IsCurrent() {
+			s.startExpiry = c.clock.Now() + serverTimeout
+		}
+		return nil
+	})
+}
+
+func (c *controller) isStarting(s *server) bool {
+	return !s.isLive && s.IsCurrent() && c.clock.Now() < s.startExpiry
+}
+
 // claimShutdown reports whether the sender of heartbeat is the first run that has started from its clean shutdown. It
 // returns only once no other run can be. See journal/disk-confirmation.md.
 func (m *manager) claimShutdown(ctx context.Context, heartbeat *pb.ServerHeartbeat) (isFirst bool, err error) {

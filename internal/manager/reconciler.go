@@ -135,6 +135,7 @@ func (c *controller) runTimers() {
 		pause = 0
 	}
 	c.checkServers(pause)
+	c.reviewSlowServers()
 	c.expireGrace()
 	c.sweepPartitions()
 	for id, p := range c.waitingPartitions {

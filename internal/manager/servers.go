@@ -59,11 +59,13 @@ func (m *manager) listServers(context.Context, *rpc.Peer, *pb.Empty) (*pb.Server
 			}
 			if s.isLive {
 				info.MemoryState, info.IsDiskFull, info.HasQuarantinedStore = s.memoryState, s.isDiskFull, s.hasQuarantinedStore
-				info.LacksSnapshotMemory = s.lacksSnapshotMemory
+				info.LacksSnapshotMemory, info.SlowCause = s.lacksSnapshotMemory, s.slowness.cause
 				info.ReplicaCount += uint64(len(s.Deletions))
 				info.LeaderCount, info.RequestsPerSecond = uint64(len(s.led)), float64(s.load)
 			} else if c.clock.Now() < s.stall.expiry {
 				info.IsStalled, info.IsDiskFull = true, s.stall.isDiskFull
+			} else {
+				info.IsStarting = c.isStarting(s)
 			}
 			info.HasUnavailablePartition = (!s.isLive || !s.isActive()) && c.hasUnavailablePartition(record.Name)
 			list.Servers = append(list.Servers, info)

@@ -56,14 +56,19 @@ func (m *manager) collectMetrics(emitter monitor.Emitter) {
 		return
 	}
 	stateCounts, downServerCount := map[pb.PartitionState]int{}, 0
+	slowFlags := map[string]float64{}
 	if m.withController(func(c *controller) error {
 		for _, p := range c.partitions {
 			stateCounts[p.getState()]++
 		}
 		for _, stored := range c.state.ServersByName {
 			// A drained server may be stopped.
-			if s := c.servers[stored.Record.StoreId]; !s.isLive && (s.isActive() || len(s.Partitions) != 0) {
+			s := c.servers[stored.Record.StoreId]
+			if !s.isLive && (s.isActive() || len(s.Partitions) != 0) {
 				downServerCount++
+			}
+			if slowFlags[s.Record.Name] = 0; s.isLive && s.isSlow() {
+				slowFlags[s.Record.Name] = 1
 			}
 		}
 		return nil
@@ -79,6 +84,9 @@ func (m *manager) collectMetrics(emitter monitor.Emitter) {
 	emitter.EmitGauge("cluster_down_managers", "Managers that send no heartbeats.", float64(len(downManagers)))
 	emitter.EmitGauge("cluster_servers", "Registered servers.", float64(status.ServerCount))
 	emitter.EmitGauge("cluster_down_servers", "Servers that send no heartbeats and are not drained.", float64(downServerCount))
+	for name, flag := range slowFlags {
+		emitter.EmitGauge("cluster_server_slow", "Whether a server is much slower than the others.", flag, "server", name)
+	}
 	emitter.EmitGauge("cluster_draining_servers", "Servers that take no new replicas.", float64(status.DrainingServerCount))
 	emitter.EmitGauge("cluster_file_systems", "File systems.", float64(status.FileSystemCount))
 	emitter.EmitGauge("cluster_unavailable_partitions", "Partitions without a serving leader.", float64(status.UnavailablePartitionCount))

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/daemon/monitor"
@@ -38,13 +39,22 @@ type Environment struct {
 	MachineID string
 	// ObserveApply is multiraft.Config.ObserveApply. It is nil outside tests.
 	ObserveApply func(groupID uint64, batch *multiraft.Batch, stateMachine multiraft.StateMachine)
+	// GetCPUTime returns the CPU time that the process has used. It is nil if other nodes share the process.
+	GetCPUTime func() time.Duration
 }
 
 // SystemEnvironment returns the Environment of the operating system.
 func SystemEnvironment(logger *slog.Logger) Environment {
 	machineID, _ := os.ReadFile("/etc/machine-id") // A container may have none.
 	return Environment{Network: rpc.TCP{}, FileSystem: disk.System{}, Clock: clock.System{}, Logger: logger,
-		MachineID: strings.TrimSpace(string(machineID))}
+		MachineID: strings.TrimSpace(string(machineID)), GetCPUTime: GetProcessCPUTime}
+}
+
+// GetProcessCPUTime returns the user and system time of this process.
+func GetProcessCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // Config configures a node.
@@ -92,6 +102,8 @@ type Node struct {
 	// queriedPeers has the store ids that queryRefusingPeer is asking, or that have answered it.
 	queriedPeers sync.Map
 	confirmation diskConfirmation
+	// observeWitnessQuery is nil on a server.
+	observeWitnessQuery atomic.Pointer[func(storeID uint64)]
 }
 
 // Run opens the store, listens, answers witness queries and runs the old-disk check. Then it calls serve,

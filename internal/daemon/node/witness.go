@@ -26,6 +26,8 @@ const (
 	initialQueryDelay     = 20 * time.Millisecond
 	maxCheckingQueryDelay = 250 * time.Millisecond
 	maxServingQueryDelay  = 5 * time.Second
+	// announcementInterval is that of the queries which show the managers that a server is starting.
+	announcementInterval = time.Second
 )
 
 func (n *Node) handleWitnessQuery(conn *rpc.ServerConn, requestID uint64, payload []byte) {
@@ -34,7 +36,15 @@ func (n *Node) handleWitnessQuery(conn *rpc.ServerConn, requestID uint64, payloa
 		conn.ReplyError(requestID, err)
 		return
 	}
+	if observe := n.observeWitnessQuery.Load(); observe != nil {
+		(*observe)(request.StoreId)
+	}
 	conn.Reply(requestID, &pb.WitnessResponse{Sequences: n.Store.GetTestimony(request.StoreId)})
+}
+
+// SetWitnessObserver registers a function that receives the sender of each witness query. It must not block.
+func (n *Node) SetWitnessObserver(observe func(storeID uint64)) {
+	n.observeWitnessQuery.Store(&observe)
 }
 
 // witness is the state of the queries to one address.
@@ -94,7 +104,11 @@ func (n *Node) checkDisk(ctx context.Context, background *sync.WaitGroup) (isVer
 		witnesses, results, checked := n.listWitnesses(), make(chan queryResult), make(chan struct{})
 		for address, w := range witnesses {
 			if !w.hasAnswered {
-				background.Go(func() { n.queryUntilAnswered(ctx, address, w.storeID, results, checked) })
+				background.Go(func() {
+					if n.queryUntilAnswered(ctx, address, w.storeID, results, checked); w.isManager && n.role == rpc.RoleServer {
+						n.announceStart(ctx, address, checked)
+					}
+				})
 			}
 		}
 		n.waitForWitnesses(ctx, witnesses, results)
@@ -106,6 +120,18 @@ func (n *Node) checkDisk(ctx context.Context, background *sync.WaitGroup) (isVer
 	}
 	n.Store.MarkVerified()
 	return n.Store.Err() == nil
+}
+
+// announceStart repeats the query to the manager at address until checked is closed.
+func (n *Node) announceStart(ctx context.Context, address string, checked <-chan struct{}) {
+	for {
+		select {
+		case <-time.After(announcementInterval):
+			_ = n.QueryWitness(ctx, address) // An objection fails the store.
+		case <-checked:
+			return
+		}
+	}
 }
 
 func (n *Node) waitForWitnesses(ctx context.Context, witnesses map[string]*witness, results <-chan queryResult) {

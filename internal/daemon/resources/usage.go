@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"syscall"
 
 	"github.com/mulberry-render-works/rangefs/internal/daemon/node"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
@@ -18,14 +17,10 @@ func Register(process *node.Node, host *multiraft.Host, getRequestCount func() u
 	startTime := process.Clock.WallTime().UnixNano()
 	roles := append(rpc.DaemonRoles(), rpc.RoleAdmin)
 	rpc.HandleCall(process.Server, rpc.Method(pb.Method_METHOD_GET_USAGE), roles, func(context.Context, *rpc.Peer, *pb.Empty) (*pb.ProcessUsage, error) {
-		var resources syscall.Rusage
-		if err := syscall.Getrusage(syscall.RUSAGE_SELF, &resources); err != nil {
-			return nil, fmt.Errorf("getrusage: %w", err)
-		}
 		residentBytes, err := GetResidentBytes()
 		statistics := host.Statistics()
 		return &pb.ProcessUsage{
-			CpuNanoseconds: uint64(resources.Utime.Nano() + resources.Stime.Nano()), ResidentBytes: residentBytes,
+			CpuNanoseconds: uint64(node.GetProcessCPUTime()), ResidentBytes: residentBytes,
 			DiskBytes: uint64(process.Store.GetDiskBytes()), RequestCount: getRequestCount(),
 			ReplicaCount: uint64(statistics.GroupCount), ElectionCount: statistics.Elections, PeerMessageCount: statistics.MessagesSent,
 			StartTime: startTime,

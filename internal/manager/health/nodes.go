@@ -44,7 +44,7 @@ func (d *diagnosis) checkMemory() {
 
 // isDown is false for a drained server, which may be stopped.
 func isDown(server *pb.ServerInfo) bool {
-	return !server.IsLive && !server.IsStalled && (server.State == pb.ServerState_SERVER_STATE_ACTIVE || server.ReplicaCount != 0)
+	return !server.IsLive && !server.IsStalled && !server.IsStarting && (server.State == pb.ServerState_SERVER_STATE_ACTIVE || server.ReplicaCount != 0)
 }
 
 // getDownServerAction suggests a removal only if it can finish, which needs a leader and a target for each replica.
@@ -62,6 +62,18 @@ func (d *diagnosis) getDownServerAction() action {
 func (d *diagnosis) checkServers() {
 	if names := d.listServers(isDown); len(names) != 0 {
 		d.addProblem(LevelDegraded, d.getDownServerAction(), "Servers down: %d of %d%s.", len(names), len(d.servers), formatNames(names))
+	}
+	if names := d.listServers((*pb.ServerInfo).GetIsStarting); len(names) != 0 {
+		d.addProblem(LevelDegraded, action{text: "Wait up to 20 s. If one takes longer, its log names the daemons that it cannot reach."},
+			"Servers that are starting, and check that their disks are current: %d%s.", len(names), formatNames(names))
+	}
+	if names := d.listServers(func(server *pb.ServerInfo) bool { return server.SlowCause == pb.SlowCause_SLOW_CAUSE_DISK }); len(names) != 0 {
+		d.addProblem(LevelDegraded, action{text: "Check the disk of each one, and what else uses it."},
+			"Servers whose disk is much slower than the others': %d%s. They get no leaders.", len(names), formatNames(names))
+	}
+	if names := d.listServers(func(server *pb.ServerInfo) bool { return server.SlowCause == pb.SlowCause_SLOW_CAUSE_SCHEDULING }); len(names) != 0 {
+		d.addProblem(LevelDegraded, action{text: "Check each machine for a CPU quota, swapping, stolen CPU time and other processes."},
+			"Servers that are slow because their process often does not run: %d%s. They get no leaders.", len(names), formatNames(names))
 	}
 	if names := d.listServers(func(server *pb.ServerInfo) bool { return server.IsStalled && !server.IsDiskFull }); len(names) != 0 {
 		d.addProblem(LevelDegraded, action{text: "Check the disk and the log of each one."},

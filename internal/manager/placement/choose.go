@@ -72,7 +72,7 @@ func (c *Cluster) ChooseReplicaSet(size int, openLeaders map[uint64]int, exclude
 	}
 	limit := c.getReplicaLimit()
 	leader := findBest(c.ordered, func(m *member) (score, bool) {
-		return score{openLeaders[m.ID], m.leaderCount, m.replicaCount}, m.isAvailable() && !m.IsFull
+		return score{countTrue(m.IsSlow), openLeaders[m.ID], m.leaderCount, m.replicaCount}, m.isAvailable() && !m.IsFull
 	})
 	if leader == nil || size == 0 {
 		return nil

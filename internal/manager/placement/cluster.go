@@ -36,6 +36,8 @@ type Server struct {
 	IsFull bool
 	// LacksOnlyDiskSpace lets a full server be a minority of a new partition that has no other choice.
 	LacksOnlyDiskSpace bool
+	// IsSlow is true for a server that should not lead.
+	IsSlow bool
 }
 
 type member struct {

@@ -57,6 +57,8 @@ type Agent struct {
 	catalog            atomic.Pointer[pb.ClusterCatalog]
 	// syncedCatalogVersion is that of the last catalog which is durable.
 	syncedCatalogVersion atomic.Uint64
+	// delays is nil until the first window has ended.
+	delays atomic.Pointer[delayReport]
 	// saveRequests has a value if unsavedKeys may have an element.
 	saveRequests chan struct{}
 	// loadError is the result of loadState, which Run returns.
@@ -107,6 +109,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	a.tasks.Go(func() { a.runRefreshes(ctx) })
 	a.tasks.Go(func() { a.runSaves(ctx) })
 	a.tasks.Go(func() { a.runStallReports(ctx) })
+	a.tasks.Go(func() { a.runDelayMeter(ctx) })
 	a.tasks.Go(func() { a.runRecoveryChecks(ctx) })
 	if err := a.runHeartbeats(ctx); ctx.Err() == nil {
 		return err

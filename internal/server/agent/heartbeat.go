@@ -153,6 +153,9 @@ func (l *heartbeatLoop) sendHeartbeat(ctx context.Context, heartbeat *pb.ServerH
 	heartbeat.IsLoading, heartbeat.IsDiskFull, heartbeat.LacksSnapshotMemory = l.Host.IsLoading(), l.Host.IsDiskFull(), l.Host.LacksSnapshotMemory()
 	heartbeat.Term, heartbeat.CatalogVersion, heartbeat.SyncedCatalogVersion = l.term.Load(), l.catalog.Load().GetVersion(), l.syncedCatalogVersion.Load()
 	heartbeat.Subscriptions, heartbeat.AllowsForwarding = l.reporter.listSubscriptions(), l.allowsForwarding.Load()
+	if delays := l.delays.Load(); delays != nil && l.Node.GetClusterVersion() >= schema.Version3 {
+		heartbeat.SyncDelay, heartbeat.SchedulingDelay = delays.sync, delays.scheduling
+	}
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
 	result := new(pb.ServerHeartbeatResult)
