@@ -10,3 +10,6 @@ about 16 servers at the studio's load.
 2. On 400 servers with 3,000 TLS clients at 150,000 frames/s, on 40 file systems and on one: does the present design carry the
    peak, where does the time go, and which costs appear only with many servers?
 3. After the changes that follow from 1 and 2: the same for ten minutes, the stalls under faults, and the rate at which it ends.
+
+The run for question 2 has two servers on each of 200 four-core machines. The machines' traffic passes through one user-space thread
+each, which was 35% busy with one server, so three servers would saturate it.

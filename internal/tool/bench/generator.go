@@ -138,6 +138,8 @@ func (g *generator) Close() {
 func (g *generator) runLoad(ctx context.Context, startAt time.Time) (err error) {
 	start := g.getTime() + time.Until(startAt)
 	g.recorder.start = start + g.getWarmUp()
+	// A shard whose setup ended late has a shorter warm-up, and no backlog of arrivals.
+	start = min(max(start, g.getTime()), g.recorder.start)
 	g.loadEnd = g.recorder.start + g.Duration
 	if err := sleepUntil(ctx, g.epoch.Add(start)); err != nil {
 		return err

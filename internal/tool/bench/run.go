@@ -57,8 +57,9 @@ func runOnCluster(ctx context.Context, config *Config, target cluster) (*Report,
 	startAt := c.StartAt
 	if startAt.IsZero() {
 		startAt = time.Now().Add(startDelay)
-	} else if lateness := time.Since(startAt); lateness > 0 {
-		return nil, fmt.Errorf("the setup ended %s after the start time %s: choose a later one", lateness.Round(time.Millisecond), startAt.Format(time.RFC3339))
+	} else if lateness := time.Since(startAt); lateness > c.getWarmUp() {
+		return nil, fmt.Errorf("the setup ended %s after the start time %s, which is longer than the warm-up of %s: choose a later start time",
+			lateness.Round(time.Millisecond), startAt.Format(time.RFC3339), c.getWarmUp())
 	}
 	usage, err := c.runLoad(ctx, startAt)
 	if err != nil {

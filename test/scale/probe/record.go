@@ -83,12 +83,16 @@ func parseNumber(text string) float64 {
 	return value
 }
 
-// readKernelCounters returns cpu.STATE and tcp.NAME.
+// readKernelCounters returns cpu.STATE, packets_sent.INTERFACE and tcp.NAME.
 func readKernelCounters() sample.Counters {
 	result := sample.Counters{}
 	cpuFields := readFields("/proc/stat")[0]
 	for index, state := range []string{"user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"} {
 		result["cpu."+state] = parseNumber(cpuFields[1+index]) / clockTicksPerSecond
+	}
+	const sentPacketsColumn = 10
+	for _, fields := range readFields("/proc/net/dev")[2:] {
+		result["packets_sent."+strings.TrimSuffix(fields[0], ":")] = parseNumber(fields[min(sentPacketsColumn, len(fields)-1)])
 	}
 	// Each protocol has a line of names and a line of values.
 	lines := append(readFields("/proc/net/snmp"), readFields("/proc/net/netstat")...)
@@ -114,11 +118,10 @@ func (t *threadTracker) readTotals() sample.Counters {
 	current, busiest := map[string][2]float64{}, sample.Counters{}
 	processes, _ := filepath.Glob("/proc/[0-9]*")
 	for _, process := range processes {
-		executable, err := os.Readlink(process + "/exe")
-		if err != nil {
-			continue // A kernel thread, or a process that has exited.
+		program := "kernel"
+		if executable, err := os.Readlink(process + "/exe"); err == nil {
+			program = filepath.Base(executable)
 		}
-		program := filepath.Base(executable)
 		paths, _ := filepath.Glob(process + "/task/*/schedstat")
 		for _, path := range paths {
 			for _, fields := range readFields(path) {

@@ -21,7 +21,7 @@ func (c Counters) SumPrefix(prefix string) (sum float64) {
 type Machine struct {
 	// Time is in Unix seconds.
 	Time float64 `json:"time"`
-	// Machine has cpu.STATE, tcp.NAME, running.PROGRAM, runnable.PROGRAM and busiest_thread.PROGRAM.
+	// Machine has cpu.STATE, packets_sent.INTERFACE, tcp.NAME, running.PROGRAM, runnable.PROGRAM and busiest_thread.PROGRAM.
 	Machine Counters `json:"machine"`
 	// Daemons has the metrics of each daemon that answered, by address.
 	Daemons map[string]Counters `json:"daemons,omitempty"`

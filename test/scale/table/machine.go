@@ -1,9 +1,11 @@
 package main
 
 import (
+	"bytes"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -46,6 +48,10 @@ func loadMachine(directory, runName string) (*machine, error) {
 	if content, _ := os.ReadFile(filepath.Join(directory, runName, "shard.json")); len(content) > 0 {
 		if err := json.Unmarshal(content, &m.shard); err != nil {
 			return nil, err
+		}
+		if m.shard.Measurement == nil {
+			fmt.Fprintf(os.Stderr, "table: the shard of %s failed: %s\n", m.name, bytes.Join(bytes.Fields(content), []byte(" ")))
+			m.shard = nil
 		}
 	}
 	err := m.loadSamples(filepath.Join(directory, runName, "record.jsonl.gz"))

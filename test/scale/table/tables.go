@@ -67,9 +67,10 @@ func (r *run) printMachineShares() {
 		printRow(cells...)
 	}
 	printMeasure("CPU: the load, %", func(m *machine) float64 { return m.getCPUPercent(m.rates["running."+*loadProgram]) })
-	printMeasure("CPU: other programs, %", func(m *machine) float64 {
+	printMeasure("CPU: other programs and kernel threads, %", func(m *machine) float64 {
 		return m.getCPUPercent(m.rates.SumPrefix("running.") - m.rates["running."+*loadProgram])
 	})
+	printMeasure("CPU: interrupts, %", func(m *machine) float64 { return m.getCPUPercent(m.rates["cpu.irq"] + m.rates["cpu.softirq"]) })
 	printMeasure("CPU: idle, %", func(m *machine) float64 { return m.getCPUPercent(m.rates["cpu.idle"] + m.rates["cpu.iowait"]) })
 	printMeasure("CPU: stolen, %", func(m *machine) float64 { return m.getCPUPercent(m.rates["cpu.steal"]) })
 	printMeasure("Threads of the load that wait for a CPU, x100", func(m *machine) float64 { return 100 * m.rates["runnable."+*loadProgram] })
@@ -77,10 +78,19 @@ func (r *run) printMachineShares() {
 	printMeasure("TCP segments in and out, 1,000/s", func(m *machine) float64 { return (m.rates["tcp.InSegs"] + m.rates["tcp.OutSegs"]) / 1000 })
 
 	printHeader("Sent per frame", "Servers", "Clients", "Managers")
-	for _, row := range [][2]string{{"TCP segments", "OutSegs"}, {"with data", "TCPOrigDataSent"}, {"retransmitted", "RetransSegs"}, {"New connections", "ActiveOpens"}} {
+	rows := [][2]string{{"TCP segments", "tcp.OutSegs"}, {"with data", "tcp.TCPOrigDataSent"}, {"retransmitted", "tcp.RetransSegs"}, {"New connections", "tcp.ActiveOpens"}}
+	for _, m := range r.selectMachines("server") {
+		for _, name := range slices.Sorted(maps.Keys(m.rates)) {
+			device, isDevice := strings.CutPrefix(name, "packets_sent.")
+			if row := [2]string{"Packets on " + device, name}; isDevice && device != "lo" && !slices.Contains(rows, row) {
+				rows = append(rows, row)
+			}
+		}
+	}
+	for _, row := range rows {
 		cells := []any{row[0]}
 		for _, role := range []string{"server", "client", "manager"} {
-			cells = append(cells, computeSum(collectValues(r.selectMachines(role), func(m *machine) float64 { return m.rates["tcp."+row[1]] }))/r.frameRate)
+			cells = append(cells, computeSum(collectValues(r.selectMachines(role), func(m *machine) float64 { return m.rates[row[1]] }))/r.frameRate)
 		}
 		printRow(cells...)
 	}
