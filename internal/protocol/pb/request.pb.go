@@ -141,6 +141,8 @@ type Request struct {
 	Edges []byte `protobuf:"bytes,14,opt,name=edges,proto3" json:"edges,omitempty"`
 	// With edges: asks for Response.edge_permissions.
 	RequestsEdgePermissions bool `protobuf:"varint,15,opt,name=requests_edge_permissions,json=requestsEdgePermissions,proto3" json:"requests_edge_permissions,omitempty"`
+	// With a read: a follower may answer it. The client then follows Response.read_replica_id.
+	AcceptsFollower bool `protobuf:"varint,45,opt,name=accepts_follower,json=acceptsFollower,proto3" json:"accepts_follower,omitempty"`
 	// For METHOD_TRANSACTION.
 	Transaction *TransactionRequest `protobuf:"bytes,9,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// For METHOD_FREEZE.
@@ -272,6 +274,13 @@ func (x *Request) GetRequestsEdgePermissions() bool {
 	return false
 }
 
+func (x *Request) GetAcceptsFollower() bool {
+	if x != nil {
+		return x.AcceptsFollower
+	}
+	return false
+}
+
 func (x *Request) GetTransaction() *TransactionRequest {
 	if x != nil {
 		return x.Transaction
@@ -339,7 +348,10 @@ type Response struct {
 	ResolvedInodes []uint64   `protobuf:"varint,29,rep,packed,name=resolved_inodes,json=resolvedInodes,proto3" json:"resolved_inodes,omitempty"`
 	EdgeReply      *EdgeReply `protobuf:"bytes,30,opt,name=edge_reply,json=edgeReply,proto3" json:"edge_reply,omitempty"`
 	// For TransactionRequest.fetch: Fetched.generation.
-	Generation    uint64 `protobuf:"fixed64,45,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"fixed64,45,opt,name=generation,proto3" json:"generation,omitempty"`
+	// For a read with accepts_follower, unless zero: the follower to which the client should send its next one. Cluster version 3.
+	ReadReplicaId uint64          `protobuf:"varint,46,opt,name=read_replica_id,json=readReplicaId,proto3" json:"read_replica_id,omitempty"`
+	ReadIndex     *ReadIndexReply `protobuf:"bytes,47,opt,name=read_index,json=readIndex,proto3" json:"read_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,13 +589,27 @@ func (x *Response) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *Response) GetReadReplicaId() uint64 {
+	if x != nil {
+		return x.ReadReplicaId
+	}
+	return 0
+}
+
+func (x *Response) GetReadIndex() *ReadIndexReply {
+	if x != nil {
+		return x.ReadIndex
+	}
+	return nil
+}
+
 var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
 	"\n" +
 	"\rrequest.proto\x12\arangefs\x1a\x0econtents.proto\x1a\tcut.proto\x1a\n" +
 	"dump.proto\x1a\n" +
-	"edge.proto\x1a\x0fnamespace.proto\x1a\x11transaction.proto\"\xbc\x05\n" +
+	"edge.proto\x1a\x0fnamespace.proto\x1a\x11transaction.proto\"\xe7\x05\n" +
 	"\aRequest\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12#\n" +
@@ -598,11 +624,12 @@ const file_request_proto_rawDesc = "" +
 	"\x16skips_slow_participant\x18\f \x01(\bR\x14skipsSlowParticipant\x126\n" +
 	"\x17observed_recovery_count\x18\r \x01(\x04R\x15observedRecoveryCount\x12\x14\n" +
 	"\x05edges\x18\x0e \x01(\fR\x05edges\x12:\n" +
-	"\x19requests_edge_permissions\x18\x0f \x01(\bR\x17requestsEdgePermissions\x12=\n" +
+	"\x19requests_edge_permissions\x18\x0f \x01(\bR\x17requestsEdgePermissions\x12)\n" +
+	"\x10accepts_follower\x18- \x01(\bR\x0facceptsFollower\x12=\n" +
 	"\vtransaction\x18\t \x01(\v2\x1b.rangefs.TransactionRequestR\vtransaction\x12'\n" +
 	"\x06freeze\x18\n" +
 	" \x01(\v2\x0f.rangefs.FreezeR\x06freeze\x12&\n" +
-	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\xc2\b\n" +
+	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\xa2\t\n" +
 	"\bResponse\x12'\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x0f.rangefs.StatusR\x06status\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12#\n" +
@@ -640,7 +667,10 @@ const file_request_proto_rawDesc = "" +
 	"edge_reply\x18\x1e \x01(\v2\x12.rangefs.EdgeReplyR\tedgeReply\x12\x1e\n" +
 	"\n" +
 	"generation\x18- \x01(\x06R\n" +
-	"generationJ\x04\b\v\x10\fJ\x04\b\f\x10\r*\xa7\x02\n" +
+	"generation\x12&\n" +
+	"\x0fread_replica_id\x18. \x01(\x04R\rreadReplicaId\x126\n" +
+	"\n" +
+	"read_index\x18/ \x01(\v2\x17.rangefs.ReadIndexReplyR\treadIndexJ\x04\b\v\x10\fJ\x04\b\f\x10\r*\xa7\x02\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x01\x12\x15\n" +
@@ -689,6 +719,7 @@ var file_request_proto_goTypes = []any{
 	(*ContentsView)(nil),       // 14: rangefs.ContentsView
 	(*GarbageReport)(nil),      // 15: rangefs.GarbageReport
 	(*EdgeReply)(nil),          // 16: rangefs.EdgeReply
+	(*ReadIndexReply)(nil),     // 17: rangefs.ReadIndexReply
 }
 var file_request_proto_depIdxs = []int32{
 	3,  // 0: rangefs.Request.credentials:type_name -> rangefs.Credentials
@@ -706,11 +737,12 @@ var file_request_proto_depIdxs = []int32{
 	14, // 12: rangefs.Response.contents:type_name -> rangefs.ContentsView
 	15, // 13: rangefs.Response.garbage:type_name -> rangefs.GarbageReport
 	16, // 14: rangefs.Response.edge_reply:type_name -> rangefs.EdgeReply
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	17, // 15: rangefs.Response.read_index:type_name -> rangefs.ReadIndexReply
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }

@@ -36,6 +36,7 @@ func (m *Request) CloneVT() *Request {
 	r.SkipsSlowParticipant = m.SkipsSlowParticipant
 	r.ObservedRecoveryCount = m.ObservedRecoveryCount
 	r.RequestsEdgePermissions = m.RequestsEdgePermissions
+	r.AcceptsFollower = m.AcceptsFollower
 	r.Transaction = m.Transaction.CloneVT()
 	r.Freeze = m.Freeze.CloneVT()
 	r.Load = m.Load.CloneVT()
@@ -85,6 +86,8 @@ func (m *Response) CloneVT() *Response {
 	r.FailedEdge = m.FailedEdge
 	r.EdgeReply = m.EdgeReply.CloneVT()
 	r.Generation = m.Generation
+	r.ReadReplicaId = m.ReadReplicaId
+	r.ReadIndex = m.ReadIndex.CloneVT()
 	if rhs := m.Attributes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -201,6 +204,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if !this.Load.EqualVT(that.Load) {
+		return false
+	}
+	if this.AcceptsFollower != that.AcceptsFollower {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -374,6 +380,12 @@ func (this *Response) EqualVT(that *Response) bool {
 	if this.Generation != that.Generation {
 		return false
 	}
+	if this.ReadReplicaId != that.ReadReplicaId {
+		return false
+	}
+	if !this.ReadIndex.EqualVT(that.ReadIndex) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -413,6 +425,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AcceptsFollower {
+		i--
+		if m.AcceptsFollower {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.Load != nil {
 		size, err := m.Load.MarshalToSizedBufferVT(dAtA[:i])
@@ -582,6 +606,25 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReadIndex != nil {
+		size, err := m.ReadIndex.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xfa
+	}
+	if m.ReadReplicaId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadReplicaId))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Generation != 0 {
 		i -= 8
@@ -921,6 +964,9 @@ func (m *Request) SizeVT() (n int) {
 		l = m.Load.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AcceptsFollower {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1045,6 +1091,13 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.Generation != 0 {
 		n += 10
+	}
+	if m.ReadReplicaId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReadReplicaId))
+	}
+	if m.ReadIndex != nil {
+		l = m.ReadIndex.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1543,6 +1596,26 @@ func (m *Request) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsFollower", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsFollower = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2433,6 +2506,61 @@ func (m *Response) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Generation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadReplicaId", wireType)
+			}
+			m.ReadReplicaId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadReplicaId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 47:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadIndex", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ReadIndex == nil {
+				m.ReadIndex = &ReadIndexReply{}
+			}
+			if err := m.ReadIndex.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -545,7 +545,9 @@ type TransactionRequest struct {
 	// With prepare: the mutation has repairs_surplus_name, so it does not wait for the check after a recovery.
 	IsRepair bool `protobuf:"varint,8,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
 	// Returns edge_reply. Cluster version 3.
-	Edges         *EdgeRequest `protobuf:"bytes,9,opt,name=edges,proto3" json:"edges,omitempty"`
+	Edges *EdgeRequest `protobuf:"bytes,9,opt,name=edges,proto3" json:"edges,omitempty"`
+	// From a follower of the same partition. Returns read_index. Cluster version 3.
+	ReadIndex     *ReadIndexRequest `protobuf:"bytes,45,opt,name=read_index,json=readIndex,proto3" json:"read_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -643,6 +645,253 @@ func (x *TransactionRequest) GetEdges() *EdgeRequest {
 	return nil
 }
 
+func (x *TransactionRequest) GetReadIndex() *ReadIndexRequest {
+	if x != nil {
+		return x.ReadIndex
+	}
+	return nil
+}
+
+// ReadIndexRequest asks the leader for the log index from which a follower may answer the reads that it has received so far.
+type ReadIndexRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	// The term that the follower supported after those reads had arrived.
+	Term uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// The distinct values of Request.edges.
+	Paths         [][]byte `protobuf:"bytes,3,rep,name=paths,proto3" json:"paths,omitempty"`
+	ReadCount     uint64   `protobuf:"varint,4,opt,name=read_count,json=readCount,proto3" json:"read_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadIndexRequest) Reset() {
+	*x = ReadIndexRequest{}
+	mi := &file_transaction_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadIndexRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadIndexRequest) ProtoMessage() {}
+
+func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadIndexRequest.ProtoReflect.Descriptor instead.
+func (*ReadIndexRequest) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReadIndexRequest) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *ReadIndexRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ReadIndexRequest) GetPaths() [][]byte {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *ReadIndexRequest) GetReadCount() uint64 {
+	if x != nil {
+		return x.ReadCount
+	}
+	return 0
+}
+
+type ReadIndexReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No path was checked at a later applied index.
+	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// Parallel to ReadIndexRequest.paths.
+	Paths         []*PathVerdict `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	Shares        []*ReadShare   `protobuf:"bytes,3,rep,name=shares,proto3" json:"shares,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadIndexReply) Reset() {
+	*x = ReadIndexReply{}
+	mi := &file_transaction_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadIndexReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadIndexReply) ProtoMessage() {}
+
+func (x *ReadIndexReply) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadIndexReply.ProtoReflect.Descriptor instead.
+func (*ReadIndexReply) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ReadIndexReply) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ReadIndexReply) GetPaths() []*PathVerdict {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *ReadIndexReply) GetShares() []*ReadShare {
+	if x != nil {
+		return x.Shares
+	}
+	return nil
+}
+
+type PathVerdict struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The applied index at which all edges held, or zero if they did not.
+	CheckedIndex uint64 `protobuf:"varint,1,opt,name=checked_index,json=checkedIndex,proto3" json:"checked_index,omitempty"`
+	// The mode, owner and group of the parent of each edge.
+	Permissions   []uint32 `protobuf:"varint,2,rep,packed,name=permissions,proto3" json:"permissions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PathVerdict) Reset() {
+	*x = PathVerdict{}
+	mi := &file_transaction_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PathVerdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PathVerdict) ProtoMessage() {}
+
+func (x *PathVerdict) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PathVerdict.ProtoReflect.Descriptor instead.
+func (*PathVerdict) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PathVerdict) GetCheckedIndex() uint64 {
+	if x != nil {
+		return x.CheckedIndex
+	}
+	return 0
+}
+
+func (x *PathVerdict) GetPermissions() []uint32 {
+	if x != nil {
+		return x.Permissions
+	}
+	return nil
+}
+
+// ReadShare is the fraction of a partition's reads that its leader passes to one follower.
+type ReadShare struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaId     uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Fraction      float32                `protobuf:"fixed32,2,opt,name=fraction,proto3" json:"fraction,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadShare) Reset() {
+	*x = ReadShare{}
+	mi := &file_transaction_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadShare) ProtoMessage() {}
+
+func (x *ReadShare) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadShare.ProtoReflect.Descriptor instead.
+func (*ReadShare) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReadShare) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *ReadShare) GetFraction() float32 {
+	if x != nil {
+		return x.Fraction
+	}
+	return 0
+}
+
 // Fetched is an inode or a dentry that a coordinator has read.
 type Fetched struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -662,7 +911,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_transaction_proto_msgTypes[6]
+	mi := &file_transaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +923,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[6]
+	mi := &file_transaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +936,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{6}
+	return file_transaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Fetched) GetAttributes() []byte {
@@ -746,7 +995,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_transaction_proto_msgTypes[7]
+	mi := &file_transaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +1007,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[7]
+	mi := &file_transaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +1020,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{7}
+	return file_transaction_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Session) GetClientId() uint64 {
@@ -817,7 +1066,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_transaction_proto_msgTypes[8]
+	mi := &file_transaction_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +1078,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[8]
+	mi := &file_transaction_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +1091,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{8}
+	return file_transaction_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Result) GetErrno() uint32 {
@@ -897,7 +1146,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_transaction_proto_msgTypes[9]
+	mi := &file_transaction_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1158,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[9]
+	mi := &file_transaction_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1171,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{9}
+	return file_transaction_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Decision) GetId() *TransactionID {
@@ -978,7 +1227,7 @@ type BatchedResult struct {
 
 func (x *BatchedResult) Reset() {
 	*x = BatchedResult{}
-	mi := &file_transaction_proto_msgTypes[10]
+	mi := &file_transaction_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1239,7 @@ func (x *BatchedResult) String() string {
 func (*BatchedResult) ProtoMessage() {}
 
 func (x *BatchedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[10]
+	mi := &file_transaction_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1252,7 @@ func (x *BatchedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchedResult.ProtoReflect.Descriptor instead.
 func (*BatchedResult) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{10}
+	return file_transaction_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BatchedResult) GetSession() *Session {
@@ -1031,7 +1280,7 @@ type Revoked struct {
 
 func (x *Revoked) Reset() {
 	*x = Revoked{}
-	mi := &file_transaction_proto_msgTypes[11]
+	mi := &file_transaction_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1292,7 @@ func (x *Revoked) String() string {
 func (*Revoked) ProtoMessage() {}
 
 func (x *Revoked) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[11]
+	mi := &file_transaction_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1305,7 @@ func (x *Revoked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoked.ProtoReflect.Descriptor instead.
 func (*Revoked) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{11}
+	return file_transaction_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Revoked) GetTerm() uint64 {
@@ -1115,7 +1364,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\x16committed_intent_index\x18\x02 \x01(\x04R\x14committedIntentIndex\"S\n" +
 	"\vParticipant\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12!\n" +
-	"\fintent_index\x18\x02 \x01(\x04R\vintentIndex\"\x8f\x03\n" +
+	"\fintent_index\x18\x02 \x01(\x04R\vintentIndex\"\xc9\x03\n" +
 	"\x12TransactionRequest\x12*\n" +
 	"\aprepare\x18\x01 \x01(\v2\x10.rangefs.PrepareR\aprepare\x12*\n" +
 	"\aresolve\x18\x02 \x01(\v2\x10.rangefs.ResolveR\aresolve\x12,\n" +
@@ -1125,7 +1374,27 @@ const file_transaction_proto_rawDesc = "" +
 	"\x0fearlier_resolve\x18\x06 \x01(\v2\x10.rangefs.ResolveR\x0eearlierResolve\x12\x19\n" +
 	"\bis_batch\x18\a \x01(\bR\aisBatch\x12\x1b\n" +
 	"\tis_repair\x18\b \x01(\bR\bisRepair\x12*\n" +
-	"\x05edges\x18\t \x01(\v2\x14.rangefs.EdgeRequestR\x05edges\"\xbb\x01\n" +
+	"\x05edges\x18\t \x01(\v2\x14.rangefs.EdgeRequestR\x05edges\x128\n" +
+	"\n" +
+	"read_index\x18- \x01(\v2\x19.rangefs.ReadIndexRequestR\treadIndex\"z\n" +
+	"\x10ReadIndexRequest\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05paths\x18\x03 \x03(\fR\x05paths\x12\x1d\n" +
+	"\n" +
+	"read_count\x18\x04 \x01(\x04R\treadCount\"~\n" +
+	"\x0eReadIndexReply\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12*\n" +
+	"\x05paths\x18\x02 \x03(\v2\x14.rangefs.PathVerdictR\x05paths\x12*\n" +
+	"\x06shares\x18\x03 \x03(\v2\x12.rangefs.ReadShareR\x06shares\"T\n" +
+	"\vPathVerdict\x12#\n" +
+	"\rchecked_index\x18\x01 \x01(\x04R\fcheckedIndex\x12 \n" +
+	"\vpermissions\x18\x02 \x03(\rR\vpermissions\"F\n" +
+	"\tReadShare\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1a\n" +
+	"\bfraction\x18\x02 \x01(\x02R\bfraction\"\xbb\x01\n" +
 	"\aFetched\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\fR\n" +
@@ -1194,7 +1463,7 @@ func file_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_transaction_proto_goTypes = []any{
 	(StepKind)(0),              // 0: rangefs.StepKind
 	(*Step)(nil),               // 1: rangefs.Step
@@ -1203,44 +1472,51 @@ var file_transaction_proto_goTypes = []any{
 	(*Resolve)(nil),            // 4: rangefs.Resolve
 	(*Participant)(nil),        // 5: rangefs.Participant
 	(*TransactionRequest)(nil), // 6: rangefs.TransactionRequest
-	(*Fetched)(nil),            // 7: rangefs.Fetched
-	(*Session)(nil),            // 8: rangefs.Session
-	(*Result)(nil),             // 9: rangefs.Result
-	(*Decision)(nil),           // 10: rangefs.Decision
-	(*BatchedResult)(nil),      // 11: rangefs.BatchedResult
-	(*Revoked)(nil),            // 12: rangefs.Revoked
-	(*ExtentChange)(nil),       // 13: rangefs.ExtentChange
-	(*LeaseKey)(nil),           // 14: rangefs.LeaseKey
-	(*EdgeRequest)(nil),        // 15: rangefs.EdgeRequest
-	(*ContentsView)(nil),       // 16: rangefs.ContentsView
+	(*ReadIndexRequest)(nil),   // 7: rangefs.ReadIndexRequest
+	(*ReadIndexReply)(nil),     // 8: rangefs.ReadIndexReply
+	(*PathVerdict)(nil),        // 9: rangefs.PathVerdict
+	(*ReadShare)(nil),          // 10: rangefs.ReadShare
+	(*Fetched)(nil),            // 11: rangefs.Fetched
+	(*Session)(nil),            // 12: rangefs.Session
+	(*Result)(nil),             // 13: rangefs.Result
+	(*Decision)(nil),           // 14: rangefs.Decision
+	(*BatchedResult)(nil),      // 15: rangefs.BatchedResult
+	(*Revoked)(nil),            // 16: rangefs.Revoked
+	(*ExtentChange)(nil),       // 17: rangefs.ExtentChange
+	(*LeaseKey)(nil),           // 18: rangefs.LeaseKey
+	(*EdgeRequest)(nil),        // 19: rangefs.EdgeRequest
+	(*ContentsView)(nil),       // 20: rangefs.ContentsView
 }
 var file_transaction_proto_depIdxs = []int32{
 	0,  // 0: rangefs.Step.kind:type_name -> rangefs.StepKind
-	13, // 1: rangefs.Step.extent_change:type_name -> rangefs.ExtentChange
+	17, // 1: rangefs.Step.extent_change:type_name -> rangefs.ExtentChange
 	2,  // 2: rangefs.Prepare.id:type_name -> rangefs.TransactionID
 	1,  // 3: rangefs.Prepare.steps:type_name -> rangefs.Step
 	2,  // 4: rangefs.Resolve.id:type_name -> rangefs.TransactionID
 	3,  // 5: rangefs.TransactionRequest.prepare:type_name -> rangefs.Prepare
 	4,  // 6: rangefs.TransactionRequest.resolve:type_name -> rangefs.Resolve
 	2,  // 7: rangefs.TransactionRequest.query:type_name -> rangefs.TransactionID
-	14, // 8: rangefs.TransactionRequest.fetch:type_name -> rangefs.LeaseKey
-	14, // 9: rangefs.TransactionRequest.fetches:type_name -> rangefs.LeaseKey
+	18, // 8: rangefs.TransactionRequest.fetch:type_name -> rangefs.LeaseKey
+	18, // 9: rangefs.TransactionRequest.fetches:type_name -> rangefs.LeaseKey
 	4,  // 10: rangefs.TransactionRequest.earlier_resolve:type_name -> rangefs.Resolve
-	15, // 11: rangefs.TransactionRequest.edges:type_name -> rangefs.EdgeRequest
-	16, // 12: rangefs.Result.contents:type_name -> rangefs.ContentsView
-	2,  // 13: rangefs.Decision.id:type_name -> rangefs.TransactionID
-	1,  // 14: rangefs.Decision.steps:type_name -> rangefs.Step
-	5,  // 15: rangefs.Decision.participants:type_name -> rangefs.Participant
-	9,  // 16: rangefs.Decision.result:type_name -> rangefs.Result
-	11, // 17: rangefs.Decision.batched_results:type_name -> rangefs.BatchedResult
-	8,  // 18: rangefs.BatchedResult.session:type_name -> rangefs.Session
-	9,  // 19: rangefs.BatchedResult.result:type_name -> rangefs.Result
-	14, // 20: rangefs.Revoked.keys:type_name -> rangefs.LeaseKey
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	19, // 11: rangefs.TransactionRequest.edges:type_name -> rangefs.EdgeRequest
+	7,  // 12: rangefs.TransactionRequest.read_index:type_name -> rangefs.ReadIndexRequest
+	9,  // 13: rangefs.ReadIndexReply.paths:type_name -> rangefs.PathVerdict
+	10, // 14: rangefs.ReadIndexReply.shares:type_name -> rangefs.ReadShare
+	20, // 15: rangefs.Result.contents:type_name -> rangefs.ContentsView
+	2,  // 16: rangefs.Decision.id:type_name -> rangefs.TransactionID
+	1,  // 17: rangefs.Decision.steps:type_name -> rangefs.Step
+	5,  // 18: rangefs.Decision.participants:type_name -> rangefs.Participant
+	13, // 19: rangefs.Decision.result:type_name -> rangefs.Result
+	15, // 20: rangefs.Decision.batched_results:type_name -> rangefs.BatchedResult
+	12, // 21: rangefs.BatchedResult.session:type_name -> rangefs.Session
+	13, // 22: rangefs.BatchedResult.result:type_name -> rangefs.Result
+	18, // 23: rangefs.Revoked.keys:type_name -> rangefs.LeaseKey
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_transaction_proto_init() }
@@ -1257,7 +1533,7 @@ func file_transaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_transaction_proto_rawDesc), len(file_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
