@@ -32,19 +32,23 @@ type exchange struct {
 	proposalCount int64
 	// barrierIndex is the applied index when a read passed its barrier.
 	barrierIndex uint64
+	// isOnFollower is set for a read that a follower has accepted. pathIndex then locates its edges in its batch.
+	isOnFollower bool
+	pathIndex    int
 	// valueBuffer, if set, is the pool's element that backs response.Value.
 	valueBuffer *[]byte
 
 	request     pb.Request
 	credentials pb.Credentials
 	read        pb.Read
-	session     pb.Session
-	mutation    pb.Mutation
 	response    pb.Response
 	view        partition.View
 	path        pathCheck
 	// handleBarrier is onReadBarrier, bound once so that a read allocates nothing.
 	handleBarrier func(error)
+	// A read does not touch the remaining fields.
+	session  pb.Session
+	mutation pb.Mutation
 }
 
 func (s *server) newExchange(conn *rpc.ServerConn, requestID uint64) *exchange {
@@ -61,9 +65,9 @@ func (e *exchange) resetResponse() {
 }
 
 // acceptOnReplica decodes a request for a partition that this server hosts. Otherwise it replies and returns nil.
-func (s *server) acceptOnReplica(conn *rpc.ServerConn, requestID uint64, payload []byte) *exchange {
+func (s *server) acceptOnReplica(conn *rpc.ServerConn, requestID uint64, payload []byte, isRead bool) *exchange {
 	e := s.newExchange(conn, requestID)
-	if err := e.decode(payload); err != nil {
+	if err := e.decode(payload, isRead); err != nil {
 		e.refuse(pb.Status_STATUS_INVALID, "malformed request: "+err.Error())
 		return nil
 	}
@@ -81,13 +85,15 @@ func (s *server) acceptOnReplica(conn *rpc.ServerConn, requestID uint64, payload
 	return nil
 }
 
-// accept decodes a request for a partition that this server leads. Otherwise it replies and returns nil.
-func (s *server) accept(conn *rpc.ServerConn, requestID uint64, payload []byte) *exchange {
-	e := s.acceptOnReplica(conn, requestID, payload)
+// accept decodes a request for a partition that this server leads, or a read that a follower may answer. Otherwise it
+// replies and returns nil.
+func (s *server) accept(conn *rpc.ServerConn, requestID uint64, payload []byte, isRead bool) *exchange {
+	e := s.acceptOnReplica(conn, requestID, payload, isRead)
 	if e == nil {
 		return nil
 	}
-	if e.replica.GetServingTerm() == 0 && !e.replica.group.Status().IsLeader {
+	e.isOnFollower = e.replica.GetServingTerm() == 0 && !e.replica.group.Status().IsLeader
+	if e.isOnFollower && (!isRead || !e.isFollowerRead()) {
 		e.replica.group.Wake()
 		e.fail(multiraft.ErrNotLeader)
 		return nil
@@ -102,17 +108,17 @@ func (s *server) refuseForeignField(conn *rpc.ServerConn, requestID uint64, payl
 		return false
 	}
 	e := s.newExchange(conn, requestID)
-	_ = e.decode(nil) // This clears the previous request.
+	_ = e.decode(nil, false) // This clears the previous request.
 	e.refuse(pb.Status_STATUS_INVALID, "a read or a mutation must be well formed, and have neither a transaction nor a load")
 	return true
 }
 
 // acceptFromClient is accept for a read or a mutation, whose memory it bounds.
-func (s *server) acceptFromClient(conn *rpc.ServerConn, requestID uint64, payload []byte) *exchange {
+func (s *server) acceptFromClient(conn *rpc.ServerConn, requestID uint64, payload []byte, isRead bool) *exchange {
 	if s.refuseForeignField(conn, requestID, payload) {
 		return nil
 	}
-	e := s.accept(conn, requestID, payload)
+	e := s.accept(conn, requestID, payload, isRead)
 	if e == nil || e.refuseUnflushed() {
 		return nil
 	}
@@ -126,7 +132,7 @@ func (s *server) acceptFromClient(conn *rpc.ServerConn, requestID uint64, payloa
 
 // resetLostIndexes sets the index of a name condition to zero, which is always safe, if a recovery followed its observation.
 func (e *exchange) resetLostIndexes() {
-	for _, condition := range [...]*pb.NameCondition{e.read.Condition, e.mutation.Condition} {
+	for _, condition := range [...]*pb.NameCondition{e.request.Read.GetCondition(), e.request.Mutation.GetCondition()} {
 		if condition != nil && e.request.ObservedRecoveryCount != e.replica.countRecoveries() {
 			condition.ObservedIndex = 0
 		}
@@ -151,13 +157,18 @@ func hasForeignField(payload []byte) bool {
 	return false
 }
 
-func (e *exchange) decode(payload []byte) error {
+// decode fills e.read if isRead is set, and otherwise e.session and e.mutation. The others keep an earlier request, so that
+// their memory is not touched.
+func (e *exchange) decode(payload []byte, isRead bool) error {
 	e.path.reset()
 	e.credentials = pb.Credentials{Groups: e.credentials.Groups[:0]}
-	e.read = pb.Read{Path: e.read.Path[:0]}
-	e.session = pb.Session{}
-	e.mutation = pb.Mutation{Name: e.mutation.Name[:0], NewName: e.mutation.NewName[:0]}
-	e.request = pb.Request{Credentials: &e.credentials, Read: &e.read, Session: &e.session, Mutation: &e.mutation, Edges: e.request.Edges[:0]}
+	e.request = pb.Request{Credentials: &e.credentials, Edges: e.request.Edges[:0]}
+	if isRead {
+		e.read, e.request.Read = pb.Read{Path: e.read.Path[:0]}, &e.read
+	} else {
+		e.session, e.request.Session = pb.Session{}, &e.session
+		e.mutation, e.request.Mutation = pb.Mutation{Name: e.mutation.Name[:0], NewName: e.mutation.NewName[:0]}, &e.mutation
+	}
 	if len(payload) > maxRequestSize {
 		return fmt.Errorf("%d bytes exceed the limit of %d", len(payload), maxRequestSize)
 	}

@@ -28,7 +28,7 @@ func (s *server) newForwardingHandler(method pb.Method) func(*rpc.ServerConn, ui
 		if isFromClient && s.refuseForeignField(conn, requestID, payload) {
 			return
 		}
-		e := s.acceptOnReplica(conn, requestID, payload) // It checks the caller's certificate, which the leader does not see.
+		e := s.acceptOnReplica(conn, requestID, payload, method == pb.Method_METHOD_READ) // It checks the caller's certificate, which the leader does not see.
 		if e == nil {
 			return
 		}

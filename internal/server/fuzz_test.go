@@ -16,12 +16,14 @@ func FuzzDecodeRequest(f *testing.F) {
 		Read: &pb.Read{Path: []byte("a"), Inodes: []uint64{1}}, Mutation: &pb.Mutation{Name: []byte("a"), NewName: []byte("b"), Change: &pb.AttributeChange{Size: 1}},
 	}).MarshalVT()
 	require.NoError(f, err)
-	f.Add(encoded, []byte{})
-	f.Fuzz(func(t *testing.T, first, second []byte) {
-		var recycled, fresh exchange
-		_ = recycled.decode(first)
-		if recycled.decode(second) == nil {
-			require.NoError(t, fresh.decode(second))
+	f.Add(encoded, []byte{}, false, true)
+	f.Add(encoded, []byte{}, true, true)
+	s := &server{paths: newPathCache(1)}
+	f.Fuzz(func(t *testing.T, first, second []byte, isFirstRead, isSecondRead bool) {
+		recycled, fresh := exchange{server: s}, exchange{server: s}
+		_ = recycled.decode(first, isFirstRead)
+		if recycled.decode(second, isSecondRead) == nil {
+			require.NoError(t, fresh.decode(second, isSecondRead))
 			require.True(t, fresh.request.EqualVT(&recycled.request))
 		}
 	})

@@ -35,6 +35,7 @@ func (s *server) runMaintenance(ctx context.Context) {
 		now := s.clock.Now()
 		s.cuts.expire(now)
 		s.checkMemory()
+		s.planReadSpreading(now)
 		btree.ReservePages()
 		s.mutex.Lock()
 		for leader := range s.leaders {

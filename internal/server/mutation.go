@@ -28,7 +28,7 @@ var knownAttributeFields = func() (fields uint32) {
 }()
 
 func (s *server) handleMutation(conn *rpc.ServerConn, requestID uint64, payload []byte) {
-	e := s.acceptFromClient(conn, requestID, payload)
+	e := s.acceptFromClient(conn, requestID, payload, false)
 	if e == nil {
 		return
 	}

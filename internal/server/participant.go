@@ -12,12 +12,12 @@ import (
 // handleTransaction answers a message from the leader of another partition. Only one that may have to wait for
 // more than its commit or its read barrier gets a goroutine.
 func (s *server) handleTransaction(conn *rpc.ServerConn, requestID uint64, payload []byte) {
-	e := s.accept(conn, requestID, payload)
+	e := s.accept(conn, requestID, payload, false)
 	if e == nil {
 		return
 	}
 	switch request := e.request.Transaction; {
-	case (request.GetPrepare() != nil || request.GetFetch() != nil || len(request.GetFetches()) > 0) && e.refuseUnflushed():
+	case (request.GetPrepare() != nil || request.GetFetch() != nil || len(request.GetFetches()) > 0 || request.GetReadIndex() != nil) && e.refuseUnflushed():
 	case e.replica.defersPrepare(request):
 		e.fail(errUncheckedRecovery)
 	case request.GetPrepare() != nil && e.replica.executor.IsPrepareDirect(request):
@@ -26,6 +26,8 @@ func (s *server) handleTransaction(conn *rpc.ServerConn, requestID uint64, paylo
 		e.serveBlocking((*exchange).servePrepare)
 	case request.GetResolve() != nil:
 		e.proposeAsParticipant(nil, &pb.PartitionCommand{Resolve: request.Resolve})
+	case request.GetReadIndex() != nil:
+		e.replica.group.ReadBarrierFor(request.ReadIndex.ReplicaId, request.ReadIndex.Term, e.serveReadIndex)
 	case request.GetEdges() != nil:
 		e.serveBlocking((*exchange).serveEdges)
 	case request.GetQuery() != nil:
@@ -69,7 +71,7 @@ func finishParticipation(set *proposalSet) (hasResponse bool) {
 
 // handleBlocking serves a request of a peer or an administrator on its own goroutine.
 func (s *server) handleBlocking(conn *rpc.ServerConn, requestID uint64, payload []byte, serve func(*exchange, context.Context) error) {
-	if e := s.accept(conn, requestID, payload); e != nil {
+	if e := s.accept(conn, requestID, payload, false); e != nil {
 		e.serveBlocking(serve)
 	}
 }

@@ -37,8 +37,10 @@ type pathCheck struct {
 	verified *edge.VerifiedPath
 	edges    []edge.Edge
 	// term is that of the check, or zero before it.
-	term    uint64
-	verdict pathVerdict
+	term uint64
+	// isChecked is set on a follower whose leader has checked the edges.
+	isChecked bool
+	verdict   pathVerdict
 	// failedEdge is one more than the index of the edge that is refused or pending, or zero.
 	failedEdge int
 	// missingEdges has bit i set if edge i lacks a usable copy. It is zero if a registration would not end the wait.
@@ -68,7 +70,7 @@ func (p *pathCheck) fillResponse(response *pb.Response, includesPermissions bool
 	if includesPermissions {
 		response.EdgePermissions = p.permissions
 	}
-	if p.term != 0 {
+	if p.term != 0 || p.isChecked {
 		response.EdgesChecked, response.FailedEdge = true, uint32(p.failedEdge)
 	}
 }

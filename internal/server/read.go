@@ -12,13 +12,20 @@ import (
 )
 
 func (s *server) handleRead(conn *rpc.ServerConn, requestID uint64, payload []byte) {
-	e := s.acceptFromClient(conn, requestID, payload)
+	e := s.acceptFromClient(conn, requestID, payload, true)
 	if e == nil {
 		return
 	}
 	if len(e.read.Path) > inode.MaxPathLength {
 		e.refuse(pb.Status_STATUS_INVALID, fmt.Sprintf("path of %d bytes exceeds the limit of %d", len(e.read.Path), inode.MaxPathLength))
 		return
+	}
+	if e.isOnFollower {
+		e.replica.queueFollowerRead(e)
+		return
+	}
+	if e.request.AcceptsFollower {
+		e.replica.spreading.readCount.Add(1)
 	}
 	if e.handleBarrier == nil {
 		e.handleBarrier = e.onReadBarrier
@@ -79,6 +86,16 @@ func (e *exchange) executeRead() partition.Disposition {
 	if e.read.Kind == pb.ReadKind_READ_KIND_LIST_DELETED && r.state.HasPendingDeletion(e.barrierIndex) {
 		return partition.Locked
 	}
+	disposition := e.readState()
+	if e.request.AcceptsFollower {
+		e.response.ReadReplicaId = drawReadReplica(r.spreading.getShares())
+	}
+	return disposition
+}
+
+// readState sets the response to a read. The caller holds the replica's mutex.
+func (e *exchange) readState() partition.Disposition {
+	r := e.replica
 	e.view = r.state.NewView()
 	e.acquireValueBuffer()
 	disposition := e.view.Read(&e.credentials, &e.read, &e.response)

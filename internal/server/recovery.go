@@ -24,7 +24,7 @@ var errUnflushedRecovery = fmt.Errorf("%w: the partition was recovered, and serv
 // this one has lost. Any answer from the recovered state could contradict that. See journal/bug-recovery-leaves-copies.md.
 func (e *exchange) refuseUnflushed() bool {
 	r := e.replica
-	if !r.needsEdgeFlush(r.GetRecoveryCount()) || e.read.Kind == pb.ReadKind_READ_KIND_GET_INDEX && len(e.request.Edges) == 0 {
+	if !r.needsEdgeFlush(r.GetRecoveryCount()) || e.request.Read.GetKind() == pb.ReadKind_READ_KIND_GET_INDEX && len(e.request.Edges) == 0 {
 		return false
 	}
 	e.fail(errUnflushedRecovery)

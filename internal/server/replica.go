@@ -13,6 +13,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
 	"github.com/mulberry-render-works/rangefs/internal/server/transaction"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 // maxInlineReplies is the number of proposals of one entry that the applying goroutine answers itself. Applying
@@ -31,13 +32,15 @@ var commandSchema, requestSchema = schema.New(&pb.PartitionCommand{}), schema.Ne
 // The lock order is mutex, then either holder.mutex or the mutex of the executor. Nobody holds any of them during such a wait,
 // or takes mutex twice, since a waiting writer blocks the second read lock.
 type replica struct {
-	server     *server
-	group      *multiraft.Group
-	fileSystem *fileSystem
-	executor   *transaction.Executor
-	holder     edgeHolder
-	grantor    edgeGrantor
-	throttle   batchThrottle
+	server        *server
+	group         *multiraft.Group
+	fileSystem    *fileSystem
+	executor      *transaction.Executor
+	holder        edgeHolder
+	grantor       edgeGrantor
+	throttle      batchThrottle
+	spreading     readSpreading
+	followerReads followerReads
 	// applied signals each applied entry.
 	applied broadcast
 
@@ -60,6 +63,7 @@ func (s *server) newReplica(group *multiraft.Group, descriptor *pb.GroupDescript
 		s.node.Logger.Error("partition has a malformed identity", "partition", descriptor.GroupId, "error", err)
 	}
 	r := &replica{server: s, group: group, fileSystem: s.getFileSystem(&identity), state: partition.New()}
+	r.followerReads.task = rpc.Task{Run: r.startFollowerBatch, Phase: rpc.PhaseProcess}
 	r.status.Store(new(replicaStatus))
 	r.executor = transaction.NewExecutor(descriptor.GroupId, r, r.fileSystem, s.clock.WallTime)
 	return r
@@ -157,6 +161,7 @@ func (r *replica) ObserveStatus(status multiraft.Status) {
 	s, now := r.server, r.server.clock.Now()
 	r.startSessionTimer(now)
 	r.holder.setTerm(term)
+	r.spreading.shares.Store(nil)
 	r.mutex.Lock()
 	current := leadership{servingTerm: term, inheritedInodeCount: r.state.InodeCount(), leaseExpiry: r.getStatus().leaseExpiry}
 	if term != 0 {

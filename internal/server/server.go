@@ -42,6 +42,9 @@ type Config struct {
 	// It is off because a path then crosses twice as many partitions, and fails with any of them. Turn it on if
 	// the busiest server limits a cluster of small file systems. See journal/directory-placement.md.
 	SpreadDirectories bool
+	// SpreadsAllReads makes every leader pass reads to its followers at any load, which costs CPU. It is for tests of follower
+	// reads. See journal/follower-reads.md.
+	SpreadsAllReads bool
 	// MemoryLimit is the size, in bytes, below which the server keeps its memory by refusing growth. Zero for none.
 	MemoryLimit uint64
 	// GetMemoryUsage measures what counts toward MemoryLimit. The default is the resident set of the process.
@@ -61,15 +64,16 @@ func Run(ctx context.Context, environment node.Environment, config Config) error
 }
 
 type server struct {
-	config Config
-	node   *node.Node
-	clock  clock.Clock
-	host   *multiraft.Host
-	agent  *agent.Agent
-	caller *router.Caller
-	tasks  taskGroup
-	cuts   cutTable
-	paths  *edge.PathCache
+	config           Config
+	node             *node.Node
+	clock            clock.Clock
+	host             *multiraft.Host
+	agent            *agent.Agent
+	caller           *router.Caller
+	tasks            taskGroup
+	cuts             cutTable
+	spreadingPlanner spreadingPlanner
+	paths            *edge.PathCache
 	// forwardingPool keeps forwarded requests of clients off the connections that carry transactions.
 	forwardingPool *rpc.Pool
 	forwardedCount atomic.Int64

@@ -40,6 +40,8 @@ type Pass struct {
 	response  *pb.Response
 	isQueued  bool
 	isAwaited bool
+	// acceptsFollower and isAtFollower describe the first attempt.
+	acceptsFollower, isAtFollower bool
 	// silenceTimeout replaces SilenceTimeout before the first probe, unless it is zero.
 	silenceTimeout time.Duration
 	// silentAddress is the first server that did not respond in time.
@@ -82,7 +84,13 @@ func (p *Pass) SetSilenceTimeout(timeout time.Duration) { p.silenceTimeout = tim
 // gets SilenceTimeout regardless, since an unread refusal would count as an unknown outcome.
 func (p *Pass) Wait(ctx context.Context, timeout time.Duration) (Outcome, error) {
 	p.deadline = p.StartedAt() + timeout
-	err := p.run(ctx)
+	var err error
+	if !p.isAtFollower || !p.waitForFollower(ctx) {
+		err = p.run(ctx)
+	}
+	if p.acceptsFollower && err == nil {
+		p.followReadReplica()
+	}
 	p.cancel(&p.primary)
 	p.cancel(&p.probe)
 	return p.outcome, err

@@ -6,6 +6,8 @@
 // is replaced as soon as it has a successor, and a slow one receives no duplicate. A server that
 // has recently been slow gets more time before the first probe.
 //
+// A read may first go to a follower, if the last response has asked for that (follower.go).
+//
 // Every request must be safe to execute twice.
 package router
 
@@ -62,6 +64,7 @@ type Caller struct {
 	clock clock.Clock
 
 	latencies latencyTable
+	followers followerTable
 	// hasForwarders lets a request skip the mutex until some partition has had a forwarder.
 	hasForwarders atomic.Bool
 
@@ -96,14 +99,14 @@ func (c *Caller) CallUntilDeadline(ctx context.Context, entry *pb.RouteEntry, me
 // of the clock. Pass.Wait must follow.
 func (c *Caller) Start(pass *Pass, now time.Duration, leader string, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) {
 	c.initializePass(pass, now, leader, entry, method, request, response)
-	pass.primary = pass.startAttempt(leader, now, false)
+	pass.startFirstAttempt(leader, now)
 }
 
 // Queue is Start without the write, which happens when the pool is flushed for leader or at Pass.Wait.
 func (c *Caller) Queue(pass *Pass, now time.Duration, leader string, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) {
 	c.initializePass(pass, now, leader, entry, method, request, response)
 	pass.isQueued = true
-	pass.primary = pass.startAttempt(leader, now, true)
+	pass.startFirstAttempt(leader, now)
 }
 
 func (c *Caller) initializePass(pass *Pass, now time.Duration, leader string, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) {
