@@ -35,9 +35,11 @@ func newDumpCommand(options *globalOptions) *cobra.Command {
 		Short: "Write a live file system to a file",
 		Long: `Write the metadata of a file system, as it was at one instant, to FILE, or with - to standard output.
 
-Mutations pause for a few milliseconds and never for more than a second. FILE appears, or is replaced, only
-when it is complete and synced. The contents of files are not part of a dump: copy the data directory
-afterwards. With --hold, no object is deleted until 'rangefs gc FS --release NAME', however long that takes.`,
+Mutations pause for two commits, and for at most 900 ms unless the commits of their own partition are slow.
+FILE appears, or is replaced, only when it is complete and synced.
+
+The contents of files are not part of a dump: copy the data directory afterwards.
+With --hold, no object is deleted until 'rangefs gc FS --release NAME', however long that takes.`,
 		Example: `  rangefs dump show1 /backup/show1.dump --hold nightly
   rangefs dump show1 - | zstd > show1.dump.zst`,
 		Args: cobra.ExactArgs(2),

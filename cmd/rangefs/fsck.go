@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -29,8 +30,8 @@ func newFsckCommand(options *globalOptions) *cobra.Command {
 		Short: "Check one file system, or all, on a live cluster",
 		Long: `Check ranges, dentries, link counts, reachability, replica equality and stray replicas.
 
-Each file system is checked on one consistent cut, for which its mutations pause for a few
-milliseconds and never for more than a second. The exit code is 1 if the cut has a problem.
+Each file system is checked on one consistent cut, for which its mutations pause for two commits, and for
+at most 900 ms unless the commits of their own partition are slow. The exit code is 1 if the cut has a problem.
 A file system that is unavailable is reported, with exit code 75 and in "errors" of --json, and the others are checked.
 All contents are read and verified next, if the metadata is intact and this machine has their data directory.
 
@@ -152,8 +153,8 @@ func printFsckReport(console *console, report *fsck.Report) error {
 	if len(report.UncheckedContents) > 0 {
 		scope = "metadata problems, with unchecked contents, in"
 	}
-	err := console.printResult(report, "%d %s %d file systems, %d partitions, %d inodes and %d dentries",
-		report.ProblemCount, scope, report.FileSystemCount, report.PartitionCount, report.InodeCount, report.DentryCount)
+	err := console.printResult(report, "%d %s %d file systems, %d partitions, %d inodes and %d dentries; mutations paused for at most %.0f ms",
+		report.ProblemCount, scope, report.FileSystemCount, report.PartitionCount, report.InodeCount, report.DentryCount, math.Ceil(report.PauseMilliseconds))
 	if err == nil && report.ProblemCount > 0 {
 		err = fmt.Errorf("found %d problems", report.ProblemCount)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
@@ -102,7 +103,11 @@ func (s *server) handleFreeze(conn *rpc.ServerConn, requestID uint64, payload []
 			e.response.Status, e.response.Message = pb.Status_STATUS_INVALID, "a freeze needs a cut_id"
 			return nil
 		}
-		return e.commit(&pb.PartitionCommand{Freeze: e.request.Freeze})
+		freeze := &pb.Freeze{CutId: e.request.Freeze.CutId, Index: e.request.Freeze.Index}
+		if s.node.GetClusterVersion() >= schema.Version3 {
+			freeze.DurationNanoseconds = min(e.request.Freeze.DurationNanoseconds, int64(partition.MaxExtendedFreezeDuration))
+		}
+		return e.commit(&pb.PartitionCommand{Freeze: freeze})
 	})
 }
 

@@ -8,13 +8,17 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
-// MaxFreezeDuration bounds the pause of mutations for a consistent cut, measured by the times of log entries.
-const MaxFreezeDuration = 900 * time.Millisecond
+const (
+	// MaxFreezeDuration bounds the pause of mutations for a consistent cut, measured by the times of log entries.
+	MaxFreezeDuration = 900 * time.Millisecond
+	// MaxExtendedFreezeDuration bounds pb.Freeze.DurationNanoseconds, which replaces it in a partition with slow commits.
+	MaxExtendedFreezeDuration = 10 * time.Second
+)
 
 // isFrozen reports whether entry falls within a freeze, and ends one that has timed out. A wall clock that
 // jumps in either direction can only end it early.
 func (p *Partition) isFrozen(entry Entry) bool {
-	if p.freeze != nil && time.Duration(entry.Time-p.freezeTime).Abs() > MaxFreezeDuration {
+	if p.freeze != nil && time.Duration(entry.Time-p.freezeTime).Abs() > max(MaxFreezeDuration, time.Duration(p.freeze.DurationNanoseconds)) {
 		p.freeze = nil
 	}
 	return p.freeze != nil
@@ -23,13 +27,13 @@ func (p *Partition) isFrozen(entry Entry) bool {
 // applyFreeze starts or ends a freeze. An end that succeeds proves that nothing changed since the start.
 func (p *Partition) applyFreeze(entry Entry, freeze *pb.Freeze) Outcome {
 	switch isFrozen := p.isFrozen(entry); {
-	case freeze.Index != 0 && !freeze.EqualVT(p.freeze):
+	case freeze.Index != 0 && (freeze.Index != p.freeze.GetIndex() || freeze.CutId != p.freeze.GetCutId()):
 		return Outcome{Disposition: Outdated}
 	case freeze.Index != 0:
 		p.freeze = nil
 		return Outcome{}
 	case !isFrozen:
-		p.freeze, p.freezeTime = &pb.Freeze{CutId: freeze.CutId, Index: entry.Index}, entry.Time
+		p.freeze, p.freezeTime = &pb.Freeze{CutId: freeze.CutId, Index: entry.Index, DurationNanoseconds: freeze.DurationNanoseconds}, entry.Time
 		return Outcome{IsFreezeStart: true, IntentIndex: entry.Index}
 	case freeze.CutId == p.freeze.CutId:
 		return Outcome{IntentIndex: p.freeze.Index}

@@ -43,7 +43,7 @@ func (c *Cut) Export(ctx context.Context, part *Part, consume func(*pb.DumpChunk
 	}
 	for {
 		previousCount := len(consumedChecksums)
-		if err := part.tryReplicas(exportFrom); err == nil || len(consumedChecksums) == previousCount || ctx.Err() != nil {
+		if err := c.tryReplicas(part, exportFrom); err == nil || len(consumedChecksums) == previousCount || ctx.Err() != nil {
 			return err
 		}
 	}

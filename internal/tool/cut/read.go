@@ -33,12 +33,22 @@ func (p *Part) getName() *pb.CutPart {
 	return &pb.CutPart{PartitionId: p.Entry.PartitionId, Index: p.Index}
 }
 
-// tryReplicas calls try with the address of each replica until one succeeds.
-func (p *Part) tryReplicas(try func(address string) error) (err error) {
+// tryReplicas calls try with the address of each replica until one succeeds. Servers that have failed come last, so
+// that a silent one does not cost a timeout for each of its partitions.
+func (c *Cut) tryReplicas(p *Part, try func(address string) error) (err error) {
+	var addresses, failedAddresses []string
 	for _, replica := range p.Entry.Replicas {
-		if err = try(replica.Address); err == nil {
+		if _, hasFailed := c.failedAddresses.Load(replica.Address); hasFailed {
+			failedAddresses = append(failedAddresses, replica.Address)
+		} else {
+			addresses = append(addresses, replica.Address)
+		}
+	}
+	for _, address := range append(addresses, failedAddresses...) {
+		if err = try(address); err == nil {
 			return nil
 		}
+		c.failedAddresses.Store(address, true)
 	}
 	return fmt.Errorf("partition %d: %w: no replica has its snapshot, which a server drops at a restart or at its memory limit: %v", p.Entry.PartitionId, client.ErrUnavailable, err) //nolint:errorlint // The cause must not decide the class of the error.
 }
@@ -57,7 +67,7 @@ func (c *Cut) loadDecisions(ctx context.Context) error {
 	return runForEach(c.Parts, func(part *Part) error {
 		slots <- struct{}{}
 		defer func() { <-slots }()
-		return part.tryReplicas(func(address string) error {
+		return c.tryReplicas(part, func(address string) error {
 			ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 			defer cancel()
 			response, err := c.inspect(ctx, address, pb.CutAction_CUT_ACTION_GET_DECISIONS, part.getName())
@@ -82,7 +92,7 @@ func (c *Cut) GetChecksum(ctx context.Context, part *Part, address string) (uint
 // Read downloads a part from any of its replicas.
 func (c *Cut) Read(ctx context.Context, part *Part) (*Content, error) {
 	var state *partition.Partition
-	if err := part.tryReplicas(func(address string) error {
+	if err := c.tryReplicas(part, func(address string) error {
 		return c.readStream(ctx, address, rpc.StreamCut, part.getName(), func(stream *rpc.Stream) (err error) {
 			state, err = partition.Read(bufio.NewReaderSize(timeoutReader{stream}, 256<<10))
 			return err

@@ -3,7 +3,8 @@
 // Each partition commits a freeze, at which every replica takes a copy-on-write snapshot and after which
 // mutations wait. Once all are frozen, each commits the end of its freeze, which succeeds only if the freeze
 // has not timed out. If all succeed, the snapshots were all current between the two rounds.
-// If the first round was slow, a read that finds the freeze in force proves the same.
+// If the first round was slow, a read that finds the freeze in force proves the same. After a failed attempt, the
+// partitions whose commits were slow are frozen first and for longer, so that the others need not wait for them.
 package cut
 
 import (
@@ -36,6 +37,8 @@ const (
 	// keepInterval is well below the minute for which a server keeps an unused snapshot.
 	keepInterval   = 15 * time.Second
 	requestTimeout = 5 * time.Second
+	// A partition is slow if its freeze took slowFreezeLatency in an earlier attempt.
+	slowFreezeLatency = partition.MaxFreezeDuration / 3
 )
 
 var errConcurrentCut = fmt.Errorf("%w: another dump or fsck is taking a cut", client.ErrUnavailable)
@@ -61,6 +64,9 @@ type Part struct {
 	Entry *pb.RouteEntry
 	// Index is the log index of the snapshot.
 	Index uint64
+
+	freezeTime    time.Time
+	freezeLatency time.Duration
 }
 
 // Cut is a consistent state of a file system, held by its servers until Close.
@@ -69,19 +75,22 @@ type Cut struct {
 	Parts []*Part
 	// StartTime precedes the first freeze.
 	StartTime time.Time
-	// Pause is the time from the first freeze to the end of the last. No partition was frozen for longer.
+	// Pause is the longest time, in any attempt, from the request for a partition's freeze to its end or its timeout.
 	Pause time.Duration
 
 	cluster   Cluster
 	decisions map[partition.TransactionKey][]*pb.Participant
 	stop      context.CancelFunc
 	keeping   sync.WaitGroup
+	// failedAddresses has the servers that have failed to supply a part.
+	failedAddresses sync.Map
 }
 
-// Take takes a cut. Mutations pause for two rounds of commits, and at most for partition.MaxFreezeDuration.
+// Take takes a cut. Mutations pause for two rounds of commits, and at most for partition.MaxFreezeDuration
+// except in slow partitions.
 // If a partition is down, the error matches client.ErrUnavailable, and if the managers are, admin.ErrUnavailable.
 func Take(ctx context.Context, cluster Cluster, fileSystemID uint64) (*Cut, error) {
-	taker := &taker{cluster: cluster, fileSystemID: fileSystemID, caller: router.NewCaller(cluster.Pool, cluster.Clock)}
+	taker := &taker{cluster: cluster, fileSystemID: fileSystemID, caller: router.NewCaller(cluster.Pool, cluster.Clock), slowIDs: map[uint64]bool{}}
 	for failureCount, conflictCount := 0, 0; ; {
 		taken := &Cut{cluster: cluster}
 		err := taker.freezeAndThaw(ctx, taken)
@@ -105,6 +114,7 @@ func Take(ctx context.Context, cluster Cluster, fileSystemID uint64) (*Cut, erro
 			delay += rand.N(2 * retryDelay) // The other cut has usually failed too, and retries.
 		} else {
 			failureCount++
+			taker.recordSlowParts(taken.Parts)
 		}
 		isRetryable := errors.Is(err, client.ErrUnavailable) || errors.Is(err, admin.ErrUnavailable)
 		if !isRetryable || failureCount == maxAttempts || conflictCount == maxConflicts || clock.Sleep(ctx, delay) != nil {
@@ -141,6 +151,29 @@ type taker struct {
 	cluster      Cluster
 	fileSystemID uint64
 	caller       *router.Caller
+
+	// The fields below describe the attempts so far.
+	slowIDs        map[uint64]bool
+	slowestLatency time.Duration
+	pause          time.Duration
+}
+
+func (t *taker) recordSlowParts(parts []*Part) {
+	for _, part := range parts {
+		if part.freezeLatency >= slowFreezeLatency {
+			t.slowIDs[part.Entry.PartitionId], t.slowestLatency = true, max(t.slowestLatency, part.freezeLatency)
+		}
+	}
+}
+
+func (t *taker) isSlow(part *Part) bool { return t.slowIDs[part.Entry.PartitionId] }
+
+// getFreezeDuration lets the freeze of a slow part outlast the commit of the slowest one, and the round of the others.
+func (t *taker) getFreezeDuration(part *Part) time.Duration {
+	if !t.isSlow(part) {
+		return partition.MaxFreezeDuration
+	}
+	return min(partition.MaxFreezeDuration+2*t.slowestLatency, partition.MaxExtendedFreezeDuration)
 }
 
 func (t *taker) freezeAndThaw(ctx context.Context, taken *Cut) (err error) {
@@ -158,36 +191,64 @@ func (t *taker) freezeAndThaw(ctx context.Context, taken *Cut) (err error) {
 		return err
 	}
 
-	cutID, start := rand.Uint64()|1, time.Now()
-	sendFreeze := func(part *Part) (*pb.Response, error) {
-		request := &pb.Request{Freeze: &pb.Freeze{CutId: cutID, Index: part.Index}}
-		return t.call(ctx, part, pb.Method_METHOD_FREEZE, request, requestTimeout)
-	}
+	cutID := rand.Uint64() | 1
+	taken.StartTime = time.Now()
 	// A partition that joins the route during the freeze may already hold inodes of the frozen ones.
 	for added := newParts(route.Entries); len(added) > 0 && err == nil; {
 		taken.Parts = append(taken.Parts, added...)
-		err = runForEach(added, func(part *Part) error {
-			response, err := sendFreeze(part)
-			part.Index = response.GetIntentIndex()
-			return err
-		})
-		if err == nil {
+		if err = t.freezeParts(ctx, cutID, added); err == nil {
 			added, err = t.updateRoute(ctx, taken, &route.Version)
 		}
 	}
-	thawError := runForEach(taken.Parts, func(part *Part) error {
-		if part.Index == 0 {
-			return nil
-		}
-		isConfirmed := err == nil && time.Since(start) > partition.MaxFreezeDuration/2 && t.confirmFreeze(ctx, part)
-		if _, err := sendFreeze(part); !isConfirmed {
-			return err
-		}
-		return nil
-	})
-	taken.StartTime, taken.Pause = start, time.Since(start)
+	thawError := t.thawParts(ctx, cutID, taken.Parts, err == nil)
+	taken.Pause = t.pause
 	slices.SortFunc(taken.Parts, func(a, b *Part) int { return cmp.Compare(a.Entry.Start, b.Entry.Start) })
 	return cmp.Or(err, thawError)
+}
+
+// freezeParts freezes the slow parts, and then the others.
+func (t *taker) freezeParts(ctx context.Context, cutID uint64, parts []*Part) error {
+	for _, isSlow := range []bool{true, false} {
+		round := slices.DeleteFunc(slices.Clone(parts), func(part *Part) bool { return t.isSlow(part) != isSlow })
+		if err := runForEach(round, func(part *Part) error {
+			freeze := &pb.Freeze{CutId: cutID}
+			if isSlow {
+				freeze.DurationNanoseconds = int64(t.getFreezeDuration(part))
+			}
+			part.freezeTime = time.Now()
+			response, err := t.call(ctx, part, pb.Method_METHOD_FREEZE, &pb.Request{Freeze: freeze}, requestTimeout)
+			part.Index, part.freezeLatency = response.GetIntentIndex(), time.Since(part.freezeTime)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// thawParts ends the freezes. If areAllFrozen is true and it succeeds, each freeze was in force at its call.
+func (t *taker) thawParts(ctx context.Context, cutID uint64, parts []*Part, areAllFrozen bool) error {
+	var mutex sync.Mutex
+	return runForEach(parts, func(part *Part) (err error) {
+		if part.freezeTime.IsZero() {
+			return nil
+		}
+		duration := t.getFreezeDuration(part)
+		pause := duration
+		if part.Index != 0 {
+			isConfirmed := areAllFrozen && time.Since(part.freezeTime) > duration/2 && t.confirmFreeze(ctx, part)
+			request := &pb.Request{Freeze: &pb.Freeze{CutId: cutID, Index: part.Index}}
+			if _, err = t.call(ctx, part, pb.Method_METHOD_FREEZE, request, requestTimeout); err == nil {
+				pause = min(duration, time.Since(part.freezeTime))
+			} else if isConfirmed {
+				err = nil
+			}
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		t.pause = max(t.pause, pause)
+		return err
+	})
 }
 
 // confirmFreeze reports whether a linearizable read finds that no applied entry has ended the freeze of part. With slow
@@ -246,7 +307,7 @@ func (t *taker) call(ctx context.Context, part *Part, method pb.Method, request 
 		case part.Index == 0:
 			return nil, errConcurrentCut
 		default:
-			err = fmt.Errorf("the freeze, which lasts at most %s, ended before the cut was complete", partition.MaxFreezeDuration)
+			err = fmt.Errorf("the freeze, which lasts at most %s, ended before the cut was complete", t.getFreezeDuration(part))
 		}
 		if response.Status == pb.Status_STATUS_CONFLICT || clock.Sleep(ctx, router.GetBackoff(time.Since(start))) != nil {
 			return nil, fmt.Errorf("partition %d: %w: %s", part.Entry.PartitionId, client.ErrUnavailable, err.Error())

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/tool/fsck"
 )
 
@@ -108,8 +107,8 @@ func TestCutWithSlowCommits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { require.NoError(t, dumpWithSlowDisks(t, 950*time.Millisecond, 0, 1)) })
 }
 
-func TestKnownBugUnevenCommitsFailCut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		knownbug.ExpectFailure(t, "slow-commits-fail-cut", dumpWithSlowDisks(t, 950*time.Millisecond, 2, 16))
-	})
+func TestCutWithUnevenCommits(t *testing.T) {
+	for _, syncLatency := range []time.Duration{400 * time.Millisecond, 950 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) { require.NoError(t, dumpWithSlowDisks(t, syncLatency, 2, 16), syncLatency) })
+	}
 }

@@ -135,7 +135,12 @@ func TestLoadIntoAnotherClusterKeepsEverything(t *testing.T) {
 
 // Each worker moves its one file and its one directory between partitions, so a dump that is not a cut, or that
 // resolves an intent wrongly, has one of them twice or not at all.
-func TestDumpUnderLoadIsOneCut(t *testing.T) {
+func TestDumpUnderLoadIsOneCut(t *testing.T) { dumpBesideRenames(t, 0) }
+
+func TestDumpWithUnevenCommitsIsOneCut(t *testing.T) { dumpBesideRenames(t, 950*time.Millisecond) }
+
+// dumpBesideRenames gives half of the servers syncLatency.
+func dumpBesideRenames(t *testing.T, syncLatency time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		const workerCount, directoryCount = 8, 8
 		ctx := t.Context()
@@ -161,10 +166,16 @@ func TestDumpUnderLoadIsOneCut(t *testing.T) {
 				}
 			})
 		}
+		for _, server := range w.Servers()[2:] {
+			server.Disk.SetSyncLatency(syncLatency)
+		}
 		var dumps [][]byte
 		for range 8 {
 			time.Sleep(10 * time.Millisecond)
 			dumps = append(dumps, w.writeDump())
+		}
+		for _, server := range w.Servers() {
+			server.Disk.SetSyncLatency(0)
 		}
 		stop()
 		workers.Wait()

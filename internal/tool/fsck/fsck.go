@@ -21,7 +21,9 @@ const (
 	// maxListedProblems bounds the problems that a report lists for one file system.
 	maxListedProblems = 1000
 	// partitionParallelism bounds the partitions that are in memory at a time.
-	partitionParallelism = 8
+	partitionParallelism = 16
+	// fileSystemParallelism bounds the cuts that are held at a time.
+	fileSystemParallelism = 4
 )
 
 // Kind classifies a problem.
@@ -59,6 +61,8 @@ type Report struct {
 	PartitionCount  int      `json:"partition_count"`
 	InodeCount      uint64   `json:"inode_count"`
 	DentryCount     uint64   `json:"dentry_count"`
+	// PauseMilliseconds is the highest cut.Cut.Pause of the file systems.
+	PauseMilliseconds float64 `json:"pause_ms"`
 	// UncheckedContents names the file systems whose data directory could not be opened.
 	UncheckedContents []string `json:"unchecked_contents,omitempty"`
 	// IntactFileSystems have no problem in their metadata. They are the arguments for CheckContents.
@@ -72,6 +76,8 @@ type Report struct {
 
 	// hasLayouts has the file systems in which some file has a layout.
 	hasLayouts map[string]bool
+	// mutex guards the report and its findings during a check.
+	mutex sync.Mutex
 }
 
 // Options select what Check does.
@@ -90,7 +96,6 @@ func (o Options) getTimeout() time.Duration { return cmp.Or(o.Timeout, 30*time.S
 type findings struct {
 	fileSystem   string
 	fileSystemID uint64
-	mutex        sync.Mutex
 	report       *Report
 	listedCount  int
 }
@@ -105,8 +110,8 @@ func (f *findings) addProblem(kind Kind, format string, arguments ...any) {
 }
 
 func (f *findings) update(change func(*Report)) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
+	f.report.mutex.Lock()
+	defer f.report.mutex.Unlock()
 	change(f.report)
 }
 
@@ -122,17 +127,27 @@ func Check(ctx context.Context, cluster cut.Cluster, options Options) (*Report, 
 	recordFailure := func(err error) {
 		failures, report.Errors = append(failures, err), append(report.Errors, err.Error())
 	}
-	for _, fileSystem := range fileSystems {
-		problemCount := report.ProblemCount
-		switch err := checkFileSystem(ctx, cluster, fileSystem.Id, &findings{fileSystem: fileSystem.Name, fileSystemID: fileSystem.Id, report: report}, options); {
-		case ctx.Err() != nil:
-			return nil, context.Cause(ctx)
-		case err != nil:
+	var checks errgroup.Group
+	checks.SetLimit(fileSystemParallelism)
+	partitionSlots := make(chan struct{}, partitionParallelism)
+	allFindings, checkErrors := make([]*findings, len(fileSystems)), make([]error, len(fileSystems))
+	for index, fileSystem := range fileSystems {
+		allFindings[index] = &findings{fileSystem: fileSystem.Name, fileSystemID: fileSystem.Id, report: report}
+		checks.Go(func() error {
+			checkErrors[index] = checkFileSystem(ctx, cluster, allFindings[index], partitionSlots, options)
+			return nil
+		})
+	}
+	_ = checks.Wait() // checkErrors has the errors.
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	slices.SortStableFunc(report.Problems, func(a, b Problem) int { return cmp.Compare(a.FileSystem, b.FileSystem) })
+	for index, fileSystem := range fileSystems {
+		if err := checkErrors[index]; err != nil {
 			recordFailure(fmt.Errorf("check file system %q: %w", fileSystem.Name, err))
-		default:
-			if report.FileSystemCount++; report.ProblemCount == problemCount && !fileSystem.HasUncheckedRecovery {
-				report.IntactFileSystems = append(report.IntactFileSystems, fileSystem.Name)
-			}
+		} else if report.FileSystemCount++; allFindings[index].listedCount == 0 && !fileSystem.HasUncheckedRecovery {
+			report.IntactFileSystems = append(report.IntactFileSystems, fileSystem.Name)
 		}
 	}
 	if err := checkStrayReplicas(ctx, cluster, report, options); err != nil {
@@ -169,19 +184,23 @@ func listFileSystems(ctx context.Context, cluster cut.Cluster, options Options) 
 	return []*pb.FileSystemInfo{fileSystem}, err
 }
 
-func checkFileSystem(ctx context.Context, cluster cut.Cluster, id uint64, findings *findings, options Options) error {
-	taken, err := cut.Take(ctx, cluster, id)
+func checkFileSystem(ctx context.Context, cluster cut.Cluster, findings *findings, partitionSlots chan struct{}, options Options) error {
+	taken, err := cut.Take(ctx, cluster, findings.fileSystemID)
 	if err != nil {
 		return err
 	}
 	defer taken.Close()
+	findings.update(func(report *Report) {
+		report.PauseMilliseconds = max(report.PauseMilliseconds, float64(taken.Pause)/float64(time.Millisecond))
+	})
 	checkRanges(taken.Parts, findings)
 	checker := newNamespaceChecker(findings)
 	parentContext := ctx
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(partitionParallelism)
 	for _, part := range taken.Parts {
+		partitionSlots <- struct{}{}
 		group.Go(func() error {
+			defer func() { <-partitionSlots }()
 			var comparison sync.WaitGroup
 			defer comparison.Wait()
 			comparison.Go(func() { compareReplicas(ctx, taken, part, findings) })
