@@ -86,6 +86,7 @@ type createdFile struct {
 // fillCreatedEntry is fillEntry for CREATE.
 func (f *fileSystem) fillCreatedEntry(c call, out *fuse.EntryOut, number uint64, attributes *nodeAttributes) {
 	f.created.put(number, createdFile{c.threadID, *attributes})
+	f.planCreatedFile(c, number, attributes)
 	f.fillEntry(out, number, attributes)
 }
 
@@ -104,6 +105,7 @@ func (f *fileSystem) fillAttributes(out *fuse.Attr, nodeID uint64, attributes *n
 		}
 	}
 	f.inodes.recordAttributes(nodeID, attributes)
+	f.replies.recordReply(number, "", getReplyValue(attributes))
 	if state := f.getPermissionState(nodeID); state != nil {
 		state.recordReply(attributes, false)
 	}
@@ -153,6 +155,9 @@ func (f *fileSystem) fetchAttributesFrom(ctx context.Context, source *client.Fil
 
 // getAttributes is fetchAttributes for an inode that the kernel may still use after its deletion.
 func (f *fileSystem) getAttributes(c call, number uint64) (nodeAttributes, error) {
+	if p := c.thread.plan; p != nil && p.result.number == number && f.isInodeCurrent(&p.result) {
+		return p.result.attributes, nil
+	}
 	attributes, err := f.fetchAttributesFrom(c.ctx, c.caller.FileSystem, number)
 	attributes, err = f.checkGeneration(c, attributes, err)
 	return f.recoverAttributes(c, number, attributes, err)
@@ -178,9 +183,14 @@ func (f *fileSystem) recoverAttributes(c call, number uint64, attributes nodeAtt
 	return attributes, err
 }
 
+func (f *fileSystem) isDirectoryNode(nodeID uint64) bool {
+	_, found := f.nodes.getStep(nodeID)
+	return found || nodeID == fuse.FUSE_ROOT_ID
+}
+
 // getNodeAttributes is getAttributes for GETATTR, which also precedes each permission check of the kernel.
 func (f *fileSystem) getNodeAttributes(c call, number uint64) (nodeAttributes, error) {
-	if _, isDirectory := f.nodes.getStep(c.nodeID); isDirectory || number == inode.Root {
+	if f.isDirectoryNode(c.nodeID) {
 		attributes, err := f.fetchDirectory(c, number)
 		if err == nil {
 			if err := f.checkPathAscent(c, &attributes); err != nil {
@@ -190,7 +200,11 @@ func (f *fileSystem) getNodeAttributes(c call, number uint64) (nodeAttributes, e
 		}
 		return f.recoverAttributes(c, number, attributes, err)
 	}
-	attributes, err := f.getAttributes(c, number)
+	var err error
+	attributes, isPlanned := f.getPlannedAttributes(c, number)
+	if !isPlanned {
+		attributes, err = f.getAttributes(c, number)
+	}
 	if created, found := f.created.get(number); found && created.threadID == c.threadID {
 		f.created.removeValue(number, created)
 		if err != nil { // The create has applied, so its open must neither fail nor be repeated.
@@ -207,6 +221,9 @@ func (f *fileSystem) getNodeAttributes(c call, number uint64) (nodeAttributes, e
 // GetAttr implements fuse.RawFileSystem.
 func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
+		if err := f.followPlan(c, in.NodeId, f.isDirectoryNode(c.nodeID)); err != nil {
+			return err
+		}
 		getAttributes := f.getNodeAttributes
 		if in.Flags()&fuse.FUSE_GETATTR_FH == 0 {
 			getAttributes = f.getStatAttributes
@@ -231,6 +248,7 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		if file := f.files.find(c.nodeID); file != nil {
 			f.waitForSizeLimit(c, file, &attributes)
 		}
+		c.recordResult(in.NodeId, &attributes)
 		f.protectLinkCount(c, in, &attributes)
 		f.fillAttributes(&out.Attr, c.nodeID, &attributes)
 		if file := f.files.find(in.NodeId); file != nil {

@@ -105,6 +105,9 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, ope
 	c := call{ctx: w.ctx, caller: f.callers.getCaller(f.root, header.Caller), threadID: header.Pid, nodeID: header.NodeId &^ reservedNameAlias, thread: &w.thread, systemCall: &w.systemCall}
 	w.systemCall = systemCallCache{reader: &f.systemCalls}
 	f.loadThread(c, header.Opcode)
+	if p := c.thread.plan; p != nil && header.Opcode == opcodeLookup { // No system call starts with a lookup.
+		w.systemCall.isRead, w.systemCall.current = true, p.systemCall
+	}
 	header.NodeId = f.nodes.getNumber(c.nodeID)
 	if header.Opcode != opcodeGetAttr && header.Opcode != opcodeRead && header.Opcode != opcodeWrite && header.Opcode != opcodeFlush {
 		c.caller = f.inferGroups(c, header.NodeId)
@@ -112,15 +115,20 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, ope
 	}
 	err := operation(c)
 	f.threads.endRequest(c.thread)
+	status := f.convertError(err)
+	if p := c.thread.plan; err != nil && p != nil && (header.Opcode != opcodeLookup || status != fuse.ENOENT) {
+		if p.steps = p.steps[:0]; !errors.Is(err, errFormerParent) || !p.rewindSecondPath(c) {
+			f.setPlan(c, nil)
+		}
+	}
+	if status == fuse.Status(syscall.ESTALE) {
+		f.threads.recordStale(header.Pid)
+	}
 	if w.timer.Stop() {
 		<-w.request
 		f.idleWatchers.Put(w)
 	} else {
 		w.cancel()
-	}
-	status := f.convertError(err)
-	if status == fuse.Status(syscall.ESTALE) {
-		f.threads.recordStale(header.Pid)
 	}
 	return status
 }

@@ -33,6 +33,7 @@ func (f *fileSystem) addNode(c call, parent uint64, name string, node client.Nod
 	if f.contents != nil && node.Mode&syscall.S_IFMT == syscall.S_IFREG {
 		node.Initial.Fields = client.FieldExtents
 	}
+	defer f.replies.recordChange(parent, name)
 	info, err := c.caller.MknodAt(c.ctx, parent, name, node)
 	return info, newAttributes(info.Attributes, info.Contents), err
 }
@@ -55,19 +56,19 @@ func (f *fileSystem) Symlink(interrupt <-chan struct{}, header *fuse.InHeader, t
 // Readlink implements fuse.RawFileSystem.
 func (f *fileSystem) Readlink(interrupt <-chan struct{}, header *fuse.InHeader) (target []byte, status fuse.Status) {
 	status = f.serve(interrupt, header, func(c call) error {
-		if lookup := &c.thread.lookup; lookup.number == header.NodeId && lookup.linkTarget != "" {
-			target = []byte(lookup.linkTarget)
-			return f.checkLinkAscent(c, lookup.linkTarget)
+		var err error
+		lookup := &c.thread.lookup
+		if target = []byte(lookup.linkTarget); lookup.number != header.NodeId || len(target) == 0 {
+			err = f.applyToInode(c, header.NodeId, func(number uint64) error {
+				text, err := f.readTarget(c, number)
+				target = []byte(text)
+				return err
+			})
 		}
-		err := f.applyToInode(c, header.NodeId, func(number uint64) error {
-			text, err := f.readTarget(c, number)
-			target = []byte(text)
-			return err
-		})
-		if err != nil {
-			return err
+		if p := c.thread.plan; err == nil && p != nil {
+			p.followLink(c, string(target))
 		}
-		return f.checkLinkAscent(c, string(target))
+		return err
 	})
 	if !status.Ok() {
 		return nil, status // The kernel refuses an error with a payload.
@@ -108,12 +109,14 @@ func (f *fileSystem) addLink(c call, number, parent uint64, name string) (attrib
 	if err := f.commitInode(c.ctx, number); err != nil {
 		return attributes, err
 	}
+	defer f.replies.recordChange(parent, name)
 	return convertInfo(f.bindGeneration(c, number, number).LinkAt(c.ctx, number, "", parent, name))
 }
 
 // Rmdir implements fuse.RawFileSystem.
 func (f *fileSystem) Rmdir(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	return f.serve(interrupt, header, func(c call) error {
+		defer f.replies.recordChange(header.NodeId, name)
 		err := c.caller.RmdirAt(c.ctx, header.NodeId, name)
 		if err == nil {
 			f.nodes.recordRemoval(f.threads.findNode(c, c.nodeID, name))
@@ -125,6 +128,7 @@ func (f *fileSystem) Rmdir(interrupt <-chan struct{}, header *fuse.InHeader, nam
 // Unlink implements fuse.RawFileSystem.
 func (f *fileSystem) Unlink(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	return f.serve(interrupt, header, func(c call) error {
+		defer f.replies.recordChange(header.NodeId, name)
 		return f.removeName(c, header.NodeId, name, func(handle *client.FileSystem, expectedNumber, retainedNumber uint64) error {
 			return handle.UnlinkExpected(c.ctx, header.NodeId, name, expectedNumber, retainedNumber)
 		})
@@ -142,6 +146,8 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 		if err := f.commitRenamed(c, source, target, in.Flags&unix.RENAME_EXCHANGE != 0); err != nil {
 			return err
 		}
+		defer f.replies.recordChange(in.NodeId, oldName)
+		defer f.replies.recordChange(newParent, newName)
 		defer f.nodes.beginRename(source)()
 		defer f.nodes.beginRename(target)()
 		c.caller = f.inferGroups(c, newParent, f.nodes.getNumber(source), f.nodes.getNumber(target))
@@ -220,6 +226,7 @@ func (f *fileSystem) removeUnlessOpen(c call, mutate removalFunc) error {
 	f.pendingRemovals.Store(done, nil)
 	defer close(done)
 	defer f.pendingRemovals.Delete(done)
+	defer f.replies.recordUnknownChange()
 	var numbers []uint64
 	for _, file := range f.files.listFiles() {
 		numbers = append(numbers, file.number)
@@ -252,6 +259,7 @@ func (f *fileSystem) removeLink(c call, lookup *lastLookup, mutate func(retained
 	f.threads.claimName(c.threadID, lookup, true, time.Time{})
 	defer func() { f.threads.claimName(c.threadID, lookup, true, time.Now()) }()
 	return f.lockFile(c.ctx, lookup.number, func(file *openFile) error {
+		defer f.replies.recordChange(lookup.number, "")
 		if file.handleCount == 0 {
 			return f.removeUnopened(c, lookup, mutate)
 		}

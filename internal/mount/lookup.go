@@ -36,7 +36,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 		if errors.Is(err, syscall.ESTALE) && lookup.attributes.LinkCount > 0 {
 			err = nil // Other clients keep replacing the inode, but the last result was current during the call.
 		}
-		if errors.Is(err, syscall.ESTALE) && lookup.number != 0 && lookup.isRetry && lookup.systemCall.isRemoval() {
+		if errors.Is(err, syscall.ESTALE) && lookup.number != 0 && lookup.isRetry && lookup.systemCall.kind == callUnlink {
 			err = c.resolveDanglingName(&lookup)
 		}
 		var attributes nodeAttributes
@@ -57,6 +57,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 		} else {
 			f.withdrawNode(&lookup)
 		}
+		f.replies.recordReply(lookup.parent, name, lookup.number)
 		f.threads.recordLookup(c.threadID, &lookup)
 		return err
 	})
@@ -152,7 +153,22 @@ func convertStale(err error) error {
 
 // resolveName sets the number and the attributes of lookup.
 func (f *fileSystem) resolveName(c call, lookup *lastLookup) error {
-	lookup.commitCount = f.files.commitCount.Load()
+	if f.resolvePlannedName(c, lookup) {
+		if lookup.number == 0 {
+			return syscall.ENOENT
+		}
+		return nil
+	}
+	mark := f.beginRead()
+	lookup.commitCount = mark.commitCount
+	err := f.readName(c, lookup)
+	if err == nil {
+		c.addStep(plannedStep{mark, lookup.parent, lookup.number, lookup.name, lookup.attributes, lookup.isPending, lookup.linkTarget})
+	}
+	return err
+}
+
+func (f *fileSystem) readName(c call, lookup *lastLookup) error {
 	entry, err := c.caller.LookupAt(c.ctx, lookup.parent, lookup.name)
 	if lookup.number, lookup.attributes = entry.Inode, newAttributes(entry.Attributes, entry.Contents); err != nil {
 		return err

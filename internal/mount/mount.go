@@ -87,6 +87,7 @@ type fileSystem struct {
 	idleWatchers sync.Pool
 	callers      callerCache
 	threads      threadTable
+	replies      replyLog
 	nodes        nodeTable
 	systemCalls  systemCallReader
 	// lastSeen holds the last attributes that the kernel received for each directory and special file.

@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
-	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -19,38 +17,16 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
-// callKind groups the system calls that the kernel's requests do not tell apart.
-type callKind uint8
-
-const (
-	callOther callKind = iota
-	// callWalk resolves a path, returns no attributes, and has none of the following kinds.
-	callWalk
-	// callCreate adds a name other than by open(2) and link(2).
-	callCreate
-	callLink
-	callUnlink
-	callRename
-	// callStat sends GETATTR after its last lookup.
-	callStat
-)
-
 // systemCallSlotCount bounds the descriptors of a systemCallReader.
 const systemCallSlotCount = 256
-
-// The system calls of amd64 that newer architectures do not have.
-const (
-	amd64Open, amd64Rename, amd64Mkdir, amd64Creat, amd64Link    = 2, 82, 83, 85, 86
-	amd64Unlink, amd64Symlink, amd64Readlink, amd64Mknod         = 87, 88, 89, 133
-	amd64Access, amd64Rmdir, amd64Chmod, amd64Chown, amd64Lchown = 21, 84, 90, 92, 94
-	amd64Stat, amd64Lstat, amd64Utime, amd64Utimes               = 4, 6, 132, 235
-)
 
 // systemCall is the system call in which a thread waits.
 type systemCall struct {
 	number    int
 	arguments [6]uint64
 	kind      callKind
+	// stackPointer tells more calls apart, and is below 2^32 for a 32-bit program, which has other numbers.
+	stackPointer uint64
 }
 
 // errThreadRunning means that a thread has queued its request but does not wait for it yet.
@@ -118,7 +94,8 @@ func parseSystemCall(text string, threadID uint32) (current systemCall, err erro
 		return systemCall{}, fmt.Errorf("system call of thread %d: %w", threadID, err)
 	}
 	// A worker of io_uring has neither a stack pointer nor a program counter, and keeps the other registers of its creator.
-	if strings.TrimSpace(text) == "0x0 0x0" {
+	field, _, _ = strings.Cut(text, " ")
+	if current.stackPointer, _ = strconv.ParseUint(field, 0, 64); strings.TrimSpace(text) == "0x0 0x0" {
 		current = systemCall{number: unix.SYS_IO_URING_ENTER}
 	}
 	current.kind = current.classify()
@@ -157,129 +134,6 @@ func (r *systemCallReader) waitForSystemCall(ctx context.Context, threadID uint3
 		}
 	}
 	return systemCall{}, errThreadRunning
-}
-
-func (s *systemCall) classify() callKind {
-	switch s.number {
-	case unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_READLINKAT, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_CHDIR, unix.SYS_FCHDIR,
-		unix.SYS_EXECVE, unix.SYS_FCHMODAT, unix.SYS_FCHMODAT2, unix.SYS_FCHOWNAT, unix.SYS_UTIMENSAT, unix.SYS_TRUNCATE, unix.SYS_STATFS,
-		unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR,
-		unix.SYS_INOTIFY_ADD_WATCH, unix.SYS_CONNECT:
-		return callWalk
-	case unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT, unix.SYS_BIND:
-		return callCreate
-	case unix.SYS_LINKAT:
-		return callLink
-	case unix.SYS_UNLINKAT:
-		return callUnlink
-	case unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2:
-		return callRename
-	case unix.SYS_NEWFSTATAT:
-		return callStat
-	case unix.SYS_STATX:
-		if s.arguments[2]&unix.AT_STATX_DONT_SYNC == 0 && s.arguments[3]&unix.STATX_BASIC_STATS != 0 {
-			return callStat
-		}
-	}
-	if runtime.GOARCH != "amd64" {
-		return callOther
-	}
-	switch s.number {
-	case amd64Open, amd64Creat, amd64Readlink, amd64Access, amd64Rmdir, amd64Chmod, amd64Chown, amd64Lchown:
-		return callWalk
-	case amd64Mkdir, amd64Mknod, amd64Symlink:
-		return callCreate
-	case amd64Link:
-		return callLink
-	case amd64Unlink:
-		return callUnlink
-	case amd64Rename:
-		return callRename
-	}
-	return callOther
-}
-
-func (s *systemCall) isRemoval() bool {
-	return s.kind == callUnlink || runtime.GOARCH == "amd64" && s.number == amd64Rmdir
-}
-
-func (s *systemCall) isChown() bool {
-	return s.number == unix.SYS_FCHOWN || s.number == unix.SYS_FCHOWNAT ||
-		runtime.GOARCH == "amd64" && (s.number == amd64Chown || s.number == amd64Lchown)
-}
-
-func (s *systemCall) isReadlink() bool {
-	return s.number == unix.SYS_READLINKAT || runtime.GOARCH == "amd64" && s.number == amd64Readlink
-}
-
-// listPathArguments returns the indexes of the paths that the call resolves. With hasDescriptors, a directory precedes each.
-func (s *systemCall) listPathArguments() (indexes []int, hasDescriptors bool) {
-	switch s.number {
-	case unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_READLINKAT, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_FCHMODAT, unix.SYS_FCHMODAT2,
-		unix.SYS_FCHOWNAT, unix.SYS_UTIMENSAT, unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_UNLINKAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_EXECVEAT:
-		return []int{1}, true
-	case unix.SYS_SYMLINKAT:
-		return []int{2}, true
-	case unix.SYS_LINKAT, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2:
-		return []int{1, 3}, true
-	case unix.SYS_CHDIR, unix.SYS_CHROOT, unix.SYS_EXECVE, unix.SYS_TRUNCATE, unix.SYS_STATFS, unix.SYS_GETXATTR, unix.SYS_LGETXATTR,
-		unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR, unix.SYS_REMOVEXATTR, unix.SYS_LREMOVEXATTR:
-		return []int{0}, false
-	case unix.SYS_INOTIFY_ADD_WATCH:
-		return []int{1}, false
-	}
-	if runtime.GOARCH != "amd64" {
-		return nil, false
-	}
-	switch s.number {
-	case amd64Open, amd64Creat, amd64Readlink, amd64Access, amd64Rmdir, amd64Chmod, amd64Chown, amd64Lchown, amd64Mkdir, amd64Mknod,
-		amd64Unlink, amd64Stat, amd64Lstat, amd64Utime, amd64Utimes:
-		return []int{0}, false
-	case amd64Symlink:
-		return []int{1}, false
-	case amd64Link, amd64Rename:
-		return []int{0, 1}, false
-	}
-	return nil, false
-}
-
-func (s *systemCall) readRelativePaths(threadID uint32) (paths []walkPath) {
-	return slices.DeleteFunc(s.readPaths(threadID), func(path walkPath) bool { return path.isAbsolute })
-}
-
-func (s *systemCall) readPaths(threadID uint32) (paths []walkPath) {
-	indexes, hasDescriptors := s.listPathArguments()
-	for _, index := range indexes {
-		descriptor := int32(unix.AT_FDCWD)
-		if hasDescriptors {
-			descriptor = int32(s.arguments[index-1])
-		}
-		paths = append(paths, parseWalkPath(threadID, descriptor, readPath(threadID, s.arguments[index])))
-	}
-	return paths
-}
-
-// readRename returns nil unless the system call is a rename.
-func (s *systemCall) readRename(threadID uint32) *renameCall {
-	if s.kind != callRename {
-		return nil
-	}
-	arguments := s.arguments
-	if runtime.GOARCH == "amd64" && s.number == amd64Rename {
-		workingDirectory := int64(unix.AT_FDCWD)
-		arguments = [...]uint64{uint64(workingDirectory), arguments[0], uint64(workingDirectory), arguments[1], 0, 0}
-	}
-	return &renameCall{
-		source: parseWalkPath(threadID, int32(arguments[0]), readPath(threadID, arguments[1])),
-		target: parseWalkPath(threadID, int32(arguments[2]), readPath(threadID, arguments[3])), flags: s.getRenameFlags(),
-	}
-}
-
-func (s *systemCall) getRenameFlags() uint64 {
-	if s.number == unix.SYS_RENAMEAT2 {
-		return s.arguments[4]
-	}
-	return 0
 }
 
 // readBuffers returns the buffers of a system call of the read(2) or write(2) family.

@@ -12,7 +12,7 @@ func FuzzParseSystemCall(f *testing.F) {
 	text := fmt.Sprintf("%d 0xffffff9c 0x7ffc10 0x241 0x1b6 0x0 0x0 0x7ffc00 0x7f1000\n", unix.SYS_OPENAT)
 	current, err := parseSystemCall(text, 0)
 	require.NoError(f, err)
-	require.Equal(f, systemCall{unix.SYS_OPENAT, [6]uint64{0xffffff9c, 0x7ffc10, 0x241, 0x1b6}, callWalk}, current)
+	require.Equal(f, systemCall{unix.SYS_OPENAT, [6]uint64{0xffffff9c, 0x7ffc10, 0x241, 0x1b6}, callWalk, 0x7ffc00}, current)
 	for _, seed := range []string{text, "running\n", "-1 0x7ffc00 0x7f1000\n", ""} {
 		f.Add(seed)
 	}

@@ -63,6 +63,7 @@ type threadState struct {
 	// claimedNumber is the file of the thread's nameClaim, or zero.
 	claimedNumber uint64
 	moved         movedDirectory
+	plan          *plan
 }
 
 // isRetrying reports whether no system call has ended since an ESTALE. It has no timeout, because the thread or

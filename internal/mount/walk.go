@@ -1,11 +1,8 @@
 package mount
 
 import (
-	"fmt"
 	"slices"
 	"strings"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
@@ -52,22 +49,12 @@ func parseWalkPath(threadID uint32, descriptor int32, path string) walkPath {
 	return parsed
 }
 
-// getStartLink returns the link in /proc to the directory of a relative path.
-func (p *walkPath) getStartLink() string {
-	if p.descriptor == unix.AT_FDCWD {
-		return fmt.Sprintf("/proc/%d/cwd", p.threadID)
-	}
-	return fmt.Sprintf("/proc/%d/fd/%d", p.threadID, p.descriptor)
-}
-
 // readStart returns the inode number of the directory of the path's first lookup, or zero. It causes no FUSE request.
 func (p *walkPath) readStart() uint64 {
 	if p.isAbsolute {
 		return inode.Root
 	}
-	var status unix.Statx_t
-	_ = unix.Statx(unix.AT_FDCWD, p.getStartLink(), unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status)
-	return status.Ino
+	return readCachedStatus(pathArgument{descriptor: p.descriptor}.getStartLink(p.threadID)).Ino
 }
 
 // matchDirectories reports whether steps can have resolved the directories of the path to the parent of last. It follows

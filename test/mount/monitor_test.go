@@ -1,10 +1,7 @@
 package mount
 
 import (
-	"io"
-	"net/http"
 	"os"
-	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -18,24 +15,16 @@ func TestStatusAndMetricsShowLostStorage(t *testing.T) {
 	f := startFixture(t)
 	m, movedPath := f.mount("--http-listen", "127.0.0.1:0"), t.TempDir()+"/moved"
 	writeFile(t, m.Path("frame"), "pixels")
-	fetchMetrics := func() string {
-		response, err := http.Get(regexp.MustCompile(`url=(\S+)`).FindStringSubmatch(m.ReadLog())[1] + "/metrics")
-		require.NoError(t, err)
-		defer response.Body.Close()
-		text, err := io.ReadAll(response.Body)
-		require.NoError(t, err)
-		return string(text)
-	}
 	isReported := func() bool {
 		return strings.Contains(f.Run("status").Stdout, "Mounts that cannot use their storage: 1 (show on ")
 	}
-	require.Contains(t, fetchMetrics(), `rangefs_mount_bytes_total{kind="written"} 6`)
-	require.Contains(t, fetchMetrics(), "rangefs_ready 1")
+	require.Contains(t, fetchMetrics(t, m), `rangefs_mount_bytes_total{kind="written"} 6`)
+	require.Contains(t, fetchMetrics(t, m), "rangefs_ready 1")
 
 	require.NoError(t, os.Rename(f.dataDirectory, movedPath))
 	require.ErrorIs(t, writeDurably(m.Path("frame"), 0, "lost"), syscall.EIO)
 	harness.WaitUntil(t, "status names the mount", isReported)
-	require.Contains(t, fetchMetrics(), "rangefs_ready 0")
+	require.Contains(t, fetchMetrics(t, m), "rangefs_ready 0")
 
 	require.NoError(t, os.Rename(movedPath, f.dataDirectory))
 	harness.WaitUntil(t, "a write succeeds", func() bool { return writeDurably(m.Path("frame"), 0, "P") == nil })

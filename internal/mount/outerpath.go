@@ -1,0 +1,106 @@
+package mount
+
+import (
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+)
+
+// maxLinkCount is MAXSYMLINKS.
+const maxLinkCount = 40
+
+// pathArgument is a path of a system call, or the rest of one after a symbolic link.
+type pathArgument struct {
+	// descriptor is the directory of a relative path, or AT_FDCWD.
+	descriptor int32
+	text       string
+}
+
+// getStartLink returns the link in /proc to the directory at which the path starts.
+func (p pathArgument) getStartLink(threadID uint32) string {
+	switch {
+	case path.IsAbs(p.text):
+		return fmt.Sprintf("/proc/%d/root", threadID)
+	case p.descriptor == unix.AT_FDCWD:
+		return fmt.Sprintf("/proc/%d/cwd", threadID)
+	}
+	return fmt.Sprintf("/proc/%d/fd/%d", threadID, p.descriptor)
+}
+
+func splitPath(text string) []string {
+	return slices.DeleteFunc(strings.Split(text, "/"), func(name string) bool { return name == "" })
+}
+
+// mountEntry is where a path enters the mount. Its number is zero if the path stays outside.
+type mountEntry struct {
+	number uint64
+	names  []string
+	// mayEndEarly is set if the kernel's walk ends at an earlier one of names when a link outside the mount has just changed.
+	mayEndEarly bool
+}
+
+// findEntry follows a path of a thread until it enters the mount. It uses only the kernel's caches, so it never waits for a file system.
+func (f *fileSystem) findEntry(threadID uint32, argument pathArgument) (entry mountEntry, err error) {
+	start, err := unix.Open(argument.getStartLink(threadID), unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return entry, err
+	}
+	defer unix.Close(start)
+	// resolved leads from start to the next name, and has no symbolic link.
+	resolved, names, isAbsolute := ".", splitPath(argument.text), path.IsAbs(argument.text)
+	for linkCount := 0; linkCount <= maxLinkCount && !strings.HasPrefix(resolved, "proc/"); { // A link in /proc depends on its reader.
+		status, target, err := inspectCachedPath(start, resolved)
+		switch {
+		case errors.Is(err, unix.ENOENT), errors.Is(err, unix.ENOTDIR):
+			return entry, nil
+		case err != nil:
+			return entry, err
+		case unix.Mkdev(status.Dev_major, status.Dev_minor) == f.device.Load():
+			return mountEntry{status.Ino, names, entry.mayEndEarly}, nil
+		case target != "":
+			targetNames := splitPath(target)
+			entry.mayEndEarly = entry.mayEndEarly || len(names) == 0 || slices.Contains(targetNames, names[len(names)-1])
+			resolved, names, linkCount = path.Dir(resolved), append(targetNames, names...), linkCount+1
+		}
+		if path.IsAbs(target) {
+			if resolved = "."; !isAbsolute {
+				rest, err := f.findEntry(threadID, pathArgument{text: "/" + strings.Join(names, "/")})
+				rest.mayEndEarly = rest.mayEndEarly || entry.mayEndEarly
+				return rest, err
+			}
+		}
+		if len(names) == 0 {
+			return entry, nil
+		}
+		if resolved, names = path.Join(resolved, names[0]), names[1:]; isAbsolute && resolved == ".." {
+			resolved = "."
+		}
+	}
+	return entry, unix.ELOOP
+}
+
+// inspectCachedPath returns the status of a path below start, and its target if it is a symbolic link.
+func inspectCachedPath(start int, relativePath string) (status unix.Statx_t, target string, err error) {
+	const resolveCached = 0x20 // RESOLVE_CACHED of Linux 5.12
+	descriptor := start
+	if relativePath != "." {
+		how := unix.OpenHow{Flags: unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS | resolveCached}
+		if descriptor, err = unix.Openat2(start, relativePath, &how); err != nil {
+			return status, "", err
+		}
+		defer unix.Close(descriptor)
+	}
+	err = unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO|unix.STATX_TYPE, &status)
+	if err != nil || relativePath == "." || status.Mode&unix.S_IFMT != unix.S_IFLNK {
+		return status, "", err
+	}
+	buffer := make([]byte, inode.MaxPathLength)
+	length, err := unix.Readlinkat(descriptor, "", buffer)
+	return status, string(buffer[:max(length, 0)]), err
+}
