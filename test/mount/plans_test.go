@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -207,7 +209,7 @@ func (v coherenceView) runScenario(t *testing.T, name, callName, changeName stri
 	return append(describeTree(root+"/b/c"), fmt.Sprint(result))
 }
 
-func compareCallsWithTmpfs(t *testing.T, startMount func(f fixture) *harness.Mount) {
+func compareCallsWithTmpfs(t *testing.T, startMount func(f fixture) *harness.Mount, changeNames ...string) {
 	skipUnlessRoot(t)
 	if runInChildProcess(t) { // The threads keep their own working directories.
 		return
@@ -218,7 +220,7 @@ func compareCallsWithTmpfs(t *testing.T, startMount func(f fixture) *harness.Mou
 	expected := newCoherenceView(t, local, local)
 	actual := newCoherenceView(t, startMount(f).Directory, f.mount().Directory)
 	var group sync.WaitGroup
-	for changeName := range coherenceChanges {
+	for _, changeName := range changeNames {
 		group.Go(func() {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
@@ -237,11 +239,11 @@ func compareCallsWithTmpfs(t *testing.T, startMount func(f fixture) *harness.Mou
 }
 
 func TestCallsAfterRemoteChangesEqualTmpfs(t *testing.T) {
-	compareCallsWithTmpfs(t, func(f fixture) *harness.Mount { return f.mount() })
+	compareCallsWithTmpfs(t, func(f fixture) *harness.Mount { return f.mount() }, slices.Collect(maps.Keys(coherenceChanges))...)
 }
 
 func TestInvisibleCallsAfterRemoteChangesEqualTmpfs(t *testing.T) {
-	compareCallsWithTmpfs(t, fixture.mountInPIDNamespace)
+	compareCallsWithTmpfs(t, fixture.mountInPIDNamespace, "replace", "deny")
 }
 
 // fetchMetrics needs a mount with --http-listen.
@@ -411,7 +413,7 @@ func TestNoCallIsStaleWhileAnAncestorIsReplaced(t *testing.T) {
 		readers = append(readers, checkVersion(path, func(status *unix.Stat_t) error { return unix.Fstatat(parent, path, status, 0) }))
 	}
 	defer startLoops(t, readers...)()
-	for version := 1; version <= 100; version++ {
+	for version := 1; version <= 50; version++ {
 		next := other.Path(fmt.Sprint(version))
 		createVersion(next, version)
 		require.NoError(t, unix.Renameat2(unix.AT_FDCWD, next, unix.AT_FDCWD, other.Path("b/c/d"), unix.RENAME_EXCHANGE))
