@@ -13,3 +13,114 @@ about 16 servers at the studio's load.
 
 The run for question 2 has two servers on each of 200 four-core machines. The machines' traffic passes through one user-space thread
 each, which was 35% busy with one server, so three servers would saturate it.
+
+## Method
+
+`test/scale/machine.sh` runs the load, and `test/scale/table` prints the tables from what each machine recorded. Every run has mutual TLS,
+three replicas, fsync, CUBIC and default settings, checks every answer, and ends with `fsck`. Each configuration ran once.
+
+The machines are virtual, with AMD EPYC cores, on hosts that others share. Their packets pass through a tunnel that uses their own CPUs.
+
+**The limit** is measured, not computed. The job is an open loop, so its duration is fixed, and the least time applies to each call. The
+*floor* is a separate program that sends the job's messages at its rate and does its syncs, with no TLS, Raft or lookups, on the same
+machines right after the run. A write is a request, two appends and three syncs. A read is one exchange (*unconfirmed*, as with the first
+release's leases), or also one exchange with a follower (*confirmed*, as today). It sends each message by itself. By count, a read needs
+one or two round trips, and a write two and a sync.
+
+## First table: 400 servers at the peak
+
+Commit de4883a; 3,000 clients on 96 four-core machines offered 150,000 frames/s. No error, no wrong answer; `fsck` found no problem
+in 11.2 million inodes and 4,920 partitions.
+
+| | 40 file systems, 50 s | One, 20 s | Floor, unconfirmed reads, 6 s | By count, on an idle network (3 ms; sync 0.7 ms) |
+|---|---|---|---|---|
+| Frames/s | 146,865 | 145,201 | 140,600 offered, and 2 s to drain | |
+| Stat p50; p99 (ms) | 19.5; 254 | 18.9; 205 | 11.6; 286 | 3 unconfirmed, 6 confirmed |
+| Set size p50; p99 | 26.6; 336 | 25.6; 229 | 20.3; 572 for all writes | 6.7 |
+| Create, from its schedule, p50; p99 | 36.9; 21,496 | 30.7; 5,898 | | 6.7 |
+| mkdir p50; p99 | 70; 754 | 64; 459 | | |
+| Round trip under the load, client to server, p50; p99 | 7.7; 135 | 10.9; 141 | 11.7; 597 | |
+| Server; client CPU per frame (µs) | 1,219; 780 | 1,122; 786 | | |
+| Packets per frame from servers; from clients | 22.7; 15.8 | 19.4; 16.5 | | 12.5; 12.5 without replication |
+| Busiest server over the mean | 1.24 | 1.54 | | |
+
+The floor's figures lack the slowest 18 of its 288 client processes, which had not finished 3 s after its end.
+
+| Phase, on 40 file systems | Half of the machines finished (s) | 90% | All |
+|---|---|---|---|
+| Start of the servers | 1.46 | 2.01 | 2.40 |
+| 40 new file systems with 2,000 partitions | | | 7.2 |
+| Clients connect and open 40 file systems | 17.3 | 17.9 | 18.7 |
+| Prefill | 0.29 | 0.60 | 1.60 |
+| The 50 s of load, until the last task ended | 51.0 | 52.4 | 53.2 |
+| Verification | 0.41 | 0.70 | 1.17 |
+| `fsck`, eight file systems at a time | | | 21 |
+
+| Share of a server machine's four CPUs, mean | |
+|---|---|
+| rangefs, in user space and in system calls | 22% |
+| The tunnel; kernel threads | 13%; 23% |
+| Stolen by the host | 17% (up to 64%) |
+| Idle, with a sync in progress; otherwise | 6%; 25% |
+
+These add up to 106% because the scheduler and the timer tick count stolen time differently. Of rangefs's CPU, 13% is socket writes, 9% TLS
+records, 5% TLS handshakes, 8% apply, 7% WAL writes and 6% reads of the tables. Its threads waited for a CPU 1.9 times as long as they ran.
+A server's WAL was in a sync 63% of the time.
+
+| Where a call waits, mean (ms) | Stat | Create |
+|---|---|---|
+| Computing in the server | about 0.05 | about 0.2, on three replicas |
+| In the server, for a follower's confirmation or for the commit | 12.2 | 23.2, of which a sync is 1.7 |
+| Outside the server | One round trip: 7.7 at the median, 37 at 90% | The same. For 13%, a confirmed read of the index first; for 5% of the frames, a new TLS connection. |
+
+**The machines mostly wait**, for the network and for a CPU, and both waits grow with the number of packets and wake-ups.
+
+**The last were last because their machines were slower**, not because they had more work. Every server had the same load:
+
+| Stolen CPU time | Servers | Mean stat in the server, median of them (ms) | Mean sync (ms) |
+|---|---|---|---|
+| Under 10% | 162 | 6.3 | 1.1 |
+| 10 to 25% | 154 | 8.8 | 1.9 |
+| 25 to 45% | 62 | 17.1 | 3.6 |
+| Over 45% | 22 | 52.4 | 13.3 |
+
+The p99 of a create is a backlog in the load generators. A generator keeps at most 1,024 tasks in progress, which at 1,560 frames/s
+allows 0.65 s for the 12 calls of a task. The median generator had a write p99 of 573 ms and a read p99 of 221; 28 of 96 had a write p99
+above 1 s, and the worst, with 65% stolen, 35 s.
+
+### Hard cases
+
+| Found | Measurement |
+|---|---|
+| Slow machines keep their share of the leaders. | The table above. |
+| The start of a job waits for the managers' leader. | 240,000 requests, two per client and file system, at 28,000/s with its tunnel 74% busy; the followers idled. With two cores, 26 to 30 s. |
+| Rotating load adds partitions that stay nearly empty. | 2,000 became 4,920 in 85 s, with 1,650 inodes each. Against one file system, a frame took 1.24 entries instead of 0.68, and 5.1 Raft messages instead of 2.7. |
+| New groups campaign repeatedly. | 1.6 campaigns per election. |
+| Clients ask former leaders. | 5,000 refusals per second throughout, and 170,000 in the first 4 s. |
+| Connections never stop being opened. | 8,000 TLS handshakes per second after 50 s, on the way to 1.2 million. |
+| A client's first write to a partition reads its index first. | 0.126 per frame, 43 ms each in the server; the median create took 10 ms longer than a set size. |
+| Servers suspect live peers. | 69 "peer is down" in four minutes without a fault. |
+
+## 40 two-core servers
+
+Commit bf6388a; 300 clients on 14 four-core machines. The idle round trip was 3.5 ms at the median and 15 ms at 99%.
+
+| Offered frames/s | | Read p50; p99 (ms) | Write p50; p99 | Round trip p50; p99 |
+|---|---|---|---|---|
+| 4,000 | rangefs | 8.1; 53 | 10.8; 94 (create) | 3.5; 30 |
+| | Floor, unconfirmed | 3.2; 34 | 7.2; 46 | 3.2; 33 |
+| | Floor, confirmed | 7.2; 48 | 7.5; 53 | 3.4; 46 |
+| 15,000 | rangefs, 40 file systems | 21.5; 197 | 30.7; 1,409 (create) | 7.6; 103 |
+| | rangefs, one | 15.4; 106 | 22.0; 385 (create) | 6.3; 72 |
+| | Floor, unconfirmed | 7.2; 194 | 15.0; 230 | 7.3; 188 |
+| | Floor, confirmed | 26.4; 202 | 25.3; 240 | 10.7; 186 |
+| | Floor, the client probes a follower in parallel | 19.5; 262 | 24.2; 299 | 13.4; 247 |
+| 25,000 | rangefs completed 23,833, at 828 µs each | 30.7; 147 | 67.6; 3,539 (create) | 8.3; 82 |
+| 30,000 | Floor, unconfirmed, completed 25,494 | 23.2; 441 | 46.3; 710 | 22.8; 575 |
+
+rangefs is at the floor of its own messages: it beats the confirmed floor at 15,000 because it batches confirmations. The confirmation doubles
+the median read at a low rate and triples it at the studio's. The floor misses the latency limits at every rate. At 25,000 frames/s rangefs used
+half a core per server, and the machines were 17% idle.
+
+Two runs failed. With 3,000 clients the setup ended up to 8 s after the common start time, which failed ten shards; a late shard now
+shortens its warm-up instead. The floor with the client's probe at 4,000 frames/s lost most of its processes for an unknown reason.
