@@ -333,8 +333,10 @@ type ServerHeartbeat struct {
 	SchedulingDelay *DelaySummary `protobuf:"bytes,56,opt,name=scheduling_delay,json=schedulingDelay,proto3" json:"scheduling_delay,omitempty"`
 	// The reads that the server answers as a follower. No ReplicaReport includes them.
 	FollowerReadsPerSecond float32 `protobuf:"fixed32,57,opt,name=follower_reads_per_second,json=followerReadsPerSecond,proto3" json:"follower_reads_per_second,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// ManagerCommand.update_fences. With version 0 it replaces nothing.
+	FenceUpdate   *FenceSet `protobuf:"bytes,58,opt,name=fence_update,json=fenceUpdate,proto3" json:"fence_update,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerHeartbeat) Reset() {
@@ -561,6 +563,13 @@ func (x *ServerHeartbeat) GetFollowerReadsPerSecond() float32 {
 		return x.FollowerReadsPerSecond
 	}
 	return 0
+}
+
+func (x *ServerHeartbeat) GetFenceUpdate() *FenceSet {
+	if x != nil {
+		return x.FenceUpdate
+	}
+	return nil
 }
 
 // DelaySummary describes the mean delays of a server's last few measurement windows.
@@ -1119,8 +1128,12 @@ type ServerHeartbeatResult struct {
 	ForwardedTo string `protobuf:"bytes,76,opt,name=forwarded_to,json=forwardedTo,proto3" json:"forwarded_to,omitempty"`
 	// This run is the first that has started from ServerHeartbeat.clean_shutdown, so its disk is not old.
 	IsDiskCurrent bool `protobuf:"varint,120,opt,name=is_disk_current,json=isDiskCurrent,proto3" json:"is_disk_current,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The sender's fences after ServerHeartbeat.fence_update. Absent if that may not have been committed, and below cluster version 3.
+	Fences *FenceSet `protobuf:"bytes,55,opt,name=fences,proto3" json:"fences,omitempty"`
+	// With fences and recorded_replicas: the fences of other servers against the sender. peer_store_id names the other server.
+	IncomingFences []*PeerFence `protobuf:"bytes,56,rep,name=incoming_fences,json=incomingFences,proto3" json:"incoming_fences,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ServerHeartbeatResult) Reset() {
@@ -1256,6 +1269,20 @@ func (x *ServerHeartbeatResult) GetIsDiskCurrent() bool {
 		return x.IsDiskCurrent
 	}
 	return false
+}
+
+func (x *ServerHeartbeatResult) GetFences() *FenceSet {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
+}
+
+func (x *ServerHeartbeatResult) GetIncomingFences() []*PeerFence {
+	if x != nil {
+		return x.IncomingFences
+	}
+	return nil
 }
 
 // HeartbeatRequest is pushed to a server that should send a heartbeat before it is due.
@@ -2290,7 +2317,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11RouteSubscription\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12!\n" +
-	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\xa3\n" +
+	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\xd9\n" +
 	"\n" +
 	"\x0fServerHeartbeat\x12-\n" +
 	"\x06server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordR\x06server\x12!\n" +
@@ -2324,7 +2351,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"sync_delay\x187 \x01(\v2\x15.rangefs.DelaySummaryR\tsyncDelay\x12@\n" +
 	"\x10scheduling_delay\x188 \x01(\v2\x15.rangefs.DelaySummaryR\x0fschedulingDelay\x129\n" +
-	"\x19follower_reads_per_second\x189 \x01(\x02R\x16followerReadsPerSecond\"p\n" +
+	"\x19follower_reads_per_second\x189 \x01(\x02R\x16followerReadsPerSecond\x124\n" +
+	"\ffence_update\x18: \x01(\v2\x11.rangefs.FenceSetR\vfenceUpdate\"p\n" +
 	"\fDelaySummary\x125\n" +
 	"\x16persistent_nanoseconds\x18\x01 \x01(\x03R\x15persistentNanoseconds\x12)\n" +
 	"\x10mean_nanoseconds\x18\x02 \x01(\x03R\x0fmeanNanoseconds\"J\n" +
@@ -2367,7 +2395,7 @@ const file_control_proto_rawDesc = "" +
 	"\x10is_route_omitted\x18\x03 \x01(\bR\x0eisRouteOmitted\x12.\n" +
 	"\x04open\x18\x04 \x01(\v2\x1a.rangefs.OpenPartitionListR\x04open\x12)\n" +
 	"\x05quota\x18\n" +
-	" \x01(\v2\x13.rangefs.QuotaStateR\x05quota\"\xce\x05\n" +
+	" \x01(\v2\x13.rangefs.QuotaStateR\x05quota\"\xb6\x06\n" +
 	"\x15ServerHeartbeatResult\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x12\n" +
@@ -2386,7 +2414,9 @@ const file_control_proto_rawDesc = "" +
 	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12E\n" +
 	"\x11recorded_replicas\x18K \x03(\v2\x18.rangefs.RecordedReplicaR\x10recordedReplicas\x12!\n" +
 	"\fforwarded_to\x18L \x01(\tR\vforwardedTo\x12&\n" +
-	"\x0fis_disk_current\x18x \x01(\bR\risDiskCurrent\"/\n" +
+	"\x0fis_disk_current\x18x \x01(\bR\risDiskCurrent\x12)\n" +
+	"\x06fences\x187 \x01(\v2\x11.rangefs.FenceSetR\x06fences\x12;\n" +
+	"\x0fincoming_fences\x188 \x03(\v2\x12.rangefs.PeerFenceR\x0eincomingFences\"/\n" +
 	"\x10HeartbeatRequest\x12\x1b\n" +
 	"\tis_urgent\x18\x01 \x01(\bR\bisUrgent\"\x80\x01\n" +
 	"\x10ManagerBootstrap\x12\x1d\n" +
@@ -2537,10 +2567,12 @@ var file_control_proto_goTypes = []any{
 	(*ReplicaDeletion)(nil),        // 33: rangefs.ReplicaDeletion
 	(MemoryState)(0),               // 34: rangefs.MemoryState
 	(*CleanShutdown)(nil),          // 35: rangefs.CleanShutdown
-	(*GroupMember)(nil),            // 36: rangefs.GroupMember
-	(*PartitionAssignment)(nil),    // 37: rangefs.PartitionAssignment
-	(*RouteDelta)(nil),             // 38: rangefs.RouteDelta
-	(*ManagerRecord)(nil),          // 39: rangefs.ManagerRecord
+	(*FenceSet)(nil),               // 36: rangefs.FenceSet
+	(*GroupMember)(nil),            // 37: rangefs.GroupMember
+	(*PartitionAssignment)(nil),    // 38: rangefs.PartitionAssignment
+	(*RouteDelta)(nil),             // 39: rangefs.RouteDelta
+	(*PeerFence)(nil),              // 40: rangefs.PeerFence
+	(*ManagerRecord)(nil),          // 41: rangefs.ManagerRecord
 }
 var file_control_proto_depIdxs = []int32{
 	30, // 0: rangefs.ReplicaReport.group:type_name -> rangefs.GroupDescriptor
@@ -2553,43 +2585,46 @@ var file_control_proto_depIdxs = []int32{
 	35, // 7: rangefs.ServerHeartbeat.clean_shutdown:type_name -> rangefs.CleanShutdown
 	4,  // 8: rangefs.ServerHeartbeat.sync_delay:type_name -> rangefs.DelaySummary
 	4,  // 9: rangefs.ServerHeartbeat.scheduling_delay:type_name -> rangefs.DelaySummary
-	33, // 10: rangefs.StallReportResult.deletions:type_name -> rangefs.ReplicaDeletion
-	0,  // 11: rangefs.Instruction.kind:type_name -> rangefs.InstructionKind
-	30, // 12: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
-	36, // 13: rangefs.Instruction.member:type_name -> rangefs.GroupMember
-	37, // 14: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
-	38, // 15: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
-	9,  // 16: rangefs.FileSystemUpdate.open:type_name -> rangefs.OpenPartitionList
-	10, // 17: rangefs.FileSystemUpdate.quota:type_name -> rangefs.QuotaState
-	8,  // 18: rangefs.ServerHeartbeatResult.instructions:type_name -> rangefs.Instruction
-	11, // 19: rangefs.ServerHeartbeatResult.file_systems:type_name -> rangefs.FileSystemUpdate
-	36, // 20: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
-	22, // 21: rangefs.ServerHeartbeatResult.catalog:type_name -> rangefs.ClusterCatalog
-	7,  // 22: rangefs.ServerHeartbeatResult.recorded_replicas:type_name -> rangefs.RecordedReplica
-	30, // 23: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
-	14, // 24: rangefs.ManagerProbe.bootstrap:type_name -> rangefs.ManagerBootstrap
-	39, // 25: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
-	30, // 26: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
-	36, // 27: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
-	28, // 28: rangefs.ManagerHeartbeatResult.server_sequences:type_name -> rangefs.ManagerHeartbeatResult.ServerSequencesEntry
-	29, // 29: rangefs.ManagerHeartbeatResult.server_silence_nanoseconds:type_name -> rangefs.ManagerHeartbeatResult.ServerSilenceNanosecondsEntry
-	37, // 30: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
-	30, // 31: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
-	37, // 32: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
-	37, // 33: rangefs.InventoryReplica.unapplied_assignment:type_name -> rangefs.PartitionAssignment
-	32, // 34: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
-	20, // 35: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
-	22, // 36: rangefs.ServerInventory.catalog:type_name -> rangefs.ClusterCatalog
-	36, // 37: rangefs.StoredControlState.moved_stores:type_name -> rangefs.GroupMember
-	38, // 38: rangefs.StoredRoutes.routes:type_name -> rangefs.RouteDelta
-	30, // 39: rangefs.RecoveredGroupList.groups:type_name -> rangefs.GroupDescriptor
-	27, // 40: rangefs.RecoveredGroupList.confirming_members:type_name -> rangefs.QueriedMember
-	27, // 41: rangefs.RecoveryQuery.members:type_name -> rangefs.QueriedMember
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	36, // 10: rangefs.ServerHeartbeat.fence_update:type_name -> rangefs.FenceSet
+	33, // 11: rangefs.StallReportResult.deletions:type_name -> rangefs.ReplicaDeletion
+	0,  // 12: rangefs.Instruction.kind:type_name -> rangefs.InstructionKind
+	30, // 13: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
+	37, // 14: rangefs.Instruction.member:type_name -> rangefs.GroupMember
+	38, // 15: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
+	39, // 16: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
+	9,  // 17: rangefs.FileSystemUpdate.open:type_name -> rangefs.OpenPartitionList
+	10, // 18: rangefs.FileSystemUpdate.quota:type_name -> rangefs.QuotaState
+	8,  // 19: rangefs.ServerHeartbeatResult.instructions:type_name -> rangefs.Instruction
+	11, // 20: rangefs.ServerHeartbeatResult.file_systems:type_name -> rangefs.FileSystemUpdate
+	37, // 21: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
+	22, // 22: rangefs.ServerHeartbeatResult.catalog:type_name -> rangefs.ClusterCatalog
+	7,  // 23: rangefs.ServerHeartbeatResult.recorded_replicas:type_name -> rangefs.RecordedReplica
+	36, // 24: rangefs.ServerHeartbeatResult.fences:type_name -> rangefs.FenceSet
+	40, // 25: rangefs.ServerHeartbeatResult.incoming_fences:type_name -> rangefs.PeerFence
+	30, // 26: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
+	14, // 27: rangefs.ManagerProbe.bootstrap:type_name -> rangefs.ManagerBootstrap
+	41, // 28: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
+	30, // 29: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
+	37, // 30: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
+	28, // 31: rangefs.ManagerHeartbeatResult.server_sequences:type_name -> rangefs.ManagerHeartbeatResult.ServerSequencesEntry
+	29, // 32: rangefs.ManagerHeartbeatResult.server_silence_nanoseconds:type_name -> rangefs.ManagerHeartbeatResult.ServerSilenceNanosecondsEntry
+	38, // 33: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
+	30, // 34: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
+	38, // 35: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
+	38, // 36: rangefs.InventoryReplica.unapplied_assignment:type_name -> rangefs.PartitionAssignment
+	32, // 37: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
+	20, // 38: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
+	22, // 39: rangefs.ServerInventory.catalog:type_name -> rangefs.ClusterCatalog
+	37, // 40: rangefs.StoredControlState.moved_stores:type_name -> rangefs.GroupMember
+	39, // 41: rangefs.StoredRoutes.routes:type_name -> rangefs.RouteDelta
+	30, // 42: rangefs.RecoveredGroupList.groups:type_name -> rangefs.GroupDescriptor
+	27, // 43: rangefs.RecoveredGroupList.confirming_members:type_name -> rangefs.QueriedMember
+	27, // 44: rangefs.RecoveryQuery.members:type_name -> rangefs.QueriedMember
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

@@ -99,6 +99,7 @@ func (m *ServerHeartbeat) CloneVT() *ServerHeartbeat {
 	r.SyncDelay = m.SyncDelay.CloneVT()
 	r.SchedulingDelay = m.SchedulingDelay.CloneVT()
 	r.FollowerReadsPerSecond = m.FollowerReadsPerSecond
+	r.FenceUpdate = m.FenceUpdate.CloneVT()
 	if rhs := m.Reports; rhs != nil {
 		tmpContainer := make([]*ReplicaReport, len(rhs))
 		for k, v := range rhs {
@@ -328,6 +329,7 @@ func (m *ServerHeartbeatResult) CloneVT() *ServerHeartbeatResult {
 	r.ClusterVersion = m.ClusterVersion
 	r.ForwardedTo = m.ForwardedTo
 	r.IsDiskCurrent = m.IsDiskCurrent
+	r.Fences = m.Fences.CloneVT()
 	if rhs := m.Instructions; rhs != nil {
 		tmpContainer := make([]*Instruction, len(rhs))
 		for k, v := range rhs {
@@ -365,6 +367,13 @@ func (m *ServerHeartbeatResult) CloneVT() *ServerHeartbeatResult {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.RecordedReplicas = tmpContainer
+	}
+	if rhs := m.IncomingFences; rhs != nil {
+		tmpContainer := make([]*PeerFence, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.IncomingFences = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -918,6 +927,9 @@ func (this *ServerHeartbeat) EqualVT(that *ServerHeartbeat) bool {
 	if this.FollowerReadsPerSecond != that.FollowerReadsPerSecond {
 		return false
 	}
+	if !this.FenceUpdate.EqualVT(that.FenceUpdate) {
+		return false
+	}
 	if this.SupportedVersion != that.SupportedVersion {
 		return false
 	}
@@ -1300,6 +1312,26 @@ func (this *ServerHeartbeatResult) EqualVT(that *ServerHeartbeatResult) bool {
 	}
 	if !this.Catalog.EqualVT(that.Catalog) {
 		return false
+	}
+	if !this.Fences.EqualVT(that.Fences) {
+		return false
+	}
+	if len(this.IncomingFences) != len(that.IncomingFences) {
+		return false
+	}
+	for i, vx := range this.IncomingFences {
+		vy := that.IncomingFences[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &PeerFence{}
+			}
+			if q == nil {
+				q = &PeerFence{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	if this.ClusterVersion != that.ClusterVersion {
 		return false
@@ -2157,6 +2189,18 @@ func (m *ServerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.FenceUpdate != nil {
+		size, err := m.FenceUpdate.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.FollowerReadsPerSecond != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.FollowerReadsPerSecond))))
@@ -2908,6 +2952,32 @@ func (m *ServerHeartbeatResult) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if len(m.IncomingFences) > 0 {
+		for iNdEx := len(m.IncomingFences) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.IncomingFences[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
+	if m.Fences != nil {
+		size, err := m.Fences.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xba
 	}
 	if m.Catalog != nil {
 		size, err := m.Catalog.MarshalToSizedBufferVT(dAtA[:i])
@@ -4124,6 +4194,10 @@ func (m *ServerHeartbeat) SizeVT() (n int) {
 	if m.FollowerReadsPerSecond != 0 {
 		n += 6
 	}
+	if m.FenceUpdate != nil {
+		l = m.FenceUpdate.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.SupportedVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SupportedVersion))
 	}
@@ -4399,6 +4473,16 @@ func (m *ServerHeartbeatResult) SizeVT() (n int) {
 	if m.Catalog != nil {
 		l = m.Catalog.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Fences != nil {
+		l = m.Fences.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.IncomingFences) > 0 {
+		for _, e := range m.IncomingFences {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.ClusterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
@@ -5744,6 +5828,42 @@ func (m *ServerHeartbeat) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.FollowerReadsPerSecond = float32(math.Float32frombits(v))
+		case 58:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceUpdate", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.FenceUpdate == nil {
+				m.FenceUpdate = &FenceSet{}
+			}
+			if err := m.FenceUpdate.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SupportedVersion", wireType)
@@ -7686,6 +7806,76 @@ func (m *ServerHeartbeatResult) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Catalog = &ClusterCatalog{}
 			}
 			if err := m.Catalog.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 55:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fences", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Fences == nil {
+				m.Fences = &FenceSet{}
+			}
+			if err := m.Fences.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 56:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncomingFences", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IncomingFences = append(m.IncomingFences, &PeerFence{})
+			if err := m.IncomingFences[len(m.IncomingFences)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

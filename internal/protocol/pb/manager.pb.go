@@ -683,8 +683,10 @@ type FileSystemRequest struct {
 	ExpectedId uint64 `protobuf:"varint,5,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
 	// In a delete: as in PartitionRecoveryRequest. Never in the log.
 	StoppedServers []string `protobuf:"bytes,6,rep,name=stopped_servers,json=stoppedServers,proto3" json:"stopped_servers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In a get: sets FileSystemInfo.encoded_route.
+	IncludesRoute bool `protobuf:"varint,55,opt,name=includes_route,json=includesRoute,proto3" json:"includes_route,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileSystemRequest) Reset() {
@@ -757,6 +759,13 @@ func (x *FileSystemRequest) GetStoppedServers() []string {
 		return x.StoppedServers
 	}
 	return nil
+}
+
+func (x *FileSystemRequest) GetIncludesRoute() bool {
+	if x != nil {
+		return x.IncludesRoute
+	}
+	return false
 }
 
 type LoadRequest struct {
@@ -838,7 +847,9 @@ type FileSystemInfo struct {
 	// A partition has a PartitionAssignment.unchecked_recovery_version.
 	HasUncheckedRecovery bool `protobuf:"varint,70,opt,name=has_unchecked_recovery,json=hasUncheckedRecovery,proto3" json:"has_unchecked_recovery,omitempty"`
 	// A random value that the managers keep only in memory. It changes if all of them were stopped at once, as for a restore.
-	ColdStartId   uint64 `protobuf:"fixed64,60,opt,name=cold_start_id,json=coldStartId,proto3" json:"cold_start_id,omitempty"`
+	ColdStartId uint64 `protobuf:"fixed64,60,opt,name=cold_start_id,json=coldStartId,proto3" json:"cold_start_id,omitempty"`
+	// The RouteDelta with the first page of the whole route.
+	EncodedRoute  []byte `protobuf:"bytes,55,opt,name=encoded_route,json=encodedRoute,proto3" json:"encoded_route,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -955,6 +966,13 @@ func (x *FileSystemInfo) GetColdStartId() uint64 {
 		return x.ColdStartId
 	}
 	return 0
+}
+
+func (x *FileSystemInfo) GetEncodedRoute() []byte {
+	if x != nil {
+		return x.EncodedRoute
+	}
+	return nil
 }
 
 type FileSystemList struct {
@@ -2566,7 +2584,7 @@ const file_manager_proto_rawDesc = "" +
 	"inodeQuota\x88\x01\x01\x12A\n" +
 	"\x1acontents_retention_seconds\x18\x14 \x01(\x04H\x01R\x18contentsRetentionSeconds\x88\x01\x01B\x0e\n" +
 	"\f_inode_quotaB\x1d\n" +
-	"\x1b_contents_retention_seconds\"\xfd\x01\n" +
+	"\x1b_contents_retention_seconds\"\xa4\x02\n" +
 	"\x11FileSystemRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1b.rangefs.FileSystemSettingsR\bsettings\x122\n" +
@@ -2575,12 +2593,13 @@ const file_manager_proto_rawDesc = "" +
 	"request_id\x18\x04 \x01(\x06R\trequestId\x12\x1f\n" +
 	"\vexpected_id\x18\x05 \x01(\x04R\n" +
 	"expectedId\x12'\n" +
-	"\x0fstopped_servers\x18\x06 \x03(\tR\x0estoppedServers\"\x9a\x01\n" +
+	"\x0fstopped_servers\x18\x06 \x03(\tR\x0estoppedServers\x12%\n" +
+	"\x0eincludes_route\x187 \x01(\bR\rincludesRoute\"\x9a\x01\n" +
 	"\vLoadRequest\x12+\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x13.rangefs.LoadActionR\x06action\x12;\n" +
 	"\vfile_system\x18\x02 \x01(\v2\x1a.rangefs.FileSystemRequestR\n" +
 	"fileSystem\x12!\n" +
-	"\frange_limits\x18\x03 \x03(\x04R\vrangeLimits\"\xd6\x03\n" +
+	"\frange_limits\x18\x03 \x03(\x04R\vrangeLimits\"\xfb\x03\n" +
 	"\x0eFileSystemInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x127\n" +
@@ -2596,7 +2615,8 @@ const file_manager_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x0f \x01(\x04R\tclusterId\x124\n" +
 	"\x16has_unchecked_recovery\x18F \x01(\bR\x14hasUncheckedRecovery\x12\"\n" +
-	"\rcold_start_id\x18< \x01(\x06R\vcoldStartId\"e\n" +
+	"\rcold_start_id\x18< \x01(\x06R\vcoldStartId\x12#\n" +
+	"\rencoded_route\x187 \x01(\fR\fencodedRoute\"e\n" +
 	"\x0eFileSystemList\x12:\n" +
 	"\ffile_systems\x18\x01 \x03(\v2\x17.rangefs.FileSystemInfoR\vfileSystems\x12\x17\n" +
 	"\anext_id\x18\x02 \x01(\x04R\x06nextId\"[\n" +

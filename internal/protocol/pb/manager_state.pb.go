@@ -941,6 +941,7 @@ type ManagerCheckpoint struct {
 	Replies             []*StoredReply        `protobuf:"bytes,9,rep,name=replies,proto3" json:"replies,omitempty"`
 	FileSystemDeletions []*FileSystemDeletion `protobuf:"bytes,10,rep,name=file_system_deletions,json=fileSystemDeletions,proto3" json:"file_system_deletions,omitempty"`
 	ShutdownClaims      []*ShutdownClaim      `protobuf:"bytes,120,rep,name=shutdown_claims,json=shutdownClaims,proto3" json:"shutdown_claims,omitempty"`
+	FenceSets           []*FenceSet           `protobuf:"bytes,55,rep,name=fence_sets,json=fenceSets,proto3" json:"fence_sets,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1048,6 +1049,13 @@ func (x *ManagerCheckpoint) GetFileSystemDeletions() []*FileSystemDeletion {
 func (x *ManagerCheckpoint) GetShutdownClaims() []*ShutdownClaim {
 	if x != nil {
 		return x.ShutdownClaims
+	}
+	return nil
+}
+
+func (x *ManagerCheckpoint) GetFenceSets() []*FenceSet {
+	if x != nil {
+		return x.FenceSets
 	}
 	return nil
 }
@@ -1462,6 +1470,173 @@ func (x *ServerStateChange) GetRequestId() uint64 {
 	return 0
 }
 
+// FenceSet holds the peers with which a server exchanges no Raft message until it has removed them from the set.
+type FenceSet struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StoreId uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// Zero until the first update.
+	Version       uint64       `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Fences        []*PeerFence `protobuf:"bytes,3,rep,name=fences,proto3" json:"fences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceSet) Reset() {
+	*x = FenceSet{}
+	mi := &file_manager_state_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceSet) ProtoMessage() {}
+
+func (x *FenceSet) ProtoReflect() protoreflect.Message {
+	mi := &file_manager_state_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceSet.ProtoReflect.Descriptor instead.
+func (*FenceSet) Descriptor() ([]byte, []int) {
+	return file_manager_state_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *FenceSet) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *FenceSet) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *FenceSet) GetFences() []*PeerFence {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
+}
+
+type PeerFence struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	PeerStoreId uint64                 `protobuf:"varint,1,opt,name=peer_store_id,json=peerStoreId,proto3" json:"peer_store_id,omitempty"`
+	// The groups whose third voter has every term and committed entry from before the fence.
+	Groups        []*CoveredGroup `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerFence) Reset() {
+	*x = PeerFence{}
+	mi := &file_manager_state_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerFence) ProtoMessage() {}
+
+func (x *PeerFence) ProtoReflect() protoreflect.Message {
+	mi := &file_manager_state_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerFence.ProtoReflect.Descriptor instead.
+func (*PeerFence) Descriptor() ([]byte, []int) {
+	return file_manager_state_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *PeerFence) GetPeerStoreId() uint64 {
+	if x != nil {
+		return x.PeerStoreId
+	}
+	return 0
+}
+
+func (x *PeerFence) GetGroups() []*CoveredGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type CoveredGroup struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	GroupId              uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	ConfigurationVersion uint64                 `protobuf:"varint,2,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *CoveredGroup) Reset() {
+	*x = CoveredGroup{}
+	mi := &file_manager_state_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CoveredGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CoveredGroup) ProtoMessage() {}
+
+func (x *CoveredGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_manager_state_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CoveredGroup.ProtoReflect.Descriptor instead.
+func (*CoveredGroup) Descriptor() ([]byte, []int) {
+	return file_manager_state_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *CoveredGroup) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *CoveredGroup) GetConfigurationVersion() uint64 {
+	if x != nil {
+		return x.ConfigurationVersion
+	}
+	return 0
+}
+
 // ShutdownClaim names the first run that has started from the latest CleanShutdown of a server.
 type ShutdownClaim struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1476,7 +1651,7 @@ type ShutdownClaim struct {
 
 func (x *ShutdownClaim) Reset() {
 	*x = ShutdownClaim{}
-	mi := &file_manager_state_proto_msgTypes[19]
+	mi := &file_manager_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1663,7 @@ func (x *ShutdownClaim) String() string {
 func (*ShutdownClaim) ProtoMessage() {}
 
 func (x *ShutdownClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[19]
+	mi := &file_manager_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1676,7 @@ func (x *ShutdownClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutdownClaim.ProtoReflect.Descriptor instead.
 func (*ShutdownClaim) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{19}
+	return file_manager_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShutdownClaim) GetStoreId() uint64 {
@@ -1553,6 +1728,7 @@ type ManagerCommand struct {
 	//	*ManagerCommand_AcceptFileSystem
 	//	*ManagerCommand_UpdateGrants
 	//	*ManagerCommand_ClaimShutdown
+	//	*ManagerCommand_UpdateFences
 	Operation isManagerCommand_Operation `protobuf_oneof:"operation"`
 	// The administrator's request, if any, behind a put_manager, a skip_granted_range, a reset_partition or an accept_file_system.
 	RequestId uint64 `protobuf:"fixed64,16,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1564,7 +1740,7 @@ type ManagerCommand struct {
 
 func (x *ManagerCommand) Reset() {
 	*x = ManagerCommand{}
-	mi := &file_manager_state_proto_msgTypes[20]
+	mi := &file_manager_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1752,7 @@ func (x *ManagerCommand) String() string {
 func (*ManagerCommand) ProtoMessage() {}
 
 func (x *ManagerCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[20]
+	mi := &file_manager_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1765,7 @@ func (x *ManagerCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerCommand.ProtoReflect.Descriptor instead.
 func (*ManagerCommand) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{20}
+	return file_manager_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ManagerCommand) GetOperation() isManagerCommand_Operation {
@@ -1815,6 +1991,15 @@ func (x *ManagerCommand) GetClaimShutdown() *ShutdownClaim {
 	return nil
 }
 
+func (x *ManagerCommand) GetUpdateFences() *FenceSet {
+	if x != nil {
+		if x, ok := x.Operation.(*ManagerCommand_UpdateFences); ok {
+			return x.UpdateFences
+		}
+	}
+	return nil
+}
+
 func (x *ManagerCommand) GetRequestId() uint64 {
 	if x != nil {
 		return x.RequestId
@@ -1939,6 +2124,11 @@ type ManagerCommand_ClaimShutdown struct {
 	ClaimShutdown *ShutdownClaim `protobuf:"bytes,120,opt,name=claim_shutdown,json=claimShutdown,proto3,oneof"`
 }
 
+type ManagerCommand_UpdateFences struct {
+	// Raises the version of the store's FenceSet, and replaces its fences if that version was the stated one. From cluster version 3.
+	UpdateFences *FenceSet `protobuf:"bytes,55,opt,name=update_fences,json=updateFences,proto3,oneof"`
+}
+
 func (*ManagerCommand_RegisterServer) isManagerCommand_Operation() {}
 
 func (*ManagerCommand_SetServerState) isManagerCommand_Operation() {}
@@ -1987,6 +2177,8 @@ func (*ManagerCommand_UpdateGrants) isManagerCommand_Operation() {}
 
 func (*ManagerCommand_ClaimShutdown) isManagerCommand_Operation() {}
 
+func (*ManagerCommand_UpdateFences) isManagerCommand_Operation() {}
+
 // RecoveryCheck clears PartitionRecord.unchecked_recovery_version if that equals recovery_version.
 type RecoveryCheck struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1998,7 +2190,7 @@ type RecoveryCheck struct {
 
 func (x *RecoveryCheck) Reset() {
 	*x = RecoveryCheck{}
-	mi := &file_manager_state_proto_msgTypes[21]
+	mi := &file_manager_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2202,7 @@ func (x *RecoveryCheck) String() string {
 func (*RecoveryCheck) ProtoMessage() {}
 
 func (x *RecoveryCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_state_proto_msgTypes[21]
+	mi := &file_manager_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2215,7 @@ func (x *RecoveryCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryCheck.ProtoReflect.Descriptor instead.
 func (*RecoveryCheck) Descriptor() ([]byte, []int) {
-	return file_manager_state_proto_rawDescGZIP(), []int{21}
+	return file_manager_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecoveryCheck) GetPartitionId() uint64 {
@@ -2127,7 +2319,7 @@ const file_manager_state_proto_rawDesc = "" +
 	"termOffset\x12'\n" +
 	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x125\n" +
 	"\x17deleted_file_system_ids\x18= \x03(\x04R\x14deletedFileSystemIds\x12:\n" +
-	"\x1amax_omitted_file_system_id\x18> \x01(\x04R\x16maxOmittedFileSystemId\"\xfb\x04\n" +
+	"\x1amax_omitted_file_system_id\x18> \x01(\x04R\x16maxOmittedFileSystemId\"\xad\x05\n" +
 	"\x11ManagerCheckpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x124\n" +
 	"\bcounters\x18\x02 \x01(\v2\x18.rangefs.ManagerCountersR\bcounters\x12/\n" +
@@ -2142,7 +2334,9 @@ const file_manager_state_proto_rawDesc = "" +
 	"\areplies\x18\t \x03(\v2\x14.rangefs.StoredReplyR\areplies\x12O\n" +
 	"\x15file_system_deletions\x18\n" +
 	" \x03(\v2\x1b.rangefs.FileSystemDeletionR\x13fileSystemDeletions\x12?\n" +
-	"\x0fshutdown_claims\x18x \x03(\v2\x16.rangefs.ShutdownClaimR\x0eshutdownClaims\"Y\n" +
+	"\x0fshutdown_claims\x18x \x03(\v2\x16.rangefs.ShutdownClaimR\x0eshutdownClaims\x120\n" +
+	"\n" +
+	"fence_sets\x187 \x03(\v2\x11.rangefs.FenceSetR\tfenceSets\"Y\n" +
 	"\vStoredReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12+\n" +
@@ -2172,11 +2366,21 @@ const file_manager_state_proto_rawDesc = "" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.rangefs.ServerStateR\x05state\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\x06R\trequestId\"]\n" +
+	"request_id\x18\x03 \x01(\x06R\trequestId\"k\n" +
+	"\bFenceSet\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12*\n" +
+	"\x06fences\x18\x03 \x03(\v2\x12.rangefs.PeerFenceR\x06fences\"^\n" +
+	"\tPeerFence\x12\"\n" +
+	"\rpeer_store_id\x18\x01 \x01(\x04R\vpeerStoreId\x12-\n" +
+	"\x06groups\x18\x02 \x03(\v2\x15.rangefs.CoveredGroupR\x06groups\"^\n" +
+	"\fCoveredGroup\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x123\n" +
+	"\x15configuration_version\x18\x02 \x01(\x04R\x14configurationVersion\"]\n" +
 	"\rShutdownClaim\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x15\n" +
-	"\x06run_id\x18\x03 \x01(\x06R\x05runId\"\xbd\f\n" +
+	"\x06run_id\x18\x03 \x01(\x06R\x05runId\"\xf7\f\n" +
 	"\x0eManagerCommand\x12@\n" +
 	"\x0fregister_server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordH\x00R\x0eregisterServer\x12F\n" +
 	"\x10set_server_state\x18\x02 \x01(\v2\x1a.rangefs.ServerStateChangeH\x00R\x0esetServerState\x129\n" +
@@ -2205,7 +2409,8 @@ const file_manager_state_proto_rawDesc = "" +
 	"\x0ffinish_deletion\x18H \x01(\x04H\x00R\x0efinishDeletion\x12.\n" +
 	"\x12accept_file_system\x18I \x01(\tH\x00R\x10acceptFileSystem\x12;\n" +
 	"\rupdate_grants\x18n \x01(\v2\x14.rangefs.GrantUpdateH\x00R\fupdateGrants\x12?\n" +
-	"\x0eclaim_shutdown\x18x \x01(\v2\x16.rangefs.ShutdownClaimH\x00R\rclaimShutdown\x12\x1d\n" +
+	"\x0eclaim_shutdown\x18x \x01(\v2\x16.rangefs.ShutdownClaimH\x00R\rclaimShutdown\x128\n" +
+	"\rupdate_fences\x187 \x01(\v2\x11.rangefs.FenceSetH\x00R\fupdateFences\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x10 \x01(\x06R\trequestId\x12\x1f\n" +
 	"\vneeds_check\x18G \x01(\bR\n" +
@@ -2227,7 +2432,7 @@ func file_manager_state_proto_rawDescGZIP() []byte {
 	return file_manager_state_proto_rawDescData
 }
 
-var file_manager_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_manager_state_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_manager_state_proto_goTypes = []any{
 	(*ServerRecord)(nil),        // 0: rangefs.ServerRecord
 	(*ManagerRecord)(nil),       // 1: rangefs.ManagerRecord
@@ -2248,25 +2453,28 @@ var file_manager_state_proto_goTypes = []any{
 	(*ConfigurationUpdate)(nil), // 16: rangefs.ConfigurationUpdate
 	(*ReplicaMove)(nil),         // 17: rangefs.ReplicaMove
 	(*ServerStateChange)(nil),   // 18: rangefs.ServerStateChange
-	(*ShutdownClaim)(nil),       // 19: rangefs.ShutdownClaim
-	(*ManagerCommand)(nil),      // 20: rangefs.ManagerCommand
-	(*RecoveryCheck)(nil),       // 21: rangefs.RecoveryCheck
-	(ServerState)(0),            // 22: rangefs.ServerState
-	(*FileSystemSettings)(nil),  // 23: rangefs.FileSystemSettings
-	(*GroupDescriptor)(nil),     // 24: rangefs.GroupDescriptor
-	(*GroupMember)(nil),         // 25: rangefs.GroupMember
-	(*ManagerReply)(nil),        // 26: rangefs.ManagerReply
-	(*FileSystemRequest)(nil),   // 27: rangefs.FileSystemRequest
-	(*LoadRequest)(nil),         // 28: rangefs.LoadRequest
+	(*FenceSet)(nil),            // 19: rangefs.FenceSet
+	(*PeerFence)(nil),           // 20: rangefs.PeerFence
+	(*CoveredGroup)(nil),        // 21: rangefs.CoveredGroup
+	(*ShutdownClaim)(nil),       // 22: rangefs.ShutdownClaim
+	(*ManagerCommand)(nil),      // 23: rangefs.ManagerCommand
+	(*RecoveryCheck)(nil),       // 24: rangefs.RecoveryCheck
+	(ServerState)(0),            // 25: rangefs.ServerState
+	(*FileSystemSettings)(nil),  // 26: rangefs.FileSystemSettings
+	(*GroupDescriptor)(nil),     // 27: rangefs.GroupDescriptor
+	(*GroupMember)(nil),         // 28: rangefs.GroupMember
+	(*ManagerReply)(nil),        // 29: rangefs.ManagerReply
+	(*FileSystemRequest)(nil),   // 30: rangefs.FileSystemRequest
+	(*LoadRequest)(nil),         // 31: rangefs.LoadRequest
 }
 var file_manager_state_proto_depIdxs = []int32{
-	22, // 0: rangefs.ServerRecord.state:type_name -> rangefs.ServerState
-	23, // 1: rangefs.FileSystemRecord.settings:type_name -> rangefs.FileSystemSettings
+	25, // 0: rangefs.ServerRecord.state:type_name -> rangefs.ServerState
+	26, // 1: rangefs.FileSystemRecord.settings:type_name -> rangefs.FileSystemSettings
 	4,  // 2: rangefs.FileSystemDeletion.partitions:type_name -> rangefs.DeletedPartition
-	24, // 3: rangefs.PartitionRecord.group:type_name -> rangefs.GroupDescriptor
-	25, // 4: rangefs.PartitionRecord.incoming:type_name -> rangefs.GroupMember
-	25, // 5: rangefs.PartitionRecord.retired:type_name -> rangefs.GroupMember
-	24, // 6: rangefs.PartitionRecord.initial_group:type_name -> rangefs.GroupDescriptor
+	27, // 3: rangefs.PartitionRecord.group:type_name -> rangefs.GroupDescriptor
+	28, // 4: rangefs.PartitionRecord.incoming:type_name -> rangefs.GroupMember
+	28, // 5: rangefs.PartitionRecord.retired:type_name -> rangefs.GroupMember
+	27, // 6: rangefs.PartitionRecord.initial_group:type_name -> rangefs.GroupDescriptor
 	6,  // 7: rangefs.PartitionRecord.inode_grant:type_name -> rangefs.InodeGrant
 	8,  // 8: rangefs.GrantUpdate.changes:type_name -> rangefs.GrantChange
 	6,  // 9: rangefs.GrantChange.grant:type_name -> rangefs.InodeGrant
@@ -2278,33 +2486,37 @@ var file_manager_state_proto_depIdxs = []int32{
 	9,  // 15: rangefs.ManagerCheckpoint.deletions:type_name -> rangefs.ReplicaDeletion
 	12, // 16: rangefs.ManagerCheckpoint.replies:type_name -> rangefs.StoredReply
 	3,  // 17: rangefs.ManagerCheckpoint.file_system_deletions:type_name -> rangefs.FileSystemDeletion
-	19, // 18: rangefs.ManagerCheckpoint.shutdown_claims:type_name -> rangefs.ShutdownClaim
-	26, // 19: rangefs.StoredReply.reply:type_name -> rangefs.ManagerReply
-	24, // 20: rangefs.ConfigurationUpdate.group:type_name -> rangefs.GroupDescriptor
-	22, // 21: rangefs.ServerStateChange.state:type_name -> rangefs.ServerState
-	0,  // 22: rangefs.ManagerCommand.register_server:type_name -> rangefs.ServerRecord
-	18, // 23: rangefs.ManagerCommand.set_server_state:type_name -> rangefs.ServerStateChange
-	1,  // 24: rangefs.ManagerCommand.put_manager:type_name -> rangefs.ManagerRecord
-	27, // 25: rangefs.ManagerCommand.create_file_system:type_name -> rangefs.FileSystemRequest
-	27, // 26: rangefs.ManagerCommand.set_file_system:type_name -> rangefs.FileSystemRequest
-	27, // 27: rangefs.ManagerCommand.delete_file_system:type_name -> rangefs.FileSystemRequest
-	13, // 28: rangefs.ManagerCommand.create_partition:type_name -> rangefs.PartitionCreation
-	14, // 29: rangefs.ManagerCommand.activate_partitions:type_name -> rangefs.PartitionActivation
-	15, // 30: rangefs.ManagerCommand.raise_limit:type_name -> rangefs.LimitRaise
-	16, // 31: rangefs.ManagerCommand.update_configuration:type_name -> rangefs.ConfigurationUpdate
-	17, // 32: rangefs.ManagerCommand.move_replica:type_name -> rangefs.ReplicaMove
-	9,  // 33: rangefs.ManagerCommand.confirm_deletion:type_name -> rangefs.ReplicaDeletion
-	28, // 34: rangefs.ManagerCommand.control_load:type_name -> rangefs.LoadRequest
-	12, // 35: rangefs.ManagerCommand.store_reply:type_name -> rangefs.StoredReply
-	17, // 36: rangefs.ManagerCommand.reset_partition:type_name -> rangefs.ReplicaMove
-	21, // 37: rangefs.ManagerCommand.finish_recovery:type_name -> rangefs.RecoveryCheck
-	7,  // 38: rangefs.ManagerCommand.update_grants:type_name -> rangefs.GrantUpdate
-	19, // 39: rangefs.ManagerCommand.claim_shutdown:type_name -> rangefs.ShutdownClaim
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	22, // 18: rangefs.ManagerCheckpoint.shutdown_claims:type_name -> rangefs.ShutdownClaim
+	19, // 19: rangefs.ManagerCheckpoint.fence_sets:type_name -> rangefs.FenceSet
+	29, // 20: rangefs.StoredReply.reply:type_name -> rangefs.ManagerReply
+	27, // 21: rangefs.ConfigurationUpdate.group:type_name -> rangefs.GroupDescriptor
+	25, // 22: rangefs.ServerStateChange.state:type_name -> rangefs.ServerState
+	20, // 23: rangefs.FenceSet.fences:type_name -> rangefs.PeerFence
+	21, // 24: rangefs.PeerFence.groups:type_name -> rangefs.CoveredGroup
+	0,  // 25: rangefs.ManagerCommand.register_server:type_name -> rangefs.ServerRecord
+	18, // 26: rangefs.ManagerCommand.set_server_state:type_name -> rangefs.ServerStateChange
+	1,  // 27: rangefs.ManagerCommand.put_manager:type_name -> rangefs.ManagerRecord
+	30, // 28: rangefs.ManagerCommand.create_file_system:type_name -> rangefs.FileSystemRequest
+	30, // 29: rangefs.ManagerCommand.set_file_system:type_name -> rangefs.FileSystemRequest
+	30, // 30: rangefs.ManagerCommand.delete_file_system:type_name -> rangefs.FileSystemRequest
+	13, // 31: rangefs.ManagerCommand.create_partition:type_name -> rangefs.PartitionCreation
+	14, // 32: rangefs.ManagerCommand.activate_partitions:type_name -> rangefs.PartitionActivation
+	15, // 33: rangefs.ManagerCommand.raise_limit:type_name -> rangefs.LimitRaise
+	16, // 34: rangefs.ManagerCommand.update_configuration:type_name -> rangefs.ConfigurationUpdate
+	17, // 35: rangefs.ManagerCommand.move_replica:type_name -> rangefs.ReplicaMove
+	9,  // 36: rangefs.ManagerCommand.confirm_deletion:type_name -> rangefs.ReplicaDeletion
+	31, // 37: rangefs.ManagerCommand.control_load:type_name -> rangefs.LoadRequest
+	12, // 38: rangefs.ManagerCommand.store_reply:type_name -> rangefs.StoredReply
+	17, // 39: rangefs.ManagerCommand.reset_partition:type_name -> rangefs.ReplicaMove
+	24, // 40: rangefs.ManagerCommand.finish_recovery:type_name -> rangefs.RecoveryCheck
+	7,  // 41: rangefs.ManagerCommand.update_grants:type_name -> rangefs.GrantUpdate
+	22, // 42: rangefs.ManagerCommand.claim_shutdown:type_name -> rangefs.ShutdownClaim
+	19, // 43: rangefs.ManagerCommand.update_fences:type_name -> rangefs.FenceSet
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_manager_state_proto_init() }
@@ -2314,7 +2526,7 @@ func file_manager_state_proto_init() {
 	}
 	file_group_proto_init()
 	file_manager_proto_init()
-	file_manager_state_proto_msgTypes[20].OneofWrappers = []any{
+	file_manager_state_proto_msgTypes[23].OneofWrappers = []any{
 		(*ManagerCommand_RegisterServer)(nil),
 		(*ManagerCommand_SetServerState)(nil),
 		(*ManagerCommand_PutManager)(nil),
@@ -2339,6 +2551,7 @@ func file_manager_state_proto_init() {
 		(*ManagerCommand_AcceptFileSystem)(nil),
 		(*ManagerCommand_UpdateGrants)(nil),
 		(*ManagerCommand_ClaimShutdown)(nil),
+		(*ManagerCommand_UpdateFences)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2346,7 +2559,7 @@ func file_manager_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_manager_state_proto_rawDesc), len(file_manager_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

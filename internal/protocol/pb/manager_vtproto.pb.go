@@ -102,6 +102,7 @@ func (m *FileSystemRequest) CloneVT() *FileSystemRequest {
 	r.ResetOpenPartitions = m.ResetOpenPartitions
 	r.RequestId = m.RequestId
 	r.ExpectedId = m.ExpectedId
+	r.IncludesRoute = m.IncludesRoute
 	if rhs := m.StoppedServers; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -158,6 +159,11 @@ func (m *FileSystemInfo) CloneVT() *FileSystemInfo {
 	r.ClusterId = m.ClusterId
 	r.HasUncheckedRecovery = m.HasUncheckedRecovery
 	r.ColdStartId = m.ColdStartId
+	if rhs := m.EncodedRoute; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.EncodedRoute = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -784,6 +790,9 @@ func (this *FileSystemRequest) EqualVT(that *FileSystemRequest) bool {
 			return false
 		}
 	}
+	if this.IncludesRoute != that.IncludesRoute {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -859,6 +868,9 @@ func (this *FileSystemInfo) EqualVT(that *FileSystemInfo) bool {
 		return false
 	}
 	if this.ClusterId != that.ClusterId {
+		return false
+	}
+	if string(this.EncodedRoute) != string(that.EncodedRoute) {
 		return false
 	}
 	if this.ColdStartId != that.ColdStartId {
@@ -1897,6 +1909,18 @@ func (m *FileSystemRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IncludesRoute {
+		i--
+		if m.IncludesRoute {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.StoppedServers) > 0 {
 		for iNdEx := len(m.StoppedServers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.StoppedServers[iNdEx])
@@ -2064,6 +2088,15 @@ func (m *FileSystemInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe1
+	}
+	if len(m.EncodedRoute) > 0 {
+		i -= len(m.EncodedRoute)
+		copy(dAtA[i:], m.EncodedRoute)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EncodedRoute)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xba
 	}
 	if m.ClusterId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterId))
@@ -3655,6 +3688,9 @@ func (m *FileSystemRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IncludesRoute {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3720,6 +3756,10 @@ func (m *FileSystemInfo) SizeVT() (n int) {
 	}
 	if m.ClusterId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterId))
+	}
+	l = len(m.EncodedRoute)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ColdStartId != 0 {
 		n += 10
@@ -4977,6 +5017,26 @@ func (m *FileSystemRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.StoppedServers = append(m.StoppedServers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesRoute", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesRoute = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5438,6 +5498,40 @@ func (m *FileSystemInfo) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 55:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EncodedRoute", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EncodedRoute = append(m.EncodedRoute[:0], dAtA[iNdEx:postIndex]...)
+			if m.EncodedRoute == nil {
+				m.EncodedRoute = []byte{}
+			}
+			iNdEx = postIndex
 		case 60:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ColdStartId", wireType)
