@@ -200,6 +200,7 @@ func TestBatches(t *testing.T) {
 
 func TestRetainedInodeLivesUntilReleaseOrTheEndOfItsClient(t *testing.T) {
 	runWithCluster(t, testcluster.Config{ManagerCount: 1}, client.FileSystemOptions{}, func(t *testing.T, f *fixture) {
+		f.setTrashRetention(0)
 		u, observer := f.open(client.Config{}), f.open(client.Config{})
 		f.createRemoteDirectory(u, "d")
 		node := client.Node{Mode: 0o644, Initial: client.AttributeChange{Fields: client.FieldLayout, Layout: []byte("extent")}}

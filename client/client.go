@@ -68,6 +68,9 @@ type FileSystemOptions struct {
 	OpenPartitions int
 	// InodeQuota is the inode count at which creates fail with EDQUOT. Creates near it need the managers; see docs/limits.md.
 	InodeQuota uint64
+	// TrashRetention is how long removed files can be restored, in whole seconds; 24 hours by default. A negative value turns
+	// the trash off.
+	TrashRetention time.Duration
 }
 
 // Statistics count the work of a [Client] since Dial.
@@ -286,6 +289,9 @@ func (c *Client) CreateFileSystem(ctx context.Context, name string, options File
 	}
 	if options.InodeQuota != 0 {
 		settings.InodeQuota = &options.InodeQuota
+	}
+	if options.TrashRetention != 0 {
+		settings.TrashRetentionSeconds = new(uint64(math.Ceil(max(options.TrashRetention, 0).Seconds())))
 	}
 	var fileSystem *FileSystem
 	err := c.callManagers(ctx, true, func(ctx context.Context) error {

@@ -11,6 +11,7 @@ import (
 
 func TestUnprivilegedCallerCannotDrainDeletedQueue(t *testing.T) {
 	runWithDefaults(t, func(t *testing.T, f *fixture) {
+		f.setTrashRetention(0)
 		root := f.open(client.Config{})
 		info := f.createWithLayout(root, "file")
 		require.NoError(t, root.Unlink(f.ctx, "file"))

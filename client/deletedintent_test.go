@@ -11,6 +11,7 @@ import (
 
 func TestListDeletedShowsAcknowledgedUnlink(t *testing.T) {
 	runWithTwoPartitions(t, func(t *testing.T, f *fixture, source, target uint64, _ func()) {
+		f.setTrashRetention(0)
 		u := f.open(client.Config{})
 		f.Network.SetDelay(time.Millisecond, 5*time.Millisecond)
 		node := client.Node{Mode: 0o600, Initial: client.AttributeChange{Fields: client.FieldLayout, Layout: []byte("object-key")}}

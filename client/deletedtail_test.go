@@ -11,7 +11,7 @@ import (
 )
 
 func TestListDeletedDoesNotEndAtStaleTail(t *testing.T) {
-	runWithCluster(t, testcluster.Config{}, client.FileSystemOptions{OpenPartitions: 1, PartitionThreshold: 5}, func(t *testing.T, f *fixture) {
+	runWithCluster(t, testcluster.Config{}, client.FileSystemOptions{OpenPartitions: 1, PartitionThreshold: 5, TrashRetention: -1}, func(t *testing.T, f *fixture) {
 		u, stale := f.open(client.Config{}), f.open(client.Config{})
 		f.requireCreated(u.CreateBatch(f.ctx, client.RootInode, getCreateRequests(generateNames("frame", 10))))
 		time.Sleep(30 * time.Second)

@@ -54,6 +54,7 @@ type ContentsControl struct {
 	AddHold, ReleaseHold string
 	// Acknowledged are removed from the queue of unreferenced objects. They are at most 4,096.
 	Acknowledged []ObjectReference
+	purgesTrash  bool
 }
 
 // ControlContents applies control in the partition that owns the inode number partition. The caller must have uid 0.
@@ -63,7 +64,7 @@ func (f *FileSystem) ControlContents(ctx context.Context, partition uint64, cont
 	defer o.client.releaseExchange(x)
 	x.setMutation(pb.MutationKind_MUTATION_KIND_CONTROL_CONTENTS, partition, "").ContentsControl = &pb.ContentsControl{
 		Upgrade: control.Upgrade, ReplaceUploadEpoch: control.ReplaceUploadEpoch, ExpireRemovedInodes: control.ExpireRemovedInodes,
-		StartHistory: control.StartHistory, SweptHistoryId: control.SweptHistoryID,
+		StartHistory: control.StartHistory, SweptHistoryId: control.SweptHistoryID, PurgeTrash: control.purgesTrash,
 		AddHold: []byte(control.AddHold), ReleaseHold: []byte(control.ReleaseHold), Acknowledged: encodeObjectReferences(control.Acknowledged),
 	}
 	return wrapPathError("control contents", formatInode(partition), o.execute(x))
@@ -86,6 +87,9 @@ type GarbageReport struct {
 	RemovedInodeCount uint64
 	// LeaderTime is the wall time of the partition's leader.
 	LeaderTime time.Time
+	// TrashRowCount counts the names and the inodes in the trash.
+	TrashRowCount  uint64
+	isPurgingTrash bool
 }
 
 // ListGarbage returns up to limit entries of the queue of unreferenced objects in the partition that owns the inode number
@@ -101,7 +105,7 @@ func (f *FileSystem) ListGarbage(ctx context.Context, partition uint64, after *O
 }
 
 // CheckReferences returns those of objects that belong to the partition which owns the inode number partition, and that no
-// linked, retained or just deleted inode names. The rest of the report is that of its first request. It fails with EBUSY
+// linked, retained, trashed or just deleted inode names. The rest of the report is that of its first request. It fails with EBUSY
 // during a hold, and with EUCLEAN while a recovery is unchecked. The caller must have uid 0.
 func (f *FileSystem) CheckReferences(ctx context.Context, partition uint64, objects []ObjectReference) (result GarbageReport, err error) {
 	o := f.newOperation(ctx)
@@ -139,6 +143,7 @@ func (o *operation) readGarbage(kind pb.ReadKind, partition uint64, objects []Ob
 		HasMore: x.response.HasMore, UploadEpoch: encoded.State.GetUploadEpoch(), IsUpgraded: encoded.State.GetIsUpgraded(),
 		HistoryID: encoded.State.GetHistoryId(), MayHaveLostContents: encoded.State.GetMayHaveLostContents(),
 		QueuedObjectCount: encoded.QueuedObjectCount, RemovedInodeCount: encoded.RemovedInodeCount, LeaderTime: time.Unix(0, encoded.LeaderTime),
+		TrashRowCount: encoded.TrashRowCount, isPurgingTrash: encoded.IsPurgingTrash,
 	}
 	for _, hold := range encoded.State.GetHolds() {
 		report.Holds = append(report.Holds, string(hold))

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mulberry-render-works/rangefs/internal/access/admin"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/tool/gc"
 )
@@ -23,6 +25,7 @@ type fileSystemDocument struct {
 	OpenPartitions           uint32  `json:"open_partitions"`
 	InodeQuota               uint64  `json:"inode_quota"`
 	ContentsRetentionSeconds uint64  `json:"contents_retention_seconds"`
+	TrashRetentionSeconds    uint64  `json:"trash_retention_seconds"`
 	RouteVersion             uint64  `json:"route_version"`
 	PartitionCount           uint64  `json:"partition_count"`
 	OpenPartitionCount       uint64  `json:"open_partition_count"`
@@ -33,12 +36,16 @@ type fileSystemDocument struct {
 
 func buildFileSystemDocument(info *pb.FileSystemInfo) fileSystemDocument {
 	settings := info.GetSettings()
+	trashRetention := uint64(inode.DefaultTrashRetention / time.Second)
+	if settings != nil && settings.TrashRetentionSeconds != nil {
+		trashRetention = *settings.TrashRetentionSeconds
+	}
 	return fileSystemDocument{
 		Name: info.Name, ID: info.Id, PartitionThreshold: settings.GetThresholdInodes(), PartitionBytes: settings.GetThresholdBytes(),
 		RangeSize: settings.GetRangeSize(), OpenPartitions: settings.GetOpenPartitions(), RouteVersion: info.RouteVersion,
 		PartitionCount: info.PartitionCount, OpenPartitionCount: info.OpenPartitionCount, InodeCount: info.InodeCount,
 		MetadataBytes: info.SizeBytes, RequestsPerSecond: info.RequestsPerSecond, InodeQuota: settings.GetInodeQuota(),
-		ContentsRetentionSeconds: uint64(gc.GetRetention(settings) / time.Second),
+		ContentsRetentionSeconds: uint64(gc.GetRetention(settings) / time.Second), TrashRetentionSeconds: trashRetention,
 	}
 }
 
@@ -57,18 +64,20 @@ func addFileSystemFlags(command *cobra.Command, settings *pb.FileSystemSettings)
 	flags.Uint64Var(&settings.RangeSize, "range-size", 0, "grant `N` inode numbers to a partition at a time (initially 2^36)")
 	flags.Uint32Var(&settings.OpenPartitions, "open-partitions", 0, "keep `N` partitions open; 0 follows the load")
 	inodeQuota := flags.Uint64("inode-quota", 0, "refuse creates with EDQUOT at `N` inodes; 0 for no quota")
-	retention := flags.Duration("contents-retention", 0, "keep deleted and overwritten contents on the storage for this `DURATION` (initially 24h)")
+	flags.Duration("contents-retention", 0, "keep deleted and overwritten contents on the storage for this `DURATION` (initially 24h)")
+	flags.Duration("trash-retention", 0, "keep removed files restorable for this `DURATION`; 0 turns the trash off (initially 24h)")
 	positiveFlags := []string{"partition-threshold", "range-size"}
 	command.PreRunE = func(*cobra.Command, []string) error {
 		settings.ThresholdBytes = uint64(thresholdBytes)
 		if flags.Changed("inode-quota") {
 			settings.InodeQuota = inodeQuota
 		}
-		if *retention < 0 || *retention%time.Second != 0 {
-			return newUsageError("--contents-retention is %s: expected 0 or more whole seconds", *retention)
-		}
-		if flags.Changed("contents-retention") {
-			settings.ContentsRetentionSeconds = new(uint64(*retention / time.Second))
+		for name, seconds := range map[string]**uint64{"contents-retention": &settings.ContentsRetentionSeconds, "trash-retention": &settings.TrashRetentionSeconds} {
+			if retention, _ := flags.GetDuration(name); retention < 0 || retention%time.Second != 0 {
+				return newUsageError("--%s is %s: expected 0 or more whole seconds", name, retention)
+			} else if flags.Changed(name) {
+				*seconds = new(uint64(retention / time.Second))
+			}
 		}
 		for _, name := range positiveFlags {
 			if flag := flags.Lookup(name); flag.Changed && flag.Value.String() == "0" {
@@ -77,7 +86,7 @@ func addFileSystemFlags(command *cobra.Command, settings *pb.FileSystemSettings)
 		}
 		return nil
 	}
-	return append(positiveFlags, "partition-bytes", "open-partitions", "inode-quota", "contents-retention")
+	return append(positiveFlags, "partition-bytes", "open-partitions", "inode-quota", "contents-retention", "trash-retention")
 }
 
 func newFsCreateCommand(options *globalOptions) *cobra.Command {
@@ -94,8 +103,9 @@ func newFsCreateCommand(options *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if settings.ContentsRetentionSeconds != nil && info.Settings.ContentsRetentionSeconds == nil { // A manager of an earlier release drops it.
-				return fmt.Errorf("file system %q was created without --contents-retention, which needs cluster version 3; use 'rangefs fs set' after the upgrade", info.Name)
+			// A manager of an earlier release drops them.
+			if cmp.Or(settings.ContentsRetentionSeconds, settings.TrashRetentionSeconds) != nil && cmp.Or(info.Settings.ContentsRetentionSeconds, info.Settings.TrashRetentionSeconds) == nil {
+				return fmt.Errorf("file system %q was created without its retention, which needs cluster version 3; use 'rangefs fs set' after the upgrade", info.Name)
 			}
 			return options.printResult(buildFileSystemDocument(info), "Created file system %s.", info.Name)
 		}),

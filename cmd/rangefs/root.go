@@ -46,6 +46,7 @@ func listCommandGroups() []commandGroup {
 			newMvCommand,
 			newLnCommand,
 			newRmCommand,
+			newTrashCommand,
 			newImportCommand,
 			newMountCommand,
 		}},

@@ -96,8 +96,8 @@ func (m *manager) setFileSystem(ctx context.Context, peer *rpc.Peer, request *pb
 
 // checkSettingsVersion refuses a setting that a manager of an earlier release could not apply.
 func (c *controller) checkSettingsVersion(settings *pb.FileSystemSettings) error {
-	if settings != nil && settings.ContentsRetentionSeconds != nil && c.state.GetClusterVersion() < schema.Version3 {
-		return admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY, "the contents retention needs cluster version 3; finish the upgrade of all managers and servers")
+	if settings != nil && cmp.Or(settings.ContentsRetentionSeconds, settings.TrashRetentionSeconds) != nil && c.state.GetClusterVersion() < schema.Version3 {
+		return admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY, "the retention of contents or of the trash needs cluster version 3; finish the upgrade of all managers and servers")
 	}
 	return nil
 }

@@ -24,7 +24,7 @@ func TestDumpHoldsNoDeletedPagesAtTheMemoryLimit(t *testing.T) {
 	for fullServerCount, expected := range map[int]error{2: nil, 3: client.ErrUnavailable} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, config := t.Context(), testcluster.Config{Server: server.Config{MemoryLimit: 100 << 30}}
-			cluster, fileSystem := startWithDirectories(t, config, client.FileSystemOptions{OpenPartitions: 1}, 0)
+			cluster, fileSystem := startWithDirectories(t, config, client.FileSystemOptions{OpenPartitions: 1, TrashRetention: -1}, 0)
 			node := client.Node{Initial: client.AttributeChange{Fields: client.FieldLayout, Layout: make([]byte, valueSize)}}
 			var numbers []uint64
 			for index := range fileCount {

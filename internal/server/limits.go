@@ -13,6 +13,8 @@ const (
 	// its partitions stop growing. The rest is for requests, snapshots and checkpoints.
 	highMemoryPercent      = 80
 	exhaustedMemoryPercent = 90
+	// lowMemoryPercent is where the trash of a server's partitions shrinks.
+	lowMemoryPercent = 75
 	// criticalMemoryPercent is where the dentries of renames and mkdirs stop growing too.
 	criticalMemoryPercent = 95
 	// cutEvictionPercent is where a server drops the snapshots of dumps and checks.
@@ -55,6 +57,7 @@ func (s *server) checkMemory() {
 	s.agent.SetMemoryUsage(usage, s.config.MemoryLimit)
 	exhaustedUsage := int64(s.config.MemoryLimit / 100 * exhaustedMemoryPercent)
 	s.host.SetAvailableMemory(exhaustedUsage-int64(usage), int64(s.config.MemoryLimit)-exhaustedUsage)
+	s.host.SetMemoryLow(usage >= s.config.MemoryLimit/100*lowMemoryPercent)
 	s.host.SetMemoryCritical(usage >= s.config.MemoryLimit/100*criticalMemoryPercent)
 	if count := s.cuts.evictAtUsage(usage, s.config.MemoryLimit/100*cutEvictionPercent); count > 0 {
 		s.node.Logger.Warn("dropped the snapshots of a dump or fsck at the memory limit", "snapshot_count", count, "usage_bytes", usage)
@@ -127,7 +130,7 @@ func (r *replica) attachLimits(command *pb.PartitionCommand) (isRefused bool) {
 	// A new directory may go to another partition, which costs this one only a dentry.
 	isRefused = command.IsMemoryExhausted && (command.Mutation.GetKind() == pb.MutationKind_MUTATION_KIND_LINK ||
 		isCreation && inode.TypeOf(command.Mutation.Mode) != inode.TypeDirectory)
-	if !isCreation && command.Prepare == nil {
+	if !isCreation && command.Prepare == nil && command.Mutation.GetTrashSequence() == 0 {
 		return isRefused
 	}
 	isOverQuota := r.attachQuotaThreshold(command)

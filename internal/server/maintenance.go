@@ -7,7 +7,6 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/metadata/btree"
 	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
-	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 	"github.com/mulberry-render-works/rangefs/internal/server/transaction"
 )
 
@@ -39,7 +38,7 @@ func (s *server) runMaintenance(ctx context.Context) {
 		btree.ReservePages()
 		s.mutex.Lock()
 		for leader := range s.leaders {
-			if leader.getStatus().hasTransactions || leader.getStatus().hasSessions || leader.needsEdgeMaintenance() {
+			if status := leader.getStatus(); status.hasTransactions || status.hasSessions || status.trashStep != 0 || leader.needsEdgeMaintenance() {
 				due = append(due, leader)
 			}
 		}
@@ -61,28 +60,11 @@ func (r *replica) maintain(now time.Duration) {
 	}
 	if r.getStatus().hasSessions {
 		r.ageSessions(now)
+	}
+	if r.getStatus().hasSessions || r.getStatus().trashStep != 0 {
+		r.ageTrash(now)
 		r.deleteExpiredInodes()
 	}
-}
-
-// deleteExpiredInodes commits one bounded deletion after another while the partition has expired inodes. It does not block.
-func (r *replica) deleteExpiredInodes() {
-	isDue := func() (hasExpired bool) {
-		r.Inspect(func(state *partition.Partition) { hasExpired = state.HasExpiredInodes() })
-		return hasExpired && r.server.node.GetClusterVersion() >= schema.Version3
-	}
-	if !isDue() || r.isDeletingExpired.Swap(true) {
-		return
-	}
-	r.server.tasks.spawn(func(ctx context.Context) {
-		defer r.isDeletingExpired.Store(false)
-		for ctx.Err() == nil && isDue() {
-			outcome, err := r.Commit(&pb.PartitionCommand{Kind: pb.CommandKind_COMMAND_KIND_DELETE_EXPIRED_INODES})
-			if err != nil || outcome.Disposition != partition.Done {
-				return // The next tick repeats it.
-			}
-		}
-	})
 }
 
 // isSessionExpired lets the leader refuse without a commit. In a large cluster that is the usual answer to

@@ -148,6 +148,7 @@ func (e *exchange) fetchKey() partition.Disposition {
 	e.replica.UnlockState()
 	e.response.Attributes, e.response.HasMore = append(e.response.Attributes[:0], fetched.Attributes...), fetched.HasEntries
 	e.response.Inode, e.response.Type, e.response.Generation = fetched.Inode, fetched.Type, fetched.Generation
+	e.response.RestoreErrno = fetched.RestoreErrno
 	return disposition
 }
 

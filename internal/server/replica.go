@@ -52,6 +52,8 @@ type replica struct {
 	sessionTimer      atomic.Pointer[sessionTimer]
 	requestCount      atomic.Uint64
 	isDeletingExpired atomic.Bool
+	// trashTimer is nil until the first maintenance with trash.
+	trashTimer atomic.Pointer[trashTimer]
 	// isDeletionPending is set by server.RefuseRequests.
 	isDeletionPending atomic.Bool
 }

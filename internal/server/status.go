@@ -19,7 +19,9 @@ type replicaStatus struct {
 	servedTime           time.Duration
 	flushedRecoveryCount uint64
 	edgeChangeCount      uint64
-	hasTransactions      bool
+	// trashStep is zero while the trash is empty.
+	trashStep       time.Duration
+	hasTransactions bool
 	// hasSessions is set while the session epoch must advance.
 	hasSessions         bool
 	hasEdgeRecords      bool
@@ -46,7 +48,7 @@ func (r *replica) publishStatus(current leadership) {
 		inodeCount: state.InodeCount(), inodeQuota: state.GetAssignment().GetInodeQuota(),
 		storedResultCount: state.StoredResultCount(), sessionWatermark: state.GetSessionWatermark(), servedTime: state.GetServedTime(),
 		flushedRecoveryCount: state.GetFlushedRecoveryCount(), edgeChangeCount: state.CountEdgeChanges(),
-		hasTransactions: state.HasTransactions(), hasSessions: state.HasSessions() || state.HasRemovedInodes(),
+		trashStep: state.GetTrashStep(), hasTransactions: state.HasTransactions(), hasSessions: state.HasSessions() || state.HasRemovedInodes(),
 		hasEdgeRecords: state.EdgeRecordCount() > 0, isRecoveryUnchecked: state.GetAssignment().GetUncheckedRecoveryVersion() != 0,
 	}
 	if delta := status.storedResultCount - r.status.Swap(status).storedResultCount; delta != 0 {

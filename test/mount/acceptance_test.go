@@ -62,7 +62,7 @@ type modelRun struct {
 // TestMountsEqualAModelUnderFaults runs each fault once, or as often as RANGEFS_MODEL_ROUNDS says.
 func TestMountsEqualAModelUnderFaults(t *testing.T) {
 	skipUnlessRoot(t)
-	r := &modelRun{fixture: startFixture(t)}
+	r := &modelRun{fixture: startFixture(t, "--trash-retention", "0")} // The trash would keep objects from the collector.
 	r.storage = mountVolatileStorage(t, r.dataDirectory)
 	for index := range r.mounts {
 		r.startMount(index)

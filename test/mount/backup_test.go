@@ -37,7 +37,7 @@ func copyTree(t *testing.T, source, target string) {
 
 func TestBackupBesideWritersRestoresCommittedVersions(t *testing.T) {
 	const fileCount, recordCount = 8, 2000
-	f := startFixture(t)
+	f := startFixture(t, "--trash-retention", "0") // Only the hold may keep removed files.
 	f.RequireSuccess("fs", "set", fileSystemName, "--contents-retention", "0s")
 	m := f.mount()
 	encodeVersion := func(version int64) []byte { return bytes.Repeat(fmt.Appendf(nil, "%09d\n", version), recordCount) }

@@ -243,6 +243,7 @@ func TestUnlinkedOpenFileLivesUntilClose(t *testing.T) {
 		require.ErrorIs(t, file.Close(), syscall.ESTALE)
 	}()
 	harness.WaitUntil(t, "the garbage is deleted", func() bool { // Only a sweep finds the object of the last write.
+		f.RequireSuccess("trash", "purge", fileSystemName, "--yes")
 		f.RequireSuccess("gc", fileSystemName, "--data-dir", f.dataDirectory, "--retention", "0", "--sweep")
 		return len(f.listObjects(0)) == 0
 	})

@@ -75,6 +75,7 @@ func getObjectInode(path string) uint64 {
 // waitUntilCollected collects the garbage of removed files until objectCount objects remain.
 func (f fixture) waitUntilCollected(objectCount int) {
 	harness.WaitUntil(f.T, "the garbage is deleted", func() bool {
+		f.RequireSuccess("trash", "purge", fileSystemName, "--yes")
 		f.RequireSuccess("gc", fileSystemName, "--data-dir", f.dataDirectory, "--retention", "0")
 		return len(f.listObjects(0)) == objectCount
 	})

@@ -53,6 +53,7 @@ func TestReaderOutlivesRemovedInode(t *testing.T) {
 	require.NoError(t, os.Remove(a.Path("program")))
 	harness.WaitUntil(t, "the inode is deleted", func() bool {
 		// The mount retains the inode until its RELEASE, which a child of a parallel test can delay beyond the removal.
+		require.NoError(t, root.PurgeTrash(t.Context()))
 		require.NoError(t, root.ControlContents(t.Context(), number, client.ContentsControl{ExpireRemovedInodes: true}))
 		_, err := root.WithRemovedInodes().LstatAt(t.Context(), number, "")
 		return errors.Is(err, unix.ESTALE)

@@ -87,7 +87,8 @@ func (s *State) setFileSystem(request *pb.FileSystemRequest) error {
 	fileSystem.Record.Settings = settings
 	s.completeRequest(request.RequestId)
 	s.changes.FileSystems = append(s.changes.FileSystems, fileSystem.Record.Id)
-	if settings.ThresholdInodes != old.ThresholdInodes || settings.ThresholdBytes != old.ThresholdBytes || settings.GetInodeQuota() != old.GetInodeQuota() {
+	if settings.ThresholdInodes != old.ThresholdInodes || settings.ThresholdBytes != old.ThresholdBytes || settings.GetInodeQuota() != old.GetInodeQuota() ||
+		settings.TrashRetentionSeconds != old.TrashRetentionSeconds { // The pointers differ if the request has the field.
 		s.raiseAssignmentVersions(fileSystem, settings.GetInodeQuota() == 0 || old.GetInodeQuota() == 0)
 	}
 	return nil

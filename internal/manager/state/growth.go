@@ -181,5 +181,6 @@ func (s *State) GetAssignment(record *pb.PartitionRecord) *pb.PartitionAssignmen
 		AwaitsLoad:      s.FileSystems[record.FileSystemId].IsHidden(),
 
 		UncheckedRecoveryVersion: record.UncheckedRecoveryVersion,
+		TrashRetentionSeconds:    settings.TrashRetentionSeconds,
 	}
 }

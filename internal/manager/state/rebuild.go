@@ -247,7 +247,7 @@ func (r *rebuilder) deriveSettings(records []*pb.PartitionRecord) *pb.FileSystem
 	for _, record := range records {
 		if a := r.assignments[record.Id]; a != nil {
 			settings = &pb.FileSystemSettings{ThresholdInodes: a.ThresholdInodes, ThresholdBytes: a.ThresholdBytes, RootUid: a.RootUid, RootGid: a.RootGid,
-				RangeSize: max(minRangeSize, min(cmp.Or(settings.RangeSize, MaxRangeSize), a.AllocationLimit-a.Start))}
+				RangeSize: max(minRangeSize, min(cmp.Or(settings.RangeSize, MaxRangeSize), a.AllocationLimit-a.Start)), TrashRetentionSeconds: a.TrashRetentionSeconds}
 			if a.InodeQuota != 0 {
 				settings.InodeQuota = new(a.InodeQuota)
 			}

@@ -27,7 +27,7 @@ const (
 	MaxFileSystemCount = 10_000
 	MaxNameLength      = 63
 
-	maxContentsRetentionSeconds = 100 * 365 * 24 * 3600
+	maxRetentionSeconds = 100 * 365 * 24 * 3600
 
 	minRangeSize   = 2
 	maxLabelLength = 255
@@ -55,18 +55,12 @@ func GetDefaultSettings() *pb.FileSystemSettings {
 
 // MergeSettings returns base with the fields that are not zero in overrides, which may be nil.
 func MergeSettings(base, overrides *pb.FileSystemSettings) *pb.FileSystemSettings {
-	inodeQuota := base.InodeQuota
-	if overrides != nil && overrides.InodeQuota != nil {
-		inodeQuota = overrides.InodeQuota
-	}
-	contentsRetention := base.ContentsRetentionSeconds
-	if overrides != nil && overrides.ContentsRetentionSeconds != nil {
-		contentsRetention = overrides.ContentsRetentionSeconds
-	}
+	overrides = cmp.Or(overrides, &pb.FileSystemSettings{})
 	return &pb.FileSystemSettings{
-		ContentsRetentionSeconds: contentsRetention,
+		ContentsRetentionSeconds: cmp.Or(overrides.ContentsRetentionSeconds, base.ContentsRetentionSeconds),
+		TrashRetentionSeconds:    cmp.Or(overrides.TrashRetentionSeconds, base.TrashRetentionSeconds),
 
-		InodeQuota:      inodeQuota,
+		InodeQuota:      cmp.Or(overrides.InodeQuota, base.InodeQuota),
 		ThresholdInodes: cmp.Or(overrides.GetThresholdInodes(), base.ThresholdInodes),
 		ThresholdBytes:  cmp.Or(overrides.GetThresholdBytes(), base.ThresholdBytes),
 		RangeSize:       cmp.Or(overrides.GetRangeSize(), base.RangeSize),
@@ -85,7 +79,8 @@ func validateSettings(settings *pb.FileSystemSettings) error {
 		// An empty partition must be below the threshold, or each successor would need one at once.
 		{"the partition threshold (bytes)", settings.GetThresholdBytes(), 256 << 10, MaxThreshold},
 		{"the inode quota", settings.GetInodeQuota(), 0, maxInode},
-		{"the contents retention (seconds)", settings.GetContentsRetentionSeconds(), 0, maxContentsRetentionSeconds},
+		{"the contents retention (seconds)", settings.GetContentsRetentionSeconds(), 0, maxRetentionSeconds},
+		{"the trash retention (seconds)", settings.GetTrashRetentionSeconds(), 0, maxRetentionSeconds},
 		{"the range size", settings.GetRangeSize(), minRangeSize, MaxRangeSize},
 		{"the count of open partitions", uint64(settings.GetOpenPartitions()), 0, MaxOpenPartitions},
 	} {

@@ -9,13 +9,25 @@ import (
 // maxDeletedPageBytes bounds the layouts in one page of the queue of deleted inodes.
 const maxDeletedPageBytes = 1 << 20
 
-// deleteInode removes an inode. One with the layout of another data layer enters the queue of deleted inodes.
+// deleteInode removes an inode that has no link and is not retained.
 func (t *Tables) deleteInode(number uint64, attributes *inode.Attributes) {
 	key := encodeNumber(number)
 	t.deleteRow(tableInodes, key[:])
-	if contents := t.getContents(number, attributes); t.isManaged(&contents) {
+	if t.keepsTrash() {
+		t.addTrashInode(number, attributes)
+	} else {
+		t.discardInode(number, attributes, true)
+	}
+}
+
+// discardInode follows the deletion of an inode or its time in the trash, and returns the count of the extents that it has
+// deleted. An inode with the layout of another data layer enters the queue of deleted inodes.
+func (t *Tables) discardInode(number uint64, attributes *inode.Attributes, staysReadable bool) (extentCount int) {
+	if contents := t.getContents(number, attributes); t.isManaged(&contents) && staysReadable {
 		t.keepRemovedInode(number, attributes)
-		return
+		return 0
+	} else if t.isManaged(&contents) {
+		return t.deleteContents(number, attributes)
 	}
 	if attributes.Type() == inode.TypeSymlink {
 		t.deleteValue(number, valueSymlinkTarget, nil)
@@ -25,8 +37,10 @@ func (t *Tables) deleteInode(number uint64, attributes *inode.Attributes) {
 		t.deleteValuesWithPrefix(buffer.encodeValueKind(number, valueXattr))
 	}
 	if attributes.HasLayout {
+		key := encodeNumber(number)
 		t.putRow(tableDeleted, key[:], nil)
 	}
+	return 0
 }
 
 func (t *Tables) retainInode(number, clientID uint64) {
@@ -44,14 +58,14 @@ func (t *Tables) ReleaseRetained(number, clientID uint64) {
 	}
 }
 
-// ReleaseAbandoned deletes every retained inode whose client has expired.
-func (t *Tables) ReleaseAbandoned(isExpired func(clientID uint64) bool) {
+// ReleaseAbandoned deletes every retained inode that isAbandoned accepts.
+func (t *Tables) ReleaseAbandoned(isAbandoned func(number, clientID uint64) bool) {
 	type retention struct{ number, clientID uint64 }
 	var abandoned []retention
 	var cursor btree.Cursor
 	for cursor.Seek(t.trees[tableRetained], nil); cursor.Valid(); cursor.Next() {
-		if clientID := decodeNumber(cursor.Value()); isExpired(clientID) {
-			abandoned = append(abandoned, retention{decodeNumber(cursor.Key()), clientID})
+		if retained := (retention{decodeNumber(cursor.Key()), decodeNumber(cursor.Value())}); isAbandoned(retained.number, retained.clientID) {
+			abandoned = append(abandoned, retained)
 		}
 	}
 	for _, retained := range abandoned {

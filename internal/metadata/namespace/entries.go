@@ -66,8 +66,8 @@ func (p *Planner) checkRemoval(removed *entry, expectDirectory bool) (attributes
 		errnoUnless(expectDirectory || !removed.isDirectory(), syscall.EISDIR))
 }
 
-// dropLink removes the link that an entry gives its inode. A directory must be empty.
-func (p *Planner) dropLink(removed *entry) syscall.Errno {
+// dropLink removes the link that an entry gives its inode. dentryStep removes or replaces that entry. A directory must be empty.
+func (p *Planner) dropLink(removed *entry, dentryStep *pb.Step) syscall.Errno {
 	if removed.isDirectory() && !p.view.IsEmpty(removed.target.Number) {
 		return syscall.ENOTEMPTY
 	}
@@ -76,6 +76,9 @@ func (p *Planner) dropLink(removed *entry) syscall.Errno {
 	}
 	if slices.Contains(p.operation.ProtectedInodes, removed.target.Number) && !removed.isDirectory() {
 		return syscall.EUCLEAN
+	}
+	if p.operation.Version >= pb.CommandVersion_COMMAND_VERSION_3 {
+		dentryStep.FillsTrash, dentryStep.RemoverUid = true, p.operation.Caller.GetUid()
 	}
 	step := p.addStep(pb.StepKind_STEP_KIND_RELINK_INODE, removed.target.Number)
 	step.Name, step.Type, step.LinkDelta = removed.name, inode.HashParent(removed.parentNumber), -1
@@ -95,9 +98,9 @@ func (p *Planner) planRemove(expectDirectory bool) syscall.Errno {
 	if _, errno := p.checkRemoval(&removed, expectDirectory); errno != 0 {
 		return errno
 	}
-	p.setDentry(removed.parentNumber, removed.name, inode.Reference{})
+	dentryStep := p.setDentry(removed.parentNumber, removed.name, inode.Reference{})
 	p.touchDirectory(removed.parentNumber, -countSubdirectory(removed.target.Type))
-	return p.dropLink(&removed)
+	return p.dropLink(&removed, dentryStep)
 }
 
 func (p *Planner) planLink() syscall.Errno {

@@ -66,6 +66,9 @@ func (t *Tables) ControlContents(operation Operation) syscall.Errno {
 	if control.StartHistory {
 		t.StartHistory(operation.Random)
 	}
+	if control.PurgeTrash {
+		t.editContentsState().PurgedTrashSequence = t.trashSequence
+	}
 	if control.ExpireRemovedInodes {
 		t.ExpireRemovedInodes()
 	}
@@ -81,6 +84,7 @@ func (t *Tables) readGarbage(view ReadView, caller *pb.Credentials, read *pb.Rea
 		return errno
 	}
 	report := &pb.GarbageReport{State: t.contents, QueuedObjectCount: uint64(t.trees[tableGarbage].Len()), RemovedInodeCount: uint64(t.trees[tableRemoved].Len())}
+	report.TrashRowCount, report.IsPurgingTrash = uint64(t.TrashRowCount()), t.hasPurgedTrash()
 	response.Garbage = report
 	switch {
 	case read.Kind == pb.ReadKind_READ_KIND_LIST_GARBAGE:

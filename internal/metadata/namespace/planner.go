@@ -13,6 +13,10 @@ type View interface {
 	GetInode(number uint64) (attributes inode.Attributes, found bool)
 	GetDentry(parent uint64, name []byte) inode.Reference
 	IsEmpty(directory uint64) bool
+	// GetTrashEntry returns an entry of a directory of the mutation's own partition, or nil. Entries are immutable.
+	GetTrashEntry(directory, sequence uint64) *pb.TrashEntry
+	// CheckRestorable returns why an inode that GetInode has not found cannot be taken from the trash, or zero.
+	CheckRestorable(number uint64) syscall.Errno
 }
 
 // LocalView is a View of one partition.
@@ -102,7 +106,11 @@ func (p *Planner) PlanEntryChange(view View, operation Operation) {
 	case pb.MutationKind_MUTATION_KIND_CREATE:
 		p.finish(p.planCreate())
 	case pb.MutationKind_MUTATION_KIND_LINK:
-		p.finish(p.planLink())
+		if operation.TrashSequence != 0 {
+			p.finish(p.planRestore())
+		} else {
+			p.finish(p.planLink())
+		}
 	case pb.MutationKind_MUTATION_KIND_RENAME:
 		p.finish(p.planRename())
 	default:
@@ -161,13 +169,16 @@ func (p *Planner) addInodeStep(kind pb.StepKind, number uint64) *pb.Step {
 	return step
 }
 
-func (p *Planner) setDentry(parent uint64, name []byte, target inode.Reference) {
+func (p *Planner) setDentry(parent uint64, name []byte, target inode.Reference) *pb.Step {
 	step := p.addStep(pb.StepKind_STEP_KIND_SET_DENTRY, parent)
 	step.Name, step.Child, step.Type = name, target.Number, uint32(target.Type)
+	return step
 }
 
-func (p *Planner) touchDirectory(number uint64, linkDelta int32) {
-	p.addStep(pb.StepKind_STEP_KIND_TOUCH_DIRECTORY, number).LinkDelta = linkDelta
+func (p *Planner) touchDirectory(number uint64, linkDelta int32) *pb.Step {
+	step := p.addStep(pb.StepKind_STEP_KIND_TOUCH_DIRECTORY, number)
+	step.LinkDelta = linkDelta
+	return step
 }
 
 // getSearchableDirectory returns a directory in which the caller may look up names.

@@ -30,10 +30,19 @@ func (t *Tables) Read(view ReadView, caller *pb.Credentials, read *pb.Read, resp
 	case pb.ReadKind_READ_KIND_GET_ATTRIBUTES:
 		response.Inode, response.Attributes = read.Inode, view.AppendAttributes(response.Attributes, read.Inode)
 		if len(response.Attributes) == 0 && read.IncludesRemoved {
-			key := encodeNumber(read.Inode)
-			response.Attributes = append(response.Attributes, t.getValue(tableRemoved, key[:])...)
+			if attributes, found := t.getRemovedInode(read.Inode); found {
+				response.Attributes = attributes.Append(response.Attributes)
+			}
 		}
 		errno = errnoUnless(len(response.Attributes) > 0, syscall.ESTALE)
+	case pb.ReadKind_READ_KIND_GET_TRASH_ATTRIBUTES:
+		response.Inode, response.Attributes = read.Inode, view.AppendAttributes(response.Attributes, read.Inode)
+		if attributes, sequence := t.getTrashInode(read.Inode); sequence != 0 {
+			response.Attributes = attributes.Append(response.Attributes)
+		}
+		errno = errnoUnless(len(response.Attributes) > 0, syscall.ESTALE)
+	case pb.ReadKind_READ_KIND_LIST_TRASH:
+		response.Trash = t.listTrash(view, caller, read)
 	case pb.ReadKind_READ_KIND_READ_EXTENTS:
 		errno = t.readExtents(view, read, response)
 	case pb.ReadKind_READ_KIND_LIST_GARBAGE, pb.ReadKind_READ_KIND_CHECK_REFERENCES:

@@ -11,8 +11,8 @@ import (
 // A file whose objects the servers track stays readable by number for a while after its deletion, so that a reader
 // survives another client's replacement of the file. Its attributes move to tableRemoved; its values and extents stay.
 
-// removalEpochCount is the number of session epochs after which a removed inode expires. It gives at least 120 s.
-const removalEpochCount = 5
+// removalEpochCount is the number of session epochs after which a removed inode expires. It gives at least removedSeconds.
+const removalEpochCount, removedSeconds = 5, 120
 
 func (t *Tables) keepRemovedInode(number uint64, attributes *inode.Attributes) {
 	key, orderKey := encodeNumber(number), encodePair(t.contents.RemovalEpoch, number)
@@ -20,11 +20,16 @@ func (t *Tables) keepRemovedInode(number uint64, attributes *inode.Attributes) {
 	t.putRow(tableRemovalOrder, orderKey[:], nil)
 }
 
+// getRemovedInode also finds such a file in the trash.
 func (t *Tables) getRemovedInode(number uint64) (attributes inode.Attributes, found bool) {
 	key := encodeNumber(number)
 	encoded := t.getValue(tableRemoved, key[:])
 	if encoded == nil {
-		return attributes, false
+		attributes, _ = t.getTrashInode(number)
+		if contents := t.getContents(number, &attributes); t.isManaged(&contents) {
+			return attributes, true
+		}
+		return inode.Attributes{}, false
 	}
 	if err := attributes.Decode(encoded); err != nil {
 		panic(fmt.Sprintf("removed inode %d in memory: %v", number, err))
@@ -89,14 +94,21 @@ func (t *Tables) DeleteExpiredInodes(rowLimit int) {
 			return
 		}
 		attributes, _ := t.getRemovedInode(number)
-		if t.getContents(number, &attributes).format == pb.LayoutFormat_LAYOUT_FORMAT_CONTENT_FILE {
-			garbageKey := encodePair(number, 0)
-			t.putRow(tableGarbage, garbageKey[:], nil)
-		}
-		rowLimit -= 1 + t.deleteExtents(number)
+		rowLimit -= 1 + t.deleteContents(number, &attributes)
 		key, orderKey := encodeNumber(number), encodePair(epoch, number)
-		t.deleteValuesWithPrefix(key[:])
 		t.deleteRow(tableRemoved, key[:])
 		t.deleteRow(tableRemovalOrder, orderKey[:])
 	}
+}
+
+// deleteContents deletes the values and the extents of a file whose objects the servers track, and queues those.
+func (t *Tables) deleteContents(number uint64, attributes *inode.Attributes) (extentCount int) {
+	if t.getContents(number, attributes).format == pb.LayoutFormat_LAYOUT_FORMAT_CONTENT_FILE {
+		garbageKey := encodePair(number, 0)
+		t.putRow(tableGarbage, garbageKey[:], nil)
+	}
+	extentCount = t.deleteExtents(number)
+	key := encodeNumber(number)
+	t.deleteValuesWithPrefix(key[:])
+	return extentCount
 }

@@ -29,7 +29,7 @@ func (p *Planner) planRename() syscall.Errno {
 		return errno
 	}
 
-	p.moveInode(&source, &destination)
+	dentryStep := p.moveInode(&source, &destination)
 	var remainder inode.Reference
 	if isExchange {
 		p.moveInode(&destination, &source)
@@ -37,7 +37,7 @@ func (p *Planner) planRename() syscall.Errno {
 	} else {
 		p.setDentry(source.parentNumber, source.name, inode.Reference{})
 		if destination.exists() {
-			if errno := p.dropLink(&destination); errno != 0 {
+			if errno := p.dropLink(&destination, dentryStep); errno != 0 {
 				return errno
 			}
 		}
@@ -54,13 +54,14 @@ func (p *Planner) planRename() syscall.Errno {
 }
 
 // moveInode points the entry destination at the inode of the entry source.
-func (p *Planner) moveInode(source, destination *entry) {
-	p.setDentry(destination.parentNumber, destination.name, source.target)
+func (p *Planner) moveInode(source, destination *entry) (dentryStep *pb.Step) {
+	dentryStep = p.setDentry(destination.parentNumber, destination.name, source.target)
 	step := p.addStep(pb.StepKind_STEP_KIND_RELINK_INODE, source.target.Number)
 	step.Name, step.Type = source.name, inode.HashParent(source.parentNumber)
 	if source.isDirectory() {
 		step.Child = destination.parentNumber
 	}
+	return dentryStep
 }
 
 // checkAncestry refuses a rename of which one side lies below the other. The walk reads every ancestor

@@ -13,14 +13,15 @@ import (
 
 // Snapshot is an immutable copy of Tables, which another goroutine may read while they change.
 type Snapshot struct {
-	trees     [tableCount]*btree.Snapshot
-	sizeBytes uint64
-	contents  *pb.ContentsState
+	trees         [tableCount]*btree.Snapshot
+	sizeBytes     uint64
+	contents      *pb.ContentsState
+	trashSequence uint64
 }
 
 // Snapshot returns a copy-on-write copy of the tables. It counts as a mutation.
 func (t *Tables) Snapshot() *Snapshot {
-	snapshot := &Snapshot{sizeBytes: t.sizeBytes, contents: t.contents}
+	snapshot := &Snapshot{sizeBytes: t.sizeBytes, contents: t.contents, trashSequence: t.trashSequence}
 	for index, tree := range t.trees {
 		snapshot.trees[index] = tree.Snapshot()
 	}
@@ -29,7 +30,7 @@ func (t *Tables) Snapshot() *Snapshot {
 
 // Fork returns a copy-on-write copy that can be changed. The caller must free it.
 func (s *Snapshot) Fork() *Tables {
-	tables := &Tables{sizeBytes: s.sizeBytes, contents: s.contents}
+	tables := &Tables{sizeBytes: s.sizeBytes, contents: s.contents, trashSequence: s.trashSequence}
 	for index, tree := range s.trees {
 		tables.trees[index] = tree.Fork()
 	}
@@ -43,9 +44,13 @@ func (s *Snapshot) Release() {
 	}
 }
 
-// WriteTo writes the nominal size (8 bytes, little-endian) and then each table.
+// WriteTo writes the nominal size, from version 3 on the sequence of the trash (8 bytes each, little-endian), and each table.
 func (s *Snapshot) WriteTo(writer io.Writer) (int64, error) {
-	headerSize, err := writer.Write(binary.LittleEndian.AppendUint64(nil, s.sizeBytes))
+	header := binary.LittleEndian.AppendUint64(nil, s.sizeBytes)
+	if s.contents != nil {
+		header = binary.LittleEndian.AppendUint64(header, s.trashSequence)
+	}
+	headerSize, err := writer.Write(header)
 	total := int64(headerSize)
 	for index := 0; index < countStoredTables(s.contents) && err == nil; index++ {
 		var size int64
@@ -66,8 +71,12 @@ func countStoredTables(contents *pb.ContentsState) int {
 func ReadTables(reader io.Reader, contents *pb.ContentsState) (*Tables, error) {
 	tables := NewTables()
 	tables.contents = contents
-	if err := binary.Read(reader, binary.LittleEndian, &tables.sizeBytes); err != nil {
-		return nil, fmt.Errorf("read the size of the tables: %w", err)
+	err := binary.Read(reader, binary.LittleEndian, &tables.sizeBytes)
+	if err == nil && contents != nil {
+		err = binary.Read(reader, binary.LittleEndian, &tables.trashSequence)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the header of the tables: %w", err)
 	}
 	for index := range countStoredTables(contents) {
 		tree, err := btree.Read(reader)

@@ -45,7 +45,7 @@ func AppendFingerprint(buffer []byte, attributes inode.Attributes, found bool) [
 	return attributes.Append(buffer)
 }
 
-// Check reports whether the precondition of a step holds. An effect has none.
+// Check reports whether the precondition of a step holds. Of the effects, only a restore has one.
 func (t *Tables) Check(step *pb.Step) bool {
 	switch step.Kind {
 	case pb.StepKind_STEP_KIND_CHECK_INODE:
@@ -58,6 +58,8 @@ func (t *Tables) Check(step *pb.Step) bool {
 		return t.IsEmpty(step.Inode)
 	case pb.StepKind_STEP_KIND_CHECK_NOT_EMPTY:
 		return !t.IsEmpty(step.Inode)
+	case pb.StepKind_STEP_KIND_RELINK_INODE:
+		return !step.RestoresInode || t.GetEncodedInode(step.Inode) != nil || t.CheckRestorable(step.Inode) == 0
 	default:
 		return true
 	}
@@ -122,6 +124,11 @@ func (t *Tables) Apply(step *pb.Step, now int64) {
 			t.deleteValue(step.Inode, valueLayout, nil)
 		}
 	case pb.StepKind_STEP_KIND_SET_DENTRY:
+		if step.FillsTrash && t.keepsTrash() {
+			t.addTrashEntry(step, now)
+		} else if step.TrashSequence != 0 {
+			t.deleteTrashEntry(step.Inode, step.TrashSequence)
+		}
 		t.setDentry(step.Inode, step.Name, inode.Reference{Number: step.Child, Type: inode.Type(step.Type)})
 	case pb.StepKind_STEP_KIND_TOUCH_DIRECTORY, pb.StepKind_STEP_KIND_RELINK_INODE,
 		pb.StepKind_STEP_KIND_SET_XATTR, pb.StepKind_STEP_KIND_REMOVE_XATTR:
@@ -133,6 +140,9 @@ func (t *Tables) Apply(step *pb.Step, now int64) {
 
 func (t *Tables) updateInode(step *pb.Step, now int64) {
 	attributes, found := t.GetInode(step.Inode)
+	if !found && step.RestoresInode {
+		attributes, found = t.takeTrashInode(step.Inode)
+	}
 	if !found {
 		return
 	}
@@ -142,7 +152,11 @@ func (t *Tables) updateInode(step *pb.Step, now int64) {
 	attributes.LinkCount += uint32(step.LinkDelta)
 	switch step.Kind {
 	case pb.StepKind_STEP_KIND_TOUCH_DIRECTORY:
-		attributes.ModifyTime = attributes.ChangeTime
+		if step.RestoredModifyTime != nil {
+			attributes.ModifyTime = min(attributes.ModifyTime, *step.RestoredModifyTime)
+		} else {
+			attributes.ModifyTime = attributes.ChangeTime
+		}
 	case pb.StepKind_STEP_KIND_SET_XATTR:
 		attributes.HasXattrs = true
 		t.putValue(step.Inode, valueXattr, step.Name, step.Value)
@@ -152,7 +166,7 @@ func (t *Tables) updateInode(step *pb.Step, now int64) {
 		if step.Child != 0 {
 			attributes.Parent = step.Child
 		}
-		if step.LinkDelta == 1 && attributes.LinkCount == 1 { // Only the repair of a surplus name links a retained inode.
+		if step.LinkDelta == 1 && attributes.LinkCount == 1 { // A restore, or the repair of a surplus name, links a retained inode.
 			key := encodeNumber(step.Inode)
 			t.deleteRow(tableRetained, key[:])
 		}

@@ -28,6 +28,9 @@ const (
 	tableRemovalOrder        // removal epoch, number -> nothing
 	tableGarbage             // number, object id -> nothing; the objects that have lost their last extent
 	tableEdgeRecords         // see edgerecords.go
+	tableTrashEntries        // see trash.go
+	tableTrashInodes
+	tableTrashOrder
 	tableCount
 
 	// version2TableCount is the number of tables before EnableExtents.
@@ -49,6 +52,10 @@ type Tables struct {
 	contents *pb.ContentsState
 	// edgeChangeCount is local to the replica. See CountEdgeChanges.
 	edgeChangeCount uint64
+	// trashSequence is that of the newest row that has entered the trash.
+	trashSequence uint64
+	// trashRetentionSeconds is not stored.
+	trashRetentionSeconds uint64
 	// isWriting is set while the writer has excluded the readers, so that its reads may update caches.
 	isWriting bool
 	// cachedNumber, unless it is zero, is the directory that the writer used last, and cachedAttributes is a copy of

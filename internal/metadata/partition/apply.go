@@ -144,8 +144,11 @@ func (a *Applier) applyUnlessFrozen(p *Partition, entry Entry) (outcome Outcome,
 		p.sessions.age()
 		p.mutationWatches.removalIndexes, p.readWatches.removalIndexes = nil, nil
 		p.tables.AdvanceRemovalEpoch()
-		p.tables.ReleaseAbandoned(p.sessions.isExpired)
+		p.tables.ReleaseAbandoned(p.isAbandoned)
+	case pb.CommandKind_COMMAND_KIND_AGE_TRASH:
+		p.tables.AgeTrash(time.Duration(command.ServedNanoseconds))
 	case pb.CommandKind_COMMAND_KIND_DELETE_EXPIRED_INODES:
+		p.tables.ExpireTrash(p.getTrashExpiry(command.PurgedTrashSequence), expiredRowsPerCommand)
 		p.tables.DeleteExpiredInodes(expiredRowsPerCommand)
 	default:
 		err = fmt.Errorf("a command of entry %d has version %d and no kind", entry.Index, command.Version)

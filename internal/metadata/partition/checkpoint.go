@@ -158,6 +158,7 @@ func Read(reader io.Reader) (*Partition, error) {
 	if p.tables, err = namespace.ReadTables(reader, state.Contents); err != nil {
 		return nil, err
 	}
+	p.updateTrashRetention()
 	return p, nil
 }
 

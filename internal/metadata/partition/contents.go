@@ -75,4 +75,6 @@ func (p *Partition) completeContents(read *pb.Read, response *pb.Response) {
 func (p *Partition) HasRemovedInodes() bool { return p.tables.HasRemovedInodes() }
 
 // HasExpiredInodes reports whether a command of COMMAND_KIND_DELETE_EXPIRED_INODES is due.
-func (p *Partition) HasExpiredInodes() bool { return p.tables.HasExpiredInodes() }
+func (p *Partition) HasExpiredInodes(purgedTrashSequence uint64) bool {
+	return p.tables.HasExpiredInodes() || p.tables.HasExpiredTrash(p.getTrashExpiry(purgedTrashSequence))
+}

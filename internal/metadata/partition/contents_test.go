@@ -305,7 +305,7 @@ func TestRemovedFileStaysReadableAndReferenced(t *testing.T) {
 		require.Empty(t, f.checkReferences(number, 1).Garbage.Objects)
 		f.ageSessions(1)
 	}
-	require.True(t, f.partition.HasExpiredInodes())
+	require.True(t, f.partition.HasExpiredInodes(0))
 	f.propose(&pb.PartitionCommand{Kind: pb.CommandKind_COMMAND_KIND_DELETE_EXPIRED_INODES})
 	require.EqualValues(t, syscall.ESTALE, f.readExtents(number).Errno)
 	require.Equal(t, []uint64{1}, f.listGarbage())

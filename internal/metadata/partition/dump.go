@@ -10,7 +10,7 @@ import (
 
 // Export iterates over the chunks of a dump of the snapshot, each valid until the next. They are equal on
 // all replicas. Of the intents, those in committed take effect. Retained inodes count as deleted, since
-// no client has them open in the file system that is loaded.
+// no client has them open in the file system that is loaded. So does the trash.
 func (s *Snapshot) Export(committed []*pb.Resolve) iter.Seq[*pb.DumpChunk] {
 	return func(yield func(*pb.DumpChunk) bool) {
 		committedIndexes := map[TransactionKey]uint64{}
@@ -26,7 +26,8 @@ func (s *Snapshot) Export(committed []*pb.Resolve) iter.Seq[*pb.DumpChunk] {
 				}
 			}
 		}
-		tables.ReleaseAbandoned(func(uint64) bool { return true })
+		tables.ReleaseAbandoned(func(uint64, uint64) bool { return true })
+		tables.EmptyTrash()
 		tables.ExpireRemovedInodes()
 		tables.DeleteExpiredInodes(math.MaxInt)
 		for records := range tables.Records() {

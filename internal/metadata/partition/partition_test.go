@@ -24,7 +24,7 @@ type fixture struct {
 func newFixture(t testing.TB, limit, threshold uint64) *fixture {
 	f := &fixture{t: t, partition: New(), entry: Entry{Term: 2, Time: 1e18}}
 	t.Cleanup(func() { f.partition.Free() })
-	f.apply(&pb.PartitionCommand{Assignment: &pb.PartitionAssignment{Version: 1, Start: inode.Root, AllocationLimit: limit, ThresholdInodes: threshold}})
+	f.apply(&pb.PartitionCommand{Assignment: &pb.PartitionAssignment{Version: 1, Start: inode.Root, AllocationLimit: limit, ThresholdInodes: threshold, TrashRetentionSeconds: new(uint64)}})
 	return f
 }
 

@@ -59,12 +59,12 @@ func (p *Partition) FindOldestConflict(steps []*pb.Step) (oldest *pb.Prepare) {
 	return oldest
 }
 
-// HasPendingDeletion reports whether an intent with an index up to maxIndex may add to the queue of deleted inodes.
+// HasPendingDeletion reports whether an intent with an index up to maxIndex may add to the trash or to the queue of deleted inodes.
 func (p *Partition) HasPendingDeletion(maxIndex uint64) bool {
 	for _, intent := range p.intents {
 		for _, step := range intent.Prepare.Steps {
 			if intent.Index <= maxIndex && step.Kind == pb.StepKind_STEP_KIND_RELINK_INODE && step.LinkDelta < 0 && step.Retainer == 0 {
-				if attributes, _ := p.tables.GetInode(step.Inode); attributes.HasLayout && attributes.LinkCount == 1 {
+				if attributes, _ := p.tables.GetInode(step.Inode); attributes.LinkCount == uint32(-step.LinkDelta) {
 					return true
 				}
 			}

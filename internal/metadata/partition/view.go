@@ -69,6 +69,8 @@ func (v *View) Fetch(key *pb.LeaseKey, fetched *pb.Fetched) Disposition {
 		fetched.Attributes = attributes.Append(make([]byte, 0, inode.MaxEncodedSize))
 		// A pending entry makes this stale, which the transaction finds out when it checks the emptiness.
 		fetched.HasEntries = attributes.IsDirectory() && !v.partition.tables.IsEmpty(key.Parent)
+	} else {
+		fetched.RestoreErrno = uint32(v.CheckRestorable(key.Parent))
 	}
 	return v.Disposition
 }

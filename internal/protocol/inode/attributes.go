@@ -5,6 +5,7 @@ package inode
 import (
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
@@ -27,6 +28,8 @@ const (
 	MaxListingEntries = 4096
 	// MaxBatchLength bounds the mutations of one request.
 	MaxBatchLength = 512
+	// DefaultTrashRetention applies to a file system without that setting. It is part of the log's semantics.
+	DefaultTrashRetention = 24 * time.Hour
 )
 
 // Type is the type bits of a mode, shifted right by 12. The values equal those of d_type.

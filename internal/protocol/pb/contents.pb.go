@@ -506,8 +506,10 @@ type ContentsControl struct {
 	StartHistory bool `protobuf:"varint,7,opt,name=start_history,json=startHistory,proto3" json:"start_history,omitempty"`
 	// Clears ContentsState.may_have_lost_contents if this is the history_id.
 	SweptHistoryId uint64 `protobuf:"fixed64,8,opt,name=swept_history_id,json=sweptHistoryId,proto3" json:"swept_history_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Makes all present rows of the trash expire.
+	PurgeTrash    bool `protobuf:"varint,70,opt,name=purge_trash,json=purgeTrash,proto3" json:"purge_trash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ContentsControl) Reset() {
@@ -596,6 +598,13 @@ func (x *ContentsControl) GetSweptHistoryId() uint64 {
 	return 0
 }
 
+func (x *ContentsControl) GetPurgeTrash() bool {
+	if x != nil {
+		return x.PurgeTrash
+	}
+	return false
+}
+
 // ContentsState is what a partition stores about the objects of all its files.
 type ContentsState struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -611,6 +620,10 @@ type ContentsState struct {
 	HistoryId uint64 `protobuf:"fixed64,5,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// The storage may have objects that only the metadata of another history names.
 	MayHaveLostContents bool `protobuf:"varint,6,opt,name=may_have_lost_contents,json=mayHaveLostContents,proto3" json:"may_have_lost_contents,omitempty"`
+	// A lower bound of the serving time during which the trash had rows.
+	TrashAgeSeconds uint64 `protobuf:"varint,70,opt,name=trash_age_seconds,json=trashAgeSeconds,proto3" json:"trash_age_seconds,omitempty"`
+	// The rows of the trash up to this sequence have expired.
+	PurgedTrashSequence uint64 `protobuf:"varint,71,opt,name=purged_trash_sequence,json=purgedTrashSequence,proto3" json:"purged_trash_sequence,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -687,6 +700,20 @@ func (x *ContentsState) GetMayHaveLostContents() bool {
 	return false
 }
 
+func (x *ContentsState) GetTrashAgeSeconds() uint64 {
+	if x != nil {
+		return x.TrashAgeSeconds
+	}
+	return 0
+}
+
+func (x *ContentsState) GetPurgedTrashSequence() uint64 {
+	if x != nil {
+		return x.PurgedTrashSequence
+	}
+	return 0
+}
+
 // GarbageReport is the result of READ_KIND_LIST_GARBAGE and READ_KIND_CHECK_REFERENCES.
 type GarbageReport struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -698,9 +725,13 @@ type GarbageReport struct {
 	// For a check: the count of leading objects of the request that were checked. The caller repeats the others.
 	CheckedCount uint32 `protobuf:"varint,5,opt,name=checked_count,json=checkedCount,proto3" json:"checked_count,omitempty"`
 	// The wall time of the leader, in nanoseconds since the Unix epoch.
-	LeaderTime    int64 `protobuf:"fixed64,6,opt,name=leader_time,json=leaderTime,proto3" json:"leader_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeaderTime int64 `protobuf:"fixed64,6,opt,name=leader_time,json=leaderTime,proto3" json:"leader_time,omitempty"`
+	// The dentries and the inodes in the trash.
+	TrashRowCount uint64 `protobuf:"varint,70,opt,name=trash_row_count,json=trashRowCount,proto3" json:"trash_row_count,omitempty"`
+	// Some of them have yet to leave it after ContentsControl.purge_trash.
+	IsPurgingTrash bool `protobuf:"varint,71,opt,name=is_purging_trash,json=isPurgingTrash,proto3" json:"is_purging_trash,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GarbageReport) Reset() {
@@ -773,6 +804,20 @@ func (x *GarbageReport) GetLeaderTime() int64 {
 		return x.LeaderTime
 	}
 	return 0
+}
+
+func (x *GarbageReport) GetTrashRowCount() uint64 {
+	if x != nil {
+		return x.TrashRowCount
+	}
+	return 0
+}
+
+func (x *GarbageReport) GetIsPurgingTrash() bool {
+	if x != nil {
+		return x.IsPurgingTrash
+	}
+	return false
 }
 
 // StoredGeneration is the generation of the inode numbers from first_inode up to that of the next one.
@@ -870,7 +915,7 @@ const file_contents_proto_rawDesc = "" +
 	"\aextents\x18\t \x03(\v2\x0f.rangefs.ExtentR\aextents\"D\n" +
 	"\x0fObjectReference\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x1b\n" +
-	"\tobject_id\x18\x02 \x01(\x06R\bobjectId\"\xdc\x02\n" +
+	"\tobject_id\x18\x02 \x01(\x06R\bobjectId\"\xfd\x02\n" +
 	"\x0fContentsControl\x12\x18\n" +
 	"\aupgrade\x18\x01 \x01(\bR\aupgrade\x120\n" +
 	"\x14replace_upload_epoch\x18\x02 \x01(\bR\x12replaceUploadEpoch\x12\x19\n" +
@@ -879,7 +924,9 @@ const file_contents_proto_rawDesc = "" +
 	"\facknowledged\x18\x05 \x03(\v2\x18.rangefs.ObjectReferenceR\facknowledged\x122\n" +
 	"\x15expire_removed_inodes\x18\x06 \x01(\bR\x13expireRemovedInodes\x12#\n" +
 	"\rstart_history\x18\a \x01(\bR\fstartHistory\x12(\n" +
-	"\x10swept_history_id\x18\b \x01(\x06R\x0esweptHistoryId\"\xe2\x01\n" +
+	"\x10swept_history_id\x18\b \x01(\x06R\x0esweptHistoryId\x12\x1f\n" +
+	"\vpurge_trash\x18F \x01(\bR\n" +
+	"purgeTrash\"\xc2\x02\n" +
 	"\rContentsState\x12!\n" +
 	"\fupload_epoch\x18\x01 \x01(\x06R\vuploadEpoch\x12\x1f\n" +
 	"\vis_upgraded\x18\x02 \x01(\bR\n" +
@@ -888,7 +935,9 @@ const file_contents_proto_rawDesc = "" +
 	"\rremoval_epoch\x18\x04 \x01(\x04R\fremovalEpoch\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x05 \x01(\x06R\thistoryId\x123\n" +
-	"\x16may_have_lost_contents\x18\x06 \x01(\bR\x13mayHaveLostContents\"\x97\x02\n" +
+	"\x16may_have_lost_contents\x18\x06 \x01(\bR\x13mayHaveLostContents\x12*\n" +
+	"\x11trash_age_seconds\x18F \x01(\x04R\x0ftrashAgeSeconds\x122\n" +
+	"\x15purged_trash_sequence\x18G \x01(\x04R\x13purgedTrashSequence\"\xe9\x02\n" +
 	"\rGarbageReport\x122\n" +
 	"\aobjects\x18\x01 \x03(\v2\x18.rangefs.ObjectReferenceR\aobjects\x12,\n" +
 	"\x05state\x18\x02 \x01(\v2\x16.rangefs.ContentsStateR\x05state\x12.\n" +
@@ -896,7 +945,9 @@ const file_contents_proto_rawDesc = "" +
 	"\x13removed_inode_count\x18\x04 \x01(\x04R\x11removedInodeCount\x12#\n" +
 	"\rchecked_count\x18\x05 \x01(\rR\fcheckedCount\x12\x1f\n" +
 	"\vleader_time\x18\x06 \x01(\x10R\n" +
-	"leaderTime\"g\n" +
+	"leaderTime\x12&\n" +
+	"\x0ftrash_row_count\x18F \x01(\x04R\rtrashRowCount\x12(\n" +
+	"\x10is_purging_trash\x18G \x01(\bR\x0eisPurgingTrash\"g\n" +
 	"\x10StoredGeneration\x12\x1f\n" +
 	"\vfirst_inode\x18\x01 \x01(\x04R\n" +
 	"firstInode\x12\x1e\n" +

@@ -138,6 +138,7 @@ func (m *ContentsControl) CloneVT() *ContentsControl {
 	r.ExpireRemovedInodes = m.ExpireRemovedInodes
 	r.StartHistory = m.StartHistory
 	r.SweptHistoryId = m.SweptHistoryId
+	r.PurgeTrash = m.PurgeTrash
 	if rhs := m.AddHold; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -176,6 +177,8 @@ func (m *ContentsState) CloneVT() *ContentsState {
 	r.RemovalEpoch = m.RemovalEpoch
 	r.HistoryId = m.HistoryId
 	r.MayHaveLostContents = m.MayHaveLostContents
+	r.TrashAgeSeconds = m.TrashAgeSeconds
+	r.PurgedTrashSequence = m.PurgedTrashSequence
 	if rhs := m.Holds; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -206,6 +209,8 @@ func (m *GarbageReport) CloneVT() *GarbageReport {
 	r.RemovedInodeCount = m.RemovedInodeCount
 	r.CheckedCount = m.CheckedCount
 	r.LeaderTime = m.LeaderTime
+	r.TrashRowCount = m.TrashRowCount
+	r.IsPurgingTrash = m.IsPurgingTrash
 	if rhs := m.Objects; rhs != nil {
 		tmpContainer := make([]*ObjectReference, len(rhs))
 		for k, v := range rhs {
@@ -462,6 +467,9 @@ func (this *ContentsControl) EqualVT(that *ContentsControl) bool {
 	if this.SweptHistoryId != that.SweptHistoryId {
 		return false
 	}
+	if this.PurgeTrash != that.PurgeTrash {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -500,6 +508,12 @@ func (this *ContentsState) EqualVT(that *ContentsState) bool {
 		return false
 	}
 	if this.MayHaveLostContents != that.MayHaveLostContents {
+		return false
+	}
+	if this.TrashAgeSeconds != that.TrashAgeSeconds {
+		return false
+	}
+	if this.PurgedTrashSequence != that.PurgedTrashSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -548,6 +562,12 @@ func (this *GarbageReport) EqualVT(that *GarbageReport) bool {
 		return false
 	}
 	if this.LeaderTime != that.LeaderTime {
+		return false
+	}
+	if this.TrashRowCount != that.TrashRowCount {
+		return false
+	}
+	if this.IsPurgingTrash != that.IsPurgingTrash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -892,6 +912,18 @@ func (m *ContentsControl) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PurgeTrash {
+		i--
+		if m.PurgeTrash {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.SweptHistoryId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SweptHistoryId))
@@ -997,6 +1029,20 @@ func (m *ContentsState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PurgedTrashSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgedTrashSequence))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.TrashAgeSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrashAgeSeconds))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.MayHaveLostContents {
 		i--
 		if m.MayHaveLostContents {
@@ -1075,6 +1121,25 @@ func (m *GarbageReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPurgingTrash {
+		i--
+		if m.IsPurgingTrash {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.TrashRowCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrashRowCount))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.LeaderTime != 0 {
 		i -= 8
@@ -1324,6 +1389,9 @@ func (m *ContentsControl) SizeVT() (n int) {
 	if m.SweptHistoryId != 0 {
 		n += 9
 	}
+	if m.PurgeTrash {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1354,6 +1422,12 @@ func (m *ContentsState) SizeVT() (n int) {
 	}
 	if m.MayHaveLostContents {
 		n += 2
+	}
+	if m.TrashAgeSeconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrashAgeSeconds))
+	}
+	if m.PurgedTrashSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PurgedTrashSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1386,6 +1460,12 @@ func (m *GarbageReport) SizeVT() (n int) {
 	}
 	if m.LeaderTime != 0 {
 		n += 9
+	}
+	if m.TrashRowCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrashRowCount))
+	}
+	if m.IsPurgingTrash {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2277,6 +2357,26 @@ func (m *ContentsControl) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.SweptHistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeTrash", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PurgeTrash = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2447,6 +2547,44 @@ func (m *ContentsState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.MayHaveLostContents = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashAgeSeconds", wireType)
+			}
+			m.TrashAgeSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrashAgeSeconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgedTrashSequence", wireType)
+			}
+			m.PurgedTrashSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgedTrashSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2643,6 +2781,45 @@ func (m *GarbageReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.LeaderTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashRowCount", wireType)
+			}
+			m.TrashRowCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrashRowCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPurgingTrash", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPurgingTrash = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -581,8 +581,10 @@ type FileSystemSettings struct {
 	// How long collectors keep an unreferenced object. Absent for the default; in a set, absent keeps the current value.
 	// Cluster version 3.
 	ContentsRetentionSeconds *uint64 `protobuf:"varint,20,opt,name=contents_retention_seconds,json=contentsRetentionSeconds,proto3,oneof" json:"contents_retention_seconds,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The same for the trash, which zero turns off.
+	TrashRetentionSeconds *uint64 `protobuf:"varint,70,opt,name=trash_retention_seconds,json=trashRetentionSeconds,proto3,oneof" json:"trash_retention_seconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *FileSystemSettings) Reset() {
@@ -667,6 +669,13 @@ func (x *FileSystemSettings) GetInodeQuota() uint64 {
 func (x *FileSystemSettings) GetContentsRetentionSeconds() uint64 {
 	if x != nil && x.ContentsRetentionSeconds != nil {
 		return *x.ContentsRetentionSeconds
+	}
+	return 0
+}
+
+func (x *FileSystemSettings) GetTrashRetentionSeconds() uint64 {
+	if x != nil && x.TrashRetentionSeconds != nil {
+		return *x.TrashRetentionSeconds
 	}
 	return 0
 }
@@ -2571,7 +2580,7 @@ const file_manager_proto_rawDesc = "" +
 	"\x0eleader_address\x18\x03 \x01(\tR\rleaderAddress\x12\x16\n" +
 	"\x06result\x18\x04 \x01(\fR\x06result\"(\n" +
 	"\vPageRequest\x12\x19\n" +
-	"\bfirst_id\x18\x01 \x01(\x04R\afirstId\"\xfe\x02\n" +
+	"\bfirst_id\x18\x01 \x01(\x04R\afirstId\"\xd7\x03\n" +
 	"\x12FileSystemSettings\x12)\n" +
 	"\x10threshold_inodes\x18\x01 \x01(\x04R\x0fthresholdInodes\x12'\n" +
 	"\x0fthreshold_bytes\x18\x02 \x01(\x04R\x0ethresholdBytes\x12\x1d\n" +
@@ -2582,9 +2591,11 @@ const file_manager_proto_rawDesc = "" +
 	"\broot_gid\x18\x06 \x01(\rR\arootGid\x12$\n" +
 	"\vinode_quota\x18\a \x01(\x04H\x00R\n" +
 	"inodeQuota\x88\x01\x01\x12A\n" +
-	"\x1acontents_retention_seconds\x18\x14 \x01(\x04H\x01R\x18contentsRetentionSeconds\x88\x01\x01B\x0e\n" +
+	"\x1acontents_retention_seconds\x18\x14 \x01(\x04H\x01R\x18contentsRetentionSeconds\x88\x01\x01\x12;\n" +
+	"\x17trash_retention_seconds\x18F \x01(\x04H\x02R\x15trashRetentionSeconds\x88\x01\x01B\x0e\n" +
 	"\f_inode_quotaB\x1d\n" +
-	"\x1b_contents_retention_seconds\"\xa4\x02\n" +
+	"\x1b_contents_retention_secondsB\x1a\n" +
+	"\x18_trash_retention_seconds\"\xa4\x02\n" +
 	"\x11FileSystemRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1b.rangefs.FileSystemSettingsR\bsettings\x122\n" +

@@ -81,6 +81,10 @@ func (m *FileSystemSettings) CloneVT() *FileSystemSettings {
 		tmpVal := *rhs
 		r.ContentsRetentionSeconds = &tmpVal
 	}
+	if rhs := m.TrashRetentionSeconds; rhs != nil {
+		tmpVal := *rhs
+		r.TrashRetentionSeconds = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -748,6 +752,9 @@ func (this *FileSystemSettings) EqualVT(that *FileSystemSettings) bool {
 		return false
 	}
 	if p, q := this.ContentsRetentionSeconds, that.ContentsRetentionSeconds; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.TrashRetentionSeconds, that.TrashRetentionSeconds; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1833,6 +1840,13 @@ func (m *FileSystemSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TrashRetentionSeconds != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.TrashRetentionSeconds))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.ContentsRetentionSeconds != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ContentsRetentionSeconds))
@@ -3655,6 +3669,9 @@ func (m *FileSystemSettings) SizeVT() (n int) {
 	if m.ContentsRetentionSeconds != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ContentsRetentionSeconds))
 	}
+	if m.TrashRetentionSeconds != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.TrashRetentionSeconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4809,6 +4826,26 @@ func (m *FileSystemSettings) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.ContentsRetentionSeconds = &v
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashRetentionSeconds", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TrashRetentionSeconds = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

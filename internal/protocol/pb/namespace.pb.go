@@ -260,6 +260,10 @@ const (
 	// inode (any number of the partition), objects. Returns in garbage those that belong to a number of this partition, and that
 	// no linked, retained or removed inode names. EBUSY during a hold, and EUCLEAN while a recovery is unchecked. It needs uid 0.
 	ReadKind_READ_KIND_CHECK_REFERENCES ReadKind = 14
+	// inode (a directory, which may be deleted), start_offset (the lowest sequence), limit. Returns trash.
+	ReadKind_READ_KIND_LIST_TRASH ReadKind = 15
+	// inode. Returns the attributes of an inode that is linked, retained or in the trash.
+	ReadKind_READ_KIND_GET_TRASH_ATTRIBUTES ReadKind = 16
 )
 
 // Enum value maps for ReadKind.
@@ -280,23 +284,27 @@ var (
 		12: "READ_KIND_READ_EXTENTS",
 		13: "READ_KIND_LIST_GARBAGE",
 		14: "READ_KIND_CHECK_REFERENCES",
+		15: "READ_KIND_LIST_TRASH",
+		16: "READ_KIND_GET_TRASH_ATTRIBUTES",
 	}
 	ReadKind_value = map[string]int32{
-		"READ_KIND_UNSPECIFIED":         0,
-		"READ_KIND_LOOKUP":              1,
-		"READ_KIND_GET_ATTRIBUTES":      2,
-		"READ_KIND_LIST":                3,
-		"READ_KIND_LIST_NAMES":          4,
-		"READ_KIND_READ_LINK":           5,
-		"READ_KIND_GET_XATTR":           6,
-		"READ_KIND_LIST_XATTRS":         7,
-		"READ_KIND_GET_LAYOUT":          8,
-		"READ_KIND_LIST_DELETED":        9,
-		"READ_KIND_GET_MANY_ATTRIBUTES": 10,
-		"READ_KIND_GET_INDEX":           11,
-		"READ_KIND_READ_EXTENTS":        12,
-		"READ_KIND_LIST_GARBAGE":        13,
-		"READ_KIND_CHECK_REFERENCES":    14,
+		"READ_KIND_UNSPECIFIED":          0,
+		"READ_KIND_LOOKUP":               1,
+		"READ_KIND_GET_ATTRIBUTES":       2,
+		"READ_KIND_LIST":                 3,
+		"READ_KIND_LIST_NAMES":           4,
+		"READ_KIND_READ_LINK":            5,
+		"READ_KIND_GET_XATTR":            6,
+		"READ_KIND_LIST_XATTRS":          7,
+		"READ_KIND_GET_LAYOUT":           8,
+		"READ_KIND_LIST_DELETED":         9,
+		"READ_KIND_GET_MANY_ATTRIBUTES":  10,
+		"READ_KIND_GET_INDEX":            11,
+		"READ_KIND_READ_EXTENTS":         12,
+		"READ_KIND_LIST_GARBAGE":         13,
+		"READ_KIND_CHECK_REFERENCES":     14,
+		"READ_KIND_LIST_TRASH":           15,
+		"READ_KIND_GET_TRASH_ATTRIBUTES": 16,
 	}
 )
 
@@ -437,8 +445,13 @@ type Mutation struct {
 	// parent. A link of a directory only sets its parent pointer, if that gives no cycle.
 	// Otherwise EAGAIN. Cluster version 2.
 	RepairsSurplusName bool `protobuf:"varint,52,opt,name=repairs_surplus_name,json=repairsSurplusName,proto3" json:"repairs_surplus_name,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// For a link, unless zero: restores this TrashEntry of the directory, whose inode is target_inode, under name. ENOENT if
+	// the entry or its inode has left the trash, or the caller may not restore it. Returns no attributes. Cluster version 3.
+	TrashSequence uint64 `protobuf:"varint,70,opt,name=trash_sequence,json=trashSequence,proto3" json:"trash_sequence,omitempty"`
+	// With trash_sequence: the directory's modification time becomes the lower of its own and that of the entry.
+	RestoresDirectoryTime bool `protobuf:"varint,71,opt,name=restores_directory_time,json=restoresDirectoryTime,proto3" json:"restores_directory_time,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -667,6 +680,20 @@ func (x *Mutation) GetRepairsSurplusName() bool {
 	return false
 }
 
+func (x *Mutation) GetTrashSequence() uint64 {
+	if x != nil {
+		return x.TrashSequence
+	}
+	return 0
+}
+
+func (x *Mutation) GetRestoresDirectoryTime() bool {
+	if x != nil {
+		return x.RestoresDirectoryTime
+	}
+	return false
+}
+
 // NameCondition makes a request by inode number atomic with the lookup that returned the number. The status is
 // STATUS_INDIRECT if the inode may have lost the name after observed_index.
 type NameCondition struct {
@@ -867,7 +894,7 @@ type Read struct {
 	// A lookup or READ_KIND_GET_ATTRIBUTES that returns attributes also returns contents, without extents.
 	IncludesContents bool `protobuf:"varint,12,opt,name=includes_contents,json=includesContents,proto3" json:"includes_contents,omitempty"`
 	// A read of attributes, extents or extended attributes by number also finds a file with extents that was removed
-	// within the last two minutes. Its link count is zero.
+	// within the last two minutes, or is in the trash. Its link count is zero.
 	IncludesRemoved bool   `protobuf:"varint,13,opt,name=includes_removed,json=includesRemoved,proto3" json:"includes_removed,omitempty"`
 	StartOffset     uint64 `protobuf:"varint,14,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
 	// Exclusive. Zero for the end of the file.
@@ -1079,7 +1106,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\vCredentials\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xf0\b\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xcf\t\n" +
 	"\bMutation\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.rangefs.MutationKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1113,7 +1140,9 @@ const file_namespace_proto_rawDesc = "" +
 	"targetName\x122\n" +
 	"\x15removes_dangling_name\x182 \x01(\bR\x13removesDanglingName\x12,\n" +
 	"\x12orphan_change_time\x183 \x01(\x03R\x10orphanChangeTime\x120\n" +
-	"\x14repairs_surplus_name\x184 \x01(\bR\x12repairsSurplusName\"W\n" +
+	"\x14repairs_surplus_name\x184 \x01(\bR\x12repairsSurplusName\x12%\n" +
+	"\x0etrash_sequence\x18F \x01(\x04R\rtrashSequence\x126\n" +
+	"\x17restores_directory_time\x18G \x01(\bR\x15restoresDirectoryTime\"W\n" +
 	"\rNameCondition\x12%\n" +
 	"\x0eobserved_index\x18\x01 \x01(\x04R\robservedIndex\x12\x1f\n" +
 	"\vname_hashes\x18\x02 \x03(\aR\n" +
@@ -1189,7 +1218,7 @@ const file_namespace_proto_rawDesc = "" +
 	" ATTRIBUTE_FIELD_RECORD_DISCARDED\x10\x80\x10\x12)\n" +
 	"$ATTRIBUTE_FIELD_REQUIRE_NO_DISCARDED\x10\x80 \x12%\n" +
 	" ATTRIBUTE_FIELD_ABANDONED_ERASED\x10\x80@\x12\x1d\n" +
-	"\x17ATTRIBUTE_FIELD_EXTENTS\x10\x80\x80\x01*\x9e\x03\n" +
+	"\x17ATTRIBUTE_FIELD_EXTENTS\x10\x80\x80\x01*\xdc\x03\n" +
 	"\bReadKind\x12\x19\n" +
 	"\x15READ_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10READ_KIND_LOOKUP\x10\x01\x12\x1c\n" +
@@ -1206,7 +1235,9 @@ const file_namespace_proto_rawDesc = "" +
 	"\x13READ_KIND_GET_INDEX\x10\v\x12\x1a\n" +
 	"\x16READ_KIND_READ_EXTENTS\x10\f\x12\x1a\n" +
 	"\x16READ_KIND_LIST_GARBAGE\x10\r\x12\x1e\n" +
-	"\x1aREAD_KIND_CHECK_REFERENCES\x10\x0eB?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
+	"\x1aREAD_KIND_CHECK_REFERENCES\x10\x0e\x12\x18\n" +
+	"\x14READ_KIND_LIST_TRASH\x10\x0f\x12\"\n" +
+	"\x1eREAD_KIND_GET_TRASH_ATTRIBUTES\x10\x10B?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
 
 var (
 	file_namespace_proto_rawDescOnce sync.Once

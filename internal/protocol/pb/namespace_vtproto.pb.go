@@ -71,6 +71,8 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.RemovesDanglingName = m.RemovesDanglingName
 	r.OrphanChangeTime = m.OrphanChangeTime
 	r.RepairsSurplusName = m.RepairsSurplusName
+	r.TrashSequence = m.TrashSequence
+	r.RestoresDirectoryTime = m.RestoresDirectoryTime
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -340,6 +342,12 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 		return false
 	}
 	if this.KeepsChangeTime != that.KeepsChangeTime {
+		return false
+	}
+	if this.TrashSequence != that.TrashSequence {
+		return false
+	}
+	if this.RestoresDirectoryTime != that.RestoresDirectoryTime {
 		return false
 	}
 	if len(this.ProtectedInodes) != len(that.ProtectedInodes) {
@@ -670,6 +678,25 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xda
+	}
+	if m.RestoresDirectoryTime {
+		i--
+		if m.RestoresDirectoryTime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.TrashSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrashSequence))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.KeepsChangeTime {
 		i--
@@ -1339,6 +1366,12 @@ func (m *Mutation) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpectedRemovedInode))
 	}
 	if m.KeepsChangeTime {
+		n += 3
+	}
+	if m.TrashSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrashSequence))
+	}
+	if m.RestoresDirectoryTime {
 		n += 3
 	}
 	if len(m.ProtectedInodes) > 0 {
@@ -2311,6 +2344,45 @@ func (m *Mutation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.KeepsChangeTime = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashSequence", wireType)
+			}
+			m.TrashSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrashSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoresDirectoryTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RestoresDirectoryTime = bool(v != 0)
 		case 75:
 			if wireType == 0 {
 				var v uint64

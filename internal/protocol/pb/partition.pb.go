@@ -87,12 +87,15 @@ const (
 	CommandKind_COMMAND_KIND_AGE_SESSIONS    CommandKind = 10
 	// One of the changes of name filters and withheld keys.
 	CommandKind_COMMAND_KIND_CHANGE_LEASES CommandKind = 11
-	// Deletes a bounded number of the removed inodes that have expired, and queues their objects.
+	// purged_trash_sequence. Deletes a bounded number of the rows of the trash and of the removed inodes that have expired, and
+	// queues their objects.
 	CommandKind_COMMAND_KIND_DELETE_EXPIRED_INODES CommandKind = 12
 	// registration.
 	CommandKind_COMMAND_KIND_REGISTER_EDGES CommandKind = 13
 	// release.
 	CommandKind_COMMAND_KIND_RELEASE_EDGES CommandKind = 14
+	// served_nanoseconds, which passed since the last such command.
+	CommandKind_COMMAND_KIND_AGE_TRASH CommandKind = 20
 )
 
 // Enum value maps for CommandKind.
@@ -113,6 +116,7 @@ var (
 		12: "COMMAND_KIND_DELETE_EXPIRED_INODES",
 		13: "COMMAND_KIND_REGISTER_EDGES",
 		14: "COMMAND_KIND_RELEASE_EDGES",
+		20: "COMMAND_KIND_AGE_TRASH",
 	}
 	CommandKind_value = map[string]int32{
 		"COMMAND_KIND_UNSPECIFIED":           0,
@@ -130,6 +134,7 @@ var (
 		"COMMAND_KIND_DELETE_EXPIRED_INODES": 12,
 		"COMMAND_KIND_REGISTER_EDGES":        13,
 		"COMMAND_KIND_RELEASE_EDGES":         14,
+		"COMMAND_KIND_AGE_TRASH":             20,
 	}
 )
 
@@ -176,6 +181,8 @@ type PartitionCommand struct {
 	RecoveryCount uint64            `protobuf:"varint,17,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
 	Registration  *EdgeRegistration `protobuf:"bytes,18,opt,name=registration,proto3" json:"registration,omitempty"`
 	Release       *EdgeRelease      `protobuf:"bytes,19,opt,name=release,proto3" json:"release,omitempty"`
+	// The rows of the trash up to this sequence leave it before their time, because a replica lacks memory.
+	PurgedTrashSequence uint64 `protobuf:"varint,70,opt,name=purged_trash_sequence,json=purgedTrashSequence,proto3" json:"purged_trash_sequence,omitempty"`
 	// A mutation that is planned when it is applied.
 	Mutation    *Mutation    `protobuf:"bytes,1,opt,name=mutation,proto3" json:"mutation,omitempty"`
 	Credentials *Credentials `protobuf:"bytes,2,opt,name=credentials,proto3" json:"credentials,omitempty"`
@@ -307,6 +314,13 @@ func (x *PartitionCommand) GetRelease() *EdgeRelease {
 		return x.Release
 	}
 	return nil
+}
+
+func (x *PartitionCommand) GetPurgedTrashSequence() uint64 {
+	if x != nil {
+		return x.PurgedTrashSequence
+	}
+	return 0
 }
 
 func (x *PartitionCommand) GetMutation() *Mutation {
@@ -1120,7 +1134,7 @@ const file_partition_proto_rawDesc = "" +
 	"\n" +
 	"\x0fpartition.proto\x12\arangefs\x1a\x0econtents.proto\x1a\tcut.proto\x1a\n" +
 	"dump.proto\x1a\n" +
-	"edge.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\xbe\f\n" +
+	"edge.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\xf2\f\n" +
 	"\x10PartitionCommand\x121\n" +
 	"\aversion\x18\r \x01(\x0e2\x17.rangefs.CommandVersionR\aversion\x12(\n" +
 	"\x04kind\x18\x0e \x01(\x0e2\x14.rangefs.CommandKindR\x04kind\x12\x16\n" +
@@ -1128,7 +1142,8 @@ const file_partition_proto_rawDesc = "" +
 	"\fchecked_term\x18\x10 \x01(\x04R\vcheckedTerm\x12%\n" +
 	"\x0erecovery_count\x18\x11 \x01(\x04R\rrecoveryCount\x12=\n" +
 	"\fregistration\x18\x12 \x01(\v2\x19.rangefs.EdgeRegistrationR\fregistration\x12.\n" +
-	"\arelease\x18\x13 \x01(\v2\x14.rangefs.EdgeReleaseR\arelease\x12-\n" +
+	"\arelease\x18\x13 \x01(\v2\x14.rangefs.EdgeReleaseR\arelease\x122\n" +
+	"\x15purged_trash_sequence\x18F \x01(\x04R\x13purgedTrashSequence\x12-\n" +
 	"\bmutation\x18\x01 \x01(\v2\x11.rangefs.MutationR\bmutation\x126\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x14.rangefs.CredentialsR\vcredentials\x12*\n" +
 	"\asession\x18\x03 \x01(\v2\x10.rangefs.SessionR\asession\x12*\n" +
@@ -1221,7 +1236,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x16flushed_recovery_count\x18\x12 \x01(\x04R\x14flushedRecoveryCount*C\n" +
 	"\x0eCommandVersion\x12\x1a\n" +
 	"\x16COMMAND_VERSION_LEGACY\x10\x00\x12\x15\n" +
-	"\x11COMMAND_VERSION_3\x10\x03*\xc5\x03\n" +
+	"\x11COMMAND_VERSION_3\x10\x03*\xe1\x03\n" +
 	"\vCommandKind\x12\x1c\n" +
 	"\x18COMMAND_KIND_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15COMMAND_KIND_MUTATION\x10\x01\x12\x19\n" +
@@ -1238,7 +1253,8 @@ const file_partition_proto_rawDesc = "" +
 	"\x1aCOMMAND_KIND_CHANGE_LEASES\x10\v\x12&\n" +
 	"\"COMMAND_KIND_DELETE_EXPIRED_INODES\x10\f\x12\x1f\n" +
 	"\x1bCOMMAND_KIND_REGISTER_EDGES\x10\r\x12\x1e\n" +
-	"\x1aCOMMAND_KIND_RELEASE_EDGES\x10\x0eB?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
+	"\x1aCOMMAND_KIND_RELEASE_EDGES\x10\x0e\x12\x1a\n" +
+	"\x16COMMAND_KIND_AGE_TRASH\x10\x14B?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
 
 var (
 	file_partition_proto_rawDescOnce sync.Once

@@ -32,6 +32,7 @@ func (m *PartitionCommand) CloneVT() *PartitionCommand {
 	r.RecoveryCount = m.RecoveryCount
 	r.Registration = m.Registration.CloneVT()
 	r.Release = m.Release.CloneVT()
+	r.PurgedTrashSequence = m.PurgedTrashSequence
 	r.Mutation = m.Mutation.CloneVT()
 	r.Credentials = m.Credentials.CloneVT()
 	r.Session = m.Session.CloneVT()
@@ -408,6 +409,9 @@ func (this *PartitionCommand) EqualVT(that *PartitionCommand) bool {
 		return false
 	}
 	if this.WithheldAgeNanoseconds != that.WithheldAgeNanoseconds {
+		return false
+	}
+	if this.PurgedTrashSequence != that.PurgedTrashSequence {
 		return false
 	}
 	if this.TracksContents != that.TracksContents {
@@ -817,6 +821,13 @@ func (m *PartitionCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.PurgedTrashSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgedTrashSequence))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.WithheldAgeNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WithheldAgeNanoseconds))
@@ -1826,6 +1837,9 @@ func (m *PartitionCommand) SizeVT() (n int) {
 	}
 	if m.WithheldAgeNanoseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WithheldAgeNanoseconds))
+	}
+	if m.PurgedTrashSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PurgedTrashSequence))
 	}
 	if m.TracksContents {
 		n += 3
@@ -2962,6 +2976,25 @@ func (m *PartitionCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WithheldAgeNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgedTrashSequence", wireType)
+			}
+			m.PurgedTrashSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgedTrashSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -347,6 +347,9 @@ type Response struct {
 	// symbolic link.
 	ResolvedInodes []uint64   `protobuf:"varint,29,rep,packed,name=resolved_inodes,json=resolvedInodes,proto3" json:"resolved_inodes,omitempty"`
 	EdgeReply      *EdgeReply `protobuf:"bytes,30,opt,name=edge_reply,json=edgeReply,proto3" json:"edge_reply,omitempty"`
+	Trash          *TrashPage `protobuf:"bytes,70,opt,name=trash,proto3" json:"trash,omitempty"`
+	// For TransactionRequest.fetch: Fetched.restore_errno.
+	RestoreErrno uint32 `protobuf:"varint,71,opt,name=restore_errno,json=restoreErrno,proto3" json:"restore_errno,omitempty"`
 	// For TransactionRequest.fetch: Fetched.generation.
 	Generation uint64 `protobuf:"fixed64,45,opt,name=generation,proto3" json:"generation,omitempty"`
 	// For a read with accepts_follower, unless zero: the follower to which the client should send its next one. Cluster version 3.
@@ -582,6 +585,20 @@ func (x *Response) GetEdgeReply() *EdgeReply {
 	return nil
 }
 
+func (x *Response) GetTrash() *TrashPage {
+	if x != nil {
+		return x.Trash
+	}
+	return nil
+}
+
+func (x *Response) GetRestoreErrno() uint32 {
+	if x != nil {
+		return x.RestoreErrno
+	}
+	return 0
+}
+
 func (x *Response) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
@@ -609,7 +626,7 @@ const file_request_proto_rawDesc = "" +
 	"\n" +
 	"\rrequest.proto\x12\arangefs\x1a\x0econtents.proto\x1a\tcut.proto\x1a\n" +
 	"dump.proto\x1a\n" +
-	"edge.proto\x1a\x0fnamespace.proto\x1a\x11transaction.proto\"\xe7\x05\n" +
+	"edge.proto\x1a\x0fnamespace.proto\x1a\x11transaction.proto\x1a\vtrash.proto\"\xe7\x05\n" +
 	"\aRequest\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12#\n" +
@@ -629,7 +646,7 @@ const file_request_proto_rawDesc = "" +
 	"\vtransaction\x18\t \x01(\v2\x1b.rangefs.TransactionRequestR\vtransaction\x12'\n" +
 	"\x06freeze\x18\n" +
 	" \x01(\v2\x0f.rangefs.FreezeR\x06freeze\x12&\n" +
-	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\xa2\t\n" +
+	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\xf1\t\n" +
 	"\bResponse\x12'\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x0f.rangefs.StatusR\x06status\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12#\n" +
@@ -664,7 +681,9 @@ const file_request_proto_rawDesc = "" +
 	"\x10edge_permissions\x18\x1c \x03(\rR\x0fedgePermissions\x12'\n" +
 	"\x0fresolved_inodes\x18\x1d \x03(\x04R\x0eresolvedInodes\x121\n" +
 	"\n" +
-	"edge_reply\x18\x1e \x01(\v2\x12.rangefs.EdgeReplyR\tedgeReply\x12\x1e\n" +
+	"edge_reply\x18\x1e \x01(\v2\x12.rangefs.EdgeReplyR\tedgeReply\x12(\n" +
+	"\x05trash\x18F \x01(\v2\x12.rangefs.TrashPageR\x05trash\x12#\n" +
+	"\rrestore_errno\x18G \x01(\rR\frestoreErrno\x12\x1e\n" +
 	"\n" +
 	"generation\x18- \x01(\x06R\n" +
 	"generation\x12&\n" +
@@ -719,7 +738,8 @@ var file_request_proto_goTypes = []any{
 	(*ContentsView)(nil),       // 14: rangefs.ContentsView
 	(*GarbageReport)(nil),      // 15: rangefs.GarbageReport
 	(*EdgeReply)(nil),          // 16: rangefs.EdgeReply
-	(*ReadIndexReply)(nil),     // 17: rangefs.ReadIndexReply
+	(*TrashPage)(nil),          // 17: rangefs.TrashPage
+	(*ReadIndexReply)(nil),     // 18: rangefs.ReadIndexReply
 }
 var file_request_proto_depIdxs = []int32{
 	3,  // 0: rangefs.Request.credentials:type_name -> rangefs.Credentials
@@ -737,12 +757,13 @@ var file_request_proto_depIdxs = []int32{
 	14, // 12: rangefs.Response.contents:type_name -> rangefs.ContentsView
 	15, // 13: rangefs.Response.garbage:type_name -> rangefs.GarbageReport
 	16, // 14: rangefs.Response.edge_reply:type_name -> rangefs.EdgeReply
-	17, // 15: rangefs.Response.read_index:type_name -> rangefs.ReadIndexReply
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	17, // 15: rangefs.Response.trash:type_name -> rangefs.TrashPage
+	18, // 16: rangefs.Response.read_index:type_name -> rangefs.ReadIndexReply
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -756,6 +777,7 @@ func file_request_proto_init() {
 	file_edge_proto_init()
 	file_namespace_proto_init()
 	file_transaction_proto_init()
+	file_trash_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -85,6 +85,8 @@ func (m *Response) CloneVT() *Response {
 	r.EdgesChecked = m.EdgesChecked
 	r.FailedEdge = m.FailedEdge
 	r.EdgeReply = m.EdgeReply.CloneVT()
+	r.Trash = m.Trash.CloneVT()
+	r.RestoreErrno = m.RestoreErrno
 	r.Generation = m.Generation
 	r.ReadReplicaId = m.ReadReplicaId
 	r.ReadIndex = m.ReadIndex.CloneVT()
@@ -386,6 +388,12 @@ func (this *Response) EqualVT(that *Response) bool {
 	if !this.ReadIndex.EqualVT(that.ReadIndex) {
 		return false
 	}
+	if !this.Trash.EqualVT(that.Trash) {
+		return false
+	}
+	if this.RestoreErrno != that.RestoreErrno {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -606,6 +614,25 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RestoreErrno != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreErrno))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.Trash != nil {
+		size, err := m.Trash.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.ReadIndex != nil {
 		size, err := m.ReadIndex.MarshalToSizedBufferVT(dAtA[:i])
@@ -1098,6 +1125,13 @@ func (m *Response) SizeVT() (n int) {
 	if m.ReadIndex != nil {
 		l = m.ReadIndex.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Trash != nil {
+		l = m.Trash.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RestoreErrno != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreErrno))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2561,6 +2595,61 @@ func (m *Response) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trash", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Trash == nil {
+				m.Trash = &TrashPage{}
+			}
+			if err := m.Trash.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreErrno", wireType)
+			}
+			m.RestoreErrno = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreErrno |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

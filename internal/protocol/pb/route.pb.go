@@ -409,9 +409,11 @@ type PartitionAssignment struct {
 	UncheckedRecoveryVersion uint64 `protobuf:"varint,70,opt,name=unchecked_recovery_version,json=uncheckedRecoveryVersion,proto3" json:"unchecked_recovery_version,omitempty"`
 	// With inode_quota: this partition's share of it. The partition allocates an inode only while it has fewer, those of
 	// its intents included. From cluster version 3.
-	InodeGrant    *uint64 `protobuf:"varint,110,opt,name=inode_grant,json=inodeGrant,proto3,oneof" json:"inode_grant,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	InodeGrant *uint64 `protobuf:"varint,110,opt,name=inode_grant,json=inodeGrant,proto3,oneof" json:"inode_grant,omitempty"`
+	// Absent for inode.DefaultTrashRetention. From cluster version 3.
+	TrashRetentionSeconds *uint64 `protobuf:"varint,71,opt,name=trash_retention_seconds,json=trashRetentionSeconds,proto3,oneof" json:"trash_retention_seconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *PartitionAssignment) Reset() {
@@ -531,6 +533,13 @@ func (x *PartitionAssignment) GetUncheckedRecoveryVersion() uint64 {
 func (x *PartitionAssignment) GetInodeGrant() uint64 {
 	if x != nil && x.InodeGrant != nil {
 		return *x.InodeGrant
+	}
+	return 0
+}
+
+func (x *PartitionAssignment) GetTrashRetentionSeconds() uint64 {
+	if x != nil && x.TrashRetentionSeconds != nil {
+		return *x.TrashRetentionSeconds
 	}
 	return 0
 }
@@ -689,7 +698,7 @@ const file_route_proto_rawDesc = "" +
 	"\x11manager_addresses\x18\x14 \x03(\tR\x10managerAddresses\"c\n" +
 	"\x11PartitionIdentity\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12(\n" +
-	"\x10file_system_name\x18\x02 \x01(\tR\x0efileSystemName\"\x84\x04\n" +
+	"\x10file_system_name\x18\x02 \x01(\tR\x0efileSystemName\"\xdd\x04\n" +
 	"\x13PartitionAssignment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12)\n" +
@@ -707,8 +716,10 @@ const file_route_proto_rawDesc = "" +
 	"\x0foverflow_factor\x18\v \x01(\x04R\x0eoverflowFactor\x12<\n" +
 	"\x1aunchecked_recovery_version\x18F \x01(\x04R\x18uncheckedRecoveryVersion\x12$\n" +
 	"\vinode_grant\x18n \x01(\x04H\x00R\n" +
-	"inodeGrant\x88\x01\x01B\x0e\n" +
-	"\f_inode_grant\"\x9f\x03\n" +
+	"inodeGrant\x88\x01\x01\x12;\n" +
+	"\x17trash_retention_seconds\x18G \x01(\x04H\x01R\x15trashRetentionSeconds\x88\x01\x01B\x0e\n" +
+	"\f_inode_grantB\x1a\n" +
+	"\x18_trash_retention_seconds\"\x9f\x03\n" +
 	"\x0fPartitionReport\x12-\n" +
 	"\x12assignment_version\x18\x01 \x01(\x04R\x11assignmentVersion\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.rangefs.PartitionStateR\x05state\x12\x1f\n" +

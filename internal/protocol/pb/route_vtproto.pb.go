@@ -139,6 +139,10 @@ func (m *PartitionAssignment) CloneVT() *PartitionAssignment {
 		tmpVal := *rhs
 		r.InodeGrant = &tmpVal
 	}
+	if rhs := m.TrashRetentionSeconds; rhs != nil {
+		tmpVal := *rhs
+		r.TrashRetentionSeconds = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -371,6 +375,9 @@ func (this *PartitionAssignment) EqualVT(that *PartitionAssignment) bool {
 		return false
 	}
 	if this.UncheckedRecoveryVersion != that.UncheckedRecoveryVersion {
+		return false
+	}
+	if p, q := this.TrashRetentionSeconds, that.TrashRetentionSeconds; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if p, q := this.InodeGrant, that.InodeGrant; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
@@ -725,6 +732,13 @@ func (m *PartitionAssignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.TrashRetentionSeconds != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.TrashRetentionSeconds))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.UncheckedRecoveryVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncheckedRecoveryVersion))
 		i--
@@ -1032,6 +1046,9 @@ func (m *PartitionAssignment) SizeVT() (n int) {
 	}
 	if m.UncheckedRecoveryVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncheckedRecoveryVersion))
+	}
+	if m.TrashRetentionSeconds != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.TrashRetentionSeconds))
 	}
 	if m.InodeGrant != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.InodeGrant))
@@ -2000,6 +2017,26 @@ func (m *PartitionAssignment) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashRetentionSeconds", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TrashRetentionSeconds = &v
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field InodeGrant", wireType)

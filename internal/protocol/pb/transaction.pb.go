@@ -132,9 +132,19 @@ type Step struct {
 	// Mutation.keeps_change_time. No transaction has such a step.
 	KeepsChangeTime bool `protobuf:"varint,30,opt,name=keeps_change_time,json=keepsChangeTime,proto3" json:"keeps_change_time,omitempty"`
 	// Mutation.ignores_quota.
-	IgnoresQuota  bool `protobuf:"varint,31,opt,name=ignores_quota,json=ignoresQuota,proto3" json:"ignores_quota,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IgnoresQuota bool `protobuf:"varint,31,opt,name=ignores_quota,json=ignoresQuota,proto3" json:"ignores_quota,omitempty"`
+	// The next fields need cluster version 3.
+	// With STEP_KIND_SET_DENTRY: the current dentry enters the trash, if the partition keeps one, as removed by remover_uid.
+	FillsTrash bool   `protobuf:"varint,6,opt,name=fills_trash,json=fillsTrash,proto3" json:"fills_trash,omitempty"`
+	RemoverUid uint32 `protobuf:"varint,7,opt,name=remover_uid,json=removerUid,proto3" json:"remover_uid,omitempty"`
+	// With STEP_KIND_SET_DENTRY, unless zero: deletes this TrashEntry of the directory.
+	TrashSequence uint64 `protobuf:"varint,70,opt,name=trash_sequence,json=trashSequence,proto3" json:"trash_sequence,omitempty"`
+	// With STEP_KIND_RELINK_INODE: checks that the inode exists or is in the trash, and takes it from there.
+	RestoresInode bool `protobuf:"varint,71,opt,name=restores_inode,json=restoresInode,proto3" json:"restores_inode,omitempty"`
+	// With STEP_KIND_TOUCH_DIRECTORY: the modification time becomes the lower of this and its own.
+	RestoredModifyTime *int64 `protobuf:"fixed64,72,opt,name=restored_modify_time,json=restoredModifyTime,proto3,oneof" json:"restored_modify_time,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
@@ -263,6 +273,41 @@ func (x *Step) GetIgnoresQuota() bool {
 		return x.IgnoresQuota
 	}
 	return false
+}
+
+func (x *Step) GetFillsTrash() bool {
+	if x != nil {
+		return x.FillsTrash
+	}
+	return false
+}
+
+func (x *Step) GetRemoverUid() uint32 {
+	if x != nil {
+		return x.RemoverUid
+	}
+	return 0
+}
+
+func (x *Step) GetTrashSequence() uint64 {
+	if x != nil {
+		return x.TrashSequence
+	}
+	return 0
+}
+
+func (x *Step) GetRestoresInode() bool {
+	if x != nil {
+		return x.RestoresInode
+	}
+	return false
+}
+
+func (x *Step) GetRestoredModifyTime() int64 {
+	if x != nil && x.RestoredModifyTime != nil {
+		return *x.RestoredModifyTime
+	}
+	return 0
 }
 
 type TransactionID struct {
@@ -903,6 +948,8 @@ type Fetched struct {
 	Type  uint32 `protobuf:"varint,4,opt,name=type,proto3" json:"type,omitempty"`
 	// An intent holds the key, or the partition does not own it.
 	IsUnavailable bool `protobuf:"varint,5,opt,name=is_unavailable,json=isUnavailable,proto3" json:"is_unavailable,omitempty"`
+	// Of an absent inode: why it cannot be taken from the trash, or zero.
+	RestoreErrno uint32 `protobuf:"varint,70,opt,name=restore_errno,json=restoreErrno,proto3" json:"restore_errno,omitempty"`
 	// Of an inode number; zero if it has not been issued.
 	Generation    uint64 `protobuf:"fixed64,45,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -972,6 +1019,13 @@ func (x *Fetched) GetIsUnavailable() bool {
 		return x.IsUnavailable
 	}
 	return false
+}
+
+func (x *Fetched) GetRestoreErrno() uint32 {
+	if x != nil {
+		return x.RestoreErrno
+	}
+	return 0
 }
 
 func (x *Fetched) GetGeneration() uint64 {
@@ -1327,7 +1381,7 @@ var File_transaction_proto protoreflect.FileDescriptor
 const file_transaction_proto_rawDesc = "" +
 	"\n" +
 	"\x11transaction.proto\x12\arangefs\x1a\x0econtents.proto\x1a\n" +
-	"edge.proto\x1a\vlease.proto\"\xb6\x03\n" +
+	"edge.proto\x1a\vlease.proto\"\x96\x05\n" +
 	"\x04Step\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.rangefs.StepKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1347,7 +1401,15 @@ const file_transaction_proto_rawDesc = "" +
 	"\bretainer\x18\r \x01(\x04R\bretainer\x12:\n" +
 	"\rextent_change\x18\x0e \x01(\v2\x15.rangefs.ExtentChangeR\fextentChange\x12*\n" +
 	"\x11keeps_change_time\x18\x1e \x01(\bR\x0fkeepsChangeTime\x12#\n" +
-	"\rignores_quota\x18\x1f \x01(\bR\fignoresQuota\"_\n" +
+	"\rignores_quota\x18\x1f \x01(\bR\fignoresQuota\x12\x1f\n" +
+	"\vfills_trash\x18\x06 \x01(\bR\n" +
+	"fillsTrash\x12\x1f\n" +
+	"\vremover_uid\x18\a \x01(\rR\n" +
+	"removerUid\x12%\n" +
+	"\x0etrash_sequence\x18F \x01(\x04R\rtrashSequence\x12%\n" +
+	"\x0erestores_inode\x18G \x01(\bR\rrestoresInode\x125\n" +
+	"\x14restored_modify_time\x18H \x01(\x10H\x00R\x12restoredModifyTime\x88\x01\x01B\x17\n" +
+	"\x15_restored_modify_time\"_\n" +
 	"\rTransactionID\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\x04R\vcoordinator\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -1394,7 +1456,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\tReadShare\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1a\n" +
-	"\bfraction\x18\x02 \x01(\x02R\bfraction\"\xbb\x01\n" +
+	"\bfraction\x18\x02 \x01(\x02R\bfraction\"\xe0\x01\n" +
 	"\aFetched\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\fR\n" +
@@ -1403,7 +1465,8 @@ const file_transaction_proto_rawDesc = "" +
 	"hasEntries\x12\x14\n" +
 	"\x05inode\x18\x03 \x01(\x04R\x05inode\x12\x12\n" +
 	"\x04type\x18\x04 \x01(\rR\x04type\x12%\n" +
-	"\x0eis_unavailable\x18\x05 \x01(\bR\risUnavailable\x12\x1e\n" +
+	"\x0eis_unavailable\x18\x05 \x01(\bR\risUnavailable\x12#\n" +
+	"\rrestore_errno\x18F \x01(\rR\frestoreErrno\x12\x1e\n" +
 	"\n" +
 	"generation\x18- \x01(\x06R\n" +
 	"generation\"\xa7\x01\n" +
@@ -1527,6 +1590,7 @@ func file_transaction_proto_init() {
 	file_contents_proto_init()
 	file_edge_proto_init()
 	file_lease_proto_init()
+	file_transaction_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -36,6 +36,10 @@ func (m *Step) CloneVT() *Step {
 	r.ExtentChange = m.ExtentChange.CloneVT()
 	r.KeepsChangeTime = m.KeepsChangeTime
 	r.IgnoresQuota = m.IgnoresQuota
+	r.FillsTrash = m.FillsTrash
+	r.RemoverUid = m.RemoverUid
+	r.TrashSequence = m.TrashSequence
+	r.RestoresInode = m.RestoresInode
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -55,6 +59,10 @@ func (m *Step) CloneVT() *Step {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Layout = tmpBytes
+	}
+	if rhs := m.RestoredModifyTime; rhs != nil {
+		tmpVal := *rhs
+		r.RestoredModifyTime = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -290,6 +298,7 @@ func (m *Fetched) CloneVT() *Fetched {
 	r.Inode = m.Inode
 	r.Type = m.Type
 	r.IsUnavailable = m.IsUnavailable
+	r.RestoreErrno = m.RestoreErrno
 	r.Generation = m.Generation
 	if rhs := m.Attributes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -455,6 +464,12 @@ func (this *Step) EqualVT(that *Step) bool {
 	if this.Type != that.Type {
 		return false
 	}
+	if this.FillsTrash != that.FillsTrash {
+		return false
+	}
+	if this.RemoverUid != that.RemoverUid {
+		return false
+	}
 	if this.LinkDelta != that.LinkDelta {
 		return false
 	}
@@ -480,6 +495,15 @@ func (this *Step) EqualVT(that *Step) bool {
 		return false
 	}
 	if this.IgnoresQuota != that.IgnoresQuota {
+		return false
+	}
+	if this.TrashSequence != that.TrashSequence {
+		return false
+	}
+	if this.RestoresInode != that.RestoresInode {
+		return false
+	}
+	if p, q := this.RestoredModifyTime, that.RestoredModifyTime; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -830,6 +854,9 @@ func (this *Fetched) EqualVT(that *Fetched) bool {
 	if this.Generation != that.Generation {
 		return false
 	}
+	if this.RestoreErrno != that.RestoreErrno {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1063,6 +1090,33 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestoredModifyTime != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.RestoredModifyTime))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc1
+	}
+	if m.RestoresInode {
+		i--
+		if m.RestoresInode {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.TrashSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrashSequence))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.IgnoresQuota {
 		i--
 		if m.IgnoresQuota {
@@ -1137,6 +1191,21 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint32(m.LinkDelta)<<1)^uint32((m.LinkDelta>>31))))
 		i--
 		dAtA[i] = 0x40
+	}
+	if m.RemoverUid != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemoverUid))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.FillsTrash {
+		i--
+		if m.FillsTrash {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Type != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Type))
@@ -1781,6 +1850,13 @@ func (m *Fetched) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestoreErrno != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreErrno))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Generation != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Generation))
@@ -2173,6 +2249,12 @@ func (m *Step) SizeVT() (n int) {
 	if m.Type != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Type))
 	}
+	if m.FillsTrash {
+		n += 2
+	}
+	if m.RemoverUid != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemoverUid))
+	}
 	if m.LinkDelta != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.LinkDelta))
 	}
@@ -2203,6 +2285,15 @@ func (m *Step) SizeVT() (n int) {
 	}
 	if m.IgnoresQuota {
 		n += 3
+	}
+	if m.TrashSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrashSequence))
+	}
+	if m.RestoresInode {
+		n += 3
+	}
+	if m.RestoredModifyTime != nil {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2452,6 +2543,9 @@ func (m *Fetched) SizeVT() (n int) {
 	}
 	if m.Generation != 0 {
 		n += 10
+	}
+	if m.RestoreErrno != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreErrno))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2729,6 +2823,45 @@ func (m *Step) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FillsTrash", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FillsTrash = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoverUid", wireType)
+			}
+			m.RemoverUid = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemoverUid |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LinkDelta", wireType)
@@ -2967,6 +3100,56 @@ func (m *Step) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IgnoresQuota = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashSequence", wireType)
+			}
+			m.TrashSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrashSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoresInode", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RestoresInode = bool(v != 0)
+		case 72:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredModifyTime", wireType)
+			}
+			var v int64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.RestoredModifyTime = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4585,6 +4768,25 @@ func (m *Fetched) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Generation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreErrno", wireType)
+			}
+			m.RestoreErrno = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreErrno |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
@@ -95,7 +96,10 @@ func (v *recordingView) fetchRemote(number uint64, name []byte) *pb.Fetched {
 		}
 		return nil
 	}
-	return &pb.Fetched{Attributes: response.Attributes, HasEntries: response.HasMore, Inode: response.Inode, Type: response.Type, Generation: response.Generation}
+	return &pb.Fetched{
+		Attributes: response.Attributes, HasEntries: response.HasMore, Inode: response.Inode, Type: response.Type, Generation: response.Generation,
+		RestoreErrno: response.RestoreErrno,
+	}
 }
 
 // recordInode reads an inode once per plan.
@@ -151,6 +155,24 @@ func (v *recordingView) GetDentry(parent uint64, name []byte) (target inode.Refe
 	}
 	v.checks = append(v.checks, &pb.Step{Kind: pb.StepKind_STEP_KIND_CHECK_DENTRY, Inode: parent, Name: name, Child: target.Number})
 	return target
+}
+
+func (v *recordingView) GetTrashEntry(directory, sequence uint64) (entry *pb.TrashEntry) {
+	v.readLocal(func(view *partition.View) { entry = view.GetTrashEntry(directory, sequence) })
+	return entry
+}
+
+func (v *recordingView) CheckRestorable(number uint64) (errno syscall.Errno) {
+	if remote := v.recordInode(number).remote; remote != nil {
+		return syscall.Errno(remote.RestoreErrno)
+	}
+	v.readLocal(func(view *partition.View) {
+		// A restore since the first read gives no errno, since the check of that read then fails.
+		if _, found := view.GetInode(number); !found {
+			errno = view.CheckRestorable(number)
+		}
+	})
+	return errno
 }
 
 func (v *recordingView) IsEmpty(directory uint64) (isEmpty bool) {

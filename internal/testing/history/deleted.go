@@ -11,7 +11,7 @@ import (
 )
 
 // CheckDeletedInodes compares the queue of deleted inodes with a finished history, during which nothing drained
-// it. The queue must hold each deleted inode that had a layout, with its last layout, and no inode that exists.
+// it. After a purge of the trash, the queue must hold each deleted inode that had a layout, with its last layout, and no inode that exists.
 // An error that matches client.ErrUnavailable is no violation.
 func CheckDeletedInodes(ctx context.Context, fileSystem *client.FileSystem, history *History) error {
 	isDeleted := func(number uint64) (bool, error) {
@@ -29,6 +29,11 @@ func CheckDeletedInodes(ctx context.Context, fileSystem *client.FileSystem, hist
 		} else if deleted {
 			missing[number] = layouts
 		}
+	}
+	if err := fileSystem.PurgeTrash(ctx); errors.Is(err, client.ErrUnknownOutcome) {
+		return fmt.Errorf("%w: %s", client.ErrUnavailable, err.Error())
+	} else if err != nil {
+		return err
 	}
 	for queued, err := range fileSystem.ListDeleted(ctx) {
 		if err != nil {

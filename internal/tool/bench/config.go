@@ -60,6 +60,8 @@ type Settings struct {
 	// PartitionThreshold and OpenPartitions, unless zero, override the options of the file systems.
 	PartitionThreshold uint64 `json:"partition_threshold,omitempty"`
 	OpenPartitions     int    `json:"open_partitions,omitempty"`
+	// KeepsTrash leaves the trash of the file systems on.
+	KeepsTrash bool `json:"keeps_trash,omitempty"`
 	// ExpectedRate sizes the prefill of a closed loop. If it is zero, a calibration measures the rate.
 	ExpectedRate float64 `json:"expected_rate,omitempty"`
 	// RunID names the run's top directory. The default is Config.StartAt or the current time, with a suffix.
@@ -200,6 +202,9 @@ func (s *Settings) getWindow(index int) (start, end time.Duration) {
 
 func (s *Settings) getFileSystemOptions() client.FileSystemOptions {
 	options := client.FileSystemOptions{PartitionThreshold: s.PartitionThreshold, OpenPartitions: s.OpenPartitions}
+	if !s.KeepsTrash {
+		options.TrashRetention = -1 // Memory must level off.
+	}
 	if options.PartitionThreshold == 0 && s.Workload == workloadFrames {
 		options.PartitionThreshold = framesPartitionThreshold
 	}
@@ -215,6 +220,9 @@ func (s *Settings) getFileSystemName(index int) string {
 	}
 	if options.OpenPartitions != 0 {
 		name += fmt.Sprintf("-o%d", options.OpenPartitions)
+	}
+	if s.KeepsTrash {
+		name += "-trash"
 	}
 	return fmt.Sprintf("%s-%02d", name, index)
 }

@@ -97,7 +97,9 @@ func TestLoadIntoAnotherClusterKeepsEverything(t *testing.T) {
 			require.NoError(t, original.source.UnlinkAndRetain(ctx, client.RootInode, path, info.Inode))
 			issued[info.Inode] = true
 		}
-		expected, data := testcluster.DescribeContent(t, original.source), original.writeDump()
+		data := original.writeDump()
+		require.NoError(t, original.source.PurgeTrash(ctx)) // In a dump, the inodes of the trash are deleted.
+		expected := testcluster.DescribeContent(t, original.source)
 
 		other := startWorld(t, client.FileSystemOptions{})
 		restored, err := other.load("restored", bytes.NewReader(data))

@@ -120,7 +120,7 @@ func runWithFixture(t *testing.T, run func(*testing.T, *fixture)) {
 		f := &fixture{t: t, directory: createDirectory(t)}
 		f.Cluster = testcluster.Start(t, testcluster.Config{ManagerCount: 1})
 		f.client, _ = f.Dial(client.Config{})
-		fileSystem, err := f.client.CreateFileSystem(t.Context(), fileSystemName, client.FileSystemOptions{OpenPartitions: 3})
+		fileSystem, err := f.client.CreateFileSystem(t.Context(), fileSystemName, client.FileSystemOptions{OpenPartitions: 3, TrashRetention: -1})
 		require.NoError(t, err)
 		f.setRetention(testRetention)
 		f.volume = f.openVolume(f.client, fileSystem, f.directory)

@@ -60,6 +60,10 @@ func Run(ctx context.Context, cluster cut.Cluster, connection *client.Client, fi
 			len(found.stale), found.stale[:min(len(found.stale), maxListedInodes)], storage.ErrUnverified)
 	}
 	convert := func() error {
+		// The scan has not examined the files in the trash.
+		if err := fileSystem.PurgeTrash(ctx); err != nil {
+			return err
+		}
 		if !options.AssumesSparseFiles {
 			if err := setLayouts(ctx, fileSystem, found.withoutLayout, storage.UndecidedLayout); err != nil {
 				return err

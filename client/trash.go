@@ -1,0 +1,135 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"syscall"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+)
+
+// purgePollInterval is the time between two checks of a partition that is emptying its trash.
+const purgePollInterval = 50 * time.Millisecond
+
+// TrashEntry is a name that an unlink, an rmdir or a rename over it has removed.
+type TrashEntry struct {
+	// Directory is the inode that had the name. It may be in the trash too.
+	Directory uint64
+	Name      string
+	Inode     uint64
+	// Type has the type bits of the mode.
+	Type fs.FileMode
+	// RemovalTime is from the wall clock of a server.
+	RemovalTime time.Time
+	RemoverUID  uint32
+	sequence    uint64
+}
+
+// TrashListing is the trash of one directory.
+type TrashListing struct {
+	// Entries are in the order of their removal, and may repeat a name. They are those that the caller has removed, or whose
+	// directory the caller owned then. Root gets all.
+	Entries []TrashEntry
+	// HiddenCount counts the others.
+	HiddenCount int
+}
+
+// ListTrashAt returns the trash of a directory, which may be in the trash itself.
+func (f *FileSystem) ListTrashAt(ctx context.Context, directory uint64) (listing TrashListing, err error) {
+	for sequence := uint64(1); sequence != 0; {
+		o := f.newOperation(ctx)
+		if sequence, err = o.readTrashPage(directory, sequence, &listing); err != nil {
+			return TrashListing{}, wrapPathError("list trash", formatInode(directory), err)
+		}
+	}
+	return listing, nil
+}
+
+func (o *operation) readTrashPage(directory, sequence uint64, listing *TrashListing) (nextSequence uint64, err error) {
+	x := o.client.acquireExchange()
+	defer o.client.releaseExchange(x)
+	x.setRead(pb.ReadKind_READ_KIND_LIST_TRASH, directory, "").StartOffset = sequence
+	if err := o.execute(x); err != nil {
+		return 0, explainTrashError(err)
+	}
+	page := x.response.Trash
+	if page == nil || page.NextSequence != 0 && page.NextSequence <= sequence {
+		return 0, errMalformedResponse
+	}
+	for _, entry := range page.Entries {
+		listing.Entries = append(listing.Entries, TrashEntry{
+			Directory: directory, Name: string(entry.Name), Inode: entry.Inode, Type: toFileMode(inode.Type(entry.Type).Mode()).Type(),
+			RemovalTime: time.Unix(0, entry.RemovalTime), RemoverUID: entry.RemoverUid, sequence: entry.Sequence,
+		})
+	}
+	listing.HiddenCount += int(page.HiddenCount)
+	return page.NextSequence, nil
+}
+
+func explainTrashError(err error) error {
+	if errors.Is(err, syscall.EOPNOTSUPP) {
+		return fmt.Errorf("this needs cluster version 3; upgrade all managers and servers: %w", syscall.EOPNOTSUPP)
+	}
+	return err
+}
+
+// StatTrashEntry returns the attributes of the inode of entry. The error is ESTALE if that has left the trash.
+func (f *FileSystem) StatTrashEntry(ctx context.Context, entry TrashEntry) (Attributes, error) {
+	o := f.newOperation(ctx)
+	x := o.client.acquireExchange()
+	defer o.client.releaseExchange(x)
+	x.setRead(pb.ReadKind_READ_KIND_GET_TRASH_ATTRIBUTES, entry.Inode, "")
+	if err := o.execute(x); err != nil {
+		return Attributes{}, wrapPathError("stat", entry.Name, err)
+	}
+	decoded, err := x.decodeEntry(entry.Inode)
+	return decoded.Attributes, wrapPathError("stat", entry.Name, err)
+}
+
+// RestoreTrashEntry atomically gives the inode of entry a name in its former directory, and removes entry from the trash. A
+// directory returns empty. The caller needs the permissions of a create. The error is EEXIST if name exists, and ENOENT if
+// the directory does not, or if the entry or its inode has left the trash.
+func (f *FileSystem) RestoreTrashEntry(ctx context.Context, entry TrashEntry, name string) error {
+	return f.restoreTrashEntry(ctx, entry, name, false)
+}
+
+func (f *FileSystem) restoreTrashEntry(ctx context.Context, entry TrashEntry, name string, restoresDirectoryTime bool) error {
+	if entry.sequence == 0 {
+		return wrapPathError("restore", name, fmt.Errorf("the TrashEntry is not from a listing: %w", syscall.EINVAL))
+	}
+	o := f.newOperation(ctx)
+	x := o.client.acquireExchange()
+	defer o.client.releaseExchange(x)
+	mutation := x.setMutation(pb.MutationKind_MUTATION_KIND_LINK, entry.Directory, name)
+	mutation.TargetInode, mutation.TrashSequence, mutation.RestoresDirectoryTime = entry.Inode, entry.sequence, restoresDirectoryTime
+	return wrapPathError("restore", name, o.execute(x))
+}
+
+// PurgeTrash deletes for good what is in the trash of the file system, and returns when every partition has done so. The
+// caller must have uid 0.
+func (f *FileSystem) PurgeTrash(ctx context.Context) error {
+	partitions, err := f.ListPartitions(ctx)
+	if err != nil {
+		return err
+	}
+	return forEachInParallel(ctx, partitions, func(ctx context.Context, partition Partition) error {
+		// This read waits until the partition has applied its part of every acknowledged removal.
+		if _, _, err := f.ListDeletedPage(ctx, partition.Start); err != nil {
+			return err
+		}
+		report, err := f.ListGarbage(ctx, partition.Start, nil, 1)
+		if err != nil || report.TrashRowCount == 0 {
+			return explainTrashError(err)
+		}
+		for err = f.ControlContents(ctx, partition.Start, ContentsControl{purgesTrash: true}); err == nil; time.Sleep(purgePollInterval) {
+			if report, err = f.ListGarbage(ctx, partition.Start, nil, 1); !report.isPurgingTrash {
+				break
+			}
+		}
+		return err
+	})
+}

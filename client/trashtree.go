@@ -1,0 +1,300 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mulberry-render-works/rangefs/internal/platform/forkjoin"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+)
+
+// trashConcurrency bounds the requests in flight of one restore or purge.
+const trashConcurrency = 512
+
+func forEachInParallel[Element any](ctx context.Context, elements []Element, action func(context.Context, Element) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(trashConcurrency)
+	for _, element := range elements {
+		group.Go(func() error { return action(ctx, element) })
+	}
+	return group.Wait()
+}
+
+// trashLocation is what a path names if the trash is taken into account.
+type trashLocation struct {
+	// parentPath names the last directory of the path that exists.
+	parentPath string
+	// ancestors are the removed directories between that and the last component.
+	ancestors []TrashEntry
+	// versions are the entries with the name of the last component.
+	versions []TrashEntry
+	// liveDirectory is zero unless the path names a directory that exists.
+	liveDirectory uint64
+}
+
+// findInTrash resolves names from directory. Each is the directory that exists, or else the latest removed one in which the
+// rest is found. A number other than zero selects the version of the last name. The result is nil if there is no match.
+func (f *FileSystem) findInTrash(ctx context.Context, directory uint64, isLive bool, names []string, number uint64) (*trashLocation, error) {
+	var liveChild uint64
+	if isLive {
+		info, err := f.LstatAt(ctx, directory, names[0])
+		if err == nil && len(names) > 1 && !info.IsDir() {
+			info, err = f.StatAt(ctx, directory, names[0])
+		}
+		if err == nil && info.IsDir() {
+			liveChild = info.Inode
+		} else if err != nil && !errors.Is(err, syscall.ENOENT) {
+			return nil, err
+		}
+	}
+	if liveChild != 0 && len(names) > 1 {
+		location, err := f.findInTrash(ctx, liveChild, true, names[1:], number)
+		if location != nil {
+			location.parentPath = path.Join(names[0], location.parentPath)
+		}
+		if location != nil || err != nil {
+			return location, err
+		}
+	}
+	listing, err := f.ListTrashAt(ctx, directory)
+	if err != nil {
+		return nil, err
+	}
+	versions := slices.DeleteFunc(listing.Entries, func(entry TrashEntry) bool {
+		return entry.Name != names[0] || len(names) > 1 && !entry.Type.IsDir() || len(names) == 1 && number != 0 && entry.Inode != number
+	})
+	if len(names) == 1 {
+		if number != 0 && number != liveChild {
+			liveChild = 0
+		}
+		if len(versions) == 0 && liveChild == 0 {
+			return nil, nil
+		}
+		return &trashLocation{versions: versions, liveDirectory: liveChild}, nil
+	}
+	for _, version := range slices.Backward(versions) {
+		location, err := f.findInTrash(ctx, version.Inode, false, names[1:], number)
+		if location != nil {
+			location.ancestors = slices.Insert(location.ancestors, 0, version)
+		}
+		if location != nil || err != nil {
+			return location, err
+		}
+	}
+	return nil, nil
+}
+
+var errNotInTrash = fmt.Errorf("the trash has no such name that this user has removed, or whose directory this user owned: %w", syscall.ENOENT)
+
+func (f *FileSystem) locateInTrash(ctx context.Context, treePath string, number uint64) (*trashLocation, error) {
+	if len(treePath) > inode.MaxPathLength {
+		return nil, syscall.ENAMETOOLONG
+	}
+	names := slices.DeleteFunc(strings.Split(treePath, "/"), func(name string) bool { return name == "" || name == "." })
+	if len(names) == 0 {
+		names = []string{"."}
+	}
+	location, err := f.findInTrash(ctx, RootInode, true, names, number)
+	if err == nil && location == nil {
+		return nil, errNotInTrash
+	} else if err == nil {
+		location.parentPath = path.Join("/", location.parentPath)
+	}
+	return location, err
+}
+
+// ListTrash returns the trash of the directory at treePath, which may be in the trash, like its ancestors. For the path of
+// a removed file it returns the versions of that name. A number other than zero selects a version of the last component.
+func (f *FileSystem) ListTrash(ctx context.Context, treePath string, number uint64) (TrashListing, error) {
+	location, err := f.locateInTrash(ctx, treePath, number)
+	if err != nil {
+		return TrashListing{}, wrapPathError("list trash", treePath, err)
+	}
+	if location.liveDirectory != 0 {
+		return f.ListTrashAt(ctx, location.liveDirectory)
+	}
+	if latest := location.versions[len(location.versions)-1]; latest.Type.IsDir() {
+		return f.ListTrashAt(ctx, latest.Inode)
+	}
+	return TrashListing{Entries: location.versions}, nil
+}
+
+// RestoreOptions configure [FileSystem.RestoreTrash].
+type RestoreOptions struct {
+	// Inode selects a version of the path. Zero selects the latest.
+	Inode uint64
+	// Since omits what was removed before this time.
+	Since time.Time
+	// DryRun changes nothing, and reports what a restore would attempt.
+	DryRun bool
+	// Report, unless it is nil, is called concurrently for each name.
+	Report func(RestoreOutcome)
+}
+
+// RestoreOutcome is what a restore has done with one name.
+type RestoreOutcome struct {
+	Path string
+	// HasSuffix reports that the former name was in use.
+	HasSuffix bool
+	// Err is why the name stays in the trash, or nil. EEXIST means that a newer file has it, and is no failure.
+	Err error
+}
+
+// ErrIncompleteRestore reports that a restore has continued after a failure of some names.
+var ErrIncompleteRestore = errors.New("some names were not restored")
+
+var (
+	errHiddenTrash  = fmt.Errorf("other users have removed names here, which they, the directory's owner or root can restore: %w", syscall.EACCES)
+	errExpiredTrash = fmt.Errorf("it has left the trash, or its directory was removed meanwhile: %w", syscall.ENOENT)
+)
+
+// RestoreTrash restores the latest removed version of treePath with its removed ancestors, and of every name below it. If
+// treePath is a directory that exists, it restores what was removed anywhere below. Inode numbers, owners, modes, extended
+// attributes, links, modification times and contents are as before.
+//
+// It replaces nothing. If the name of treePath or of a directory is in use, the restored one gets the suffix
+// ".restored-INODE". It is not atomic; after an interruption, repeat it.
+func (f *FileSystem) RestoreTrash(ctx context.Context, treePath string, options RestoreOptions) error {
+	location, err := f.locateInTrash(ctx, treePath, options.Inode)
+	if err != nil {
+		return wrapPathError("restore", treePath, err)
+	}
+	r := &restorer{fileSystem: f, options: options, failures: make(chan error, 1)}
+	location.versions = slices.DeleteFunc(location.versions, r.isOmitted)
+	if len(location.versions) == 0 && location.liveDirectory == 0 {
+		return wrapPathError("restore", treePath, fmt.Errorf("it was removed before %s: %w", options.Since.Format(time.DateTime), syscall.ENOENT))
+	}
+	err = forkjoin.Run(ctx, trashConcurrency, func(task *forkjoin.Task) error {
+		if location.liveDirectory != 0 {
+			task.Fork(func(task *forkjoin.Task) error {
+				return r.restoreChildren(task, restoredDirectory{path: path.Join("/", treePath)}, location.liveDirectory)
+			})
+		}
+		if len(location.versions) == 0 {
+			return nil
+		}
+		parent := restoredDirectory{path: location.parentPath}
+		for _, ancestor := range location.ancestors {
+			if parent, err = r.restoreName(task.Context(), parent, ancestor, true); !parent.wasRemoved {
+				return err
+			}
+		}
+		return r.restoreTree(task, parent, location.versions[len(location.versions)-1], true)
+	})
+	if err == nil && len(r.failures) > 0 {
+		err = fmt.Errorf("%w; the first: %w", ErrIncompleteRestore, <-r.failures)
+	}
+	return wrapPathError("restore", treePath, err)
+}
+
+type restorer struct {
+	fileSystem *FileSystem
+	options    RestoreOptions
+	// failures holds the first.
+	failures chan error
+}
+
+// restoredDirectory is a directory into which names are restored. wasRemoved is set if the restore has brought it back.
+type restoredDirectory struct {
+	path       string
+	wasRemoved bool
+}
+
+func (r *restorer) isOmitted(entry TrashEntry) bool { return entry.RemovalTime.Before(r.options.Since) }
+
+// reportOutcome returns err if the restore cannot continue.
+func (r *restorer) reportOutcome(outcome RestoreOutcome) error {
+	err := outcome.Err
+	errno, isErrno := errors.AsType[syscall.Errno](err)
+	if err != nil && (!isErrno || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrUnknownOutcome) || errno == syscall.EOPNOTSUPP) {
+		return err
+	}
+	if err != nil && errno != syscall.EEXIST {
+		select {
+		case r.failures <- fmt.Errorf("%s: %w", outcome.Path, err):
+		default:
+		}
+	}
+	if r.options.Report != nil {
+		r.options.Report(outcome)
+	}
+	return nil
+}
+
+// restoreName restores entry without its children. The result has wasRemoved unless that has failed.
+func (r *restorer) restoreName(ctx context.Context, parent restoredDirectory, entry TrashEntry, acceptsSuffix bool) (restoredDirectory, error) {
+	name := entry.Name
+	err := r.attemptRestore(ctx, parent, entry, name)
+	if errors.Is(err, syscall.EEXIST) && acceptsSuffix {
+		suffix := fmt.Sprint(".restored-", entry.Inode)
+		name = name[:min(len(name), inode.MaxNameLength-len(suffix))] + suffix
+		if err = r.attemptRestore(ctx, parent, entry, name); errors.Is(err, syscall.EEXIST) {
+			err = fmt.Errorf("both this name and %q are in use: %w", entry.Name, syscall.EBUSY)
+		}
+	}
+	if errors.Is(err, syscall.ENOENT) {
+		err = errExpiredTrash
+	}
+	restored := restoredDirectory{path.Join(parent.path, name), err == nil}
+	return restored, r.reportOutcome(RestoreOutcome{restored.path, name != entry.Name, err})
+}
+
+func (r *restorer) attemptRestore(ctx context.Context, parent restoredDirectory, entry TrashEntry, name string) error {
+	if !r.options.DryRun {
+		return errors.Unwrap(r.fileSystem.restoreTrashEntry(ctx, entry, name, parent.wasRemoved))
+	}
+	if !parent.wasRemoved {
+		if _, err := r.fileSystem.LstatAt(ctx, entry.Directory, name); !errors.Is(err, syscall.ENOENT) {
+			return cmp.Or(err, error(syscall.EEXIST))
+		}
+	}
+	return nil
+}
+
+func (r *restorer) restoreTree(task *forkjoin.Task, parent restoredDirectory, entry TrashEntry, acceptsSuffix bool) error {
+	restored, err := r.restoreName(task.Context(), parent, entry, acceptsSuffix)
+	if !restored.wasRemoved || !entry.Type.IsDir() {
+		return err
+	}
+	return r.restoreChildren(task, restored, entry.Inode)
+}
+
+func (r *restorer) restoreChildren(task *forkjoin.Task, directory restoredDirectory, number uint64) error {
+	if !directory.wasRemoved {
+		// The listing ends before any child is restored, so it has none of those.
+		for child, err := range r.fileSystem.ListAt(task.Context(), number, ".", ListOptions{NamesOnly: true}) {
+			if err != nil {
+				return r.reportOutcome(RestoreOutcome{Path: directory.path, Err: err})
+			}
+			if child.IsDir() {
+				task.Fork(func(task *forkjoin.Task) error {
+					return r.restoreChildren(task, restoredDirectory{path: path.Join(directory.path, child.Name())}, child.Inode)
+				})
+			}
+		}
+	}
+	listing, err := r.fileSystem.ListTrashAt(task.Context(), number)
+	if err != nil {
+		return r.reportOutcome(RestoreOutcome{Path: directory.path, Err: err})
+	}
+	hasLaterVersion := make(map[string]bool, len(listing.Entries))
+	for _, entry := range slices.Backward(listing.Entries) {
+		if !hasLaterVersion[entry.Name] && !r.isOmitted(entry) {
+			task.Fork(func(task *forkjoin.Task) error { return r.restoreTree(task, directory, entry, entry.Type.IsDir()) })
+		}
+		hasLaterVersion[entry.Name] = true
+	}
+	if listing.HiddenCount > 0 {
+		return r.reportOutcome(RestoreOutcome{Path: directory.path, Err: errHiddenTrash})
+	}
+	return nil
+}

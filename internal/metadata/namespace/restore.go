@@ -1,0 +1,42 @@
+package namespace
+
+import (
+	"syscall"
+
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+)
+
+// planRestore implements Mutation.TrashSequence. The inode may be in the trash, be retained, or have other links. A directory
+// in the trash is empty, so no cycle can form.
+func (p *Planner) planRestore() syscall.Errno {
+	operation := &p.operation
+	removed := p.view.GetTrashEntry(operation.Inode, operation.TrashSequence)
+	if removed.GetInode() != operation.TargetInode || !mayRestore(operation.Caller, removed) {
+		return syscall.ENOENT
+	}
+	unused, errno := p.findUnusedEntry()
+	if errno != 0 {
+		return errno
+	}
+	target := inode.Reference{Number: removed.Inode, Type: inode.Type(removed.Type)}
+	if attributes, found := p.view.GetInode(target.Number); !found {
+		errno = p.view.CheckRestorable(target.Number)
+	} else {
+		errno = getFirstErrno(
+			errnoUnless(!attributes.IsDirectory(), syscall.ENOENT), // A recovery has undone its deletion.
+			errnoUnless(attributes.LinkCount < inode.MaxLinkCount, syscall.EMLINK))
+	}
+	if errno != 0 {
+		return errno
+	}
+	relink := p.addStep(pb.StepKind_STEP_KIND_RELINK_INODE, target.Number)
+	if relink.RestoresInode, relink.LinkDelta = true, 1; target.Type == inode.TypeDirectory {
+		relink.Child, relink.LinkDelta = unused.parentNumber, emptyDirectoryLinkCount
+	}
+	p.setDentry(unused.parentNumber, unused.name, target).TrashSequence = removed.Sequence
+	if touch := p.touchDirectory(unused.parentNumber, countSubdirectory(target.Type)); operation.RestoresDirectoryTime {
+		touch.RestoredModifyTime = &removed.DirectoryModifyTime
+	}
+	return 0
+}

@@ -1,0 +1,55 @@
+package partition
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+)
+
+// updateTrashRetention follows each change of the assignment.
+func (p *Partition) updateTrashRetention() {
+	seconds := uint64(inode.DefaultTrashRetention / time.Second)
+	if p.assignment != nil && p.assignment.TrashRetentionSeconds != nil {
+		seconds = *p.assignment.TrashRetentionSeconds
+	}
+	p.tables.SetTrashRetention(seconds)
+}
+
+// getTrashExpiry keeps old rows while a recovery is unchecked, since the trash may have the only copy of what it has lost.
+func (p *Partition) getTrashExpiry(purgedSequence uint64) namespace.TrashExpiry {
+	return namespace.TrashExpiry{
+		PurgedSequence: purgedSequence, IgnoresAge: p.assignment.GetUncheckedRecoveryVersion() != 0,
+		IsLocked: func(number uint64) bool { return p.locks.isHeld(number, nil, lockInodeWrite) },
+	}
+}
+
+// isAbandoned reports whether a retained inode may be deleted. An intent may be about to restore it.
+func (p *Partition) isAbandoned(number, clientID uint64) bool {
+	return p.sessions.isExpired(clientID) && (p.version < pb.CommandVersion_COMMAND_VERSION_3 || !p.locks.isHeld(number, nil, lockInodeWrite))
+}
+
+// TrashRowCount returns the count of dentries and inodes in the trash.
+func (p *Partition) TrashRowCount() int { return p.tables.TrashRowCount() }
+
+// GetTrashStep returns the serving time after which a command of COMMAND_KIND_AGE_TRASH is due, or zero without trash.
+func (p *Partition) GetTrashStep() time.Duration { return p.tables.GetTrashStep() }
+
+// GetTrashCutoff returns the PartitionCommand.PurgedTrashSequence that purges at most the rowCount oldest rows.
+func (p *Partition) GetTrashCutoff(rowCount int) uint64 { return p.tables.GetTrashCutoff(rowCount) }
+
+// GetTrashEntry implements namespace.View.
+func (v *View) GetTrashEntry(directory, sequence uint64) *pb.TrashEntry {
+	return v.partition.tables.GetTrashEntry(directory, sequence)
+}
+
+// CheckRestorable implements namespace.View.
+func (v *View) CheckRestorable(number uint64) syscall.Errno {
+	errno := v.partition.tables.CheckRestorable(number)
+	if errno == 0 && v.partition.IsOverQuota() {
+		return syscall.EDQUOT
+	}
+	return errno
+}

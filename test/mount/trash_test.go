@@ -1,0 +1,56 @@
+package mount
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestTrashRestoresWhatAMountHasRemoved(t *testing.T) {
+	f := startTinyFixture(t)
+	m, other := f.mount(), f.mount()
+	runScript(t, `cd "$1"; mkdir shot; cd shot
+		for take in 1 2 3 4; do mkdir -m 750 $take; for frame in 1 2 3 4 5 6; do echo $take$frame >$take/$frame; done; done
+		ln 1/1 2/link; ln -s 1/2 symlink; truncate -s 1M sparse; touch -d 2020-01-02 3 4/4`, m.Directory)
+	const describe = `cd "$1"; find shot -printf '%p %i %y %m %U %n %s %T@ %l\n' | sort; find shot -type f | sort | xargs cksum`
+	expected := runScript(t, describe, m.Directory)
+
+	runScript(t, `rm -rf "$1"`, m.Path("shot"))
+	f.RequireSuccess("gc", fileSystemName, "--data-dir", f.dataDirectory, "--retention", "0", "--sweep")
+	require.Contains(t, f.RequireSuccess("trash", "list", fileSystemName+":/shot/3"), " 6\n")
+	require.Contains(t, f.RequireSuccess("trash", "restore", fileSystemName+":/shot"), "Restored 32 names.")
+	require.Equal(t, expected, runScript(t, describe, m.Directory))
+	require.Equal(t, expected, runScript(t, describe, other.Directory))
+	f.RequireSuccess("fsck", fileSystemName)
+
+	writeFile(t, m.Path("new"), "new")
+	require.NoError(t, os.Rename(m.Path("new"), m.Path("shot/1/3")))
+	f.RequireSuccess("trash", "restore", fileSystemName+":/shot/1/3")
+	restoredPaths, err := filepath.Glob(m.Path("shot/1/3.restored-*"))
+	require.NoError(t, err)
+	require.Len(t, restoredPaths, 1)
+	requireText(t, "13\n", restoredPaths[0])
+	requireText(t, "new", m.Path("shot/1/3"))
+}
+
+// The kernel marks a removed directory as dead for as long as a descriptor or a working directory refers to it.
+func TestRestoredNamesWorkWhileTheRemovedOnesAreOpen(t *testing.T) {
+	f := startFixture(t)
+	m := f.mount()
+	require.NoError(t, os.Mkdir(m.Path("shot"), 0o755))
+	writeFile(t, m.Path("shot/scene"), "old")
+	openFile(t, m.Path("shot"), unix.O_DIRECTORY)
+	file := openFile(t, m.Path("shot/scene"), os.O_RDWR)
+	require.NoError(t, os.RemoveAll(m.Path("shot")))
+
+	f.RequireSuccess("trash", "restore", fileSystemName+":/shot")
+	require.Equal(t, []string{"scene"}, listNames(t, m.Path("shot")))
+	writeAt(t, file, "new", 0)
+	require.NoError(t, file.Close())
+	writeFile(t, m.Path("shot/other"), "other")
+	requireText(t, "new", m.Path("shot/scene"))
+	require.EqualValues(t, 1, getStatus(t, m.Path("shot/scene")).Nlink)
+}
