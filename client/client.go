@@ -297,7 +297,7 @@ func (c *Client) CreateFileSystem(ctx context.Context, name string, options File
 	err := c.callManagers(ctx, true, func(ctx context.Context) error {
 		info, err := c.managers.CreateFileSystem(ctx, name, settings)
 		if err == nil {
-			fileSystem, err = c.attachFileSystem(ctx, info)
+			fileSystem, err = c.attachFileSystem(ctx, info, nil)
 		}
 		return err
 	})
@@ -309,17 +309,17 @@ func (c *Client) CreateFileSystem(ctx context.Context, name string, options File
 func (c *Client) OpenFileSystem(ctx context.Context, name string) (*FileSystem, error) {
 	var fileSystem *FileSystem
 	err := c.callManagers(ctx, false, func(ctx context.Context) error {
-		info, err := c.managers.GetFileSystem(ctx, name)
+		info, wholeRoute, err := c.managers.GetFileSystemWithRoute(ctx, name)
 		if err == nil {
-			fileSystem, err = c.attachFileSystem(ctx, info)
+			fileSystem, err = c.attachFileSystem(ctx, info, wholeRoute)
 		}
 		return err
 	})
 	return fileSystem, wrapPathError("open file system", name, err)
 }
 
-// attachFileSystem returns a handle on the one state that the client has for the file system.
-func (c *Client) attachFileSystem(ctx context.Context, info *pb.FileSystemInfo) (*FileSystem, error) {
+// attachFileSystem returns a handle on the one state that the client has for the file system. wholeRoute may be nil.
+func (c *Client) attachFileSystem(ctx context.Context, info *pb.FileSystemInfo, wholeRoute *pb.RouteDelta) (*FileSystem, error) {
 	c.mutex.Lock()
 	state := c.fileSystems[info.Id]
 	if state == nil {
@@ -328,6 +328,12 @@ func (c *Client) attachFileSystem(ctx context.Context, info *pb.FileSystemInfo) 
 		state.scheduleIdlePoll(new(idlePoller))
 	}
 	c.mutex.Unlock()
+	if wholeRoute != nil && state.route.Load() == nil {
+		if err := state.applyRouteDelta(wholeRoute); err != nil {
+			return nil, err
+		}
+		return newFileSystem(state, c.credentials), nil
+	}
 	// A file system that is still being created has no route yet.
 	for table := (*route.Table)(nil); table.Version() == 0; table = state.route.Load() {
 		if err := state.fetchRouteFromManagers(ctx); err != nil {

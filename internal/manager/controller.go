@@ -141,6 +141,8 @@ type fileSystem struct {
 	// encodedRoute is the first page of the whole route at encodedVersion. A change of a leader clears it.
 	encodedRoute   []byte
 	encodedVersion uint64
+	// uncheckedCount is the count of partitions with an UncheckedRecoveryVersion.
+	uncheckedCount int
 	// abandonCount is the count of timeouts since a partition last received a range.
 	abandonCount          int
 	load                  int64
@@ -305,6 +307,7 @@ func (c *controller) mirrorPartition(id uint64) {
 	old := p.record
 	c.countRecord(old, -1)
 	c.countRecord(record, 1)
+	p.fileSystem.uncheckedCount += int(min(record.GetUncheckedRecoveryVersion(), 1)) - int(min(old.GetUncheckedRecoveryVersion(), 1))
 	if record == nil {
 		c.removePartition(p)
 		return

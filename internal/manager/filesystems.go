@@ -122,11 +122,11 @@ func (m *manager) getFileSystem(_ context.Context, peer *rpc.Peer, request *pb.F
 			return admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY, "file system %q is still being created", request.Name)
 		}
 		info = f.describe()
-		info.HasUncheckedRecovery = slices.ContainsFunc(f.Route.Entries(), func(entry *pb.RouteEntry) bool {
-			return c.state.Partitions[entry.PartitionId].GetUncheckedRecoveryVersion() != 0
-		})
-		info.ClusterId = m.node.Store.ClusterID()
-		return nil
+		info.HasUncheckedRecovery, info.ClusterId = f.uncheckedCount > 0, m.node.Store.ClusterID()
+		if request.IncludesRoute {
+			info.EncodedRoute, err = c.encodeRoutePage(f, &pb.RouteRequest{FileSystemId: f.Record.Id})
+		}
+		return err
 	})
 	return info, err
 }

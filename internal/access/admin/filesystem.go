@@ -34,6 +34,20 @@ func (c *Client) GetFileSystem(ctx context.Context, name string) (*pb.FileSystem
 	return fetchResult[pb.FileSystemInfo](ctx, c, pb.ManagerMethod_MANAGER_METHOD_GET_FILE_SYSTEM, &pb.FileSystemRequest{Name: name})
 }
 
+// GetFileSystemWithRoute is GetFileSystem, and also returns the whole route. That is nil if it exceeds one page, or if the
+// managers are of an earlier release.
+func (c *Client) GetFileSystemWithRoute(ctx context.Context, name string) (*pb.FileSystemInfo, *pb.RouteDelta, error) {
+	info, err := fetchResult[pb.FileSystemInfo](ctx, c, pb.ManagerMethod_MANAGER_METHOD_GET_FILE_SYSTEM, &pb.FileSystemRequest{Name: name, IncludesRoute: true})
+	if err != nil {
+		return nil, nil, err
+	}
+	page := new(pb.RouteDelta)
+	if err := page.UnmarshalVT(info.EncodedRoute); err != nil || page.Version == 0 || page.NextStart != 0 {
+		return info, nil, err
+	}
+	return info, page, nil
+}
+
 // SetFileSystem changes the settings that are not zero in settings. resetOpenPartitions makes the
 // count of open partitions follow the load again.
 func (c *Client) SetFileSystem(ctx context.Context, name string, settings *pb.FileSystemSettings, resetOpenPartitions bool) (*pb.FileSystemInfo, error) {
