@@ -25,3 +25,20 @@ Such mutations complete at the rate of one transaction at a time.
 
 `TestConcurrentTransactionsOnOneKeySucceed`.
 With real processes, 3,000 renames from 16 directories onto one name had 2,382 failures before, and none in 9 s after (one run each).
+
+## Again, on busy cores
+
+One transaction at a time is a fetch and three commits per rename. Above 10 ms for those, 3,000 renames outlast the client's 30 s.
+
+| Option | Result |
+|---|---|
+| Let a wait in the queue extend the client's timeout | Not built. It hides the rate, and every waiter still repeats its request three times a second. |
+| The mutation whose turn it is commits those behind it too | Chosen. |
+
+Each further member is planned on an overlay with the effects of the earlier ones. A transaction checks all reads before any effect, and applies the
+effects in order, so the log needs nothing new. Members may need no read and no partition that the first did not, and no revocation. Directories, and
+inodes whose changed attributes no result shows, stay out; renames in a sticky directory of another user thus still take turns.
+
+A member that needs fewer partitions than the first could fail with each of them for a lost one. After such a failure it runs by itself.
+
+`TestThousandsOfRenamesOntoOneNameShareTransactions` makes 2,000 renames, links and unlinks with syncs of 15 ms. It times out without combining.

@@ -32,6 +32,7 @@ type transaction struct {
 	revocation revocation
 	// locks and directorySteps describe the steps of the members, once there is a second.
 	locks          partition.LockSet
+	hasLocks       bool
 	directorySteps map[directoryStepKey]*pb.Step
 	// unresolved is a committed transaction that its participants may not know about. Before commit it may hold an
 	// earlier one with the same single participant, whose resolve then shares the request of the prepare.
@@ -67,11 +68,8 @@ func (t *transaction) addMember(ctx context.Context, p *plan) error {
 		t.members, t.localSteps, t.shares = append(t.members, p), p.localSteps, p.shares
 		return nil
 	}
-	remote := t.shares[0]
-	if t.directorySteps == nil {
-		t.directorySteps = map[directoryStepKey]*pb.Step{}
-		t.locks.TryAcquire(t.localSteps, remote.steps)
-		t.localSteps, remote.steps = slices.DeleteFunc(t.localSteps, t.absorbStep), slices.DeleteFunc(remote.steps, t.absorbStep)
+	if !t.hasLocks {
+		t.hasLocks = t.locks.TryAcquire(t.localSteps, t.shares[0].steps)
 	}
 	// Two attempts at one mutation conflict through their locks only if it has effects.
 	isRepeated := len(p.planner.Steps) == 0 && slices.ContainsFunc(t.members, func(member *plan) bool {
@@ -80,9 +78,32 @@ func (t *transaction) addMember(ctx context.Context, p *plan) error {
 	if isRepeated || !t.locks.TryAcquire(p.localSteps, p.shares[0].steps) {
 		return errConflict
 	}
+	t.appendMember(p)
+	return nil
+}
+
+// appendMember adds the steps of a further member, whose participants are among those of the first.
+func (t *transaction) appendMember(p *plan) {
+	if t.directorySteps == nil {
+		t.directorySteps = map[directoryStepKey]*pb.Step{}
+		t.localSteps = slices.DeleteFunc(t.localSteps, t.absorbStep)
+		for _, remote := range t.shares {
+			remote.steps = slices.DeleteFunc(remote.steps, t.absorbStep)
+		}
+	}
 	t.members = append(t.members, p)
 	t.localSteps = append(t.localSteps, slices.DeleteFunc(p.localSteps, t.absorbStep)...)
-	remote.steps = append(remote.steps, slices.DeleteFunc(p.shares[0].steps, t.absorbStep)...)
+	for _, added := range p.shares {
+		remote := t.findShare(added.partitionID)
+		remote.steps = append(remote.steps, slices.DeleteFunc(added.steps, t.absorbStep)...)
+	}
+}
+
+// findShare returns nil unless partitionID is a participant.
+func (t *transaction) findShare(partitionID uint64) *share {
+	if index := slices.IndexFunc(t.shares, func(remote *share) bool { return remote.partitionID == partitionID }); index >= 0 {
+		return t.shares[index]
+	}
 	return nil
 }
 

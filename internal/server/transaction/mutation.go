@@ -120,7 +120,13 @@ func (x *Executor) claimKeys(p *plan) {
 // runAttempts returns an outcome for the client, an error that matches ErrRetry, or that of a proposal.
 func (x *Executor) runAttempts(ctx context.Context, p *plan) (partition.Outcome, error) {
 	for backoff, lockCount, hasRefreshedRoute := minConflictBackoff, 0, false; ; {
-		if !x.queues.waitForTurn(ctx, p.ticket, x.appendKeys(nil, p.Command.Mutation), x.getStallTimeout()) && !p.isLocal {
+		keys := x.appendKeys(nil, p.Command.Mutation)
+		x.queues.makeOffer(p)
+		hasTurn := x.queues.waitForTurn(ctx, p.ticket, keys, x.getStallTimeout())
+		switch result, wasTaken := x.queues.withdrawOffer(p.ticket); {
+		case wasTaken && !result.isRepeated:
+			return result.outcome, result.err
+		case !hasTurn && !p.isLocal:
 			return partition.Outcome{}, errContended
 		}
 		applied := x.replica.GetApplySignal()
@@ -155,7 +161,7 @@ func (x *Executor) runAttempts(ctx context.Context, p *plan) (partition.Outcome,
 	}
 }
 
-// attempt plans a mutation, and commits it locally or as the only member of a transaction.
+// attempt plans a mutation, and commits it locally or as the first member of a transaction.
 func (x *Executor) attempt(ctx context.Context, p *plan) (outcome partition.Outcome, err error) {
 	txn, wasLocal := x.newTransaction(), p.isLocal
 	defer txn.revocation.end()
@@ -176,9 +182,15 @@ func (x *Executor) attempt(ctx context.Context, p *plan) (outcome partition.Outc
 		outcome, err = txn.revocation.commit(x.replica, command)
 		p.changedKeys.addOutcome(&outcome)
 	} else {
+		combined := txn.combineWaiters()
 		outcome, err = txn.commit(ctx)
 		x.resolveInBackground(txn.unresolved)
+		finishCombined(combined, &outcome, err)
 		if outcome.Disposition == partition.NotOpen || errors.Is(err, errNoDentrySpace) {
+			if len(combined) > 0 { // There may be space for this mutation.
+				p.ticket.refusesCombining = true
+				return partition.Outcome{}, errConflict
+			}
 			// An earlier attempt may still apply, so only a stored result is final.
 			outcome, err = x.replica.Commit(&pb.PartitionCommand{
 				Mutation: command.Mutation, Session: command.Session, CheckedTerm: command.CheckedTerm, LacksDentrySpace: true,

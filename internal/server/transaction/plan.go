@@ -33,6 +33,10 @@ type plan struct {
 	missingKeys []*pb.LeaseKey
 	// prefetched serves the plans up to the first attempt that the mutation makes alone.
 	prefetched prefetchedReads
+	// remoteReads are those of the last plan of a mutation that runs alone.
+	remoteReads prefetchedReads
+	// overlay is set while the mutation is planned on the effects of others.
+	overlay *overlay
 }
 
 // share is the part of a transaction in one other partition.
@@ -54,7 +58,7 @@ func (x *Executor) newPlan(mutation *Mutation) *plan {
 // getCanceledContext it does not block, and fails with errRemoteRead at a read that is not prefetched.
 func (x *Executor) buildPlan(ctx context.Context, p *plan) error {
 	command := &p.Command
-	view := &recordingView{ctx: ctx, executor: x, prefetched: p.prefetched}
+	view := &recordingView{ctx: ctx, executor: x, prefetched: p.prefetched, overlay: p.overlay, isAlone: p.ticket != nil && p.overlay == nil}
 	p.isLocal, p.localSteps, p.shares, p.placement, p.missingKeys = false, nil, nil, Placement{}, nil
 	if !isCheckedInTerm(command, x.replica.GetServingTerm()) {
 		return multiraft.ErrNotLeader
@@ -64,7 +68,7 @@ func (x *Executor) buildPlan(ctx context.Context, p *plan) error {
 	}
 	p.changedKeys = changedKeys{}
 	p.planner.PlanEntryChange(view, partition.NewOperation(command, p.time))
-	switch {
+	switch p.remoteReads = view.remoteReads; {
 	case errors.Is(view.err, errTooManyAncestors):
 		p.planner.Steps, p.planner.Result = nil, namespace.Result{Errno: syscall.ENAMETOOLONG}
 		return nil

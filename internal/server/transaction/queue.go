@@ -77,6 +77,10 @@ type ticket struct {
 	keys []key
 	// dequeued is closed when the ticket leaves the queues of keys, and is nil while it is in none.
 	dequeued chan struct{}
+	// offer is guarded by the table's mutex.
+	offer *offer
+	// refusesCombining is set once a transaction that the mutation shared with others of its keys has failed without a conflict.
+	refusesCombining bool
 }
 
 type queue struct {
@@ -112,7 +116,7 @@ func (t *queueTable) takeTicket(id operationID, initial priority) *ticket {
 	taken := &ticket{id: id, priority: initial, deadline: time.Now().Add(maxTurnWait)}
 	if previous := t.retained[id]; previous != nil {
 		delete(t.retained, id)
-		taken.priority, taken.waitStart = previous.priority, previous.waitStart
+		taken.priority, taken.waitStart, taken.refusesCombining = previous.priority, previous.waitStart, previous.refusesCombining
 		t.dequeue(previous)
 		t.enqueue(taken, previous.keys)
 	}

@@ -34,6 +34,11 @@ type recordingView struct {
 	ctx        context.Context
 	executor   *Executor
 	prefetched prefetchedReads
+	// remoteReads are the reads of other partitions that the plan has used, if isAlone is set.
+	isAlone     bool
+	remoteReads prefetchedReads
+	// overlay may be nil. A read of it needs no check.
+	overlay *overlay
 	// missingKey is the read that failed with errRemoteRead.
 	missingKey *pb.LeaseKey
 	checks     []*pb.Step
@@ -74,7 +79,7 @@ func (v *recordingView) fetchRemote(number uint64, name []byte) *pb.Fetched {
 		switch {
 		case key.Parent != number || !bytes.Equal(key.Name, name):
 		case !v.prefetched.results[index].IsUnavailable:
-			return v.prefetched.results[index]
+			return v.recordRemoteRead(key, v.prefetched.results[index])
 		case v.ctx.Err() != nil:
 			v.err = errLocked
 			return nil
@@ -96,10 +101,17 @@ func (v *recordingView) fetchRemote(number uint64, name []byte) *pb.Fetched {
 		}
 		return nil
 	}
-	return &pb.Fetched{
+	return v.recordRemoteRead(key, &pb.Fetched{
 		Attributes: response.Attributes, HasEntries: response.HasMore, Inode: response.Inode, Type: response.Type, Generation: response.Generation,
 		RestoreErrno: response.RestoreErrno,
+	})
+}
+
+func (v *recordingView) recordRemoteRead(key *pb.LeaseKey, fetched *pb.Fetched) *pb.Fetched {
+	if v.isAlone {
+		v.remoteReads = prefetchedReads{append(v.remoteReads.keys, key), append(v.remoteReads.results, fetched)}
 	}
+	return fetched
 }
 
 // recordInode reads an inode once per plan.
@@ -143,11 +155,24 @@ func (v *recordingView) hasStaleOperand(mutation *pb.Mutation) bool {
 }
 
 func (v *recordingView) GetInode(number uint64) (attributes inode.Attributes, found bool) {
+	if v.overlay != nil {
+		if changed, isChanged := v.overlay.inodes[number]; changed != nil {
+			return *changed, true
+		} else if isChanged {
+			v.err = errConflict
+			return attributes, false
+		}
+	}
 	record := v.recordInode(number)
 	return record.attributes, record.found
 }
 
 func (v *recordingView) GetDentry(parent uint64, name []byte) (target inode.Reference) {
+	if v.overlay != nil {
+		if changed, isChanged := v.overlay.dentries[dentryName{parent, string(name)}]; isChanged {
+			return changed
+		}
+	}
 	if v.readLocal(func(view *partition.View) { target = view.GetDentry(parent, name) }) {
 		fetched := v.fetchRemote(parent, name)
 		target = inode.Reference{Number: fetched.GetInode(), Type: inode.Type(fetched.GetType())}

@@ -1,0 +1,161 @@
+package transaction
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
+	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+)
+
+// Mutations of one name or one inode conflict, so they would commit one transaction at a time. Instead, the one whose turn it is
+// plans those that wait behind it, each on the effects of the earlier ones, and commits them in its transaction. A transaction
+// checks all its reads first, and then applies its effects in order. See journal/bug-contended-name.md.
+
+// offer is a waiting mutation that an older one may take into its transaction.
+type offer struct {
+	plan *plan
+	// result is nil until the offer is taken. It then receives one value.
+	result chan combinedResult
+}
+
+// combinedResult is final, unless isRepeated is set.
+type combinedResult struct {
+	outcome    partition.Outcome
+	err        error
+	isRepeated bool
+}
+
+type dentryName struct {
+	parent uint64
+	name   string
+}
+
+// overlay holds the effects of the members of a transaction.
+type overlay struct {
+	dentries map[dentryName]inode.Reference
+	// inodes has nil for an inode whose attributes have changed in a way that no result shows.
+	inodes map[uint64]*inode.Attributes
+}
+
+func (o *overlay) addEffects(planner *namespace.Planner) {
+	for _, step := range planner.Steps {
+		switch step.Kind {
+		case pb.StepKind_STEP_KIND_SET_DENTRY:
+			o.dentries[dentryName{step.Inode, string(step.Name)}] = inode.Reference{Number: step.Child, Type: inode.Type(step.Type)}
+		case pb.StepKind_STEP_KIND_RELINK_INODE:
+			if o.inodes[step.Inode] = nil; planner.Result.Inode == step.Inode {
+				o.inodes[step.Inode] = &planner.Result.Attributes
+			}
+		}
+	}
+}
+
+// isCombinable reports whether an overlay can describe the effects of mutation, provided that it concerns no directory.
+func isCombinable(mutation *pb.Mutation) bool {
+	switch mutation.Kind {
+	case pb.MutationKind_MUTATION_KIND_RENAME, pb.MutationKind_MUTATION_KIND_LINK, pb.MutationKind_MUTATION_KIND_UNLINK:
+		return !mutation.RepairsSurplusName && mutation.OrphanChangeTime == 0 && mutation.TrashSequence == 0
+	default:
+		return false
+	}
+}
+
+// makeOffer lasts until withdrawOffer. The caller does not use p meanwhile, except for its ticket.
+func (t *queueTable) makeOffer(p *plan) {
+	if p.isLocal || p.ticket.refusesCombining || !isCombinable(p.Command.Mutation) {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	p.ticket.offer = &offer{plan: p}
+}
+
+// withdrawOffer waits for the transaction that has taken the offer, if there is one.
+func (t *queueTable) withdrawOffer(owner *ticket) (result combinedResult, wasTaken bool) {
+	t.mutex.Lock()
+	withdrawn := owner.offer
+	owner.offer = nil
+	t.mutex.Unlock()
+	if withdrawn == nil || withdrawn.result == nil {
+		return result, false
+	}
+	return <-withdrawn.result, true
+}
+
+// takeOffers returns the oldest offers in the queues of first. The caller sends each its result.
+func (t *queueTable) takeOffers(first *ticket) (taken []*offer) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	size := 0
+	for _, claimed := range first.keys {
+		if t.queues[claimed] == nil {
+			continue
+		}
+		for _, queued := range t.queues[claimed].tickets {
+			if len(taken) == maxBatchLength || size >= maxBatchBytes {
+				return taken
+			}
+			if offered := queued.offer; offered != nil && offered.result == nil {
+				offered.result, size = make(chan combinedResult, 1), size+offered.plan.Command.Mutation.SizeVT()
+				taken = append(taken, offered)
+			}
+		}
+	}
+	return taken
+}
+
+// combineWaiters adds to a transaction with one member the waiting mutations that need no other read, participant or revocation.
+func (t *transaction) combineWaiters() (combined []*offer) {
+	first := t.members[0]
+	if first.ticket.refusesCombining || first.planner.ConcernsDirectory || !isCombinable(first.Command.Mutation) {
+		return nil
+	}
+	offers := t.queues.takeOffers(first.ticket)
+	if len(offers) == 0 {
+		return nil
+	}
+	effects := &overlay{map[dentryName]inode.Reference{}, map[uint64]*inode.Attributes{}}
+	effects.addEffects(&first.planner)
+	ids := map[operationID]bool{first.ticket.id: true}
+	for _, offered := range offers {
+		p := offered.plan
+		p.time, p.prefetched, p.overlay = t.time, first.remoteReads, effects
+		isPlanned := !ids[p.ticket.id] && t.buildPlan(getCanceledContext(), p) == nil && t.acceptsCombined(p)
+		p.prefetched, p.overlay, p.isLocal = prefetchedReads{}, nil, false
+		if !isPlanned {
+			offered.result <- combinedResult{isRepeated: true}
+			continue
+		}
+		ids[p.ticket.id] = true
+		effects.addEffects(&p.planner)
+		t.appendMember(p)
+		combined = append(combined, offered)
+	}
+	return combined
+}
+
+func (t *transaction) acceptsCombined(p *plan) bool {
+	// A mutation that the partition answers without a plan has no checks.
+	hasChecks := len(p.localSteps) > 0
+	return hasChecks && isCheckedInTerm(&p.Command, t.term) && !p.planner.ConcernsDirectory && len(p.changedKeys.leases)+len(p.changedKeys.edges) == 0 &&
+		!slices.ContainsFunc(p.shares, func(remote *share) bool { return t.findShare(remote.partitionID) == nil })
+}
+
+// finishCombined takes the results of transaction.commit.
+func finishCombined(combined []*offer, outcome *partition.Outcome, err error) {
+	for _, offered := range combined {
+		switch {
+		case outcome.IsCommitted:
+			offered.result <- combinedResult{outcome: partition.Outcome{Result: offered.plan.planner.Result}}
+		case err != nil && !errors.Is(err, ErrRetry): // The decision may still apply.
+			offered.result <- combinedResult{err: err}
+		default:
+			// A lost participant may be one that only the first member needs.
+			offered.plan.ticket.refusesCombining = err != nil && !isConflict(err)
+			offered.result <- combinedResult{isRepeated: true}
+		}
+	}
+}
