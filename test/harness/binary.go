@@ -20,10 +20,14 @@ import (
 // Main sets both, and removes buildDirectory after the tests.
 var binaryPath, buildDirectory string
 
-// Main builds the binary once, with the race detector if the tests have it, runs the tests and exits.
+// Main builds the binary once, with the race detector if the tests have it, runs the tests under a supervisor, and exits.
 // RANGEFS_TEST_BINARY names a binary to use instead.
 func Main(m *testing.M) {
-	exitCode, err := runTests(m)
+	run := superviseTests
+	if _, isSupervised := os.LookupEnv(runProcessVariable); isSupervised {
+		run = func() (int, error) { return runTests(m) }
+	}
+	exitCode, err := run()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 	}

@@ -1,21 +1,26 @@
 package harness
 
 import (
-	"fmt"
+	"cmp"
 	"os"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
-// runLock is the procfs directory of the parent process, which is the same for all packages of one "go test".
+// runLock is the procfs directory of the "go test" process, which is the same for all its packages.
 // Each holds a shared lock on it.
 var runLock *os.File
 
-// acquireRunLock uses process 1 if the parent is outside the PID namespace.
+// acquireRunLock leaves runProcessVariable empty, so that a test binary which a test starts has another lock.
 func acquireRunLock() (err error) {
-	if runLock, err = os.Open(fmt.Sprint("/proc/", max(os.Getppid(), 1))); err != nil {
+	processID := cmp.Or(os.Getenv(runProcessVariable), strconv.Itoa(getParentID()))
+	if err := os.Setenv(runProcessVariable, ""); err != nil {
+		return err
+	}
+	if runLock, err = os.Open("/proc/" + processID); err != nil {
 		return err
 	}
 	return unix.Flock(int(runLock.Fd()), unix.LOCK_SH)

@@ -40,7 +40,7 @@ func TestCachingStorageIsRevalidated(t *testing.T) {
 		require.NoError(t, tryFlock(file, syscall.LOCK_UN))
 	}
 	mapping := mapFile(t, file, 3)
-	mapping[2] = 'I'
+	require.NoError(t, storeInMapping(mapping[2:], []byte("I"))) // The page fault waits for the storage, which this process serves.
 	require.NoError(t, writeDurably(otherPath, 0, "G"))
 	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
 	requireText(t, "GhI", otherPath)
