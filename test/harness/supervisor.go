@@ -53,6 +53,9 @@ func superviseTests() (exitCode int, err error) {
 	if err := command.Start(); err != nil {
 		return 1, err
 	}
+	// The supervisor outlives a SIGKILL of the process group, and so the reader of its output.
+	signal.Ignore(syscall.SIGPIPE)
+	_ = unix.Setpgid(0, 0) // It fails in the leader of a session.
 	children := childProcesses{testID: command.Process.Pid, testExitCode: 1}
 	for !isExiting(children.testID) {
 		select {
