@@ -16,6 +16,7 @@ type scenario struct {
 	FileSystem                client.FileSystemOptions
 	Store                     store.Tuning
 	RepairDelay               time.Duration
+	SpreadsAllReads           bool
 	DisablePathCache          bool
 	KeepDirectoriesTogether   bool
 	ClientTimeouts            [clientCount]time.Duration

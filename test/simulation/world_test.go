@@ -82,6 +82,7 @@ func startWorld(t *testing.T, seed uint64, log io.Writer) *world {
 	w.scenario.DisablePathCache = (seed-1)/40%2 == 1 // Every second block of 40 seeds.
 	w.scenario.drawSideWorkloads(rand.New(rand.NewPCG(seed, 2)))
 	w.scenario.ManagerCount = drawElement(rand.New(rand.NewPCG(seed, 3)), 3, 3, 5)
+	w.scenario.SpreadsAllReads = seed%3 == 0
 	w.frames.random, w.frames.rules = w.forkRandom(), map[string]*frameRule{}
 	w.routes.versions, w.routes.capped = map[uint64][]inodeRange{}, make(chan struct{})
 	w.logger.Info("starting", "seed", seed, "scenario", w.scenario)
@@ -97,7 +98,7 @@ func startWorld(t *testing.T, seed uint64, log io.Writer) *world {
 	config.Manager.StoreTuning, config.Server.StoreTuning = w.scenario.Store, w.scenario.Store
 	config.Manager.RepairDelay, config.Manager.ObserveRoute = w.scenario.RepairDelay, w.routes.observeRoute
 	config.KeepDirectoriesWithParent = w.scenario.KeepDirectoriesTogether
-	config.Server.MemoryLimit = memoryLimit
+	config.Server.MemoryLimit, config.Server.SpreadsAllReads = memoryLimit, w.scenario.SpreadsAllReads
 	w.cluster = testcluster.Start(t, config)
 	w.cluster.Network.SetDelay(w.scenario.NetworkDelay/4, w.scenario.NetworkDelay)
 	creator, _ := w.cluster.Dial(client.Config{})
