@@ -37,6 +37,8 @@ const (
 type segment struct {
 	offset     uint64
 	data, base []byte
+	// isMerged is for object.WriteMerged.
+	isMerged bool
 }
 
 func (s segment) getEnd() uint64 { return s.offset + uint64(len(s.data)) }
@@ -127,7 +129,7 @@ func (b *batch) addSegment(offset uint64, data, base []byte) {
 	end := offset + uint64(len(data))
 	b.end = max(b.end, end)
 	if b.kind == kindMerge {
-		b.segments = append(b.segments, segment{offset, slices.Clone(data), slices.Clone(base)})
+		b.segments = append(b.segments, segment{offset: offset, data: slices.Clone(data), base: slices.Clone(base)})
 		return
 	}
 	first, last := b.findSegments(offset, end)

@@ -295,9 +295,12 @@ func TestWriteAtTheEndReplacesNoBytesOfAnotherClient(t *testing.T) {
 		f.commit(other, "e", 4)
 		require.ErrorIs(t, file.Sync(f.ctx), syscall.EIO)
 
+		changeCount := file.GetExternalChangeCount()
 		f.commit(other, "f", 5)
-		require.ErrorIs(t, file.TryWriteAt(f.ctx, []byte("g"), 5), syscall.EUCLEAN)
-		require.NoError(t, errors.Join(file.TryWriteAt(f.ctx, []byte("g"), file.Info().Size()), file.Close(f.ctx)))
+		require.ErrorIs(t, file.TryWriteAt(f.ctx, []byte("g"), 5, changeCount), syscall.EUCLEAN)
+		require.NoError(t, file.Refresh(f.ctx)) // A refresh between the caller's check and its write must not hide the change.
+		require.ErrorIs(t, file.TryWriteAt(f.ctx, []byte("g"), 5, changeCount), syscall.EUCLEAN)
+		require.NoError(t, errors.Join(file.TryWriteAt(f.ctx, []byte("g"), file.Info().Size(), file.GetExternalChangeCount()), file.Close(f.ctx)))
 		require.Equal(t, "bdccefg", f.readCommitted())
 	})
 }
@@ -356,6 +359,43 @@ func TestWriteBackSurvivesAnOutageAndTheDeletionOfItsBase(t *testing.T) {
 		require.NoError(t, file.Sync(f.ctx))
 		require.Equal(t, "ababab", f.readCommitted())
 	})
+}
+
+func TestLateWriteBackIsMergedUnlessItsBytesWereWritten(t *testing.T) {
+	for name, test := range map[string]struct {
+		written, expected string
+		isWriteBack       bool
+		expectedError     error
+	}{
+		"interleaved write-back":    {written: ".b.b.b", isWriteBack: true, expected: "ababAb"},
+		"write-back of one byte":    {written: ".bb...", isWriteBack: true, expected: ".bb...", expectedError: syscall.EIO},
+		"write of the former bytes": {written: ".b.b.b", expected: ".b.b.b", expectedError: syscall.EIO},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, f *fixture) {
+				m, otherMachine := f.addMachine(contents.Config{}), f.addMachine(contents.Config{})
+				file := f.open(m)
+				f.commit(file, "......", 0)
+				other := f.open(otherMachine)
+				f.dropRequests(m)
+				require.NoError(t, file.WriteChanges(f.ctx, []byte("a.a.a."), []byte("......"), 0))
+				require.NoError(t, file.WriteChanges(f.ctx, []byte("a.a.A."), []byte("a.a.a."), 0))
+				require.ErrorIs(t, file.Flush(f.withTimeout(time.Second)), context.DeadlineExceeded)
+				if test.isWriteBack {
+					f.dropRequests(otherMachine)
+					require.NoError(t, other.WriteChanges(f.ctx, []byte(test.written), []byte("......"), 0))
+					require.ErrorIs(t, other.Flush(f.withTimeout(time.Second)), context.DeadlineExceeded)
+					f.reconnect(otherMachine)
+				} else {
+					f.write(other, test.written, 0)
+				}
+				require.NoError(t, other.Sync(f.ctx))
+				f.reconnect(m)
+				require.ErrorIs(t, file.Sync(f.ctx), test.expectedError)
+				require.Equal(t, test.expected, f.readCommitted())
+			})
+		})
+	}
 }
 
 func TestCloseOfTheFileSystemCommitsOrFails(t *testing.T) {

@@ -1,12 +1,14 @@
 package contents
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 	"syscall"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/contents/object"
 )
 
 var errSuperseded = fmt.Errorf("the close of the file gave up, and another client has changed it since: %w", syscall.EIO)
@@ -64,12 +66,18 @@ func (c *commit) restrictLateWrites(p *plan, base *view) error {
 		if err := c.requireExtents(v, extent.Offset, extent.End()); err != nil {
 			return err
 		}
-		if extent.End() <= v.getSize() && hasSameExtents(base.extents, v.extents, extent.Offset, extent.End()) {
-			kept = append(kept, extent)
-		} else if c.batch.kind == kindMerge && !c.hasSupersededByte(base, v, extent) {
-			kept = append(kept, extent) // It has the other client's bytes too.
-		} else {
+		isSuperseded := extent.End() > v.getSize() || !hasSameExtents(base.extents, v.extents, extent.Offset, extent.End())
+		if isSuperseded && c.batch.kind == kindMerge { // It has the other client's bytes too.
+			stored := make([]byte, extent.Length)
+			if isRead, err := c.readView(c.fileSystem.lifetime, v, stored, extent.Offset); !isRead {
+				return cmp.Or(err, errRepeat)
+			}
+			isSuperseded = c.hasSupersededByte(base, v, stored, extent.Offset)
+		}
+		if isSuperseded {
 			p.partialError = errSuperseded
+		} else {
+			kept = append(kept, extent)
 		}
 	}
 	if p.change.Extents = kept; len(kept) == 0 {
@@ -78,20 +86,22 @@ func (c *commit) restrictLateWrites(p *plan, base *view) error {
 	return nil
 }
 
-// hasSupersededByte reports whether another client has written, between base and v, a byte of extent that the kindMerge changes.
-func (c *commit) hasSupersededByte(base, v *view, extent client.Extent) bool {
+// hasSupersededByte reports whether another client has written, between base and v, a byte that the kindMerge changes.
+// stored has the bytes of v from offset on, and is overwritten. Another merge has written only the bytes that it has changed.
+func (c *commit) hasSupersededByte(base, v *view, stored []byte, offset uint64) bool {
 	for _, changed := range c.batch.segments {
-		changed = changed.intersect(extent.Offset, extent.End())
-		for start := 0; start < len(changed.data); {
-			end := start
-			for end < len(changed.data) && (changed.base == nil || changed.data[end] != changed.base[end]) {
-				end++
+		changed = changed.intersect(offset, offset+uint64(len(stored)))
+		for index, value := range changed.data {
+			position := changed.offset + uint64(index)
+			if changed.base != nil && value == changed.base[index] || hasSameExtents(base.extents, v.extents, position, position+1) {
+				continue
 			}
-			if !hasSameExtents(base.extents, v.extents, changed.offset+uint64(start), changed.offset+uint64(end)) {
+			current := v.extents.intersect(position, position+1)
+			if changed.base == nil || len(current) == 0 || !object.IsMerged(current[0].ObjectID) || stored[position-offset] != changed.base[index] {
 				return true
 			}
-			start = end + 1
 		}
+		changed.applyTo(stored, offset)
 	}
 	return false
 }

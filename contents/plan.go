@@ -129,7 +129,7 @@ func (c *commit) mergeSegments(v *view) error {
 		for _, changed := range c.batch.segments {
 			changed.applyTo(data, merged.Start)
 		}
-		segments = append(segments, segment{offset: merged.Start, data: data})
+		segments = append(segments, segment{offset: merged.Start, data: data, isMerged: true})
 	}
 	c.discardUploads(c.uploads)
 	if c.uploads, c.mergeBase = nil, v; len(segments) > 0 {

@@ -43,6 +43,10 @@ func (s *inodeState) startUpload(segments []segment, epoch uint64, freedBytes in
 func (s *inodeState) writeObject(ctx context.Context, segments []segment) (extents []client.Extent, err error) {
 	fileSystem, parts := s.fileSystem, make([][]byte, len(segments))
 	var length, id uint64
+	write := object.Write
+	if segments[0].isMerged {
+		write = object.WriteMerged
+	}
 	for index, part := range segments {
 		if len(extents) == 0 || extents[len(extents)-1].End() != part.offset {
 			extents = append(extents, client.Extent{Offset: part.offset, ObjectOffset: length})
@@ -59,7 +63,7 @@ func (s *inodeState) writeObject(ctx context.Context, segments []segment) (exten
 			break
 		}
 		// Each attempt has a new id, since a failed one may have left a part of the object.
-		id, err = object.Write(ctx, fileSystem.config.Store, s.number, parts...)
+		id, err = write(ctx, fileSystem.config.Store, s.number, parts...)
 		fileSystem.counters.recordStorageResult(err)
 		if err == nil || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 			break

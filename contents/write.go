@@ -72,7 +72,7 @@ func (f *File) WriteChanges(ctx context.Context, data, base []byte, offset int64
 	if bytes.Equal(data, base) {
 		return nil
 	}
-	if base != nil { // The late commit of another client takes each byte of an extent for changed.
+	if base != nil {
 		start, end := 0, len(data)
 		for data[start] == base[start] {
 			start++
@@ -85,10 +85,11 @@ func (f *File) WriteChanges(ctx context.Context, data, base []byte, offset int64
 	return f.write(ctx, write{kind: kindMerge, data: data, base: base, offset: offset})
 }
 
-// TryWriteAt commits up to 8 MiB after the buffered writes, unless another client has changed the file since the last refresh
-// before the call. It then fails with EUCLEAN, has no effect, and has refreshed the view.
-func (f *File) TryWriteAt(ctx context.Context, data []byte, offset int64) error {
-	b := &batch{kind: kindWrite, expectedChangeCount: new(f.GetExternalChangeCount()), reservedBytes: int64(len(data))}
+// TryWriteAt commits up to 8 MiB after the buffered writes, unless another client has changed the file since
+// [File.GetExternalChangeCount] returned changeCount. It then fails with EUCLEAN, has no effect, and has refreshed the view.
+// The caller must get changeCount before it reads what the write depends on.
+func (f *File) TryWriteAt(ctx context.Context, data []byte, offset int64, changeCount uint64) error {
+	b := &batch{kind: kindWrite, expectedChangeCount: &changeCount, reservedBytes: int64(len(data))}
 	err := f.checkWrite(data, offset)
 	if len(data) > objectLength {
 		err = fmt.Errorf("data has %d bytes, more than %d: %w", len(data), objectLength, syscall.EINVAL)

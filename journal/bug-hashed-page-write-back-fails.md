@@ -31,3 +31,13 @@ last close.
 `TestMappedPagePastTheCopyLimitIsMerged`, `TestPageWithoutACopyIsMergedAtOneBoundary`.
 
 `TestKnownBugPageWithoutACopyIsNotMerged` shows what is open.
+
+## The final fix
+
+No page enters the kernel without a copy. It goes to memory, to the data directory or to `TMPDIR`. If none has space, the READ fails, before any store can be
+lost. A page of zeros reserves its space. If a write to a temporary file fails, or a page arrives by a write, the copy goes to memory beyond the limit.
+The search by hash is deleted, and so are its two tests.
+
+Remembering the page's extents would never refuse a read. But the operator of full storage runs `gc --retention 0`, which deletes just those objects.
+
+`TestPageWithoutSpaceForItsCopyIsRefused`, `TestCopyMovesToMemoryIfItsFileFails`.

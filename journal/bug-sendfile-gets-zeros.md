@@ -29,3 +29,16 @@ The attempt was discarded, since it replaced an error with wrong bytes.
 ## Test
 
 `TestSendfileAfterStatGetsNoPadding`; `TestKnownBugSendfileBesideSizeChanges` for what is open.
+
+## Fewer errors
+
+The `ESTALE` lasted 2 s, even with no append in progress, and also hit a `write` from a mapping as `EFAULT`. Now page faults are never refused. For `sendfile`, the READ
+passes through the inode's lock, makes the kernel lower its size with a lookup, and replies once `statx` shows that size. `TestTruncatedLogCanBeSentAndMapped`.
+
+While an append holds the lock, the error must stay. That append may already have its reply, and wait in the kernel for the page that the READ has locked. It
+raises the size as soon as the READ ends, while the reader wakes, and sends no further request.
+
+| Variant, beside a loop of appends | `ESTALE` | Zeros |
+|---|---|---|
+| Success also if the kernel's size shows that the last append has been applied | 217 of 1,224 | 2 |
+| Success only if the lock is free (chosen) | 2,290 of 2,492 | 0 |

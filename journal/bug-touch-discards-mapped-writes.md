@@ -33,3 +33,20 @@ of that inode or of the root, such as `fsetxattr`, waits for the rest of the 2 s
 
 Outside the PID namespace the bound of 2 s stays: `TestKnownBugStarvedCallerRestoresFormerSize`, in 2 of 5 runs. Without it, the calls just named
 would deadlock, since their GETATTR equals that of a `stat`. An [attempt](bug-setxattr-waits-for-own-lock.md) to get the lock ahead of them failed.
+
+## The fix for invisible callers
+
+The bound is gone. A change without a thread id lasts until the mount has passed through the inode's lock, until a request whose caller holds that lock,
+or until FORGET. What differs is what the waiting request does:
+
+| Request | Can its caller hold the inode's lock? | It waits |
+|---|---|---|
+| A lock; the first `open` for reading and writing | No | Without a bound |
+| GETATTR | Yes, in `setxattr` | 2 s. It then fails with `ESTALE` if the file has writable pages. Otherwise it succeeds. |
+| The READ of a page after such a success | It holds a page for which the starved caller may wait | 2 s, and then fails |
+
+Failing every such GETATTR would have broken `fchmod` followed by `fsetxattr` beside an appender, in programs that map nothing. A reply with the former size would
+be a stale `stat`. A reply that the kernel does not store would still lose stores to the last page. An unprivileged mount whose mount point is covered cannot reach
+the lock, and keeps the bound.
+
+`TestLockKeepsSizeBesideStarvedInvisibleTruncation`, `TestInvisibleSetxattrOfMappedFileLosesNoStore`. The refusal of a READ has no test.

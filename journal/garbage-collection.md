@@ -90,3 +90,17 @@ others were guards that a second one had hidden, and got the tests that are mark
 | Rounds without a slot | `TestStoppedCollectorsAreReplaced` |
 | A new history at an adoption | `TestInterruptedAdoptionIsCompleted` |
 | The marker | `TestCopyBesideAWriterIsRefused` |
+
+## A restore of the daemons' disks
+
+That case under "Open" is fixed. No disk can show such a restore, but it needs all managers to stop. So they keep a random id in memory, which each leader passes
+to the others. It survives failovers and rolling restarts, and no cold start. The store has an empty object for the id at its creation, and for that of
+each sweep with `--delete-lost-contents`. Any other id refuses a sweep. The price is one needless refusal after a power loss of the site.
+
+| Other option | Why not |
+|---|---|
+| Markers of a later generation | They miss a mount that ran across both the copy and the restore. |
+| Mark each object after its commit, and sweep only unmarked ones | One more storage operation per file, and a bucket has no such mark. |
+| Compare the uptime of the daemons with the objects' ages | Clocks would decide, and a rolling restart would refuse too. |
+
+`TestSweepNeedsConsentOnlyAfterAColdStart`, `TestRestoredClusterShowsItsOwnContents`.

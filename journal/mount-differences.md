@@ -18,7 +18,8 @@ is *invisible* if the mount cannot read its system call.
 | A mount that is killed with its watchdog | No process is left to receive one. | `KnownBugMountKilledWithWatchdogHangs` |
 | WAL mode on two mounts | Stores to a mapping send nothing. The lock that precedes them is refused. | `SQLiteIndexIsLockedByOneMount` |
 | A read into a mapping | The `mmap` of a direct handle drops the pinned pages without a request. The mount repairs that through the caller's buffer, whose address only the system call shows. | `KnownBugInvisibleReadIntoMappingLosesPages` |
-| A caller that does not run after SETATTR or LINK | The kernel adopts the size in the reply when that caller runs, and no request confirms it. Any finite wait can be too short, and an infinite one hangs. | `KnownBugStarvedCallerRestoresFormerSize` |
+| A caller that does not run after SETATTR or LINK | The kernel adopts the size in the reply when that caller runs, and no request confirms it. Any finite wait can be too short, and an infinite one hangs, so a GETATTR can fail. | `LockKeepsSizeBesideStarvedInvisibleTruncation` |
+| `syncfs` | The kernel sends SYNCFS only for virtiofs and `fuseblk`. | `KnownBugSyncfsCommitsNothing` |
 
 ## Two calls send the same request
 

@@ -27,6 +27,7 @@ const (
 	// MaxLength bounds the data of one object, in bytes.
 	MaxLength = inode.MaxObjectLength
 
+	mergedBit       = 1
 	checksumSize    = 4
 	storedBlockSize = BlockSize + checksumSize
 	// blocksPerRead lets one request to the store serve any read of 1 MiB.
@@ -57,6 +58,18 @@ func beginChecksum(number, id, blockIndex uint64) uint32 {
 // Write durably stores the concatenation of parts as a new object of the inode number, and returns its random id. The length
 // must be from 1 to [MaxLength]. After an error the caller may call it again, which draws another id.
 func Write(ctx context.Context, store Store, number uint64, parts ...[]byte) (id uint64, err error) {
+	return write(ctx, store, number, max(rand.Uint64()&^mergedBit, 2*mergedBit), parts)
+}
+
+// WriteMerged is [Write] for stored bytes into which a writer has merged only those that it has changed.
+func WriteMerged(ctx context.Context, store Store, number uint64, parts ...[]byte) (id uint64, err error) {
+	return write(ctx, store, number, rand.Uint64()|mergedBit, parts)
+}
+
+// IsMerged reports whether id is a result of [WriteMerged].
+func IsMerged(id uint64) bool { return id&mergedBit != 0 }
+
+func write(ctx context.Context, store Store, number, id uint64, parts [][]byte) (uint64, error) {
 	length := 0
 	for _, part := range parts {
 		length += len(part)
@@ -64,7 +77,6 @@ func Write(ctx context.Context, store Store, number uint64, parts ...[]byte) (id
 	if length == 0 || length > MaxLength {
 		return 0, fmt.Errorf("object length %d is not from 1 to %d: %w", length, MaxLength, syscall.EINVAL)
 	}
-	id = max(rand.Uint64(), 1)
 	stored := make([][]byte, 0, len(parts)+2*(length/BlockSize+1))
 	var checksum uint32
 	offset := 0

@@ -6,8 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"os"
 	"syscall"
 	"time"
@@ -119,13 +117,7 @@ func (s *Store) hasMarker(ctx context.Context, published claim) (bool, error) {
 	if published.Marker == "" {
 		return true, nil
 	}
-	_, err := s.objects.ReadObject(ctx, published.Marker, 0, make([]byte, 1))
-	if err == nil || errors.Is(err, io.EOF) {
-		return true, nil
-	} else if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	return false, err
+	return hasObject(ctx, s.objects, published.Marker)
 }
 
 // hasLaterMarker reports whether the directory has reached the generation of published. Its own marker may have expired.

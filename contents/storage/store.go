@@ -50,9 +50,11 @@ type Store struct {
 	fileSystem *client.FileSystem
 	config     Config
 	identity   ownerID
-	id         storeID
-	directory  *object.Directory
-	objects    object.Store
+	// coldStartID is that of the cluster at the open.
+	coldStartID uint64
+	id          storeID
+	directory   *object.Directory
+	objects     object.Store
 	// mountLock is locked in shared mode by each writable store.
 	mountLock *os.File
 	// published is the last claim that the store has read or written.
@@ -66,7 +68,7 @@ type Store struct {
 // Open opens the store of fileSystem, which must have the credentials of root. It creates the store of a new file system.
 // Unless it is read-only, it makes a loaded file system the owner of a store that no other one uses.
 func Open(ctx context.Context, cluster *client.Client, fileSystem *client.FileSystem, config Config) (*Store, error) {
-	s, err := locateStore(ctx, cluster, fileSystem, config)
+	s, err := locateStore(ctx, cluster, fileSystem, config, false)
 	if err != nil {
 		return nil, err
 	}
@@ -84,8 +86,8 @@ func Open(ctx context.Context, cluster *client.Client, fileSystem *client.FileSy
 	return s, nil
 }
 
-// locateStore finds or creates the store, and does not check its owner.
-func locateStore(ctx context.Context, cluster *client.Client, fileSystem *client.FileSystem, config Config) (s *Store, err error) {
+// locateStore finds or creates the store, and does not check its owner. isUpgrade is for registerStore.
+func locateStore(ctx context.Context, cluster *client.Client, fileSystem *client.FileSystem, config Config, isUpgrade bool) (s *Store, err error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.DataDirectory, err = filepath.Abs(config.DataDirectory); err != nil {
 		return nil, err
@@ -94,9 +96,9 @@ func locateStore(ctx context.Context, cluster *client.Client, fileSystem *client
 	if err != nil {
 		return nil, err
 	}
-	s = &Store{cluster: cluster, fileSystem: fileSystem, config: config, identity: ownerID{info.ClusterId, fileSystem.ID()}}
+	s = &Store{cluster: cluster, fileSystem: fileSystem, config: config, identity: ownerID{info.ClusterId, fileSystem.ID()}, coldStartID: info.ColdStartId}
 	if s.id, err = fetchStoreID(ctx, fileSystem); errors.Is(err, syscall.ENODATA) {
-		s.id, err = s.registerStore(ctx)
+		s.id, err = s.registerStore(ctx, isUpgrade)
 	}
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -71,8 +72,9 @@ func fetchStoreID(ctx context.Context, fileSystem *client.FileSystem) (storeID, 
 	return storeID{name, strings.Contains(value, upgradingSuffix), strings.Contains(value, upgradedSuffix)}, nil
 }
 
-// registerStore gives a store to a file system that has none, and returns the one that was registered first.
-func (s *Store) registerStore(ctx context.Context) (storeID, error) {
+// registerStore gives a store to a file system that has none, and returns the one that was registered first. isUpgrade states
+// that the caller has marked the files without a layout.
+func (s *Store) registerStore(ctx context.Context, isUpgrade bool) (storeID, error) {
 	// A recovery of the root's partition can lose the id, while files in other partitions keep their contents.
 	stores, err := listStores(ctx, s.config.DataDirectory)
 	if err != nil {
@@ -85,6 +87,11 @@ func (s *Store) registerStore(ctx context.Context) (storeID, error) {
 	}
 	if err := checkClusterVersion(ctx, s.fileSystem); err != nil {
 		return storeID{}, err
+	}
+	if !isUpgrade {
+		if err := checkNoFormerImports(ctx, s.fileSystem); err != nil {
+			return storeID{}, err
+		}
 	}
 	created := storeID{name: rand.Text(), isUpgraded: true}
 	path := filepath.Join(s.config.DataDirectory, created.name)
@@ -115,7 +122,7 @@ func (s *Store) createStore(ctx context.Context, path string) error {
 		return err
 	}
 	defer directory.Close()
-	if err := errors.Join(disk.System{}.SyncDirectory(s.config.DataDirectory), directory.PutObject(ctx, mountLockName)); err != nil {
+	if err := errors.Join(disk.System{}.SyncDirectory(s.config.DataDirectory), directory.PutObject(ctx, mountLockName), putColdStart(ctx, directory, s.coldStartID)); err != nil {
 		return err
 	}
 	record := ownerRecord{Owner: s.identity, FileSystemName: s.fileSystem.Name(), sequence: 1}
@@ -123,6 +130,19 @@ func (s *Store) createStore(ctx context.Context, path string) error {
 		return err
 	}
 	return putOwnerRecord(ctx, directory, record)
+}
+
+// checkNoFormerImports fails if the first release may have imported files, which would read as zeros.
+func checkNoFormerImports(ctx context.Context, fileSystem *client.FileSystem) error {
+	root, err := fileSystem.WithContents().Lstat(ctx, "/")
+	if err != nil || root.Contents.Generation != inode.InitialGeneration {
+		return err
+	}
+	for _, err := range fileSystem.List(ctx, "/", client.ListOptions{}) {
+		return cmp.Or(err, fmt.Errorf("file system %q was loaded or is from an earlier release, and may have files that were imported without their contents; "+
+			"run 'rangefs fs upgrade-contents %[1]s --data-dir DIRECTORY' once", fileSystem.Name()))
+	}
+	return nil
 }
 
 // checkClusterVersion sends a mutation that changes nothing, and that the servers accept from cluster version 3 on.

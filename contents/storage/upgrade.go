@@ -108,7 +108,7 @@ func Upgrade(ctx context.Context, cluster *client.Client, fileSystem *client.Fil
 	if err := checkClusterVersion(ctx, fileSystem); err != nil {
 		return err
 	}
-	s, err := locateStore(ctx, cluster, fileSystem, config)
+	s, err := locateStore(ctx, cluster, fileSystem, config, true)
 	if err != nil {
 		return err
 	}
@@ -172,6 +172,7 @@ func (s *Store) convertStore(ctx context.Context, i *inspection, options Upgrade
 			return ControlPartitions(ctx, s.fileSystem, client.ContentsControl{Upgrade: true, StartHistory: i.record.IsAdoption})
 		},
 		s.moveContentFiles,
+		func() error { return s.AcceptColdStart(ctx, s.coldStartID) },
 		// A running mount takes the absence of its record for a rollback, and fails its reads.
 		func() error { return s.objects.DeleteObject(ctx, formerOwnerKey) },
 		// A read-only mount may have opened a file since the first wait. It cannot open another.

@@ -122,7 +122,7 @@ func (m *manager) getFileSystem(_ context.Context, peer *rpc.Peer, request *pb.F
 			return admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY, "file system %q is still being created", request.Name)
 		}
 		info = f.describe()
-		info.HasUncheckedRecovery, info.ClusterId = f.uncheckedCount > 0, m.node.Store.ClusterID()
+		info.HasUncheckedRecovery, info.ClusterId, info.ColdStartId = f.uncheckedCount > 0, m.node.Store.ClusterID(), m.getColdStartID()
 		if request.IncludesRoute {
 			info.EncodedRoute, err = c.encodeRoutePage(f, &pb.RouteRequest{FileSystemId: f.Record.Id})
 		}

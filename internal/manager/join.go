@@ -41,7 +41,7 @@ func (m *manager) sendHeartbeats(ctx context.Context) error {
 		}
 		if err == nil {
 			m.mutex.Lock()
-			m.serverSilences = result.ServerSilenceNanoseconds
+			m.serverSilences, m.coldStartID = result.ServerSilenceNanoseconds, cmp.Or(result.ColdStartId, m.coldStartID)
 			m.mutex.Unlock()
 			for storeID, sequence := range result.ServerSequences {
 				m.node.Store.ObserveSequence(storeID, sequence)
@@ -91,4 +91,12 @@ func (m *manager) learnManagers(members []*pb.GroupMember) {
 		addresses = append(addresses, member.Address)
 	}
 	m.client.LearnManagers(addresses)
+}
+
+// getColdStartID requires the mutex. A leader draws the id unless it has followed another leader since its start.
+func (m *manager) getColdStartID() uint64 {
+	if m.coldStartID == 0 {
+		m.coldStartID = admin.NewRequestID()
+	}
+	return m.coldStartID
 }

@@ -164,7 +164,7 @@ func (m *manager) handleManagerHeartbeat(ctx context.Context, peer *rpc.Peer, he
 		for _, stored := range m.state.ServersByName {
 			result.ServerSequences[stored.Record.StoreId] = m.node.Store.GetTestimony(stored.Record.StoreId).Highest
 		}
-		result.IsGroupWhole = true
+		result.IsGroupWhole, result.ColdStartId = true, m.getColdStartID()
 		for _, other := range m.listManagers() {
 			result.IsGroupWhole = result.IsGroupWhole && m.isVoter(other.StoreId) && c.isManagerLive(other.StoreId)
 			result.Managers = append(result.Managers, &pb.GroupMember{StoreId: other.StoreId, Address: other.Address})

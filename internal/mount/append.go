@@ -75,6 +75,8 @@ func (f *fileSystem) writeAtKernelSize(ctx context.Context, c call, w *writer, t
 		if err := target.Refresh(ctx); err != nil {
 			return err
 		}
+		// Another thread can refresh the view at any time, so changeCount must not be newer than size.
+		changeCount := target.GetExternalChangeCount()
 		size := target.Info().Attributes.Size
 		if size > offset {
 			stored, err := f.readContents(ctx, w.file, make([]byte, len(data)), offset, false)
@@ -82,16 +84,16 @@ func (f *fileSystem) writeAtKernelSize(ctx context.Context, c call, w *writer, t
 				return err
 			}
 			if bytes.Count(stored, []byte{0}) < len(stored) {
-				w.file.kernelSizes.confirmSize(size)
+				w.file.kernelSizes.recordWrite(size) // A lock may be raising the size further.
 				f.raiseSizeBesideRead(c.nodeID, size)
 				return syscall.EINTR
 			}
 		}
 		// A buffered write learns of a conflict too late for EINTR, so beside other writers each one is committed.
-		if target.GetExternalChangeCount() == w.externalChangeCount {
+		if changeCount == w.externalChangeCount {
 			return target.WriteAtEnd(ctx, data, int64(offset))
 		}
-		if err := target.TryWriteAt(ctx, data, int64(offset)); isTemporaryError(err) {
+		if err := target.TryWriteAt(ctx, data, int64(offset), changeCount); isTemporaryError(err) {
 			return errWriteUncommitted
 		} else if !errors.Is(err, syscall.EUCLEAN) {
 			return err

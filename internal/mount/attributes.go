@@ -246,7 +246,9 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 			}
 		}
 		if file := f.files.find(c.nodeID); file != nil {
-			f.waitForSizeLimit(c, file, &attributes)
+			if err := f.waitForSizeLimit(c, file, &attributes, true); err != nil {
+				return err
+			}
 		}
 		c.recordResult(in.NodeId, &attributes)
 		f.protectLinkCount(c, in, &attributes)

@@ -1,52 +1,70 @@
 package mount
 
 import (
-	"os"
+	"bytes"
+	"math"
+	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
+	"github.com/mulberry-render-works/rangefs/internal/mount/lockfile"
 )
 
+// newFullCleanPages returns pages that have only the first one in memory, and no space for another there.
+func newFullCleanPages(t *testing.T) *cleanPages {
+	t.Setenv("TMPDIR", t.TempDir())
+	pages := &cleanPages{totalCount: new(atomic.Int64)}
+	pages.totalCount.Store(maxCleanPageBytes)
+	require.NoError(t, pages.record(lockfile.Directory(t.TempDir()), []byte("first"), 0, true))
+	t.Cleanup(pages.discardAll)
+	return pages
+}
+
+func requireBase(t *testing.T, pages *cleanPages, expected string, offset uint64) {
+	t.Helper()
+	base, err := pages.loadBase(bytes.Repeat([]byte("?"), len(expected)), offset)
+	require.NoError(t, err)
+	require.Equal(t, expected, string(base))
+}
+
 func TestCopiesSkipZerosAndLeaveFreeSpace(t *testing.T) {
-	overflow, err := os.CreateTemp(t.TempDir(), "")
+	pages := newFullCleanPages(t)
+	require.NoError(t, pages.record("", slices.Concat([]byte("second"), make([]byte, pageSize)), pageSize, true))
+	shared := pages.overflows[0]
+	shared.maxPageCount = shared.pageCount
+	require.NoError(t, pages.record("", []byte("fourth"), 3*pageSize, true))
+
+	info, err := shared.Stat()
 	require.NoError(t, err)
-	defer overflow.Close()
-	pages := cleanPages{byOffset: map[uint64]cleanPage{}, overflow: overflow}
-	pages.savePage([]byte("first"), 0)
-	pages.savePage(make([]byte, pageSize), pageSize)
-	pages.overflowLimit = pageSize
-	pages.savePage([]byte("third"), 2*pageSize)
-
-	info, err := overflow.Stat()
-	require.NoError(t, err)
-	require.EqualValues(t, pageSize, info.Size())
-	require.Equal(t, "first", string(pages.loadPage(0)[:5]))
-	require.Equal(t, make([]byte, pageSize), pages.loadPage(pageSize))
-	require.Nil(t, pages.loadPage(2*pageSize))
-}
-
-// loadLostBase returns the base of a page whose copy of clean is lost.
-func loadLostBase(clean, stored, written string) (string, error) {
-	pages := cleanPages{byOffset: map[uint64]cleanPage{}}
-	pages.savePage([]byte(clean), 0)
-	base, err := pages.loadBase([]byte(written), 0, func(buffer []byte, _ uint64) error {
-		copy(buffer, stored)
-		return nil
-	})
-	return string(base), err
-}
-
-func TestPageWithoutACopyIsMergedAtOneBoundary(t *testing.T) {
-	for stored, written := range map[string]string{"abcd": "AbCd", "Abcd": "aBcD", "abCD": "Abcd"} {
-		base, err := loadLostBase("abcd", stored, written)
-		require.NoError(t, err)
-		require.Equal(t, "abcd", base)
+	require.EqualValues(t, 2*pageSize, info.Size())
+	for index, expected := range []string{"first\x00", "second\x00", "\x00\x00", "fourth\x00"} {
+		requireBase(t, pages, expected, uint64(index)*pageSize)
 	}
 }
 
-func TestKnownBugPageWithoutACopyIsNotMerged(t *testing.T) {
-	_, err := loadLostBase("abc", "AbC", "aBc")
-	knownbug.ExpectFailure(t, "hashed-page-write-back-fails", err)
+func TestPageWithoutSpaceForItsCopyIsRefused(t *testing.T) {
+	pages := newFullCleanPages(t)
+	for _, overflow := range pages.overflows {
+		overflow.freeSpaceDivisor = math.MaxUint64
+	}
+	require.ErrorIs(t, pages.record("", []byte("read"), pageSize, true), errNoSpaceForCopy)
+	require.NoError(t, pages.record("", []byte("written"), pageSize, false))
+	requireBase(t, pages, "written", pageSize)
+}
+
+func TestCopyMovesToMemoryIfItsFileFails(t *testing.T) {
+	pages := newFullCleanPages(t)
+	require.NoError(t, pages.record("", []byte("abc"), pageSize, true))
+	pages.recordCachedWrite("", []byte("12"), pageSize-1)
+	requireBase(t, pages, "2bc", pageSize)
+	_, err := pages.overflows[0].WriteAt([]byte("x"), int64(pageSize))
+	require.NoError(t, err)
+	_, err = pages.loadBase([]byte("abC"), pageSize)
+	require.ErrorContains(t, err, "damaged")
+
+	require.NoError(t, pages.overflows[0].Close())
+	require.NoError(t, pages.record("", []byte("abC"), pageSize, false))
+	requireBase(t, pages, "abC", pageSize)
 }

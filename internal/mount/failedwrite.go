@@ -58,7 +58,7 @@ func (f *fileSystem) skipTruncation(c call, number uint64, change client.Attribu
 		return attributes, syscall.ESTALE // No notification lowers the kernel's size, so a repetition could fail forever.
 	}
 	f.waitForPaddedReads(c, file, false)
-	file.kernelSizes.confirmSize(attributes.Size)
+	file.kernelSizes.recordWrite(attributes.Size)
 	f.raiseKernelSize(c.nodeID, attributes.Size)
 	return attributes, syscall.EINTR
 }

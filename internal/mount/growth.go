@@ -61,12 +61,14 @@ func (f *fileSystem) getStatAttributes(c call, number uint64) (nodeAttributes, e
 	if err == nil {
 		err = f.storePermissions(c, &attributes)
 	}
-	f.waitForSizeLimit(c, file, &attributes)
+	if err == nil {
+		err = f.waitForSizeLimit(c, file, &attributes, true)
+	}
 	if file.hasPaddingBelow(attributes.Size) {
 		f.waitForPaddedReads(c, file, false)
 	}
 	if err == nil && file.wasWritable.Load() && r.getRaisedSize() < attributes.Size {
-		err = f.waitForAttributeChanges(c, file, attributes.Size)
+		err = f.waitForAttributeChanges(c, file, attributes.Size, true)
 	}
 	version := sizeVersion{attributes.Size, attributes.ChangeTime}
 	r.mutex.Lock()

@@ -13,6 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// maxFormerSizes is the count beyond which a former size expires after maxReplyDelay. A writer can be starved for longer.
+const maxFormerSizes = 4096
+
 // kernelSizes holds the sizes that the kernel may have for an open file. It applies a reply late, or discards it.
 type kernelSizes struct {
 	mutex sync.Mutex
@@ -70,7 +73,9 @@ func (k *kernelSizes) replaceCurrent(size uint64) {
 	if k.replacedAt == nil {
 		k.replacedAt = map[uint64]time.Time{}
 	}
-	maps.DeleteFunc(k.replacedAt, func(_ uint64, replacedAt time.Time) bool { return time.Since(replacedAt) > maxReplyDelay })
+	if len(k.replacedAt) >= maxFormerSizes {
+		maps.DeleteFunc(k.replacedAt, func(_ uint64, replacedAt time.Time) bool { return time.Since(replacedAt) > maxReplyDelay })
+	}
 	k.replacedAt[k.current] = time.Now()
 	k.current, k.upperBound, k.observerID = size, max(k.upperBound, size), 0
 }
@@ -113,7 +118,9 @@ func (f *fileSystem) forgetFormerSizes(c call, file *openFile, size uint64) {
 	if hasFormerSizes && (file.hadUnknownWrite.Load() || c.threadID == 0 && file.hadWriter.Load()) {
 		ctx, cancel := context.WithTimeout(c.ctx, maxReplyDelay)
 		defer cancel()
-		f.waitForInodeLock(ctx, file.number, ctx.Done())
+		if f.waitForInodeLock(ctx, file.number, ctx.Done()).Ino == 0 {
+			return
+		}
 	}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
@@ -153,7 +160,7 @@ func (k *kernelSizes) recordObserver(threadID uint32) {
 func (k *kernelSizes) mayBeEnd(offset uint64, threadID uint32) bool {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	return offset == k.current || (threadID == 0 || threadID != k.observerID) && time.Since(k.replacedAt[offset]) < maxReplyDelay
+	return offset == k.current || (threadID == 0 || threadID != k.observerID) && !k.replacedAt[offset].IsZero()
 }
 
 func (k *kernelSizes) getCurrent() uint64 {

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"math"
 	"os"
 	"syscall"
 
@@ -22,9 +23,6 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 		if opened := c.thread.lookup; opened.node.id == c.nodeID && opened.isRetry {
 			opened.isOpened = true
 			defer f.threads.recordLookup(c.threadID, &opened) // The retry continues with O_TRUNC.
-		}
-		if file := f.files.find(in.NodeId); file != nil {
-			f.clearExcessSize(c.ctx, file)
 		}
 		var name string
 		if c.thread.lookup.number == in.NodeId {
@@ -56,6 +54,9 @@ func (f *fileSystem) openInode(c call, number uint64, name string, flags uint32,
 	}
 	file, handle := f.files.find(number), f.handleSequence.Add(1)
 	attributes, err := check()
+	if err == nil && c.nodeID == number && flags&syscall.O_ACCMODE == syscall.O_RDWR && !file.wasWritable.Load() {
+		err = f.waitForAttributeChanges(c, file, math.MaxUint64, false) // Such a change has no sizeLimit.
+	}
 	if err == nil && f.contents != nil {
 		err = f.attachContents(c, file, attributes.getInfo(number), handle, isWritable(flags))
 	}

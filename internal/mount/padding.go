@@ -5,10 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // The kernel pads a short read into its cache with zeros, and splice(2) returns them up to the size that the kernel has when
@@ -16,8 +20,8 @@ import (
 
 var errKernelSizeTooLarge = fmt.Errorf("another client has truncated a file to which this mount appends: %w", syscall.ESTALE)
 
-// inodeLockTimeout bounds the wait of clearExcessSize.
-const inodeLockTimeout = 250 * time.Millisecond
+// loweringTimeout bounds lowerSizeBesideRead.
+const loweringTimeout = time.Second
 
 // paddedRead is the latest short read of one thread into the page cache.
 type paddedRead struct {
@@ -40,26 +44,28 @@ func (f *fileSystem) completePaddedRead(c call, file *openFile, data, buffer []b
 	kernelSize := file.kernelSizes.getCurrent()
 	file.padding.mutex.Lock()
 	defer file.padding.mutex.Unlock()
-	if file.padding.writeCount.Load() != writeCount {
+	readRest := func() (end uint64, err error) {
+		limited := buffer
 		if file.wasWritable.Load() { // coverCachedRead must not raise the kernel's size to bytes that limitToCommitted has not checked.
-			buffer = limitBuffer(buffer, offset, max(offset+uint64(len(data)), file.kernelSizes.getUpperBound()))
+			limited = limitBuffer(buffer, offset, max(offset+uint64(len(data)), file.kernelSizes.getUpperBound()))
 		}
-		rest, err := f.readContents(c.ctx, file, buffer[len(data):], offset+uint64(len(data)), false)
-		if data = buffer[:len(data)+len(rest)]; err != nil {
+		rest, err := f.readContents(c.ctx, file, limited[len(data):], offset+uint64(len(data)), false)
+		if data = buffer[:len(data)+len(rest)]; len(data) == len(buffer) {
+			return math.MaxUint64, err
+		}
+		return offset + uint64(len(data)), err
+	}
+	if file.padding.writeCount.Load() != writeCount {
+		if _, err := readRest(); err != nil {
 			return nil, err
 		}
 	}
 	if time.Since(file.padding.appendedAt) < maxReplyDelay && kernelSize > file.contents.Load().Info().Attributes.Size {
 		file.padding.excessSizeSeenAt = time.Now()
 	}
-	// The kernel ignores the size of a short read if a write has ended meanwhile. A page fault has no system call.
 	if time.Since(file.padding.excessSizeSeenAt) < maxReplyDelay {
-		// The thread of a read-ahead does not wait for it.
-		var cancel context.CancelFunc
-		c.ctx, cancel = context.WithTimeout(c.ctx, maxReplyDelay)
-		defer cancel()
-		if current, err := c.readSystemCall(); current.number > 0 || errors.Is(err, errThreadRunning) {
-			return nil, errKernelSizeTooLarge
+		if err := f.lowerSizeBesideRead(c, file, readRest); err != nil {
+			return nil, err
 		}
 	}
 	if file.padding.reads == nil {
@@ -67,6 +73,48 @@ func (f *fileSystem) completePaddedRead(c call, file *openFile, data, buffer []b
 	}
 	file.padding.reads[c.threadID] = paddedRead{offset + uint64(len(data)), time.Now()}
 	return data, nil
+}
+
+// lowerSizeBesideRead returns once the kernel's size is at most the result of readRest, since the kernel ignores the size of a
+// short read that a write has overlapped. It requires padding.mutex, which delays the replies to writes.
+func (f *fileSystem) lowerSizeBesideRead(c call, file *openFile, readRest func() (end uint64, err error)) error {
+	var cancel context.CancelFunc
+	c.ctx, cancel = context.WithTimeout(c.ctx, maxReplyDelay) // The thread of a read-ahead does not wait for it.
+	defer cancel()
+	current, err := c.readSystemCall()
+	if !errors.Is(err, errThreadRunning) && !slices.Contains([]int{unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE}, current.number) &&
+		(!current.isRead() || f.loop.canMapDirectHandles.Load()) {
+		return nil // A page fault, which may get zeros past the end of the file.
+	}
+	path := f.findDescriptorPath(c.threadID, file.number)
+	descriptor, err := openPath(path)
+	if err != nil {
+		return errKernelSizeTooLarge
+	}
+	var isUnlocked, isLookingUp atomic.Bool
+	notifyUntilBlocked(func() {
+		defer descriptor.Close()
+		if path := fmt.Sprint("/proc/self/fd/", descriptor.Fd()); f.isPathOf(path, file.number) {
+			passPathLock(path)
+			isUnlocked.Store(true)
+		}
+	})
+	// An append that holds the lock may have its reply, wait for this page, and then raise the size while the reader wakes.
+	for deadline := time.Now().Add(loweringTimeout); isUnlocked.Load() && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		size := readCachedStatus(path).Size
+		if end, err := readRest(); err != nil || size <= end {
+			return err
+		}
+		if !isLookingUp.Swap(true) {
+			go func() { // The kernel sets the size, and then waits for the page of this read.
+				defer isLookingUp.Store(false)
+				if opened, err := f.openKernelInode(f.shutdown.aborted, file.number); err == nil {
+					opened.Close()
+				}
+			}()
+		}
+	}
+	return errKernelSizeTooLarge
 }
 
 // waitForPaddedReads precedes an increase of the kernel's size.
@@ -87,25 +135,6 @@ func (f *fileSystem) waitForPaddedReads(c call, file *openFile, isAppend bool) {
 	file.padding.mutex.Lock()
 	defer file.padding.mutex.Unlock()
 	maps.DeleteFunc(file.padding.reads, func(threadID uint32, read paddedRead) bool { return reads[threadID] == read })
-}
-
-// clearExcessSize ends the refusal of short reads if the kernel has applied each append below its size, and then a smaller size.
-func (f *fileSystem) clearExcessSize(ctx context.Context, file *openFile) {
-	file.padding.mutex.Lock()
-	seenAt := file.padding.excessSizeSeenAt
-	file.padding.mutex.Unlock()
-	if time.Since(seenAt) >= maxReplyDelay {
-		return
-	}
-	waitContext, cancel := context.WithTimeout(ctx, inodeLockTimeout)
-	defer cancel()
-	cached := f.waitForInodeLock(ctx, file.number, waitContext.Done())
-	attributes, err := f.fetchAttributes(ctx, file.number)
-	file.padding.mutex.Lock()
-	defer file.padding.mutex.Unlock()
-	if err == nil && cached.Ino == file.number && cached.Size <= attributes.Size && file.padding.excessSizeSeenAt.Equal(seenAt) {
-		file.padding.excessSizeSeenAt = time.Time{}
-	}
 }
 
 func (file *openFile) hasPaddingBelow(size uint64) bool {

@@ -95,11 +95,7 @@ func (f *fileSystem) lookUpPrivateName(c call, number uint64, out *fuse.EntryOut
 func (f *fileSystem) waitForInodeLock(ctx context.Context, number uint64, expired <-chan struct{}) (status unix.Statx_t) {
 	unlocked := make(chan unix.Statx_t, 1)
 	go func() {
-		if descriptor, err := f.openKernelInode(context.WithoutCancel(ctx), number); err == nil {
-			path := fmt.Sprint("/proc/self/fd/", descriptor.Fd())
-			_ = unix.Removexattr(path, "security.capability") // It takes that lock, and then always fails.
-			cached := readCachedStatus(path)
-			descriptor.Close()
+		if cached, err := f.passInodeLock(context.WithoutCancel(ctx), number); err == nil {
 			unlocked <- cached
 		}
 	}()
@@ -109,3 +105,18 @@ func (f *fileSystem) waitForInodeLock(ctx context.Context, number uint64, expire
 	}
 	return status
 }
+
+// passInodeLock takes and releases the kernel's lock of an open file, and returns the kernel's status afterwards.
+func (f *fileSystem) passInodeLock(ctx context.Context, number uint64) (unix.Statx_t, error) {
+	descriptor, err := f.openKernelInode(ctx, number)
+	if err != nil {
+		return unix.Statx_t{}, err
+	}
+	defer descriptor.Close()
+	path := fmt.Sprint("/proc/self/fd/", descriptor.Fd())
+	passPathLock(path)
+	return readCachedStatus(path), nil
+}
+
+// passPathLock makes a call that takes the kernel's lock of an inode, and then always fails.
+func passPathLock(path string) { _ = unix.Removexattr(path, "security.capability") }

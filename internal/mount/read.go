@@ -45,6 +45,9 @@ func (f *fileSystem) readPages(c call, file *openFile, in *fuse.ReadIn, buffer [
 	}
 	writeCount, truncationCount := file.padding.writeCount.Load(), file.truncations.count.Load()
 	f.recordPageRead(file)
+	if err := f.waitForOvertakenChange(file); err != nil {
+		return nil, err
+	}
 	data, err := f.readContents(c.ctx, file, buffer, in.Offset, false)
 	if err == nil {
 		data, err = f.limitToCommitted(c.ctx, file, data, in.Offset)
@@ -55,7 +58,7 @@ func (f *fileSystem) readPages(c call, file *openFile, in *fuse.ReadIn, buffer [
 	if err == nil && file.wasWritable.Load() {
 		f.coverCachedRead(c.nodeID, file, in, data, truncationCount)
 		clear(buffer[len(data):]) // The kernel pads a short reply.
-		file.cleanPages.record(f.directory, buffer, in.Offset)
+		err = file.cleanPages.record(f.directory, buffer, in.Offset, true)
 	}
 	return data, err
 }

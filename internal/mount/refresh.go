@@ -41,8 +41,12 @@ func (f *fileSystem) refreshKernel(c call, file *openFile) {
 	externalChangeCount := shared.GetExternalChangeCount()
 	attributes, _ := convertInfo(shared.Info(), nil)
 	if err != nil || attributes.ChangeTime != file.refresh.changeTime || externalChangeCount != file.refresh.externalChangeCount {
-		_ = f.waitForAttributeChanges(c, file, attributes.Size) // Only a termination signal ends the wait early.
-		f.waitForSizeLimit(c, file, &attributes)
+		if f.waitForAttributeChanges(c, file, attributes.Size, false) != nil || f.waitForSizeLimit(c, file, &attributes, false) != nil {
+			return // Only a termination signal ends these waits early.
+		}
+		if file.hasPaddingBelow(attributes.Size) {
+			f.waitForPaddedReads(c, file, false)
+		}
 		file.refresh.changeTime, file.refresh.externalChangeCount = attributes.ChangeTime, externalChangeCount
 		f.loop.invalidateInode(nodeID, false) // An earlier reply must not lower the size again.
 		file.truncations.applyLimitedSize(truncationCount, attributes.Size, func(size uint64) {
@@ -56,7 +60,6 @@ func (f *fileSystem) refreshKernel(c call, file *openFile) {
 		if file.kernelSizes.reduceUpperBound(attributes.Size) {
 			f.lowerKernelSize(ctx, c.threadID, file, &attributes)
 		}
-		f.clearExcessSize(ctx, file)
 	}
 }
 

@@ -2,7 +2,12 @@ package mount
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"os"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -21,7 +26,11 @@ type resize struct {
 	expireOnce       sync.Once
 	// repliedSize is valid once replied is closed. It is nil after a failure.
 	repliedSize *uint64
+	// isWatched is set while watchInodeLock runs, and isOvertaken once a GETATTR has stopped waiting for it.
+	isWatched, isOvertaken atomic.Bool
 }
+
+var errChangeUnapplied = fmt.Errorf("the kernel may yet apply the former size in its reply to a touch, truncate or link: %w", syscall.ESTALE)
 
 func newResize(nodeID uint64, threadID uint32) *resize {
 	return &resize{nodeID: nodeID, threadID: threadID, replied: make(chan struct{}), expired: make(chan struct{})}
@@ -79,14 +88,17 @@ func (t *resizeTable) expireChange(change *resize) {
 
 // endChange is end for beginChange. reply answers a request with opcode.
 func (t *resizeTable) endChange(started *resize, opcode uint32, reply []byte) {
-	switch body := unsafe.Pointer(&reply[unsafe.Sizeof(fuse.OutHeader{})]); {
-	case (*fuse.OutHeader)(unsafe.Pointer(&reply[0])).Status != 0:
-	case opcode == opcodeLink:
-		started.repliedSize = new((*fuse.EntryOut)(body).Size)
-	default:
-		started.repliedSize = new((*fuse.AttrOut)(body).Size)
+	body := unsafe.Pointer(&reply[unsafe.Sizeof(fuse.OutHeader{})])
+	attributes := &(*fuse.AttrOut)(body).Attr
+	if opcode == opcodeLink {
+		attributes = &(*fuse.EntryOut)(body).Attr
 	}
-	close(started.replied)
+	if (*fuse.OutHeader)(unsafe.Pointer(&reply[0])).Status == 0 && attributes.IsRegular() {
+		started.repliedSize = new(attributes.Size)
+	}
+	if close(started.replied); started.threadID == 0 && started.repliedSize != nil {
+		return // Only the inode's lock shows that this caller has run. FORGET ends the change too.
+	}
 	time.AfterFunc(maxReplyDelay, func() {
 		// A caller that gets no processor applies its reply later than maxReplyDelay.
 		if current, _ := t.get(started.nodeID); current == started {
@@ -103,21 +115,80 @@ func (t *resizeTable) end(started *resize) {
 
 // waitForKernel returns when the kernel has no resize of the node of c in progress, or has a size that was committed during c.
 func (t *resizeTable) waitForKernel(c call) error {
-	return t.waitForChanges(c, func(*resize) {})
+	return t.waitForChanges(c, func(*resize) error { return nil })
 }
 
 // waitForAttributeChanges is waitForKernel before the kernel's size of file becomes size. It also covers callers outside the PID namespace.
-func (f *fileSystem) waitForAttributeChanges(c call, file *openFile, size uint64) error {
-	return f.loop.attributeChanges.waitForChanges(c, func(change *resize) {
-		if change.repliedSize != nil && *change.repliedSize != size {
-			f.waitForInodeLock(c.ctx, file.number, change.expired)
-			f.loop.attributeChanges.expireChange(change)
+func (f *fileSystem) waitForAttributeChanges(c call, file *openFile, size uint64, mayHoldLock bool) error {
+	return f.loop.attributeChanges.waitForChanges(c, func(change *resize) error {
+		if change.repliedSize == nil || *change.repliedSize == size {
+			return nil
 		}
+		return f.waitForInvisibleChange(c, file, change, mayHoldLock)
 	})
 }
 
+// waitForInvisibleChange returns once the kernel has applied the reply to change. With mayHoldLock, the caller of c may be what
+// holds the inode's lock, so the wait has a timeout. After it, file must have no pages until change has expired.
+func (f *fileSystem) waitForInvisibleChange(c call, file *openFile, change *resize, mayHoldLock bool) error {
+	go f.watchInodeLock(change)
+	var timeout <-chan time.Time
+	if mayHoldLock {
+		if change.isOvertaken.Load() && !file.mayHaveDirtyPages() {
+			return nil
+		}
+		timeout = time.After(maxReplyDelay)
+	}
+	select {
+	case <-change.expired:
+	case <-c.ctx.Done():
+		return c.ctx.Err()
+	case <-timeout:
+		if change.isOvertaken.Store(true); file.mayHaveDirtyPages() {
+			return errChangeUnapplied
+		}
+	}
+	return nil
+}
+
+// waitForOvertakenChange follows recordPageRead. The page is locked, and the caller of the change may wait for it.
+func (f *fileSystem) waitForOvertakenChange(file *openFile) error {
+	if change, found := f.loop.attributeChanges.get(file.number); found && change.isOvertaken.Load() {
+		select {
+		case <-change.expired:
+		case <-time.After(maxReplyDelay):
+			return errChangeUnapplied
+		}
+	}
+	return nil
+}
+
+// watchInodeLock ends change once the kernel's lock of its inode has been free. It gives up when the file is closed.
+func (f *fileSystem) watchInodeLock(change *resize) {
+	if change.isWatched.Swap(true) {
+		return
+	}
+	defer change.isWatched.Store(false)
+	for current, _ := f.loop.attributeChanges.get(change.nodeID); current == change; current, _ = f.loop.attributeChanges.get(change.nodeID) {
+		file := f.files.find(change.nodeID)
+		if file == nil || f.shutdown.aborted.Err() != nil {
+			return
+		}
+		_, err := f.passInodeLock(f.shutdown.aborted, file.number)
+		if err != nil {
+			time.Sleep(maxReplyDelay)
+		}
+		if err == nil || errors.Is(err, os.ErrPermission) { // An unprivileged mount cannot reach a covered mount point.
+			if change.isOvertaken.Load() {
+				f.raiseSizeBesideRead(file.number, file.sizeLimit.getNewestSize())
+			}
+			f.loop.attributeChanges.expireChange(change)
+		}
+	}
+}
+
 // waitForChanges calls waitForInvisible after the reply to a change without a thread id.
-func (t *resizeTable) waitForChanges(c call, waitForInvisible func(*resize)) error {
+func (t *resizeTable) waitForChanges(c call, waitForInvisible func(*resize) error) error {
 	// The first resize may have been committed before c began, but not the second.
 	for range 2 {
 		current, found := t.get(c.nodeID)
@@ -127,10 +198,10 @@ func (t *resizeTable) waitForChanges(c call, waitForInvisible func(*resize)) err
 		if err := current.waitForThread(c.ctx); err != nil {
 			return err
 		}
-		if current.threadID == 0 {
-			waitForInvisible(current)
-		} else {
+		if current.threadID != 0 {
 			t.removeValue(c.nodeID, current)
+		} else if err := waitForInvisible(current); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"sync"
+	"time"
 )
 
 // If the size in the reply to a SETATTR or a LINK differs from the kernel's, its caller zeroes the cached page from the smaller
@@ -84,6 +85,9 @@ func (f *fileSystem) equalizeKernelSize(c call, attributes *nodeAttributes, isTr
 		return
 	}
 	attributes.Size = file.sizeLimit.beginLimit(change, attributes, mayShrink)
+	if change.threadID == 0 { // So a later request whose caller holds the inode's lock does not wait for that.
+		time.AfterFunc(maxReplyDelay, func() { f.watchInodeLock(change) })
+	}
 	file.sizeLimit.waitForCreation()
 	switch {
 	case !file.hasPaddingBelow(attributes.Size):
@@ -95,23 +99,27 @@ func (f *fileSystem) equalizeKernelSize(c call, attributes *nodeAttributes, isTr
 	f.raiseSizeBesideRead(c.nodeID, attributes.Size)
 }
 
-// waitForSizeLimit returns once the kernel may have the size of attributes.
-func (f *fileSystem) waitForSizeLimit(c call, file *openFile, attributes *nodeAttributes) {
+// waitForSizeLimit returns once the kernel may have the size of attributes. mayHoldLock is for waitForInvisibleChange.
+func (f *fileSystem) waitForSizeLimit(c call, file *openFile, attributes *nodeAttributes, mayHoldLock bool) error {
 	defer file.sizeLimit.waitForCreation()
 	_, change := file.sizeLimit.limitSize(attributes)
 	if change == nil {
-		return
+		return nil
 	}
-	if change.waitForThread(c.ctx) == nil && change.threadID == 0 {
-		f.waitForInodeLock(c.ctx, file.number, change.expired)
-		// Its lookup had the limited size, and makes the kernel discard the reply to c. So another follows endLimit.
-		defer func() {
-			if descriptor, err := f.openKernelInode(c.ctx, file.number); err == nil {
-				descriptor.Close()
-			}
-		}()
+	err := change.waitForThread(c.ctx)
+	if err == nil && change.threadID == 0 {
+		err = f.waitForInvisibleChange(c, file, change, mayHoldLock)
 	}
-	file.sizeLimit.endLimit(change)
+	if err != nil {
+		return err
+	}
+	if file.sizeLimit.endLimit(change); change.threadID == 0 {
+		// The lookup of watchInodeLock had the limited size, and makes the kernel discard the reply to c. So another follows.
+		if descriptor, err := f.openKernelInode(c.ctx, file.number); err == nil {
+			descriptor.Close()
+		}
+	}
+	return nil
 }
 
 // recordInodeLock follows the arrival of a request whose caller has taken the kernel's lock of the inode.

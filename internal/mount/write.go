@@ -121,17 +121,14 @@ func (f *fileSystem) writePages(c call, w *writer, data []byte, offset uint64) e
 	if isOtherGeneration(f.inodes.get(c.nodeID).generation, w.Info().Contents.Generation) {
 		return syscall.ESTALE // cleanPages belongs to the new inode.
 	}
-	base, err := file.cleanPages.loadBase(data, offset, func(stored []byte, offset uint64) error {
-		_, err := f.readContents(ctx, file, stored, offset, true)
-		return err
-	})
+	base, err := file.cleanPages.loadBase(data, offset)
 	if err == nil {
 		file.changeCount.Add(1)
 		err = w.WriteChanges(ctx, data, base, int64(offset))
 		file.changeCount.Add(1)
 	}
 	// The kernel keeps the pages even after a failure, and would write those bytes again.
-	if file.cleanPages.record(f.directory, data, offset); err == nil {
+	if _ = file.cleanPages.record(f.directory, data, offset, false); err == nil {
 		return nil
 	}
 	// It reports the failure only to the first close(2), which may be that of a reader.

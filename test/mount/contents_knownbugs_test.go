@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 )
@@ -22,7 +23,7 @@ func compareText(t *testing.T, expected, path string) error {
 	return nil
 }
 
-// TestKnownBugSendfileBesideSizeChanges usually gets ESTALE. Zeros need a preemption of the reader.
+// TestKnownBugSendfileBesideSizeChanges usually gets ESTALE, since an append is in progress. Zeros need a preemption of the reader.
 func TestKnownBugSendfileBesideSizeChanges(t *testing.T) {
 	f := startFixture(t)
 	log, otherPath := openFile(t, f.mount().Path("log"), os.O_CREATE|os.O_RDWR|os.O_APPEND), f.mount().Path("log")
@@ -39,4 +40,12 @@ func TestKnownBugSendfileBesideSizeChanges(t *testing.T) {
 		}
 	}
 	knownbug.ExpectFailure(t, "sendfile-gets-zeros", violation)
+}
+
+func TestKnownBugSyncfsCommitsNothing(t *testing.T) {
+	f := startFixture(t)
+	file, otherPath := openFile(t, f.mount().Path("file"), os.O_CREATE|os.O_WRONLY), f.mount().Path("file")
+	writeAt(t, file, "synced", 0)
+	require.NoError(t, unix.Syncfs(int(file.Fd())))
+	knownbug.ExpectFailure(t, "syncfs-commits-nothing", compareText(t, "synced", otherPath))
 }

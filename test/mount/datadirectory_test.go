@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
@@ -105,14 +103,16 @@ func TestFailedDumpReleasesOnlyItsOwnHold(t *testing.T) {
 	f.RequireSuccess("gc", fileSystemName, "--release", "earlier")
 }
 
-func TestKnownBugFirstReleaseImportReadsAsZeros(t *testing.T) {
-	f := startFixture(t)
-	// The first release imported a size without a layout. Without a store, the file system counts as new.
+func TestFirstReleaseImportNeverReadsAsZeros(t *testing.T) {
+	f, dumpPath := startFixture(t), filepath.Join(t.TempDir(), "dump")
+	// The first release imported a size without a layout. A loaded file system may be as old.
 	f.RequireSuccess("touch", fileSystemName+":/frame")
 	require.NoError(t, f.openFileSystem().Truncate(t.Context(), "/frame", 6))
-	var violation error
-	if text, err := os.ReadFile(f.mount().Path("frame")); err == nil {
-		violation = fmt.Errorf("a file without contents reads as %q", text)
-	}
-	knownbug.ExpectFailure(t, "first-release-imports-read-as-zeros", violation)
+	f.RequireSuccess("dump", fileSystemName, dumpPath)
+	requireText(t, "\x00\x00\x00\x00\x00\x00", f.mount().Path("frame"))
+	f.RequireSuccess("load", "former", dumpPath)
+	f.RequireFailure(1, "upgrade-contents former", "mount", "former", t.TempDir(), "--data-dir", f.dataDirectory)
+	f.RequireSuccess("fs", "upgrade-contents", "former", "--data-dir", f.dataDirectory)
+	_, err := os.ReadFile(f.StartMount("former", "--data-dir", f.dataDirectory).Path("frame"))
+	require.ErrorIs(t, err, syscall.EIO)
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
@@ -165,10 +164,10 @@ func TestLockKeepsSizeBesideStarvedTruncation(t *testing.T) {
 	require.NoError(t, checkSizeBesideStarvedTruncation(t, f, f.mount()))
 }
 
-func TestKnownBugStarvedCallerRestoresFormerSize(t *testing.T) {
+func TestLockKeepsSizeBesideStarvedInvisibleTruncation(t *testing.T) {
 	skipUnlessRoot(t)
 	f := startSerialFixture(t)
-	knownbug.ExpectFailure(t, "touch-discards-mapped-writes", checkSizeBesideStarvedTruncation(t, f, f.mountInPIDNamespace()))
+	require.NoError(t, checkSizeBesideStarvedTruncation(t, f, f.mountInPIDNamespace()))
 }
 
 func checkSizeBesideStarvedTruncation(t *testing.T, f fixture, m *harness.Mount) error {
@@ -203,6 +202,25 @@ func checkSizeBesideStarvedTruncation(t *testing.T, f fixture, m *harness.Mount)
 		err = fmt.Errorf("the kernel has size %d instead of 2, and discards mapped writes past its size", cached.Size)
 	}
 	return err
+}
+
+// The GETATTR of fsetxattr(2) equals that of a stat(2) beside a starved fchmod(2), which must not raise the size below a mapping.
+func TestInvisibleSetxattrOfMappedFileLosesNoStore(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startSerialFixture(t)
+	file, otherPath := openFile(t, f.mountInPIDNamespace().Path("file"), os.O_CREATE|os.O_RDWR), f.mount().Path("file")
+	writeAt(t, file, "a", 0)
+	mapping := mapFile(t, file, 2)
+	require.EqualValues(t, 'a', mapping[0])
+	require.NoError(t, errors.Join(file.Chmod(0o664), writeDurably(otherPath, os.O_APPEND, "b")))
+	if err := unix.Fsetxattr(int(file.Fd()), "user.a", nil, 0); err != nil {
+		require.ErrorIs(t, err, syscall.ESTALE)
+	}
+	require.EqualValues(t, 2, getOpenStatus(t, file).Size)
+	require.NoError(t, unix.Fsetxattr(int(file.Fd()), "user.a", nil, 0))
+	mapping[1] = 'B'
+	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+	requireText(t, "aB", otherPath)
 }
 
 func checkSizeBesideAttributeChanges(t *testing.T, a, b *harness.Mount) error {
@@ -346,7 +364,7 @@ func TestInterruptedInvisibleAppendKeepsRaisedSize(t *testing.T) {
 	require.EqualValues(t, len("old"), getOpenStatus(t, file).Size)
 }
 
-func TestKnownBugInvisibleAppendReplacesOtherAppend(t *testing.T) {
+func TestInvisibleAppendBesideLocksKeepsOtherAppends(t *testing.T) {
 	const recordCount = 300
 	skipUnlessRoot(t)
 	f := startFixture(t)
@@ -364,11 +382,7 @@ func TestKnownBugInvisibleAppendReplacesOtherAppend(t *testing.T) {
 	stop()
 	data, err := os.ReadFile(other.Name())
 	require.NoError(t, err)
-	var violation error
-	if count := bytes.Count(data, []byte("b")); count != recordCount {
-		violation = fmt.Errorf("the log has %d of the other mount's %d records", count, recordCount)
-	}
-	knownbug.ExpectFailure(t, "invisible-append-replaces-other-append", violation)
+	require.Equal(t, recordCount, bytes.Count(data, []byte("b")))
 }
 
 // The first write beside another mount is buffered, so it learns too late that it may have been an append at a former size.

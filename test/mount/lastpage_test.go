@@ -40,13 +40,25 @@ func TestLastMappedPageKeepsAppendOfOtherMount(t *testing.T) {
 	}
 }
 
-func TestSendfileOfTruncatedLogSucceedsAfterOpen(t *testing.T) {
-	f := startFixture(t)
-	log, otherPath := openFile(t, f.mount().Path("log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND), f.mount().Path("log")
-	require.NoError(t, errors.Join(appendWithFlag(log, "former"), log.Sync(), os.Truncate(otherPath, 0), appendWithFlag(log, "new")))
-	text, err := readWithSendfile(t, openFile(t, log.Name(), os.O_RDONLY))
-	require.NoError(t, err)
-	require.Equal(t, "new", text)
+func TestTruncatedLogCanBeSentAndMapped(t *testing.T) {
+	f := startSerialFixture(t)
+	m, other := f.mount(), f.mount()
+	for name, read := range map[string]func(*os.File) (string, error){
+		"sendfile": func(log *os.File) (string, error) { return readWithSendfile(t, log) },
+		"reopen":   func(log *os.File) (string, error) { return readWithSendfile(t, openFile(t, log.Name(), os.O_RDONLY)) },
+		"write from a mapping": func(log *os.File) (string, error) {
+			path := t.TempDir() + "/copy"
+			err := os.WriteFile(path, mapFile(t, log, len("new")), 0o600)
+			data, _ := os.ReadFile(path)
+			return string(data), err
+		},
+	} {
+		log := openFile(t, m.Path(name), os.O_CREATE|os.O_RDWR|os.O_APPEND)
+		require.NoError(t, errors.Join(appendWithFlag(log, "former"), log.Sync(), os.Truncate(other.Path(name), 0), appendWithFlag(log, "new")))
+		text, err := read(log)
+		require.NoError(t, err, name)
+		require.Equal(t, "new", text, name)
+	}
 }
 
 func TestPageFaultBesideAttributeChangesKeepsAppends(t *testing.T) {

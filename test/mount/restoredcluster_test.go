@@ -75,4 +75,6 @@ func TestRestoredClusterShowsItsOwnContents(t *testing.T) {
 	writeAndRestart("pixels", copyNodeScript)
 	writeAndRestart("later work", restoreNodeScript)
 	requireText(t, "pixels", f.mount().Path("frame"))
+	f.RequireFailure(1, "--delete-lost-contents", "gc", fileSystemName, "--sweep", "--retention", "0")
+	require.Len(t, f.listObjects(0), 2)
 }

@@ -5,12 +5,11 @@ import (
 	"sort"
 
 	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 const (
-	// initialGeneration is that of the inodes which were loaded from a dump, or allocated before version 3.
-	initialGeneration = 1
 	// expiredRowsPerCommand bounds COMMAND_KIND_DELETE_EXPIRED_INODES. It is part of the log's semantics.
 	expiredRowsPerCommand = 1024
 )
@@ -32,7 +31,7 @@ func (p *Partition) getGeneration(number uint64) uint64 {
 	}
 	index := sort.Search(len(p.generations), func(index int) bool { return p.generations[index].FirstInode > number })
 	if index == 0 {
-		return initialGeneration
+		return inode.InitialGeneration
 	}
 	return p.generations[index-1].Generation
 }

@@ -165,7 +165,7 @@ func (p *Partition) applyAssignment(entry Entry, command *pb.PartitionCommand) {
 		p.firstTerm, p.nextInode, p.isLoading = entry.Term, assignment.Start, assignment.AwaitsLoad
 		if assignment.Start == inode.Root && !p.isLoading {
 			p.tables.CreateRoot(assignment.RootUid, assignment.RootGid, entry.Time)
-			p.nextInode++
+			p.allocateInode(entry, command)
 		}
 	}
 	p.nextInode = max(p.nextInode, assignment.AllocationFloor)

@@ -2,6 +2,9 @@ package inode
 
 import "github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 
+// InitialGeneration is that of the inodes which were loaded from a dump, or allocated before cluster version 3.
+const InitialGeneration = 1
+
 // Limits of a file's contents.
 const (
 	// MaxObjectLength bounds the data of one object, in bytes.

@@ -73,6 +73,7 @@ type pass struct {
 	retention  time.Duration
 	// getStorageTime returns a time that the storage's clock has had during the pass.
 	getStorageTime func() (time.Time, error)
+	coldStartID    uint64
 
 	mutex   sync.Mutex
 	summary Summary
@@ -98,7 +99,7 @@ func startPass(ctx context.Context, store *storage.Store) (*pass, error) {
 	if info.Id != p.fileSystem.ID() {
 		return nil, fmt.Errorf("file system %q was deleted: %w", info.Name, syscall.ESTALE)
 	}
-	p.retention, p.summary.HasUncheckedRecovery = GetRetention(info.Settings), info.HasUncheckedRecovery
+	p.retention, p.summary.HasUncheckedRecovery, p.coldStartID = GetRetention(info.Settings), info.HasUncheckedRecovery, info.ColdStartId
 	p.getStorageTime = sync.OnceValues(func() (time.Time, error) { return readStorageTime(ctx, store) })
 	return p, nil
 }

@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,9 +25,12 @@ const (
 	lockPrefix = "locks/"
 )
 
-// ErrLostContents refuses a sweep after a recovery, a load or an adoption.
-var ErrLostContents = errors.New("a recovery or a load has undone changes, whose contents may exist only on the storage; " +
-	"to delete those too, add --delete-lost-contents")
+var (
+	// ErrLostContents refuses a sweep after a recovery, a load, an adoption or a cold start.
+	ErrLostContents = errors.New("a restore or a recovery has undone changes, whose contents may exist only on the storage; " +
+		"to delete those too, add --delete-lost-contents")
+	errColdStart = fmt.Errorf("the cluster has had a cold start since the last sweep, so it is possible that %w", ErrLostContents)
+)
 
 // sweeper finds the unreferenced objects of a store. It only starts their retention, since a dump may need them.
 type sweeper struct {
@@ -45,6 +49,9 @@ func (p *pass) sweep(ctx context.Context, partitions []client.Partition, deletes
 	if err := s.readHistories(ctx, partitions, deletesLostContents); err != nil {
 		return err
 	}
+	if isAccepted, err := p.store.IsColdStartAccepted(ctx, p.coldStartID); !isAccepted && !deletesLostContents {
+		return cmp.Or(err, errColdStart)
+	}
 	prefixes := []string{object.Prefix}
 	if deletesLostContents { // Before the upgrade, nothing recorded that a content file had lost its inode.
 		prefixes = append(prefixes, storage.ContentFilePrefix)
@@ -61,6 +68,9 @@ func (p *pass) sweep(ctx context.Context, partitions []client.Partition, deletes
 		return err
 	}
 	if err := s.deleteLockFiles(ctx); err != nil || !deletesLostContents {
+		return err
+	}
+	if err := p.store.AcceptColdStart(ctx, p.coldStartID); err != nil {
 		return err
 	}
 	return visitPartitions(ctx, partitions, partitionParallelism, func(ctx context.Context, start uint64) error {
@@ -164,6 +174,9 @@ func (s *sweeper) retireCandidates(ctx context.Context) error {
 	// A file system that has adopted the store has created its objects after its owner record, and so none of these.
 	if err := s.verifyOwner(ctx); err != nil {
 		return err
+	}
+	if current, err := startPass(ctx, s.store); err != nil || current.coldStartID != s.coldStartID {
+		return cmp.Or(err, errors.New("the cluster has had a cold start during the sweep"))
 	}
 	return s.visitByPartition(ctx, s.candidates, func(ctx context.Context, start uint64, objects []client.ObjectReference) error {
 		if err := s.controlContents(ctx, start, client.ContentsControl{ReplaceUploadEpoch: true}); err != nil {

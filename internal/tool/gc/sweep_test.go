@@ -121,6 +121,36 @@ func TestSweepAfterALoadNeedsConsent(t *testing.T) {
 	})
 }
 
+func TestSweepNeedsConsentOnlyAfterAColdStart(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.AddManager()
+		f.AddManager()
+		time.Sleep(time.Minute)
+		for _, manager := range f.Managers() {
+			manager.Kill()
+			manager.Start()
+			time.Sleep(10 * time.Second)
+		}
+		f.collect(t, withSweep(immediately))
+
+		require.NoError(t, f.putData(t.Context(), &upload{number: f.createFile(t, "file", "")}, "lost"))
+		f.runOnce("list", object.Prefix, func() {
+			for _, manager := range f.Managers() {
+				manager.Kill()
+			}
+			for _, manager := range f.Managers() {
+				manager.Start()
+			}
+		})
+		_, err := Collect(t.Context(), f.store, withSweep(immediately))
+		require.ErrorContains(t, err, "during the sweep")
+		_, err = Collect(t.Context(), f.store, withSweep(immediately))
+		require.ErrorIs(t, err, ErrLostContents)
+		require.EqualValues(t, 1, f.collect(t, Options{Retention: immediately.Retention, Sweeps: true, DeletesLostContents: true}).DeletedObjectCount)
+		f.collect(t, withSweep(immediately))
+	})
+}
+
 func TestSweepEndsAtANewHistory(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.putData(t.Context(), &upload{number: f.createFile(t, "file", "")}, "lost"))
