@@ -117,6 +117,10 @@ load) # SHARD_INDEX SHARD_COUNT
     --file-systems "$FILE_SYSTEM_COUNT" --round-trip "$ROUND_TRIP" --seed "$start_time" --shard "$2/$3" --start-at "$start_time" --json $BENCH_FLAGS \
     >"$run_directory/shard.json" 2>"$run_directory/bench.log"
   ;;
+stalls) # SECOND STALLS_SECONDS
+  sleep "$(get_remaining_seconds "$2")"
+  probe stalls --duration "$3s" >>"$run_directory/stalls.jsonl"
+  ;;
 storm) # SECOND
   sleep "$(get_remaining_seconds "$2")"
   probe storm --minimum-threshold 200 --duration 30s | tee "$run_directory/storm.json"
@@ -141,7 +145,7 @@ erase)
   rm -rf "$DATA_DIRECTORY"/daemon-* "$process_file" "$metrics_file"
   ;;
 *)
-  echo "usage: $0 manager|servers|prepare|schedule|observe|record|profile|load|storm|wait|check|erase [ARGUMENT...]" >&2
+  echo "usage: $0 manager|servers|prepare|schedule|observe|record|profile|load|stalls|storm|wait|check|erase [ARGUMENT...]" >&2
   exit 2
   ;;
 esac

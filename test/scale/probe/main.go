@@ -2,6 +2,7 @@
 //
 //	probe observe [flags]   one line per second: partition counts, placement skew, network round trip
 //	probe record [flags]    one line per 2 s: this machine's CPU and TCP counters, its daemons' metrics, round trips
+//	probe stalls [flags]    one line per slow call to a few partitions of each leader
 //	probe storm [flags]     make the open partitions of all file systems cross their thresholds together
 //	probe routes [flags]    the size of the largest route and of its last delta
 //	probe churn [flags]     replace all files of a new file system ten times; one line of resource use per round
@@ -30,7 +31,7 @@ type session struct {
 	pool         *rpc.Pool
 	managers     *admin.Client
 	output       *json.Encoder
-	// duration is how long observe and record run, and the timeout of the other subcommands.
+	// duration is how long observe, record and stalls run, and the timeout of the other subcommands.
 	duration time.Duration
 	// minimumThreshold is the lowest partition threshold that storm sets.
 	minimumThreshold uint64
@@ -57,15 +58,16 @@ func runCommand(ctx context.Context, arguments []string) error {
 	commands := map[string]func(*session, context.Context) error{
 		"observe": (*session).observeCluster, "storm": (*session).runStorm, "routes": (*session).measureRoutes,
 		"churn": (*session).runChurn, "grow": (*session).runGrowth, "record": (*session).recordMachine,
+		"stalls": (*session).watchStalls,
 	}
 	if len(arguments) == 0 || commands[arguments[0]] == nil {
-		return fmt.Errorf("the first argument of %q must be observe, record, storm, routes, churn or grow", arguments)
+		return fmt.Errorf("the first argument of %q must be observe, record, stalls, storm, routes, churn or grow", arguments)
 	}
 	s := &session{output: json.NewEncoder(os.Stdout)}
 	flags := flag.NewFlagSet(arguments[0], flag.ExitOnError)
 	managers := flags.String("managers", os.Getenv("RANGEFS_MANAGERS"), "comma-separated addresses of the managers")
 	tlsDirectory := flags.String("tls-dir", os.Getenv("RANGEFS_TLS_DIR"), "directory with an administrator's certificate")
-	flags.DurationVar(&s.duration, "duration", time.Minute, "how long observe and record run; the timeout of the other subcommands")
+	flags.DurationVar(&s.duration, "duration", time.Minute, "how long observe, record and stalls run; the timeout of the other subcommands")
 	flags.Uint64Var(&s.minimumThreshold, "minimum-threshold", 1000, "lowest partition threshold that storm sets, in inodes")
 	flags.IntVar(&s.liveFileCount, "live-files", 1_000_000, "count of files that churn keeps, or that grow creates")
 	flags.Float64Var(&s.fileRate, "rate", 200_000, "files per second that grow creates")
