@@ -93,7 +93,7 @@ from the schedule, never took more than 0.2 s.
 ## Ten times the partitions
 
 The first measurement lacked the failover and the first create at 2,000 partitions, so it did not show how they grow. A later build, with
-400 processes on 12 loaded cores, went from 2,000 partitions to 20,000 (`test/scale/reports/idle-400-servers.jsonl`). Idle CPU stayed at 13 to
+400 processes on 12 loaded cores, went from 2,000 partitions to 20,000 (`test/scale/reports/first-release/idle-400-servers.jsonl`). Idle CPU stayed at 13 to
 14 ms/s per server, and a route grew tenfold. A failover of the managers took 0.58 and 1.48 s, and a new process's first create 16 to 29 and 20
 to 45 ms. The load average was 34 and 130, so the times are indicative.
 
