@@ -69,7 +69,7 @@ A server's WAL was in a sync 63% of the time.
 
 | Where a call waits, mean (ms) | Stat | Create |
 |---|---|---|
-| Computing in the server | about 0.05 | about 0.2, on three replicas |
+| Computing in the server, estimated from the profile | about 0.05 | about 0.2, on three replicas |
 | In the server, for a follower's confirmation or for the commit | 12.2 | 23.2, of which a sync is 1.7 |
 | Outside the server | One round trip: 7.7 at the median, 37 at 90% | The same. For 13%, a confirmed read of the index first; for 5% of the frames, a new TLS connection. |
 
@@ -96,7 +96,7 @@ above 1 s, and the worst, with 65% stolen, 35 s.
 | The start of a job waits for the managers' leader. | 240,000 requests, two per client and file system, at 28,000/s with its tunnel 74% busy; the followers idled. With two cores, 26 to 30 s. |
 | Rotating load adds partitions that stay nearly empty. | 2,000 became 4,920 in 85 s, with 1,650 inodes each. Against one file system, a frame took 1.24 entries instead of 0.68, and 5.1 Raft messages instead of 2.7. |
 | New groups campaign repeatedly. | 1.6 campaigns per election. |
-| Clients ask former leaders. | 5,000 refusals per second throughout, and 170,000 in the first 4 s. |
+| Clients ask former leaders. | 5,000 refusals per second throughout, and 170,000 in the first 4 s. That fits the 15% of the groups whose leader moved after their route entry was published: each client pays one refusal for each. |
 | Connections never stop being opened. | 8,000 TLS handshakes per second after 50 s, on the way to 1.2 million. |
 | A client's first write to a partition reads its index first. | 0.126 per frame, 43 ms each in the server; the median create took 10 ms longer than a set size. |
 | Servers suspect live peers. | 69 "peer is down" in four minutes without a fault. |
@@ -124,3 +124,11 @@ half a core per server, and the machines were 17% idle.
 
 Two runs failed. With 3,000 clients the setup ended up to 8 s after the common start time, which failed ten shards; a late shard now
 shortens its warm-up instead. The floor with the client's probe at 4,000 frames/s lost most of its processes for an unknown reason.
+
+## An index read without confirmation: not built
+
+A client's first write to a partition reads the index first ([sessions](sessions-in-a-large-cluster.md)), which makes about 4% of the creates
+take four round trips, and so sets the p99 of writes on a quiet network. Any applied index is safe for a session, so the leader could skip the
+confirmation and save one. But a leader that resumes after a pause of over a minute would hand out an index below the watermark, and a write
+that it then proposes would end with an unknown outcome, where today the read fails over. The saving therefore needs a flag in the protocol and
+a test of the leader's recent contact with a quorum. On these machines it is far below the noise.

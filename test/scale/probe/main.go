@@ -1,7 +1,7 @@
 // Command probe observes a running cluster during a scale test. Each subcommand prints JSON.
 //
 //	probe observe [flags]   one line per second: partition counts, placement skew, network round trip
-//	probe record [flags]    one line per 2 s: this machine's CPU and TCP counters, its daemons' metrics, round trips
+//	probe record [flags]    samples of this machine's CPU and TCP counters, its daemons' metrics, round trips
 //	probe stalls [flags]    one line per slow call to a few partitions of each leader
 //	probe storm [flags]     make the open partitions of all file systems cross their thresholds together
 //	probe routes [flags]    the size of the largest route and of its last delta

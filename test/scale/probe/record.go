@@ -19,7 +19,9 @@ import (
 )
 
 const (
-	recordInterval = 2 * time.Second
+	minRecordInterval = 2 * time.Second
+	// maxSampleCount bounds the output of a long run, which is collected from hundreds of machines.
+	maxSampleCount = 120
 	// clockTicksPerSecond is USER_HZ, the unit of /proc/stat.
 	clockTicksPerSecond = 100
 )
@@ -48,7 +50,7 @@ func (s *session) recordMachine(ctx context.Context) error {
 		return increase
 	}
 	threads := threadTracker{totals: sample.Counters{}}
-	for ticks := time.Tick(recordInterval); ; {
+	for ticks := time.Tick(max(minRecordInterval, s.duration/maxSampleCount)); ; {
 		machine := readKernelCounters()
 		maps.Copy(machine, threads.readTotals())
 		result := sample.Machine{Time: getUnixSeconds(time.Now()), Machine: computeIncrease("", machine),
@@ -151,7 +153,7 @@ func newHTTPClient(tlsDirectory string) (*http.Client, error) {
 	}
 	config := &tls.Config{Certificates: []tls.Certificate{certificate}, RootCAs: x509.NewCertPool()}
 	config.RootCAs.AppendCertsFromPEM(authority)
-	return &http.Client{Timeout: recordInterval / 4, Transport: &http.Transport{TLSClientConfig: config, DisableCompression: true}}, nil
+	return &http.Client{Timeout: minRecordInterval / 2, Transport: &http.Transport{TLSClientConfig: config, DisableCompression: true}}, nil
 }
 
 // scrapeMetrics returns the series of a daemon, with their labels and without the buckets of histograms.

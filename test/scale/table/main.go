@@ -40,6 +40,7 @@ func main() {
 	}
 	if r.report != nil {
 		r.printCalls()
+		r.printShards()
 		r.printPhases()
 	}
 	r.printMachineShares()

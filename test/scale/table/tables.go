@@ -27,6 +27,18 @@ func (r *run) printCalls() {
 	}
 }
 
+// printShards shows whether the tail latency is that of all clients or of a few machines.
+func (r *run) printShards() {
+	machines := slices.DeleteFunc(slices.Clone(r.machines), func(m *machine) bool { return m.shard == nil })
+	printHeader("Per client machine (ms)", "Median", "90%", "Maximum")
+	printSpread("Write p99", collectValues(machines, func(m *machine) float64 { return m.shard.CreateP99Milliseconds }))
+	printSpread("Read p99", collectValues(machines, func(m *machine) float64 { return m.shard.ReadP99Milliseconds }))
+}
+
+func printSpread(name string, values []float64) {
+	printRow(name, getQuantile(values, 0.5), getQuantile(values, 0.9), getQuantile(values, 1))
+}
+
 func (r *run) printPhases() {
 	var names []string
 	seconds, slowest := map[string][]float64{}, map[string]string{}
@@ -138,8 +150,7 @@ func (r *run) printServers() {
 		name, prefix string
 		scale        float64
 	}{{"Requests/s", "requests_total", 1}, {"CPU, % of one", "process_cpu_seconds_total", 100}, {"In a sync of the WAL, % of the time", "wal_fsync_duration_seconds_sum", 100}} {
-		values := collectValues(servers, func(rates sample.Counters) float64 { return row.scale * rates.SumPrefix(row.prefix) })
-		printRow(row.name, getQuantile(values, 0.5), getQuantile(values, 0.9), getQuantile(values, 1))
+		printSpread(row.name, collectValues(servers, func(rates sample.Counters) float64 { return row.scale * rates.SumPrefix(row.prefix) }))
 	}
 }
 
