@@ -1,7 +1,9 @@
 package client
 
 import (
+	"errors"
 	"maps"
+	"syscall"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
@@ -70,4 +72,29 @@ func (x *exchange) setInodeRead(kind pb.ReadKind, target resolvedInode, path str
 func (x *exchange) setInodeMutation(kind pb.MutationKind, target resolvedInode, name string) *pb.Mutation {
 	x.addNameCondition(target.indexes, target.parent, target.name)
 	return x.setMutation(kind, target.Inode, name)
+}
+
+// readDeleted repeats a read that has failed with cause, and returns what target had just before it lost its name, if it has been
+// deleted since the lookup. Otherwise it returns cause. A name that gets a new inode within each round trip would starve the call.
+func (o *operation) readDeleted(kind pb.ReadKind, target resolvedInode, cause error, decode func(*exchange) error) error {
+	if target.parent == 0 || o.options.includesContents || !errors.Is(cause, errIndirect) && !errors.Is(cause, syscall.ESTALE) {
+		return cause
+	}
+	x := o.client.acquireExchange()
+	defer o.client.releaseExchange(x)
+	x.setInodeRead(kind, target, "").UsesRemovalHistory = true
+	if x.read.Condition == nil || o.execute(x) != nil {
+		return cause
+	}
+	return decode(x)
+}
+
+// readTarget returns the target of a symbolic link, which never changes.
+func (o *operation) readTarget(link resolvedInode) ([]byte, error) {
+	target, err := o.readValue(pb.ReadKind_READ_KIND_READ_LINK, link.Inode, "")
+	err = o.readDeleted(pb.ReadKind_READ_KIND_READ_LINK, link, err, func(x *exchange) error {
+		target = x.response.Value
+		return nil
+	})
+	return target, err
 }

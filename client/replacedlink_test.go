@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 )
 
 // runBesideLinkReplacements replaces the symbolic link /latest twice in each round trip of reader. With isRemote, its inode
@@ -52,18 +51,18 @@ func TestReadlinkSucceedsBesideReplacements(t *testing.T) {
 	})
 }
 
-func TestReplacementsOfRemoteSymlinkCauseNoErrno(t *testing.T) {
+func TestReplacementsOfARemoteSymlinkDoNotStarveADistantReader(t *testing.T) {
 	runBesideLinkReplacements(t, true, func(t *testing.T, reader user) {
-		for _, err := range []error{getError(reader.Stat(t.Context(), "latest")), getError(reader.Readlink(t.Context(), "latest"))} {
-			if err != nil && !errors.Is(err, client.ErrUnavailable) {
-				t.Error(err)
-			}
+		for range 3 {
+			link, err := reader.Lstat(t.Context(), "latest")
+			require.NoError(t, err)
+			require.EqualValues(t, []uint64{1, 7}, []uint64{uint64(link.Attributes.LinkCount), link.Attributes.Size})
+			file, err := reader.Stat(t.Context(), "latest")
+			require.NoError(t, err)
+			require.True(t, file.Mode().IsRegular())
+			target, err := reader.Readlink(t.Context(), "latest")
+			require.NoError(t, err)
+			require.Equal(t, "/target", target)
 		}
-	})
-}
-
-func TestKnownBugReplacementsStarveDistantReader(t *testing.T) {
-	runBesideLinkReplacements(t, true, func(t *testing.T, reader user) {
-		knownbug.ExpectFailure(t, "replacements-starve-distant-reader", getError(reader.Lstat(t.Context(), "latest")))
 	})
 }

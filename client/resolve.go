@@ -61,7 +61,7 @@ func (o *operation) resolveAndApply(directory uint64, path string, policy symlin
 			}
 		case errors.Is(err, syscall.ESTALE) && !errors.Is(err, errUnissued) && (staleCount < maxStaleCount || entry.Inode != staleInode):
 			staleCount++
-			staleInode = entry.Inode
+			staleInode, o.needsEntryParent = entry.Inode, true
 			if o.hasRepetitionTimedOut(&deadline) && staleCount > maxStaleCount {
 				return newAbandonedError(false, errNameUnstable, nil)
 			}
@@ -216,7 +216,7 @@ func getTargetPolicy(policy symlinkPolicy, rest string) symlinkPolicy {
 func (o *operation) resolveSymlink(directory uint64, name string, link lookupStep, policy symlinkPolicy) (DirEntry, error) {
 	if len(link.target) == 0 && o.symlinkCount < maxSymlinkCount {
 		var err error
-		if link.target, err = o.readValue(pb.ReadKind_READ_KIND_READ_LINK, link.entry.Inode, ""); err != nil {
+		if link.target, err = o.readTarget(resolvedInode{DirEntry: DirEntry{Inode: link.entry.Inode, name: name}, parent: directory}); err != nil {
 			o.symlinkCount++
 			return DirEntry{}, err
 		}

@@ -72,7 +72,12 @@ func (o *operation) ensureAttributes(entry resolvedInode) (DirEntry, error) {
 	x := o.client.acquireExchange()
 	defer o.client.releaseExchange(x)
 	x.setInodeRead(pb.ReadKind_READ_KIND_GET_ATTRIBUTES, entry, "")
-	return o.executeForEntry(x, entry.Inode)
+	result, err := o.executeForEntry(x, entry.Inode)
+	err = o.readDeleted(pb.ReadKind_READ_KIND_GET_ATTRIBUTES, entry, err, func(x *exchange) (err error) {
+		result, err = x.decodeEntry(entry.Inode)
+		return err
+	})
+	return result, err
 }
 
 // Readlink returns the target of a symbolic link.
@@ -89,7 +94,7 @@ func (f *FileSystem) ReadlinkAt(ctx context.Context, directory uint64, path stri
 			return syscall.EINVAL
 		}
 		if target = o.entryTarget; len(target) == 0 {
-			target, err = o.readValue(pb.ReadKind_READ_KIND_READ_LINK, entry.Inode, "")
+			target, err = o.readTarget(entry)
 		}
 		return err
 	})

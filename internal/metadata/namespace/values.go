@@ -121,3 +121,9 @@ func (t *Tables) GetXattrUsage(number uint64, name []byte) (usage XattrUsage) {
 func decodeValueKey(key []byte) (name []byte, isFirstChunk bool) {
 	return key[:len(key)-valueKeySuffixSize], binary.BigEndian.Uint16(key[len(key)-2:]) == 0
 }
+
+// GetSymlinkTarget returns a copy of the target of a symbolic link, or nil.
+func (t *Tables) GetSymlinkTarget(number uint64) []byte {
+	target, _ := t.appendValue(nil, number, valueSymlinkTarget, nil)
+	return target
+}

@@ -14,6 +14,8 @@ const removalsPerGeneration = 4096
 type nameRemoval struct {
 	index      uint64
 	attributes []byte
+	// target is that of a symbolic link.
+	target []byte
 }
 
 // removalHistory holds the last removal of each name after startIndex, for reads with pb.Read.UsesRemovalHistory. It is
@@ -32,7 +34,7 @@ func (p *Partition) recordFormerAttributes(step *pb.Step, index uint64) {
 		return
 	}
 	key := nameWatchKey{step.Inode, uint32(inode.HashName(step.Name)) ^ step.Type} // Type is inode.HashParent here.
-	putInMap(&history.current, key, nameRemoval{index, bytes.Clone(p.tables.GetEncodedInode(step.Inode))})
+	putInMap(&history.current, key, nameRemoval{index, bytes.Clone(p.tables.GetEncodedInode(step.Inode)), p.tables.GetSymlinkTarget(step.Inode)})
 	switch {
 	case len(history.current) < removalsPerGeneration:
 	case history.wasRead:
@@ -42,8 +44,16 @@ func (p *Partition) recordFormerAttributes(step *pb.Step, index uint64) {
 	}
 }
 
+// findRemoval returns the zero value if the name has not been removed.
+func (h *removalHistory) findRemoval(key nameWatchKey) nameRemoval {
+	if removal, found := h.current[key]; found {
+		return removal
+	}
+	return h.previous[key]
+}
+
 // findFormerAttributes returns the attributes of the inodes that have lost their names after read.Condition.ObservedIndex, by
-// their position in read. isAccepted is false if the client must repeat its listing with a later index.
+// their position in read; for READ_KIND_READ_LINK, the target. isAccepted is false if the client must repeat its lookup with a later index.
 func (p *Partition) findFormerAttributes(read *pb.Read) (byPosition map[int][]byte, isAccepted bool) {
 	condition, numbers := read.Condition, read.Inodes
 	if read.Kind != pb.ReadKind_READ_KIND_GET_MANY_ATTRIBUTES {
@@ -61,20 +71,24 @@ func (p *Partition) findFormerAttributes(read *pb.Read) (byPosition map[int][]by
 		p.removalHistory = &removalHistory{startIndex: p.readWatches.lastRemovalIndex}
 	}
 	history := p.removalHistory
-	if history.wasRead = true; condition.ObservedIndex < history.startIndex {
+	history.wasRead = true
+	// The client has found the name on a deleted inode, so the last removal of that name followed the lookup.
+	if read.Kind != pb.ReadKind_READ_KIND_GET_MANY_ATTRIBUTES && len(p.tables.GetEncodedInode(read.Inode)) == 0 {
+		if removal := history.findRemoval(nameWatchKey{read.Inode, condition.NameHashes[0]}); read.Kind == pb.ReadKind_READ_KIND_READ_LINK && removal.target != nil {
+			return map[int][]byte{0: removal.target}, true
+		} else if read.Kind == pb.ReadKind_READ_KIND_GET_ATTRIBUTES && removal.index != 0 {
+			return map[int][]byte{0: removal.attributes}, true
+		}
+	}
+	if condition.ObservedIndex < history.startIndex {
 		return nil, false
 	}
 	for position, number := range numbers {
-		key := nameWatchKey{number, condition.NameHashes[position]}
-		removal, found := history.current[key]
-		if !found {
-			removal = history.previous[key]
-		}
-		if removal.index > condition.ObservedIndex {
+		if removal := history.findRemoval(nameWatchKey{number, condition.NameHashes[position]}); removal.index > condition.ObservedIndex {
 			putInMap(&byPosition, position, removal.attributes)
 		}
 	}
-	return byPosition, byPosition == nil || read.AcceptsFormerAttributes
+	return byPosition, byPosition == nil || read.AcceptsFormerAttributes && read.Kind != pb.ReadKind_READ_KIND_READ_LINK
 }
 
 // setFormerAttributes puts the result of findFormerAttributes in the response to read.
@@ -83,6 +97,8 @@ func setFormerAttributes(read *pb.Read, response *pb.Response, byPosition map[in
 	case byPosition == nil:
 	case read.Kind == pb.ReadKind_READ_KIND_GET_ATTRIBUTES:
 		response.Errno, response.Attributes = 0, append(response.Attributes[:0], byPosition[0]...)
+	case read.Kind == pb.ReadKind_READ_KIND_READ_LINK:
+		response.Errno, response.Value = 0, append(response.Value[:0], byPosition[0]...)
 	case read.Kind == pb.ReadKind_READ_KIND_GET_MANY_ATTRIBUTES:
 		rest := bytes.Clone(response.Value)
 		response.Value = response.Value[:0]
