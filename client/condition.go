@@ -74,9 +74,9 @@ func (x *exchange) setInodeMutation(kind pb.MutationKind, target resolvedInode, 
 	return x.setMutation(kind, target.Inode, name)
 }
 
-// readDeleted repeats a read that has failed with cause, and returns what target had just before it lost its name, if it has been
+// readBeforeDeletion repeats a read that has failed with cause, and returns what target had just before it lost its name, if it has been
 // deleted since the lookup. Otherwise it returns cause. A name that gets a new inode within each round trip would starve the call.
-func (o *operation) readDeleted(kind pb.ReadKind, target resolvedInode, cause error, decode func(*exchange) error) error {
+func (o *operation) readBeforeDeletion(kind pb.ReadKind, target resolvedInode, cause error, decode func(*exchange) error) error {
 	if target.parent == 0 || o.options.includesContents || !errors.Is(cause, errIndirect) && !errors.Is(cause, syscall.ESTALE) {
 		return cause
 	}
@@ -92,7 +92,7 @@ func (o *operation) readDeleted(kind pb.ReadKind, target resolvedInode, cause er
 // readTarget returns the target of a symbolic link, which never changes.
 func (o *operation) readTarget(link resolvedInode) ([]byte, error) {
 	target, err := o.readValue(pb.ReadKind_READ_KIND_READ_LINK, link.Inode, "")
-	err = o.readDeleted(pb.ReadKind_READ_KIND_READ_LINK, link, err, func(x *exchange) error {
+	err = o.readBeforeDeletion(pb.ReadKind_READ_KIND_READ_LINK, link, err, func(x *exchange) error {
 		target = x.response.Value
 		return nil
 	})

@@ -73,7 +73,7 @@ func (o *operation) ensureAttributes(entry resolvedInode) (DirEntry, error) {
 	defer o.client.releaseExchange(x)
 	x.setInodeRead(pb.ReadKind_READ_KIND_GET_ATTRIBUTES, entry, "")
 	result, err := o.executeForEntry(x, entry.Inode)
-	err = o.readDeleted(pb.ReadKind_READ_KIND_GET_ATTRIBUTES, entry, err, func(x *exchange) (err error) {
+	err = o.readBeforeDeletion(pb.ReadKind_READ_KIND_GET_ATTRIBUTES, entry, err, func(x *exchange) (err error) {
 		result, err = x.decodeEntry(entry.Inode)
 		return err
 	})

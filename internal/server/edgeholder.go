@@ -6,10 +6,20 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/mulberry-render-works/rangefs/internal/access/router"
 	"github.com/mulberry-render-works/rangefs/internal/metadata/edge"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
+)
+
+const (
+	// maxRegistrationWait is the age of a registration from which requests are refused at once. Their clients then walk, which needs
+	// no sync of the grantor. It lets a registration find the successor of a silent leader.
+	maxRegistrationWait = router.SilenceTimeout + 100*time.Millisecond
+	// registrationTimeout covers several syncs of a slow disk.
+	registrationTimeout = 8 * time.Second
 )
 
 // edgeHolder is a leader's copies of the edges of other partitions. Its mutex is taken after that of the replica.
@@ -52,12 +62,25 @@ func (e *exchange) waitForCopies(ctx context.Context) bool {
 			continue
 		}
 		// The registration of another child for that name says nothing about this edge.
-		if waitForSignal(ctx, awaited.Done) != nil || !awaited.IsGranted() && awaited.Child == path.edges[index].Child {
+		if !waitForRegistration(ctx, awaited) || !awaited.IsGranted() && awaited.Child == path.edges[index].Child {
 			path.failedEdge = index + 1
 			return false
 		}
 	}
 	return true
+}
+
+// waitForRegistration reports whether the registration of pending has ended.
+func waitForRegistration(ctx context.Context, pending *edge.Copy) bool {
+	ctx, cancel := context.WithDeadline(ctx, pending.StartTime.Add(maxRegistrationWait))
+	defer cancel()
+	_ = waitForSignal(ctx, pending.Done) // If both are ready, it returns either.
+	select {
+	case <-pending.Done:
+		return true
+	default:
+		return false
+	}
 }
 
 // startRegistrations returns a copy for each edge whose bit is set in missingEdges, and nil for the others.
@@ -82,7 +105,9 @@ func (r *replica) startRegistrations(edges []edge.Edge, missingEdges uint64) []*
 	r.holder.mutex.Unlock()
 	for grantor, registration := range registrations {
 		// It outlasts the request, since others share it.
-		if !r.server.tasks.spawnWaiter(&r.server.clientWaiters, func(ctx context.Context) {
+		if !r.server.tasks.spawnWaiter(&r.server.clientWaiters, func(context.Context) {
+			ctx, cancel := context.WithTimeout(r.server.tasks.ctx, registrationTimeout)
+			defer cancel()
 			r.completeRegistration(registration, r.requestGrants(ctx, grantor, registration.copies))
 		}) {
 			r.completeRegistration(registration, nil)

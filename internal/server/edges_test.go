@@ -403,6 +403,25 @@ func TestDirectoryChangesFinishOnSlowDisksUnderContinuousReads(t *testing.T) {
 	}
 }
 
+func TestSlowSyncsOfAGrantorDoNotDelayPathsThroughIt(t *testing.T) {
+	runWithEdges(t, func(t *testing.T, f *edgeFixture) {
+		for _, name := range listServers(f.grantor.info) {
+			f.cluster.GetNode(name).Disk.SetSyncLatency(time.Second)
+			defer f.cluster.GetNode(name).Disk.SetSyncLatency(0)
+		}
+		reader, _ := f.open(client.Config{})
+		var waited time.Duration
+		for range 30 {
+			start := time.Now()
+			f.check(reader.Stat(f.ctx, "/top/middle/leaf/file"))
+			waited += time.Since(start)
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.Less(t, waited, 500*time.Millisecond)
+		require.Equal(t, statusOK, f.readThroughTop(), "the registration has outlasted its request")
+	})
+}
+
 func TestLostHolderBlocksOnlyChangesOfItsPaths(t *testing.T) {
 	runWithEdges(t, func(t *testing.T, f *edgeFixture) {
 		require.Equal(t, statusOK, f.readThroughTop())

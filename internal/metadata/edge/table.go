@@ -3,6 +3,7 @@ package edge
 import (
 	"maps"
 	"sync/atomic"
+	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
@@ -16,6 +17,8 @@ type Copy struct {
 	Child, Grantor uint64
 	// Done belongs to the registration that requests the copy. Its owner closes it after Complete.
 	Done <-chan struct{}
+	// StartTime is when that registration began.
+	StartTime time.Time
 	// Grant is nil while the copy is pending, and if its registration has failed.
 	Grant *pb.EdgeGrant
 
@@ -53,7 +56,7 @@ func (t *Table) AddPending(assumed Edge, grantor uint64, done <-chan struct{}) *
 			break
 		}
 	}
-	pending := &Copy{Key: Key{assumed.Parent, string(assumed.Name)}, Child: assumed.Child, Grantor: grantor, Done: done}
+	pending := &Copy{Key: Key{assumed.Parent, string(assumed.Name)}, Child: assumed.Child, Grantor: grantor, Done: done, StartTime: time.Now()}
 	pending.MarkUsed()
 	t.copies[pending.Key] = pending
 	return pending

@@ -1,0 +1,41 @@
+# Followers share the reads of a hot partition
+
+## Problem
+
+When 3,000 nodes probe one search path, its leader answers everything while its followers idle. On one file system, a few busy directories also
+make the busiest of 400 servers twice as busy as the mean.
+
+## The read
+
+A follower closes a batch, and sends the leader its term and the batch's distinct paths. That request is also the follower's confirmation, so a read
+takes two round trips, as on the leader. The leader checks each path, and returns its applied index. The follower answers once it has applied that.
+
+- **Followers hold no copies.** Grants and revocations stay as they are, and a path costs the leader one lookup in its cache per batch.
+- **The follower never waits for more.** An intent, a missing copy, a denial or 200 ms send the client to the leader, which has the one
+  implementation of each of those cases.
+- **The last edge can be the call's last component.** The follower may have applied a rename and a chmod since the check, and would show the new mode
+  under the former name. Such a read carries the condition that the partition has removed no name since the check.
+- **Up to four batches are in flight.** With one, a read would wait half a round trip for the previous batch.
+
+## Who reads where
+
+| Option | Verdict |
+|---|---|
+| Clients always read from any replica | Every idle follower would have to apply at once, and a batch of one read costs the leader as much as the read. |
+| A fixed rate above which a partition spreads | At the studio's load nearly every partition of 400 servers would pass it, for no gain. |
+| The loads that the managers publish for open partitions | They miss the followers' servers, and a file system with one partition has nothing to compare. |
+| Send followers 1% of the reads, and learn their loads from the batches | The dials for that 1% would be the p99. |
+| The leader asks its followers' servers for their request counts, twice a second | Chosen. Only a partition with 1,000 reads per second asks. |
+
+The leader adds back the reads that it has passed on, and so computes the shares from the loads that the servers would have without them. That needs no
+hysteresis, and ends by itself. Each response names the replica for the client's next read, so clients have no policy. A client that meets a silent
+follower loses 250 ms once, and then uses the leader for 5 s.
+
+## Planted omissions
+
+| Omission | Failing test |
+|---|---|
+| The wait for the index | `TestFollowerReadWaitsForEveryAcknowledgedMutation` |
+| The leader's barrier | `TestFollowerOfADeposedLeaderServesNoRead` |
+| The search permission | `TestFollowerReadChecksEdgesAndPermissions` |
+| The condition on the last edge | `TestFollowerShowsNoLaterStateUnderAFormerName` |
