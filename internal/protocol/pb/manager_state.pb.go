@@ -1589,8 +1589,10 @@ type CoveredGroup struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	GroupId              uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	ConfigurationVersion uint64                 `protobuf:"varint,2,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The record is void once the third voter is in a later term.
+	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CoveredGroup) Reset() {
@@ -1633,6 +1635,13 @@ func (x *CoveredGroup) GetGroupId() uint64 {
 func (x *CoveredGroup) GetConfigurationVersion() uint64 {
 	if x != nil {
 		return x.ConfigurationVersion
+	}
+	return 0
+}
+
+func (x *CoveredGroup) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -2373,10 +2382,11 @@ const file_manager_state_proto_rawDesc = "" +
 	"\x06fences\x18\x03 \x03(\v2\x12.rangefs.PeerFenceR\x06fences\"^\n" +
 	"\tPeerFence\x12\"\n" +
 	"\rpeer_store_id\x18\x01 \x01(\x04R\vpeerStoreId\x12-\n" +
-	"\x06groups\x18\x02 \x03(\v2\x15.rangefs.CoveredGroupR\x06groups\"^\n" +
+	"\x06groups\x18\x02 \x03(\v2\x15.rangefs.CoveredGroupR\x06groups\"r\n" +
 	"\fCoveredGroup\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x123\n" +
-	"\x15configuration_version\x18\x02 \x01(\x04R\x14configurationVersion\"]\n" +
+	"\x15configuration_version\x18\x02 \x01(\x04R\x14configurationVersion\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"]\n" +
 	"\rShutdownClaim\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x15\n" +

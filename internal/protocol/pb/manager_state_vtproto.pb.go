@@ -571,6 +571,7 @@ func (m *CoveredGroup) CloneVT() *CoveredGroup {
 	r := new(CoveredGroup)
 	r.GroupId = m.GroupId
 	r.ConfigurationVersion = m.ConfigurationVersion
+	r.Term = m.Term
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1743,6 +1744,9 @@ func (this *CoveredGroup) EqualVT(that *CoveredGroup) bool {
 		return false
 	}
 	if this.ConfigurationVersion != that.ConfigurationVersion {
+		return false
+	}
+	if this.Term != that.Term {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3911,6 +3915,11 @@ func (m *CoveredGroup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Term != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.ConfigurationVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationVersion))
 		i--
@@ -5217,6 +5226,9 @@ func (m *CoveredGroup) SizeVT() (n int) {
 	}
 	if m.ConfigurationVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationVersion))
+	}
+	if m.Term != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9552,6 +9564,25 @@ func (m *CoveredGroup) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ConfigurationVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			}
+			m.Term = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Term |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
