@@ -11,6 +11,8 @@ import (
 type connection struct {
 	// unflushed are the groups that have proposals from the current read of the socket.
 	unflushed []*multiraft.Group
+	// flows has the file systems that the connection has used, the most recent first.
+	flows []*clientFlow
 }
 
 func getConnection(conn *rpc.ServerConn) *connection {
@@ -31,10 +33,24 @@ func (c *connection) deferFlush(group *multiraft.Group) {
 
 func (s *server) flushProposals(conn *rpc.ServerConn) {
 	if state, exists := conn.State.(*connection); exists {
-		for _, group := range state.unflushed {
-			group.Flush()
-		}
-		clear(state.unflushed)
-		state.unflushed = state.unflushed[:0]
+		state.flush()
 	}
+}
+
+func (c *connection) flush() {
+	for _, group := range c.unflushed {
+		group.Flush()
+	}
+	clear(c.unflushed)
+	c.unflushed = c.unflushed[:0]
+}
+
+func (c *connection) getFlow(target *fileSystem) *clientFlow {
+	index := slices.IndexFunc(c.flows, func(flow *clientFlow) bool { return flow.fileSystem == target })
+	if index < 0 {
+		index, c.flows = len(c.flows), append(c.flows, &clientFlow{fileSystem: target, client: target.scheduling.NewClient()})
+		c.flows[index].listingCost.Store(firstListingCost)
+	}
+	c.flows[0], c.flows[index] = c.flows[index], c.flows[0]
+	return c.flows[0]
 }

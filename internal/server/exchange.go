@@ -10,6 +10,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
+	"github.com/mulberry-render-works/rangefs/internal/server/scheduling"
 	"github.com/mulberry-render-works/rangefs/internal/server/transaction"
 	"github.com/mulberry-render-works/rangefs/internal/telemetry"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
@@ -35,6 +36,11 @@ type exchange struct {
 	// isOnFollower is set for a read that a follower has accepted. pathIndex then locates its edges in its batch.
 	isOnFollower bool
 	pathIndex    int
+	// flow is nil unless the request is scheduled. size is that of its encoding.
+	flow       *clientFlow
+	ticket     scheduling.Ticket
+	isRead     bool
+	size, cost int
 	// valueBuffer, if set, is the pool's element that backs response.Value.
 	valueBuffer *[]byte
 
@@ -126,7 +132,6 @@ func (s *server) acceptFromClient(conn *rpc.ServerConn, requestID uint64, payloa
 		e.refuseOverloaded()
 		return nil
 	}
-	e.resetLostIndexes()
 	return e
 }
 
@@ -216,6 +221,11 @@ func (e *exchange) releaseValueBuffer() {
 }
 
 func (e *exchange) release() {
+	if e.flow != nil {
+		e.recordListingCost()
+		e.server.scheduler.Finish(&e.ticket)
+		e.flow = nil
+	}
 	e.releaseValueBuffer()
 	if e.proposals != nil {
 		e.releaseProposalSet()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/server/agent"
+	"github.com/mulberry-render-works/rangefs/internal/server/scheduling"
 )
 
 // fileSystem is what the replicas of one file system on a server share. It implements transaction.Peers.
@@ -15,6 +16,7 @@ type fileSystem struct {
 	name       string
 	routes     *agent.FileSystem
 	candidates candidateTable
+	scheduling scheduling.FileSystem
 }
 
 func (s *server) getFileSystem(identity *pb.PartitionIdentity) *fileSystem {

@@ -38,13 +38,20 @@ func (s *server) handleMutation(conn *rpc.ServerConn, requestID uint64, payload 
 		e.refuse(pb.Status_STATUS_INVALID, "the server cannot execute the mutation: "+err.Error())
 	case e.session.ClientId == 0 || e.session.Sequence == 0 || (e.mutation.Kind == pb.MutationKind_MUTATION_KIND_UNSPECIFIED) == (len(e.request.Mutations) == 0):
 		e.refuse(pb.Status_STATUS_INVALID, "a mutation needs a kind, a client_id and a sequence")
+	default:
+		e.schedule(false, len(payload))
+	}
+}
+
+func (e *exchange) startMutation(reader *connection) {
+	switch {
 	case e.replica.isSessionExpired(&e.session):
 		e.refuse(pb.Status_STATUS_SESSION_EXPIRED, "")
-	case e.exceedsFairShare() || !e.admitGrowth(len(payload)):
+	case e.exceedsFairShare() || !e.admitGrowth(e.size):
 		e.refuseOverloaded()
 	default:
 		e.replica.throttle.observeClient(e.session.ClientId, e.replica.getStatus().appliedIndex)
-		e.executeMutations(s.tasks.ctx, getConnection(conn))
+		e.executeMutations(e.server.tasks.ctx, reader)
 	}
 }
 

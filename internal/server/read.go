@@ -20,6 +20,10 @@ func (s *server) handleRead(conn *rpc.ServerConn, requestID uint64, payload []by
 		e.refuse(pb.Status_STATUS_INVALID, fmt.Sprintf("path of %d bytes exceeds the limit of %d", len(e.read.Path), inode.MaxPathLength))
 		return
 	}
+	e.schedule(true, len(payload))
+}
+
+func (e *exchange) startRead() {
 	if e.isOnFollower {
 		e.replica.queueFollowerRead(e)
 		return
@@ -46,10 +50,12 @@ func (e *exchange) onReadBarrier(err error) {
 		}
 		return
 	}
-	if disposition := e.executeRead(); disposition != partition.Locked && e.path.missingEdges == 0 {
-		e.setDisposition(disposition)
-		e.reply()
-		return
+	if e.cost <= maxInlineReadCost {
+		if disposition := e.executeRead(); disposition != partition.Locked && e.path.missingEdges == 0 {
+			e.setDisposition(disposition)
+			e.reply()
+			return
+		}
 	}
 	isSpawned := !e.exceedsFairShare() && e.server.tasks.spawnWaiter(&e.server.clientWaiters, func(ctx context.Context) {
 		e.setDisposition(e.repeatUntilChecked(ctx, e.read.Inode, e.executeRead))

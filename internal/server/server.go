@@ -80,6 +80,7 @@ type server struct {
 
 	clientWaiters, peerWaiters      atomic.Int64
 	admission                       *admission
+	scheduler                       *scheduler
 	recorder                        *telemetry.Recorder
 	exchanges                       pool[exchange]
 	proposalSets, batchProposalSets pool[proposalSet]
@@ -108,6 +109,7 @@ func newServer(process *node.Node, config Config) *server {
 		fileSystems: map[uint64]*fileSystem{},
 		leaders:     map[*replica]struct{}{},
 	}
+	s.scheduler = newScheduler(process.Transport, int(s.admission.fairWaiterCount))
 	s.host = process.NewHost(s.newReplica)
 	s.agent = agent.New(agent.Config{Node: process, Host: s.host, Partitions: s, Zone: config.Zone, HostName: config.Host})
 	return s

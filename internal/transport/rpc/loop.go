@@ -138,6 +138,7 @@ func (l *eventLoop) queueDueTasksLocked(now time.Duration) {
 			l.nextDueAt = min(l.nextDueAt, task.dueAt)
 			return false
 		}
+		task.lag.Store(int64(now - max(task.dueAt, l.pacer.nextPoll)))
 		task.dueAt = 0
 		l.queues[phaseEvent].push(task)
 		return true

@@ -1,6 +1,9 @@
 package rpc
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // Phase orders the tasks of one cycle of the event loop. A worker takes the oldest task of the earliest phase that has one.
 type Phase uint8
@@ -31,7 +34,11 @@ type Task struct {
 	// eventLoop.mutex guards these. dueAt is zero unless the task is scheduled.
 	isQueued bool
 	dueAt    time.Duration
+	lag      atomic.Int64
 }
+
+// GetLag returns the time by which a busy processor delayed the cycle of the last PostAfter, beyond any pacing.
+func (t *Task) GetLag() time.Duration { return time.Duration(t.lag.Load()) }
 
 // Defer queues task for the running cycle. If there is none, as always without a Server on TCP, it returns false
 // and does nothing.

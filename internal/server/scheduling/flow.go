@@ -1,0 +1,107 @@
+package scheduling
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// FileSystem is the state of one file system in one Scheduler. The zero value is ready.
+type FileSystem struct {
+	usedShare atomic.Int64
+	// unstartedCount is the length of light.
+	unstartedCount atomic.Int64
+
+	// Scheduler.mutex guards these. light has the requests that are within the share of their client.
+	turn
+	light       fifo[*Ticket]
+	bulkClients roundRobin[*Client]
+}
+
+// Client is the state of one connection in one file system.
+type Client struct {
+	fileSystem *FileSystem
+	usedShare  atomic.Int64
+	// unstartedCount is the number of its requests that have queued and not yet started.
+	unstartedCount atomic.Int64
+	// bulkAt is the last time.Duration at which it exceeded its share.
+	bulkAt atomic.Int64
+
+	// Scheduler.mutex guards these.
+	turn
+	queue        fifo[*Ticket]
+	isRefillable bool
+}
+
+// NewClient returns the state of a new client of f.
+func (f *FileSystem) NewClient() *Client { return &Client{fileSystem: f} }
+
+func (f *FileSystem) hasRequests() bool {
+	if !f.light.isEmpty() {
+		return true
+	}
+	_, exists := f.bulkClients.getNext()
+	return exists
+}
+
+func (f *FileSystem) pushLight(t *Ticket) {
+	f.unstartedCount.Add(1)
+	f.light.push(t)
+}
+
+func (f *FileSystem) popLight() *Ticket {
+	f.unstartedCount.Add(-1)
+	return f.light.pop()
+}
+
+// popNext requires hasRequests.
+func (f *FileSystem) popNext() *Ticket {
+	if !f.light.isEmpty() {
+		return f.popLight()
+	}
+	client, _ := f.bulkClients.getNext()
+	client.charge(client.queue.peek().cost)
+	return client.queue.pop()
+}
+
+func (c *Client) hasRequests() bool { return !c.queue.isEmpty() }
+
+func (c *Client) isBulk(now time.Duration) bool { return isRecent(&c.bulkAt, now, activityMemory) }
+
+// markRefillable appends c to clients if it has a queued request and is not among them.
+func (c *Client) markRefillable(clients []*Client) []*Client {
+	if c.isRefillable || c.queue.isEmpty() {
+		return clients
+	}
+	c.isRefillable = true
+	return append(clients, c)
+}
+
+// takeShare adds cost to used, unless the sum would exceed limit.
+func takeShare(used *atomic.Int64, cost, limit int64) bool {
+	for current := used.Load(); current+cost <= limit; current = used.Load() {
+		if used.CompareAndSwap(current, current+cost) {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *Ticket) takeClientShare() bool {
+	t.usesClientShare = takeShare(&t.client.usedShare, t.cost, ClientShare)
+	return t.usesClientShare
+}
+
+func (t *Ticket) takeFileSystemShare() bool {
+	t.usesFileSystemShare = takeShare(&t.client.fileSystem.usedShare, t.cost, fileSystemShare)
+	return t.usesFileSystemShare
+}
+
+func (t *Ticket) releaseShares() {
+	if t.usesClientShare {
+		t.client.usedShare.Add(-t.cost)
+	}
+	if t.usesFileSystemShare {
+		t.client.fileSystem.usedShare.Add(-t.cost)
+	}
+	t.usesClientShare, t.usesFileSystemShare = false, false
+}
