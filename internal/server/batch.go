@@ -65,7 +65,7 @@ func (e *exchange) executeBatch(path checkedPath, reader *connection) {
 		return
 	}
 	if len(set.proposals) > rpc.FairShare && s.admission.proposalCount.Load() > s.admission.fairProposalCount {
-		e.refuseOverloaded() // The other half of the queues is kept for the connections that send little.
+		e.Refuse() // The other half of the queues is kept for the connections that send little.
 		return
 	}
 	e.replica.requestCount.Add(uint64(max(proposedCount-1, 0)))

@@ -47,7 +47,9 @@ func (e *exchange) startMutation(reader *connection) {
 	switch {
 	case e.replica.isSessionExpired(&e.session):
 		e.refuse(pb.Status_STATUS_SESSION_EXPIRED, "")
-	case e.exceedsFairShare() || !e.admitGrowth(e.size):
+	case e.exceedsFairShare():
+		e.Refuse()
+	case !e.admitGrowth(e.size):
 		e.refuseOverloaded()
 	default:
 		e.replica.throttle.observeClient(e.session.ClientId, e.replica.getStatus().appliedIndex)

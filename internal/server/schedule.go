@@ -80,7 +80,7 @@ func (e *exchange) schedule(isRead bool, size int) {
 	case scheduling.Started:
 		e.start(reader)
 	case scheduling.Refused:
-		e.refuseOverloaded()
+		e.Refuse()
 	case scheduling.Queued:
 	}
 }
@@ -88,8 +88,13 @@ func (e *exchange) schedule(isRead bool, size int) {
 // Start implements scheduling.Job.
 func (e *exchange) Start() { e.start(&e.server.scheduler.reader) }
 
-// Refuse implements scheduling.Job.
-func (e *exchange) Refuse() { e.refuseOverloaded() }
+// Refuse implements scheduling.Job. Unlike refuseOverloaded, it makes the client limit its requests on this connection.
+func (e *exchange) Refuse() {
+	e.response.Status = pb.Status_STATUS_OVERLOADED
+	e.server.recorder.End(&e.trace, &e.request, &e.response, e.conn.Peer().Address)
+	e.conn.ReplyOverloaded(e.requestID)
+	e.release()
+}
 
 func (e *exchange) start(reader *connection) {
 	e.resetLostIndexes()

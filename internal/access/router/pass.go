@@ -57,6 +57,8 @@ type Pass struct {
 	// wasSilent is set once a wait has timed out. A slow server is not suspected again before quietUntil.
 	wasSilent  bool
 	quietUntil time.Duration
+	// aliveAt is when a probe was last left out because the silent server answered other calls.
+	aliveAt time.Duration
 
 	// The current round tries each address once.
 	visited      []string
@@ -235,8 +237,12 @@ func (p *Pass) handleSilence(ctx context.Context) error {
 	now := p.caller.clock.Now()
 	table := &p.caller.latencies
 	latency := table.getLatency(p.primary.address, now)
-	probeLatency := table.limitLatency(latency, p.entry, now)
+	probeLatency := table.limitLatency(p.primary.address, latency, p.entry, now)
 	if p.quietUntil = p.primary.sentAt + probeLatency*3/2; now < min(p.quietUntil, p.deadline) {
+		return nil
+	}
+	if latency > 0 && now < p.deadline && !table.spendProbe(p.primary.address, p.primary.sentAt, probeLatency*3/2, now) {
+		p.quietUntil, p.aliveAt = now+SilenceTimeout/2, now
 		return nil
 	}
 	p.quietUntil = now + probeLatency/2
@@ -250,7 +256,7 @@ func (p *Pass) handleSilence(ctx context.Context) error {
 		if state.address != p.knownLeader || isExpired {
 			return
 		}
-		confirmedAt := p.startedAt
+		confirmedAt := max(p.startedAt, p.aliveAt)
 		if state.address == p.primary.address {
 			confirmedAt = max(confirmedAt, state.confirmedAt)
 		}

@@ -20,7 +20,7 @@ type callState struct {
 	conn      *clientConn // nil if the pool was closed
 	method    Method
 	requestID uint64
-	// heldFrame is the encoded request while it waits for the dial.
+	// heldFrame is the encoded request while it waits for the dial or for the window.
 	heldFrame  []byte
 	mayExecute bool
 	payload    *buffer

@@ -2,8 +2,6 @@ package rpc
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,7 +29,7 @@ type clientConn struct {
 	address       string
 	lastUsedEpoch uint64 // guarded by pool.mutex
 	dialDone      chan struct{}
-	// connection is nil until the handshake has succeeded. It is set under mutex.
+	// connection is nil until the handshake has succeeded.
 	connection atomic.Pointer[connection]
 
 	// isAwaitingInput means that nothing has arrived since the last request, which may be cancelled.
@@ -39,11 +37,18 @@ type clientConn struct {
 	silentCheckCount atomic.Int32
 	lastSlowResponse atomic.Pointer[time.Time]
 
+	// hasHeldRequests is what the last reply found. It belongs to the reader.
+	hasHeldRequests bool
+
 	mutex         sync.Mutex
 	calls         map[uint64]*call
 	lastRequestID uint64
-	// unsentSize is the size of the requests that wait for the dial.
+	// held has the ids of the requests that wait for the dial or for window, in order. Some may have been withdrawn.
+	held []uint64
+	// heldCount and unsentSize are the number and the size of the others.
+	heldCount  int
 	unsentSize int64
+	window     callWindow
 	err        error
 }
 
@@ -78,7 +83,7 @@ func (c *clientConn) submit(pending *call, request Message) error {
 	c.lastRequestID++
 	pending.requestID = c.lastRequestID
 	var err error
-	if established := c.connection.Load(); established != nil {
+	if established := c.connection.Load(); established != nil && c.heldCount == 0 && c.window.admitsNew(len(c.calls)) {
 		err = c.queueRequestLocked(established, pending, request)
 	} else {
 		err = c.holdRequestLocked(pending, request)
@@ -98,8 +103,7 @@ func (c *clientConn) queueRequestLocked(established *connection, pending *call, 
 	return err
 }
 
-// holdRequestLocked keeps the request with its call during the dial, so that a call that ends before
-// the dial does is certainly not sent.
+// holdRequestLocked keeps the request with its call, so that a call that ends meanwhile is certainly not sent.
 func (c *clientConn) holdRequestLocked(pending *call, request Message) error {
 	payloadSize, err := measurePayload(request)
 	if err != nil {
@@ -113,12 +117,14 @@ func (c *clientConn) holdRequestLocked(pending *call, request Message) error {
 		return err
 	}
 	pending.heldFrame = encoded
+	c.held, c.heldCount = append(c.held, pending.requestID), c.heldCount+1
 	c.unsentSize += int64(len(encoded))
 	return nil
 }
 
 // withdraw removes pending if it has not completed, and otherwise consumes its signal.
 func (c *clientConn) withdraw(pending *call) (wasComplete bool) {
+	defer c.sendHeldRequests()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	select {
@@ -126,8 +132,18 @@ func (c *clientConn) withdraw(pending *call) (wasComplete bool) {
 		return true
 	default:
 		delete(c.calls, pending.requestID)
-		c.unsentSize -= int64(len(pending.heldFrame))
+		c.releaseHeldFrameLocked(pending)
 		return false
+	}
+}
+
+func (c *clientConn) releaseHeldFrameLocked(pending *call) {
+	if pending.heldFrame == nil {
+		return
+	}
+	c.unsentSize, pending.heldFrame = c.unsentSize-int64(len(pending.heldFrame)), nil
+	if c.heldCount--; c.heldCount == 0 {
+		c.held = nil
 	}
 }
 
@@ -151,7 +167,8 @@ func (c *clientConn) connect() {
 		return
 	}
 	pool.evictIdleConnections(established.socket.hasReservedDescriptor)
-	c.sendHeldRequests(established)
+	c.connection.Store(established)
+	c.sendHeldRequests()
 	close(c.dialDone)
 	if pool.ctx.Err() != nil { // Pool.Close may have missed the connection.
 		_ = established.close(ErrClosed)
@@ -160,20 +177,27 @@ func (c *clientConn) connect() {
 	pool.goroutines.Go(func() { c.receiveReplies(established) })
 }
 
-func (c *clientConn) sendHeldRequests(established *connection) {
+// sendHeldRequests sends as many as the window allows, once the dial has succeeded.
+func (c *clientConn) sendHeldRequests() {
+	established, hasQueued := c.connection.Load(), false
 	c.mutex.Lock()
-	for _, requestID := range slices.Sorted(maps.Keys(c.calls)) {
-		pending := c.calls[requestID]
+	for established != nil && c.heldCount > 0 && c.window.admits(len(c.calls)-c.heldCount) {
+		pending := c.calls[c.held[0]]
+		if c.held = c.held[1:]; pending == nil {
+			continue
+		}
 		request := Bytes(pending.heldFrame[frameHeaderSize:])
-		pending.heldFrame = nil
+		c.releaseHeldFrameLocked(pending)
 		if err := c.queueRequestLocked(established, pending, request); err != nil {
-			delete(c.calls, requestID)
+			delete(c.calls, pending.requestID)
 			pending.complete(wrapNotSent(err))
 		}
+		hasQueued = true
 	}
-	c.connection.Store(established)
 	c.mutex.Unlock()
-	established.flush()
+	if hasQueued {
+		established.flush()
+	}
 }
 
 func (c *clientConn) receiveReplies(established *connection) {
@@ -201,6 +225,7 @@ func (c *clientConn) failCalls(cause error) {
 		}
 	}
 	clear(c.calls)
+	c.held, c.heldCount = nil, 0
 }
 
 func (c *clientConn) beginBatch() error {
@@ -226,7 +251,11 @@ func (c *clientConn) handleFrame(received frame) error {
 	return newUnexpectedFrameError(received.kind)
 }
 
-func (c *clientConn) endBatch() {}
+func (c *clientConn) endBatch() {
+	if c.hasHeldRequests {
+		c.sendHeldRequests()
+	}
+}
 
 func (c *clientConn) handleReply(reply frame) error {
 	c.mutex.Lock()
@@ -249,6 +278,8 @@ func (c *clientConn) handleReply(reply frame) error {
 		return fmt.Errorf("%w: unknown reply status %d", errProtocol, outcome)
 	}
 	delete(c.calls, reply.requestID)
+	c.window.recordReply(status(reply.code) == statusOverloaded, len(c.calls)-c.heldCount)
+	c.hasHeldRequests = c.heldCount > 0
 	pending.complete(err)
 	return nil
 }
@@ -260,6 +291,10 @@ func (c *clientConn) checkLiveness() bool {
 	if established == nil || !c.isAwaitingInput.Load() && !c.hasCalls() {
 		return false
 	}
+	c.mutex.Lock()
+	c.window.widen()
+	c.mutex.Unlock()
+	c.sendHeldRequests()
 	factor := int32(1)
 	if last := c.lastSlowResponse.Load(); last != nil && time.Since(*last) < slowPeerMemory {
 		factor = slowPeerFactor
@@ -268,7 +303,7 @@ func (c *clientConn) checkLiveness() bool {
 	case count > factor*checksPerFailureTimeout:
 		_ = established.close(fmt.Errorf("no response for %s", time.Duration(factor)*c.pool.transport.failureTimeout))
 		return false
-	case count == checksBeforePing:
+	case count == factor*checksBeforePing:
 		c.isAwaitingInput.Store(true)
 		_ = established.queueFrame(frameHeader{kind: framePing}, nil) // A full queue is silence too.
 		established.flush()

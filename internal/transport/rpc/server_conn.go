@@ -3,8 +3,8 @@ package rpc
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -12,9 +12,11 @@ const (
 	corkedFlushSize = 64 << 10
 	// backpressureSize is the unsent output at which a connection's requests are no longer read.
 	backpressureSize = 1 << 20
-	// FairShare is the number of requests, in one read or unanswered, that a connection of a client may
-	// have whatever the load. An overloaded server refuses those beyond it first.
+	// FairShare is the number of requests, in one read or unanswered, of a client that an overloaded
+	// server refuses last.
 	FairShare = 16
+	// A request is refused if it has waited for maxRequestDelay to be read, or for maxExcessDelay if it exceeds FairShare.
+	maxRequestDelay, maxExcessDelay = 500 * time.Millisecond, 50 * time.Millisecond
 	// maxErrorMessageSize truncates the text of a handler's error.
 	maxErrorMessageSize = 16 << 10
 )
@@ -181,11 +183,18 @@ func (c *ServerConn) dispatchRequest(request frame) {
 		c.queueReply(request.requestID, statusNoHandler, nil)
 	case !handler.allowed.allowsPeer(c.Peer()):
 		c.queueReply(request.requestID, statusPermissionDenied, nil)
-	case c.batchRequestCount > FairShare && c.connection.socket.isLate() && !slices.Contains(DaemonRoles(), c.Peer().Role):
+	case c.isShed():
 		c.queueReply(request.requestID, statusOverloaded, nil)
 	default:
 		handler.handle(c, request.requestID, request.payload)
 	}
+}
+
+// isShed reports whether the current request of a client has waited too long to be read.
+func (c *ServerConn) isShed() bool {
+	delay := c.connection.socket.getDelay()
+	return delay > maxExcessDelay && !c.Peer().Role.IsDaemon() &&
+		(c.batchRequestCount > FairShare || delay > maxRequestDelay && c.Peer().Role == RoleClient)
 }
 
 func (c *ServerConn) endBatch() {

@@ -85,5 +85,10 @@ func (s *socket) prepareToBlock() {
 	}
 }
 
-// isLate reports to the callback of receive whether its input had to wait for an overloaded loop.
-func (s *socket) isLate() bool { return s.polled != nil && s.polled.isLate }
+// getDelay returns to the callback of receive how long its input has waited for the loop.
+func (s *socket) getDelay() time.Duration {
+	if s.polled == nil {
+		return 0
+	}
+	return s.polled.delay
+}

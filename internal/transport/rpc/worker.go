@@ -9,8 +9,6 @@ const (
 	minShareDuration = 300 * time.Microsecond
 	// maxRequestDuration ends the reading of requests in one cycle, so that streams and replies wait for no backlog.
 	maxRequestDuration = 2 * time.Millisecond
-	// maxQueueDelay is the wait of a ready socket beyond which the loop counts as overloaded.
-	maxQueueDelay = 50 * time.Millisecond
 	// maxSampledCost keeps one preempted or blocked goroutine from distorting the estimates of cost.
 	maxSampledCost = time.Millisecond
 	// maxSharedChunkSize is the largest read that is served while other tasks wait for the same goroutine.
@@ -32,11 +30,10 @@ type polledSocket struct {
 	// finished receives the cause of the end, once no worker uses the socket.
 	finished chan error
 
-	// eventLoop.mutex guards these. owner is the worker that reads the socket, which may use it and isLate without the mutex.
+	// eventLoop.mutex guards these. owner is the worker that reads the socket, which may use it and delay without the mutex.
 	owner *worker
-	// isLate means that the socket has waited for longer than maxQueueDelay since readyAt.
-	isLate  bool
-	readyAt time.Duration
+	// delay is the time from readyAt, when a poll found input, until the owner took the socket.
+	delay, readyAt time.Duration
 	// hasEvent means that input has arrived since the owner took the socket.
 	hasEvent bool
 	// hasHungUp means that the input ends with an error or a FIN, which a short read does not return.
@@ -162,7 +159,7 @@ func (w *worker) runNextLocked(phase Phase) {
 func (w *worker) serveLocked(polled *polledSocket) {
 	l := w.loop
 	isDrained, hasHungUp, err := false, polled.hasHungUp, ErrClosed
-	polled.owner, polled.hasEvent, polled.hasHungUp, polled.isLate = w, false, false, w.lastTime-polled.readyAt > maxQueueDelay
+	polled.owner, polled.hasEvent, polled.hasHungUp, polled.delay = w, false, false, w.lastTime-polled.readyAt
 	if !l.isClosed {
 		l.mutex.Unlock()
 		isDrained, err = w.readSocket(polled, hasHungUp)
