@@ -208,6 +208,36 @@ func TestServerThatWasSlowIsNotProbedWithinItsLatency(t *testing.T) {
 	})
 }
 
+func TestQueueAtALiveLeaderCausesNoProbes(t *testing.T) {
+	runWithGroup(t, func(t *testing.T, g *group) {
+		g.update(func() { g.leaderDelay = 2 * time.Second })
+		callRepeatedly := func(interval time.Duration) {
+			var calls sync.WaitGroup
+			for range 5 {
+				calls.Go(func() {
+					_, err := g.call(t.Context(), 10*time.Second)
+					require.NoError(t, err)
+				})
+				time.Sleep(interval)
+			}
+			calls.Wait()
+		}
+		callRepeatedly(time.Second)
+		probeCount := g.getRequestCount("b:1", "c:1")
+		callRepeatedly(100 * time.Millisecond)
+		callRepeatedly(3 * time.Second)
+		require.Equal(t, probeCount, g.getRequestCount("b:1", "c:1"))
+
+		g.network.Pause("a")
+		g.update(func() { g.leaderDelay = 0 })
+		g.electAfter(1100*time.Millisecond, "b:1")
+		start := time.Now()
+		_, err := g.call(t.Context(), 10*time.Second)
+		require.NoError(t, err)
+		require.Less(t, time.Since(start), 3100*time.Millisecond, "1.5 times the latency")
+	})
+}
+
 func TestEarlierStallOfAllReplicasDoesNotDelayFailover(t *testing.T) {
 	runWithGroup(t, func(t *testing.T, g *group) {
 		callLeader := func(delay time.Duration) {

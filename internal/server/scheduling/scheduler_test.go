@@ -1,0 +1,237 @@
+package scheduling
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// fixture is a Scheduler in virtual time, on a server that finishes its requests in the order of their start.
+type fixture struct {
+	*Scheduler
+	now                         time.Duration
+	isBusy, isTickDue           bool
+	running                     []*request
+	startedCost                 map[*Client]int
+	refusedCount, hookCallCount int
+}
+
+type request struct {
+	ticket  Ticket
+	fixture *fixture
+	client  *Client
+	cost    int
+}
+
+func (r *request) Start() {
+	r.fixture.running = append(r.fixture.running, r)
+	r.fixture.startedCost[r.client] += r.cost
+}
+
+func (r *request) Refuse() {
+	r.fixture.refusedCount++
+	r.fixture.Finish(&r.ticket)
+}
+
+func newFixture() *fixture {
+	f := &fixture{now: time.Hour, startedCost: map[*Client]int{}}
+	f.Scheduler = New(Config{
+		MaxQueuedCount: 4096, IsBusy: func() bool { return f.isBusy }, FinishDispatch: func() {},
+		RequestDispatch: func() { f.hookCallCount++ }, RequestTick: func() { f.hookCallCount, f.isTickDue = f.hookCallCount+1, true },
+	})
+	return f
+}
+
+func (f *fixture) submit(client *Client, cost, count int) (last Verdict) {
+	for range count {
+		r := &request{fixture: f, client: client, cost: cost}
+		switch last = f.Submit(&r.ticket, r, client, cost, f.now); last {
+		case Started:
+			r.Start()
+		case Refused:
+			r.Refuse()
+		case Queued:
+		}
+	}
+	return last
+}
+
+// tick advances the time, and finishes the requests of capacity. With isClosedLoop, their clients send the next.
+func (f *fixture) tick(lag time.Duration, capacity int, isClosedLoop bool) {
+	for f.now += TickInterval; capacity > 0 && len(f.running) > 0; f.Dispatch(f.now) {
+		r := f.running[0]
+		f.running, capacity = f.running[1:], capacity-r.cost
+		if f.Finish(&r.ticket); isClosedLoop {
+			f.submit(r.client, r.cost, 1)
+		}
+	}
+	if f.isTickDue {
+		f.isTickDue = false
+		f.Tick(f.now, lag)
+	}
+}
+
+func (f *fixture) getRunningCost() (cost int) {
+	for _, r := range f.running {
+		cost += r.cost
+	}
+	return cost
+}
+
+func TestRequestsWithinTheSharesNeedNoQueueAndNoAllocation(t *testing.T) {
+	f := newFixture()
+	client, ticket := new(FileSystem).NewClient(), new(Ticket)
+	require.Equal(t, Started, f.submit(client, 1, ClientShare-1))
+	require.Zero(t, testing.AllocsPerRun(100, func() {
+		if f.Submit(ticket, nil, client, 1, f.now) != Started {
+			t.Fail()
+		}
+		f.Finish(ticket)
+	}))
+	require.Zero(t, f.hookCallCount)
+}
+
+func TestBulkJobAloneIsNotLimitedByLag(t *testing.T) {
+	f := newFixture()
+	require.Equal(t, Started, f.submit(new(FileSystem).NewClient(), 1, minBulkWindow))
+}
+
+func TestFileSystemsAndThenClientsShareTheWindowByCost(t *testing.T) {
+	f := newFixture()
+	var first, second FileSystem
+	light, alone, small, large := first.NewClient(), first.NewClient(), second.NewClient(), second.NewClient()
+	f.submit(light, 1, 1)
+	f.submit(alone, 20, 100)
+	f.submit(small, 17, 500)
+	f.submit(large, 100, 10)
+	for range 3000 {
+		f.tick(2*maxLag, 1000, true)
+		require.LessOrEqual(t, f.getRunningCost(), minWindow+100+1)
+	}
+	require.Zero(t, f.refusedCount)
+	require.InEpsilon(t, f.startedCost[alone], f.startedCost[small]+f.startedCost[large], 0.02)
+	require.InEpsilon(t, f.startedCost[small], f.startedCost[large], 0.02)
+	require.Equal(t, Started, f.submit(light, 1, 1))
+}
+
+func TestWindowFollowsTheLag(t *testing.T) {
+	f := newFixture()
+	var fileSystem FileSystem
+	f.submit(fileSystem.NewClient(), 1, 1)
+	f.submit(fileSystem.NewClient(), 1, 2000)
+	require.Equal(t, 1+ClientShare+minWindow, f.getRunningCost())
+	for range 150 {
+		f.tick(0, 100, true)
+	}
+	require.Equal(t, 2001, f.getRunningCost(), "a bulk job gets the spare capacity")
+	for range 50 {
+		f.tick(2*maxLag, 100, true)
+	}
+	require.LessOrEqual(t, f.getRunningCost(), 1+ClientShare+minWindow)
+}
+
+func TestRequestsThatNeverFinishBlockNoOthers(t *testing.T) {
+	f := newFixture()
+	var fileSystem FileSystem
+	f.submit(fileSystem.NewClient(), 1, 1)
+	f.submit(fileSystem.NewClient(), 1, 1000)
+	for range 5 * maxStalledTicks {
+		f.tick(2*maxLag, 0, false)
+	}
+	require.Len(t, f.running, 1001)
+}
+
+func TestManyClientsOfOneFileSystemLeaveRoomForAnother(t *testing.T) {
+	f := newFixture()
+	var crowded, other FileSystem
+	otherClient := other.NewClient()
+	f.isBusy = true
+	f.submit(otherClient, 1, 1)
+	for range 3000 {
+		f.submit(crowded.NewClient(), 1, 1)
+	}
+	for range 1000 {
+		f.tick(2*maxLag, 50, true)
+		require.LessOrEqual(t, f.getRunningCost(), 1+fileSystemShare+minWindow)
+	}
+	require.Zero(t, f.refusedCount)
+	require.Equal(t, Started, f.submit(otherClient, 1, 1))
+	f.isBusy = false
+	f.tick(2*maxLag, 0, false)
+	require.Len(t, f.running, 3002)
+}
+
+func TestQueueIsBoundedInLengthAndDelay(t *testing.T) {
+	f := newFixture()
+	var fileSystem FileSystem
+	f.submit(fileSystem.NewClient(), 1, 1)
+	require.Equal(t, Refused, f.submit(fileSystem.NewClient(), 1, 5000))
+	require.Equal(t, Queued, f.submit(fileSystem.NewClient(), 1, 2*ClientShare), "another client still has room")
+	refusedCount := f.refusedCount
+	for range MaxQueueDelay/TickInterval - 1 {
+		f.tick(2*maxLag, 1, false)
+	}
+	require.Equal(t, refusedCount, f.refusedCount)
+	for range expiryInterval/TickInterval + 100 {
+		f.tick(2*maxLag, 1, false)
+	}
+	require.Empty(t, f.running)
+	require.False(t, f.isTickDue)
+}
+
+type concurrentRequest struct {
+	ticket       Ticket
+	scheduler    *Scheduler
+	index        int64
+	startedCount *atomic.Int64
+	ended        *sync.WaitGroup
+	t            *testing.T
+}
+
+func (r *concurrentRequest) Start() {
+	assert.Equal(r.t, r.index, r.startedCount.Add(1))
+	go func() {
+		r.scheduler.Finish(&r.ticket)
+		r.ended.Done()
+	}()
+}
+
+func (r *concurrentRequest) Refuse() { r.t.Error("refused without a tick") }
+
+// There is no tick, so a lost wake-up would leave a request in the queue.
+func TestConcurrentRequestsStartOnceAndInOrder(t *testing.T) {
+	var s *Scheduler
+	s = New(Config{MaxQueuedCount: 1 << 20, IsBusy: func() bool { return true }, FinishDispatch: func() {}, RequestTick: func() {},
+		RequestDispatch: func() { go s.Dispatch(time.Hour) }})
+	var fileSystems [2]FileSystem
+	var ended sync.WaitGroup
+	for clientIndex := range 128 {
+		client, random, startedCount := fileSystems[clientIndex%2].NewClient(), rand.New(rand.NewPCG(1, uint64(clientIndex))), new(atomic.Int64)
+		ended.Go(func() {
+			for index := range int64(200) {
+				r := &concurrentRequest{scheduler: s, index: index + 1, startedCount: startedCount, ended: &ended, t: t}
+				if ended.Add(1); s.Submit(&r.ticket, r, client, 1<<random.IntN(6), time.Hour) == Started {
+					r.Start()
+				}
+			}
+		})
+	}
+	finished := make(chan struct{})
+	go func() {
+		ended.Wait()
+		close(finished)
+	}()
+	select {
+	case <-finished:
+	case <-time.After(time.Minute):
+		require.FailNow(t, "a request has not started after a minute")
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	require.Zero(t, s.window.used+fileSystems[0].usedShare.Load()+fileSystems[1].usedShare.Load())
+}
