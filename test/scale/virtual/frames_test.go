@@ -15,7 +15,6 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 	"github.com/mulberry-render-works/rangefs/internal/tool/bench"
 )
@@ -53,8 +52,8 @@ type frameLoad struct {
 	duration, serviceTime                     time.Duration
 }
 
-// runFrames logs the requests by kind and the round trips of each call, and returns the requests per completed frame.
-func runFrames(t *testing.T, load frameLoad) (*bench.Report, float64) {
+// runFrames logs the requests by kind and the round trips of each call, and returns the requests per completed frame, by kind.
+func runFrames(t *testing.T, load frameLoad) (*bench.Report, map[string]float64) {
 	m := newMeter()
 	cluster := startCluster(t, m, testcluster.Config{ServerCount: load.serverCount})
 	rate := load.framesPerClient * load.clientCount
@@ -100,7 +99,7 @@ func TestFrames(t *testing.T) {
 		if *serviceTime > 0 {
 			return
 		}
-		require.Less(t, requestsPerFrame, 14.0)
+		require.Less(t, requestsPerFrame["all"], 14.0)
 		limits := map[string]float64{"stat": maxReadRoundTrips, "list": maxReadRoundTrips, "create": 2.5}
 		for _, call := range report.Operations {
 			if limit, hasLimit := limits[call.Name]; hasLimit {
@@ -115,18 +114,18 @@ func TestOverloadDoesNotAmplifyItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		load := frameLoad{serverCount: 3, clientCount: 200, framesPerClient: 1, duration: 20 * time.Second, serviceTime: 2 * time.Millisecond}
 		_, requestsPerFrame := runFrames(t, load)
-		require.Less(t, requestsPerFrame, 120.0, "about 55, because the requests of unfinished frames count too")
+		require.Less(t, requestsPerFrame["all"], 40.0, "about 28, because the requests of unfinished frames count too")
 	})
 }
 
-func TestKnownBugLongQueuesMultiplyRequests(t *testing.T) {
+// Replies take seconds here, and most frames are unfinished at the end. Clients that never probe or reconnect would need 25
+// requests per completed frame.
+func TestLongQueuesDoNotMultiplyRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		load := frameLoad{serverCount: 3, clientCount: 96, framesPerClient: 1, duration: 20 * time.Second, serviceTime: 4 * time.Millisecond}
-		var violation error
-		if _, requestsPerFrame := runFrames(t, load); requestsPerFrame > 2*13 {
-			violation = fmt.Errorf("%.0f requests per completed frame instead of 13", requestsPerFrame)
-		}
-		knownbug.ExpectFailure(t, "overload-collapse", violation)
+		_, requestsPerFrame := runFrames(t, load)
+		require.Less(t, requestsPerFrame["all"], 32.0, "about 28")
+		require.Less(t, requestsPerFrame["(repeated mutation)"]/requestsPerFrame["mutation"], 0.06, "about 0.03")
 	})
 }
 
@@ -135,7 +134,7 @@ func sortByCount(counts map[string]int) []string {
 }
 
 // logRequests lists the three busiest servers, and then the leader of the root partition.
-func logRequests(t *testing.T, counts map[requestKey]int, frameCount float64, rootAddress string) (requestsPerFrame float64) {
+func logRequests(t *testing.T, counts map[requestKey]int, frameCount float64, rootAddress string) (requestsPerFrame map[string]float64) {
 	byKind, byServer, total := map[string]int{}, map[string]int{}, 0
 	for key, count := range counts {
 		if !strings.HasPrefix(key.address, "server") {
@@ -159,5 +158,9 @@ func logRequests(t *testing.T, counts map[requestKey]int, frameCount float64, ro
 		t.Logf("%s over the mean %.2f%s", address, float64(byServer[address])/mean,
 			formatKinds(func(kind string) float64 { return float64(counts[requestKey{address, kind}]) / mean }))
 	}
-	return float64(total) / frameCount
+	requestsPerFrame = map[string]float64{"all": float64(total) / frameCount}
+	for kind, count := range byKind {
+		requestsPerFrame[kind] = float64(count) / frameCount
+	}
+	return requestsPerFrame
 }

@@ -27,8 +27,9 @@ type meter struct {
 	mutex  sync.Mutex
 	counts map[requestKey]int
 	// serviceTime is what a server spends on each request of a client.
-	serviceTime time.Duration
-	busyUntil   map[string]time.Time
+	serviceTime   time.Duration
+	busyUntil     map[string]time.Time
+	sentMutations sync.Map
 	// delayDial, if set, returns the time for which a dial waits before its first packet.
 	delayDial func(host, address string) time.Duration
 }
@@ -41,6 +42,18 @@ func (m *meter) addCount(address, kind string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.counts[requestKey{address, kind}]++
+}
+
+// countRepetition counts a mutation that has been sent before, to any server.
+func (m *meter) countRepetition(address string, code byte, payload []byte) {
+	var request pb.Request
+	if pb.Method(code) != pb.Method_METHOD_MUTATE || request.UnmarshalVT(payload) != nil {
+		return
+	}
+	key := [...]uint64{request.PartitionId, request.Session.GetClientId(), request.Session.GetSequence()}
+	if _, wasSent := m.sentMutations.LoadOrStore(key, nil); wasSent {
+		m.addCount(address, "(repeated mutation)")
+	}
 }
 
 // takeCounts returns the counts since the previous call.
@@ -148,6 +161,7 @@ func (c *meteredConn) countOutput(data []byte) {
 		c.partialOutput = splitFrames(append(c.partialOutput, data...), func(frame []byte) {
 			if frame[4] == frameKindRequest {
 				c.meter.addCount(c.address, describeRequest(frame[5], frame[frameHeaderSize:]))
+				c.meter.countRepetition(c.address, frame[5], frame[frameHeaderSize:])
 			}
 		})
 	}
