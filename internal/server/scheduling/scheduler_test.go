@@ -143,7 +143,7 @@ func TestRequestsThatNeverFinishBlockNoOthers(t *testing.T) {
 	for range 5 * maxStalledTicks {
 		f.tick(2*maxLag, 0, false)
 	}
-	require.Len(t, f.running, 1001)
+	require.Equal(t, 1001, f.getRunningCost())
 }
 
 func TestManyClientsOfOneFileSystemLeaveRoomForAnother(t *testing.T) {
@@ -163,7 +163,7 @@ func TestManyClientsOfOneFileSystemLeaveRoomForAnother(t *testing.T) {
 	require.Equal(t, Started, f.submit(otherClient, 1, 1))
 	f.isBusy = false
 	f.tick(2*maxLag, 0, false)
-	require.Len(t, f.running, 3002)
+	require.Equal(t, 3002, f.getRunningCost())
 }
 
 func TestQueueIsBoundedInLengthAndDelay(t *testing.T) {
@@ -180,7 +180,7 @@ func TestQueueIsBoundedInLengthAndDelay(t *testing.T) {
 	for range expiryInterval/TickInterval + 100 {
 		f.tick(2*maxLag, 1, false)
 	}
-	require.Empty(t, f.running)
+	require.Zero(t, f.getRunningCost())
 	require.False(t, f.isTickDue)
 }
 

@@ -45,7 +45,7 @@ func (w *window) adapt(lag time.Duration, hasLightClients, hasQueue bool) {
 	}
 	switch w.stalledTickCount++; {
 	case hasQueue && w.stalledTickCount > maxStalledTicks:
-		w.stalledTickCount, w.size = 0, 2*w.size
+		w.stalledTickCount, w.size = 0, 2*w.used
 	case lag > lagLimit:
 		w.size = min(w.size, w.used)
 		w.size -= w.size / shrinkDivisor
