@@ -17,6 +17,7 @@ type scenario struct {
 	Store                     store.Tuning
 	RepairDelay               time.Duration
 	SpreadsAllReads           bool
+	RestoresTrash             bool
 	DisablePathCache          bool
 	KeepDirectoriesTogether   bool
 	ClientTimeouts            [clientCount]time.Duration
@@ -59,6 +60,7 @@ func (s *scenario) getCallTime() time.Duration { return 4 * (s.NetworkDelay + s.
 func (s *scenario) drawSideWorkloads(random *rand.Rand) {
 	s.MaxBatchLength = drawElement(random, 0, 0, 0, 0, 0, 16, 16, 64, 64, 700)
 	s.InodeQuota = drawElement(random, 0, 0, 0, 8)
+	s.RestoresTrash = random.IntN(3) == 0
 }
 
 func drawElement[Element any](random *rand.Rand, elements ...Element) Element {

@@ -39,10 +39,10 @@ type world struct {
 	cluster  *testcluster.Cluster
 	clients  []*simulatedClient
 	workload *history.Workload
-	// batches and quotaClient are nil unless the scenario has that workload.
-	batches     *history.BatchWorkload
-	quotaClient *client.FileSystem
-	ancestors   ancestorWorkload
+	// batches, quotaClient and trashClient are nil unless the scenario has that workload.
+	batches                  *history.BatchWorkload
+	quotaClient, trashClient *client.FileSystem
+	ancestors                ancestorWorkload
 	// limitFaultCount counts the faults so far that allow ENOSPC and EDQUOT.
 	limitFaultCount atomic.Int32
 	frames          frameFaults
@@ -116,6 +116,7 @@ func startWorld(t *testing.T, seed uint64, log io.Writer) *world {
 	}
 	w.prepareSideWorkloads(seed, creator)
 	w.prepareAncestors(creator)
+	w.prepareTrash()
 	w.workload, err = history.NewWorkload(workloadConfig)
 	require.NoError(t, err)
 	return w
@@ -137,6 +138,7 @@ func (w *world) run() {
 		sideWorkloads.Go(func() { w.runBatches(ctx) })
 		sideWorkloads.Go(func() { w.runAtQuota(ctx) })
 		sideWorkloads.Go(func() { w.runAncestors(ctx) })
+		sideWorkloads.Go(func() { w.runRestores(ctx) })
 		w.workload.Run(ctx)
 		sideWorkloads.Wait()
 	}()
