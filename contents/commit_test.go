@@ -210,6 +210,22 @@ func TestLateWritesNeverReplaceThoseOfARetry(t *testing.T) {
 	}
 }
 
+func TestLateWriteToAFileThatWasNotReadSurvivesOtherWrites(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		m, other := f.addMachine(contents.Config{}), f.open(f.observer)
+		f.commit(other, "......", 0)
+		file := f.open(m)
+		f.write(file, "A", 0)
+		time.Sleep(time.Second)
+		f.dropRequests(m)
+		require.ErrorIs(t, file.Flush(f.withTimeout(time.Second)), context.DeadlineExceeded)
+		f.commit(other, "B", 5)
+		f.reconnect(m)
+		require.NoError(t, file.Sync(f.ctx))
+		require.Equal(t, "A....B", f.readCommitted())
+	})
+}
+
 func TestRetryOnTheSameMachineDoesNotGetTheErrorOfLateWrites(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
 		m := f.addMachine(contents.Config{})

@@ -132,6 +132,7 @@ func (f *File) Release() {
 	}
 	f.setLocked(false)
 	delete(s.handles, f.handle)
+	s.limitStreams()
 	s.fileSystem.addReferences(s, -1)
 }
 

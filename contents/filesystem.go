@@ -51,6 +51,7 @@ type FileSystem struct {
 	config      Config
 	bufferSpace *semaphore.Weighted
 	uploadSlots *semaphore.Weighted
+	chunkSlots  *semaphore.Weighted
 	// compactionSpace bounds the memory of compactions.
 	compactionSpace *semaphore.Weighted
 	counters        counters
@@ -75,7 +76,7 @@ func New(metadata *client.FileSystem, config Config) *FileSystem {
 	s := &FileSystem{
 		metadata: metadata, config: config, inodes: map[uint64]*inodeState{},
 		bufferSpace: semaphore.NewWeighted(config.MaxBufferedBytes), uploadSlots: semaphore.NewWeighted(maxParallelUploads),
-		compactionSpace: semaphore.NewWeighted(object.MaxLength),
+		compactionSpace: semaphore.NewWeighted(object.MaxLength), chunkSlots: semaphore.NewWeighted(maxChunks),
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	return s

@@ -45,7 +45,10 @@ type inodeState struct {
 	isRefreshingOptional bool
 	externalChangeCount  uint64
 	hasCommitted         bool
+	hasPrefetchedExtents bool
 	handles              map[*handle]struct{}
+	// streams has the most recently used one last.
+	streams []*stream
 	// lockCount counts the handles between BeginLock and EndLock.
 	lockCount int
 	// queue has the uncommitted batches in order. Only the last one may be unsealed.

@@ -2,6 +2,7 @@ package contents
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -24,6 +25,11 @@ func (s *inodeState) getOpenBatch(kind batchKind) *batch {
 	if b == nil || b.kind != kind {
 		b = &batch{kind: kind}
 		s.enqueue(b)
+		if _, isUnknown := s.view.extents.findUnknown(0, math.MaxUint64); isUnknown && kind == kindWrite && !s.hasPrefetchedExtents {
+			// If the close gives up, only these show which bytes other clients have written since.
+			s.hasPrefetchedExtents = true
+			go s.loadAllExtents() //nolint:errcheck // Without them, such a commit fails.
+		}
 		b.timer = time.AfterFunc(s.fileSystem.config.CommitDelay, func() {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()

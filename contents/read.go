@@ -71,8 +71,11 @@ func (f *File) read(ctx context.Context, buffer []byte, offset uint64) (int, err
 			return 0, nil
 		default:
 			data := buffer[:min(end, size)-offset]
-			var isRead bool
-			if isRead, err = s.readView(ctx, v, data, offset); isRead {
+			isRead := s.readAhead(ctx, v, data, offset)
+			if !isRead {
+				isRead, err = s.readView(ctx, v, data, offset)
+			}
+			if isRead {
 				for _, written := range segments {
 					written.applyTo(data, offset)
 				}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"math/rand/v2"
 	"sync"
 	"syscall"
 
@@ -58,12 +57,12 @@ func beginChecksum(number, id, blockIndex uint64) uint32 {
 // Write durably stores the concatenation of parts as a new object of the inode number, and returns its random id. The length
 // must be from 1 to [MaxLength]. After an error the caller may call it again, which draws another id.
 func Write(ctx context.Context, store Store, number uint64, parts ...[]byte) (id uint64, err error) {
-	return write(ctx, store, number, max(rand.Uint64()&^mergedBit, 2*mergedBit), parts)
+	return write(ctx, store, number, max(drawID()&^mergedBit, 2*mergedBit), parts)
 }
 
 // WriteMerged is [Write] for stored bytes into which a writer has merged only those that it has changed.
 func WriteMerged(ctx context.Context, store Store, number uint64, parts ...[]byte) (id uint64, err error) {
-	return write(ctx, store, number, rand.Uint64()|mergedBit, parts)
+	return write(ctx, store, number, drawID()|mergedBit, parts)
 }
 
 // IsMerged reports whether id is a result of [WriteMerged].

@@ -2,12 +2,30 @@ package object
 
 import (
 	"fmt"
+	"hash/maphash"
+	"math/rand/v2"
 	"strconv"
 	"strings"
+	"sync/atomic"
 )
 
 // Prefix starts the key of each object that [Write] creates.
 const Prefix = "objects/"
+
+// A process takes turns among activeDirectoryCount random directories, and puts objectsPerDirectory objects into each. The
+// first use of a directory costs a lookup or a mkdir, and another sync. A single one would serialize the creates.
+const activeDirectoryCount, objectsPerDirectory = 8, 256
+
+var (
+	directorySeed = maphash.MakeSeed()
+	drawCount     atomic.Uint64
+)
+
+func drawID() uint64 {
+	count := drawCount.Add(1)
+	directory := maphash.Comparable(directorySeed, [2]uint64{count % activeDirectoryCount, count / (activeDirectoryCount * objectsPerDirectory)})
+	return directory<<48 | rand.Uint64()>>16
+}
 
 // FormatKey returns the key of an object of an inode: objects/XX/YY/INODE-ID in hexadecimal, where XX and YY are the first
 // bytes of id. An id of zero names the inode's content file.

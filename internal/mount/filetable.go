@@ -80,6 +80,7 @@ type fileTable struct {
 	mutex    sync.Mutex
 	byNumber map[uint64]*openFile
 
+	mappings       mappingsTable
 	cleanPageCount atomic.Int64
 	commitCount    atomic.Uint64
 	// lastCommits holds commitCount as of the last commit of any inode in each slot.

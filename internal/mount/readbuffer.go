@@ -7,6 +7,8 @@ import (
 	"math"
 	"os"
 	"strconv"
+	"sync"
+	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -19,7 +21,7 @@ import (
 // fillMappedBuffer stores data in the caller's buffer, if that is known and may be a shared mapping. Without CAP_ASYNC_DIO,
 // the thread of a direct read stays in its system call until the reply, so the buffer stays valid.
 func (f *fileSystem) fillMappedBuffer(c call, in *fuse.ReadIn, data []byte) error {
-	if len(data) == 0 || f.files.cleanPageCount.Load() == 0 && !hasSharedMapping(in.Pid) {
+	if len(data) == 0 || f.files.cleanPageCount.Load() == 0 && !f.files.mappings.hasSharedMapping(in.Pid, in.Fh) {
 		return nil
 	}
 	current, _ := c.readSystemCall()
@@ -89,14 +91,38 @@ func findSharedMapping(descriptor int, address uint64) (mappingQuery, unix.Errno
 	return query, errno
 }
 
+// mappingsTable keeps the results of openMappings for recent readers.
+type mappingsTable [64]mappingsSlot
+
+type mappingsSlot struct {
+	mutex      sync.Mutex
+	descriptor int
+	// An execve(2) after vfork(2) reads through another handle, and leaves the descriptor with the memory of the parent.
+	threadID uint32
+	handle   uint64
+	openedAt time.Time
+}
+
 // hasSharedMapping reports whether findSharedMapping finds any mapping of threadID. It does not wait until that thread sleeps.
-func hasSharedMapping(threadID uint32) bool {
-	descriptor, err := openMappings(threadID)
-	if err != nil {
-		return false
+func (t *mappingsTable) hasSharedMapping(threadID uint32, handle uint64) bool {
+	slot := &t[(uint64(threadID)+handle)%uint64(len(t))]
+	if !slot.mutex.TryLock() { // The query can wait for an mmap(2), which can wait for this mount.
+		slot = new(mappingsSlot)
+		defer func() { _ = unix.Close(slot.descriptor) }()
+	} else {
+		defer slot.mutex.Unlock()
 	}
-	defer unix.Close(descriptor)
-	_, errno := findSharedMapping(descriptor, 0)
+	if slot.threadID == threadID && slot.handle == handle && time.Since(slot.openedAt) < time.Second { // The id can be reused.
+		if _, errno := findSharedMapping(slot.descriptor, 0); errno != unix.ESRCH {
+			return errno == 0
+		}
+	}
+	if !slot.openedAt.IsZero() {
+		_ = unix.Close(slot.descriptor)
+	}
+	slot.descriptor, _ = openMappings(threadID) // Each call fails with the descriptor -1.
+	slot.threadID, slot.handle, slot.openedAt = threadID, handle, time.Now()
+	_, errno := findSharedMapping(slot.descriptor, 0)
 	return errno == 0
 }
 
