@@ -13,6 +13,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/daemon/monitor"
 	"github.com/mulberry-render-works/rangefs/internal/daemon/node"
+	"github.com/mulberry-render-works/rangefs/internal/transport/batching"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
@@ -45,7 +46,7 @@ func completeDaemonCommand(options *globalOptions, command *cobra.Command, run r
 	flags.Var((*byteSize)(&tuning.CheckpointLogBytes), "checkpoint-log-size", "least log of one replica that triggers its checkpoint (default 1MiB)")
 	flags.Var((*byteSize)(&tuning.CheckpointBytesPerSecond), "checkpoint-rate", "checkpoint writes per second (default 256MiB)")
 	flags.Var((*byteSize)(&daemon.snapshotBytesPerSecond), "snapshot-rate", "snapshots sent per second (default 200MiB)")
-	flags.DurationVar(&config.MaxPollInterval, "max-poll-interval", rpc.DefaultMaxPollInterval,
+	flags.DurationVar(&config.MaxPollInterval, "max-poll-interval", batching.DefaultMaxPollInterval,
 		"under load from many clients, how long a request may wait to be read with others; negative: never")
 	addRemovedFlag(flags, "disable-leader-leases", "leader leases are gone and a follower confirms every read")
 	flags.BoolVar(&config.SkipManagerWitnesses, "skip-manager-witnesses", false, "start after a reboot without a majority of the managers; only for their recovery")

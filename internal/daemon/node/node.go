@@ -23,6 +23,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
 	"github.com/mulberry-render-works/rangefs/internal/replication/store"
+	"github.com/mulberry-render-works/rangefs/internal/transport/batching"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
@@ -37,6 +38,8 @@ type Environment struct {
 	Logger     *slog.Logger
 	// MachineID identifies the machine across reboots, or is empty.
 	MachineID string
+	// BatchingPolicy applies if Network is not TCP, where no event loop measures the load.
+	BatchingPolicy batching.Policy
 	// ObserveApply is multiraft.Config.ObserveApply. It is nil outside tests.
 	ObserveApply func(groupID uint64, batch *multiraft.Batch, stateMachine multiraft.StateMachine)
 	// GetCPUTime returns the CPU time that the process has used. It is nil if other nodes share the process.
@@ -196,7 +199,7 @@ func (n *Node) listen() (err error) {
 			StoreID:       n.Store.StoreID(),
 			StartSequence: n.Store.StartSequence(),
 		},
-		Batching: rpc.BatchingConfig{MaxPollInterval: n.MaxPollInterval, OnSyncDue: n.Store.PaceSyncs},
+		Batching: rpc.BatchingConfig{MaxPollInterval: n.MaxPollInterval, PolicyWithoutLoop: n.BatchingPolicy},
 	})
 	if n.Server, err = n.Transport.Listen(n.ListenAddress, n.Insecure); err != nil {
 		return err

@@ -23,6 +23,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 	"github.com/mulberry-render-works/rangefs/internal/replication/store"
+	"github.com/mulberry-render-works/rangefs/internal/transport/batching"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc/memorynetwork"
 )
@@ -136,6 +137,7 @@ type testNode struct {
 	storeID uint64
 	// mayHaveOldDisk makes the replicas catch up after a start without a counter.
 	mayHaveOldDisk bool
+	batching       rpc.BatchingConfig
 
 	store     *store.Store
 	transport *rpc.Transport
@@ -158,7 +160,7 @@ func (n *testNode) open(t testing.TB, network rpc.Network, fileSystem disk.FileS
 	require.NoError(t, err)
 	n.store.MarkVerified()
 	n.storeID = n.store.StoreID()
-	n.transport = rpc.NewTransport(rpc.TransportConfig{Network: network, Logger: logger,
+	n.transport = rpc.NewTransport(rpc.TransportConfig{Network: network, Logger: logger, Batching: n.batching,
 		Local: rpc.Peer{Role: rpc.RoleServer, StoreID: n.storeID, StartSequence: n.store.StartSequence()}})
 	n.server, err = n.transport.Listen(n.address, true)
 	require.NoError(t, err)
@@ -276,6 +278,13 @@ func runCluster(t *testing.T, nodeCount int, test func(t *testing.T, c *testClus
 func getVersion2() schema.Version { return schema.Version2 }
 
 func useVersion2(c *testCluster) { c.config.GetClusterVersion = getVersion2 }
+
+// useBatching makes the nodes behave as under load from many clients.
+func useBatching(c *testCluster) {
+	for _, n := range c.nodes {
+		n.batching.PolicyWithoutLoop = batching.Policy{SyncInterval: 1250 * time.Microsecond, UsesSpareFollowers: true}
+	}
+}
 
 func checkpointOften(c *testCluster) {
 	c.tuning = store.Tuning{SegmentBytes: 64 << 10, CheckpointLogBytes: 4 << 10, MaxLiveLogBytes: 256 << 10}

@@ -10,8 +10,8 @@ import (
 )
 
 // A leader confirms a read by asking just enough voters for a majority whether they are still in its term. If they
-// are, no later term had a leader when the read arrived. Neither end runs the group for that, and every read has its
-// own request, so it waits for no earlier one. A read that is refused or times out continues with ReadIndex (read.go),
+// are, no later term had a leader when the read arrived. Neither end runs the group for that, and reads share a request only until it
+// is sent, so none waits for an earlier one. A read that is refused or times out continues with ReadIndex (read.go),
 // which asks every voter and finds a later term. The clock only chooses voters and ends waits.
 // See journal/read-confirmation.md.
 
@@ -36,10 +36,10 @@ type readQuorum struct {
 	members []*member
 }
 
-// pendingRead is a read that awaits the responses of voters.
+// pendingRead holds the reads that await the responses of voters to the same requests.
 type pendingRead struct {
 	group             *Group
-	done              func(error)
+	callbacks         []func(error)
 	term, commitIndex uint64
 	awaitedCount      atomic.Int32
 	hasFailed         atomic.Bool
@@ -74,14 +74,14 @@ func (g *Group) publishSupportedTerm() {
 	}
 }
 
-// chooseVoters appends the requiredCount available voters with the shortest round trips, or all if there are fewer.
+// chooseVoters appends the requiredCount live and eligible voters with the shortest round trips, or all if there are fewer.
 // Groups with the same peers thus choose alike, and share their writes.
-func (q *readQuorum) chooseVoters(chosen []*member) []*member {
+func (q *readQuorum) chooseVoters(chosen []*member, now time.Duration, isEligible func(*member) bool) []*member {
 	for len(chosen) < q.requiredCount {
 		var best *member
 		for _, m := range q.voters {
-			if m.peer.isLive() && !m.refusesConfirmations.Load() && !slices.Contains(chosen, m) &&
-				(best == nil || m.peer.roundTripTime.Load() < best.peer.roundTripTime.Load()) {
+			if m.peer.isLive() && isEligible(m) && !slices.Contains(chosen, m) &&
+				(best == nil || m.peer.getConfirmationCost(now) < best.peer.getConfirmationCost(now)) {
 				best = m
 			}
 		}
@@ -91,6 +91,19 @@ func (q *readQuorum) chooseVoters(chosen []*member) []*member {
 		chosen = append(chosen, best)
 	}
 	return chosen
+}
+
+// getConfirmationCost is the expected round trip: at least the age of an unanswered request, so that reads leave a peer as
+// soon as it stalls. It is halved if the request would share a packet.
+func (p *peer) getConfirmationCost(now time.Duration) time.Duration {
+	cost := time.Duration(p.roundTripTime.Load())
+	if sentAt := p.unansweredSince.Load(); sentAt != 0 {
+		cost = max(cost, now-time.Duration(sentAt))
+	}
+	if p.isFlushDue.Load() {
+		return cost / 2
+	}
+	return cost
 }
 
 // startConfirmation returns false, and does nothing, if the read needs ReadIndex. confirmer is nil, or a voter of quorum
@@ -104,16 +117,21 @@ func (g *Group) startConfirmation(quorum *readQuorum, confirmer *member, done fu
 	if confirmer != nil {
 		confirmers = append(confirmers, confirmer)
 	}
-	voters := quorum.chooseVoters(confirmers)
+	now := g.host.clock.Now()
+	voters := quorum.chooseVoters(confirmers, now, func(m *member) bool { return !m.refusesConfirmations.Load() })
 	if len(voters) < quorum.requiredCount {
 		return false
 	}
 	voters = voters[len(confirmers):]
+	isShared := quorum.requiredCount == 1 && len(voters) == 1
+	if isShared && g.joinUnsentRead(voters[0], quorum.term, done) {
+		return true
+	}
 	read := pendingReadPool.Get().(*pendingRead)
-	read.group, read.done, read.term, read.commitIndex = g, done, quorum.term, g.publishedCommitIndex.Load()
+	read.group, read.callbacks, read.term, read.commitIndex = g, append(read.callbacks, done), quorum.term, g.publishedCommitIndex.Load()
 	read.awaitedCount.Store(int32(len(voters)) + 1)
 	for _, voter := range voters {
-		if !voter.peer.sendConfirmation(voter, read) {
+		if !voter.peer.sendConfirmation(voter, read, isShared, now) {
 			read.countResponse(false)
 		}
 	}
@@ -129,33 +147,52 @@ func (r *pendingRead) countResponse(isConfirmed bool) {
 	if r.awaitedCount.Add(-1) > 0 {
 		return
 	}
-	g, done := r.group, r.done
+	g := r.group
 	quorum := g.readQuorum.Load()
-	isLeading := quorum != nil && quorum.term == r.term
-	isReadable := !r.hasFailed.Load() && isLeading && g.publishedAppliedIndex.Load() >= r.commitIndex
-	*r = pendingRead{}
-	pendingReadPool.Put(r)
-	if !isReadable {
-		g.queueReadIndex(done)
-		return
+	switch {
+	case r.hasFailed.Load() || quorum == nil || quorum.term != r.term:
+		g.queueReads(&g.inbox.reads, r.callbacks...)
+	case g.publishedAppliedIndex.Load() < r.commitIndex:
+		g.queueReads(&g.inbox.confirmedReads, r.callbacks...)
+	default:
+		g.finishReads(&r.callbacks, nil)
 	}
-	g.queuedReadCount.Add(-1)
-	done(nil)
+	*r = pendingRead{callbacks: clearSlice(r.callbacks)}
+	pendingReadPool.Put(r)
 }
 
-// sendConfirmation returns false if the peer has no connection.
-func (p *peer) sendConfirmation(voter *member, read *pendingRead) bool {
-	now := p.host.clock.Now()
+// joinUnsentRead reports whether it has added done to the read whose request to voter is still in the peer's frame.
+func (g *Group) joinUnsentRead(voter *member, term uint64, done func(error)) bool {
+	p := voter.peer
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	read := voter.unsentRead
+	if read == nil || voter.unsentFrameNumber != p.frameNumber || read.term != term {
+		return false
+	}
+	read.callbacks, read.commitIndex = append(read.callbacks, done), g.publishedCommitIndex.Load()
+	return true
+}
+
+// sendConfirmation returns false if the peer has no connection. If isShared, other reads may join until the request leaves.
+func (p *peer) sendConfirmation(voter *member, read *pendingRead, isShared bool, now time.Duration) bool {
 	p.mutex.Lock()
 	c := p.connection
 	if c == nil {
 		p.mutex.Unlock()
 		return false
 	}
+	if isShared {
+		voter.unsentRead, voter.unsentFrameNumber = read, p.frameNumber
+	}
+	if len(c.sentConfirmations) == 0 {
+		p.unansweredSince.Store(int64(now) | 1)
+	}
 	c.lastConfirmationID++
 	c.sentConfirmations = append(c.sentConfirmations, sentConfirmation{c.lastConfirmationID, now, voter, read})
 	p.frame = appendConfirmationRequest(p.frame, confirmationRequest{c.lastConfirmationID, read.group.id, voter.id, read.term})
-	p.flushAndUnlock()
+	p.mutex.Unlock()
+	p.flush()
 	p.host.scheduleConfirmationScan()
 	return true
 }
@@ -211,14 +248,22 @@ func (c *connection) takeConfirmations(taken []sentConfirmation, accept func(sen
 	defer c.peer.mutex.Unlock()
 	count := 0
 	for count < len(c.sentConfirmations) && accept(c.sentConfirmations[count]) {
+		if sent := c.sentConfirmations[count]; sent.voter.unsentRead == sent.read {
+			sent.voter.unsentRead = nil
+		}
 		count++
 	}
 	taken = append(taken, c.sentConfirmations[:count]...)
 	c.sentConfirmations = slices.Delete(c.sentConfirmations, 0, count)
+	if current := c.peer.connection; current != nil && len(current.sentConfirmations) > 0 {
+		c.peer.unansweredSince.Store(int64(current.sentConfirmations[0].sentAt) | 1)
+	} else {
+		c.peer.unansweredSince.Store(0)
+	}
 	return taken
 }
 
-// failConfirmations runs when c is no longer the connection of its peer.
+// failConfirmations makes the unanswered reads of c continue with ReadIndex.
 func (c *connection) failConfirmations() {
 	for _, sent := range c.takeConfirmations(nil, func(sentConfirmation) bool { return true }) {
 		sent.read.countResponse(false)
@@ -227,7 +272,7 @@ func (c *connection) failConfirmations() {
 
 func (h *Host) scheduleConfirmationScan() {
 	if !h.isScanScheduled.Load() && !h.isScanScheduled.Swap(true) {
-		time.AfterFunc(confirmationScanInterval, h.scanConfirmations)
+		h.scanTimer.start(confirmationScanInterval)
 	}
 }
 
@@ -235,22 +280,18 @@ func (h *Host) scheduleConfirmationScan() {
 func (h *Host) scanConfirmations() {
 	h.isScanScheduled.Store(false)
 	for _, p := range h.listPeers() {
-		p.mutex.Lock()
-		c := p.connection
-		isAwaited := c != nil && len(c.sentConfirmations) > 0
-		p.mutex.Unlock()
-		if !isAwaited {
+		sentAt := time.Duration(p.unansweredSince.Load())
+		if sentAt == 0 {
 			continue
 		}
+		p.mutex.Lock()
+		c := p.connection
+		p.mutex.Unlock()
 		h.scheduleConfirmationScan()
 		timeout := min(max(timeoutRoundTrips*time.Duration(p.roundTripTime.Load()), minConfirmationTimeout), maxConfirmationTimeout)
-		deadline := h.clock.Now() - timeout
-		expired := c.takeConfirmations(nil, func(sent sentConfirmation) bool { return sent.sentAt <= deadline })
-		if len(expired) > 0 {
+		if c != nil && h.clock.Now()-sentAt >= timeout {
 			p.roundTripTime.Store(int64(timeout))
-		}
-		for _, sent := range expired {
-			sent.read.countResponse(false)
+			c.failConfirmations() // Responses arrive in order, so the later requests are late too.
 		}
 	}
 }

@@ -1,11 +1,14 @@
 package multiraft
 
 import (
+	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -362,5 +365,48 @@ func TestCloseFailsPendingReads(t *testing.T) {
 		synctest.Wait()
 		require.Len(t, result, 1)
 		require.Error(t, <-result)
+	})
+}
+
+func TestReadsShareARequestOnlyUntilItIsSent(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		leader := c.nodes[0]
+		c.createGroups(1, c.nodes...)
+		c.waitForQuiescence(c.nodes...)
+		c.network.SetDelay(time.Millisecond, time.Millisecond)
+		leader.preferPeers(c.nodes[1])
+		p := leader.getPeer(c.nodes[1])
+		p.isFlushDue.Store(true) // As during a cycle of the event loop.
+		first, second := startRead(leader.group()), startRead(leader.group())
+		p.writeFrame()
+		time.Sleep(1500 * time.Microsecond)
+		require.Equal(t, 2*time.Millisecond, c.measureRead(leader.group()))
+		require.NoError(t, errors.Join(<-first, <-second))
+		require.EqualValues(t, 2, leader.getStatistics().ReadConfirmations)
+	})
+}
+
+func TestReadsLeaveAPausedFollowerAtOnce(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		leader := c.nodes[0]
+		c.createGroups(1, c.nodes...)
+		leader.getPeer(c.nodes[1]).roundTripTime.Store(int64(300 * time.Microsecond))
+		leader.getPeer(c.nodes[2]).roundTripTime.Store(int64(time.Millisecond))
+		c.nodes[1].pause()
+		var slowCount, longest atomic.Int64
+		for range 1000 {
+			start := time.Now()
+			leader.group().ReadBarrier(func(err error) {
+				assert.NoError(t, err)
+				if duration := time.Since(start); duration > 2*time.Millisecond {
+					slowCount.Add(1)
+					longest.Store(max(longest.Load(), int64(duration)))
+				}
+			})
+			time.Sleep(400 * time.Microsecond)
+		}
+		time.Sleep(time.Second)
+		require.InDelta(t, 5, slowCount.Load(), 4)
+		require.Less(t, time.Duration(longest.Load()), minConfirmationTimeout+2*confirmationScanInterval)
 	})
 }

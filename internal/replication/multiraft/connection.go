@@ -188,6 +188,7 @@ func (p *peer) dropConnectionLocked(now, downAt time.Duration) {
 		p.dialBackoff = 0
 	}
 	p.connection, p.frame = nil, nil
+	p.frameNumber++
 	if p.state.CompareAndSwap(peerLive, peerConnecting) {
 		p.downAt = downAt
 	}

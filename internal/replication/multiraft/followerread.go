@@ -57,6 +57,7 @@ func (g *Group) announceCommitIndex(b *burst) {
 		}
 		m.awaitsCommitIndex.Store(false)
 		m.announcedCommitIndex.Store(g.commitIndex)
+		g.sendHeldAppend(b, m)
 		logTerm, _ := (*logStorage)(g).Term(g.commitIndex) // Compaction ends at the applied index.
 		m.isQuiescent, m.quiesceWaitTicks = false, 0
 		m.peer.queueMessage(envelope{groupID: g.id, flags: flagCommitOnly}, &raftpb.Message{Type: raftpb.MsgApp.Enum(),

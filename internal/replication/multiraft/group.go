@@ -12,6 +12,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/replication/store"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 // Group is the local replica of a Raft group. Its methods are safe for concurrent use.
@@ -27,6 +28,8 @@ type Group struct {
 	replica   *store.Replica
 	// onDurable is the callback of every write, allocated once.
 	onDurable func()
+	// task runs the group in the event loop. It is queued by the owner, and takes over the ownership.
+	task rpc.Task
 
 	status          atomic.Pointer[Status]
 	acceptsRequests atomic.Bool
@@ -133,7 +136,7 @@ type leadership struct {
 func newGroup(h *Host, replica *store.Replica) *Group {
 	g := &Group{host: h, id: replica.GroupID(), replicaID: replica.ReplicaID(), replica: replica, isOwned: true}
 	g.descriptor = replica.Descriptor()
-	g.onDurable = g.postDurable
+	g.onDurable, g.task = g.postDurable, rpc.Task{Run: g.runInline, Phase: rpc.PhaseProcess}
 	g.status.Store(&Status{Descriptor: g.descriptor})
 	return g
 }
@@ -158,7 +161,7 @@ func (g *Group) Status() Status { return *g.status.Load() }
 // Wake makes an idle follower verify its leader. Call it when a client reaches a non-leader.
 func (g *Group) Wake() {
 	if g.postEvent(eventWake) {
-		g.runInline()
+		g.schedule()
 	}
 }
 
@@ -254,6 +257,9 @@ func (g *Group) handleEvents(b *burst, events event) {
 	if events&eventPeerChange != 0 {
 		g.handlePeerChange(b)
 	}
+	if events&(eventHedge|eventTick|eventPeerChange) != 0 {
+		g.sendHeldAppends(b)
+	}
 	if events&eventTick != 0 {
 		g.tickFence(b)
 	}
@@ -281,6 +287,9 @@ func (g *Group) finishRound(b *burst) {
 	if g.leadership == nil {
 		g.reviewElection(b)
 	} else {
+		if g.transfer != nil || g.leadership.change != nil {
+			g.sendHeldAppends(b)
+		}
 		g.announceCommitIndex(b)
 	}
 	g.updateActivity()

@@ -109,6 +109,9 @@ type Host struct {
 	isCheckpointStalled            atomic.Bool
 	// isScanScheduled is true while a timer will call scanConfirmations.
 	isScanScheduled atomic.Bool
+	scanTimer       cycleTimer
+	syncPacer       syncPacer
+	hedges          hedgeQueue
 
 	snapshotJobs    chan snapshotJob
 	receiveSlots    chan struct{}
@@ -122,7 +125,7 @@ type counters struct {
 	leaders                                                   atomic.Int64
 	campaigns, elections                                      atomic.Uint64
 	messagesSent, messagesReceived, messagesRejected, flushes atomic.Uint64
-	entriesProposed, commandsProposed                         atomic.Uint64
+	entriesProposed, commandsProposed, hedges                 atomic.Uint64
 	readConfirmations, readIndexRounds                        atomic.Uint64
 	snapshotsSent, snapshotsReceived, checkpoints             atomic.Uint64
 }
@@ -160,6 +163,10 @@ func NewHost(config Config) *Host {
 	h.workers.signals = make(chan struct{}, min(max(runtime.GOMAXPROCS(0), 4), 16))
 	h.bursts.New = func() any { return &burst{} }
 	h.completions.isInline = true
+	h.scanTimer.initialize(config.Transport, h.scanConfirmations)
+	h.syncPacer.initialize(h)
+	h.hedges.host = h
+	h.hedges.timer.initialize(config.Transport, h.hedges.scanHedges)
 	h.replicaLock <- struct{}{} // Released by Start.
 	return h
 }
@@ -173,7 +180,8 @@ func (h *Host) Start() error {
 	if err := h.store.Err(); err != nil {
 		return err
 	}
-	h.store.SetCompletionHook(h.completions.finish)
+	h.store.SetCompletionHook(h.finishCompletions)
+	h.store.SetSyncGate(h.syncPacer.holdSync)
 	h.startLoading()
 	<-h.replicaLock
 	for range cap(h.workers.signals) {
@@ -205,6 +213,7 @@ func (h *Host) WaitLoaded(ctx context.Context) error {
 // the store and the server open.
 func (h *Host) Close() {
 	h.closeOnce.Do(func() {
+		h.store.SetSyncGate(nil)
 		h.mutex.Lock()
 		h.cancel()
 		h.mutex.Unlock()
@@ -287,6 +296,7 @@ func (h *Host) Statistics() Statistics {
 		Flushes:           c.flushes.Load(),
 		EntriesProposed:   c.entriesProposed.Load(),
 		CommandsProposed:  c.commandsProposed.Load(),
+		Hedges:            c.hedges.Load(),
 		ReadConfirmations: c.readConfirmations.Load(),
 		ReadIndexRounds:   c.readIndexRounds.Load(),
 		SnapshotsSent:     c.snapshotsSent.Load(),

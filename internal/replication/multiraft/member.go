@@ -33,6 +33,9 @@ type member struct {
 	// announcedCommitIndex is the last commit index that SendCommitIndex has sent. awaitsCommitIndex requests another.
 	announcedCommitIndex atomic.Uint64
 	awaitsCommitIndex    atomic.Bool
+	// unsentRead may take more reads while unsentFrameNumber is the peer's frameNumber. peer.mutex guards both.
+	unsentRead        *pendingRead
+	unsentFrameNumber uint64
 	followerState
 }
 
@@ -53,6 +56,7 @@ type followerState struct {
 	// quiesceWaitTicks delays the repetition of an unanswered request to quiesce.
 	quiesceWaitTicks int
 	isQuiescent      bool
+	spareState
 }
 
 func (m *member) isVoter() bool { return !m.isGuest && !m.description.IsLearner }

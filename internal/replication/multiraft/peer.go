@@ -46,13 +46,23 @@ type peer struct {
 	connectionCount, restartCount atomic.Uint32
 	// roundTripTime is the time.Duration that a confirmationRequest is expected to take.
 	roundTripTime atomic.Int64
+	// unansweredSince is the time.Duration at which the oldest unanswered one was sent, or 0.
+	unansweredSince atomic.Int64
+	// appendLatency is the same for the acknowledgement of an entry.
+	appendLatency atomic.Int64
+
+	// flushTask writes the frame at the end of the event loop's cycle. isFlushDue is true while it is queued.
+	flushTask  rpc.Task
+	isFlushDue atomic.Bool
 
 	mutex      sync.Mutex
 	address    string
 	connection *connection
 	// frame holds the records that await the next flush.
 	frame rpc.Bytes
-	runID uint64
+	// frameNumber increases when frame is sent or discarded.
+	frameNumber uint64
+	runID       uint64
 	// hasChanged is true if the groups have not been told of a change.
 	hasChanged bool
 	// downAt is when a connecting peer counts as down.
@@ -81,6 +91,7 @@ func (h *Host) getPeerLocked(storeID uint64, address string) *peer {
 		address = override
 	}
 	p := &peer{host: h, storeID: storeID, groups: map[*Group]int{}, address: address}
+	p.flushTask = rpc.Task{Run: p.writeFrame, Phase: rpc.PhaseSync}
 	now := h.clock.Now()
 	p.downAt = now + silenceTimeout
 	p.scheduleDialLocked(now)
@@ -152,6 +163,7 @@ func (p *peer) queueMessage(e envelope, m *raftpb.Message) {
 }
 
 func (p *peer) resetFrameLocked() {
+	p.frameNumber++
 	if cap(p.frame) > 4*maxEntryBytes {
 		p.frame = nil
 	}
@@ -167,13 +179,17 @@ func (p *peer) queueFrameLocked() {
 	p.resetFrameLocked()
 }
 
-// flush writes the queued records. A failure also ends the connection's reader, which handles it.
+// flush writes the queued records: at the end of the event loop's running cycle, or else at once.
 func (p *peer) flush() {
-	p.mutex.Lock()
-	p.flushAndUnlock()
+	if !p.isFlushDue.Load() && !p.isFlushDue.Swap(true) && !p.host.config.Transport.Defer(&p.flushTask) {
+		p.writeFrame()
+	}
 }
 
-func (p *peer) flushAndUnlock() {
+// writeFrame ignores a failure, which also ends the connection's reader.
+func (p *peer) writeFrame() {
+	p.isFlushDue.Store(false)
+	p.mutex.Lock()
 	c := p.connection
 	if c != nil && len(p.frame) > frameHeaderSize {
 		p.queueFrameLocked()

@@ -64,7 +64,7 @@ func (g *Group) Enqueue(p Proposal) {
 // Flush proposes the enqueued commands.
 func (g *Group) Flush() {
 	if g.postEvent(0) {
-		g.runInline()
+		g.schedule()
 	}
 }
 
@@ -73,10 +73,12 @@ func (g *Group) acceptRequests(input *inbox) {
 	if l := g.leadership; l != nil {
 		l.waiting = moveElements(l.waiting, &input.proposals)
 		l.reads.waiting = moveElements(l.reads.waiting, &input.reads)
+		l.reads.confirmed = moveElements(l.reads.confirmed, &input.confirmedReads)
 		return
 	}
 	g.failProposals(&input.proposals, ErrNotLeader)
 	g.finishReads(&input.reads, ErrNotLeader)
+	g.finishReads(&input.confirmedReads, ErrNotLeader)
 }
 
 func (g *Group) failProposals(queue *[]queuedProposal, err error) {
@@ -98,7 +100,10 @@ func (g *Group) proposeWaiting(b *burst) {
 		g.failProposals(&l.waiting, ErrNoQuorum)
 		return
 	}
-	for len(l.waiting) > 0 && g.mayStartEntry() {
+	for isFirst := true; len(l.waiting) > 0 && g.mayStartEntry(); isFirst = false {
+		if isFirst {
+			g.chooseSpares()
+		}
 		b.entryData = appendEntryHeader(b.entryData[:0], g.host.clock.WallTime().UnixNano())
 		count, commandBytes := 0, 0
 		for ; count < len(l.waiting) && len(b.entryData) < maxEntryBytes; count++ {

@@ -16,6 +16,8 @@ const (
 // joins a request that began before it.
 type readState struct {
 	waiting, inflight []func(error)
+	// confirmed holds the reads that need no request, and await only the entries that were committed at their arrival.
+	confirmed []func(error)
 	// requestID identifies the request of inflight.
 	requestID uint64
 	// confirmedIndex is the result of that request, or 0.
@@ -41,17 +43,17 @@ func (g *Group) startReadBarrier(quorum *readQuorum, confirmer *member, done fun
 	default:
 		g.queuedReadCount.Add(1)
 		if !g.startConfirmation(quorum, confirmer, done) {
-			g.queueReadIndex(done)
+			g.queueReads(&g.inbox.reads, done)
 		}
 	}
 }
 
-// queueReadIndex takes a read that queuedReadCount includes.
-func (g *Group) queueReadIndex(done func(error)) {
+// queueReads appends reads that queuedReadCount includes to a queue of the inbox.
+func (g *Group) queueReads(queue *[]func(error), callbacks ...func(error)) {
 	g.mutex.Lock()
-	g.inbox.reads = append(g.inbox.reads, done)
+	*queue = append(*queue, callbacks...)
 	if g.claimAndUnlock() {
-		g.runInline()
+		g.schedule()
 	}
 }
 
@@ -73,6 +75,9 @@ func waitForResult(ctx context.Context, result <-chan error) error {
 
 func (g *Group) advanceReads() {
 	r := &g.leadership.reads
+	if g.appliedIndex >= g.commitIndex && g.isServing() {
+		g.finishReads(&r.confirmed, nil)
+	}
 	if r.confirmedIndex != 0 && r.confirmedIndex <= g.appliedIndex {
 		r.confirmedIndex, r.stalledTicks = 0, 0
 		g.finishReads(&r.inflight, nil)

@@ -88,6 +88,9 @@ func (g *Group) handleReady(b *burst) {
 // setRole records a change of term, leader or role. Reads see it first, before any message of
 // the new role can leave.
 func (g *Group) setRole(b *burst, term, leaderID uint64, role raft.StateType) {
+	for _, m := range g.members {
+		m.spareState = spareState{} // Held appends are dropped, since they could carry the commit index of a later term.
+	}
 	oldTerm, oldLeaderID, oldLeadership := g.term, g.leaderID, g.leadership
 	g.term, g.leaderID, g.role = term, leaderID, role
 	g.readQuorum.Store(nil)
@@ -132,6 +135,7 @@ func (g *Group) endLeadership(l *leadership) {
 	g.failProposals(&l.waiting, ErrNotLeader)
 	g.finishReads(&l.reads.inflight, ErrNotLeader)
 	g.finishReads(&l.reads.waiting, ErrNotLeader)
+	g.finishReads(&l.reads.confirmed, ErrNotLeader)
 	if l.change != nil {
 		l.change.result <- ErrLeadershipLost
 	}
@@ -177,6 +181,15 @@ func (g *Group) postDurable() {
 	if g.claimAndUnlock() {
 		g.host.completions.groups = append(g.host.completions.groups, g)
 	}
+}
+
+// finishCompletions runs the groups whose writes one sync has made durable. A paced event loop runs them in its next
+// cycle, where their messages share packets with others.
+func (h *Host) finishCompletions() {
+	if transport := h.config.Transport; transport.GetBatchingPolicy().IsPaced() {
+		h.completions.groups = slices.DeleteFunc(h.completions.groups, func(g *Group) bool { return transport.Post(&g.task) })
+	}
+	h.completions.finish()
 }
 
 func (g *Group) completeWrites(b *burst, count int) {

@@ -27,15 +27,17 @@ const (
 	eventTick event = 1 << iota
 	eventWake
 	eventPeerChange
+	eventHedge
 )
 
 // inbox is the input of one round.
 type inbox struct {
-	messages     []*message
-	proposals    []queuedProposal
-	reads        []func(error)
-	durableCount int
-	events       event
+	messages  []*message
+	proposals []queuedProposal
+	// reads need ReadIndex, and confirmedReads only an apply.
+	reads, confirmedReads []func(error)
+	durableCount          int
+	events                event
 }
 
 func moveElements[T any](destination []T, source *[]T) []T {
@@ -116,6 +118,13 @@ func (g *Group) postEvent(e event) bool {
 	return g.claimAndUnlock()
 }
 
+// schedule runs a group that the caller owns: after the input of the event loop's running cycle, or else at once.
+func (g *Group) schedule() {
+	if !g.host.config.Transport.Defer(&g.task) {
+		g.runInline()
+	}
+}
+
 func (g *Group) runInline() {
 	b := g.host.startBurst(true)
 	g.run(b)
@@ -150,6 +159,7 @@ func (g *Group) run(b *burst) {
 		input.messages = moveElements(input.messages, &g.inbox.messages)
 		input.proposals = moveElements(input.proposals, &g.inbox.proposals)
 		input.reads = moveElements(input.reads, &g.inbox.reads)
+		input.confirmedReads = moveElements(input.confirmedReads, &g.inbox.confirmedReads)
 		input.durableCount, input.events = g.inbox.durableCount, g.inbox.events
 		g.inbox.durableCount, g.inbox.events, g.inboxBytes, g.hasWork = 0, 0, 0, false
 		g.mutex.Unlock()

@@ -185,12 +185,16 @@ func TestCountersStayLinearizableUnderRandomFaults(t *testing.T) {
 	// From firstCatchUpSeed, every crash needs a catch-up. From firstRollbackSeed, disks are rolled back too, and no replica
 	// moves, since that would need the managers' record. From firstStoppedClockSeed, leaders get stuck instead.
 	const firstCatchUpSeed, firstRollbackSeed, firstStoppedClockSeed = 20, 24, 32
-	for seed := range uint64(36) {
-		options := []func(*testCluster){checkpointOften}
+	const seedCount = 36 // Every second seed runs again with batching.
+	for run := range uint64(seedCount * 3 / 2) {
+		seed, options := run, []func(*testCluster){checkpointOften}
+		if run >= seedCount {
+			seed, options = 2*(run-seedCount)+1, append(options, useBatching)
+		}
 		if seed%4 == 3 {
 			options = append(options, useVersion2)
 		}
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		t.Run(fmt.Sprint(run), func(t *testing.T) {
 			runCluster(t, 4, func(t *testing.T, c *testCluster) {
 				c.createGroups(groupCount, c.nodes[:3]...)
 				random := rand.New(rand.NewPCG(seed, 0))

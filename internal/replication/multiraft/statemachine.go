@@ -160,6 +160,8 @@ type Statistics struct {
 	// MessagesSent and MessagesReceived count Raft messages; Flushes counts writes to peers.
 	MessagesSent, MessagesReceived, MessagesRejected, Flushes uint64
 	EntriesProposed, CommandsProposed                         uint64
+	// Hedges counts the entries that went to spare followers because they had not committed in time.
+	Hedges uint64
 	// ReadConfirmations counts the confirmations that voters have given to reads without ReadIndex.
 	ReadConfirmations, ReadIndexRounds            uint64
 	SnapshotsSent, SnapshotsReceived, Checkpoints uint64

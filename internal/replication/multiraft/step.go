@@ -35,7 +35,7 @@ func (h *Host) deliver(b *burst, m *message, size int) {
 	}
 	g.inbox.messages = append(g.inbox.messages, m)
 	g.inboxBytes += size
-	if g.claimAndUnlock() {
+	if g.claimAndUnlock() && !h.config.Transport.Defer(&g.task) {
 		b.groups = append(b.groups, g)
 	}
 }
@@ -131,6 +131,7 @@ func (g *Group) stepResponse(sender *member, m *message) {
 		if m.kind == raftpb.MsgAppResp && !m.isRejection {
 			sender.hasProgressed = sender.hasProgressed || m.index > sender.matchIndex
 			sender.matchIndex = max(sender.matchIndex, m.index)
+			g.finishTiming(sender)
 		} else {
 			g.isRepairing = true
 		}
@@ -187,6 +188,9 @@ func (g *Group) send(b *burst, m *raftpb.Message) {
 	switch m.GetType() {
 	case raftpb.MsgApp:
 		recipient.isQuiescent, recipient.quiesceWaitTicks = false, 0
+		if len(m.Entries) > 0 && g.holdAppend(b, recipient, m) {
+			return
+		}
 		if len(m.Entries) == 0 && !g.isRepairing {
 			// The next append or heartbeat carries the commit index, and the follower applies in that round.
 			if l := g.leadership; l != nil && l.change == nil && g.transfer == nil {
@@ -239,6 +243,7 @@ func (g *Group) send(b *burst, m *raftpb.Message) {
 		g.queueSnapshot(recipient)
 		return
 	}
+	g.sendHeldAppend(b, recipient)
 	recipient.peer.queueMessage(e, m)
 	if isUrgent {
 		b.markForFlush(recipient.peer)

@@ -257,8 +257,11 @@ func (s *Store) Flush() error { return s.log.Flush() }
 // NotifyDurable runs done, which must not block, once every earlier write is durable. It does not wait.
 func (s *Store) NotifyDurable(done func()) { s.log.Notify(done) }
 
-// PaceSyncs starts a sync of the queued records. If isPaced, later records wait for the next call.
-func (s *Store) PaceSyncs(isPaced bool) { s.log.Pace(isPaced) }
+// SetSyncGate is wal.Log.SetGate.
+func (s *Store) SetSyncGate(shouldHold func() bool) { s.log.SetGate(shouldHold) }
+
+// ReleaseSync lets the records that the gate has held be written.
+func (s *Store) ReleaseSync() { s.log.ReleaseHeld() }
 
 // GetDiskBytes returns the size of the WAL and of the current checkpoints.
 func (s *Store) GetDiskBytes() int64 {

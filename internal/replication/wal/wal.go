@@ -72,7 +72,7 @@ type Log struct {
 	syncLatency  telemetry.Histogram
 
 	mutex        sync.Mutex
-	hasWork      sync.Cond
+	hasWork      disk.Condition
 	err          error
 	end          Position // of the next byte
 	sequence     uint64   // of the newest frame
@@ -83,10 +83,10 @@ type Log struct {
 	completed    []*batch // durable, with callbacks that have not started
 	isCompleting bool
 	pauseCount   int
-	// While isPaced, only the batches up to pacedSequence may be written.
-	isPaced       bool
-	pacedSequence uint64
-	unused        []*batch
+	// While isHeld, the last queued batch awaits ReleaseHeld. shouldHold is the argument of SetGate.
+	isHeld     bool
+	shouldHold func() bool
+	unused     []*batch
 
 	writer segmentWriter // owned by the worker that set writing
 }
@@ -137,7 +137,7 @@ func (l *Log) getOpenBatch(size int) *batch {
 	b.reserve(b.getFrameOffset() + frameHeaderSize)
 	b.buffer = b.buffer[:b.getFrameOffset()+frameHeaderSize]
 	l.end += frameHeaderSize
-	l.queued = append(l.queued, b)
+	l.queued, l.isHeld = append(l.queued, b), l.shouldHold != nil && l.shouldHold()
 	if l.canWrite() {
 		l.hasWork.Signal()
 	}
@@ -168,17 +168,26 @@ func (l *Log) Resume() {
 	l.hasWork.Signal()
 }
 
-// Pace starts the write of the queued records. If isPaced, later records wait for the next call.
-func (l *Log) Pace(isPaced bool) {
+// SetGate makes the first record of each frame call shouldHold, which must not block or use the log. If that returns
+// true, the frame is written only after ReleaseHeld, or once it is full. nil removes the gate, and releases that frame.
+func (l *Log) SetGate(shouldHold func() bool) {
+	l.mutex.Lock()
+	l.shouldHold = shouldHold
+	l.mutex.Unlock()
+	l.ReleaseHeld()
+}
+
+// ReleaseHeld starts the write of the frame that the gate has held, if there is one.
+func (l *Log) ReleaseHeld() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isPaced, l.pacedSequence = isPaced, l.sequence; l.canWrite() {
+	if l.isHeld = false; l.canWrite() {
 		l.hasWork.Signal()
 	}
 }
 
 func (l *Log) canWrite() bool {
-	return len(l.queued) > 0 && l.writing == nil && l.pauseCount == 0 && (!l.isPaced || l.queued[0].sequence <= l.pacedSequence)
+	return l.writing == nil && l.pauseCount == 0 && (len(l.queued) > 1 || len(l.queued) == 1 && !l.isHeld)
 }
 
 // Notify runs done, as Append does, when all earlier records are durable. It causes no write.

@@ -51,8 +51,9 @@ func startEventLoop(config BatchingConfig) (*eventLoop, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("create the event loop", err)
 	}
-	l := &eventLoop{poller: poller, pacer: newPacer(config), maxWorkerCount: poller.processorCount, nextDueAt: never, isStallCheckArmed: true}
+	l := &eventLoop{poller: poller, maxWorkerCount: poller.processorCount, nextDueAt: never, isStallCheckArmed: true}
 	l.hasWork.L = &l.mutex
+	l.pacer.initialize(config)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.stallTimer = time.AfterFunc(stallCheckInterval, l.checkStall)
@@ -78,7 +79,6 @@ func (l *eventLoop) stop() {
 	}
 	l.mutex.Unlock()
 	l.workers.Wait()
-	l.pacer.config.notify(false)
 	l.poller.close()
 }
 
@@ -212,12 +212,11 @@ func (l *eventLoop) pollLocked() {
 	hasBacklog := l.queues[phaseRequest].getLength() > 0
 	mayWait := !hasBacklog && len(l.unfinished) == 0
 	if hasBacklog || l.runningCount+1 >= l.maxWorkerCount && l.pacer.getTime() > l.pacer.nextPoll {
-		l.pacer.saturatedPollCount++
+		l.pacer.load.SaturatedPollCount++
 	}
 	l.isPolling, l.isWaiting = true, mayWait
 	nextDueAt := l.nextDueAt
 	l.mutex.Unlock()
-	l.pacer.finishCycle()
 	var events []unix.EpollEvent
 	switch {
 	case !mayWait:
@@ -281,10 +280,7 @@ func (l *eventLoop) updatePaceLocked() {
 	for _, polled := range l.pacer.urgent {
 		l.setUrgentLocked(polled, true)
 	}
-	if isPaced := l.pacer.interval != 0; isPaced != l.isPaced {
-		l.isPaced = isPaced
-		l.pacer.config.notify(isPaced)
-	}
+	l.isPaced = l.pacer.interval != 0
 }
 
 func (l *eventLoop) setUrgentLocked(polled *polledSocket, isUrgent bool) {

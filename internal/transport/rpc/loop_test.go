@@ -15,50 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestChooseInterval(t *testing.T) {
-	for name, load := range map[string]struct {
-		eventCount, socketCount int
-		expected                time.Duration
-	}{
-		"idle":                           {0, 0, 0},
-		"too sparse to share a poll":     {100, 100, 0},
-		"one client in closed loop":      {1000, 1, 0},
-		"sixteen clients in closed loop": {5000, 16, 0},
-		"256 clients in closed loop":     {8000, 256, 200 * time.Microsecond},
-		"many clients that send little":  {450, 80, DefaultMaxPollInterval},
-		"a full batch comes sooner":      {8000, 3000, 300 * time.Microsecond},
-	} {
-		assert.Equal(t, load.expected, chooseInterval(pacingWindow, load.eventCount, load.socketCount, DefaultMaxPollInterval), name)
-	}
-	assert.Zero(t, chooseInterval(pacingWindow, 450, 80, -1), "a negative limit turns pacing off")
-}
-
-func TestSaturationIgnoresSingleWindows(t *testing.T) {
-	p := newPacer(BatchingConfig{})
-	var states []bool
-	for _, saturatedPollCount := range []int{90, 0, 90, 90, 5, 90, 5, 0} {
-		p.pollCount, p.saturatedPollCount = 100, saturatedPollCount
-		p.updateBusyState(pacingWindow)
-		states = append(states, p.isBusy.Load())
-	}
-	assert.Equal(t, []bool{false, false, false, true, true, true, true, false}, states)
-}
-
-func TestUtilizationMakesOnlyAPacedLoopBusy(t *testing.T) {
-	isBusy := func(interval time.Duration, utilizationPercent int) bool {
-		p := newPacer(BatchingConfig{})
-		for range 2 {
-			p.interval, p.pollCount = interval, 100
-			p.serviceTime.Add(int64(pacingWindow) * int64(p.processorCount*utilizationPercent) / 100)
-			p.updateBusyState(pacingWindow)
-		}
-		return p.isBusy.Load()
-	}
-	assert.True(t, isBusy(DefaultMaxPollInterval, 40))
-	assert.False(t, isBusy(DefaultMaxPollInterval, 25))
-	assert.False(t, isBusy(0, 90), "few clients are bound by latency")
-}
-
 func newLongTimeoutTCPFixture(t *testing.T, editServer func(*TransportConfig)) *fixture {
 	return newFixture(t, fixtureConfig{
 		usesTCP: true, editServer: editServer, editClient: func(config *TransportConfig) { config.FailureTimeout = time.Minute },
@@ -86,24 +42,17 @@ func runClients(t *testing.T, f *fixture, count int, work func(pool *Pool)) (sto
 }
 
 func TestPacingFollowsTheLoad(t *testing.T) {
-	var isPaced atomic.Bool
-	var syncCount atomic.Int64
-	f := newLongTimeoutTCPFixture(t, func(config *TransportConfig) {
-		config.Batching = BatchingConfig{MaxPollInterval: 5 * time.Millisecond, OnSyncDue: func(paced bool) {
-			isPaced.Store(paced)
-			syncCount.Add(1)
-		}}
-	})
+	f := newLongTimeoutTCPFixture(t, func(config *TransportConfig) { config.Batching.MaxPollInterval = 5 * time.Millisecond })
+	isPaced := func() bool { return f.server.transport.GetBatchingPolicy().IsPaced() }
 	stop := runClients(t, f, 200, func(pool *Pool) {
 		assert.NoError(t, callEcho(pool, f.address, Bytes("sparse")))
 		time.Sleep(40 * time.Millisecond)
 	})
 	stopUrgent := runClients(t, f, 1, func(pool *Pool) { assert.NoError(t, callEcho(pool, f.address, make(Bytes, 3*readBufferSize))) })
-	waitUntil(t, func() bool { return isPaced.Load() && syncCount.Load() > 100 })
+	waitUntil(t, isPaced)
 	stopUrgent()
 	stop()
-	// A log that waited for the next call would never sync again if this did not follow.
-	waitUntil(t, func() bool { return !isPaced.Load() })
+	waitUntil(t, func() bool { return !isPaced() })
 	require.NoError(t, f.callEcho())
 }
 

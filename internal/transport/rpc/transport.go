@@ -85,12 +85,6 @@ func (t *Transport) UpdateLocal(update func(local *Peer)) {
 	}
 }
 
-// IsBusy reports whether the recent load makes requests wait for a processor. Larger batches then shorten the wait.
-func (t *Transport) IsBusy() bool {
-	loop := t.loop.Load()
-	return loop != nil && loop.pacer.isBusy.Load()
-}
-
 // SetClusterID sets the local cluster id; 0 means unknown. An existing connection to a peer that
 // stated another non-zero id fails at its next input.
 func (t *Transport) SetClusterID(clusterID uint64) {

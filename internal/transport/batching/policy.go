@@ -1,0 +1,84 @@
+// Package batching decides how much latency a daemon trades for CPU time and packets: how often it polls its sockets and
+// syncs its log, when it starts a log entry, and how many followers get that at once. It is pure, and no answer depends on
+// its choices. See journal/commit-path.md.
+package batching
+
+import "time"
+
+const (
+	// DefaultMaxPollInterval bounds Policy.PollInterval unless it is configured.
+	DefaultMaxPollInterval = 500 * time.Microsecond
+	// minPollInterval is the shortest interval that saves more than its timer costs.
+	minPollInterval = 100 * time.Microsecond
+	// eventsPerPoll is the batch beyond which a longer interval adds latency and saves little.
+	eventsPerPoll = 24
+	// The log records of eventsPerSync events share one sync, or those of pollsPerSync intervals if that is sooner.
+	eventsPerSync = 32
+	pollsPerSync  = 3
+	// intervalDivisor bounds the interval to this fraction of the mean time between two requests of one
+	// connection. Clients that wait for each reply are then slowed by a few percent at most.
+	intervalDivisor = 16
+	// A window is busy if one in saturationDivisor of its polls finds no free worker, or if it is paced and serving
+	// sockets took one part in utilizationDivisor of the processors' time.
+	saturationDivisor  = 6
+	utilizationDivisor = 3
+)
+
+// Load is what an event loop has measured in one window of time.
+type Load struct {
+	Window time.Duration
+	// ConnectionCount connections that carry calls had input EventCount times.
+	EventCount, ConnectionCount int
+	// Of PollCount polls, SaturatedPollCount found every worker busy.
+	PollCount, SaturatedPollCount int
+	// ServiceTime is the time that the loop's tasks took, divided by the number of processors.
+	ServiceTime time.Duration
+}
+
+// Policy holds the decisions for one window. The zero value delays nothing.
+type Policy struct {
+	// PollInterval and SyncInterval are the least times between two polls, and between the starts of two syncs.
+	PollInterval, SyncInterval time.Duration
+	// IsBusy means that requests wait for a processor. A group then keeps one entry in flight, since an entry costs more
+	// than a command.
+	IsBusy bool
+	// UsesSpareFollowers sends an entry at once only to as many followers as its commit needs.
+	UsesSpareFollowers bool
+
+	wasWindowBusy bool
+}
+
+// IsPaced reports whether input waits for the next poll.
+func (p *Policy) IsPaced() bool { return p.PollInterval != 0 }
+
+// ChooseNext returns the policy that follows p after a window with load. A negative maxPollInterval turns pacing off.
+func (p *Policy) ChooseNext(load Load, maxPollInterval time.Duration) Policy {
+	next := Policy{PollInterval: choosePollInterval(load, maxPollInterval), IsBusy: p.IsBusy}
+	if next.IsPaced() {
+		next.SyncInterval, next.UsesSpareFollowers = chooseSyncInterval(load, next.PollInterval), true
+	}
+	next.wasWindowBusy = load.SaturatedPollCount*saturationDivisor > load.PollCount ||
+		next.IsPaced() && load.ServiceTime*utilizationDivisor > load.Window
+	if next.wasWindowBusy == p.wasWindowBusy { // Two windows must agree, so that one garbage collection changes nothing.
+		next.IsBusy = next.wasWindowBusy
+	}
+	return next
+}
+
+func choosePollInterval(load Load, maxInterval time.Duration) time.Duration {
+	if load.EventCount == 0 {
+		return 0
+	}
+	betweenEvents := load.Window / time.Duration(load.EventCount)
+	interval := min(betweenEvents*time.Duration(load.ConnectionCount)/intervalDivisor, max(betweenEvents*eventsPerPoll, 2*minPollInterval), maxInterval)
+	if interval < minPollInterval || interval < betweenEvents {
+		return 0
+	}
+	return interval
+}
+
+// chooseSyncInterval returns half a poll less than a multiple of pollInterval, since polls are not exactly periodic.
+func chooseSyncInterval(load Load, pollInterval time.Duration) time.Duration {
+	pollCount := min(max(load.Window*eventsPerSync/time.Duration(load.EventCount)/pollInterval, 1), pollsPerSync)
+	return pollCount*pollInterval - pollInterval/2
+}

@@ -1,0 +1,55 @@
+package batching
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+const window = 100 * time.Millisecond
+
+func TestPollIntervalFollowsTheLoad(t *testing.T) {
+	for name, test := range map[string]struct {
+		eventCount, connectionCount int
+		expected                    time.Duration
+	}{
+		"idle":                           {0, 0, 0},
+		"too sparse to share a poll":     {100, 100, 0},
+		"one client in closed loop":      {1000, 1, 0},
+		"sixteen clients in closed loop": {5000, 16, 0},
+		"256 clients in closed loop":     {8000, 256, 200 * time.Microsecond},
+		"many clients that send little":  {450, 80, DefaultMaxPollInterval},
+		"a full batch comes sooner":      {8000, 3000, 300 * time.Microsecond},
+	} {
+		load := Load{Window: window, EventCount: test.eventCount, ConnectionCount: test.connectionCount}
+		policy := new(Policy).ChooseNext(load, DefaultMaxPollInterval)
+		assert.Equal(t, test.expected, policy.PollInterval, name)
+		assert.Equal(t, test.expected == 0, policy == Policy{}, "%s: only a paced daemon delays anything", name)
+		assert.Zero(t, new(Policy).ChooseNext(load, -1), "%s: a negative limit turns pacing off", name)
+	}
+}
+
+func TestSaturationIgnoresSingleWindows(t *testing.T) {
+	var policy Policy
+	var states []bool
+	for _, saturatedPollCount := range []int{90, 0, 90, 90, 5, 90, 5, 0} {
+		policy = policy.ChooseNext(Load{Window: window, PollCount: 100, SaturatedPollCount: saturatedPollCount}, DefaultMaxPollInterval)
+		states = append(states, policy.IsBusy)
+	}
+	assert.Equal(t, []bool{false, false, false, true, true, true, true, false}, states)
+}
+
+func TestUtilizationMakesOnlyAPacedLoopBusy(t *testing.T) {
+	isBusy := func(connectionCount int, utilizationPercent time.Duration) bool {
+		var policy Policy
+		for range 2 {
+			load := Load{Window: window, EventCount: 8000, ConnectionCount: connectionCount, PollCount: 100, ServiceTime: window * utilizationPercent / 100}
+			policy = policy.ChooseNext(load, DefaultMaxPollInterval)
+		}
+		return policy.IsBusy
+	}
+	assert.True(t, isBusy(3000, 40))
+	assert.False(t, isBusy(3000, 25))
+	assert.False(t, isBusy(16, 90), "few clients are bound by latency")
+}
