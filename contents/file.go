@@ -169,14 +169,14 @@ func (f *File) PunchHole(ctx context.Context, offset, length int64) (err error) 
 // A change of a holder that has crashed can still be in transit. With followsCrash, BeginLock first replaces the version, so
 // that no such change applies afterwards. A read-only FileSystem does not.
 func (f *File) BeginLock(ctx context.Context, followsCrash bool) (err error) {
-	if followsCrash && !f.state.fileSystem.config.IsReadOnly {
+	if followsCrash && !f.state.fileSystem.isReadOnly.Load() {
 		// A truncation names the change time instead. FieldGrowOnly without a size has no effect but to advance that.
 		_, err = f.execute(ctx, &batch{kind: kindExtents, change: client.ExtentChange{
 			Kind: client.ExtentWrite, Attributes: client.AttributeChange{Fields: client.FieldGrowOnly},
 		}})
 	}
 	// Nobody can change a file for which that has failed in one of these ways.
-	if !followsCrash || f.state.fileSystem.config.IsReadOnly || errors.Is(err, errForeignLayout) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.ESTALE) {
+	if !followsCrash || f.state.fileSystem.isReadOnly.Load() || errors.Is(err, errForeignLayout) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.ESTALE) {
 		err = ignoreStale(f.state.commitAndRefresh(ctx))
 	}
 	if err != nil {
@@ -212,7 +212,7 @@ func (f *File) execute(ctx context.Context, b *batch) (client.FileInfo, error) {
 	var err error
 	if f.isReleased {
 		err = fs.ErrClosed
-	} else if s.fileSystem.config.IsReadOnly {
+	} else if s.fileSystem.isReadOnly.Load() {
 		err = syscall.EROFS
 	}
 	if err != nil {

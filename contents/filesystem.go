@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -55,6 +56,7 @@ type FileSystem struct {
 	// compactionSpace bounds the memory of compactions.
 	compactionSpace *semaphore.Weighted
 	counters        counters
+	isReadOnly      atomic.Bool
 	// lifetime ends at Close.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -79,8 +81,12 @@ func New(metadata *client.FileSystem, config Config) *FileSystem {
 		compactionSpace: semaphore.NewWeighted(object.MaxLength), chunkSlots: semaphore.NewWeighted(maxChunks),
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
+	s.isReadOnly.Store(config.IsReadOnly)
 	return s
 }
+
+// EnableWrites ends the effect of Config.IsReadOnly.
+func (s *FileSystem) EnableWrites() { s.isReadOnly.Store(false) }
 
 // Close commits all buffered writes, and waits for the compactions that follow. If ctx ends first, it discards the rest. It
 // fails if a write that was buffered at the call may not have been committed.

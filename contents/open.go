@@ -44,7 +44,7 @@ func (s *FileSystem) openInode(ctx context.Context, name string, number uint64, 
 	switch {
 	case s.lifetime.Err() != nil:
 		return nil, fs.ErrClosed
-	case s.config.IsReadOnly && required&inode.PermissionWrite != 0:
+	case s.isReadOnly.Load() && required&inode.PermissionWrite != 0:
 		return nil, syscall.EROFS
 	}
 	info, generation := options.Info, options.Generation
@@ -157,7 +157,7 @@ func (s *FileSystem) findOrCreate(ctx context.Context, path string, flag int, pe
 			}
 		}
 		switch {
-		case s.config.IsReadOnly:
+		case s.isReadOnly.Load():
 			return info, false, syscall.EROFS
 		case strings.HasSuffix(path, "/"):
 			return info, false, syscall.EISDIR
