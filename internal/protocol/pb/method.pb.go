@@ -40,6 +40,8 @@ const (
 	Method_METHOD_FORWARD_READ        Method = 25
 	Method_METHOD_FORWARD_MUTATE      Method = 26
 	Method_METHOD_FORWARD_TRANSACTION Method = 27
+	// Request with probed_replica_id. Returns in leader_term the term in which that replica confirms reads, or zero.
+	Method_METHOD_GET_TERM Method = 21
 	// Served by servers and managers.
 	// RouteRequest and RouteDelta.
 	Method_METHOD_GET_ROUTE     Method = 10
@@ -65,6 +67,7 @@ var (
 		25: "METHOD_FORWARD_READ",
 		26: "METHOD_FORWARD_MUTATE",
 		27: "METHOD_FORWARD_TRANSACTION",
+		21: "METHOD_GET_TERM",
 		10: "METHOD_GET_ROUTE",
 		11: "METHOD_QUERY_WITNESS",
 		12: "METHOD_GET_USAGE",
@@ -82,6 +85,7 @@ var (
 		"METHOD_FORWARD_READ":        25,
 		"METHOD_FORWARD_MUTATE":      26,
 		"METHOD_FORWARD_TRANSACTION": 27,
+		"METHOD_GET_TERM":            21,
 		"METHOD_GET_ROUTE":           10,
 		"METHOD_QUERY_WITNESS":       11,
 		"METHOD_GET_USAGE":           12,
@@ -272,7 +276,7 @@ const file_method_proto_rawDesc = "" +
 	"\x0eelection_count\x18\x06 \x01(\x04R\relectionCount\x12,\n" +
 	"\x12peer_message_count\x18\a \x01(\x04R\x10peerMessageCount\x12\x1d\n" +
 	"\n" +
-	"start_time\x18\b \x01(\x03R\tstartTime*\xec\x02\n" +
+	"start_time\x18\b \x01(\x03R\tstartTime*\x81\x03\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vMETHOD_READ\x10\x01\x12\x11\n" +
@@ -283,7 +287,8 @@ const file_method_proto_rawDesc = "" +
 	"\vMETHOD_LOAD\x10\x14\x12\x17\n" +
 	"\x13METHOD_FORWARD_READ\x10\x19\x12\x19\n" +
 	"\x15METHOD_FORWARD_MUTATE\x10\x1a\x12\x1e\n" +
-	"\x1aMETHOD_FORWARD_TRANSACTION\x10\x1b\x12\x14\n" +
+	"\x1aMETHOD_FORWARD_TRANSACTION\x10\x1b\x12\x13\n" +
+	"\x0fMETHOD_GET_TERM\x10\x15\x12\x14\n" +
 	"\x10METHOD_GET_ROUTE\x10\n" +
 	"\x12\x18\n" +
 	"\x14METHOD_QUERY_WITNESS\x10\v\x12\x14\n" +

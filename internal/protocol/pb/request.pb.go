@@ -143,6 +143,8 @@ type Request struct {
 	RequestsEdgePermissions bool `protobuf:"varint,15,opt,name=requests_edge_permissions,json=requestsEdgePermissions,proto3" json:"requests_edge_permissions,omitempty"`
 	// With a read: a follower may answer it. The client then follows Response.read_replica_id.
 	AcceptsFollower bool `protobuf:"varint,45,opt,name=accepts_follower,json=acceptsFollower,proto3" json:"accepts_follower,omitempty"`
+	// With a read, unless zero: the client has also sent METHOD_GET_TERM to this replica, after its call began.
+	ProbedReplicaId uint64 `protobuf:"varint,46,opt,name=probed_replica_id,json=probedReplicaId,proto3" json:"probed_replica_id,omitempty"`
 	// For METHOD_TRANSACTION.
 	Transaction *TransactionRequest `protobuf:"bytes,9,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// For METHOD_FREEZE.
@@ -281,6 +283,13 @@ func (x *Request) GetAcceptsFollower() bool {
 	return false
 }
 
+func (x *Request) GetProbedReplicaId() uint64 {
+	if x != nil {
+		return x.ProbedReplicaId
+	}
+	return 0
+}
+
 func (x *Request) GetTransaction() *TransactionRequest {
 	if x != nil {
 		return x.Transaction
@@ -355,8 +364,10 @@ type Response struct {
 	// For a read with accepts_follower, unless zero: the follower to which the client should send its next one. Cluster version 3.
 	ReadReplicaId uint64          `protobuf:"varint,46,opt,name=read_replica_id,json=readReplicaId,proto3" json:"read_replica_id,omitempty"`
 	ReadIndex     *ReadIndexReply `protobuf:"bytes,47,opt,name=read_index,json=readIndex,proto3" json:"read_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Unless zero, the response is valid only if Request.probed_replica_id has answered with this term. Cluster version 3.
+	UnconfirmedTerm uint64 `protobuf:"varint,49,opt,name=unconfirmed_term,json=unconfirmedTerm,proto3" json:"unconfirmed_term,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -620,13 +631,20 @@ func (x *Response) GetReadIndex() *ReadIndexReply {
 	return nil
 }
 
+func (x *Response) GetUnconfirmedTerm() uint64 {
+	if x != nil {
+		return x.UnconfirmedTerm
+	}
+	return 0
+}
+
 var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
 	"\n" +
 	"\rrequest.proto\x12\arangefs\x1a\x0econtents.proto\x1a\tcut.proto\x1a\n" +
 	"dump.proto\x1a\n" +
-	"edge.proto\x1a\x0fnamespace.proto\x1a\x11transaction.proto\x1a\vtrash.proto\"\xe7\x05\n" +
+	"edge.proto\x1a\x0fnamespace.proto\x1a\x11transaction.proto\x1a\vtrash.proto\"\x93\x06\n" +
 	"\aRequest\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12#\n" +
@@ -642,11 +660,13 @@ const file_request_proto_rawDesc = "" +
 	"\x17observed_recovery_count\x18\r \x01(\x04R\x15observedRecoveryCount\x12\x14\n" +
 	"\x05edges\x18\x0e \x01(\fR\x05edges\x12:\n" +
 	"\x19requests_edge_permissions\x18\x0f \x01(\bR\x17requestsEdgePermissions\x12)\n" +
-	"\x10accepts_follower\x18- \x01(\bR\x0facceptsFollower\x12=\n" +
+	"\x10accepts_follower\x18- \x01(\bR\x0facceptsFollower\x12*\n" +
+	"\x11probed_replica_id\x18. \x01(\x04R\x0fprobedReplicaId\x12=\n" +
 	"\vtransaction\x18\t \x01(\v2\x1b.rangefs.TransactionRequestR\vtransaction\x12'\n" +
 	"\x06freeze\x18\n" +
 	" \x01(\v2\x0f.rangefs.FreezeR\x06freeze\x12&\n" +
-	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\xf1\t\n" +
+	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\x9c\n" +
+	"\n" +
 	"\bResponse\x12'\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x0f.rangefs.StatusR\x06status\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12#\n" +
@@ -689,7 +709,8 @@ const file_request_proto_rawDesc = "" +
 	"generation\x12&\n" +
 	"\x0fread_replica_id\x18. \x01(\x04R\rreadReplicaId\x126\n" +
 	"\n" +
-	"read_index\x18/ \x01(\v2\x17.rangefs.ReadIndexReplyR\treadIndexJ\x04\b\v\x10\fJ\x04\b\f\x10\r*\xa7\x02\n" +
+	"read_index\x18/ \x01(\v2\x17.rangefs.ReadIndexReplyR\treadIndex\x12)\n" +
+	"\x10unconfirmed_term\x181 \x01(\x04R\x0funconfirmedTermJ\x04\b\v\x10\fJ\x04\b\f\x10\r*\xa7\x02\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x01\x12\x15\n" +

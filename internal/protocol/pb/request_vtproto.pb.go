@@ -37,6 +37,7 @@ func (m *Request) CloneVT() *Request {
 	r.ObservedRecoveryCount = m.ObservedRecoveryCount
 	r.RequestsEdgePermissions = m.RequestsEdgePermissions
 	r.AcceptsFollower = m.AcceptsFollower
+	r.ProbedReplicaId = m.ProbedReplicaId
 	r.Transaction = m.Transaction.CloneVT()
 	r.Freeze = m.Freeze.CloneVT()
 	r.Load = m.Load.CloneVT()
@@ -90,6 +91,7 @@ func (m *Response) CloneVT() *Response {
 	r.Generation = m.Generation
 	r.ReadReplicaId = m.ReadReplicaId
 	r.ReadIndex = m.ReadIndex.CloneVT()
+	r.UnconfirmedTerm = m.UnconfirmedTerm
 	if rhs := m.Attributes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -209,6 +211,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.AcceptsFollower != that.AcceptsFollower {
+		return false
+	}
+	if this.ProbedReplicaId != that.ProbedReplicaId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -388,6 +393,9 @@ func (this *Response) EqualVT(that *Response) bool {
 	if !this.ReadIndex.EqualVT(that.ReadIndex) {
 		return false
 	}
+	if this.UnconfirmedTerm != that.UnconfirmedTerm {
+		return false
+	}
 	if !this.Trash.EqualVT(that.Trash) {
 		return false
 	}
@@ -433,6 +441,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ProbedReplicaId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProbedReplicaId))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.AcceptsFollower {
 		i--
@@ -633,6 +648,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb2
+	}
+	if m.UnconfirmedTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedTerm))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.ReadIndex != nil {
 		size, err := m.ReadIndex.MarshalToSizedBufferVT(dAtA[:i])
@@ -994,6 +1016,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.AcceptsFollower {
 		n += 3
 	}
+	if m.ProbedReplicaId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProbedReplicaId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1125,6 +1150,9 @@ func (m *Response) SizeVT() (n int) {
 	if m.ReadIndex != nil {
 		l = m.ReadIndex.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnconfirmedTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedTerm))
 	}
 	if m.Trash != nil {
 		l = m.Trash.SizeVT()
@@ -1650,6 +1678,25 @@ func (m *Request) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.AcceptsFollower = bool(v != 0)
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbedReplicaId", wireType)
+			}
+			m.ProbedReplicaId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProbedReplicaId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2595,6 +2642,25 @@ func (m *Response) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 49:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedTerm", wireType)
+			}
+			m.UnconfirmedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Trash", wireType)
