@@ -898,8 +898,11 @@ type Read struct {
 	IncludesRemoved bool   `protobuf:"varint,13,opt,name=includes_removed,json=includesRemoved,proto3" json:"includes_removed,omitempty"`
 	StartOffset     uint64 `protobuf:"varint,14,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
 	// Exclusive. Zero for the end of the file.
-	EndOffset     uint64             `protobuf:"varint,15,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
-	Objects       []*ObjectReference `protobuf:"bytes,16,rep,name=objects,proto3" json:"objects,omitempty"`
+	EndOffset uint64             `protobuf:"varint,15,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	Objects   []*ObjectReference `protobuf:"bytes,16,rep,name=objects,proto3" json:"objects,omitempty"`
+	// A lookup that ends in a directory after at most this many components may return it as a hint: see Response.is_hint.
+	// For READ_KIND_GET_INDEX, any value but zero accepts the index of a leader that has not confirmed its term.
+	MaxHintCount  uint32 `protobuf:"varint,40,opt,name=max_hint_count,json=maxHintCount,proto3" json:"max_hint_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1046,6 +1049,13 @@ func (x *Read) GetObjects() []*ObjectReference {
 	return nil
 }
 
+func (x *Read) GetMaxHintCount() uint32 {
+	if x != nil {
+		return x.MaxHintCount
+	}
+	return 0
+}
+
 type DeletedInode struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Inode         uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
@@ -1160,7 +1170,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\x06layout\x18\b \x01(\fR\x06layout\x120\n" +
 	"\x14expected_change_time\x18\t \x01(\x10R\x12expectedChangeTime\x120\n" +
 	"\x14expected_modify_time\x18\n" +
-	" \x01(\x10R\x12expectedModifyTime\"\xf8\x04\n" +
+	" \x01(\x10R\x12expectedModifyTime\"\x9e\x05\n" +
 	"\x04Read\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.rangefs.ReadKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1181,7 +1191,8 @@ const file_namespace_proto_rawDesc = "" +
 	"\fstart_offset\x18\x0e \x01(\x04R\vstartOffset\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x0f \x01(\x04R\tendOffset\x122\n" +
-	"\aobjects\x18\x10 \x03(\v2\x18.rangefs.ObjectReferenceR\aobjects\"<\n" +
+	"\aobjects\x18\x10 \x03(\v2\x18.rangefs.ObjectReferenceR\aobjects\x12$\n" +
+	"\x0emax_hint_count\x18( \x01(\rR\fmaxHintCount\"<\n" +
 	"\fDeletedInode\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\fR\x06layout*\xd8\x03\n" +

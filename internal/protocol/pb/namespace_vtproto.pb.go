@@ -179,6 +179,7 @@ func (m *Read) CloneVT() *Read {
 	r.IncludesRemoved = m.IncludesRemoved
 	r.StartOffset = m.StartOffset
 	r.EndOffset = m.EndOffset
+	r.MaxHintCount = m.MaxHintCount
 	if rhs := m.Path; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -519,6 +520,9 @@ func (this *Read) EqualVT(that *Read) bool {
 				return false
 			}
 		}
+	}
+	if this.MaxHintCount != that.MaxHintCount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1074,6 +1078,13 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxHintCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxHintCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.Objects) > 0 {
 		for iNdEx := len(m.Objects) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Objects[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1503,6 +1514,9 @@ func (m *Read) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MaxHintCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxHintCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3277,6 +3291,25 @@ func (m *Read) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxHintCount", wireType)
+			}
+			m.MaxHintCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxHintCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -354,9 +354,11 @@ type Response struct {
 	EdgePermissions []uint32 `protobuf:"varint,28,rep,packed,name=edge_permissions,json=edgePermissions,proto3" json:"edge_permissions,omitempty"`
 	// For a lookup, from cluster version 3 on: the inode of each resolved component, if the first is a directory or a
 	// symbolic link.
-	ResolvedInodes []uint64   `protobuf:"varint,29,rep,packed,name=resolved_inodes,json=resolvedInodes,proto3" json:"resolved_inodes,omitempty"`
-	EdgeReply      *EdgeReply `protobuf:"bytes,30,opt,name=edge_reply,json=edgeReply,proto3" json:"edge_reply,omitempty"`
-	Trash          *TrashPage `protobuf:"bytes,70,opt,name=trash,proto3" json:"trash,omitempty"`
+	ResolvedInodes []uint64 `protobuf:"varint,29,rep,packed,name=resolved_inodes,json=resolvedInodes,proto3" json:"resolved_inodes,omitempty"`
+	// The leader has neither confirmed its term nor checked the edges, so resolved_inodes may serve only as hints.
+	IsHint    bool       `protobuf:"varint,40,opt,name=is_hint,json=isHint,proto3" json:"is_hint,omitempty"`
+	EdgeReply *EdgeReply `protobuf:"bytes,30,opt,name=edge_reply,json=edgeReply,proto3" json:"edge_reply,omitempty"`
+	Trash     *TrashPage `protobuf:"bytes,70,opt,name=trash,proto3" json:"trash,omitempty"`
 	// For TransactionRequest.fetch: Fetched.restore_errno.
 	RestoreErrno uint32 `protobuf:"varint,71,opt,name=restore_errno,json=restoreErrno,proto3" json:"restore_errno,omitempty"`
 	// For TransactionRequest.fetch: Fetched.generation.
@@ -589,6 +591,13 @@ func (x *Response) GetResolvedInodes() []uint64 {
 	return nil
 }
 
+func (x *Response) GetIsHint() bool {
+	if x != nil {
+		return x.IsHint
+	}
+	return false
+}
+
 func (x *Response) GetEdgeReply() *EdgeReply {
 	if x != nil {
 		return x.EdgeReply
@@ -665,7 +674,7 @@ const file_request_proto_rawDesc = "" +
 	"\vtransaction\x18\t \x01(\v2\x1b.rangefs.TransactionRequestR\vtransaction\x12'\n" +
 	"\x06freeze\x18\n" +
 	" \x01(\v2\x0f.rangefs.FreezeR\x06freeze\x12&\n" +
-	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\x9c\n" +
+	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\xb5\n" +
 	"\n" +
 	"\bResponse\x12'\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x0f.rangefs.StatusR\x06status\x12\x14\n" +
@@ -699,7 +708,8 @@ const file_request_proto_rawDesc = "" +
 	"\vfailed_edge\x18\x1b \x01(\rR\n" +
 	"failedEdge\x12)\n" +
 	"\x10edge_permissions\x18\x1c \x03(\rR\x0fedgePermissions\x12'\n" +
-	"\x0fresolved_inodes\x18\x1d \x03(\x04R\x0eresolvedInodes\x121\n" +
+	"\x0fresolved_inodes\x18\x1d \x03(\x04R\x0eresolvedInodes\x12\x17\n" +
+	"\ais_hint\x18( \x01(\bR\x06isHint\x121\n" +
 	"\n" +
 	"edge_reply\x18\x1e \x01(\v2\x12.rangefs.EdgeReplyR\tedgeReply\x12(\n" +
 	"\x05trash\x18F \x01(\v2\x12.rangefs.TrashPageR\x05trash\x12#\n" +

@@ -85,6 +85,7 @@ func (m *Response) CloneVT() *Response {
 	r.Garbage = m.Garbage.CloneVT()
 	r.EdgesChecked = m.EdgesChecked
 	r.FailedEdge = m.FailedEdge
+	r.IsHint = m.IsHint
 	r.EdgeReply = m.EdgeReply.CloneVT()
 	r.Trash = m.Trash.CloneVT()
 	r.RestoreErrno = m.RestoreErrno
@@ -382,6 +383,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		}
 	}
 	if !this.EdgeReply.EqualVT(that.EdgeReply) {
+		return false
+	}
+	if this.IsHint != that.IsHint {
 		return false
 	}
 	if this.Generation != that.Generation {
@@ -682,6 +686,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xe9
+	}
+	if m.IsHint {
+		i--
+		if m.IsHint {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.EdgeReply != nil {
 		size, err := m.EdgeReply.MarshalToSizedBufferVT(dAtA[:i])
@@ -1140,6 +1156,9 @@ func (m *Response) SizeVT() (n int) {
 	if m.EdgeReply != nil {
 		l = m.EdgeReply.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsHint {
+		n += 3
 	}
 	if m.Generation != 0 {
 		n += 10
@@ -2577,6 +2596,26 @@ func (m *Response) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHint", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsHint = bool(v != 0)
 		case 45:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
