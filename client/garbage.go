@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
@@ -25,6 +27,23 @@ func (f *FileSystem) ListPartitions(ctx context.Context) (partitions []Partition
 		partitions = append(partitions, Partition{ID: entry.PartitionId, Start: entry.Start, End: entry.End})
 	}
 	return partitions, nil
+}
+
+// partitionConcurrency bounds the partitions that one call asks at a time.
+const partitionConcurrency = 64
+
+// forEachPartition calls action concurrently, and returns the first error.
+func (f *FileSystem) forEachPartition(ctx context.Context, action func(context.Context, Partition) error) error {
+	partitions, err := f.ListPartitions(ctx)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(partitionConcurrency)
+	for _, partition := range partitions {
+		group.Go(func() error { return action(ctx, partition) })
+	}
+	return group.Wait()
 }
 
 // ObjectReference names one object of an inode.
@@ -54,7 +73,8 @@ type ContentsControl struct {
 	AddHold, ReleaseHold string
 	// Acknowledged are removed from the queue of unreferenced objects. They are at most 4,096.
 	Acknowledged []ObjectReference
-	purgesTrash  bool
+
+	purgesTrash, forgetsUsageReports, startsUsageScan bool
 }
 
 // ControlContents applies control in the partition that owns the inode number partition. The caller must have uid 0.
@@ -65,6 +85,7 @@ func (f *FileSystem) ControlContents(ctx context.Context, partition uint64, cont
 	x.setMutation(pb.MutationKind_MUTATION_KIND_CONTROL_CONTENTS, partition, "").ContentsControl = &pb.ContentsControl{
 		Upgrade: control.Upgrade, ReplaceUploadEpoch: control.ReplaceUploadEpoch, ExpireRemovedInodes: control.ExpireRemovedInodes,
 		StartHistory: control.StartHistory, SweptHistoryId: control.SweptHistoryID, PurgeTrash: control.purgesTrash,
+		ForgetUsageReports: control.forgetsUsageReports, StartUsageScan: control.startsUsageScan,
 		AddHold: []byte(control.AddHold), ReleaseHold: []byte(control.ReleaseHold), Acknowledged: encodeObjectReferences(control.Acknowledged),
 	}
 	return wrapPathError("control contents", formatInode(partition), o.execute(x))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"syscall"
 	"time"
 
@@ -27,6 +28,7 @@ type TrashEntry struct {
 	RemovalTime time.Time
 	RemoverUID  uint32
 	sequence    uint64
+	isRestored  bool
 }
 
 // TrashListing is the trash of one directory.
@@ -39,7 +41,15 @@ type TrashListing struct {
 }
 
 // ListTrashAt returns the trash of a directory, which may be in the trash itself.
-func (f *FileSystem) ListTrashAt(ctx context.Context, directory uint64) (listing TrashListing, err error) {
+func (f *FileSystem) ListTrashAt(ctx context.Context, directory uint64) (TrashListing, error) {
+	listing, err := f.listTrashWithRestored(ctx, directory)
+	listing.Entries = slices.DeleteFunc(listing.Entries, isRestored)
+	return listing, err
+}
+
+func isRestored(entry TrashEntry) bool { return entry.isRestored }
+
+func (f *FileSystem) listTrashWithRestored(ctx context.Context, directory uint64) (listing TrashListing, err error) {
 	for sequence := uint64(1); sequence != 0; {
 		o := f.newOperation(ctx)
 		if sequence, err = o.readTrashPage(directory, sequence, &listing); err != nil {
@@ -54,7 +64,7 @@ func (o *operation) readTrashPage(directory, sequence uint64, listing *TrashList
 	defer o.client.releaseExchange(x)
 	x.setRead(pb.ReadKind_READ_KIND_LIST_TRASH, directory, "").StartOffset = sequence
 	if err := o.execute(x); err != nil {
-		return 0, explainTrashError(err)
+		return 0, explainVersionError(err)
 	}
 	page := x.response.Trash
 	if page == nil || page.NextSequence != 0 && page.NextSequence <= sequence {
@@ -63,14 +73,14 @@ func (o *operation) readTrashPage(directory, sequence uint64, listing *TrashList
 	for _, entry := range page.Entries {
 		listing.Entries = append(listing.Entries, TrashEntry{
 			Directory: directory, Name: string(entry.Name), Inode: entry.Inode, Type: toFileMode(inode.Type(entry.Type).Mode()).Type(),
-			RemovalTime: time.Unix(0, entry.RemovalTime), RemoverUID: entry.RemoverUid, sequence: entry.Sequence,
+			RemovalTime: time.Unix(0, entry.RemovalTime), RemoverUID: entry.RemoverUid, sequence: entry.Sequence, isRestored: entry.IsRestored,
 		})
 	}
 	listing.HiddenCount += int(page.HiddenCount)
 	return page.NextSequence, nil
 }
 
-func explainTrashError(err error) error {
+func explainVersionError(err error) error {
 	if errors.Is(err, syscall.EOPNOTSUPP) {
 		return fmt.Errorf("this needs cluster version 3; upgrade all managers and servers: %w", syscall.EOPNOTSUPP)
 	}
@@ -112,18 +122,14 @@ func (f *FileSystem) restoreTrashEntry(ctx context.Context, entry TrashEntry, na
 // PurgeTrash deletes for good what is in the trash of the file system, and returns when every partition has done so. The
 // caller must have uid 0.
 func (f *FileSystem) PurgeTrash(ctx context.Context) error {
-	partitions, err := f.ListPartitions(ctx)
-	if err != nil {
-		return err
-	}
-	return forEachInParallel(ctx, partitions, func(ctx context.Context, partition Partition) error {
+	return f.forEachPartition(ctx, func(ctx context.Context, partition Partition) error {
 		// This read waits until the partition has applied its part of every acknowledged removal.
 		if _, _, err := f.ListDeletedPage(ctx, partition.Start); err != nil {
 			return err
 		}
 		report, err := f.ListGarbage(ctx, partition.Start, nil, 1)
 		if err != nil || report.TrashRowCount == 0 {
-			return explainTrashError(err)
+			return explainVersionError(err)
 		}
 		for err = f.ControlContents(ctx, partition.Start, ContentsControl{purgesTrash: true}); err == nil; time.Sleep(purgePollInterval) {
 			if report, err = f.ListGarbage(ctx, partition.Start, nil, 1); !report.isPurgingTrash {

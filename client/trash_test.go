@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
@@ -181,6 +182,25 @@ func TestRestoreReplacesNothing(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, entries, 1, "only the named file returns with its directory")
 		require.Equal(t, versions[2], entries[0].Inode)
+	})
+}
+
+func TestRepeatedRestoreContinuesAndTakesNoEarlierVersion(t *testing.T) {
+	runWithCluster(t, testcluster.Config{}, spreadOptions, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		f.check(u.MkdirAll(f.ctx, "shot/cache", 0o755))
+		require.NoError(t, u.Rmdir(f.ctx, "shot/cache"))
+		f.createRandomTree(u, "shot/cache", 50)
+		expectedCount, number := len(f.describeTree(u, "shot")), f.check(u.Stat(f.ctx, "shot")).Inode
+		f.removeTree(u, "shot")
+		f.check(u.Mkdir(f.ctx, "shot", 0o755))
+
+		ctx, cancel := context.WithCancel(f.ctx)
+		require.Error(t, u.RestoreTrash(ctx, "shot", client.RestoreOptions{Report: func(client.RestoreOutcome) { cancel() }}))
+		for range 2 {
+			require.NoError(t, u.RestoreTrash(f.ctx, "shot", client.RestoreOptions{}))
+			require.Len(t, f.describeTree(u, fmt.Sprint("shot.restored-", number)), expectedCount)
+		}
 	})
 }
 

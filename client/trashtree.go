@@ -11,83 +11,93 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/mulberry-render-works/rangefs/internal/platform/forkjoin"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
-// trashConcurrency bounds the requests in flight of one restore or purge.
+// trashConcurrency bounds the requests in flight of one restore.
 const trashConcurrency = 512
-
-func forEachInParallel[Element any](ctx context.Context, elements []Element, action func(context.Context, Element) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(trashConcurrency)
-	for _, element := range elements {
-		group.Go(func() error { return action(ctx, element) })
-	}
-	return group.Wait()
-}
 
 // trashLocation is what a path names if the trash is taken into account.
 type trashLocation struct {
-	// parentPath names the last directory of the path that exists.
+	// parentPath names the last directory of the path that exists, without the last component.
 	parentPath string
 	// ancestors are the removed directories between that and the last component.
 	ancestors []TrashEntry
-	// versions are the entries with the name of the last component.
+	// versions are the entries with the name of the last component, restored ones included.
 	versions []TrashEntry
-	// liveDirectory is zero unless the path names a directory that exists.
-	liveDirectory uint64
+	// liveDirectories exist under that name, or were restored with a suffix.
+	liveDirectories []DirEntry
 }
 
-// findInTrash resolves names from directory. Each is the directory that exists, or else the latest removed one in which the
-// rest is found. A number other than zero selects the version of the last name. The result is nil if there is no match.
-func (f *FileSystem) findInTrash(ctx context.Context, directory uint64, isLive bool, names []string, number uint64) (*trashLocation, error) {
-	var liveChild uint64
-	if isLive {
-		info, err := f.LstatAt(ctx, directory, names[0])
-		if err == nil && len(names) > 1 && !info.IsDir() {
-			info, err = f.StatAt(ctx, directory, names[0])
+func addRestoreSuffix(entry TrashEntry) string {
+	suffix := fmt.Sprint(".restored-", entry.Inode)
+	return entry.Name[:min(len(entry.Name), inode.MaxNameLength-len(suffix))] + suffix
+}
+
+// findLiveDirectories returns the directory called name, and those of versions that were restored with a suffix.
+func (f *FileSystem) findLiveDirectories(ctx context.Context, directory uint64, name string, versions []TrashEntry, policy symlinkPolicy) (found []DirEntry, err error) {
+	names := []string{name}
+	for _, version := range slices.Backward(versions) {
+		if version.isRestored && version.Type.IsDir() {
+			names = append(names, addRestoreSuffix(version))
 		}
-		if err == nil && info.IsDir() {
-			liveChild = info.Inode
+	}
+	for _, name := range names {
+		stat := f.LstatAt
+		if policy == followSymlink {
+			stat = f.StatAt
+		}
+		if info, err := stat(ctx, directory, name); err == nil && info.IsDir() {
+			found = append(found, DirEntry{Inode: info.Inode, name: name})
 		} else if err != nil && !errors.Is(err, syscall.ENOENT) {
 			return nil, err
 		}
 	}
-	if liveChild != 0 && len(names) > 1 {
-		location, err := f.findInTrash(ctx, liveChild, true, names[1:], number)
-		if location != nil {
-			location.parentPath = path.Join(names[0], location.parentPath)
-		}
-		if location != nil || err != nil {
-			return location, err
-		}
-	}
-	listing, err := f.ListTrashAt(ctx, directory)
+	return found, nil
+}
+
+// findInTrash resolves names from directory. Each is a directory that exists, or else the latest removed one in which the
+// rest is found. A number other than zero selects the version of the last name. The result is nil if there is no match.
+func (f *FileSystem) findInTrash(ctx context.Context, directory uint64, isLive bool, names []string, number uint64) (*trashLocation, error) {
+	listing, err := f.listTrashWithRestored(ctx, directory)
 	if err != nil {
 		return nil, err
 	}
-	versions := slices.DeleteFunc(listing.Entries, func(entry TrashEntry) bool {
-		return entry.Name != names[0] || len(names) > 1 && !entry.Type.IsDir() || len(names) == 1 && number != 0 && entry.Inode != number
-	})
-	if len(names) == 1 {
-		if number != 0 && number != liveChild {
-			liveChild = 0
+	here := &trashLocation{versions: slices.DeleteFunc(listing.Entries, func(entry TrashEntry) bool { return entry.Name != names[0] })}
+	if policy := followSymlink; isLive {
+		if len(names) == 1 {
+			policy = keepSymlink
 		}
-		if len(versions) == 0 && liveChild == 0 {
+		if here.liveDirectories, err = f.findLiveDirectories(ctx, directory, names[0], here.versions, policy); err != nil {
+			return nil, err
+		}
+	}
+	if len(names) == 1 {
+		here.versions = slices.DeleteFunc(here.versions, func(entry TrashEntry) bool { return number != 0 && entry.Inode != number })
+		here.liveDirectories = slices.DeleteFunc(here.liveDirectories, func(entry DirEntry) bool { return number != 0 && entry.Inode != number })
+		if len(here.versions)+len(here.liveDirectories) == 0 {
 			return nil, nil
 		}
-		return &trashLocation{versions: versions, liveDirectory: liveChild}, nil
+		return here, nil
 	}
-	for _, version := range slices.Backward(versions) {
-		location, err := f.findInTrash(ctx, version.Inode, false, names[1:], number)
-		if location != nil {
-			location.ancestors = slices.Insert(location.ancestors, 0, version)
+	for _, live := range here.liveDirectories {
+		if location, err := f.findInTrash(ctx, live.Inode, true, names[1:], number); err != nil {
+			return nil, err
+		} else if location != nil {
+			location.parentPath = path.Join(live.name, location.parentPath)
+			return location, nil
 		}
-		if location != nil || err != nil {
-			return location, err
+	}
+	for _, version := range slices.Backward(here.versions) {
+		if version.isRestored || !version.Type.IsDir() {
+			continue
+		}
+		if location, err := f.findInTrash(ctx, version.Inode, false, names[1:], number); err != nil {
+			return nil, err
+		} else if location != nil {
+			location.ancestors = slices.Insert(location.ancestors, 0, version)
+			return location, nil
 		}
 	}
 	return nil, nil
@@ -119,13 +129,13 @@ func (f *FileSystem) ListTrash(ctx context.Context, treePath string, number uint
 	if err != nil {
 		return TrashListing{}, wrapPathError("list trash", treePath, err)
 	}
-	if location.liveDirectory != 0 {
-		return f.ListTrashAt(ctx, location.liveDirectory)
+	if len(location.liveDirectories) > 0 {
+		return f.ListTrashAt(ctx, location.liveDirectories[0].Inode)
 	}
 	if latest := location.versions[len(location.versions)-1]; latest.Type.IsDir() {
 		return f.ListTrashAt(ctx, latest.Inode)
 	}
-	return TrashListing{Entries: location.versions}, nil
+	return TrashListing{Entries: slices.DeleteFunc(location.versions, isRestored)}, nil
 }
 
 // RestoreOptions configure [FileSystem.RestoreTrash].
@@ -170,16 +180,16 @@ func (f *FileSystem) RestoreTrash(ctx context.Context, treePath string, options 
 	}
 	r := &restorer{fileSystem: f, options: options, failures: make(chan error, 1)}
 	location.versions = slices.DeleteFunc(location.versions, r.isOmitted)
-	if len(location.versions) == 0 && location.liveDirectory == 0 {
+	if len(location.versions) == 0 && len(location.liveDirectories) == 0 {
 		return wrapPathError("restore", treePath, fmt.Errorf("it was removed before %s: %w", options.Since.Format(time.DateTime), syscall.ENOENT))
 	}
 	err = forkjoin.Run(ctx, trashConcurrency, func(task *forkjoin.Task) error {
-		if location.liveDirectory != 0 {
+		for _, live := range location.liveDirectories {
 			task.Fork(func(task *forkjoin.Task) error {
-				return r.restoreChildren(task, restoredDirectory{path: path.Join("/", treePath)}, location.liveDirectory)
+				return r.restoreChildren(task, restoredDirectory{path: path.Join(location.parentPath, live.name)}, live.Inode)
 			})
 		}
-		if len(location.versions) == 0 {
+		if len(location.versions) == 0 || location.versions[len(location.versions)-1].isRestored {
 			return nil
 		}
 		parent := restoredDirectory{path: location.parentPath}
@@ -235,8 +245,7 @@ func (r *restorer) restoreName(ctx context.Context, parent restoredDirectory, en
 	name := entry.Name
 	err := r.attemptRestore(ctx, parent, entry, name)
 	if errors.Is(err, syscall.EEXIST) && acceptsSuffix {
-		suffix := fmt.Sprint(".restored-", entry.Inode)
-		name = name[:min(len(name), inode.MaxNameLength-len(suffix))] + suffix
+		name = addRestoreSuffix(entry)
 		if err = r.attemptRestore(ctx, parent, entry, name); errors.Is(err, syscall.EEXIST) {
 			err = fmt.Errorf("both this name and %q are in use: %w", entry.Name, syscall.EBUSY)
 		}
@@ -282,13 +291,13 @@ func (r *restorer) restoreChildren(task *forkjoin.Task, directory restoredDirect
 			}
 		}
 	}
-	listing, err := r.fileSystem.ListTrashAt(task.Context(), number)
+	listing, err := r.fileSystem.listTrashWithRestored(task.Context(), number)
 	if err != nil {
 		return r.reportOutcome(RestoreOutcome{Path: directory.path, Err: err})
 	}
 	hasLaterVersion := make(map[string]bool, len(listing.Entries))
 	for _, entry := range slices.Backward(listing.Entries) {
-		if !hasLaterVersion[entry.Name] && !r.isOmitted(entry) {
+		if !hasLaterVersion[entry.Name] && !entry.isRestored && !r.isOmitted(entry) {
 			task.Fork(func(task *forkjoin.Task) error { return r.restoreTree(task, directory, entry, entry.Type.IsDir()) })
 		}
 		hasLaterVersion[entry.Name] = true

@@ -83,6 +83,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Creates fail with ENOSPC in the partitions that have a replica on {{ $labels.instance }}."
+      - alert: RangefsQuotaAlmostReached
+        expr: max by (file_system_id, directory, resource) (rangefs_quota_used_ratio) > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Directory {{ $labels.directory }} of file system {{ $labels.file_system_id }} has {{ $value | humanizePercentage }} of its quota of {{ $labels.resource }}. See rangefs quota list."
       - alert: RangefsReplicasFailed
         expr: rangefs_failed_replicas > 0
         for: 5m

@@ -25,6 +25,7 @@ tests:
       - {series: 'rangefs_memory_state{job="rangefs", instance="b"}', values: '0x29 2x60'}
       - {series: 'rangefs_failed_replicas{job="rangefs"}', values: '0x9 1 0x18 1x60'}
       - {series: 'rangefs_replicas{job="rangefs"}', values: '100x90'}
+      - {series: 'rangefs_quota_used_ratio{job="rangefs", file_system_id="1", directory="2", resource="bytes"}', values: '0.5x29 0.95x60'}
       - {series: 'rangefs_elections_total{job="rangefs"}', values: '0x9 100x19 150+50x60'}
       - {series: 'rangefs_certificate_expiry_timestamp_seconds{job="rangefs"}', values: '2594000x90'}
     promql_expr_test:
@@ -47,6 +48,7 @@ tests:
           - {labels: '{alertname="RangefsDiskAlmostFull"}', value: 1}
           - {labels: '{alertname="RangefsMemoryHigh"}', value: 1}
           - {labels: '{alertname="RangefsMemoryExhausted"}', value: 1}
+          - {labels: '{alertname="RangefsQuotaAlmostReached"}', value: 1}
           - {labels: '{alertname="RangefsReplicasFailed"}', value: 1}
           - {labels: '{alertname="RangefsFrequentElections"}', value: 1}
           - {labels: '{alertname="RangefsCertificateExpiring"}', value: 1}

@@ -15,6 +15,8 @@ import (
 type duOptions struct {
 	maxDepth                                       uint
 	isSummary, printsBytes, printsInodes, isScaled bool
+	isCached                                       bool
+	groupKey                                       string
 }
 
 type usageDocument struct {
@@ -32,12 +34,23 @@ func newDuCommand(options *globalOptions) *cobra.Command {
 		Long: `Print the apparent size of each directory's subtree, in KiB by default, after its subdirectories.
 
 Each inode is counted once, even with several hard links or overlapping arguments.
-A directory counts as one inode of size 0.`,
+A directory counts as one inode of size 0.
+
+With --cached, print the totals that the servers keep: one read for each directory, and by default only for the
+arguments. They are a few seconds old, and charge a file with several links to one of its directories.`,
 		Example: `  rangefs du -sh show1:/shots
-  rangefs du --inodes -d 1 show1:/ | sort -n`,
+  rangefs du --inodes -d 1 show1:/ | sort -n
+  rangefs du --cached -h -d 1 show1:/
+  rangefs du --by user -h show1:/seq010`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	command.RunE = options.runWithSession(func(ctx context.Context, s *session, arguments []string) error {
+		if command.Flags().Changed("by") && du.groupKey != "user" {
+			return newUsageError("--by is %q: expected user", du.groupKey)
+		}
+		if du.isCached {
+			return s.finishRecords(s.applyToPaths(ctx, "du", arguments, func(start remotePath) error { return du.printCachedPath(ctx, s, start) }))
+		}
 		if !du.isSummary && !command.Flags().Changed("max-depth") {
 			du.maxDepth = math.MaxUint
 		}
@@ -56,7 +69,11 @@ A directory counts as one inode of size 0.`,
 	flags.BoolVarP(&du.isScaled, "human-readable", "h", false, "print sizes with a unit")
 	flags.BoolVar(&du.printsInodes, "inodes", false, "print inode counts instead of sizes")
 	flags.Bool("help", false, "help for du") // Cobra's own would take -h.
+	flags.BoolVar(&du.isCached, "cached", false, "read the servers' totals instead of walking the tree")
+	flags.StringVar(&du.groupKey, "by", "", "print the total of each argument per `user`, largest first")
 	command.MarkFlagsMutuallyExclusive("summarize", "max-depth")
+	command.MarkFlagsMutuallyExclusive("by", "max-depth")
+	command.MarkFlagsMutuallyExclusive("by", "cached")
 	return command
 }
 
@@ -80,6 +97,9 @@ func (o *duOptions) measurePath(ctx context.Context, s *session, counter *treewa
 	if err != nil {
 		return err
 	}
+	if o.groupKey != "" {
+		return o.printUsers(ctx, s, counter, start, info)
+	}
 	if !info.IsDir() {
 		usage := counter.MeasureInode(start.fileSystem, info.Inode, &info.Attributes)
 		if usage.InodeCount == 0 {
@@ -99,6 +119,10 @@ func (o *duOptions) printUsage(console *console, path string, usage treewalk.Usa
 	if console.isJSON {
 		return console.writeJSONRecord(usageDocument{path, getInvalidBytes(path), usage.Bytes, usage.InodeCount})
 	}
+	return o.printAmount(console, console.formatName(path), usage)
+}
+
+func (o *duOptions) printAmount(console *console, label string, usage treewalk.Usage) error {
 	amount := fmt.Sprint((usage.Bytes + 1023) / 1024)
 	switch {
 	case o.printsInodes:
@@ -109,6 +133,6 @@ func (o *duOptions) printUsage(console *console, path string, usage treewalk.Usa
 		amount = fmt.Sprint(usage.Bytes)
 	}
 	var buffer recordBuffer
-	fmt.Fprintf(&buffer, "%s\t%s\n", amount, console.formatName(path))
+	fmt.Fprintf(&buffer, "%s\t%s\n", amount, label)
 	return console.writeRecords(&buffer)
 }

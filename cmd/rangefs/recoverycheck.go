@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
@@ -51,7 +53,23 @@ func finishRecoveries(ctx context.Context, options *globalOptions, cluster cut.C
 	if err != nil {
 		return err
 	}
+	if err := recountUsage(ctx, connection, fileSystemName); err != nil {
+		return fmt.Errorf("recount the usage of file system %q: %w", fileSystemName, err)
+	}
 	return resumeRemovals(ctx, options, cluster, report.UncheckedRecoveries)
+}
+
+// recountUsage replaces the reports of usage that a recovery has lost or outdated. There are none below cluster version 3.
+func recountUsage(ctx context.Context, connection *client.Client, fileSystemName string) error {
+	fileSystem, err := connection.OpenFileSystem(ctx, fileSystemName)
+	if err != nil {
+		return err
+	}
+	fileSystem = fileSystem.WithCredentials(client.Credentials{})
+	if _, err := fileSystem.GetUsageAt(ctx, client.RootInode); errors.Is(err, syscall.EOPNOTSUPP) {
+		return nil
+	}
+	return fileSystem.RecountUsage(ctx)
 }
 
 // repairUntilStable returns a report without surplus names, or with only those of directories that neither a repair nor a

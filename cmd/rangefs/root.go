@@ -41,6 +41,7 @@ func listCommandGroups() []commandGroup {
 			newStatCommand,
 			newFindCommand,
 			newDuCommand,
+			newQuotaCommand,
 			newMkdirCommand,
 			newTouchCommand,
 			newMvCommand,
@@ -192,6 +193,17 @@ func (o *globalOptions) runWithClient(run func(ctx context.Context, connection *
 
 // runWithAdmin returns a RunE function that calls run with a client of the managers. The context of
 // run ends after --timeout.
+// runWithFileSystem opens the file system that the first argument names.
+func (o *globalOptions) runWithFileSystem(run func(ctx context.Context, fileSystem *client.FileSystem) error) func(*cobra.Command, []string) error {
+	return o.runWithClient(func(ctx context.Context, connection *client.Client, arguments []string) error {
+		fileSystem, err := connection.OpenFileSystem(ctx, arguments[0])
+		if err != nil {
+			return err
+		}
+		return run(ctx, fileSystem)
+	})
+}
+
 func (o *globalOptions) runWithAdmin(run func(ctx context.Context, managers *admin.Client, arguments []string) error) func(*cobra.Command, []string) error {
 	return o.runWithClient(func(ctx context.Context, connection *client.Client, arguments []string) error {
 		ctx, cancel := context.WithTimeout(ctx, o.timeout)

@@ -190,12 +190,8 @@ after the contents retention, or after 'rangefs gc FS --retention 0'.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	isConfirmed := command.Flags().BoolP("yes", "y", false, "do not ask for confirmation")
-	command.RunE = options.runWithClient(func(ctx context.Context, connection *client.Client, arguments []string) error {
-		name := arguments[0]
-		fileSystem, err := connection.OpenFileSystem(ctx, name)
-		if err != nil {
-			return err
-		}
+	command.RunE = options.runWithFileSystem(func(ctx context.Context, fileSystem *client.FileSystem) error {
+		name := fileSystem.Name()
 		if err := options.confirmAction(ctx, *isConfirmed, fmt.Sprintf("Nothing in the trash of %s can be restored afterwards.", name), name); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
@@ -26,9 +27,17 @@ const (
 type usageCache struct {
 	inodeCount, inodeQuota atomic.Uint64
 	expiresAt              atomic.Pointer[time.Time]
+	quotas                 atomic.Pointer[inodeQuotas]
 }
 
-// StatFs implements fuse.RawFileSystem. The space is that of the data directory.
+// inodeQuotas are the quotas of directories that applied to the inode of the last statfs(2).
+type inodeQuotas struct {
+	number    uint64
+	quotas    []client.DirectoryUsage
+	expiresAt time.Time
+}
+
+// StatFs implements fuse.RawFileSystem. The space is that of the data directory, or of the quota that leaves less.
 func (f *fileSystem) StatFs(interrupt <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
 	return f.serve(interrupt, header, func(c call) error {
 		*out = fuse.StatfsOut{Blocks: nominalBlocks, Bfree: nominalBlocks, Bavail: nominalBlocks, Bsize: nominalBlockSize, Frsize: nominalBlockSize}
@@ -45,8 +54,29 @@ func (f *fileSystem) StatFs(interrupt <-chan struct{}, header *fuse.InHeader, ou
 			out.Ffree = quota - min(count, quota)
 		}
 		out.Files = count + out.Ffree
+		for _, usage := range f.findQuotas(c.ctx, header.NodeId) {
+			if limit := usage.Quota.MaxBytes; limit != 0 && (limit-min(usage.Bytes, limit))/uint64(out.Frsize) < out.Bavail {
+				out.Blocks, out.Bfree = limit/uint64(out.Frsize), (limit-min(usage.Bytes, limit))/uint64(out.Frsize)
+				out.Bavail = out.Bfree
+			}
+			if limit := usage.Quota.MaxInodes; limit != 0 && limit-min(usage.InodeCount, limit) < out.Ffree {
+				out.Files, out.Ffree = limit, limit-min(usage.InodeCount, limit)
+			}
+		}
 		return nil
 	})
+}
+
+// findQuotas omits those that it could not read within usageTimeout.
+func (f *fileSystem) findQuotas(ctx context.Context, number uint64) []client.DirectoryUsage {
+	if cached := f.usage.quotas.Load(); cached != nil && cached.number == number && time.Now().Before(cached.expiresAt) {
+		return cached.quotas
+	}
+	ctx, cancel := context.WithTimeout(ctx, usageTimeout)
+	defer cancel()
+	quotas, _ := f.root.FindQuotas(ctx, number)
+	f.usage.quotas.Store(&inodeQuotas{number, quotas, time.Now().Add(usageLifetime)})
+	return quotas
 }
 
 func (f *fileSystem) getInodeUsage(ctx context.Context) (count, quota uint64) {

@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/metadata/btree"
@@ -20,7 +22,13 @@ func (s *server) setLeader(target *replica, isServing bool) {
 	}
 }
 
-// runMaintenance recovers transactions and expires sessions and edge records in the partitions that this server leads.
+func (s *server) listLeaders() []*replica {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Keys(s.leaders))
+}
+
+// runMaintenance recovers transactions, reports usage, and expires sessions and edge records in the partitions that this server leads.
 func (s *server) runMaintenance(ctx context.Context) {
 	ticker := time.NewTicker(transaction.RecoveryInterval)
 	defer ticker.Stop()
@@ -38,7 +46,7 @@ func (s *server) runMaintenance(ctx context.Context) {
 		btree.ReservePages()
 		s.mutex.Lock()
 		for leader := range s.leaders {
-			if status := leader.getStatus(); status.hasTransactions || status.hasSessions || status.trashStep != 0 || leader.needsEdgeMaintenance() {
+			if status := leader.getStatus(); status.hasTransactions || status.hasSessions || status.trashStep != 0 || status.hasUsageWork || leader.needsEdgeMaintenance() {
 				due = append(due, leader)
 			}
 		}
@@ -64,6 +72,9 @@ func (r *replica) maintain(now time.Duration) {
 	if r.getStatus().hasSessions || r.getStatus().trashStep != 0 {
 		r.ageTrash(now)
 		r.deleteExpiredInodes()
+	}
+	if r.getStatus().hasUsageWork {
+		r.reportUsage(now)
 	}
 }
 

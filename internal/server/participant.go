@@ -30,6 +30,8 @@ func (s *server) handleTransaction(conn *rpc.ServerConn, requestID uint64, paylo
 		e.replica.group.ReadBarrierFor(request.ReadIndex.ReplicaId, request.ReadIndex.Term, e.serveReadIndex)
 	case request.GetEdges() != nil:
 		e.serveBlocking((*exchange).serveEdges)
+	case request.GetUsage() != nil:
+		e.serveBlocking((*exchange).serveUsage)
 	case request.GetQuery() != nil:
 		e.serveBlocking(func(e *exchange, ctx context.Context) (err error) {
 			e.response.Participants, err = e.replica.executor.Query(ctx, request.Query)

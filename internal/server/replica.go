@@ -54,6 +54,7 @@ type replica struct {
 	isDeletingExpired atomic.Bool
 	// trashTimer is nil until the first maintenance with trash.
 	trashTimer atomic.Pointer[trashTimer]
+	usage      usageReporter
 	// isDeletionPending is set by server.RefuseRequests.
 	isDeletionPending atomic.Bool
 }

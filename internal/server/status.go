@@ -10,15 +10,17 @@ import (
 // one that is read under that mutex describes the state.
 type replicaStatus struct {
 	leadership
-	appliedIndex         uint64
-	capacity             pb.PartitionState
-	inodeCount           uint64
-	inodeQuota           uint64
-	storedResultCount    int
-	sessionWatermark     uint64
-	servedTime           time.Duration
-	flushedRecoveryCount uint64
-	edgeChangeCount      uint64
+	appliedIndex            uint64
+	capacity                pb.PartitionState
+	inodeCount              uint64
+	inodeQuota              uint64
+	storedResultCount       int
+	sessionWatermark        uint64
+	servedTime              time.Duration
+	flushedRecoveryCount    uint64
+	edgeChangeCount         uint64
+	directUsageChangeCount  uint64
+	hasUsageWork, hasQuotas bool
 	// trashStep is zero while the trash is empty.
 	trashStep       time.Duration
 	hasTransactions bool
@@ -51,6 +53,7 @@ func (r *replica) publishStatus(current leadership) {
 		trashStep: state.GetTrashStep(), hasTransactions: state.HasTransactions(), hasSessions: state.HasSessions() || state.HasRemovedInodes(),
 		hasEdgeRecords: state.EdgeRecordCount() > 0, isRecoveryUnchecked: state.GetAssignment().GetUncheckedRecoveryVersion() != 0,
 	}
+	status.hasUsageWork, status.hasQuotas, status.directUsageChangeCount = state.HasUsageWork(), state.HasQuotas(), state.CountDirectUsageChanges()
 	if delta := status.storedResultCount - r.status.Swap(status).storedResultCount; delta != 0 {
 		r.server.admission.storedResultCount.Add(int64(delta))
 	}

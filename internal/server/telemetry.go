@@ -22,6 +22,7 @@ func (s *server) getActivity(_ context.Context, _ *rpc.Peer, request *pb.Activit
 
 func (s *server) collectMetrics(emitter monitor.Emitter) {
 	emitter.EmitRequests(s.recorder)
+	s.collectQuotaMetrics(emitter)
 	emitter.EmitGauge("waiting_requests", "Requests that wait for a transaction, a lock or the check of a path.", float64(s.clientWaiters.Load()+s.peerWaiters.Load()))
 	emitter.EmitGauge("memory_limit_bytes", "The server's memory limit, or 0.", float64(s.config.MemoryLimit))
 	emitter.EmitGauge("memory_state", "0: normal. 1: takes no new replicas or directories. 2: its partitions refuse growth.", float64(s.agent.GetMemoryState()))

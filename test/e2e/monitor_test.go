@@ -64,6 +64,7 @@ func TestMonitorFollowsTheCluster(t *testing.T) {
 	require.Contains(t, c.RequireSuccess("top", "--json"), `"host": "127.0.0.1"`)
 	c.RequireFailure(2, "--limit", "top", "--limit", "0")
 	waitForBody("/readyz", strings.Repeat("ready\n", 6))
+	c.RequireSuccess("quota", "set", "secret-show:/", "--inodes", "1000")
 	metrics := fetchAll("/metrics")
 	require.Contains(t, metrics, `rangefs_requests_total{operation="lookup",status="errno"} `)
 	require.Contains(t, metrics, `rangefs_requests_total{operation="mkdir",status="ok"} 1`)

@@ -29,6 +29,9 @@ func (t *Tables) discardInode(number uint64, attributes *inode.Attributes, stays
 	} else if t.isManaged(&contents) {
 		return t.deleteContents(number, attributes)
 	}
+	if key := encodeNumber(number); attributes.IsDirectory() {
+		t.deleteRow(tableQuotas, key[:])
+	}
 	if attributes.Type() == inode.TypeSymlink {
 		t.deleteValue(number, valueSymlinkTarget, nil)
 	}

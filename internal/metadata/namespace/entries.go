@@ -80,7 +80,7 @@ func (p *Planner) dropLink(removed *entry, dentryStep *pb.Step) syscall.Errno {
 	if p.operation.Version >= pb.CommandVersion_COMMAND_VERSION_3 {
 		dentryStep.FillsTrash, dentryStep.RemoverUid = true, p.operation.Caller.GetUid()
 	}
-	step := p.addStep(pb.StepKind_STEP_KIND_RELINK_INODE, removed.target.Number)
+	step := p.setParents(p.addStep(pb.StepKind_STEP_KIND_RELINK_INODE, removed.target.Number), 0, removed.parentNumber)
 	step.Name, step.Type, step.LinkDelta = removed.name, inode.HashParent(removed.parentNumber), -1
 	if removed.isDirectory() {
 		step.LinkDelta = -emptyDirectoryLinkCount
@@ -123,7 +123,7 @@ func (p *Planner) planLink() syscall.Errno {
 		errnoUnless(attributes.LinkCount < inode.MaxLinkCount, syscall.EMLINK)); errno != 0 {
 		return errno
 	}
-	p.addStep(pb.StepKind_STEP_KIND_RELINK_INODE, number).LinkDelta = 1
+	p.setParents(p.addStep(pb.StepKind_STEP_KIND_RELINK_INODE, number), unused.parentNumber, 0).LinkDelta = 1
 	p.setDentry(unused.parentNumber, unused.name, inode.Reference{Number: number, Type: attributes.Type()})
 	p.touchDirectory(unused.parentNumber, 0)
 	attributes.LinkCount++
@@ -167,7 +167,10 @@ func (p *Planner) planCreate() syscall.Errno {
 	if errno != 0 {
 		return errno
 	}
-	creation := p.addInodeStep(pb.StepKind_STEP_KIND_CREATE_INODE, 0)
+	if errno := p.view.CheckNewInode(unused.parentNumber, attributes.Size); errno != 0 && !p.operation.Rules.IgnoresQuota {
+		return errno
+	}
+	creation := p.setParents(p.addInodeStep(pb.StepKind_STEP_KIND_CREATE_INODE, 0), unused.parentNumber, 0)
 	if header != nil {
 		creation.HasLayout, creation.Layout = true, header
 	}

@@ -17,6 +17,7 @@ const maxCheckedExtents = 16384
 func (t *Tables) EnableExtents() {
 	if t.contents == nil {
 		t.contents = &pb.ContentsState{}
+		t.StartUsageScan()
 	}
 }
 
@@ -65,6 +66,12 @@ func (t *Tables) ControlContents(operation Operation) syscall.Errno {
 	state.MayHaveLostContents = state.MayHaveLostContents && control.SweptHistoryId != state.HistoryId
 	if control.StartHistory {
 		t.StartHistory(operation.Random)
+	}
+	if control.ForgetUsageReports {
+		t.forgetUsageReports()
+	}
+	if control.StartUsageScan {
+		t.StartUsageScan()
 	}
 	if control.PurgeTrash {
 		t.editContentsState().PurgedTrashSequence = t.trashSequence

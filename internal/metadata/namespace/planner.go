@@ -17,6 +17,8 @@ type View interface {
 	GetTrashEntry(directory, sequence uint64) *pb.TrashEntry
 	// CheckRestorable returns why an inode that GetInode has not found cannot be taken from the trash, or zero.
 	CheckRestorable(number uint64) syscall.Errno
+	// CheckNewInode returns EDQUOT if a quota forbids an inode of size bytes in a directory of the mutation's own partition.
+	CheckNewInode(directory, size uint64) syscall.Errno
 }
 
 // LocalView is a View of one partition.
@@ -129,6 +131,7 @@ func (p *Planner) PlanInodeChange(view LocalView, operation Operation) {
 	default:
 		p.finish(p.planXattrChange(view))
 	}
+	p.finish(view.GetTables().checkResizes(p.Steps))
 }
 
 // SetNewInode fills in the number that was allocated for the new inode.
@@ -165,6 +168,14 @@ func (p *Planner) addInodeStep(kind pb.StepKind, number uint64) *pb.Step {
 	step.Attributes = p.Result.Attributes.Append(p.encoded[:0])
 	if change := p.operation.Change; hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_LAYOUT) {
 		step.HasLayout, step.Layout = true, change.Layout
+	}
+	return step
+}
+
+// setParents records in which directories the inode of step gets and loses a name. Each may be zero.
+func (p *Planner) setParents(step *pb.Step, newParent, formerParent uint64) *pb.Step {
+	if p.operation.Version >= pb.CommandVersion_COMMAND_VERSION_3 {
+		step.NewParent, step.FormerParent = newParent, formerParent
 	}
 	return step
 }

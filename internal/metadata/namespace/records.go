@@ -23,6 +23,7 @@ const (
 	recordDeleted
 	recordExtent
 	recordExtentCount
+	recordQuota
 )
 
 // recordChunkSize is the size at which a chunk takes no further record.
@@ -72,7 +73,7 @@ func (t *Tables) iterateRecords(yield func(record) bool) {
 		kind  recordKind
 	}{
 		{tableInodes, recordInode}, {tableDentries, recordDentry}, {tableDeleted, recordDeleted},
-		{tableExtents, recordExtent}, {tableExtentCounts, recordExtentCount},
+		{tableExtents, recordExtent}, {tableExtentCounts, recordExtentCount}, {tableQuotas, recordQuota},
 	} {
 		for cursor.Seek(t.trees[table.index], nil); cursor.Valid(); cursor.Next() {
 			if key := cursor.Key(); !yield(record{table.kind, decodeNumber(key), key[numberSize:], cursor.Value()}) {
@@ -113,6 +114,8 @@ func (t *Tables) PutRecords(chunk []byte, start, limit uint64) (highestNumber ui
 			t.putRow(tableDeleted, buffer.encode(current.number, nil), nil)
 		case recordExtent:
 			t.putRow(tableExtents, buffer.encode(current.number, current.name), current.value)
+		case recordQuota:
+			t.putRow(tableQuotas, buffer.encode(current.number, nil), current.value)
 		case recordExtentCount:
 			t.putRow(tableExtentCounts, buffer.encode(current.number, current.name), current.value)
 		default:
@@ -164,6 +167,9 @@ func (r *record) isValid() bool {
 		}
 		_, isValid := decodeExtent(decodeNumber(r.name), r.value)
 		return isValid
+	case recordQuota:
+		var quota Usage
+		return len(r.name) == 0 && len(r.value) <= 2*binary.MaxVarintLen64 && decodeUvarints(r.value, &quota.Bytes, &quota.InodeCount) && quota != Usage{}
 	case recordExtentCount:
 		var count uint64
 		return len(r.name) == numberSize && decodeUvarints(r.value, &count) && count > 1

@@ -56,7 +56,7 @@ func (p *Planner) planRename() syscall.Errno {
 // moveInode points the entry destination at the inode of the entry source.
 func (p *Planner) moveInode(source, destination *entry) (dentryStep *pb.Step) {
 	dentryStep = p.setDentry(destination.parentNumber, destination.name, source.target)
-	step := p.addStep(pb.StepKind_STEP_KIND_RELINK_INODE, source.target.Number)
+	step := p.setParents(p.addStep(pb.StepKind_STEP_KIND_RELINK_INODE, source.target.Number), destination.parentNumber, source.parentNumber)
 	step.Name, step.Type = source.name, inode.HashParent(source.parentNumber)
 	if source.isDirectory() {
 		step.Child = destination.parentNumber

@@ -12,7 +12,7 @@ import (
 func (p *Planner) planRestore() syscall.Errno {
 	operation := &p.operation
 	removed := p.view.GetTrashEntry(operation.Inode, operation.TrashSequence)
-	if removed.GetInode() != operation.TargetInode || !mayRestore(operation.Caller, removed) {
+	if removed.GetInode() != operation.TargetInode || removed.IsRestored || !mayRestore(operation.Caller, removed) {
 		return syscall.ENOENT
 	}
 	unused, errno := p.findUnusedEntry()
@@ -21,7 +21,7 @@ func (p *Planner) planRestore() syscall.Errno {
 	}
 	target := inode.Reference{Number: removed.Inode, Type: inode.Type(removed.Type)}
 	if attributes, found := p.view.GetInode(target.Number); !found {
-		errno = p.view.CheckRestorable(target.Number)
+		errno = getFirstErrno(p.view.CheckRestorable(target.Number), p.view.CheckNewInode(unused.parentNumber, 0))
 	} else {
 		errno = getFirstErrno(
 			errnoUnless(!attributes.IsDirectory(), syscall.ENOENT), // A recovery has undone its deletion.
@@ -30,7 +30,7 @@ func (p *Planner) planRestore() syscall.Errno {
 	if errno != 0 {
 		return errno
 	}
-	relink := p.addStep(pb.StepKind_STEP_KIND_RELINK_INODE, target.Number)
+	relink := p.setParents(p.addStep(pb.StepKind_STEP_KIND_RELINK_INODE, target.Number), unused.parentNumber, 0)
 	if relink.RestoresInode, relink.LinkDelta = true, 1; target.Type == inode.TypeDirectory {
 		relink.Child, relink.LinkDelta = unused.parentNumber, emptyDirectoryLinkCount
 	}

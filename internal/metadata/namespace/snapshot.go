@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 
@@ -13,15 +14,15 @@ import (
 
 // Snapshot is an immutable copy of Tables, which another goroutine may read while they change.
 type Snapshot struct {
-	trees         [tableCount]*btree.Snapshot
-	sizeBytes     uint64
-	contents      *pb.ContentsState
-	trashSequence uint64
+	trees     [tableCount]*btree.Snapshot
+	sizeBytes uint64
+	contents  *pb.ContentsState
+	sequences
 }
 
 // Snapshot returns a copy-on-write copy of the tables. It counts as a mutation.
 func (t *Tables) Snapshot() *Snapshot {
-	snapshot := &Snapshot{sizeBytes: t.sizeBytes, contents: t.contents, trashSequence: t.trashSequence}
+	snapshot := &Snapshot{sizeBytes: t.sizeBytes, contents: t.contents, sequences: t.sequences}
 	for index, tree := range t.trees {
 		snapshot.trees[index] = tree.Snapshot()
 	}
@@ -30,7 +31,7 @@ func (t *Tables) Snapshot() *Snapshot {
 
 // Fork returns a copy-on-write copy that can be changed. The caller must free it.
 func (s *Snapshot) Fork() *Tables {
-	tables := &Tables{sizeBytes: s.sizeBytes, contents: s.contents, trashSequence: s.trashSequence}
+	tables := &Tables{sizeBytes: s.sizeBytes, contents: s.contents, sequences: s.sequences}
 	for index, tree := range s.trees {
 		tables.trees[index] = tree.Fork()
 	}
@@ -44,11 +45,11 @@ func (s *Snapshot) Release() {
 	}
 }
 
-// WriteTo writes the nominal size, from version 3 on the sequence of the trash (8 bytes each, little-endian), and each table.
+// WriteTo writes the nominal size, from version 3 on the sequences of the trash and of usage (8 bytes each, little-endian), and each table.
 func (s *Snapshot) WriteTo(writer io.Writer) (int64, error) {
 	header := binary.LittleEndian.AppendUint64(nil, s.sizeBytes)
 	if s.contents != nil {
-		header = binary.LittleEndian.AppendUint64(header, s.trashSequence)
+		header = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(header, s.trashSequence), s.usageSequence)
 	}
 	headerSize, err := writer.Write(header)
 	total := int64(headerSize)
@@ -73,7 +74,7 @@ func ReadTables(reader io.Reader, contents *pb.ContentsState) (*Tables, error) {
 	tables.contents = contents
 	err := binary.Read(reader, binary.LittleEndian, &tables.sizeBytes)
 	if err == nil && contents != nil {
-		err = binary.Read(reader, binary.LittleEndian, &tables.trashSequence)
+		err = errors.Join(binary.Read(reader, binary.LittleEndian, &tables.trashSequence), binary.Read(reader, binary.LittleEndian, &tables.usageSequence))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the header of the tables: %w", err)

@@ -114,6 +114,11 @@ func (t *Tables) Apply(step *pb.Step, now int64) {
 		if step.Kind == pb.StepKind_STEP_KIND_SET_ATTRIBUTES {
 			t.ObserveEdgeChange(step)
 		}
+		if step.Kind == pb.StepKind_STEP_KIND_CREATE_INODE {
+			t.chargeCreation(step)
+		} else {
+			t.chargeResize(step)
+		}
 		t.putEncodedInode(step.Inode, step.Attributes)
 		if len(step.Value) > 0 {
 			t.putValue(step.Inode, valueSymlinkTarget, nil, step.Value)
@@ -127,7 +132,7 @@ func (t *Tables) Apply(step *pb.Step, now int64) {
 		if step.FillsTrash && t.keepsTrash() {
 			t.addTrashEntry(step, now)
 		} else if step.TrashSequence != 0 {
-			t.deleteTrashEntry(step.Inode, step.TrashSequence)
+			t.markRestored(step.Inode, step.TrashSequence)
 		}
 		t.setDentry(step.Inode, step.Name, inode.Reference{Number: step.Child, Type: inode.Type(step.Type)})
 	case pb.StepKind_STEP_KIND_TOUCH_DIRECTORY, pb.StepKind_STEP_KIND_RELINK_INODE,
@@ -163,7 +168,7 @@ func (t *Tables) updateInode(step *pb.Step, now int64) {
 	case pb.StepKind_STEP_KIND_REMOVE_XATTR:
 		t.deleteValue(step.Inode, valueXattr, step.Name)
 	case pb.StepKind_STEP_KIND_RELINK_INODE:
-		if step.Child != 0 {
+		if t.chargeRelink(step, &attributes); step.Child != 0 {
 			attributes.Parent = step.Child
 		}
 		if step.LinkDelta == 1 && attributes.LinkCount == 1 { // A restore, or the repair of a surplus name, links a retained inode.

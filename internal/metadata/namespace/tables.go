@@ -31,6 +31,15 @@ const (
 	tableTrashEntries        // see trash.go
 	tableTrashInodes
 	tableTrashOrder
+	tableCharges // see charges.go
+	tableExtraLinks
+	tableUsage // see usage.go
+	tableUsageSources
+	tableUsageChanges
+	tableUsageSenders
+	tableQuotas // see quota.go
+	tableReachedQuotas
+	tableNearQuotas
 	tableCount
 
 	// version2TableCount is the number of tables before EnableExtents.
@@ -52,8 +61,8 @@ type Tables struct {
 	contents *pb.ContentsState
 	// edgeChangeCount is local to the replica. See CountEdgeChanges.
 	edgeChangeCount uint64
-	// trashSequence is that of the newest row that has entered the trash.
-	trashSequence uint64
+	sequences
+	directChangeCount uint64
 	// trashRetentionSeconds is not stored.
 	trashRetentionSeconds uint64
 	// isWriting is set while the writer has excluded the readers, so that its reads may update caches.
@@ -62,6 +71,12 @@ type Tables struct {
 	// its inode. A mutation would otherwise look it up two or three times.
 	cachedNumber     uint64
 	cachedAttributes inode.Attributes
+}
+
+// sequences are the counters that a checkpoint stores from version 3 on.
+type sequences struct {
+	// trashSequence is that of the newest row that has entered the trash, and usageSequence that of the newest change of usage.
+	trashSequence, usageSequence uint64
 }
 
 // NewTables returns empty tables.

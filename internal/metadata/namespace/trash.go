@@ -66,10 +66,21 @@ func (t *Tables) addTrashEntry(step *pb.Step, now int64) {
 		Name: step.Name, Inode: target.Number, Type: uint32(target.Type), RemovalTime: now,
 		RemoverUid: step.RemoverUid, DirectoryUid: directory.UID, DirectoryModifyTime: directory.ModifyTime,
 	}
+	t.putTrashEntry(step.Inode, t.appendTrashOrder(tableTrashEntries, step.Inode), &entry)
+}
+
+func (t *Tables) putTrashEntry(directory, sequence uint64, entry *pb.TrashEntry) {
 	var buffer [inode.MaxNameLength + 64]byte
 	size, _ := entry.MarshalToSizedBufferVT(buffer[:]) // It has no error for a buffer of that size.
-	key := encodePair(step.Inode, t.appendTrashOrder(tableTrashEntries, step.Inode))
+	key := encodePair(directory, sequence)
 	t.putRow(tableTrashEntries, key[:], buffer[len(buffer)-size:])
+}
+
+func (t *Tables) markRestored(directory, sequence uint64) {
+	if entry := t.GetTrashEntry(directory, sequence); entry != nil {
+		entry.Sequence, entry.IsRestored = 0, true
+		t.putTrashEntry(directory, sequence, entry)
+	}
 }
 
 // GetTrashEntry returns nil if there is none.
@@ -104,16 +115,18 @@ func (t *Tables) listTrash(view ReadView, caller *pb.Credentials, read *pb.Read)
 	view.CheckEntries(read.Inode)
 	page, key := &pb.TrashPage{}, encodePair(read.Inode, read.StartOffset)
 	var cursor btree.Cursor
-	for cursor.Seek(t.trees[tableTrashEntries], key[:]); isAtPrefix(&cursor, key[:numberSize]); cursor.Next() {
+	cursor.Seek(t.trees[tableTrashEntries], key[:])
+	for remaining := getPageLimit(read); isAtPrefix(&cursor, key[:numberSize]); remaining-- {
 		switch entry := decodeTrashEntry(decodeNumber(cursor.Key()[numberSize:]), cursor.Value()); {
-		case len(page.Entries)+int(page.HiddenCount) == getPageLimit(read):
+		case remaining == 0:
 			page.NextSequence = entry.Sequence
 			return page
 		case mayRestore(caller, entry):
 			page.Entries = append(page.Entries, entry)
-		default:
+		case !entry.IsRestored:
 			page.HiddenCount++
 		}
+		cursor.Next()
 	}
 	return page
 }

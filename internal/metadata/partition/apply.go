@@ -145,6 +145,8 @@ func (a *Applier) applyUnlessFrozen(p *Partition, entry Entry) (outcome Outcome,
 		p.mutationWatches.removalIndexes, p.readWatches.removalIndexes = nil, nil
 		p.tables.AdvanceRemovalEpoch()
 		p.tables.ReleaseAbandoned(p.isAbandoned)
+	case pb.CommandKind_COMMAND_KIND_USAGE:
+		outcome = p.applyUsage(entry, command)
 	case pb.CommandKind_COMMAND_KIND_AGE_TRASH:
 		p.tables.AgeTrash(time.Duration(command.ServedNanoseconds))
 	case pb.CommandKind_COMMAND_KIND_DELETE_EXPIRED_INODES:
@@ -218,6 +220,8 @@ func (a *Applier) executeMutation(p *Partition, entry Entry) Outcome {
 		return Outcome{Result: namespace.Result{Errno: syscall.ECANCELED}}
 	case pb.MutationKind_MUTATION_KIND_CONTROL_CONTENTS:
 		return Outcome{Result: namespace.Result{Errno: p.tables.ControlContents(operation)}}
+	case pb.MutationKind_MUTATION_KIND_SET_QUOTA:
+		return p.applyQuotaChange(operation)
 	case pb.MutationKind_MUTATION_KIND_RENEW_RETAINED:
 		return Outcome{}
 	case pb.MutationKind_MUTATION_KIND_RELEASE_RETAINED, pb.MutationKind_MUTATION_KIND_ACKNOWLEDGE_DELETED:

@@ -62,6 +62,7 @@ func (p *Partition) applyLoad(chunk *pb.DumpChunk, random uint64) Outcome {
 		}
 		p.nextInode, p.isLoading = max(p.nextInode, summary.NextInode), false
 		p.tables.StartHistory(random)
+		p.tables.StartUsageScan()
 	}
 	return Outcome{}
 }

@@ -507,9 +507,12 @@ type ContentsControl struct {
 	// Clears ContentsState.may_have_lost_contents if this is the history_id.
 	SweptHistoryId uint64 `protobuf:"fixed64,8,opt,name=swept_history_id,json=sweptHistoryId,proto3" json:"swept_history_id,omitempty"`
 	// Makes all present rows of the trash expire.
-	PurgeTrash    bool `protobuf:"varint,70,opt,name=purge_trash,json=purgeTrash,proto3" json:"purge_trash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PurgeTrash bool `protobuf:"varint,70,opt,name=purge_trash,json=purgeTrash,proto3" json:"purge_trash,omitempty"`
+	// The two phases of a recount of usage. Every partition finishes the first before any starts the second.
+	ForgetUsageReports bool `protobuf:"varint,71,opt,name=forget_usage_reports,json=forgetUsageReports,proto3" json:"forget_usage_reports,omitempty"`
+	StartUsageScan     bool `protobuf:"varint,72,opt,name=start_usage_scan,json=startUsageScan,proto3" json:"start_usage_scan,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ContentsControl) Reset() {
@@ -605,6 +608,20 @@ func (x *ContentsControl) GetPurgeTrash() bool {
 	return false
 }
 
+func (x *ContentsControl) GetForgetUsageReports() bool {
+	if x != nil {
+		return x.ForgetUsageReports
+	}
+	return false
+}
+
+func (x *ContentsControl) GetStartUsageScan() bool {
+	if x != nil {
+		return x.StartUsageScan
+	}
+	return false
+}
+
 // ContentsState is what a partition stores about the objects of all its files.
 type ContentsState struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -624,8 +641,10 @@ type ContentsState struct {
 	TrashAgeSeconds uint64 `protobuf:"varint,70,opt,name=trash_age_seconds,json=trashAgeSeconds,proto3" json:"trash_age_seconds,omitempty"`
 	// The rows of the trash up to this sequence have expired.
 	PurgedTrashSequence uint64 `protobuf:"varint,71,opt,name=purged_trash_sequence,json=purgedTrashSequence,proto3" json:"purged_trash_sequence,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The key of the dentry at which the scan for usage continues. Absent without one.
+	UsageScan     []byte `protobuf:"bytes,72,opt,name=usage_scan,json=usageScan,proto3,oneof" json:"usage_scan,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ContentsState) Reset() {
@@ -712,6 +731,13 @@ func (x *ContentsState) GetPurgedTrashSequence() uint64 {
 		return x.PurgedTrashSequence
 	}
 	return 0
+}
+
+func (x *ContentsState) GetUsageScan() []byte {
+	if x != nil {
+		return x.UsageScan
+	}
+	return nil
 }
 
 // GarbageReport is the result of READ_KIND_LIST_GARBAGE and READ_KIND_CHECK_REFERENCES.
@@ -915,7 +941,7 @@ const file_contents_proto_rawDesc = "" +
 	"\aextents\x18\t \x03(\v2\x0f.rangefs.ExtentR\aextents\"D\n" +
 	"\x0fObjectReference\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x1b\n" +
-	"\tobject_id\x18\x02 \x01(\x06R\bobjectId\"\xfd\x02\n" +
+	"\tobject_id\x18\x02 \x01(\x06R\bobjectId\"\xd9\x03\n" +
 	"\x0fContentsControl\x12\x18\n" +
 	"\aupgrade\x18\x01 \x01(\bR\aupgrade\x120\n" +
 	"\x14replace_upload_epoch\x18\x02 \x01(\bR\x12replaceUploadEpoch\x12\x19\n" +
@@ -926,7 +952,9 @@ const file_contents_proto_rawDesc = "" +
 	"\rstart_history\x18\a \x01(\bR\fstartHistory\x12(\n" +
 	"\x10swept_history_id\x18\b \x01(\x06R\x0esweptHistoryId\x12\x1f\n" +
 	"\vpurge_trash\x18F \x01(\bR\n" +
-	"purgeTrash\"\xc2\x02\n" +
+	"purgeTrash\x120\n" +
+	"\x14forget_usage_reports\x18G \x01(\bR\x12forgetUsageReports\x12(\n" +
+	"\x10start_usage_scan\x18H \x01(\bR\x0estartUsageScan\"\xf5\x02\n" +
 	"\rContentsState\x12!\n" +
 	"\fupload_epoch\x18\x01 \x01(\x06R\vuploadEpoch\x12\x1f\n" +
 	"\vis_upgraded\x18\x02 \x01(\bR\n" +
@@ -937,7 +965,10 @@ const file_contents_proto_rawDesc = "" +
 	"history_id\x18\x05 \x01(\x06R\thistoryId\x123\n" +
 	"\x16may_have_lost_contents\x18\x06 \x01(\bR\x13mayHaveLostContents\x12*\n" +
 	"\x11trash_age_seconds\x18F \x01(\x04R\x0ftrashAgeSeconds\x122\n" +
-	"\x15purged_trash_sequence\x18G \x01(\x04R\x13purgedTrashSequence\"\xe9\x02\n" +
+	"\x15purged_trash_sequence\x18G \x01(\x04R\x13purgedTrashSequence\x12\"\n" +
+	"\n" +
+	"usage_scan\x18H \x01(\fH\x00R\tusageScan\x88\x01\x01B\r\n" +
+	"\v_usage_scan\"\xe9\x02\n" +
 	"\rGarbageReport\x122\n" +
 	"\aobjects\x18\x01 \x03(\v2\x18.rangefs.ObjectReferenceR\aobjects\x12,\n" +
 	"\x05state\x18\x02 \x01(\v2\x16.rangefs.ContentsStateR\x05state\x12.\n" +
@@ -1015,6 +1046,7 @@ func file_contents_proto_init() {
 		return
 	}
 	file_contents_proto_msgTypes[1].OneofWrappers = []any{}
+	file_contents_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

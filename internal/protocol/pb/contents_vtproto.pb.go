@@ -139,6 +139,8 @@ func (m *ContentsControl) CloneVT() *ContentsControl {
 	r.StartHistory = m.StartHistory
 	r.SweptHistoryId = m.SweptHistoryId
 	r.PurgeTrash = m.PurgeTrash
+	r.ForgetUsageReports = m.ForgetUsageReports
+	r.StartUsageScan = m.StartUsageScan
 	if rhs := m.AddHold; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -187,6 +189,11 @@ func (m *ContentsState) CloneVT() *ContentsState {
 			tmpContainer[k] = tmpBytes
 		}
 		r.Holds = tmpContainer
+	}
+	if rhs := m.UsageScan; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.UsageScan = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -470,6 +477,12 @@ func (this *ContentsControl) EqualVT(that *ContentsControl) bool {
 	if this.PurgeTrash != that.PurgeTrash {
 		return false
 	}
+	if this.ForgetUsageReports != that.ForgetUsageReports {
+		return false
+	}
+	if this.StartUsageScan != that.StartUsageScan {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -514,6 +527,9 @@ func (this *ContentsState) EqualVT(that *ContentsState) bool {
 		return false
 	}
 	if this.PurgedTrashSequence != that.PurgedTrashSequence {
+		return false
+	}
+	if p, q := this.UsageScan, that.UsageScan; (p == nil && q != nil) || (p != nil && q == nil) || string(p) != string(q) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -912,6 +928,30 @@ func (m *ContentsControl) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StartUsageScan {
+		i--
+		if m.StartUsageScan {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.ForgetUsageReports {
+		i--
+		if m.ForgetUsageReports {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.PurgeTrash {
 		i--
 		if m.PurgeTrash {
@@ -1028,6 +1068,15 @@ func (m *ContentsState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UsageScan != nil {
+		i -= len(m.UsageScan)
+		copy(dAtA[i:], m.UsageScan)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UsageScan)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.PurgedTrashSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgedTrashSequence))
@@ -1392,6 +1441,12 @@ func (m *ContentsControl) SizeVT() (n int) {
 	if m.PurgeTrash {
 		n += 3
 	}
+	if m.ForgetUsageReports {
+		n += 3
+	}
+	if m.StartUsageScan {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1428,6 +1483,10 @@ func (m *ContentsState) SizeVT() (n int) {
 	}
 	if m.PurgedTrashSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PurgedTrashSequence))
+	}
+	if m.UsageScan != nil {
+		l = len(m.UsageScan)
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2377,6 +2436,46 @@ func (m *ContentsControl) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.PurgeTrash = bool(v != 0)
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgetUsageReports", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForgetUsageReports = bool(v != 0)
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartUsageScan", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StartUsageScan = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2585,6 +2684,40 @@ func (m *ContentsState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 72:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsageScan", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UsageScan = append(m.UsageScan[:0], dAtA[iNdEx:postIndex]...)
+			if m.UsageScan == nil {
+				m.UsageScan = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

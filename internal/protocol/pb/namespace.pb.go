@@ -56,6 +56,8 @@ const (
 	MutationKind_MUTATION_KIND_CHANGE_EXTENTS MutationKind = 13
 	// inode (any number of the partition), contents_control. Cluster version 3.
 	MutationKind_MUTATION_KIND_CONTROL_CONTENTS MutationKind = 14
+	// inode (a directory), quota (absent for none). It needs uid 0. Cluster version 3.
+	MutationKind_MUTATION_KIND_SET_QUOTA MutationKind = 20
 )
 
 // Enum value maps for MutationKind.
@@ -76,6 +78,7 @@ var (
 		12: "MUTATION_KIND_CANCEL",
 		13: "MUTATION_KIND_CHANGE_EXTENTS",
 		14: "MUTATION_KIND_CONTROL_CONTENTS",
+		20: "MUTATION_KIND_SET_QUOTA",
 	}
 	MutationKind_value = map[string]int32{
 		"MUTATION_KIND_UNSPECIFIED":         0,
@@ -93,6 +96,7 @@ var (
 		"MUTATION_KIND_CANCEL":              12,
 		"MUTATION_KIND_CHANGE_EXTENTS":      13,
 		"MUTATION_KIND_CONTROL_CONTENTS":    14,
+		"MUTATION_KIND_SET_QUOTA":           20,
 	}
 )
 
@@ -264,6 +268,10 @@ const (
 	ReadKind_READ_KIND_LIST_TRASH ReadKind = 15
 	// inode. Returns the attributes of an inode that is linked, retained or in the trash.
 	ReadKind_READ_KIND_GET_TRASH_ATTRIBUTES ReadKind = 16
+	// inode. Returns one element in usages.
+	ReadKind_READ_KIND_GET_USAGE ReadKind = 20
+	// inode (the number to start at), limit. Returns this partition's directories with a quota in usages, and has_more.
+	ReadKind_READ_KIND_LIST_QUOTAS ReadKind = 21
 )
 
 // Enum value maps for ReadKind.
@@ -286,6 +294,8 @@ var (
 		14: "READ_KIND_CHECK_REFERENCES",
 		15: "READ_KIND_LIST_TRASH",
 		16: "READ_KIND_GET_TRASH_ATTRIBUTES",
+		20: "READ_KIND_GET_USAGE",
+		21: "READ_KIND_LIST_QUOTAS",
 	}
 	ReadKind_value = map[string]int32{
 		"READ_KIND_UNSPECIFIED":          0,
@@ -305,6 +315,8 @@ var (
 		"READ_KIND_CHECK_REFERENCES":     14,
 		"READ_KIND_LIST_TRASH":           15,
 		"READ_KIND_GET_TRASH_ATTRIBUTES": 16,
+		"READ_KIND_GET_USAGE":            20,
+		"READ_KIND_LIST_QUOTAS":          21,
 	}
 )
 
@@ -449,7 +461,8 @@ type Mutation struct {
 	// the entry or its inode has left the trash, or the caller may not restore it. Returns no attributes. Cluster version 3.
 	TrashSequence uint64 `protobuf:"varint,70,opt,name=trash_sequence,json=trashSequence,proto3" json:"trash_sequence,omitempty"`
 	// With trash_sequence: the directory's modification time becomes the lower of its own and that of the entry.
-	RestoresDirectoryTime bool `protobuf:"varint,71,opt,name=restores_directory_time,json=restoresDirectoryTime,proto3" json:"restores_directory_time,omitempty"`
+	RestoresDirectoryTime bool            `protobuf:"varint,71,opt,name=restores_directory_time,json=restoresDirectoryTime,proto3" json:"restores_directory_time,omitempty"`
+	Quota                 *DirectoryQuota `protobuf:"bytes,72,opt,name=quota,proto3" json:"quota,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -692,6 +705,13 @@ func (x *Mutation) GetRestoresDirectoryTime() bool {
 		return x.RestoresDirectoryTime
 	}
 	return false
+}
+
+func (x *Mutation) GetQuota() *DirectoryQuota {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
 }
 
 // NameCondition makes a request by inode number atomic with the lookup that returned the number. The status is
@@ -1112,11 +1132,11 @@ var File_namespace_proto protoreflect.FileDescriptor
 
 const file_namespace_proto_rawDesc = "" +
 	"\n" +
-	"\x0fnamespace.proto\x12\arangefs\x1a\x0econtents.proto\"I\n" +
+	"\x0fnamespace.proto\x12\arangefs\x1a\x0econtents.proto\x1a\vusage.proto\"I\n" +
 	"\vCredentials\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xcf\t\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xfe\t\n" +
 	"\bMutation\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.rangefs.MutationKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1152,7 +1172,8 @@ const file_namespace_proto_rawDesc = "" +
 	"\x12orphan_change_time\x183 \x01(\x03R\x10orphanChangeTime\x120\n" +
 	"\x14repairs_surplus_name\x184 \x01(\bR\x12repairsSurplusName\x12%\n" +
 	"\x0etrash_sequence\x18F \x01(\x04R\rtrashSequence\x126\n" +
-	"\x17restores_directory_time\x18G \x01(\bR\x15restoresDirectoryTime\"W\n" +
+	"\x17restores_directory_time\x18G \x01(\bR\x15restoresDirectoryTime\x12-\n" +
+	"\x05quota\x18H \x01(\v2\x17.rangefs.DirectoryQuotaR\x05quota\"W\n" +
 	"\rNameCondition\x12%\n" +
 	"\x0eobserved_index\x18\x01 \x01(\x04R\robservedIndex\x12\x1f\n" +
 	"\vname_hashes\x18\x02 \x03(\aR\n" +
@@ -1195,7 +1216,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\x0emax_hint_count\x18( \x01(\rR\fmaxHintCount\"<\n" +
 	"\fDeletedInode\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x16\n" +
-	"\x06layout\x18\x02 \x01(\fR\x06layout*\xd8\x03\n" +
+	"\x06layout\x18\x02 \x01(\fR\x06layout*\xf5\x03\n" +
 	"\fMutationKind\x12\x1d\n" +
 	"\x19MUTATION_KIND_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14MUTATION_KIND_CREATE\x10\x01\x12\x18\n" +
@@ -1212,7 +1233,8 @@ const file_namespace_proto_rawDesc = "" +
 	"!MUTATION_KIND_ACKNOWLEDGE_DELETED\x10\v\x12\x18\n" +
 	"\x14MUTATION_KIND_CANCEL\x10\f\x12 \n" +
 	"\x1cMUTATION_KIND_CHANGE_EXTENTS\x10\r\x12\"\n" +
-	"\x1eMUTATION_KIND_CONTROL_CONTENTS\x10\x0e*\x97\x04\n" +
+	"\x1eMUTATION_KIND_CONTROL_CONTENTS\x10\x0e\x12\x1b\n" +
+	"\x17MUTATION_KIND_SET_QUOTA\x10\x14*\x97\x04\n" +
 	"\x0eAttributeField\x12\x18\n" +
 	"\x14ATTRIBUTE_FIELD_NONE\x10\x00\x12\x18\n" +
 	"\x14ATTRIBUTE_FIELD_MODE\x10\x01\x12\x17\n" +
@@ -1229,7 +1251,7 @@ const file_namespace_proto_rawDesc = "" +
 	" ATTRIBUTE_FIELD_RECORD_DISCARDED\x10\x80\x10\x12)\n" +
 	"$ATTRIBUTE_FIELD_REQUIRE_NO_DISCARDED\x10\x80 \x12%\n" +
 	" ATTRIBUTE_FIELD_ABANDONED_ERASED\x10\x80@\x12\x1d\n" +
-	"\x17ATTRIBUTE_FIELD_EXTENTS\x10\x80\x80\x01*\xdc\x03\n" +
+	"\x17ATTRIBUTE_FIELD_EXTENTS\x10\x80\x80\x01*\x90\x04\n" +
 	"\bReadKind\x12\x19\n" +
 	"\x15READ_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10READ_KIND_LOOKUP\x10\x01\x12\x1c\n" +
@@ -1248,7 +1270,9 @@ const file_namespace_proto_rawDesc = "" +
 	"\x16READ_KIND_LIST_GARBAGE\x10\r\x12\x1e\n" +
 	"\x1aREAD_KIND_CHECK_REFERENCES\x10\x0e\x12\x18\n" +
 	"\x14READ_KIND_LIST_TRASH\x10\x0f\x12\"\n" +
-	"\x1eREAD_KIND_GET_TRASH_ATTRIBUTES\x10\x10B?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
+	"\x1eREAD_KIND_GET_TRASH_ATTRIBUTES\x10\x10\x12\x17\n" +
+	"\x13READ_KIND_GET_USAGE\x10\x14\x12\x19\n" +
+	"\x15READ_KIND_LIST_QUOTAS\x10\x15B?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
 
 var (
 	file_namespace_proto_rawDescOnce sync.Once
@@ -1276,7 +1300,8 @@ var file_namespace_proto_goTypes = []any{
 	(*DeletedInode)(nil),    // 8: rangefs.DeletedInode
 	(*ExtentChange)(nil),    // 9: rangefs.ExtentChange
 	(*ContentsControl)(nil), // 10: rangefs.ContentsControl
-	(*ObjectReference)(nil), // 11: rangefs.ObjectReference
+	(*DirectoryQuota)(nil),  // 11: rangefs.DirectoryQuota
+	(*ObjectReference)(nil), // 12: rangefs.ObjectReference
 }
 var file_namespace_proto_depIdxs = []int32{
 	0,  // 0: rangefs.Mutation.kind:type_name -> rangefs.MutationKind
@@ -1284,14 +1309,15 @@ var file_namespace_proto_depIdxs = []int32{
 	9,  // 2: rangefs.Mutation.extent_change:type_name -> rangefs.ExtentChange
 	10, // 3: rangefs.Mutation.contents_control:type_name -> rangefs.ContentsControl
 	5,  // 4: rangefs.Mutation.condition:type_name -> rangefs.NameCondition
-	2,  // 5: rangefs.Read.kind:type_name -> rangefs.ReadKind
-	5,  // 6: rangefs.Read.condition:type_name -> rangefs.NameCondition
-	11, // 7: rangefs.Read.objects:type_name -> rangefs.ObjectReference
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	11, // 5: rangefs.Mutation.quota:type_name -> rangefs.DirectoryQuota
+	2,  // 6: rangefs.Read.kind:type_name -> rangefs.ReadKind
+	5,  // 7: rangefs.Read.condition:type_name -> rangefs.NameCondition
+	12, // 8: rangefs.Read.objects:type_name -> rangefs.ObjectReference
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_namespace_proto_init() }
@@ -1300,6 +1326,7 @@ func file_namespace_proto_init() {
 		return
 	}
 	file_contents_proto_init()
+	file_usage_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

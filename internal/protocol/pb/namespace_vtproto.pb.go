@@ -73,6 +73,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.RepairsSurplusName = m.RepairsSurplusName
 	r.TrashSequence = m.TrashSequence
 	r.RestoresDirectoryTime = m.RestoresDirectoryTime
+	r.Quota = m.Quota.CloneVT()
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -349,6 +350,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 		return false
 	}
 	if this.RestoresDirectoryTime != that.RestoresDirectoryTime {
+		return false
+	}
+	if !this.Quota.EqualVT(that.Quota) {
 		return false
 	}
 	if len(this.ProtectedInodes) != len(that.ProtectedInodes) {
@@ -682,6 +686,18 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xda
+	}
+	if m.Quota != nil {
+		size, err := m.Quota.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.RestoresDirectoryTime {
 		i--
@@ -1384,6 +1400,10 @@ func (m *Mutation) SizeVT() (n int) {
 	}
 	if m.RestoresDirectoryTime {
 		n += 3
+	}
+	if m.Quota != nil {
+		l = m.Quota.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.ProtectedInodes) > 0 {
 		l = 0
@@ -2397,6 +2417,42 @@ func (m *Mutation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.RestoresDirectoryTime = bool(v != 0)
+		case 72:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Quota", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Quota == nil {
+				m.Quota = &DirectoryQuota{}
+			}
+			if err := m.Quota.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 75:
 			if wireType == 0 {
 				var v uint64

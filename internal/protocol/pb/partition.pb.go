@@ -96,6 +96,8 @@ const (
 	CommandKind_COMMAND_KIND_RELEASE_EDGES CommandKind = 14
 	// served_nanoseconds, which passed since the last such command.
 	CommandKind_COMMAND_KIND_AGE_TRASH CommandKind = 20
+	// usage_request, or usage_settlement with checked_term.
+	CommandKind_COMMAND_KIND_USAGE CommandKind = 21
 )
 
 // Enum value maps for CommandKind.
@@ -117,6 +119,7 @@ var (
 		13: "COMMAND_KIND_REGISTER_EDGES",
 		14: "COMMAND_KIND_RELEASE_EDGES",
 		20: "COMMAND_KIND_AGE_TRASH",
+		21: "COMMAND_KIND_USAGE",
 	}
 	CommandKind_value = map[string]int32{
 		"COMMAND_KIND_UNSPECIFIED":           0,
@@ -135,6 +138,7 @@ var (
 		"COMMAND_KIND_REGISTER_EDGES":        13,
 		"COMMAND_KIND_RELEASE_EDGES":         14,
 		"COMMAND_KIND_AGE_TRASH":             20,
+		"COMMAND_KIND_USAGE":                 21,
 	}
 )
 
@@ -182,7 +186,9 @@ type PartitionCommand struct {
 	Registration  *EdgeRegistration `protobuf:"bytes,18,opt,name=registration,proto3" json:"registration,omitempty"`
 	Release       *EdgeRelease      `protobuf:"bytes,19,opt,name=release,proto3" json:"release,omitempty"`
 	// The rows of the trash up to this sequence leave it before their time, because a replica lacks memory.
-	PurgedTrashSequence uint64 `protobuf:"varint,70,opt,name=purged_trash_sequence,json=purgedTrashSequence,proto3" json:"purged_trash_sequence,omitempty"`
+	PurgedTrashSequence uint64           `protobuf:"varint,70,opt,name=purged_trash_sequence,json=purgedTrashSequence,proto3" json:"purged_trash_sequence,omitempty"`
+	UsageRequest        *UsageRequest    `protobuf:"bytes,71,opt,name=usage_request,json=usageRequest,proto3" json:"usage_request,omitempty"`
+	UsageSettlement     *UsageSettlement `protobuf:"bytes,72,opt,name=usage_settlement,json=usageSettlement,proto3" json:"usage_settlement,omitempty"`
 	// A mutation that is planned when it is applied.
 	Mutation    *Mutation    `protobuf:"bytes,1,opt,name=mutation,proto3" json:"mutation,omitempty"`
 	Credentials *Credentials `protobuf:"bytes,2,opt,name=credentials,proto3" json:"credentials,omitempty"`
@@ -321,6 +327,20 @@ func (x *PartitionCommand) GetPurgedTrashSequence() uint64 {
 		return x.PurgedTrashSequence
 	}
 	return 0
+}
+
+func (x *PartitionCommand) GetUsageRequest() *UsageRequest {
+	if x != nil {
+		return x.UsageRequest
+	}
+	return nil
+}
+
+func (x *PartitionCommand) GetUsageSettlement() *UsageSettlement {
+	if x != nil {
+		return x.UsageSettlement
+	}
+	return nil
 }
 
 func (x *PartitionCommand) GetMutation() *Mutation {
@@ -1134,7 +1154,7 @@ const file_partition_proto_rawDesc = "" +
 	"\n" +
 	"\x0fpartition.proto\x12\arangefs\x1a\x0econtents.proto\x1a\tcut.proto\x1a\n" +
 	"dump.proto\x1a\n" +
-	"edge.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\"\xf2\f\n" +
+	"edge.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\x1a\vusage.proto\"\xf3\r\n" +
 	"\x10PartitionCommand\x121\n" +
 	"\aversion\x18\r \x01(\x0e2\x17.rangefs.CommandVersionR\aversion\x12(\n" +
 	"\x04kind\x18\x0e \x01(\x0e2\x14.rangefs.CommandKindR\x04kind\x12\x16\n" +
@@ -1143,7 +1163,9 @@ const file_partition_proto_rawDesc = "" +
 	"\x0erecovery_count\x18\x11 \x01(\x04R\rrecoveryCount\x12=\n" +
 	"\fregistration\x18\x12 \x01(\v2\x19.rangefs.EdgeRegistrationR\fregistration\x12.\n" +
 	"\arelease\x18\x13 \x01(\v2\x14.rangefs.EdgeReleaseR\arelease\x122\n" +
-	"\x15purged_trash_sequence\x18F \x01(\x04R\x13purgedTrashSequence\x12-\n" +
+	"\x15purged_trash_sequence\x18F \x01(\x04R\x13purgedTrashSequence\x12:\n" +
+	"\rusage_request\x18G \x01(\v2\x15.rangefs.UsageRequestR\fusageRequest\x12C\n" +
+	"\x10usage_settlement\x18H \x01(\v2\x18.rangefs.UsageSettlementR\x0fusageSettlement\x12-\n" +
 	"\bmutation\x18\x01 \x01(\v2\x11.rangefs.MutationR\bmutation\x126\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x14.rangefs.CredentialsR\vcredentials\x12*\n" +
 	"\asession\x18\x03 \x01(\v2\x10.rangefs.SessionR\asession\x12*\n" +
@@ -1236,7 +1258,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x16flushed_recovery_count\x18\x12 \x01(\x04R\x14flushedRecoveryCount*C\n" +
 	"\x0eCommandVersion\x12\x1a\n" +
 	"\x16COMMAND_VERSION_LEGACY\x10\x00\x12\x15\n" +
-	"\x11COMMAND_VERSION_3\x10\x03*\xe1\x03\n" +
+	"\x11COMMAND_VERSION_3\x10\x03*\xf9\x03\n" +
 	"\vCommandKind\x12\x1c\n" +
 	"\x18COMMAND_KIND_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15COMMAND_KIND_MUTATION\x10\x01\x12\x19\n" +
@@ -1254,7 +1276,8 @@ const file_partition_proto_rawDesc = "" +
 	"\"COMMAND_KIND_DELETE_EXPIRED_INODES\x10\f\x12\x1f\n" +
 	"\x1bCOMMAND_KIND_REGISTER_EDGES\x10\r\x12\x1e\n" +
 	"\x1aCOMMAND_KIND_RELEASE_EDGES\x10\x0e\x12\x1a\n" +
-	"\x16COMMAND_KIND_AGE_TRASH\x10\x14B?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
+	"\x16COMMAND_KIND_AGE_TRASH\x10\x14\x12\x16\n" +
+	"\x12COMMAND_KIND_USAGE\x10\x15B?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
 
 var (
 	file_partition_proto_rawDescOnce sync.Once
@@ -1283,56 +1306,60 @@ var file_partition_proto_goTypes = []any{
 	(*PartitionCheckpoint)(nil), // 9: rangefs.PartitionCheckpoint
 	(*EdgeRegistration)(nil),    // 10: rangefs.EdgeRegistration
 	(*EdgeRelease)(nil),         // 11: rangefs.EdgeRelease
-	(*Mutation)(nil),            // 12: rangefs.Mutation
-	(*Credentials)(nil),         // 13: rangefs.Credentials
-	(*Session)(nil),             // 14: rangefs.Session
-	(*Revoked)(nil),             // 15: rangefs.Revoked
-	(*Decision)(nil),            // 16: rangefs.Decision
-	(*Prepare)(nil),             // 17: rangefs.Prepare
-	(*Resolve)(nil),             // 18: rangefs.Resolve
-	(*TransactionID)(nil),       // 19: rangefs.TransactionID
-	(*PartitionAssignment)(nil), // 20: rangefs.PartitionAssignment
-	(*Freeze)(nil),              // 21: rangefs.Freeze
-	(*DumpChunk)(nil),           // 22: rangefs.DumpChunk
-	(*Result)(nil),              // 23: rangefs.Result
-	(*ContentsState)(nil),       // 24: rangefs.ContentsState
-	(*StoredGeneration)(nil),    // 25: rangefs.StoredGeneration
+	(*UsageRequest)(nil),        // 12: rangefs.UsageRequest
+	(*UsageSettlement)(nil),     // 13: rangefs.UsageSettlement
+	(*Mutation)(nil),            // 14: rangefs.Mutation
+	(*Credentials)(nil),         // 15: rangefs.Credentials
+	(*Session)(nil),             // 16: rangefs.Session
+	(*Revoked)(nil),             // 17: rangefs.Revoked
+	(*Decision)(nil),            // 18: rangefs.Decision
+	(*Prepare)(nil),             // 19: rangefs.Prepare
+	(*Resolve)(nil),             // 20: rangefs.Resolve
+	(*TransactionID)(nil),       // 21: rangefs.TransactionID
+	(*PartitionAssignment)(nil), // 22: rangefs.PartitionAssignment
+	(*Freeze)(nil),              // 23: rangefs.Freeze
+	(*DumpChunk)(nil),           // 24: rangefs.DumpChunk
+	(*Result)(nil),              // 25: rangefs.Result
+	(*ContentsState)(nil),       // 26: rangefs.ContentsState
+	(*StoredGeneration)(nil),    // 27: rangefs.StoredGeneration
 }
 var file_partition_proto_depIdxs = []int32{
 	0,  // 0: rangefs.PartitionCommand.version:type_name -> rangefs.CommandVersion
 	1,  // 1: rangefs.PartitionCommand.kind:type_name -> rangefs.CommandKind
 	10, // 2: rangefs.PartitionCommand.registration:type_name -> rangefs.EdgeRegistration
 	11, // 3: rangefs.PartitionCommand.release:type_name -> rangefs.EdgeRelease
-	12, // 4: rangefs.PartitionCommand.mutation:type_name -> rangefs.Mutation
-	13, // 5: rangefs.PartitionCommand.credentials:type_name -> rangefs.Credentials
-	14, // 6: rangefs.PartitionCommand.session:type_name -> rangefs.Session
-	15, // 7: rangefs.PartitionCommand.revoked:type_name -> rangefs.Revoked
-	16, // 8: rangefs.PartitionCommand.decision:type_name -> rangefs.Decision
-	17, // 9: rangefs.PartitionCommand.prepare:type_name -> rangefs.Prepare
-	18, // 10: rangefs.PartitionCommand.resolve:type_name -> rangefs.Resolve
-	19, // 11: rangefs.PartitionCommand.forget:type_name -> rangefs.TransactionID
-	20, // 12: rangefs.PartitionCommand.assignment:type_name -> rangefs.PartitionAssignment
-	21, // 13: rangefs.PartitionCommand.freeze:type_name -> rangefs.Freeze
-	22, // 14: rangefs.PartitionCommand.load:type_name -> rangefs.DumpChunk
-	17, // 15: rangefs.Intent.prepare:type_name -> rangefs.Prepare
-	23, // 16: rangefs.StoredResult.result:type_name -> rangefs.Result
-	4,  // 17: rangefs.StoredSession.results:type_name -> rangefs.StoredResult
-	20, // 18: rangefs.PartitionCheckpoint.assignment:type_name -> rangefs.PartitionAssignment
-	5,  // 19: rangefs.PartitionCheckpoint.sessions:type_name -> rangefs.StoredSession
-	3,  // 20: rangefs.PartitionCheckpoint.intents:type_name -> rangefs.Intent
-	16, // 21: rangefs.PartitionCheckpoint.decisions:type_name -> rangefs.Decision
-	21, // 22: rangefs.PartitionCheckpoint.freeze:type_name -> rangefs.Freeze
-	6,  // 23: rangefs.PartitionCheckpoint.name_filters:type_name -> rangefs.StoredNameFilter
-	8,  // 24: rangefs.PartitionCheckpoint.name_watches:type_name -> rangefs.StoredNameWatch
-	7,  // 25: rangefs.PartitionCheckpoint.withheld_keys:type_name -> rangefs.StoredWithheldKey
-	0,  // 26: rangefs.PartitionCheckpoint.command_version:type_name -> rangefs.CommandVersion
-	24, // 27: rangefs.PartitionCheckpoint.contents:type_name -> rangefs.ContentsState
-	25, // 28: rangefs.PartitionCheckpoint.generations:type_name -> rangefs.StoredGeneration
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	12, // 4: rangefs.PartitionCommand.usage_request:type_name -> rangefs.UsageRequest
+	13, // 5: rangefs.PartitionCommand.usage_settlement:type_name -> rangefs.UsageSettlement
+	14, // 6: rangefs.PartitionCommand.mutation:type_name -> rangefs.Mutation
+	15, // 7: rangefs.PartitionCommand.credentials:type_name -> rangefs.Credentials
+	16, // 8: rangefs.PartitionCommand.session:type_name -> rangefs.Session
+	17, // 9: rangefs.PartitionCommand.revoked:type_name -> rangefs.Revoked
+	18, // 10: rangefs.PartitionCommand.decision:type_name -> rangefs.Decision
+	19, // 11: rangefs.PartitionCommand.prepare:type_name -> rangefs.Prepare
+	20, // 12: rangefs.PartitionCommand.resolve:type_name -> rangefs.Resolve
+	21, // 13: rangefs.PartitionCommand.forget:type_name -> rangefs.TransactionID
+	22, // 14: rangefs.PartitionCommand.assignment:type_name -> rangefs.PartitionAssignment
+	23, // 15: rangefs.PartitionCommand.freeze:type_name -> rangefs.Freeze
+	24, // 16: rangefs.PartitionCommand.load:type_name -> rangefs.DumpChunk
+	19, // 17: rangefs.Intent.prepare:type_name -> rangefs.Prepare
+	25, // 18: rangefs.StoredResult.result:type_name -> rangefs.Result
+	4,  // 19: rangefs.StoredSession.results:type_name -> rangefs.StoredResult
+	22, // 20: rangefs.PartitionCheckpoint.assignment:type_name -> rangefs.PartitionAssignment
+	5,  // 21: rangefs.PartitionCheckpoint.sessions:type_name -> rangefs.StoredSession
+	3,  // 22: rangefs.PartitionCheckpoint.intents:type_name -> rangefs.Intent
+	18, // 23: rangefs.PartitionCheckpoint.decisions:type_name -> rangefs.Decision
+	23, // 24: rangefs.PartitionCheckpoint.freeze:type_name -> rangefs.Freeze
+	6,  // 25: rangefs.PartitionCheckpoint.name_filters:type_name -> rangefs.StoredNameFilter
+	8,  // 26: rangefs.PartitionCheckpoint.name_watches:type_name -> rangefs.StoredNameWatch
+	7,  // 27: rangefs.PartitionCheckpoint.withheld_keys:type_name -> rangefs.StoredWithheldKey
+	0,  // 28: rangefs.PartitionCheckpoint.command_version:type_name -> rangefs.CommandVersion
+	26, // 29: rangefs.PartitionCheckpoint.contents:type_name -> rangefs.ContentsState
+	27, // 30: rangefs.PartitionCheckpoint.generations:type_name -> rangefs.StoredGeneration
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -1347,6 +1374,7 @@ func file_partition_proto_init() {
 	file_namespace_proto_init()
 	file_route_proto_init()
 	file_transaction_proto_init()
+	file_usage_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -33,6 +33,8 @@ func (m *PartitionCommand) CloneVT() *PartitionCommand {
 	r.Registration = m.Registration.CloneVT()
 	r.Release = m.Release.CloneVT()
 	r.PurgedTrashSequence = m.PurgedTrashSequence
+	r.UsageRequest = m.UsageRequest.CloneVT()
+	r.UsageSettlement = m.UsageSettlement.CloneVT()
 	r.Mutation = m.Mutation.CloneVT()
 	r.Credentials = m.Credentials.CloneVT()
 	r.Session = m.Session.CloneVT()
@@ -412,6 +414,12 @@ func (this *PartitionCommand) EqualVT(that *PartitionCommand) bool {
 		return false
 	}
 	if this.PurgedTrashSequence != that.PurgedTrashSequence {
+		return false
+	}
+	if !this.UsageRequest.EqualVT(that.UsageRequest) {
+		return false
+	}
+	if !this.UsageSettlement.EqualVT(that.UsageSettlement) {
 		return false
 	}
 	if this.TracksContents != that.TracksContents {
@@ -821,6 +829,30 @@ func (m *PartitionCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.UsageSettlement != nil {
+		size, err := m.UsageSettlement.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc2
+	}
+	if m.UsageRequest != nil {
+		size, err := m.UsageRequest.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xba
 	}
 	if m.PurgedTrashSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgedTrashSequence))
@@ -1840,6 +1872,14 @@ func (m *PartitionCommand) SizeVT() (n int) {
 	}
 	if m.PurgedTrashSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PurgedTrashSequence))
+	}
+	if m.UsageRequest != nil {
+		l = m.UsageRequest.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UsageSettlement != nil {
+		l = m.UsageSettlement.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.TracksContents {
 		n += 3
@@ -2999,6 +3039,78 @@ func (m *PartitionCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 71:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsageRequest", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.UsageRequest == nil {
+				m.UsageRequest = &UsageRequest{}
+			}
+			if err := m.UsageRequest.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 72:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsageSettlement", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.UsageSettlement == nil {
+				m.UsageSettlement = &UsageSettlement{}
+			}
+			if err := m.UsageSettlement.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TracksContents", wireType)

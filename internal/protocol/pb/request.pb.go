@@ -360,7 +360,10 @@ type Response struct {
 	EdgeReply *EdgeReply `protobuf:"bytes,30,opt,name=edge_reply,json=edgeReply,proto3" json:"edge_reply,omitempty"`
 	Trash     *TrashPage `protobuf:"bytes,70,opt,name=trash,proto3" json:"trash,omitempty"`
 	// For TransactionRequest.fetch: Fetched.restore_errno.
-	RestoreErrno uint32 `protobuf:"varint,71,opt,name=restore_errno,json=restoreErrno,proto3" json:"restore_errno,omitempty"`
+	RestoreErrno uint32            `protobuf:"varint,71,opt,name=restore_errno,json=restoreErrno,proto3" json:"restore_errno,omitempty"`
+	Usages       []*DirectoryUsage `protobuf:"bytes,72,rep,name=usages,proto3" json:"usages,omitempty"`
+	// For TransactionRequest.usage: QuotaFlag bits.
+	QuotaFlags []uint32 `protobuf:"varint,73,rep,packed,name=quota_flags,json=quotaFlags,proto3" json:"quota_flags,omitempty"`
 	// For TransactionRequest.fetch: Fetched.generation.
 	Generation uint64 `protobuf:"fixed64,45,opt,name=generation,proto3" json:"generation,omitempty"`
 	// For a read with accepts_follower, unless zero: the follower to which the client should send its next one. Cluster version 3.
@@ -619,6 +622,20 @@ func (x *Response) GetRestoreErrno() uint32 {
 	return 0
 }
 
+func (x *Response) GetUsages() []*DirectoryUsage {
+	if x != nil {
+		return x.Usages
+	}
+	return nil
+}
+
+func (x *Response) GetQuotaFlags() []uint32 {
+	if x != nil {
+		return x.QuotaFlags
+	}
+	return nil
+}
+
 func (x *Response) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
@@ -653,7 +670,7 @@ const file_request_proto_rawDesc = "" +
 	"\n" +
 	"\rrequest.proto\x12\arangefs\x1a\x0econtents.proto\x1a\tcut.proto\x1a\n" +
 	"dump.proto\x1a\n" +
-	"edge.proto\x1a\x0fnamespace.proto\x1a\x11transaction.proto\x1a\vtrash.proto\"\x93\x06\n" +
+	"edge.proto\x1a\x0fnamespace.proto\x1a\x11transaction.proto\x1a\vtrash.proto\x1a\vusage.proto\"\x93\x06\n" +
 	"\aRequest\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12#\n" +
@@ -674,8 +691,7 @@ const file_request_proto_rawDesc = "" +
 	"\vtransaction\x18\t \x01(\v2\x1b.rangefs.TransactionRequestR\vtransaction\x12'\n" +
 	"\x06freeze\x18\n" +
 	" \x01(\v2\x0f.rangefs.FreezeR\x06freeze\x12&\n" +
-	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\xb5\n" +
-	"\n" +
+	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\x87\v\n" +
 	"\bResponse\x12'\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x0f.rangefs.StatusR\x06status\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12#\n" +
@@ -713,7 +729,10 @@ const file_request_proto_rawDesc = "" +
 	"\n" +
 	"edge_reply\x18\x1e \x01(\v2\x12.rangefs.EdgeReplyR\tedgeReply\x12(\n" +
 	"\x05trash\x18F \x01(\v2\x12.rangefs.TrashPageR\x05trash\x12#\n" +
-	"\rrestore_errno\x18G \x01(\rR\frestoreErrno\x12\x1e\n" +
+	"\rrestore_errno\x18G \x01(\rR\frestoreErrno\x12/\n" +
+	"\x06usages\x18H \x03(\v2\x17.rangefs.DirectoryUsageR\x06usages\x12\x1f\n" +
+	"\vquota_flags\x18I \x03(\rR\n" +
+	"quotaFlags\x12\x1e\n" +
 	"\n" +
 	"generation\x18- \x01(\x06R\n" +
 	"generation\x12&\n" +
@@ -770,7 +789,8 @@ var file_request_proto_goTypes = []any{
 	(*GarbageReport)(nil),      // 15: rangefs.GarbageReport
 	(*EdgeReply)(nil),          // 16: rangefs.EdgeReply
 	(*TrashPage)(nil),          // 17: rangefs.TrashPage
-	(*ReadIndexReply)(nil),     // 18: rangefs.ReadIndexReply
+	(*DirectoryUsage)(nil),     // 18: rangefs.DirectoryUsage
+	(*ReadIndexReply)(nil),     // 19: rangefs.ReadIndexReply
 }
 var file_request_proto_depIdxs = []int32{
 	3,  // 0: rangefs.Request.credentials:type_name -> rangefs.Credentials
@@ -789,12 +809,13 @@ var file_request_proto_depIdxs = []int32{
 	15, // 13: rangefs.Response.garbage:type_name -> rangefs.GarbageReport
 	16, // 14: rangefs.Response.edge_reply:type_name -> rangefs.EdgeReply
 	17, // 15: rangefs.Response.trash:type_name -> rangefs.TrashPage
-	18, // 16: rangefs.Response.read_index:type_name -> rangefs.ReadIndexReply
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 16: rangefs.Response.usages:type_name -> rangefs.DirectoryUsage
+	19, // 17: rangefs.Response.read_index:type_name -> rangefs.ReadIndexReply
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -809,6 +830,7 @@ func file_request_proto_init() {
 	file_namespace_proto_init()
 	file_transaction_proto_init()
 	file_trash_proto_init()
+	file_usage_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -137,14 +137,17 @@ type Step struct {
 	// With STEP_KIND_SET_DENTRY: the current dentry enters the trash, if the partition keeps one, as removed by remover_uid.
 	FillsTrash bool   `protobuf:"varint,6,opt,name=fills_trash,json=fillsTrash,proto3" json:"fills_trash,omitempty"`
 	RemoverUid uint32 `protobuf:"varint,7,opt,name=remover_uid,json=removerUid,proto3" json:"remover_uid,omitempty"`
-	// With STEP_KIND_SET_DENTRY, unless zero: deletes this TrashEntry of the directory.
+	// With STEP_KIND_SET_DENTRY, unless zero: marks this TrashEntry of the directory as restored.
 	TrashSequence uint64 `protobuf:"varint,70,opt,name=trash_sequence,json=trashSequence,proto3" json:"trash_sequence,omitempty"`
 	// With STEP_KIND_RELINK_INODE: checks that the inode exists or is in the trash, and takes it from there.
 	RestoresInode bool `protobuf:"varint,71,opt,name=restores_inode,json=restoresInode,proto3" json:"restores_inode,omitempty"`
 	// With STEP_KIND_TOUCH_DIRECTORY: the modification time becomes the lower of this and its own.
 	RestoredModifyTime *int64 `protobuf:"fixed64,72,opt,name=restored_modify_time,json=restoredModifyTime,proto3,oneof" json:"restored_modify_time,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With STEP_KIND_CREATE_INODE and STEP_KIND_RELINK_INODE, unless zero: the directories in which the inode gets and loses a name.
+	NewParent     uint64 `protobuf:"varint,15,opt,name=new_parent,json=newParent,proto3" json:"new_parent,omitempty"`
+	FormerParent  uint64 `protobuf:"varint,16,opt,name=former_parent,json=formerParent,proto3" json:"former_parent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
@@ -306,6 +309,20 @@ func (x *Step) GetRestoresInode() bool {
 func (x *Step) GetRestoredModifyTime() int64 {
 	if x != nil && x.RestoredModifyTime != nil {
 		return *x.RestoredModifyTime
+	}
+	return 0
+}
+
+func (x *Step) GetNewParent() uint64 {
+	if x != nil {
+		return x.NewParent
+	}
+	return 0
+}
+
+func (x *Step) GetFormerParent() uint64 {
+	if x != nil {
+		return x.FormerParent
 	}
 	return 0
 }
@@ -591,6 +608,8 @@ type TransactionRequest struct {
 	IsRepair bool `protobuf:"varint,8,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
 	// Returns edge_reply. Cluster version 3.
 	Edges *EdgeRequest `protobuf:"bytes,9,opt,name=edges,proto3" json:"edges,omitempty"`
+	// Cluster version 3.
+	Usage *UsageRequest `protobuf:"bytes,70,opt,name=usage,proto3" json:"usage,omitempty"`
 	// From a follower of the same partition. Returns read_index. Cluster version 3.
 	ReadIndex     *ReadIndexRequest `protobuf:"bytes,45,opt,name=read_index,json=readIndex,proto3" json:"read_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -686,6 +705,13 @@ func (x *TransactionRequest) GetIsRepair() bool {
 func (x *TransactionRequest) GetEdges() *EdgeRequest {
 	if x != nil {
 		return x.Edges
+	}
+	return nil
+}
+
+func (x *TransactionRequest) GetUsage() *UsageRequest {
+	if x != nil {
+		return x.Usage
 	}
 	return nil
 }
@@ -1381,7 +1407,7 @@ var File_transaction_proto protoreflect.FileDescriptor
 const file_transaction_proto_rawDesc = "" +
 	"\n" +
 	"\x11transaction.proto\x12\arangefs\x1a\x0econtents.proto\x1a\n" +
-	"edge.proto\x1a\vlease.proto\"\x96\x05\n" +
+	"edge.proto\x1a\vlease.proto\x1a\vusage.proto\"\xda\x05\n" +
 	"\x04Step\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.rangefs.StepKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1408,7 +1434,10 @@ const file_transaction_proto_rawDesc = "" +
 	"removerUid\x12%\n" +
 	"\x0etrash_sequence\x18F \x01(\x04R\rtrashSequence\x12%\n" +
 	"\x0erestores_inode\x18G \x01(\bR\rrestoresInode\x125\n" +
-	"\x14restored_modify_time\x18H \x01(\x10H\x00R\x12restoredModifyTime\x88\x01\x01B\x17\n" +
+	"\x14restored_modify_time\x18H \x01(\x10H\x00R\x12restoredModifyTime\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"new_parent\x18\x0f \x01(\x04R\tnewParent\x12#\n" +
+	"\rformer_parent\x18\x10 \x01(\x04R\fformerParentB\x17\n" +
 	"\x15_restored_modify_time\"_\n" +
 	"\rTransactionID\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\x04R\vcoordinator\x12\x12\n" +
@@ -1426,7 +1455,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\x16committed_intent_index\x18\x02 \x01(\x04R\x14committedIntentIndex\"S\n" +
 	"\vParticipant\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12!\n" +
-	"\fintent_index\x18\x02 \x01(\x04R\vintentIndex\"\xc9\x03\n" +
+	"\fintent_index\x18\x02 \x01(\x04R\vintentIndex\"\xf6\x03\n" +
 	"\x12TransactionRequest\x12*\n" +
 	"\aprepare\x18\x01 \x01(\v2\x10.rangefs.PrepareR\aprepare\x12*\n" +
 	"\aresolve\x18\x02 \x01(\v2\x10.rangefs.ResolveR\aresolve\x12,\n" +
@@ -1436,7 +1465,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\x0fearlier_resolve\x18\x06 \x01(\v2\x10.rangefs.ResolveR\x0eearlierResolve\x12\x19\n" +
 	"\bis_batch\x18\a \x01(\bR\aisBatch\x12\x1b\n" +
 	"\tis_repair\x18\b \x01(\bR\bisRepair\x12*\n" +
-	"\x05edges\x18\t \x01(\v2\x14.rangefs.EdgeRequestR\x05edges\x128\n" +
+	"\x05edges\x18\t \x01(\v2\x14.rangefs.EdgeRequestR\x05edges\x12+\n" +
+	"\x05usage\x18F \x01(\v2\x15.rangefs.UsageRequestR\x05usage\x128\n" +
 	"\n" +
 	"read_index\x18- \x01(\v2\x19.rangefs.ReadIndexRequestR\treadIndex\"z\n" +
 	"\x10ReadIndexRequest\x12\x1d\n" +
@@ -1548,7 +1578,8 @@ var file_transaction_proto_goTypes = []any{
 	(*ExtentChange)(nil),       // 17: rangefs.ExtentChange
 	(*LeaseKey)(nil),           // 18: rangefs.LeaseKey
 	(*EdgeRequest)(nil),        // 19: rangefs.EdgeRequest
-	(*ContentsView)(nil),       // 20: rangefs.ContentsView
+	(*UsageRequest)(nil),       // 20: rangefs.UsageRequest
+	(*ContentsView)(nil),       // 21: rangefs.ContentsView
 }
 var file_transaction_proto_depIdxs = []int32{
 	0,  // 0: rangefs.Step.kind:type_name -> rangefs.StepKind
@@ -1563,23 +1594,24 @@ var file_transaction_proto_depIdxs = []int32{
 	18, // 9: rangefs.TransactionRequest.fetches:type_name -> rangefs.LeaseKey
 	4,  // 10: rangefs.TransactionRequest.earlier_resolve:type_name -> rangefs.Resolve
 	19, // 11: rangefs.TransactionRequest.edges:type_name -> rangefs.EdgeRequest
-	7,  // 12: rangefs.TransactionRequest.read_index:type_name -> rangefs.ReadIndexRequest
-	9,  // 13: rangefs.ReadIndexReply.paths:type_name -> rangefs.PathVerdict
-	10, // 14: rangefs.ReadIndexReply.shares:type_name -> rangefs.ReadShare
-	20, // 15: rangefs.Result.contents:type_name -> rangefs.ContentsView
-	2,  // 16: rangefs.Decision.id:type_name -> rangefs.TransactionID
-	1,  // 17: rangefs.Decision.steps:type_name -> rangefs.Step
-	5,  // 18: rangefs.Decision.participants:type_name -> rangefs.Participant
-	13, // 19: rangefs.Decision.result:type_name -> rangefs.Result
-	15, // 20: rangefs.Decision.batched_results:type_name -> rangefs.BatchedResult
-	12, // 21: rangefs.BatchedResult.session:type_name -> rangefs.Session
-	13, // 22: rangefs.BatchedResult.result:type_name -> rangefs.Result
-	18, // 23: rangefs.Revoked.keys:type_name -> rangefs.LeaseKey
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	20, // 12: rangefs.TransactionRequest.usage:type_name -> rangefs.UsageRequest
+	7,  // 13: rangefs.TransactionRequest.read_index:type_name -> rangefs.ReadIndexRequest
+	9,  // 14: rangefs.ReadIndexReply.paths:type_name -> rangefs.PathVerdict
+	10, // 15: rangefs.ReadIndexReply.shares:type_name -> rangefs.ReadShare
+	21, // 16: rangefs.Result.contents:type_name -> rangefs.ContentsView
+	2,  // 17: rangefs.Decision.id:type_name -> rangefs.TransactionID
+	1,  // 18: rangefs.Decision.steps:type_name -> rangefs.Step
+	5,  // 19: rangefs.Decision.participants:type_name -> rangefs.Participant
+	13, // 20: rangefs.Decision.result:type_name -> rangefs.Result
+	15, // 21: rangefs.Decision.batched_results:type_name -> rangefs.BatchedResult
+	12, // 22: rangefs.BatchedResult.session:type_name -> rangefs.Session
+	13, // 23: rangefs.BatchedResult.result:type_name -> rangefs.Result
+	18, // 24: rangefs.Revoked.keys:type_name -> rangefs.LeaseKey
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_transaction_proto_init() }
@@ -1590,6 +1622,7 @@ func file_transaction_proto_init() {
 	file_contents_proto_init()
 	file_edge_proto_init()
 	file_lease_proto_init()
+	file_usage_proto_init()
 	file_transaction_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -40,6 +40,8 @@ func (m *Step) CloneVT() *Step {
 	r.RemoverUid = m.RemoverUid
 	r.TrashSequence = m.TrashSequence
 	r.RestoresInode = m.RestoresInode
+	r.NewParent = m.NewParent
+	r.FormerParent = m.FormerParent
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -171,6 +173,7 @@ func (m *TransactionRequest) CloneVT() *TransactionRequest {
 	r.IsBatch = m.IsBatch
 	r.IsRepair = m.IsRepair
 	r.Edges = m.Edges.CloneVT()
+	r.Usage = m.Usage.CloneVT()
 	r.ReadIndex = m.ReadIndex.CloneVT()
 	if rhs := m.Fetches; rhs != nil {
 		tmpContainer := make([]*LeaseKey, len(rhs))
@@ -491,6 +494,12 @@ func (this *Step) EqualVT(that *Step) bool {
 	if !this.ExtentChange.EqualVT(that.ExtentChange) {
 		return false
 	}
+	if this.NewParent != that.NewParent {
+		return false
+	}
+	if this.FormerParent != that.FormerParent {
+		return false
+	}
 	if this.KeepsChangeTime != that.KeepsChangeTime {
 		return false
 	}
@@ -681,6 +690,9 @@ func (this *TransactionRequest) EqualVT(that *TransactionRequest) bool {
 		return false
 	}
 	if !this.ReadIndex.EqualVT(that.ReadIndex) {
+		return false
+	}
+	if !this.Usage.EqualVT(that.Usage) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1141,6 +1153,18 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.FormerParent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormerParent))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.NewParent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewParent))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.ExtentChange != nil {
 		size, err := m.ExtentChange.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1491,6 +1515,18 @@ func (m *TransactionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Usage != nil {
+		size, err := m.Usage.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.ReadIndex != nil {
 		size, err := m.ReadIndex.MarshalToSizedBufferVT(dAtA[:i])
@@ -2280,6 +2316,12 @@ func (m *Step) SizeVT() (n int) {
 		l = m.ExtentChange.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.NewParent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewParent))
+	}
+	if m.FormerParent != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FormerParent))
+	}
 	if m.KeepsChangeTime {
 		n += 3
 	}
@@ -2427,6 +2469,10 @@ func (m *TransactionRequest) SizeVT() (n int) {
 	}
 	if m.ReadIndex != nil {
 		l = m.ReadIndex.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Usage != nil {
+		l = m.Usage.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3060,6 +3106,44 @@ func (m *Step) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewParent", wireType)
+			}
+			m.NewParent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewParent |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerParent", wireType)
+			}
+			m.FormerParent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormerParent |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeepsChangeTime", wireType)
@@ -4047,6 +4131,42 @@ func (m *TransactionRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.ReadIndex = &ReadIndexRequest{}
 			}
 			if err := m.ReadIndex.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Usage", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Usage == nil {
+				m.Usage = &UsageRequest{}
+			}
+			if err := m.Usage.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

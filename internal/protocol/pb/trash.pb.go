@@ -38,8 +38,10 @@ type TrashEntry struct {
 	DirectoryUid uint32 `protobuf:"varint,7,opt,name=directory_uid,json=directoryUid,proto3" json:"directory_uid,omitempty"`
 	// That of the directory just before the removal.
 	DirectoryModifyTime int64 `protobuf:"fixed64,8,opt,name=directory_modify_time,json=directoryModifyTime,proto3" json:"directory_modify_time,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// A restored entry stays until it expires, so that a repeated restore does not take an earlier version of its name.
+	IsRestored    bool `protobuf:"varint,9,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TrashEntry) Reset() {
@@ -128,6 +130,13 @@ func (x *TrashEntry) GetDirectoryModifyTime() int64 {
 	return 0
 }
 
+func (x *TrashEntry) GetIsRestored() bool {
+	if x != nil {
+		return x.IsRestored
+	}
+	return false
+}
+
 // TrashPage is the result of READ_KIND_LIST_TRASH.
 type TrashPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -196,7 +205,7 @@ var File_trash_proto protoreflect.FileDescriptor
 
 const file_trash_proto_rawDesc = "" +
 	"\n" +
-	"\vtrash.proto\x12\arangefs\"\x83\x02\n" +
+	"\vtrash.proto\x12\arangefs\"\xa4\x02\n" +
 	"\n" +
 	"TrashEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
@@ -207,7 +216,9 @@ const file_trash_proto_rawDesc = "" +
 	"\vremover_uid\x18\x06 \x01(\rR\n" +
 	"removerUid\x12#\n" +
 	"\rdirectory_uid\x18\a \x01(\rR\fdirectoryUid\x122\n" +
-	"\x15directory_modify_time\x18\b \x01(\x10R\x13directoryModifyTime\"\x82\x01\n" +
+	"\x15directory_modify_time\x18\b \x01(\x10R\x13directoryModifyTime\x12\x1f\n" +
+	"\vis_restored\x18\t \x01(\bR\n" +
+	"isRestored\"\x82\x01\n" +
 	"\tTrashPage\x12-\n" +
 	"\aentries\x18\x01 \x03(\v2\x13.rangefs.TrashEntryR\aentries\x12!\n" +
 	"\fhidden_count\x18\x02 \x01(\rR\vhiddenCount\x12#\n" +

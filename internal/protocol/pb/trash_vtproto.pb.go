@@ -32,6 +32,7 @@ func (m *TrashEntry) CloneVT() *TrashEntry {
 	r.RemoverUid = m.RemoverUid
 	r.DirectoryUid = m.DirectoryUid
 	r.DirectoryModifyTime = m.DirectoryModifyTime
+	r.IsRestored = m.IsRestored
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -101,6 +102,9 @@ func (this *TrashEntry) EqualVT(that *TrashEntry) bool {
 		return false
 	}
 	if this.DirectoryModifyTime != that.DirectoryModifyTime {
+		return false
+	}
+	if this.IsRestored != that.IsRestored {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -181,6 +185,16 @@ func (m *TrashEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRestored {
+		i--
+		if m.IsRestored {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.DirectoryModifyTime != 0 {
 		i -= 8
@@ -314,6 +328,9 @@ func (m *TrashEntry) SizeVT() (n int) {
 	}
 	if m.DirectoryModifyTime != 0 {
 		n += 9
+	}
+	if m.IsRestored {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -527,6 +544,26 @@ func (m *TrashEntry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.DirectoryModifyTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestored", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestored = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

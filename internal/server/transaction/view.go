@@ -200,6 +200,11 @@ func (v *recordingView) CheckRestorable(number uint64) (errno syscall.Errno) {
 	return errno
 }
 
+func (v *recordingView) CheckNewInode(directory, size uint64) (errno syscall.Errno) {
+	v.readLocal(func(view *partition.View) { errno = view.CheckNewInode(directory, size) })
+	return errno
+}
+
 func (v *recordingView) IsEmpty(directory uint64) (isEmpty bool) {
 	if remote := v.recordInode(directory).remote; remote != nil {
 		isEmpty = !remote.HasEntries

@@ -1,0 +1,237 @@
+package client_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"path"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
+)
+
+// usageDelay exceeds the time in which the reports of these tests' trees reach the root.
+const usageDelay = 30 * time.Second
+
+// requireUsageEqualsWalk accepts any one of its directories for a file with several links.
+func (f *fixture) requireUsageEqualsWalk(u user) {
+	f.t.Helper()
+	type total struct{ bytes, inodeCount uint64 }
+	linkedSizes, linkCounts := map[uint64]uint64{}, map[uint64]uint32{}
+	// walk returns what directory must count, and the files with several links of which it has only some.
+	var walk func(directory uint64, directoryPath string) (total, map[uint64]uint32)
+	walk = func(directory uint64, directoryPath string) (least total, partial map[uint64]uint32) {
+		entries, err := u.ReadDirAt(f.ctx, directory, ".")
+		require.NoError(f.t, err)
+		partial = map[uint64]uint32{}
+		for _, entry := range entries {
+			if !entry.IsDir() {
+				linkedSizes[entry.Inode], linkCounts[entry.Inode] = entry.Attributes.Size, entry.Attributes.LinkCount
+				partial[entry.Inode]++
+				continue
+			}
+			child, childPartial := walk(entry.Inode, path.Join(directoryPath, entry.Name()))
+			least = total{least.bytes + child.bytes, least.inodeCount + child.inodeCount + 1}
+			for number, count := range childPartial {
+				partial[number] += count
+			}
+		}
+		var optional total
+		for number, count := range partial {
+			sum := &optional
+			if count == linkCounts[number] {
+				sum = &least
+				delete(partial, number)
+			}
+			sum.bytes, sum.inodeCount = sum.bytes+linkedSizes[number], sum.inodeCount+1
+		}
+		usage, err := u.GetUsageAt(f.ctx, directory)
+		require.NoError(f.t, err)
+		require.True(f.t, usage.Bytes-least.bytes <= optional.bytes && usage.InodeCount-least.inodeCount <= optional.inodeCount,
+			"%s has the usage %+v, expected %+v and at most %+v more", directoryPath, usage, least, optional)
+		return least, partial
+	}
+	walk(client.RootInode, "/")
+}
+
+// changeRandomly makes changes of every kind that usage follows. Many fail, since other clients change the same names.
+func (f *fixture) changeRandomly(u user, random *rand.Rand, count int) {
+	getPath := func(lastNames string) string {
+		var names []string
+		for range random.IntN(4) {
+			names = append(names, string("abc"[random.IntN(3)]))
+		}
+		return path.Join(append(names, string(lastNames[random.IntN(len(lastNames))]))...)
+	}
+	for range count {
+		file, directory := getPath("stuvwxyz"), getPath("abc")
+		switch random.IntN(12) {
+		case 0, 1:
+			_, _ = u.MkdirAll(f.ctx, directory, 0o755)
+		case 2, 3:
+			_, _ = u.Mknod(f.ctx, file, client.Node{Initial: client.AttributeChange{Fields: client.FieldSize, Size: random.Uint64N(1000)}})
+		case 4:
+			_ = u.Truncate(f.ctx, file, random.Int64N(1000))
+		case 5:
+			_, _ = u.Link(f.ctx, file, getPath("stuvwxyz"))
+		case 6:
+			_ = u.RenameAt(f.ctx, client.RootInode, file, client.RootInode, getPath("abcstuvwxyz"), client.RenameOptions{Exchange: random.IntN(3) == 0})
+		case 7:
+			_ = u.Rename(f.ctx, directory, getPath("abc"))
+		case 8:
+			_ = u.Unlink(f.ctx, file)
+		case 9:
+			_ = u.Rmdir(f.ctx, directory)
+		case 10:
+			_, _ = u.Symlink(f.ctx, "/absent", file)
+		default:
+			_ = u.RestoreTrash(f.ctx, getPath("abcstuvwxyz"), client.RestoreOptions{})
+		}
+		time.Sleep(time.Duration(random.IntN(60)) * time.Millisecond)
+	}
+}
+
+func TestUsageEqualsAWalkAfterChangesAndFailovers(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			runWithCluster(t, testcluster.Config{}, spreadOptions, func(t *testing.T, f *fixture) {
+				f.Network.SetDelay(time.Millisecond, 10*time.Millisecond)
+				u := f.open(client.Config{})
+				for round := range uint64(3) {
+					var workers sync.WaitGroup
+					for index := range uint64(3) {
+						worker := f.open(client.Config{})
+						workers.Go(func() { f.changeRandomly(worker, rand.New(rand.NewPCG(seed, 3*round+index)), 150) })
+					}
+					for _, node := range f.Servers() {
+						time.Sleep(2 * time.Second)
+						node.Kill()
+						time.Sleep(time.Second)
+						node.Start()
+					}
+					workers.Wait()
+					time.Sleep(usageDelay)
+					f.requireUsageEqualsWalk(u)
+				}
+				require.NoError(t, u.RecountUsage(f.ctx))
+				time.Sleep(usageDelay)
+				f.requireUsageEqualsWalk(u)
+				f.RequireConsistent()
+			})
+		})
+	}
+}
+
+// createDistantDirectory returns the path of a directory that is three partitions away from /show.
+func (f *fixture) createDistantDirectory(u user) string {
+	f.check(u.Mkdir(f.ctx, "show", 0o777))
+	for _, name := range []string{"show/a", "show/a/b", "show/a/b/c"} {
+		f.createRemoteDirectory(u, name)
+	}
+	return "show/a/b/c"
+}
+
+func TestQuotaIsExactInItsOwnDirectory(t *testing.T) {
+	runWithCluster(t, testcluster.Config{}, client.FileSystemOptions{OpenPartitions: 1}, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		directory := f.check(u.Mkdir(f.ctx, "shot", 0o777))
+		require.ErrorIs(t, u.WithCredentials(client.Credentials{UID: 1}).SetQuota(f.ctx, "shot", client.Quota{MaxInodes: 9}), syscall.EPERM)
+		quota := client.Quota{MaxBytes: 1000, MaxInodes: 2}
+		require.NoError(t, u.SetQuota(f.ctx, "shot", quota))
+		f.check(u.Create(f.ctx, "shot/1", 0o644))
+		f.check(u.Create(f.ctx, "shot/2", 0o644))
+		require.ErrorIs(t, u.SetQuota(f.ctx, "shot/1", quota), syscall.ENOTDIR)
+		require.ErrorIs(t, getError(u.Create(f.ctx, "shot/3", 0o644)), syscall.EDQUOT)
+		require.ErrorIs(t, getError(u.Mkdir(f.ctx, "shot/3", 0o755)), syscall.EDQUOT)
+		require.NoError(t, u.Truncate(f.ctx, "shot/1", 1000))
+		require.ErrorIs(t, u.Truncate(f.ctx, "shot/2", 1), syscall.EDQUOT)
+		require.NoError(t, u.Truncate(f.ctx, "shot/1", 999))
+		require.NoError(t, u.Unlink(f.ctx, "shot/2"))
+		f.check(u.Create(f.ctx, "shot/3", 0o644))
+		require.ErrorIs(t, u.RestoreTrash(f.ctx, "shot/2", client.RestoreOptions{}), syscall.EDQUOT)
+
+		quotas, err := u.ListQuotas(f.ctx)
+		require.NoError(t, err)
+		require.Len(t, quotas, 1)
+		require.Equal(t, []any{directory.Inode, uint64(999), uint64(2), quota}, []any{quotas[0].Inode, quotas[0].Bytes, quotas[0].InodeCount, quotas[0].Quota})
+		require.NoError(t, u.SetQuota(f.ctx, "shot", client.Quota{}))
+		f.check(u.Create(f.ctx, "shot/4", 0o644))
+	})
+}
+
+func TestQuotaReachesDistantDirectoriesAndEnds(t *testing.T) {
+	const limit, createInterval = 1000, 10 * time.Millisecond
+	runWithCluster(t, testcluster.Config{}, client.FileSystemOptions{OpenPartitions: 6}, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		directory := f.createDistantDirectory(u)
+		require.NoError(t, u.SetQuota(f.ctx, "show", client.Quota{MaxInodes: limit}))
+		time.Sleep(usageDelay)
+		createdCount := 0
+		createNext := func() error { return getError(u.Create(f.ctx, path.Join(directory, fmt.Sprint(createdCount)), 0o644)) }
+		for ; createdCount < 10*limit && createNext() == nil; createdCount++ {
+			time.Sleep(createInterval)
+		}
+		t.Logf("the quota was exceeded for %v", time.Duration(createdCount+3-limit)*createInterval)
+		require.ErrorIs(t, createNext(), syscall.EDQUOT)
+		require.GreaterOrEqual(t, createdCount+3, limit)
+		require.Less(t, time.Duration(createdCount-limit)*createInterval, 3*2*time.Second, "two seconds for each partition on the way")
+		f.check(u.Create(f.ctx, "outside", 0o644))
+
+		// No refused call is needed for the directory to learn that there is space again.
+		require.NoError(t, u.SetQuota(f.ctx, "show", client.Quota{MaxInodes: 10 * limit}))
+		time.Sleep(5 * time.Second)
+		require.NoError(t, createNext())
+		createdCount++
+
+		require.NoError(t, u.SetQuota(f.ctx, "show", client.Quota{MaxInodes: 1}))
+		for range 100 {
+			_, createdCount = createNext(), createdCount+1
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.ErrorIs(t, createNext(), syscall.EDQUOT)
+		require.NoError(t, u.Rename(f.ctx, "show/a", "a"))
+		time.Sleep(5 * time.Second)
+		f.check(u.Create(f.ctx, "a/b/c/moved", 0o644))
+	})
+}
+
+func TestMoveWithinAQuotaIsNotCountedTwice(t *testing.T) {
+	runWithCluster(t, testcluster.Config{}, client.FileSystemOptions{OpenPartitions: 6}, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		moved := f.createDistantDirectory(u) + "/d"
+		f.createRemoteDirectory(u, moved)
+		f.check(u.Create(f.ctx, moved+"/file", 0o644))
+		require.NoError(t, u.Truncate(f.ctx, moved+"/file", 1000))
+		time.Sleep(usageDelay)
+		require.NoError(t, u.Rename(f.ctx, moved, "show/d"))
+		var usage client.DirectoryUsage
+		for range 200 {
+			time.Sleep(50 * time.Millisecond)
+			usage, _ = u.GetUsage(f.ctx, "show")
+			require.LessOrEqual(t, usage.Bytes, uint64(1000))
+		}
+		require.EqualValues(t, 1000, usage.Bytes)
+	})
+}
+
+func TestUsageNeedsPermissionToList(t *testing.T) {
+	runWithDefaults(t, func(t *testing.T, f *fixture) {
+		root := f.open(client.Config{})
+		other := root.WithCredentials(client.Credentials{UID: 1})
+		f.check(root.Mkdir(f.ctx, "show", 0o711))
+		private := f.check(root.Mkdir(f.ctx, "show/private", 0o700))
+		require.ErrorIs(t, getError(other.GetUsage(f.ctx, "show")), syscall.EACCES)
+		require.NoError(t, root.SetQuota(f.ctx, "show", client.Quota{MaxInodes: 5}))
+		quotas, err := other.FindQuotas(f.ctx, private.Inode)
+		require.NoError(t, err)
+		require.Equal(t, client.Quota{MaxInodes: 5}, quotas[0].Quota)
+		found, err := root.FindDirectoryPath(f.ctx, private.Inode)
+		require.NoError(t, err)
+		require.Equal(t, "/show/private", found)
+	})
+}

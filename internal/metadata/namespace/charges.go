@@ -1,0 +1,144 @@
+package namespace
+
+import (
+	"cmp"
+	"encoding/binary"
+
+	"github.com/mulberry-render-works/rangefs/internal/metadata/btree"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+)
+
+// Each linked inode that is no directory is charged to one directory that has a name for it:
+//
+//	tableCharges:    number -> varint: number - directory
+//	tableExtraLinks: number, directory -> uvarint: its further names there
+//
+// An inode from before version 3 or from a dump has no row until the scan of usagescan.go has claimed it.
+
+// getCharge returns zero for an inode that is not charged.
+func (t *Tables) getCharge(number uint64) (directory uint64) {
+	key := encodeNumber(number)
+	if distance, size := binary.Varint(t.getValue(tableCharges, key[:])); size > 0 {
+		return number - uint64(distance)
+	}
+	return 0
+}
+
+// moveCharge charges an inode to directory instead of former. Each may be zero.
+func (t *Tables) moveCharge(number, size, former, directory uint64) {
+	if former == directory {
+		return
+	}
+	var buffer [binary.MaxVarintLen64]byte
+	key := encodeNumber(number)
+	t.writeRow(tableCharges, key[:], rowValue{binary.AppendVarint(buffer[:0], int64(number-directory)), directory != 0})
+	t.addDirectUsage(former, Usage{-size, ^uint64(0)})
+	t.addDirectUsage(directory, Usage{size, 1})
+}
+
+// chargeCreation follows a step of STEP_KIND_CREATE_INODE.
+func (t *Tables) chargeCreation(step *pb.Step) {
+	var attributes inode.Attributes
+	switch {
+	case t.contents == nil || attributes.Decode(step.Attributes) != nil:
+	case attributes.IsDirectory():
+		t.markUsageChange(step.Inode, 0)
+	default:
+		t.moveCharge(step.Inode, attributes.Size, 0, step.NewParent)
+	}
+}
+
+// chargeResize precedes a step of STEP_KIND_SET_ATTRIBUTES.
+func (t *Tables) chargeResize(step *pb.Step) {
+	if growth := t.getGrowth(step); growth != 0 {
+		t.addDirectUsage(t.getCharge(step.Inode), Usage{Bytes: uint64(growth)})
+	}
+}
+
+// getGrowth returns what a step of STEP_KIND_SET_ATTRIBUTES adds to the size of its inode, from version 3 on.
+func (t *Tables) getGrowth(step *pb.Step) int64 {
+	var next inode.Attributes
+	if t.contents == nil || next.Decode(step.Attributes) != nil || next.IsDirectory() {
+		return 0
+	}
+	current, _ := t.GetInode(step.Inode)
+	return int64(next.Size - current.Size)
+}
+
+// chargeRelink handles a step of STEP_KIND_RELINK_INODE. attributes has the new link count and the former parent.
+func (t *Tables) chargeRelink(step *pb.Step, attributes *inode.Attributes) {
+	if t.contents == nil {
+		return
+	}
+	number := step.Inode
+	if attributes.IsDirectory() {
+		if step.Child != attributes.Parent {
+			t.markUsageChange(number, attributes.Parent)
+		}
+		if step.Child != attributes.Parent || step.RestoresInode {
+			t.markUsageChange(number, 0)
+		}
+		return
+	}
+	former := t.getCharge(number)
+	directory := former
+	switch {
+	case attributes.LinkCount == 0:
+		directory = 0
+	case attributes.LinkCount == 1 && step.NewParent != 0:
+		directory = step.NewParent
+	default:
+		if step.NewParent != 0 {
+			t.addExtraLinks(number, step.NewParent, 1)
+		}
+		if step.FormerParent != 0 && !t.addExtraLinks(number, step.FormerParent, -1) && step.FormerParent == former || former == 0 && step.NewParent != 0 {
+			directory = cmp.Or(t.takeExtraLink(number), inode.Root) // A claim misses a second name in one directory.
+		}
+	}
+	for attributes.LinkCount <= 1 && t.takeExtraLink(number) != 0 {
+		// Only a claim that has raced with an unlink leaves such a row.
+	}
+	t.moveCharge(number, attributes.Size, former, directory)
+}
+
+// addExtraLinks reports false, and changes nothing, if the count would become negative.
+func (t *Tables) addExtraLinks(number, directory uint64, delta int64) bool {
+	key := encodePair(number, directory)
+	count, _ := binary.Uvarint(t.getValue(tableExtraLinks, key[:]))
+	if int64(count)+delta < 0 {
+		return false
+	}
+	count += uint64(delta)
+	t.writeRow(tableExtraLinks, key[:], rowValue{binary.AppendUvarint(nil, count), count > 0})
+	return true
+}
+
+// takeExtraLink removes one further name of an inode, and returns its directory. That is zero if none is known.
+func (t *Tables) takeExtraLink(number uint64) (directory uint64) {
+	key := encodeNumber(number)
+	var cursor btree.Cursor
+	if cursor.Seek(t.trees[tableExtraLinks], key[:]); !isAtPrefix(&cursor, key[:]) {
+		return 0
+	}
+	directory = decodeNumber(cursor.Key()[numberSize:])
+	t.addExtraLinks(number, directory, -1)
+	return directory
+}
+
+// applyClaim may be repeated, and may follow a change of the claim's dentry.
+func (t *Tables) applyClaim(claim *pb.UsageClaim) {
+	attributes, _ := t.GetInode(claim.Inode)
+	key := encodePair(claim.Inode, claim.Directory)
+	switch charged := t.getCharge(claim.Inode); {
+	case attributes.LinkCount == 0:
+	case attributes.IsDirectory():
+		t.markUsageChange(claim.Inode, 0)
+	case charged == 0:
+		t.moveCharge(claim.Inode, attributes.Size, 0, claim.Directory)
+	case charged != claim.Directory && attributes.LinkCount > 1 && t.getValue(tableExtraLinks, key[:]) == nil:
+		t.addExtraLinks(claim.Inode, claim.Directory, 1)
+	default:
+		t.markUsageChange(charged, 0) // The scan follows a reset of the recipients.
+	}
+}

@@ -1,0 +1,66 @@
+package partition
+
+import (
+	"slices"
+	"syscall"
+
+	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+)
+
+// GetRange returns the numbers that the partition owns.
+func (p *Partition) GetRange() namespace.Range {
+	return namespace.Range{Start: p.assignment.GetStart(), Limit: p.assignment.GetAllocationLimit()}
+}
+
+// HasUsageWork reports whether the leader has reports to make. Below version 3, its first command starts the scan.
+func (p *Partition) HasUsageWork() bool {
+	return p.assignment != nil && !p.isLoading && (p.tables.HasUsageWork() || p.version < pb.CommandVersion_COMMAND_VERSION_3)
+}
+
+// HasQuotas reports whether the partition has a quota, or has learned of one above that is near.
+func (p *Partition) HasQuotas() bool { return p.tables.HasQuotas() }
+
+// CountDirectUsageChanges counts the changes of usage that no report has caused. It is local to the replica.
+func (p *Partition) CountDirectUsageChanges() uint64 { return p.tables.CountDirectUsageChanges() }
+
+// CheckUsageRequest returns Done if the partition owns all that request concerns.
+func (p *Partition) CheckUsageRequest(request *pb.UsageRequest) Disposition {
+	if disposition := p.CheckOwnership(p.assignment.GetStart()); disposition != Done {
+		return disposition
+	}
+	if slices.ContainsFunc(request.Reports, func(report *pb.UsageReport) bool { return !p.Owns(report.Directory) }) ||
+		slices.ContainsFunc(request.Claims, func(claim *pb.UsageClaim) bool { return !p.Owns(claim.Inode) }) ||
+		slices.ContainsFunc(request.Queries, func(directory uint64) bool { return !p.Owns(directory) }) {
+		return Redirect
+	}
+	return Done
+}
+
+func (p *Partition) applyUsage(entry Entry, command *pb.PartitionCommand) Outcome {
+	if !isCheckedInTerm(command, entry) {
+		return Outcome{Disposition: Outdated}
+	}
+	if command.UsageSettlement != nil {
+		p.tables.ApplyUsageSettlement(p.GetRange(), command.UsageSettlement)
+	}
+	if command.UsageRequest == nil {
+		return Outcome{}
+	}
+	disposition := p.CheckUsageRequest(command.UsageRequest)
+	if disposition == Done {
+		p.tables.ApplyUsageRequest(p.GetRange(), command.UsageRequest)
+	}
+	return Outcome{Disposition: disposition}
+}
+
+func (p *Partition) applyQuotaChange(operation namespace.Operation) Outcome {
+	view := p.NewView()
+	errno := p.tables.SetQuota(&view, operation)
+	return Outcome{Disposition: view.Disposition, Result: namespace.Result{Errno: errno}}
+}
+
+// CheckNewInode implements namespace.View.
+func (v *View) CheckNewInode(directory, size uint64) syscall.Errno {
+	return v.partition.tables.CheckNewInode(directory, size)
+}

@@ -1,0 +1,264 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mulberry-render-works/rangefs/internal/daemon/monitor"
+	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
+	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
+)
+
+const (
+	// usageInterval separates the rounds of reports of a partition whose files have stopped changing, or that is near a quota.
+	usageInterval = time.Second
+	// busyUsageInterval does so otherwise. Each report costs a commit at its recipient.
+	busyUsageInterval = 8 * time.Second
+	// usageQuietTime without a change of a file ends the state in which busyUsageInterval applies.
+	usageQuietTime = 2 * time.Second
+	// usageCallTimeout bounds the time by which an unavailable partition delays a round.
+	usageCallTimeout = 3 * time.Second
+	// usagePageLength bounds the directories, and the dentries of a scan, that one round handles.
+	usagePageLength      = 4096
+	usageCallConcurrency = 16
+)
+
+// usageReporter is the leader's state of the reports of usage. A failover loses it, which only repeats reports.
+type usageReporter struct {
+	isRunning atomic.Bool
+	// isUrgent starts the next round at once.
+	isUrgent atomic.Bool
+
+	// Only the holder of isRunning uses the other fields.
+	term                    uint64
+	lastRound, lastChange   time.Duration
+	directChangeCount, next uint64
+	// hasMore is set while a round has left a page.
+	hasMore bool
+	// settlement has the results of the last round. It shares the commit of the next one.
+	settlement *pb.UsageSettlement
+}
+
+// reportUsage starts a round of reports, if one is due. It does not block.
+func (r *replica) reportUsage(now time.Duration) {
+	u, status := &r.usage, r.getStatus()
+	if status.servingTerm == 0 || r.server.node.GetClusterVersion() < schema.Version3 || u.isRunning.Swap(true) {
+		return
+	}
+	if u.term != status.servingTerm {
+		u.term, u.lastRound, u.settlement = status.servingTerm, now-busyUsageInterval, new(pb.UsageSettlement)
+	}
+	if u.directChangeCount != status.directUsageChangeCount {
+		u.directChangeCount, u.lastChange = status.directUsageChangeCount, now
+	}
+	interval := busyUsageInterval
+	if status.hasQuotas || now-u.lastChange >= usageQuietTime {
+		interval = usageInterval
+	}
+	if now-u.lastRound < interval && !u.hasMore && !u.isUrgent.Load() {
+		u.isRunning.Store(false)
+		return
+	}
+	r.server.tasks.spawn(func(ctx context.Context) {
+		defer u.isRunning.Store(false)
+		u.lastRound, u.hasMore = now, false
+		round := usageRound{replica: r, isUrgent: u.isUrgent.Swap(false), calls: map[uint64]*usageCall{}}
+		round.run(ctx)
+	})
+}
+
+type usageRound struct {
+	*replica
+	isUrgent bool
+	owned    namespace.Range
+	// calls is by partition id.
+	calls map[uint64]*usageCall
+}
+
+// usageCall is what a round has for one other partition.
+type usageCall struct {
+	request          *pb.UsageRequest
+	reports, queries []namespace.DueReport
+	// flags is parallel to reports and then queries.
+	flags      []uint32
+	isAnswered bool
+}
+
+func (r *usageRound) listWork() (work namespace.UsageWork, scanPage *pb.UsageSettlement) {
+	r.Inspect(func(state *partition.Partition) {
+		view := state.NewView()
+		r.owned = state.GetRange()
+		work, scanPage = view.GetTables().ListUsageWork(r.owned, r.usage.next, usagePageLength), view.GetTables().ListUsageClaims(usagePageLength)
+	})
+	return work, scanPage
+}
+
+// commitSettlement reports whether the round may continue. After a failure, the reports of the settlement are repeated.
+func (r *usageRound) commitSettlement() bool {
+	settlement := r.usage.settlement
+	r.usage.settlement = new(pb.UsageSettlement)
+	outcome, err := r.Commit(&pb.PartitionCommand{Kind: pb.CommandKind_COMMAND_KIND_USAGE, CheckedTerm: r.usage.term, UsageSettlement: settlement})
+	return err == nil && outcome.Disposition == partition.Done
+}
+
+func (r *usageRound) run(ctx context.Context) {
+	u := &r.usage
+	work, scanPage := r.listWork()
+	// A partition without work is below version 3.
+	if len(work.LocalChanges)+len(u.settlement.ReportedChanges) > 0 || len(work.Reports) == 0 && scanPage == nil && u.next == 0 {
+		if u.settlement.LocalChanges = work.LocalChanges; !r.commitSettlement() {
+			return
+		}
+		work, scanPage = r.listWork()
+	}
+	u.next, u.settlement.Sequence = work.Next, work.Sequence
+	r.buildCalls(work, scanPage)
+	isComplete := r.sendCalls(ctx)
+	for _, call := range r.calls {
+		if call.isAnswered {
+			r.recordReply(call)
+		}
+	}
+	if scanPage != nil && isComplete {
+		u.settlement.ScanStart, u.settlement.NextScan, u.settlement.Claims = scanPage.ScanStart, scanPage.NextScan, scanPage.Claims
+	}
+	u.hasMore = work.Next != 0 || u.settlement.ScanStart != nil
+	if (len(u.settlement.QuotaFlags) > 0 || u.hasMore) && !r.commitSettlement() {
+		u.hasMore = false
+	}
+}
+
+// buildCalls leaves only the local claims in scanPage.
+func (r *usageRound) buildCalls(work namespace.UsageWork, scanPage *pb.UsageSettlement) {
+	getCall := func(number uint64) *usageCall {
+		partitionID := r.fileSystem.FindOwner(number)
+		if r.calls[partitionID] == nil {
+			r.calls[partitionID] = &usageCall{request: &pb.UsageRequest{Sender: r.owned.Start, Sequence: work.Sequence, IsUrgent: r.isUrgent}}
+		}
+		return r.calls[partitionID]
+	}
+	for _, due := range work.Reports {
+		if call := getCall(due.Report.Directory); due.IsQuery {
+			call.queries, call.request.Queries = append(call.queries, due), append(call.request.Queries, due.Report.Directory)
+		} else {
+			call.reports, call.request.Reports = append(call.reports, due), append(call.request.Reports, due.Report)
+			call.request.IsUrgent = call.request.IsUrgent || due.HasMoved
+		}
+	}
+	if scanPage != nil {
+		scanPage.Claims = slices.DeleteFunc(scanPage.Claims, func(claim *pb.UsageClaim) bool {
+			if r.owned.Contains(claim.Inode) {
+				return false
+			}
+			request := getCall(claim.Inode).request
+			request.Claims = append(request.Claims, claim)
+			return true
+		})
+	}
+}
+
+// sendCalls reports whether all were answered.
+func (r *usageRound) sendCalls(ctx context.Context) (isComplete bool) {
+	var group errgroup.Group
+	var isRouteStale atomic.Bool
+	group.SetLimit(usageCallConcurrency)
+	for partitionID, call := range r.calls {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, usageCallTimeout)
+			defer cancel()
+			response, err := r.fileSystem.Call(ctx, partitionID, &pb.TransactionRequest{Usage: call.request})
+			call.flags = response.GetQuotaFlags()
+			if call.isAnswered = err == nil && response.Status == pb.Status_STATUS_OK && len(call.flags) == len(call.reports)+len(call.queries); call.isAnswered {
+				return nil
+			}
+			if response.GetStatus() == pb.Status_STATUS_REDIRECT {
+				isRouteStale.Store(true)
+			}
+			return fmt.Errorf("partition %d has not taken the reports", partitionID)
+		})
+	}
+	isComplete = group.Wait() == nil
+	if isRouteStale.Load() {
+		ctx, cancel := context.WithTimeout(ctx, usageCallTimeout)
+		defer cancel()
+		r.fileSystem.RefreshRoute(ctx)
+	}
+	return isComplete
+}
+
+func (r *usageRound) recordReply(call *usageCall) {
+	settlement := r.usage.settlement
+	for index, due := range slices.Concat(call.reports, call.queries) {
+		if !due.IsQuery {
+			settlement.ReportedChanges = append(settlement.ReportedChanges, due.Change)
+		}
+		if flags := call.flags[index]; due.Change.FormerParent == 0 && flags != due.Flags {
+			settlement.QuotaFlags = append(settlement.QuotaFlags, &pb.QuotaFlags{Directory: due.Change.Directory, Flags: flags})
+		}
+	}
+}
+
+// serveUsage answers the reports of another partition. Flags that a deposed leader has read are corrected by the next round.
+func (e *exchange) serveUsage(context.Context) error {
+	r, request := e.replica, e.request.Transaction.Usage
+	if e.server.node.GetClusterVersion() < schema.Version3 {
+		return errNeedsVersion3
+	}
+	var disposition partition.Disposition
+	r.Inspect(func(state *partition.Partition) { disposition = state.CheckUsageRequest(request) })
+	if r.GetServingTerm() == 0 {
+		disposition = partition.NotServing
+	}
+	if disposition == partition.Done && len(request.Reports)+len(request.Claims) > 0 {
+		outcome, err := r.Commit(&pb.PartitionCommand{Kind: pb.CommandKind_COMMAND_KIND_USAGE, UsageRequest: request})
+		if err != nil {
+			return err
+		}
+		disposition = outcome.Disposition
+	}
+	if e.setDisposition(disposition); disposition != partition.Done {
+		return nil
+	}
+	r.Inspect(func(state *partition.Partition) {
+		view := state.NewView()
+		appendFlags := func(directory uint64) {
+			e.response.QuotaFlags = append(e.response.QuotaFlags, view.GetTables().FindQuotaFlags(directory, namespace.Usage{Bytes: 1, InodeCount: 1}))
+		}
+		for _, report := range request.Reports {
+			appendFlags(report.Directory)
+		}
+		for _, directory := range request.Queries {
+			appendFlags(directory)
+		}
+	})
+	if request.IsUrgent && r.getStatus().hasUsageWork {
+		r.usage.isUrgent.Store(true)
+	}
+	return nil
+}
+
+// collectQuotaMetrics describes the quotas of the partitions that this server leads.
+func (s *server) collectQuotaMetrics(emitter monitor.Emitter) {
+	for _, leader := range s.listLeaders() {
+		var usages []*pb.DirectoryUsage
+		leader.Inspect(func(state *partition.Partition) {
+			view := state.NewView()
+			usages = slices.Collect(view.GetTables().Quotas(0))
+		})
+		for _, usage := range usages {
+			for resource, amounts := range map[string][2]uint64{"bytes": {usage.Bytes, usage.Quota.MaxBytes}, "inodes": {usage.InodeCount, usage.Quota.MaxInodes}} {
+				if amounts[1] != 0 {
+					emitter.EmitGauge("quota_used_ratio", "The usage of a directory over its quota. directory is the inode number.", float64(amounts[0])/float64(amounts[1]),
+						"file_system_id", fmt.Sprint(leader.fileSystem.id), "directory", fmt.Sprint(usage.Inode), "resource", resource)
+				}
+			}
+		}
+	}
+}
