@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -65,6 +66,13 @@ func requireContent(t *testing.T, cluster *testcluster.Cluster, archive fs.FS) {
 	_, err = fileSystem.MkdirAll(t.Context(), "/shots/000/a/b/c", 0o755)
 	require.NoError(t, err)
 	require.Empty(t, cluster.RequireConsistent().Warnings)
+
+	time.Sleep(time.Minute) // The partitions scan their entries, and report.
+	usage, err = fileSystem.StatFS(t.Context())
+	require.NoError(t, err)
+	totals, err := fileSystem.GetUsage(t.Context(), "/")
+	require.NoError(t, err)
+	require.Equal(t, usage.InodeCount-1, totals.InodeCount)
 }
 
 func forEachArchive(t *testing.T, check func(*testing.T, fs.FS)) {

@@ -1,0 +1,54 @@
+# Recursive usage and quotas
+
+## Problem
+
+Nothing capped a sequence's bytes, and finding who fills a show was a walk. Updating the ancestors in each create would make it a transaction
+that ends at the root, so totals must travel asynchronously. The budget was 5% of a frame's CPU.
+
+## Which directory a file counts in
+
+| Option | Result |
+|---|---|
+| The unused parent field of the attributes | Not built. Released clients decode that field of a file as its device number, device files need it, and each reply would grow by 6 bytes. |
+| A table from inode to directory, stored as a distance | Chosen. A change of the size costs one more lookup. |
+| Charge a file with several links to the root | Not built: `ln a b; rm b` would escape any quota, and `link` then `unlink` is a common way to publish a file. |
+| Rows for the further links, only while there are several | Chosen. The charge moves to a directory that still has a name. |
+
+## Reports
+
+They are absolute, so a retry or a failover is harmless. What must be excluded is a late report that overwrites a newer one.
+
+| Option | Result |
+|---|---|
+| A row per subdirectory that lives and dies with its dentry; a report without a row is ignored | Not built. A rename within a directory sets the new dentry before it deletes the old, so rows need counts. A report can also arrive while the dentry is still an intent. |
+| A version in each row | Not built: the row of a moved or removed child must then stay forever. |
+| The child reports zero to its former parent; the recipient keeps the highest sequence of each sending partition | Chosen. There are no tombstones, and dentries are not involved. |
+
+After a move, the former parent hears first and passes the report on at the next tick. The new parent hears one round later. Otherwise a common ancestor
+counts the tree twice for some seconds, and refuses frames. A partition that stalls on the former path can still cause that.
+
+A report costs a commit at its recipient. With 1,000 clients at 4,500 frames/s, one round per second would have been about 2,500 commits/s by count, so a
+partition whose files keep changing reports every 8 s unless it knows of a quota that is near. Three alternating runs on 32 cores, server µs per frame:
+
+| | Without usage | With it |
+|---|---|---|
+| Saturated, 3 servers | 467, 474, 492 | 447, 485, 492 |
+| 12 servers at 4,500 frames/s | 1,632, 1,655, 1,709 | 1,611, 1,648, 1,720 |
+
+The difference is within the range of either. The cost with a quota that is near was not measured.
+
+## Enforcement
+
+| Option | Result |
+|---|---|
+| Push a reached limit down to every directory | Not built: each crossing of the limit would cost the size of the tree. |
+| The reply carries the remaining amount, and a refusal triggers a report | Not built: after space is freed, the first call in each idle directory would still fail, however much later. |
+| The reply carries flags, and a directory at a reached limit keeps asking | Chosen. A query needs no commit. |
+
+In virtual time, a writer three partitions below a quota continued for 2.6 s after it was reached. A directory keeps its flag for a near quota until its next report, so after a
+quota is removed, its partition can keep the 1 s interval.
+
+## Not built
+
+`fsck` does not compare the totals: a cut has reports in flight, and a dump omits these tables. `quota recount` rebuilds them from the charges. It does not
+correct a charge that a recovery has left in another directory than the file's name; the file's next rename does.
