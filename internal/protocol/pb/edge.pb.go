@@ -203,9 +203,11 @@ type EdgeGrant struct {
 	ParentUid  uint32                 `protobuf:"varint,3,opt,name=parent_uid,json=parentUid,proto3" json:"parent_uid,omitempty"`
 	ParentGid  uint32                 `protobuf:"varint,4,opt,name=parent_gid,json=parentGid,proto3" json:"parent_gid,omitempty"`
 	// The type bits of the child's mode, shifted right by 12.
-	ChildType     uint32 `protobuf:"varint,5,opt,name=child_type,json=childType,proto3" json:"child_type,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ChildType uint32 `protobuf:"varint,5,opt,name=child_type,json=childType,proto3" json:"child_type,omitempty"`
+	// Unless the parent has no ACL: its attributes, encoded with the ACLs.
+	ParentAttributes []byte `protobuf:"bytes,60,opt,name=parent_attributes,json=parentAttributes,proto3" json:"parent_attributes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *EdgeGrant) Reset() {
@@ -271,6 +273,13 @@ func (x *EdgeGrant) GetChildType() uint32 {
 		return x.ChildType
 	}
 	return 0
+}
+
+func (x *EdgeGrant) GetParentAttributes() []byte {
+	if x != nil {
+		return x.ParentAttributes
+	}
+	return nil
 }
 
 // EdgeRecord states that a holder may have a copy of the edge (parent, name).
@@ -580,7 +589,7 @@ const file_edge_proto_rawDesc = "" +
 	"\x05child\x18\x03 \x01(\x04R\x05child\"O\n" +
 	"\x10EdgeRegistration\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x04R\x06holder\x12#\n" +
-	"\x05edges\x18\x02 \x03(\v2\r.rangefs.EdgeR\x05edges\"\xb9\x01\n" +
+	"\x05edges\x18\x02 \x03(\v2\r.rangefs.EdgeR\x05edges\"\xe6\x01\n" +
 	"\tEdgeGrant\x12.\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x14.rangefs.EdgeVerdictR\averdict\x12\x1f\n" +
 	"\vparent_mode\x18\x02 \x01(\rR\n" +
@@ -590,7 +599,8 @@ const file_edge_proto_rawDesc = "" +
 	"\n" +
 	"parent_gid\x18\x04 \x01(\rR\tparentGid\x12\x1d\n" +
 	"\n" +
-	"child_type\x18\x05 \x01(\rR\tchildType\"f\n" +
+	"child_type\x18\x05 \x01(\rR\tchildType\x12+\n" +
+	"\x11parent_attributes\x18< \x01(\fR\x10parentAttributes\"f\n" +
 	"\n" +
 	"EdgeRecord\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x12\n" +

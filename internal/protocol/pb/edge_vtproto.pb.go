@@ -76,6 +76,11 @@ func (m *EdgeGrant) CloneVT() *EdgeGrant {
 	r.ParentUid = m.ParentUid
 	r.ParentGid = m.ParentGid
 	r.ChildType = m.ChildType
+	if rhs := m.ParentAttributes; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ParentAttributes = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -286,6 +291,9 @@ func (this *EdgeGrant) EqualVT(that *EdgeGrant) bool {
 		return false
 	}
 	if this.ChildType != that.ChildType {
+		return false
+	}
+	if string(this.ParentAttributes) != string(that.ParentAttributes) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -594,6 +602,15 @@ func (m *EdgeGrant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ParentAttributes) > 0 {
+		i -= len(m.ParentAttributes)
+		copy(dAtA[i:], m.ParentAttributes)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ParentAttributes)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.ChildType != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChildType))
@@ -958,6 +975,10 @@ func (m *EdgeGrant) SizeVT() (n int) {
 	}
 	if m.ChildType != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChildType))
+	}
+	l = len(m.ParentAttributes)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1439,6 +1460,40 @@ func (m *EdgeGrant) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ParentAttributes", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ParentAttributes = append(m.ParentAttributes[:0], dAtA[iNdEx:postIndex]...)
+			if m.ParentAttributes == nil {
+				m.ParentAttributes = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

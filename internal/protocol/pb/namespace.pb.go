@@ -26,7 +26,8 @@ type MutationKind int32
 const (
 	MutationKind_MUTATION_KIND_UNSPECIFIED MutationKind = 0
 	// inode (the parent), name, mode (with the type bits: any type), device, value (the target of a symbolic
-	// link), change (optional initial attributes). Fails with EEXIST if the name exists. Returns attributes.
+	// link), change (optional initial attributes), flags (the bits that a umask has cleared in mode, which a default ACL
+	// restores). Fails with EEXIST if the name exists. Returns attributes.
 	MutationKind_MUTATION_KIND_CREATE MutationKind = 1
 	// inode (the parent), name, retain_inode.
 	MutationKind_MUTATION_KIND_UNLINK MutationKind = 2

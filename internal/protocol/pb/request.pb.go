@@ -350,7 +350,7 @@ type Response struct {
 	EdgesChecked bool `protobuf:"varint,26,opt,name=edges_checked,json=edgesChecked,proto3" json:"edges_checked,omitempty"`
 	// Unless zero: one more than the index of the first edge that failed the check.
 	FailedEdge uint32 `protobuf:"varint,27,opt,name=failed_edge,json=failedEdge,proto3" json:"failed_edge,omitempty"`
-	// The mode, owner and group of the parent of each edge.
+	// The result of edge.AppendPermissions for the parent of each edge.
 	EdgePermissions []uint32 `protobuf:"varint,28,rep,packed,name=edge_permissions,json=edgePermissions,proto3" json:"edge_permissions,omitempty"`
 	// For a lookup, from cluster version 3 on: the inode of each resolved component, if the first is a directory or a
 	// symbolic link.

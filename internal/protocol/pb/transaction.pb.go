@@ -860,7 +860,7 @@ type PathVerdict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The applied index at which all edges held, or zero if they did not.
 	CheckedIndex uint64 `protobuf:"varint,1,opt,name=checked_index,json=checkedIndex,proto3" json:"checked_index,omitempty"`
-	// The mode, owner and group of the parent of each edge.
+	// As Response.edge_permissions.
 	Permissions   []uint32 `protobuf:"varint,2,rep,packed,name=permissions,proto3" json:"permissions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
