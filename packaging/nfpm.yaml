@@ -28,3 +28,6 @@ contents:
 scripts:
   postinstall: packaging/postinstall.sh
   preremove: packaging/preremove.sh
+deb:
+  triggers:
+    interest_noawait: [/etc/updatedb.conf]

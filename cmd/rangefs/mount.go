@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -10,12 +11,16 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/access/admin"
 	"github.com/mulberry-render-works/rangefs/internal/daemon/monitor"
 	"github.com/mulberry-render-works/rangefs/internal/daemon/node"
 	"github.com/mulberry-render-works/rangefs/internal/mount"
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
@@ -25,15 +30,18 @@ type mountOptions struct {
 	adoptionToken, httpAddress string
 	optionList                 []string
 	isBackground, isInsecure   bool
+	waitsForCluster            bool
+	cacheTimeout               time.Duration
 }
 
 func newMountCommand(options *globalOptions) *cobra.Command {
 	var mounting mountOptions
 	var kernelOptions []string
 	command := &cobra.Command{
-		Use:   "mount FS DIR",
+		Use:   "mount FS[:/PATH] DIR",
 		Short: "Mount a file system with FUSE",
-		Long: `Mount the file system FS on the directory DIR, until umount, SIGHUP, SIGINT or SIGTERM.
+		Long: `Mount the file system FS, or its directory PATH, on the directory DIR,
+until umount, SIGHUP, SIGINT or SIGTERM.
 
 The contents of files are stored in --data-dir, which must be the same shared storage for every mount
 of FS. Without it, writes fail with EOPNOTSUPP.
@@ -43,7 +51,7 @@ While a partition is unavailable, system calls wait without limit, unless --time
 -o takes remount, ro, noexec, suid, dev, allow_other (the default for root), and any flag
 as NAME=VALUE. For /etc/fstab, link /sbin/mount.rangefs to this program; see docs/mount.md.`,
 		Example: `  rangefs mount show1 /mnt/show1 --data-dir /mnt/storage/rangefs
-  rangefs mount show1 /mnt/show1 --background -o ro,data-dir=/mnt/storage/rangefs`,
+  rangefs mount show1:/software /opt/show1 --background -o ro,cache-timeout=10s,data-dir=/mnt/storage/rangefs`,
 		Args: cobra.ExactArgs(2),
 		// The flags in -o take precedence over the environment and the configuration file.
 		PersistentPreRunE: func(command *cobra.Command, arguments []string) (err error) {
@@ -56,11 +64,15 @@ as NAME=VALUE. For /etc/fstab, link /sbin/mount.rangefs to this program; see doc
 			if slices.Contains(kernelOptions, "remount") {
 				return mount.Remount(arguments[1], kernelOptions)
 			}
-			if mounting.isBackground && !isBackgroundProcess() {
-				return startBackgroundProcess()
+			if mounting.cacheTimeout < 0 {
+				return newUsageError("--cache-timeout is %s: expected 0 or more", mounting.cacheTimeout)
 			}
+			if mounting.isBackground && !isBackgroundProcess() {
+				return startBackgroundProcess(command.Context())
+			}
+			name, subdirectory, _ := strings.Cut(arguments[0], ":")
 			config := mount.Config{
-				Client: options.getClientConfig(), FileSystemName: strings.TrimSuffix(arguments[0], ":"), MountPoint: arguments[1],
+				Client: options.getClientConfig(), FileSystemName: name, Subdirectory: subdirectory, MountPoint: arguments[1], CacheTimeout: mounting.cacheTimeout,
 				DataDirectory: mounting.dataDirectory, AdoptionToken: mounting.adoptionToken, KernelOptions: kernelOptions,
 			}
 			if os.Getenv("GOMAXPROCS") == "" {
@@ -80,6 +92,8 @@ as NAME=VALUE. For /etc/fstab, link /sbin/mount.rangefs to this program; see doc
 	flags.BoolVar(&mounting.isInsecure, "insecure", false, "allow --http-listen off loopback without authentication")
 	flags.StringSliceVarP(&mounting.optionList, "options", "o", nil, "comma-separated mount `OPTIONS`")
 	flags.BoolVar(&mounting.isBackground, "background", false, "return once the file system is mounted")
+	flags.BoolVar(&mounting.waitsForCluster, "wait", false, "keep trying until the cluster is available (the default for mount(8))")
+	flags.DurationVar(&mounting.cacheTimeout, "cache-timeout", 0, "let the kernel cache names and attributes; other clients' changes then show that much later")
 	flags.StringVar(&mounting.logFile, "log-file", "", "append the log to `FILE` (default: standard error, or syslog with --background)")
 	addRemovedFlag(flags, "disable-path-cache", pathCacheRemovalReason)
 	_ = command.MarkFlagDirname("data-dir")
@@ -142,9 +156,7 @@ func runMount(ctx context.Context, options *globalOptions, mounting mountOptions
 		}
 		defer metrics.Close()
 	}
-	startContext, cancel := context.WithTimeout(ctx, options.timeout)
-	defer cancel()
-	mounted, err := mount.Start(startContext, config)
+	mounted, err := startMount(ctx, options.timeout, mounting.waitsForCluster, config)
 	if err != nil {
 		return err
 	}
@@ -165,6 +177,21 @@ func runMount(ctx context.Context, options *globalOptions, mounting mountOptions
 	config.Logger.Info("unmounted", "mount_point", config.MountPoint, "request_count", statistics.RequestCount,
 		"retry_count", statistics.RetryCount)
 	return nil
+}
+
+// startMount gives each attempt timeout.
+func startMount(ctx context.Context, timeout time.Duration, waitsForCluster bool, config mount.Config) (*mount.Mount, error) {
+	const retryDelay = time.Second
+	for {
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		mounted, err := mount.Start(attemptContext, config)
+		cancel()
+		isUnavailable := errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrUnknownOutcome) || errors.Is(err, admin.ErrUnavailable)
+		if !waitsForCluster || !isUnavailable || clock.Sleep(ctx, retryDelay) != nil {
+			return mounted, err
+		}
+		config.Logger.Warn("waiting for the cluster", "mount_point", config.MountPoint, "error", err)
+	}
 }
 
 func startMountMonitor(mounting mountOptions, config mount.Config) (_ *monitor.Monitor, err error) {

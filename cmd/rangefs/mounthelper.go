@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -30,7 +31,7 @@ func getArguments(commandLine []string) []string {
 	if !strings.HasPrefix(filepath.Base(commandLine[0]), "mount.") {
 		return commandLine[1:]
 	}
-	arguments := []string{"mount", "--background"}
+	arguments := []string{"mount", "--background", "--wait"}
 	if len(commandLine) > 2 {
 		for _, option := range listOmittedOptions(commandLine[2]) {
 			arguments = append(arguments, "-o", option) // A later nosuid or nodev overrides it.
@@ -50,7 +51,7 @@ func getArguments(commandLine []string) []string {
 func isBackgroundProcess() bool { return os.Getenv(backgroundVariable) != "" }
 
 // startBackgroundProcess runs this command line again in a new session, and waits until it has mounted.
-func startBackgroundProcess() error {
+func startBackgroundProcess(ctx context.Context) error {
 	executable, err := os.Executable()
 	if err != nil {
 		return err
@@ -65,6 +66,7 @@ func startBackgroundProcess() error {
 	if err := child.Start(); err != nil {
 		return err
 	}
+	defer context.AfterFunc(ctx, func() { _ = child.Process.Signal(syscall.SIGTERM) })() // It must not mount after its caller has given up.
 	output, err := io.ReadAll(pipe)
 	if err != nil || strings.HasSuffix(string(output), readyMessage) {
 		return err

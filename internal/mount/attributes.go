@@ -85,9 +85,12 @@ type createdFile struct {
 
 // fillCreatedEntry is fillEntry for CREATE.
 func (f *fileSystem) fillCreatedEntry(c call, out *fuse.EntryOut, number uint64, attributes *nodeAttributes) {
-	f.created.put(number, createdFile{c.threadID, *attributes})
-	f.planCreatedFile(c, number, attributes)
+	if f.cacheTimeout == 0 {
+		f.created.put(number, createdFile{c.threadID, *attributes})
+		f.planCreatedFile(c, number, attributes)
+	}
 	f.fillEntry(out, number, attributes)
+	f.grantEntry(out, true, 0)
 }
 
 func (f *fileSystem) fillAttributes(out *fuse.Attr, nodeID uint64, attributes *nodeAttributes) {
@@ -251,7 +254,10 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 			}
 		}
 		c.recordResult(in.NodeId, &attributes)
-		f.protectLinkCount(c, in, &attributes)
+		linkCount := attributes.LinkCount
+		if f.protectLinkCount(c, in, &attributes); attributes.LinkCount == linkCount && linkCount > 0 && !c.thread.isPending {
+			out.SetTimeout(f.getAttributeTimeout(c.nodeID))
+		}
 		f.fillAttributes(&out.Attr, c.nodeID, &attributes)
 		if file := f.files.find(in.NodeId); file != nil {
 			file.kernelSizes.recordObserver(c.threadID)
@@ -309,6 +315,7 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 		if err == nil {
 			f.equalizeKernelSize(c, &attributes, isTruncation, mayShrink)
 			f.fillAttributes(&out.Attr, c.nodeID, &attributes)
+			out.SetTimeout(f.getAttributeTimeout(c.nodeID))
 			if state := f.getPermissionState(c.nodeID); state != nil && in.Valid&(fuse.FATTR_MODE|fuse.FATTR_UID|fuse.FATTR_GID) != 0 {
 				state.recordReply(&attributes, true)
 			}

@@ -158,7 +158,7 @@ func (c call) mayStartIn(number uint64) bool {
 	current, _ := c.readSystemCall()
 	for index, descriptor := range [...]int32{unix.AT_FDCWD, int32(current.arguments[0])} {
 		path := parseWalkPath(c.threadID, descriptor, readPath(c.threadID, current.arguments[index]))
-		if slices.Contains(path.directories, "..") && path.readStart() == number {
+		if slices.Contains(path.directories, "..") && !path.isAbsolute && path.readStart() == number {
 			return true
 		}
 	}

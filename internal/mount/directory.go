@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -27,6 +28,8 @@ const (
 // as they were read, and each page starts after a name, so concurrent changes move no offset.
 type openDirectory struct {
 	number, parent uint64
+	// beginRead is nil unless the pages have attributes.
+	beginRead func() readMark
 	// mutex is uncontended, since the kernel serializes the reads of one descriptor.
 	mutex sync.Mutex
 	pages []directoryPage
@@ -39,6 +42,8 @@ type directoryPage struct {
 	// after and next are the ListOptions.After of this page and of the following one.
 	after, next string
 	hasMore     bool
+	readMark    readMark
+	readTime    time.Time
 	// entries is nil if the page is empty or was evicted.
 	entries []client.DirEntry
 	// nameHashes holds the hash of each name of an evicted page.
@@ -82,7 +87,14 @@ func (f *fileSystem) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fu
 			err = c.caller.checkPermission(&attributes, inode.PermissionRead)
 		}
 		if err == nil {
-			out.Fh = f.directories.add(&openDirectory{number: in.NodeId, parent: attributes.Parent})
+			directory := &openDirectory{number: in.NodeId, parent: attributes.Parent}
+			if c.nodeID == fuse.FUSE_ROOT_ID {
+				directory.parent = in.NodeId
+			}
+			if f.cacheTimeout > 0 {
+				directory.beginRead = f.beginRead
+			}
+			out.Fh = f.directories.add(directory)
 		}
 		return err
 	})
@@ -94,8 +106,21 @@ func (f *fileSystem) ReleaseDir(in *fuse.ReleaseIn) { f.directories.remove(in.Fh
 // FsyncDir implements fuse.RawFileSystem. Every acknowledged mutation is already durable.
 func (f *fileSystem) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status { return fuse.OK }
 
-// ReadDir implements fuse.RawFileSystem. It returns entries of one page, so a failure loses none.
+// ReadDir implements fuse.RawFileSystem.
 func (f *fileSystem) ReadDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	return f.listEntries(interrupt, in, func(entry fuse.DirEntry) (*fuse.EntryOut, bool) { return nil, out.AddDirEntry(entry) })
+}
+
+// ReadDirPlus implements fuse.RawFileSystem.
+func (f *fileSystem) ReadDirPlus(interrupt <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	return f.listEntries(interrupt, in, func(entry fuse.DirEntry) (*fuse.EntryOut, bool) {
+		added := out.AddDirLookupEntry(entry)
+		return added, added != nil
+	})
+}
+
+// listEntries passes addEntry the entries of one page, so a failure loses none.
+func (f *fileSystem) listEntries(interrupt <-chan struct{}, in *fuse.ReadIn, addEntry func(fuse.DirEntry) (out *fuse.EntryOut, isAdded bool)) fuse.Status {
 	directory := f.directories.get(in.Fh)
 	directory.mutex.Lock()
 	defer directory.mutex.Unlock()
@@ -118,16 +143,29 @@ func (f *fileSystem) ReadDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 		}
 		// Each added entry advances the offset by one.
 		for _, dot := range dots[min(in.Offset, dotEntryCount):] {
-			out.AddDirEntry(dot)
+			addEntry(dot)
 		}
+		pageIndex := directory.findPage(offset)
 		for index := range entries {
 			entry := &entries[index]
-			if offset++; entry.Inode != 0 && !out.AddDirEntry(fuse.DirEntry{Name: entry.Name(), Ino: entry.Inode, Mode: entry.Attributes.Mode, Off: offset}) {
+			if offset++; entry.Inode == 0 {
+				continue
+			}
+			out, isAdded := addEntry(fuse.DirEntry{Name: entry.Name(), Ino: entry.Inode, Mode: entry.Attributes.Mode, Off: offset})
+			if !isAdded {
 				break
+			}
+			if out != nil {
+				f.fillListedEntry(c, out, &directory.pages[pageIndex], entry)
 			}
 		}
 		return nil
 	})
+}
+
+// findPage returns the index of the page that has offset, or the count of pages.
+func (d *openDirectory) findPage(offset uint64) int {
+	return sort.Search(len(d.pages), func(index int) bool { return d.pages[index].endOffset > offset })
 }
 
 // getExistingEntries is getEntries from the first entry that still exists, whose offset it also returns.
@@ -142,7 +180,7 @@ func (d *openDirectory) getExistingEntries(ctx context.Context, fileSystem *clie
 // getEntries returns the entries from offset to the end of their page, and none at the end of the listing.
 func (d *openDirectory) getEntries(ctx context.Context, fileSystem *client.FileSystem, offset uint64) ([]client.DirEntry, error) {
 	for {
-		index := sort.Search(len(d.pages), func(index int) bool { return d.pages[index].endOffset > offset })
+		index := d.findPage(offset)
 		page := directoryPage{firstOffset: dotEntryCount}
 		switch {
 		case index < len(d.pages) && d.pages[index].entries != nil:
@@ -153,6 +191,9 @@ func (d *openDirectory) getEntries(ctx context.Context, fileSystem *client.FileS
 			return nil, nil
 		case index > 0:
 			page.firstOffset, page.after = d.pages[index-1].endOffset, d.pages[index-1].next
+		}
+		if d.beginRead != nil {
+			page.readMark, page.readTime = d.beginRead(), time.Now()
 		}
 		listed, err := d.readPage(ctx, fileSystem, page.after)
 		if err != nil {
@@ -173,7 +214,7 @@ func (d *openDirectory) getEntries(ctx context.Context, fileSystem *client.FileS
 }
 
 func (d *openDirectory) readPage(ctx context.Context, fileSystem *client.FileSystem, after string) (client.Page, error) {
-	listed, err := fileSystem.ReadDirPageAt(ctx, d.number, "", client.ListOptions{After: after, NamesOnly: true})
+	listed, err := fileSystem.ReadDirPageAt(ctx, d.number, "", client.ListOptions{After: after, NamesOnly: d.beginRead == nil})
 	if errors.Is(err, syscall.ENOENT) { // A removed directory is empty.
 		err = nil
 	}

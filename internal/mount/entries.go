@@ -23,6 +23,7 @@ func (f *fileSystem) createNode(interrupt <-chan struct{}, header *fuse.InHeader
 				nodeID = f.nodes.acquire(nodeRequest{number: info.Inode, parent: c.nodeID, name: name}).id
 			}
 			f.fillEntry(out, nodeID, &attributes)
+			f.grantEntry(out, true, 0)
 		}
 		return err
 	})
@@ -97,6 +98,7 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 			c.nodeID = in.Oldnodeid
 			f.equalizeKernelSize(c, &attributes, false, false)
 			f.fillEntry(out, in.Oldnodeid, &attributes)
+			f.grantEntry(out, true, 0)
 		} else if errors.Is(err, syscall.ESTALE) && c.thread.isRetrying() {
 			return syscall.ENOENT // As on a local disk, when the source is deleted after its lookup.
 		}
@@ -119,7 +121,7 @@ func (f *fileSystem) Rmdir(interrupt <-chan struct{}, header *fuse.InHeader, nam
 		defer f.replies.recordChange(header.NodeId, name)
 		err := c.caller.RmdirAt(c.ctx, header.NodeId, name)
 		if err == nil {
-			f.nodes.recordRemoval(f.threads.findNode(c, c.nodeID, name))
+			f.nodes.recordRemoval(f.findNode(c, c.nodeID, name))
 		}
 		return err
 	})
@@ -142,7 +144,10 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	}
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
 		newParent := f.nodes.getNumber(in.Newdir)
-		source, target := f.threads.findNode(c, c.nodeID, oldName), f.threads.findNode(c, in.Newdir, newName)
+		source, target := f.findNode(c, c.nodeID, oldName), f.threads.findNode(c, in.Newdir, newName)
+		if in.Flags&unix.RENAME_EXCHANGE != 0 { // The kernel looks up any other target.
+			target = f.findNode(c, in.Newdir, newName)
+		}
 		if err := f.commitRenamed(c, source, target, in.Flags&unix.RENAME_EXCHANGE != 0); err != nil {
 			return err
 		}

@@ -59,8 +59,9 @@ type kernelInode struct {
 	// generation is that of the servers, or zero while it is unknown. A restored cluster gives the number of a lost inode
 	// to one with another generation. replacementCount counts those changes, at which the kernel discards its inode.
 	generation, replacementCount uint64
-	// size is that of the last reply.
-	size uint64
+	// size and changeTime are those of the last reply, and openedChangeTime is that of the last open with a cache timeout.
+	size                         uint64
+	changeTime, openedChangeTime int64
 }
 
 // inodeTable holds each kernelInode by node id.
@@ -95,13 +96,14 @@ func (t *inodeTable) recordEntry(nodeID, generation uint64) uint64 {
 
 // recordAttributes follows each reply with attributes.
 func (t *inodeTable) recordAttributes(nodeID uint64, attributes *nodeAttributes) {
-	if known := t.get(nodeID); known.size == attributes.Size && (known.generation != 0 || attributes.view.Generation == 0) {
+	if known := t.get(nodeID); known.size == attributes.Size && known.changeTime == attributes.ChangeTime &&
+		(known.generation != 0 || attributes.view.Generation == 0) {
 		return
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if known, found := t.byNodeID[nodeID]; found {
-		if known.size = attributes.Size; known.generation == 0 {
+		if known.size, known.changeTime = attributes.Size, attributes.ChangeTime; known.generation == 0 {
 			known.generation = attributes.view.Generation
 		}
 		t.byNodeID[nodeID] = known

@@ -54,8 +54,13 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 		}
 		if err = cmp.Or(f.checkRenameTarget(c, &lookup), err); err == nil {
 			f.fillEntry(out, lookup.node.id, &attributes)
+			f.grantEntry(out, !lookup.isPending && attributes.LinkCount == lookup.attributes.LinkCount, 0)
 		} else {
 			f.withdrawNode(&lookup)
+		}
+		if lookup.number == 0 && f.cacheTimeout > 0 && errors.Is(err, syscall.ENOENT) {
+			f.grantEntry(out, false, 0) // A reply without a node caches the absence.
+			err = nil
 		}
 		f.replies.recordReply(lookup.parent, name, lookup.number)
 		f.threads.recordLookup(c.threadID, &lookup)

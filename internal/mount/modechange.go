@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
 // The kernel checks permissions against the attributes that it has stored. It stores no reply whose request began before
@@ -93,7 +93,7 @@ func (s *permissionState) startRefresh(changeCount uint64, startProcess func() (
 
 // getPermissionState returns nil for a file that is not open. Each check of that follows a lookup, and no write overlaps it.
 func (f *fileSystem) getPermissionState(nodeID uint64) *permissionState {
-	if nodeID == client.RootInode {
+	if nodeID == fuse.FUSE_ROOT_ID {
 		return &f.rootPermissions
 	}
 	if state := f.nodes.getPermissionState(nodeID); state != nil {

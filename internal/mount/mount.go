@@ -1,7 +1,7 @@
 // Package mount serves a file system to the Linux kernel through FUSE.
 //
-// A node id is an inode number or an alias of one (see aliasMask). The kernel caches no entry and no attribute, so every system call sees
-// what other mounts have acknowledged. The kernel checks permissions (default_permissions), and the servers check them
+// A node id is an inode number or an alias of one (see aliasMask). By default the kernel caches no entry and no attribute, so every
+// system call sees what other mounts have acknowledged. The kernel checks permissions (default_permissions), and the servers check them
 // again for each operation. See journal/mount-kernel-caching.md.
 package mount
 
@@ -41,7 +41,11 @@ type Config struct {
 	// Client connects to the cluster. If its Timeout is zero, a system call retries without limit.
 	Client         client.Config
 	FileSystemName string
-	MountPoint     string
+	// Subdirectory is the path of the directory to mount. The mount keeps that inode when it is renamed. The default is the root.
+	Subdirectory string
+	MountPoint   string
+	// CacheTimeout is how long the kernel may cache names and attributes.
+	CacheTimeout time.Duration
 	// DataDirectory holds the contents of files. If it is empty, writes fail.
 	DataDirectory string
 	// AdoptionToken overrides the refusal of DataDirectory that named it.
@@ -77,7 +81,8 @@ type fileSystem struct {
 	loop      requestLoop
 	logger    *slog.Logger
 	// timeout bounds each wait for the data path, unless it is zero.
-	timeout time.Duration
+	timeout      time.Duration
+	cacheTimeout time.Duration
 	// isReadOnly is set if the mount has started read-only.
 	isReadOnly bool
 	// mountPoint is absolute and has no symbolic link. device is the device number of the mount.
@@ -132,7 +137,7 @@ func (m *Mount) start(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	f := &fileSystem{
-		RawFileSystem: fuse.NewDefaultRawFileSystem(), logger: config.Logger, timeout: config.Client.Timeout,
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), logger: config.Logger, timeout: config.Client.Timeout, cacheTimeout: config.CacheTimeout,
 		mountPoint: m.mountPoint, isReadOnly: slices.Contains(config.KernelOptions, "ro"),
 	}
 	f.shutdown.aborted, f.shutdown.abort = context.WithCancel(context.Background())
@@ -156,14 +161,18 @@ func (m *Mount) start(ctx context.Context, config Config) (err error) {
 		MaxWrite:      maxTransferSize,
 		Logger:        slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 		MaxBackground: maxBackgroundRequests, EnableLocks: true,
-		// The kernel would look up each name again, so the attributes in a listing would be wasted.
-		DisableReadDirPlus: true,
+		// Without a timeout the kernel looks up each name again, so the attributes in a listing would be wasted.
+		DisableReadDirPlus: config.CacheTimeout == 0,
 		ExtraCapabilities:  capabilities,
 		// Contents are revalidated by open(2). AUTO_INVAL_DATA would add a server request to each read(2).
 		// ASYNC_DIO would make fillMappedBuffer unsafe.
 		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA | fuse.CAP_ASYNC_DIO,
 	})
-	if f.loop.device, err = attachMount(config.FileSystemName, m.mountPoint, config.KernelOptions); err != nil {
+	source := config.FileSystemName
+	if config.Subdirectory != "" {
+		source += ":" + config.Subdirectory
+	}
+	if f.loop.device, err = attachMount(source, m.mountPoint, config.KernelOptions); err != nil {
 		return fmt.Errorf("mount on %q (needs /dev/fuse, and root or fusermount3): %w", m.mountPoint, err)
 	}
 	if err = f.loop.start(); err == nil {
@@ -188,8 +197,17 @@ func (m *Mount) openFileSystem(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	root, err := m.client.OpenFileSystem(ctx, config.FileSystemName)
+	if err != nil {
+		return err
+	}
+	f := m.fileSystem
+	if f.root, f.nodes.rootNumber = root.WithContents(), client.RootInode; config.Subdirectory == "" {
+		return nil
+	}
+	info, err := f.root.Stat(ctx, config.Subdirectory+"/")
 	if err == nil {
-		m.fileSystem.root = root.WithContents()
+		f.nodes.rootNumber = info.Inode
+		f.inodes.recordEntry(fuse.FUSE_ROOT_ID, newAttributes(info.Attributes, info.Contents).view.Generation)
 	}
 	return err
 }

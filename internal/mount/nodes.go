@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
 // The bits of a node id above the inode number select an alias: a separate kernel inode for the same inode.
@@ -41,6 +43,7 @@ type directoryNode struct {
 	// formerParent is its value before the last lookup that has changed it.
 	formerParent uint64
 	name         string
+	nameHash     uint64
 	// lookupCount counts the replies that the kernel has not forgotten.
 	lookupCount uint64
 	// pendingReplies keep the node from moving. After a move, the kernel would have to move it back for them.
@@ -64,14 +67,16 @@ type directoryNode struct {
 }
 
 // countReply records the reply to request, and returns it.
-func (n *directoryNode) countReply(request *nodeRequest) nodeReply {
+func (t *nodeTable) countReply(n *directoryNode, request *nodeRequest) nodeReply {
 	if request.threadID != 0 {
 		now := time.Now()
 		n.dropExpiredReplies(now)
 		n.pendingReplies = append(n.pendingReplies, pendingReply{request.threadID, now})
 	}
 	n.lookupCount++
-	n.name = request.name
+	if n.nameHash != hashName(n.parent, request.name) || t.byName[n.nameHash] != n {
+		t.setName(n, request.name)
+	}
 	return nodeReply{id: n.id, moveCount: n.moveCount, threadID: request.threadID}
 }
 
@@ -104,10 +109,36 @@ func (n *directoryNode) moveTo(parent uint64) {
 // once. So a system call gets one attempt at a move, which keeps getcwd(3) right, and then an alias, which needs
 // none. See journal/mount-kernel-races.md.
 type nodeTable struct {
+	// rootNumber is the inode number of the mounted directory.
+	rootNumber uint64
 	mutex      sync.Mutex
 	byNodeID   map[uint64]*directoryNode
 	byNumber   map[uint64][]*directoryNode
+	// byName holds the node of the latest reply or rename for each hashName of a parent and a name.
+	byName     map[uint64]*directoryNode
 	aliasCount uint64
+}
+
+func (t *nodeTable) setName(node *directoryNode, name string) {
+	t.removeName(node)
+	node.name, node.nameHash = name, hashName(node.parent, name)
+	t.byName[node.nameHash] = node
+}
+
+func (t *nodeTable) removeName(node *directoryNode) {
+	if t.byName[node.nameHash] == node {
+		delete(t.byName, node.nameHash)
+	}
+}
+
+// findChild returns the node id of a directory that the kernel has under a name, or zero.
+func (t *nodeTable) findChild(parentID uint64, name string) uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if node := t.byName[hashName(parentID, name)]; node != nil && node.name == name && !node.isDead {
+		return node.id
+	}
+	return 0
 }
 
 // nodeRequest states which nodes a lookup may return.
@@ -142,6 +173,9 @@ type nodeReply struct {
 
 // getNumber returns the inode number of a node id.
 func (t *nodeTable) getNumber(nodeID uint64) uint64 {
+	if nodeID == fuse.FUSE_ROOT_ID {
+		return t.rootNumber
+	}
 	if nodeID&directoryAlias == 0 {
 		return nodeID &^ aliasMask
 	}
@@ -173,7 +207,7 @@ func (t *nodeTable) acquireUnmoved(request nodeRequest) (reply nodeReply, isAcqu
 	if node == nil {
 		return reply, false
 	}
-	return node.countReply(&request), true
+	return t.countReply(node, &request), true
 }
 
 // acquire counts a reply.
@@ -184,7 +218,7 @@ func (t *nodeTable) acquire(request nodeRequest) (reply nodeReply) {
 		// A RENAME locks the parent, so a lookup that spans it is a revalidation, for which the kernel moves nothing.
 		if node.renamedAt[request.parent].After(request.requestedAt) && request.allows(node) {
 			request.name = node.name
-			return node.countReply(&request)
+			return t.countReply(node, &request)
 		}
 	}
 	node, isMove := t.findUnmoved(request, false), false
@@ -204,7 +238,7 @@ func (t *nodeTable) acquire(request nodeRequest) (reply nodeReply) {
 		}
 		node.isTemporary = request.isTemporary && node.id != node.number
 	}
-	reply = node.countReply(&request)
+	reply = t.countReply(node, &request)
 	reply.isMove = isMove
 	return reply
 }
@@ -216,7 +250,7 @@ func (t *nodeTable) acquireNew(request nodeRequest) nodeReply {
 	request.excludedID = request.number // That id can return after a FORGET, and would then pass for this node.
 	node := t.addNode(request)
 	node.isDead = request.isTemporary
-	reply := node.countReply(&request)
+	reply := t.countReply(node, &request)
 	reply.isNew = true
 	return reply
 }
@@ -226,7 +260,7 @@ func (t *nodeTable) acquireAgain(nodeID uint64, request nodeRequest) nodeReply {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if node := t.byNodeID[nodeID]; node != nil && node.parent == request.parent && node.name == request.name {
-		return node.countReply(&request)
+		return t.countReply(node, &request)
 	}
 	return nodeReply{}
 }
@@ -296,13 +330,15 @@ func (t *nodeTable) getStep(nodeID uint64) (step walkStep, found bool) {
 	step = walkStep{parent: node.parent, parentID: node.parent, name: node.name, number: node.number}
 	if parent := t.byNodeID[node.parent]; parent != nil {
 		step.parent = parent.number
+	} else if node.parent == fuse.FUSE_ROOT_ID {
+		step.parent = t.rootNumber
 	}
 	return step, true
 }
 
 func (t *nodeTable) addNode(request nodeRequest) *directoryNode {
 	if t.byNodeID == nil {
-		t.byNodeID, t.byNumber = map[uint64]*directoryNode{}, map[uint64][]*directoryNode{}
+		t.byNodeID, t.byName, t.byNumber = map[uint64]*directoryNode{}, map[uint64]*directoryNode{}, map[uint64][]*directoryNode{}
 	}
 	node := &directoryNode{id: request.number, number: request.number, parent: request.parent}
 	if t.byNodeID[node.id] != nil || node.id == request.excludedID {
@@ -344,7 +380,8 @@ func (t *nodeTable) recordRename(nodeID, parent uint64, name string) {
 		now := time.Now()
 		maps.DeleteFunc(node.renamedAt, func(_ uint64, renamedAt time.Time) bool { return now.Sub(renamedAt) > maxReplyDelay })
 		node.renamedAt[node.parent] = now
-		node.parent, node.name = parent, name
+		node.parent = parent
+		t.setName(node, name)
 	}
 }
 
@@ -370,6 +407,7 @@ func (t *nodeTable) forgetLookups(nodeID, lookupCount uint64) (unusedKey uint64)
 		return 0
 	}
 	delete(t.byNodeID, nodeID)
+	t.removeName(node)
 	remaining := slices.DeleteFunc(t.byNumber[node.number], func(other *directoryNode) bool { return other == node })
 	if len(remaining) > 0 {
 		t.byNumber[node.number] = remaining

@@ -32,6 +32,9 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 		}
 		return f.openInode(c, in.NodeId, name, in.Flags, out, func() (nodeAttributes, error) {
 			attributes, err := f.getAttributes(c, in.NodeId)
+			if err = f.checkCachedInode(c, &attributes, err); errors.Is(err, errCacheOutdated) {
+				return attributes, err
+			}
 			if errors.Is(err, syscall.ESTALE) && !isWritable(in.Flags) {
 				attributes, err = f.fetchRemovedAttributes(c.ctx, in.NodeId)
 				attributes, err = f.checkGeneration(c, attributes, err)
@@ -91,7 +94,8 @@ func (f *fileSystem) openInode(c call, number uint64, name string, flags uint32,
 	// Without FOPEN_KEEP_CACHE the kernel drops its pages, which is the second half of close-to-open. It would do so only when
 	// the caller wakes, which may be after the first fault.
 	hasNoPages := file.wasWritable.Load() && f.loop.canMapDirectHandles.Load() && !file.hasCachedPages.Load()
-	if hasNoPages || f.dropStalePages(number, file) {
+	isUnchanged := f.cacheTimeout > 0 && f.inodes.recordOpen(number, &attributes) && !file.hadWriter.Load()
+	if hasNoPages || isUnchanged || f.dropStalePages(number, file) {
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
 	}
 	return nil

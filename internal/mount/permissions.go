@@ -13,6 +13,8 @@ func (f *fileSystem) fetchDirectory(c call, number uint64) (nodeAttributes, erro
 	attributes, isPending, err := f.peekDirectory(c, number)
 	if isPending && !f.isPermissionCheck(c) {
 		attributes, err = f.fetchAttributes(c.ctx, number)
+	} else {
+		c.thread.isPending = isPending
 	}
 	if attributes, err = f.checkGeneration(c, attributes, err); err == nil {
 		err = f.storePermissions(c, &attributes)

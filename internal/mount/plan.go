@@ -66,7 +66,7 @@ func (f *fileSystem) setPlan(c call, next *plan) {
 // followPlan precedes each GETATTR. Afterwards the thread has only steps that its current system call has read.
 func (f *fileSystem) followPlan(c call, number uint64, isDirectory bool) error {
 	p := c.thread.plan
-	if _, isRefresh := f.refreshProcesses.get(uint64(c.threadID)); c.threadID == 0 || isRefresh || p == nil && !isDirectory {
+	if _, isRefresh := f.refreshProcesses.get(uint64(c.threadID)); c.threadID == 0 || f.cacheTimeout > 0 || isRefresh || p == nil && !isDirectory {
 		c.thread.plan = nil
 		return nil
 	}

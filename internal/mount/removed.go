@@ -40,6 +40,9 @@ func (f *fileSystem) removeUnopened(c call, lookup *lastLookup, mutate func(reta
 
 // recordRelease precedes the last close of a locked file.
 func (f *fileSystem) recordRelease(ctx context.Context, file *openFile) {
+	if shared := file.contents.Load(); f.cacheTimeout > 0 && shared != nil && shared.Info().Attributes.ChangeTime != f.inodes.get(file.number).changeTime {
+		f.loop.invalidateInode(file.number, false) // This spares the next open the retry of checkCachedInode.
+	}
 	if file.isRetained.Load() {
 		if attributes, err := convertInfo(f.root.LstatAt(ctx, file.number, "")); err == nil && attributes.LinkCount == 0 {
 			f.recordRemoval(file.number, attributes)

@@ -64,6 +64,8 @@ type threadState struct {
 	claimedNumber uint64
 	moved         movedDirectory
 	plan          *plan
+	// isPending is lastLookup.isPending for the reply to the current GETATTR.
+	isPending bool
 }
 
 // isRetrying reports whether no system call has ended since an ESTALE. It has no timeout, because the thread or

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
@@ -49,12 +51,17 @@ func parseWalkPath(threadID uint32, descriptor int32, path string) walkPath {
 	return parsed
 }
 
-// readStart returns the inode number of the directory of the path's first lookup, or zero. It causes no FUSE request.
+// readStart returns the inode number of the directory of a relative path. It causes no FUSE request.
 func (p *walkPath) readStart() uint64 {
-	if p.isAbsolute {
-		return inode.Root
-	}
 	return readCachedStatus(pathArgument{descriptor: p.descriptor}.getStartLink(p.threadID)).Ino
+}
+
+// mayStartWith reports whether step is in the directory of the path's first lookup.
+func (p *walkPath) mayStartWith(step walkStep) bool {
+	if p.isAbsolute {
+		return step.parentID == fuse.FUSE_ROOT_ID
+	}
+	return step.parent == p.readStart()
 }
 
 // matchDirectories reports whether steps can have resolved the directories of the path to the parent of last. It follows
@@ -69,15 +76,14 @@ func (p *walkPath) matchDirectories(steps []walkStep, last walkStep) (firstNames
 		})
 		// A walk enters the mount in a directory that no step has found, and then has no lookup of name there.
 		entry := reached[0]
-		isOutside := len(results) == 0 && (p.isAbsolute || entry.parent == inode.Root) &&
+		isOutside := len(results) == 0 && (p.isAbsolute || entry.parentID == fuse.FUSE_ROOT_ID) &&
 			!slices.ContainsFunc(steps, func(step walkStep) bool { return step.parentID == entry.parentID && step.name == name })
 		if reached = slices.DeleteFunc(results, func(step walkStep) bool { return step.name != name }); len(reached) == 0 {
 			return p.directories[:min(index+2, len(p.directories))], isOutside || name == ".." ||
 				slices.ContainsFunc(steps, func(step walkStep) bool { return inode.TypeOf(step.mode) == inode.TypeSymlink && step.name == name })
 		}
 	}
-	start := p.readStart()
-	return p.directories[:min(1, len(p.directories))], slices.ContainsFunc(reached, func(step walkStep) bool { return step.parent == start })
+	return p.directories[:min(1, len(p.directories))], slices.ContainsFunc(reached, p.mayStartWith)
 }
 
 // matchLookup reports whether last can be the lookup of the path's name, after steps.
@@ -109,7 +115,7 @@ func (r *renameCall) matchLookups(steps []walkStep, source, target walkStep) (is
 	}
 	matchPath := func(path *walkPath, last walkStep) (isMatch, mayBeFirst bool) {
 		firstNames, isMatch := path.matchDirectories(steps, last)
-		return isMatch, slices.Contains(firstNames, target.name) && target.parent == path.readStart()
+		return isMatch, slices.Contains(firstNames, target.name) && path.mayStartWith(target)
 	}
 	if isMatch, mayBeFirst := matchPath(&r.target, target); !isMatch || mayBeFirst {
 		return false, false

@@ -1,10 +1,14 @@
 package mount
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"strings"
+	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/test/harness"
@@ -52,4 +56,52 @@ func TestMountCommandAppliesOptionsAndRemounts(t *testing.T) {
 		mount -o remount,rw "$2" 2>&1 | grep -o 'started read-only'`)
 	require.Equal(t, "rw nodev\nro nodev\nrw nodev noexec\nrw nosuid\nro nosuid nodev\nstarted read-only\n",
 		runScript(t, `exec unshare --mount sh -e "$1/script" "$@"`, helpers, directory, options, fileSystemName))
+}
+
+func TestMountOfSubdirectoryKeepsItsInode(t *testing.T) {
+	f := startFixture(t)
+	whole := f.mount()
+	runScript(t, `cd "$1"; mkdir -p shots/010/a; touch file; ln -s shots/010 current`, whole.Directory)
+	m := f.StartMount(fileSystemName+":/current", "--data-dir", f.dataDirectory)
+	require.Equal(t, getStatus(t, whole.Path("shots/010")).Ino, getStatus(t, m.Directory).Ino)
+	require.Equal(t, fileSystemName+":/current\n", runScript(t, `findmnt -n -o SOURCE "$1"`, m.Directory))
+	require.NoError(t, os.Rename(whole.Path("shots/010"), whole.Path("moved")))
+	runScript(t, `cd "$1/a"; echo text >frame; mv frame ../frame; ln ../frame link; mkdir b; mv b "$1"; cd ../b; chmod 750 ..`, m.Directory)
+	requireText(t, "text\n", whole.Path("moved/a/link"))
+	require.Equal(t, []string{"a", "b", "frame"}, listNames(t, m.Directory))
+	require.Equal(t, getStatus(t, whole.Path("moved")).Mode, getStatus(t, m.Directory).Mode)
+	require.NoError(t, os.RemoveAll(whole.Path("moved")))
+	require.Error(t, os.Mkdir(m.Path("new"), 0o755))
+
+	require.Contains(t, f.RequireMountFailure(fileSystemName+":/absent"), "no such file")
+	require.Contains(t, f.RequireMountFailure(fileSystemName+":/file"), "not a directory")
+}
+
+func TestMountWaitsForTheCluster(t *testing.T) {
+	f := startFixture(t)
+	directory, logPath := harness.CreateMountPoint(t), t.TempDir()+"/log"
+	require.NoError(t, f.Kill("manager-1"))
+	command := f.NewCommand("mount", fileSystemName, directory, "--wait", "--timeout", "1s", "--log-file", logPath)
+	require.NoError(t, command.Start())
+	defer func() { assert.NoError(t, errors.Join(command.Process.Signal(syscall.SIGTERM), command.Wait())) }()
+	waitForMessage := func(message string) {
+		harness.WaitUntil(t, "the log has "+message, func() bool {
+			text, _ := os.ReadFile(logPath)
+			return strings.Contains(string(text), message)
+		})
+	}
+	waitForMessage("waiting for the cluster")
+	require.NoError(t, f.Restart("manager-1"))
+	waitForMessage("msg=mounted")
+	require.True(t, harness.IsMounted(t, directory))
+}
+
+func TestPackageKeepsUpdatedbOutOfMounts(t *testing.T) {
+	for before, expected := range map[string]string{
+		"# PRUNEFS=\"\"\nPRUNEFS = \"NFS afs\"\n": "# PRUNEFS=\"\"\nPRUNEFS = \"fuse.rangefs NFS afs\"\n",
+		"PRUNEPATHS=\"/tmp\"":                     "PRUNEPATHS=\"/tmp\"\nPRUNEFS=\"fuse.rangefs\"\n",
+	} {
+		require.Equal(t, expected, runScript(t, `export DPKG_ROOT="$1"; mkdir "$1/etc"; printf %s "$2" >"$1/etc/updatedb.conf"
+			for _ in 1 2; do sh ../../packaging/postinstall.sh triggered; done; cat "$1/etc/updatedb.conf"`, t.TempDir(), before))
+	}
 }
