@@ -26,6 +26,7 @@ type benchOptions struct {
 	cluster                                localcluster.Config
 	isLocal                                bool
 	shard, startAt, serverCPUs, clientCPUs string
+	mountDirectories                       []string
 	// localFlags are the flags that require --local.
 	localFlags *pflag.FlagSet
 }
@@ -43,10 +44,14 @@ workloads time one operation each. bench creates file systems named bench-*, and
 The default load is sized to this machine. docs/benchmark.md defines the workloads and the report.`,
 		Example: `  rangefs bench --local
   rangefs bench --local --server-count 3 --server-cpus 0-7 --client-cpus 8-31 --clients 3000 --rate 0
+  rangefs bench --mount /mnt/show1/scratch --clients 16
   rangefs bench --workload stat --rate 0 --json
   rangefs bench --clients 3000 --rate 150000 --duration 10m --shard 0/20 --start-at 2027-01-08T12:00:00Z --json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if len(o.mountDirectories) > 0 {
+				return o.runOnMounts(command.Context(), command.LocalFlags(), options)
+			}
 			if err := o.resolve(command.Flags(), options); err != nil {
 				return err
 			}
@@ -92,6 +97,7 @@ func (o *benchOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&config.CPUProfile, "cpu-profile", "", "write a CPU profile of the first client process to `FILE`")
 	addRemovedFlag(flags, "disable-path-cache", pathCacheRemovalReason)
 	addRemovedFlag(flags, "disable-shared-polling", "each reply is now read at once")
+	flags.StringArrayVar(&o.mountDirectories, "mount", nil, "write frames through system calls in `DIR`; repeat it for other mounts of that directory")
 	flags.BoolVar(&o.isLocal, "local", false, "start a cluster on this machine, and remove it afterwards")
 
 	o.localFlags = pflag.NewFlagSet("local", pflag.ContinueOnError)

@@ -19,13 +19,7 @@ func printBenchReport(options *globalOptions, report *bench.Report) error {
 	if options.isJSON {
 		return cmp.Or(options.printJSON(report), report.GetFailure())
 	}
-	var operations, windows [][]string
-	for _, o := range report.Operations {
-		operations = append(operations, []string{
-			o.Name, fmt.Sprint(o.Count), formatFigure(o.P50Milliseconds), formatFigure(o.P99Milliseconds),
-			formatFigure(o.P999Milliseconds), formatFigure(o.MaxMilliseconds),
-		})
-	}
+	var windows [][]string
 	for index := 0; index < len(report.Windows); index += (len(report.Windows) + maxWindowRows - 1) / maxWindowRows {
 		w := &report.Windows[index]
 		windows = append(windows, []string{
@@ -42,12 +36,23 @@ func printBenchReport(options *globalOptions, report *bench.Report) error {
 	}
 	return cmp.Or(
 		printLines(append(describeBenchSetup(report), "")...),
-		options.printTable([]string{"CALL", "COUNT", "P50 MS", "P99 MS", "P99.9 MS", "MAX MS"}, operations),
+		printOperations(options, report.Operations),
 		printLines(""),
 		options.printTable([]string{"WINDOW", "TASKS/S", "WRITE P99", "READ P99", "CPU µS/TASK", "RSS", "DISK", "GROUPS"}, windows),
 		printLines(append([]string{""}, describeBenchResult(report)...)...),
 		report.GetFailure(),
 	)
+}
+
+func printOperations(options *globalOptions, operations []bench.OperationMetrics) error {
+	var rows [][]string
+	for _, o := range operations {
+		rows = append(rows, []string{
+			o.Name, fmt.Sprint(o.Count), formatFigure(o.P50Milliseconds), formatFigure(o.P99Milliseconds),
+			formatFigure(o.P999Milliseconds), formatFigure(o.MaxMilliseconds),
+		})
+	}
+	return options.printTable([]string{"CALL", "COUNT", "P50 MS", "P99 MS", "P99.9 MS", "MAX MS"}, rows)
 }
 
 // formatFigure keeps about three significant digits, and every digit of the integer part.

@@ -105,3 +105,11 @@ func TestPackageKeepsUpdatedbOutOfMounts(t *testing.T) {
 			for _ in 1 2; do sh ../../packaging/postinstall.sh triggered; done; cat "$1/etc/updatedb.conf"`, t.TempDir(), before))
 	}
 }
+
+func TestBenchWritesFramesThroughMounts(t *testing.T) {
+	f := startFixture(t)
+	arguments := []string{"bench", "--clients", "2", "--duration", "500ms", "--mount", f.mount().Directory, "--mount"}
+	require.Contains(t, f.RequireSuccess(append(arguments, f.mount().Directory)...), "frames/s; every answer")
+	f.RequireFailure(1, "does not show the directory", append(arguments, t.TempDir())...)
+	f.RequireFailure(2, "--local cannot be combined", append(arguments, t.TempDir(), "--local")...)
+}

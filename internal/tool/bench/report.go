@@ -39,6 +39,14 @@ type OperationMetrics struct {
 	MaxMilliseconds  float64 `json:"max_ms"`
 }
 
+func newOperationMetrics(name string, latencies Histogram) OperationMetrics {
+	return OperationMetrics{
+		Name: name, Count: latencies.getCount(),
+		P50Milliseconds: latencies.getQuantileMilliseconds(0.5), P99Milliseconds: latencies.getQuantileMilliseconds(0.99),
+		P999Milliseconds: latencies.getQuantileMilliseconds(0.999), MaxMilliseconds: latencies.getMaxMilliseconds(),
+	}
+}
+
 // Limit compares one figure with its bound.
 type Limit struct {
 	Name  string  `json:"name"`
@@ -177,12 +185,8 @@ func newReport(settings *Settings, m *Measurement) *Report {
 	var allCalls Histogram
 	for o, latencies := range m.Operations {
 		allCalls.merge(latencies)
-		if count := latencies.getCount(); count > 0 {
-			r.Operations = append(r.Operations, OperationMetrics{
-				Name: operation(o).String(), Count: count,
-				P50Milliseconds: latencies.getQuantileMilliseconds(0.5), P99Milliseconds: latencies.getQuantileMilliseconds(0.99),
-				P999Milliseconds: latencies.getQuantileMilliseconds(0.999), MaxMilliseconds: latencies.getMaxMilliseconds(),
-			})
+		if latencies.getCount() > 0 {
+			r.Operations = append(r.Operations, newOperationMetrics(operation(o).String(), latencies))
 		}
 	}
 	r.P999Milliseconds = allCalls.getQuantileMilliseconds(0.999)
