@@ -11,6 +11,9 @@ import (
 // claimDuration is how long the kernel may take to act on a reply.
 const claimDuration = time.Second
 
+// linkCountMargin exceeds the removals of one file's names that the kernel can apply after one reply.
+const linkCountMargin = 1024
+
 // nameClaim is a thread's use of one name of a file, from its lookup to the thread's next request that is not
 // part of a path walk, since link(2) walks its new name first. A removal of that name extends it to the request after that.
 type nameClaim struct {

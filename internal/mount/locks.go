@@ -158,7 +158,7 @@ func (f *fileSystem) acquireLock(file *openFile, lock *lockfile.File, request lo
 		request.Typ = syscall.F_UNLCK // As on a local disk, a conversion that fails releases the lock, so two cannot deadlock.
 		return cmp.Or(f.setLock(lock, request), err)
 	}
-	if err != nil || request.Typ != syscall.F_WRLCK || file.writerSlot != nil || f.isReadOnly {
+	if err != nil || request.Typ != syscall.F_WRLCK || file.writerSlot != nil || f.isReadOnly.Load() {
 		return err
 	}
 	if lock, err = f.openLockFile(file); err == nil {

@@ -75,15 +75,23 @@ func (f *fileSystem) chooseNode(c call, lookup *lastLookup) (attributes nodeAttr
 		return attributes
 	}
 	f.waitForLinkCount(c, lookup.number)
-	f.threads.claimName(c.threadID, lookup, false, time.Now())
+	kind := callOther
+	if c.thread.plan != nil {
+		kind = c.thread.plan.systemCall.kind
+	}
+	if kind == callStat || kind == callWalk || kind == callCreate {
+		f.threads.update(c.threadID, f.threads.releaseClaim)
+	} else {
+		f.threads.claimName(c.threadID, lookup, false, time.Now())
+	}
 	isContended := f.threads.claims.isContended(lookup.number, c.threadID, lookup, f.systemCalls.isLinking)
 	if c.threadID == 0 {
 		lookup.node.id = f.chooseAnonymousNode(c, lookup)
 	} else {
 		lookup.node.id = f.chooseFileNode(c, lookup, isContended)
 	}
-	if isContended {
-		attributes.LinkCount++ // No program receives the attributes of a lookup.
+	if isContended || kind == callLink {
+		attributes.LinkCount += linkCountMargin // No program receives the attributes of a lookup.
 	}
 	return attributes
 }
@@ -124,8 +132,6 @@ func (f *fileSystem) chooseFileNode(c call, lookup *lastLookup, isContended bool
 		switch current, err := c.readSystemCall(); {
 		case isContended && current.kind == callLink:
 			nodeID |= linkAlias
-		case isContended && (current.kind == callUnlink || current.kind == callRename) && other.nodeID != nodeID|removalAlias:
-			nodeID |= removalAlias
 		case current.kind == callRename || (err != nil || current.number == unix.SYS_IO_URING_ENTER) && nodeID == other.nodeID && !f.hasBothNames(c, lookup, other):
 			nodeID |= targetAlias // See chooseDirectoryNode.
 		}

@@ -1,7 +1,9 @@
 package mount
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"sync/atomic"
@@ -21,6 +23,8 @@ const storageFailureDuration = 10 * time.Second
 // monitoredStore observes the uploads.
 type monitoredStore struct {
 	*storage.Store
+	// writable is set by enableWrites.
+	writable                 atomic.Pointer[storage.Store]
 	startedCount, endedCount atomic.Uint64
 	// failedUpload is nil if the last upload has succeeded.
 	failedUpload atomic.Pointer[failedUpload]
@@ -33,11 +37,29 @@ type failedUpload struct {
 	endedAt time.Time
 }
 
+func (s *monitoredStore) getLatest() *storage.Store { return cmp.Or(s.writable.Load(), s.Store) }
+
+// Check is storage.Store.Check.
+func (s *monitoredStore) Check() error { return s.getLatest().Check() }
+
+// DeleteObject implements object.Store.
+func (s *monitoredStore) DeleteObject(ctx context.Context, key string) error {
+	return s.getLatest().DeleteObject(ctx, key)
+}
+
+// Close closes both stores.
+func (s *monitoredStore) Close(ctx context.Context) (err error) {
+	if writable := s.writable.Load(); writable != nil {
+		err = writable.Close(ctx)
+	}
+	return errors.Join(err, s.Store.Close(ctx))
+}
+
 // PutObject implements object.Store.
 func (s *monitoredStore) PutObject(ctx context.Context, key string, parts ...[]byte) error {
 	s.startedCount.Add(1)
 	defer s.endedCount.Add(1)
-	err := s.Store.PutObject(ctx, key, parts...)
+	err := s.getLatest().PutObject(ctx, key, parts...)
 	if err == nil {
 		s.failedUpload.Store(nil)
 	} else if ctx.Err() == nil {

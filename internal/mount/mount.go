@@ -67,6 +67,8 @@ type Mount struct {
 	stopTasks context.CancelFunc
 	// tasks are the collector and the reports of the storage.
 	tasks sync.WaitGroup
+	// storeMutex orders enableWrites and the end of the tasks.
+	storeMutex sync.Mutex
 }
 
 // fileSystem implements the FUSE operations. Those that it omits fail with ENOSYS.
@@ -83,8 +85,9 @@ type fileSystem struct {
 	// timeout bounds each wait for the data path, unless it is zero.
 	timeout      time.Duration
 	cacheTimeout time.Duration
-	// isReadOnly is set if the mount has started read-only.
-	isReadOnly bool
+	// isReadOnly is set from a read-only start until enableWrites.
+	isReadOnly   atomic.Bool
+	enableWrites func(context.Context) error
 	// mountPoint is absolute and has no symbolic link. device is the device number of the mount.
 	mountPoint string
 	device     atomic.Uint64
@@ -138,8 +141,9 @@ func (m *Mount) start(ctx context.Context, config Config) (err error) {
 	}
 	f := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), logger: config.Logger, timeout: config.Client.Timeout, cacheTimeout: config.CacheTimeout,
-		mountPoint: m.mountPoint, isReadOnly: slices.Contains(config.KernelOptions, "ro"),
+		mountPoint: m.mountPoint,
 	}
+	f.isReadOnly.Store(slices.Contains(config.KernelOptions, "ro"))
 	f.shutdown.aborted, f.shutdown.abort = context.WithCancel(context.Background())
 	m.fileSystem = f
 	if err := m.openFileSystem(ctx, config); err != nil {
@@ -215,21 +219,25 @@ func (m *Mount) openFileSystem(ctx context.Context, config Config) (err error) {
 // openStore starts the collector of a writable mount. Before the upgrade of the contents, it adds ro to the options in config.
 func (m *Mount) openStore(ctx context.Context, config *Config) error {
 	f := m.fileSystem
-	store, err := storage.Open(ctx, m.client, f.root, storage.Config{
-		DataDirectory: config.DataDirectory, AdoptionToken: config.AdoptionToken, IsReadOnly: f.isReadOnly, Logger: config.Logger,
-	})
+	dataDirectory, err := filepath.Abs(config.DataDirectory) // The process may leave its working directory before enableWrites.
 	if err != nil {
 		return err
 	}
-	if !store.IsUpgraded() && !f.isReadOnly {
+	storageConfig := storage.Config{DataDirectory: dataDirectory, AdoptionToken: config.AdoptionToken, IsReadOnly: f.isReadOnly.Load(), Logger: config.Logger}
+	store, err := storage.Open(ctx, m.client, f.root, storageConfig)
+	if err != nil {
+		return err
+	}
+	if !store.IsUpgraded() && !f.isReadOnly.Swap(true) {
 		config.Logger.Warn("mounting read-only", "error", storage.ErrNotUpgraded)
-		f.isReadOnly, config.KernelOptions = true, append(slices.Clip(config.KernelOptions), "ro")
+		config.KernelOptions = append(slices.Clip(config.KernelOptions), "ro")
 	}
 	f.store, f.directory = &monitoredStore{Store: store}, lockfile.Directory(store.Directory())
-	f.contents = contents.New(f.root, contents.Config{Store: f.store, IsReadOnly: f.isReadOnly, Logger: config.Logger})
+	f.contents = contents.New(f.root, contents.Config{Store: f.store, IsReadOnly: f.isReadOnly.Load(), Logger: config.Logger})
 	ctx, m.stopTasks = context.WithCancel(context.Background())
 	m.tasks.Go(func() { m.reportStorage(ctx) })
-	if !f.isReadOnly {
+	f.enableWrites = func(requestContext context.Context) error { return m.enableWrites(requestContext, ctx, storageConfig) }
+	if !f.isReadOnly.Load() {
 		m.tasks.Go(func() { gc.Run(ctx, store, config.Logger) })
 	}
 	return nil
@@ -287,7 +295,9 @@ func (m *Mount) abortRequests() {
 }
 
 func (m *Mount) releaseResources() {
+	m.storeMutex.Lock()
 	m.stopTasks()
+	m.storeMutex.Unlock()
 	m.tasks.Wait()
 	f := m.fileSystem
 	if f == nil {

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,9 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 )
-
-// readOnlyXattr exists on a mount that has started with the option ro, whose data directory is not open for writing.
-const readOnlyXattr = "system.rangefs.started_read_only"
 
 // isMountedOn reports whether path is the root of a rangefs mount. It causes no request to that mount.
 func isMountedOn(path string) bool {
@@ -44,25 +40,6 @@ func checkMountPoint(mountPoint string, directories ...string) error {
 				return fmt.Errorf("directory %q is inside the mount point %q, which would hide it", directory, mountPoint)
 			}
 		}
-	}
-	return nil
-}
-
-// Remount replaces the options ro, noexec, suid and dev of a running mount.
-func Remount(mountPoint string, kernelOptions []string) error {
-	if !isMountedOn(mountPoint) {
-		return fmt.Errorf("mount point %q has no rangefs mount", mountPoint)
-	}
-	flags, _ := convertOptions(kernelOptions)
-	if flags&unix.MS_RDONLY == 0 {
-		if _, err := unix.Getxattr(mountPoint, readOnlyXattr, nil); err == nil {
-			return fmt.Errorf("the mount on %q has started read-only: unmount it and mount it again", mountPoint)
-		} else if !errors.Is(err, unix.EOPNOTSUPP) {
-			return fmt.Errorf("remount %q: %w", mountPoint, err)
-		}
-	}
-	if err := unix.Mount("", mountPoint, "", flags|unix.MS_REMOUNT, ""); err != nil {
-		return fmt.Errorf("remount %q: %w", mountPoint, err)
 	}
 	return nil
 }

@@ -14,9 +14,8 @@ const (
 	aliasShift = 60
 	aliasMask  = 0xf << aliasShift
 
-	// linkAlias and removalAlias keep link(2) and the removal of another name apart. See claimTable.
-	linkAlias    = 1 << aliasShift
-	removalAlias = 2 << aliasShift
+	// linkAlias keeps link(2) apart from the removal of another name. See claimTable.
+	linkAlias = 1 << aliasShift
 	// targetAlias is the target of a rename whose source is the same inode.
 	targetAlias = 3 << aliasShift
 	// directoryAlias is followed by a sequence number in place of the inode number.

@@ -71,7 +71,7 @@ func (f *fileSystem) refreshLockedView(ctx context.Context, file *openFile) erro
 	if err == nil {
 		defer lock.Close()
 		err = lock.RecoverCrashedWriters(func(hasCrashed bool) error {
-			if f.isReadOnly && hasCrashed { // The slot stays for a mount that can replace the version.
+			if f.isReadOnly.Load() && hasCrashed { // The slot stays for a mount that can replace the version.
 				return cmp.Or(file.contents.Load().BeginLock(ctx, false), error(syscall.EROFS))
 			}
 			return file.contents.Load().BeginLock(ctx, hasCrashed)

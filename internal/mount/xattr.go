@@ -14,7 +14,7 @@ import (
 // writes and ls(1) for each file. After EOPNOTSUPP, ls stops asking.
 func isXattrSupported(name string) bool {
 	switch name {
-	case readOnlyXattr, "security.capability", "security.selinux", "system.posix_acl_access", "system.posix_acl_default":
+	case enableWritesXattr, "security.capability", "security.selinux", "system.posix_acl_access", "system.posix_acl_default":
 		return false
 	}
 	return !inode.IsUnlistedXattr(name) && !storage.IsReservedXattr(name)
@@ -30,19 +30,21 @@ func copyValue(destination, value []byte) (uint32, error) {
 
 // GetXAttr implements fuse.RawFileSystem.
 func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (size uint32, status fuse.Status) {
-	if name == readOnlyXattr && f.isReadOnly {
-		return 0, fuse.OK
-	}
-	if !isXattrSupported(name) {
+	if !isXattrSupported(name) && name != enableWritesXattr {
 		f.recordCapabilityProbe(header.NodeId, name, len(destination))
 		return 0, fuse.ENOTSUP
 	}
 	status = f.serve(interrupt, header, func(c call) error {
 		var value []byte
-		err := f.readXattrs(c, header.NodeId, func(source *client.FileSystem, number uint64) (err error) {
-			value, err = source.GetXattrAt(c.ctx, number, "", name)
-			return err
-		})
+		var err error
+		if name == enableWritesXattr {
+			value, err = f.readEnableWrites(c)
+		} else {
+			err = f.readXattrs(c, header.NodeId, func(source *client.FileSystem, number uint64) (err error) {
+				value, err = source.GetXattrAt(c.ctx, number, "", name)
+				return err
+			})
+		}
 		if err == nil {
 			size, err = copyValue(destination, value)
 		}

@@ -151,3 +151,18 @@ func TestRemovalRefusedForItsArgumentsKeepsDentryOfWrittenFile(t *testing.T) {
 	require.Equal(t, file.Name(), readDescriptorPath(t, file))
 	runScript(t, `exec unshare --mount sh -ec 'exec 3>"$1"; mount --bind "$2" "$1"; ! unlink "$1"' sh "$@"`, m.Path("a b"), m.Path("source"))
 }
+
+func TestRefusedUnlinkBesideCallsOnAnotherLinkKeepsDentry(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	m := f.mount()
+	runScript(t, `cd "$1"; touch file source; ln file link`, f.mount().Directory)
+	file := openFile(t, m.Path("file"), os.O_WRONLY)
+	defer startLoops(t, func() error { return unix.Stat(m.Path("link"), &unix.Stat_t{}) },
+		func() error { return ignoreErrnos(unix.Unlink(m.Path("link/")), syscall.ENOTDIR) })()
+	for range 20 {
+		runAs(t, otherID, otherID, nil, func() { require.ErrorIs(t, unix.Unlink(file.Name()), syscall.EACCES) })
+		require.Equal(t, file.Name(), readDescriptorPath(t, file))
+	}
+	runScript(t, `exec unshare --mount sh -ec 'mount --bind "$2" "$1"; ! unlink "$1"' sh "$@"`, file.Name(), m.Path("source"))
+}

@@ -53,8 +53,8 @@ func TestMountCommandAppliesOptionsAndRemounts(t *testing.T) {
 		mount -t rangefs -o "dev,$3" "$4" "$2"; print_flags
 		umount "$2"
 		mount -t rangefs -o "ro,defaults,$3" "$4" "$2"; print_flags
-		mount -o remount,rw "$2" 2>&1 | grep -o 'started read-only'`)
-	require.Equal(t, "rw nodev\nro nodev\nrw nodev noexec\nrw nosuid\nro nosuid nodev\nstarted read-only\n",
+		mount -o remount,rw "$2"; print_flags`)
+	require.Equal(t, "rw nodev\nro nodev\nrw nodev noexec\nrw nosuid\nro nosuid nodev\nrw nosuid nodev\n",
 		runScript(t, `exec unshare --mount sh -e "$1/script" "$@"`, helpers, directory, options, fileSystemName))
 }
 
@@ -112,4 +112,22 @@ func TestBenchWritesFramesThroughMounts(t *testing.T) {
 	require.Contains(t, f.RequireSuccess(append(arguments, f.mount().Directory)...), "frames/s; every answer")
 	f.RequireFailure(1, "does not show the directory", append(arguments, t.TempDir())...)
 	f.RequireFailure(2, "--local cannot be combined", append(arguments, t.TempDir(), "--local")...)
+}
+
+func TestReadOnlyMountBecomesWritable(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	other := f.mount()
+	writeFile(t, other.Path("file"), "former")
+	m, movedPath := f.mount("-o", "ro"), t.TempDir()+"/moved"
+	reader := openFile(t, m.Path("file"), os.O_RDONLY)
+	requireOpenText(t, "former", reader)
+	require.NoError(t, os.Rename(f.dataDirectory, movedPath))
+	f.RequireFailure(1, "does not hold the contents", "mount", fileSystemName, m.Directory, "-o", "remount,rw")
+	require.ErrorIs(t, tryOpen(m.Path("file"), os.O_WRONLY), syscall.EROFS)
+	require.NoError(t, os.Rename(movedPath, f.dataDirectory))
+	f.RequireSuccess("mount", fileSystemName, m.Directory, "-o", "remount,rw")
+	writeFile(t, m.Path("file"), "the later text")
+	requireOpenText(t, "the later text", reader)
+	requireText(t, "the later text", other.Path("file"))
 }
