@@ -33,6 +33,8 @@ type exchange struct {
 	proposalCount int64
 	// barrierIndex is the applied index when a read passed its barrier.
 	barrierIndex uint64
+	// unconfirmedTerm is that of the response.
+	unconfirmedTerm uint64
 	// isOnFollower is set for a read that a follower has accepted. pathIndex then locates its edges in its batch.
 	isOnFollower bool
 	pathIndex    int
@@ -61,7 +63,7 @@ func (s *server) newExchange(conn *rpc.ServerConn, requestID uint64) *exchange {
 	e := s.exchanges.get()
 	e.server, e.conn, e.requestID, e.replica = s, conn, requestID, nil
 	s.recorder.Begin(&e.trace)
-	e.request.RouteVersion = 0
+	e.request.RouteVersion, e.unconfirmedTerm = 0, 0
 	e.resetResponse()
 	return e
 }
@@ -195,7 +197,7 @@ func (e *exchange) queueReply() {
 	if e.replica != nil {
 		e.path.fillResponse(&e.response, e.request.RequestsEdgePermissions)
 		e.response.AppliedIndex, e.response.RecoveryCount = e.replica.getStatus().appliedIndex, e.replica.countRecoveries()
-		e.response.ManagersHash = e.server.agent.GetManagersHash()
+		e.response.ManagersHash, e.response.UnconfirmedTerm = e.server.agent.GetManagersHash(), e.unconfirmedTerm
 		if version := e.replica.fileSystem.routes.GetRoute().Version(); version > e.request.RouteVersion {
 			e.response.RouteVersion = version
 		}

@@ -34,7 +34,7 @@ func (e *exchange) startRead() {
 	if e.handleBarrier == nil {
 		e.handleBarrier = e.onReadBarrier
 	}
-	e.replica.group.ReadBarrier(e.handleBarrier)
+	e.startReadBarrier(e.handleBarrier)
 }
 
 // onReadBarrier answers a read whose barrier has ended.

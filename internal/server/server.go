@@ -147,6 +147,7 @@ func (s *server) registerHandlers() {
 	listener.Handle(rpc.Method(pb.Method_METHOD_READ), rpc.AllRoles(), s.handleRead)
 	listener.Handle(rpc.Method(pb.Method_METHOD_MUTATE), rpc.AllRoles(), s.handleMutation)
 	listener.Handle(rpc.Method(pb.Method_METHOD_TRANSACTION), []rpc.Role{rpc.RoleServer}, s.handleTransaction)
+	listener.Handle(rpc.Method(pb.Method_METHOD_GET_TERM), rpc.AllRoles(), s.handleTermProbe)
 	administrators := []rpc.Role{rpc.RoleAdmin}
 	listener.Handle(rpc.Method(pb.Method_METHOD_FREEZE), administrators, s.handleFreeze)
 	rpc.HandleCall(listener, rpc.Method(pb.Method_METHOD_INSPECT_CUT), administrators, s.inspectCut)
