@@ -3,6 +3,7 @@ package transaction
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -183,16 +184,21 @@ func (x *Executor) fetchMissingKeys(ctx context.Context, participantID uint64, b
 	if fetched := response.GetFetched(); err == nil && len(fetched) == len(keys) {
 		for _, p := range batch {
 			p.prefetched, fetched = prefetchedReads{p.missingKeys, fetched}, fetched[len(p.missingKeys):]
+			x.predictor.observeReads(p.Command.Mutation, p.prefetched)
 		}
 	}
 	return err
 }
 
 // repeatBatch continues the mutations of a batch that has not committed: in the batch of another partition if this one did not
-// take their inodes, and otherwise alone.
+// take their inodes, in another batch after a prediction, and otherwise alone.
 func (x *Executor) repeatBatch(batch []*plan, cause error) {
+	isMispredicted := errors.Is(cause, errConflict) && slices.ContainsFunc(batch, func(p *plan) bool { return p.isPredicted })
+	if isMispredicted {
+		x.predictor.observeFailure()
+	}
 	for _, p := range batch {
-		if errors.Is(cause, errRefused) {
+		if isMispredicted || errors.Is(cause, errRefused) {
 			x.Submit(p.Mutation)
 		} else {
 			x.runAlone(p, cause)

@@ -109,6 +109,7 @@ type Executor struct {
 	now         func() time.Time
 	queues      queueTable
 	batches     batchTable
+	predictor   predictor
 	// lookupBudget is the number of mutations for which IsDirect still looks up the name.
 	lookupBudget atomic.Int32
 	// lastDuration is the time.Duration of both phases of the last transaction that reached its decision.

@@ -38,7 +38,7 @@ type Mutation struct {
 // all, and the caller proposes its command. Otherwise the executor completes or fails its proposal.
 func (x *Executor) Submit(mutation *Mutation) (isDirect bool) {
 	p := x.newPlan(mutation)
-	err := x.buildPlan(getCanceledContext(), p)
+	err := x.buildFirstPlan(p)
 	mutation.submissionCount++
 	switch {
 	case mutation.submissionCount > maxSubmissions || mutation.Command.Mutation.RepairsSurplusName || x.isContended(mutation.Command.Mutation):

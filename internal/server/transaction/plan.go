@@ -33,6 +33,8 @@ type plan struct {
 	missingKeys []*pb.LeaseKey
 	// prefetched serves the plans up to the first attempt that the mutation makes alone.
 	prefetched prefetchedReads
+	// isPredicted means that the first plan has assumed its remote reads.
+	isPredicted bool
 	// remoteReads are those of the last plan of a mutation that runs alone.
 	remoteReads prefetchedReads
 	// overlay is set while the mutation is planned on the effects of others.
