@@ -39,6 +39,8 @@ Each further member is planned on an overlay with the effects of the earlier one
 effects in order, so the log needs nothing new. Members may need no read and no partition that the first did not, and no revocation. Directories, and
 inodes whose changed attributes no result shows, stay out; renames in a sticky directory of another user thus still take turns.
 
-A member that needs fewer partitions than the first could fail with each of them for a lost one. After such a failure it runs by itself.
+A member that needs fewer partitions than the first could fail with each of them for a lost one. So nothing is combined while the last request to a participant
+has timed out. At first each member of a failed transaction ran by itself from then on. One timeout under contention then sent hundreds back to
+one transaction each, and the test below failed in 1 of 12 runs.
 
 `TestThousandsOfRenamesOntoOneNameShareTransactions` makes 2,000 renames, links and unlinks with syncs of 15 ms. It times out without combining.

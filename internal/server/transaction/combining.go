@@ -65,7 +65,7 @@ func isCombinable(mutation *pb.Mutation) bool {
 
 // makeOffer lasts until withdrawOffer. The caller does not use p meanwhile, except for its ticket.
 func (t *queueTable) makeOffer(p *plan) {
-	if p.isLocal || p.ticket.refusesCombining || !isCombinable(p.Command.Mutation) {
+	if p.isLocal || p.refusesCombining || !isCombinable(p.Command.Mutation) {
 		return
 	}
 	t.mutex.Lock()
@@ -110,7 +110,14 @@ func (t *queueTable) takeOffers(first *ticket) (taken []*offer) {
 // combineWaiters adds to a transaction with one member the waiting mutations that need no other read, participant or revocation.
 func (t *transaction) combineWaiters() (combined []*offer) {
 	first := t.members[0]
-	if first.ticket.refusesCombining || first.planner.ConcernsDirectory || !isCombinable(first.Command.Mutation) {
+	if first.refusesCombining || first.planner.ConcernsDirectory || !isCombinable(first.Command.Mutation) {
+		return nil
+	}
+	// A participant that has just timed out may be lost, and needed only by the first member.
+	if slices.ContainsFunc(t.shares, func(remote *share) bool {
+		_, isSlow := t.slowParticipants.Load(remote.partitionID)
+		return isSlow
+	}) {
 		return nil
 	}
 	offers := t.queues.takeOffers(first.ticket)
@@ -153,8 +160,6 @@ func finishCombined(combined []*offer, outcome *partition.Outcome, err error) {
 		case err != nil && !errors.Is(err, ErrRetry): // The decision may still apply.
 			offered.result <- combinedResult{err: err}
 		default:
-			// A lost participant may be one that only the first member needs.
-			offered.plan.ticket.refusesCombining = err != nil && !isConflict(err)
 			offered.result <- combinedResult{isRepeated: true}
 		}
 	}

@@ -188,7 +188,7 @@ func (x *Executor) attempt(ctx context.Context, p *plan) (outcome partition.Outc
 		finishCombined(combined, &outcome, err)
 		if outcome.Disposition == partition.NotOpen || errors.Is(err, errNoDentrySpace) {
 			if len(combined) > 0 { // There may be space for this mutation.
-				p.ticket.refusesCombining = true
+				p.refusesCombining = true
 				return partition.Outcome{}, errConflict
 			}
 			// An earlier attempt may still apply, so only a stored result is final.

@@ -39,6 +39,8 @@ type plan struct {
 	remoteReads prefetchedReads
 	// overlay is set while the mutation is planned on the effects of others.
 	overlay *overlay
+	// refusesCombining is set once a partition has lacked the space for a transaction that the mutation shared.
+	refusesCombining bool
 }
 
 // share is the part of a transaction in one other partition.

@@ -79,8 +79,6 @@ type ticket struct {
 	dequeued chan struct{}
 	// offer is guarded by the table's mutex.
 	offer *offer
-	// refusesCombining is set once a transaction that the mutation shared with others of its keys has failed without a conflict.
-	refusesCombining bool
 }
 
 type queue struct {
@@ -116,7 +114,7 @@ func (t *queueTable) takeTicket(id operationID, initial priority) *ticket {
 	taken := &ticket{id: id, priority: initial, deadline: time.Now().Add(maxTurnWait)}
 	if previous := t.retained[id]; previous != nil {
 		delete(t.retained, id)
-		taken.priority, taken.waitStart, taken.refusesCombining = previous.priority, previous.waitStart, previous.refusesCombining
+		taken.priority, taken.waitStart = previous.priority, previous.waitStart
 		t.dequeue(previous)
 		t.enqueue(taken, previous.keys)
 	}
