@@ -116,6 +116,18 @@ func (o *operation) assumeEdge(directory uint64, components string, policy symli
 	return found, true
 }
 
+// countAssumableEdges returns how many of components assumeEdge would take from hints, if they are directories.
+func (o *operation) countAssumableEdges(directory uint64, components string, policy symlinkPolicy) int {
+	if !o.usesHints || o.hints.generationSize == 0 || o.options.getGeneration(directory) != 0 {
+		return 0
+	}
+	count := strings.Count(components, "/")
+	if policy&hintLastDirectory != 0 {
+		count++
+	}
+	return min(count, edge.MaxCount-o.edges.count)
+}
+
 func (o *operation) appendEdge(directory uint64, name string, child uint64) {
 	if o.edges.encoded == nil {
 		o.edges.encoded = make([]byte, 0, typicalEdgesSize)
@@ -136,7 +148,7 @@ func (o *operation) checkEdgeResponse(x *exchange) error {
 			return nil
 		}
 	case response.Status == pb.Status_STATUS_OK || response.Status == pb.Status_STATUS_INDIRECT:
-		if response.EdgesChecked {
+		if response.EdgesChecked || response.IsHint {
 			return nil
 		}
 	case response.Status != pb.Status_STATUS_PATH_REFUSED:

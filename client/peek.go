@@ -17,7 +17,7 @@ func (f *FileSystem) PeekDirectory(ctx context.Context, directory uint64) (attri
 // PeekDirectoryInfo is PeekDirectory with the Contents of [FileSystem.WithContents], unless isPending is set.
 func (f *FileSystem) PeekDirectoryInfo(ctx context.Context, directory uint64) (info FileInfo, isPending bool, err error) {
 	o := f.newOperation(ctx)
-	step, err := o.lookup(directory, ".")
+	step, err := o.lookup(directory, ".", 0)
 	switch {
 	case errors.Is(err, syscall.ENOENT):
 		err = syscall.ESTALE

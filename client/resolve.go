@@ -102,6 +102,7 @@ func (o *operation) walkToDirectory(directory uint64, components string, policy 
 func (o *operation) walk(directory uint64, components string, policy symlinkPolicy) (DirEntry, error) {
 	var deadline time.Duration
 	var staleLink uint64
+	hasUnusedHint := false
 	for {
 		_, name := splitLast(components)
 		o.entryParent = 0
@@ -110,7 +111,7 @@ func (o *operation) walk(directory uint64, components string, policy symlinkPoli
 		}
 		if found, isAssumed := o.assumeEdge(directory, components, policy); isAssumed {
 			_, components, _ = strings.Cut(components, "/")
-			if found.target == "" {
+			if hasUnusedHint = false; found.target == "" {
 				directory = found.child
 				continue
 			}
@@ -135,9 +136,16 @@ func (o *operation) walk(directory uint64, components string, policy symlinkPoli
 			}
 			o.entryParent = directory
 		}
-		step, err := o.lookup(directory, components)
+		maxHintCount := 0
+		if !hasUnusedHint { // Otherwise it was evicted, and another could be too.
+			maxHintCount = o.countAssumableEdges(directory, components, policy)
+		}
+		step, err := o.lookup(directory, components, maxHintCount)
 		if err != nil {
 			return DirEntry{}, err
+		}
+		if hasUnusedHint = step.isHint; step.isHint {
+			continue
 		}
 		entry := step.entry
 		entry.name = name
@@ -184,16 +192,27 @@ type lookupStep struct {
 	resolvedCount uint32
 	// target is set if entry is a symbolic link in the same partition.
 	target []byte
+	// isHint means that the request has only added hints, and has not checked the assumed edges.
+	isHint bool
 }
 
-func (o *operation) lookup(directory uint64, components string) (lookupStep, error) {
+func (o *operation) lookup(directory uint64, components string, maxHintCount int) (lookupStep, error) {
 	if components = trimAtLongName(components); components == "" {
 		return lookupStep{}, o.failAfterSearch(directory, syscall.ENAMETOOLONG)
 	}
 	x := o.client.acquireExchange()
 	defer o.client.releaseExchange(x)
 	o.setLookup(x, directory, components)
+	x.read.MaxHintCount = uint32(maxHintCount)
+	assumed := o.edges
 	entry, err := o.executeForEntry(x, 0)
+	if err == nil && x.response.IsHint {
+		if maxHintCount == 0 {
+			return lookupStep{}, errMalformedResponse
+		}
+		o.edges = assumed
+		return lookupStep{isHint: true}, nil
+	}
 	if err == nil && (entry.Inode == 0 || x.response.ResolvedCount == 0) {
 		err = errMalformedResponse
 	}

@@ -56,7 +56,7 @@ func (s *fileSystemState) hasRecentIndex(partitionID uint64) bool {
 func (o *operation) fetchIndex(number uint64, edges []byte) error {
 	x := o.client.acquireExchange()
 	defer o.client.releaseExchange(x)
-	x.setRead(pb.ReadKind_READ_KIND_GET_INDEX, number, "")
+	x.setRead(pb.ReadKind_READ_KIND_GET_INDEX, number, "").MaxHintCount = 1
 	x.request.Edges = edges
 	return o.execute(x)
 }

@@ -82,12 +82,14 @@ func (t *Tables) EdgeRecords(parent uint64, name []byte) iter.Seq[*pb.EdgeRecord
 
 // ChangesRecordedEdge is ChangesEdge for the edges that have a record.
 func (t *Tables) ChangesRecordedEdge(step *pb.Step) bool {
-	if t.EdgeRecordCount() == 0 || !t.ChangesEdge(step) {
-		return false
-	}
+	return t.EdgeRecordCount() != 0 && t.ChangesEdge(step) && t.HasEdgeRecord(step.Inode, step.Name)
+}
+
+// HasEdgeRecord reports whether EdgeRecords would yield a record of parent.
+func (t *Tables) HasEdgeRecord(parent uint64, name []byte) bool {
 	var buffer keyBuffer
 	var cursor btree.Cursor
-	prefix := buffer.encodeEdgePrefix(step.Inode, step.Name)
+	prefix := buffer.encodeEdgePrefix(parent, name)
 	cursor.Seek(t.trees[tableEdgeRecords], prefix)
 	return isAtPrefix(&cursor, prefix)
 }
