@@ -163,6 +163,8 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	c.transport = rpc.NewTransport(transportConfig)
 	c.pool, c.idlePool = c.transport.NewPool(rpc.PoolConfig{}), c.transport.NewPool(rpc.PoolConfig{})
 	c.caller = router.NewCaller(c.pool, c.clock)
+	// When a farm starts, the first manager would otherwise have a handshake with every client, only to name the leader.
+	rand.Shuffle(len(managers), func(first, second int) { managers[first], managers[second] = managers[second], managers[first] })
 	c.managers = admin.New(c.pool, managers)
 	return c, nil
 }

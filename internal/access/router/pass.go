@@ -57,7 +57,7 @@ type Pass struct {
 	// wasSilent is set once a wait has timed out. A slow server is not suspected again before quietUntil.
 	wasSilent  bool
 	quietUntil time.Duration
-	// aliveAt is when a probe was last left out because the silent server answered other calls.
+	// aliveAt is when a probe was last left out because the silent server answered other calls, or had accepted a connection.
 	aliveAt time.Duration
 
 	// The current round tries each address once.
@@ -235,6 +235,10 @@ func (p *Pass) haveOtherReplicasMoved() bool {
 func (p *Pass) handleSilence(ctx context.Context) error {
 	p.lastError, p.lastAddress, p.wasSilent = errSilent, p.primary.address, true
 	now := p.caller.clock.Now()
+	if duration, isInProgress := p.caller.pool.GetHandshakeDuration(p.primary.address); isInProgress && duration < handshakeSilenceTimeout && now < p.deadline {
+		p.quietUntil, p.aliveAt = now+handshakeSilenceTimeout-duration, now
+		return nil
+	}
 	table := &p.caller.latencies
 	latency := table.getLatency(p.primary.address, now)
 	probeLatency := table.limitLatency(p.primary.address, latency, p.entry, now)

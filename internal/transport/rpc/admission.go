@@ -6,9 +6,9 @@ import (
 	"time"
 )
 
-// maxAdmissionDelay is how long a TLS handshake may wait for its first step. It is well below the dialer's
+// maxAdmissionDelay is how long a TLS handshake may wait for its first step. It is below the dialer's
 // timeout, so a listener never computes for a dialer that has given up. See journal/handshake-storms.md.
-const maxAdmissionDelay = time.Second
+const maxAdmissionDelay = 3 * time.Second
 
 var errHandshakeShed = fmt.Errorf("%w: a TLS handshake waited %s for a processor", ErrOverloaded, maxAdmissionDelay)
 
@@ -21,7 +21,7 @@ type handshakeAdmission struct {
 }
 
 func newHandshakeAdmission() handshakeAdmission {
-	slotCount := max(1, runtime.GOMAXPROCS(0)/4)
+	slotCount := runtime.GOMAXPROCS(0)/2 + 1
 	return handshakeAdmission{firstStep: make(chan struct{}, slotCount), laterSteps: make(chan struct{}, slotCount)}
 }
 

@@ -31,6 +31,8 @@ type clientConn struct {
 	dialDone      chan struct{}
 	// connection is nil until the handshake has succeeded.
 	connection atomic.Pointer[connection]
+	// handshakeStart is set during a handshake with TLS.
+	handshakeStart atomic.Pointer[time.Time]
 
 	// isAwaitingInput means that nothing has arrived since the last request, which may be cancelled.
 	isAwaitingInput  atomic.Bool
@@ -151,13 +153,13 @@ func (c *clientConn) releaseHeldFrameLocked(pending *call) {
 // has not grown.
 func (c *clientConn) connect() {
 	pool := c.pool
-	established, err := pool.transport.dial(pool.ctx, c.address, streamNone)
+	established, err := pool.transport.dial(pool.ctx, c.address, streamNone, c)
 	if err != nil {
 		if pool.ctx.Err() != nil {
 			err = ErrClosed
 		}
 		pool.evictIdleConnections(isOutOfDescriptors(err))
-		c.failCalls(err)
+		c.failCalls(err, IsConfigurationError(err))
 		close(c.dialDone)
 		select {
 		case <-time.After(dialRetryDelay):
@@ -179,9 +181,16 @@ func (c *clientConn) connect() {
 
 // sendHeldRequests sends as many as the window allows, once the dial has succeeded.
 func (c *clientConn) sendHeldRequests() {
-	established, hasQueued := c.connection.Load(), false
+	if established := c.connection.Load(); established != nil {
+		c.sendHeldRequestsOn(established, maxQueuedSize)
+	}
+}
+
+// sendHeldRequestsOn sends nothing if the held requests exceed maxSize bytes.
+func (c *clientConn) sendHeldRequestsOn(established *connection, maxSize int64) {
+	hasQueued := false
 	c.mutex.Lock()
-	for established != nil && c.heldCount > 0 && c.window.admits(len(c.calls)-c.heldCount) {
+	for c.heldCount > 0 && c.unsentSize <= maxSize && c.window.admits(len(c.calls)-c.heldCount) {
 		pending := c.calls[c.held[0]]
 		if c.held = c.held[1:]; pending == nil {
 			continue
@@ -207,18 +216,19 @@ func (c *clientConn) receiveReplies(established *connection) {
 	}
 	c.pool.removeConnection(c)
 	if IsConfigurationError(cause) || cause == ErrClosed { //nolint:errorlint // Only Pool.Close passes this value.
-		c.failCalls(fmt.Errorf("%w to %s: %w", ErrConnectionLost, c.address, cause))
+		c.failCalls(fmt.Errorf("%w to %s: %w", ErrConnectionLost, c.address, cause), false)
 	} else { // The cause is not wrapped, so that it cannot be taken for the io.EOF or errno of a file operation.
-		c.failCalls(fmt.Errorf("%w to %s: %s", ErrConnectionLost, c.address, cause.Error()))
+		c.failCalls(fmt.Errorf("%w to %s: %s", ErrConnectionLost, c.address, cause.Error()), false)
 	}
 }
 
-func (c *clientConn) failCalls(cause error) {
+// failCalls ends every call. wasRefused means that the peer has refused the handshake, and so every request.
+func (c *clientConn) failCalls(cause error, wasRefused bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.err = cause
 	for _, pending := range c.calls {
-		if pending.mayExecute {
+		if pending.mayExecute = pending.mayExecute && !wasRefused; pending.mayExecute {
 			pending.complete(cause)
 		} else {
 			pending.complete(wrapNotSent(cause))

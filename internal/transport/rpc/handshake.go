@@ -27,8 +27,8 @@ var (
 	errPeerUsesPlaintext = fmt.Errorf("%w: this process uses TLS and the peer has no certificates", ErrTLSMismatch)
 )
 
-// dial opens a connection and completes its handshake.
-func (t *Transport) dial(ctx context.Context, address string, kind StreamKind) (*connection, error) {
+// dial opens a connection and completes its handshake. caller is nil for a stream.
+func (t *Transport) dial(ctx context.Context, address string, kind StreamKind, caller *clientConn) (*connection, error) {
 	dialContext, cancel := context.WithTimeout(ctx, t.failureTimeout)
 	conn, err := t.network.Dial(dialContext, address)
 	isTimeout := dialContext.Err() != nil && ctx.Err() == nil
@@ -42,7 +42,7 @@ func (t *Transport) dial(ctx context.Context, address string, kind StreamKind) (
 	c := newConnection(conn)
 	stopWatching := context.AfterFunc(ctx, c.socket.close)
 	timeout := 2 * t.failureTimeout
-	err = t.runDialerHandshake(c, kind, timeout)
+	err = t.runDialerHandshake(c, kind, caller, timeout)
 	switch {
 	case !stopWatching():
 		err = ctx.Err()
@@ -59,18 +59,28 @@ func (t *Transport) dial(ctx context.Context, address string, kind StreamKind) (
 	return c, nil
 }
 
-func (t *Transport) runDialerHandshake(c *connection, kind StreamKind, timeout time.Duration) error {
+func (t *Transport) runDialerHandshake(c *connection, kind StreamKind, caller *clientConn, timeout time.Duration) error {
 	if err := c.socket.conn.SetDeadline(time.Now().Add(timeout)); err != nil {
 		return err
 	}
 	if t.tls != nil {
+		if caller != nil {
+			caller.handshakeStart.Store(new(time.Now()))
+			defer caller.handshakeStart.Store(nil)
+		}
 		if err := c.startTLS(tls.Client, t.tls.getState(t.logger).client, nil); err != nil {
+			_ = c.session.records.flushHandshake() // It may have an alert.
 			return err
 		}
 	}
 	local := t.Local()
 	if _, err := c.getBlockingConn().Write(encodeHello(hello{streamKind: kind, peer: local})); err != nil {
 		return err
+	}
+	// TLS has shown that a daemon is listening, which executes no request unless it accepts the hello.
+	isPipelined := t.tls != nil && caller != nil
+	if isPipelined {
+		caller.sendHeldRequestsOn(c, refusalLingerSize/2)
 	}
 	reply, err := readHello(c.getBlockingConn())
 	if err != nil {
@@ -85,7 +95,7 @@ func (t *Transport) runDialerHandshake(c *connection, kind StreamKind, timeout t
 	default:
 		return getRefusalError(reply.status, fmt.Sprintf("stream kind %d", kind))
 	}
-	if err := t.checkCluster(reply.peer.ClusterID); err != nil {
+	if err := t.checkCluster(reply.peer.ClusterID); err != nil && !isPipelined { // Otherwise its first input fails.
 		return err
 	}
 	if err := c.setPeer(reply.peer); err != nil {
@@ -144,7 +154,7 @@ func (t *Transport) refuseHandshake(c *connection, verdict status, cause error) 
 
 func (t *Transport) finishHandshake(c *connection, kind StreamKind, isDialer bool) error {
 	if c.session != nil {
-		c.session.records.isOutputBuffered = true
+		c.session.records.isOutputBuffered, c.session.records.isDialing = true, false
 	}
 	// A dialer of calls notices silence by itself. A listener whose push was lost in a partition would back off for
 	// as long again, and every later reply on that connection would wait for the retransmission.
@@ -171,7 +181,7 @@ func (c *connection) getBlockingConn() net.Conn {
 }
 
 func (c *connection) startTLS(wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, slot *handshakeSlot) error {
-	c.session = &tlsSession{records: recordConn{Conn: c.socket.conn, slot: slot}}
+	c.session = &tlsSession{records: recordConn{Conn: c.socket.conn, slot: slot, isDialing: slot == nil, isOutputBuffered: slot == nil}}
 	defer func() {
 		slot.release()
 		c.session.records.slot = nil

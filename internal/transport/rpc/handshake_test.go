@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -214,5 +215,37 @@ func TestNetworkWithOnlyBlockingWrites(t *testing.T) {
 	wrap := func(config *TransportConfig) { config.Network = blockingNetwork{config.Network} }
 	runInMemory(t, fixtureConfig{usesTLS: true, editClient: wrap}, func(t *testing.T, f *fixture) {
 		require.NoError(t, callEcho(f.pool, f.address, makeRandomBytes(1, 3<<20)))
+	})
+}
+
+func TestFirstTLSCallTakesThreeRoundTripsAndIsNotExecutedAfterARefusal(t *testing.T) {
+	const roundTrip = 10 * time.Millisecond
+	runInMemory(t, fixtureConfig{usesTLS: true}, func(t *testing.T, f *fixture) {
+		f.network.SetDelay(roundTrip/2, roundTrip/2)
+		start := time.Now()
+		require.NoError(t, f.callEcho())
+		require.Equal(t, 3*roundTrip, time.Since(start))
+
+		f.server.Handle(methodTest, AllRoles(), func(*ServerConn, uint64, []byte) { t.Error("a request of another cluster was executed") })
+		f.server.transport.SetClusterID(1)
+		f.client.SetClusterID(2)
+		for _, size := range []int{10, 1 << 20} {
+			err := f.newPool(t, PoolConfig{}).Call(t.Context(), f.address, methodTest, make(Bytes, size), nil)
+			require.ErrorIs(t, err, ErrClusterMismatch)
+			require.ErrorIs(t, err, ErrNotSent)
+		}
+	})
+}
+
+func TestRequestBehindAnUnansweredHelloMayHaveExecuted(t *testing.T) {
+	runInMemory(t, fixtureConfig{usesTLS: true}, func(t *testing.T, f *fixture) {
+		f.network.SetDelay(5*time.Millisecond, 5*time.Millisecond)
+		var wasExecuted atomic.Bool
+		f.server.Handle(methodTest, AllRoles(), func(*ServerConn, uint64, []byte) { wasExecuted.Store(true) })
+		time.AfterFunc(27*time.Millisecond, func() { f.network.Isolate("server") })
+		err := f.pool.Call(t.Context(), f.address, methodTest, nil, nil)
+		require.True(t, wasExecuted.Load())
+		require.Error(t, err)
+		require.NotErrorIs(t, err, ErrNotSent)
 	})
 }

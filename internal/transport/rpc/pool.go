@@ -131,6 +131,18 @@ func (p *Pool) IsUnreachable(address string) bool {
 	return conn != nil && conn.connection.Load() == nil && !IsConfigurationError(conn.getError())
 }
 
+// GetHandshakeDuration returns the time for which a handshake with TLS has been in progress at address, and whether there is one.
+func (p *Pool) GetHandshakeDuration(address string) (duration time.Duration, isInProgress bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if conn := p.connections[address]; conn != nil {
+		if start := conn.handshakeStart.Load(); start != nil {
+			return time.Since(*start), true
+		}
+	}
+	return 0, false
+}
+
 func (p *Pool) startCall(address string, method Method, request Message, response Decodable, shouldFlush bool) *call {
 	var c *call
 	p.mutex.Lock()

@@ -107,6 +107,8 @@ func newTLSState(bundle certificate.Bundle) (*tlsState, error) {
 	client := &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		DynamicRecordSizingDisabled: true,
+		// This hybrid is as resistant to quantum computers as the default, and P-256 has faster code than X25519.
+		CurvePreferences: []tls.CurveID{tls.SecP256r1MLKEM768, tls.CurveP256},
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			// The listener's alert would not name the cause.
 			if expiry := credentials.KeyPair.Leaf.NotAfter; time.Now().After(expiry) {

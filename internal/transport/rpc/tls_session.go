@@ -20,6 +20,10 @@ type recordConn struct {
 	// slot is set during the TLS handshake of an accepted connection.
 	slot *handshakeSlot
 
+	// isDialing means that a read first writes the buffered output, so that the last flight of TLS, the hello and the
+	// first requests share a packet.
+	isDialing bool
+
 	isInputBuffered bool
 	input           []byte
 
@@ -38,6 +42,9 @@ func (noInputError) Temporary() bool { return true }
 
 func (c *recordConn) Read(destination []byte) (int, error) {
 	if !c.isInputBuffered {
+		if err := c.flushHandshake(); err != nil {
+			return 0, err
+		}
 		return c.readAdmitted(destination)
 	}
 	if len(c.input) == 0 {
@@ -64,16 +71,30 @@ func (c *recordConn) Write(records []byte) (int, error) {
 	return len(records), nil
 }
 
+func (c *recordConn) flushHandshake() (err error) {
+	if !c.isDialing {
+		return nil
+	}
+	if output := c.takeOutput(); output != nil {
+		_, err = c.Conn.Write(output.data)
+		output.release()
+	}
+	return err
+}
+
+func (c *recordConn) takeOutput() (output *buffer) {
+	c.outputMutex.Lock()
+	defer c.outputMutex.Unlock()
+	output, c.output = c.output, nil
+	return output
+}
+
 // encrypt returns the records for plaintext, which is not empty. One goroutine calls it at a time.
 func (s *tlsSession) encrypt(plaintext []byte) (*buffer, error) {
 	if _, err := s.conn.Write(plaintext); err != nil {
 		return nil, err
 	}
-	s.records.outputMutex.Lock()
-	defer s.records.outputMutex.Unlock()
-	output := s.records.output
-	s.records.output = nil
-	return output, nil
+	return s.records.takeOutput(), nil
 }
 
 // decrypt passes to consume the plaintext of every record that ciphertext completes.
