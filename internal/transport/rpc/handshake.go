@@ -40,6 +40,9 @@ func (t *Transport) dial(ctx context.Context, address string, kind StreamKind, c
 		return nil, fmt.Errorf("connect to %s: %w", address, err)
 	}
 	c := newConnection(conn)
+	if c.socket.raw != nil {
+		c.socket.raw.delaysAcknowledgements = caller != nil
+	}
 	stopWatching := context.AfterFunc(ctx, c.socket.close)
 	timeout := 2 * t.failureTimeout
 	err = t.runDialerHandshake(c, kind, caller, timeout)

@@ -21,6 +21,9 @@ const maxRawWriteSize = 256 << 10
 type rawSocket struct {
 	conn       syscall.RawConn
 	descriptor int
+	// delaysAcknowledgements makes each write ask that the TCP acknowledgement of its reply wait for the next request.
+	// Linux would send one at once after every pause of 40 ms.
+	delaysAcknowledgements bool
 }
 
 // newRawSocket returns nil if conn is not a TCP socket.
@@ -105,6 +108,11 @@ func receiveOnce(descriptor uintptr, destination *readBuffer) (size int, isDrain
 // TryWrite implements NonBlockingWriter. The caller keeps the descriptor open.
 func (s *rawSocket) TryWrite(data []byte) (int, error) {
 	annotateSend()
+	if s.delaysAcknowledgements {
+		var isQuick int32
+		_, _, _ = syscall.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(s.descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK,
+			uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0)
+	}
 	size, _, errno := syscall.RawSyscall6(unix.SYS_SENDTO, uintptr(s.descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(data))),
 		uintptr(min(len(data), maxRawWriteSize)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
 	switch errno {
