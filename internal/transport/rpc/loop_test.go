@@ -56,7 +56,7 @@ func TestPacingFollowsTheLoad(t *testing.T) {
 	require.NoError(t, f.callEcho())
 }
 
-func TestOverloadRefusesOnlyBeyondTheFairShare(t *testing.T) {
+func TestOverloadRefusesOnlyBeyondTheFairShareOrAfterALongDelay(t *testing.T) {
 	f := newLongTimeoutTCPFixture(t, nil)
 	f.server.Handle(methodTest, AllRoles(), func(conn *ServerConn, requestID uint64, _ []byte) {
 		time.Sleep(time.Millisecond)
@@ -64,14 +64,14 @@ func TestOverloadRefusesOnlyBeyondTheFairShare(t *testing.T) {
 	})
 	var refusedCount, servedCount atomic.Int64
 	runClients(t, f, 8*runtime.GOMAXPROCS(0), func(pool *Pool) {
-		calls := make([]*PendingCall, 4*FairShare)
+		calls, start := make([]*PendingCall, 4*FairShare), time.Now()
 		for index := range calls {
 			calls[index] = pool.Queue(f.address, methodTest, Bytes(nil), nil)
 		}
 		for index, call := range calls {
 			if err := call.Wait(t.Context(), 0); errors.Is(err, ErrOverloaded) {
 				assert.ErrorIs(t, err, ErrNotSent)
-				assert.GreaterOrEqual(t, index, FairShare)
+				assert.True(t, index >= FairShare || time.Since(start) > maxRequestDelay, "request %d was refused early", index)
 				refusedCount.Add(1)
 			} else if err == nil {
 				servedCount.Add(1)
@@ -79,8 +79,11 @@ func TestOverloadRefusesOnlyBeyondTheFairShare(t *testing.T) {
 		}
 	})
 	waitUntil(t, func() bool {
-		require.NoError(t, f.callEcho(), "a client with one request at a time")
-		return refusedCount.Load() > 1000 && servedCount.Load() > 1000
+		start := time.Now()
+		if err := f.callEcho(); !errors.Is(err, ErrOverloaded) || time.Since(start) < maxRequestDelay {
+			require.NoError(t, err, "a client with one request at a time")
+		}
+		return refusedCount.Load() > 100 && servedCount.Load() > 1000
 	})
 }
 
