@@ -25,3 +25,9 @@ About 5 more bytes per recorded replica. The empty server that ends the wait nee
 ## Test
 
 `TestRolledBackDiskAwaitsAVoterWhoseAddressIsReused`, `TestRolledBackDiskAwaitsAVoterWhoseAddressAnotherMemberHas`.
+
+## A successor that has already joined
+
+`TestRandomRebootsLoseNothing` left a partition without a leader in about 1 of 30 seeds. A quarantined store's successor had joined as a learner at the same
+address, and another server rebooted before the repair ended. The successor was a member, so the rebooted replica awaited the replaced store for ever. A server
+now relies on the managers' record and the address alone. A manager has no record, and keeps the test for membership.

@@ -85,6 +85,9 @@ func (m *manager) handleServerHeartbeat(ctx context.Context, conn connection, se
 			}
 			return err
 		})
+		if err == nil && result != nil && !result.NeedsReset && heartbeat.FenceUpdate != nil {
+			m.updateFences(ctx, heartbeat, result)
+		}
 		if err == nil && result != nil && heartbeat.CleanShutdown != nil {
 			result.IsDiskCurrent, err = m.claimShutdown(ctx, heartbeat)
 		}

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
@@ -38,6 +39,33 @@ func (m *manager) claimShutdown(ctx context.Context, heartbeat *pb.ServerHeartbe
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.state.ShutdownClaims[claim.StoreId].EqualVT(claim), nil
+}
+
+// updateFences commits heartbeat.FenceUpdate and, if that succeeds, adds the resulting fences to result. The caller has
+// passed a read barrier. See journal/peer-fences.md.
+func (m *manager) updateFences(ctx context.Context, heartbeat *pb.ServerHeartbeat, result *pb.ServerHeartbeatResult) {
+	if schema.DecodeVersion(result.ClusterVersion) < schema.Version3 {
+		return
+	}
+	update := heartbeat.FenceUpdate
+	update.StoreId = heartbeat.Server.StoreId
+	m.mutex.Lock()
+	hasVersion := m.state.FenceSets[update.StoreId] != nil
+	m.mutex.Unlock()
+	if hasVersion || len(update.Fences) > 0 { // Otherwise no update that could replace the fences is in flight.
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		if err := m.commitCommands(ctx, &pb.ManagerCommand{Operation: &pb.ManagerCommand_UpdateFences{UpdateFences: update}}); err != nil {
+			m.node.Logger.Debug("cannot commit the fences of a server", "server", heartbeat.Server.Name, "error", err)
+			return
+		}
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	result.Fences = cmp.Or(m.state.FenceSets[update.StoreId], new(pb.FenceSet))
+	if heartbeat.NeedsRecordedReplicas {
+		result.IncomingFences = m.state.ListIncomingFences(update.StoreId)
+	}
 }
 
 // listDaemons returns the current daemons in the local log, which may be out of date. After a restart, its last entries

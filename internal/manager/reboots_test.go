@@ -19,6 +19,8 @@ func TestRebuiltManagersDoNotVouchForAnEarlierCleanShutdown(t *testing.T) {
 		rebooted, lost := c.Servers()[0], c.Servers()[1]
 		require.NoError(t, rebooted.Stop())
 		rebooted.Disk = rebooted.Disk.Crash()
+		c.Network.Cut(lost.Name, c.Servers()[2].Name) // Without a leader, no fence of the rebooted server is recorded.
+		time.Sleep(time.Second)
 		c.loseManagers()
 		require.NoError(t, c.rebuildManager(lost))
 		restartNodes(c.Managers())

@@ -11,6 +11,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/access/admin"
 	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/replication/store"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
@@ -40,6 +41,12 @@ func (f rebootFixture) surveyDisks() *admin.DiskSurvey {
 	survey, err := f.cluster.NewAdmin().SurveyDisks(f.t.Context())
 	require.NoError(f.t, err)
 	return survey
+}
+
+func (f rebootFixture) cutFromManagers(node *testcluster.Node) {
+	for _, manager := range f.cluster.Managers() {
+		f.cluster.Network.Cut(node.Name, manager.Name)
+	}
 }
 
 // shutDown stops a node as the shutdown of its machine does.
@@ -93,9 +100,12 @@ func TestConfirmationNamesOneRun(t *testing.T) {
 		require.ErrorContains(t, f.cluster.NewAdmin().ConfirmDisks(t.Context(), waiting, silentIDs)[0], "has restarted")
 		require.ErrorIs(t, f.createFile("/refused"), client.ErrUnavailable)
 
+		f.cutFromManagers(f.first) // It records no fence, which would replace the confirmation.
 		require.NoError(t, f.cluster.ConfirmDisks(f.leader))
 		require.NoError(t, f.createFile("/file"))
 		f.first.LosePower()
+		time.Sleep(time.Minute) // Its buffered heartbeats are lost.
+		f.cluster.Network.HealAll()
 		f.first.Start()
 		time.Sleep(time.Minute)
 		require.ErrorIs(t, f.createFile("/refused-again"), client.ErrUnavailable)
@@ -107,9 +117,7 @@ func TestConfirmedDiskIsStillQuarantinedByAWitness(t *testing.T) {
 	runReboot(t, func(t *testing.T, f rebootFixture) {
 		f.second.Kill()
 		backup, identity := f.first.Disk.Clone(), readIdentity(t, f.first)
-		for _, manager := range f.cluster.Managers() {
-			f.cluster.Network.Cut(f.first.Name, manager.Name)
-		}
+		f.cutFromManagers(f.first)
 		require.NoError(t, f.createFile("/acknowledged"))
 		time.Sleep(time.Second)
 		runOnEach([]*testcluster.Node{f.leader, f.first}, (*testcluster.Node).LosePower)
@@ -200,14 +208,17 @@ func TestBackupOfACleanShutdownServesOnlyOnce(t *testing.T) {
 	}
 }
 
-// advanceSequence writes frames to a stopped store until no witness can tell that it is old. The clean shutdown remains.
-func advanceSequence(t *testing.T, device *memorydisk.Disk) {
+// advanceSequence is padStore for a store whose clean shutdown must remain.
+func advanceSequence(t *testing.T, device *memorydisk.Disk) { require.NotNil(t, padStore(t, device)) }
+
+// padStore writes frames to a stopped store until no witness can tell that it is old.
+func padStore(t *testing.T, device *memorydisk.Disk) *pb.CleanShutdown {
 	s, err := store.Open(store.Config{FileSystem: device, Directory: "/data", Role: "server", AwaitsWitnesses: true})
 	require.NoError(t, err)
 	record, _ := s.GetCleanShutdown()
-	require.NotNil(t, record)
 	for range 1000 {
 		require.NoError(t, s.PutMetadata("padding", nil))
 	}
 	require.NoError(t, s.Close())
+	return record
 }

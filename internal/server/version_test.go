@@ -25,7 +25,9 @@ func TestRestartedServerKnowsClusterVersionWithoutManagers(t *testing.T) {
 		config := node.Config{ListenAddress: server.Address, DataDirectory: "/data", Insecure: true}
 		var version schema.Version
 		require.NoError(t, node.Run(t.Context(), environment, config, rpc.RoleServer, func(_ context.Context, n *node.Node) error {
-			agent.New(agent.Config{Node: n})
+			host := n.NewHost(nil)
+			defer host.Close()
+			agent.New(agent.Config{Node: n, Host: host})
 			version = n.GetClusterVersion()
 			return nil
 		}))

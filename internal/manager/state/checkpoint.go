@@ -22,6 +22,7 @@ func (s *State) GetCheckpoint() *pb.ManagerCheckpoint {
 		Managers:            slices.Collect(maps.Values(s.Managers)),
 		Partitions:          slices.AppendSeq(make([]*pb.PartitionRecord, 0, len(s.Partitions)), maps.Values(s.Partitions)),
 		CompletedRequestIds: slices.Clone(s.completedRequestIDs),
+		FenceSets:           slices.Collect(maps.Values(s.FenceSets)),
 		ShutdownClaims:      slices.Collect(maps.Values(s.ShutdownClaims)),
 		Replies:             slices.Clone(s.replies),
 		FileSystemDeletions: slices.Collect(maps.Values(s.FileSystemDeletions)),
@@ -70,6 +71,9 @@ func (s *State) loadRecords(checkpoint *pb.ManagerCheckpoint) error {
 	}
 	s.Counters, s.completedRequestIDs = checkpoint.Counters.CloneVT(), slices.Clone(checkpoint.CompletedRequestIds)
 	s.replies = slices.Clone(checkpoint.Replies)
+	for _, set := range checkpoint.FenceSets {
+		s.FenceSets[set.StoreId] = set
+	}
 	for _, claim := range checkpoint.ShutdownClaims {
 		s.ShutdownClaims[claim.StoreId] = claim
 	}

@@ -60,7 +60,8 @@ type State struct {
 	FileSystemsByName map[string]*FileSystem
 	Partitions        map[uint64]*pb.PartitionRecord
 	Counters          *pb.ManagerCounters
-	// ShutdownClaims is by store id.
+	// FenceSets and ShutdownClaims are by store id.
+	FenceSets      map[uint64]*pb.FenceSet
 	ShutdownClaims map[uint64]*pb.ShutdownClaim
 	// FileSystemDeletions holds the unfinished deletions by name.
 	FileSystemDeletions map[string]*pb.FileSystemDeletion
@@ -85,6 +86,7 @@ func New() *State {
 		FileSystemsByName: map[string]*FileSystem{},
 		Partitions:        map[uint64]*pb.PartitionRecord{},
 		Counters:          &pb.ManagerCounters{},
+		FenceSets:         map[uint64]*pb.FenceSet{},
 		ShutdownClaims:    map[uint64]*pb.ShutdownClaim{},
 
 		FileSystemDeletions: map[string]*pb.FileSystemDeletion{},
@@ -148,6 +150,8 @@ func (s *State) executeCommand(command *pb.ManagerCommand) error {
 		return s.controlLoad(operation.ControlLoad)
 	case *pb.ManagerCommand_StoreReply:
 		return s.storeReply(operation.StoreReply)
+	case *pb.ManagerCommand_UpdateFences:
+		return s.updateFences(operation.UpdateFences)
 	case *pb.ManagerCommand_ClaimShutdown:
 		return s.claimShutdown(operation.ClaimShutdown)
 	case *pb.ManagerCommand_RaiseClusterVersion:

@@ -32,24 +32,26 @@ func (g *Group) mayVoteFor(request *message) bool {
 	return g.mayVote(logPosition{request.logTerm, request.index}, request.isTransferVote())
 }
 
-// isErased reports whether m has lost its store. Another store at its address is no proof, since addresses change. That
-// store must also be no member. On a server, the managers' record of this replica must not list the store of m as current.
+// isErased reports whether m has lost its store. Another store at its address is no proof, since addresses change. On a
+// server, the managers' record of this replica must not list the store of m as current. On a manager, that store must be no member.
 func (g *Group) isErased(m *member) bool {
 	occupantID, recorded := m.peer.occupantStoreID.Load(), g.host.recordedReplicas.Load()
-	if occupantID == 0 || findMemberByStore(g.descriptor, occupantID) != nil || recorded == nil {
+	if occupantID == 0 || recorded == nil {
 		return false
 	}
 	if record := (*recorded)[g.id]; record != nil {
 		return !slices.Contains(record.CurrentMemberIds, m.id)
 	}
-	return !g.host.config.AwaitsMembershipConfirmation
+	return !g.host.config.AwaitsMembershipConfirmation && findMemberByStore(g.descriptor, occupantID) == nil
 }
 
 func (g *Group) canReportLogEnd(m *member) bool {
 	return m.isVoter() && !g.isErased(m) && !g.host.isWaived(m.peer.storeID)
 }
 
-func (g *Group) isLogEndAwaited(m *member) bool { return m.logEnd == nil && g.canReportLogEnd(m) }
+func (g *Group) isLogEndAwaited(m *member) bool {
+	return m.logEnd == nil && !m.isSkipped && g.canReportLogEnd(m)
+}
 
 // hasLostLog reports whether the voter m has no log, so that it cannot show what it has acknowledged.
 func (g *Group) hasLostLog(m *member) bool {
@@ -113,7 +115,11 @@ func (g *Group) queryLogEnds(b *burst) {
 	for _, m := range g.members {
 		if g.canReportLogEnd(m) && m.peer.isLive() && (m.logEnd == nil || g.hasLostLog(m) || g.leaderID == raft.None) {
 			g.sendFence(m)
-			m.peer.queueMessage(envelope{groupID: g.id, flags: flagRequestsLogEnd},
+			e := envelope{groupID: g.id, flags: flagRequestsLogEnd}
+			if covered, _ := g.findCoveredVoter(m); covered != nil {
+				e.flags |= flagStableMembers
+			}
+			m.peer.queueMessage(e,
 				&raftpb.Message{Type: kindQuery.Enum(), To: &m.id, From: &g.replicaID})
 			b.markForFlush(m.peer)
 		}
@@ -134,7 +140,7 @@ func (g *Group) stepLogEnd(b *burst, sender *member, m *message) {
 	g.advance(b)
 	if m.flags&flagLogEnd == 0 {
 		if g.durableTerm >= g.term { // Otherwise a crash could undo the answer. The sender repeats its query.
-			reportLogEnd(b, m, g.getLogEnd(), g.term, g.descriptor)
+			reportLogEnd(b, m, g.getLogEnd(), g.term, g.descriptor, m.flags&flagStableMembers != 0 && g.hasStableMembers())
 		}
 		return
 	}
@@ -143,9 +149,10 @@ func (g *Group) stepLogEnd(b *burst, sender *member, m *message) {
 	}
 	isFirstAnswer := sender.logEnd == nil
 	sender.logEnd, sender.reportedVersion = &logPosition{m.logTerm, m.index}, m.configurationVersion
+	replacesAnswer := g.skipCoveredVoter(sender, m)
 	g.adoptTerm(b, m.term)
 	// The first answer covers the votes before the reboot. With later ones, a candidate could be refused in every term.
-	if isFirstAnswer && m.term == g.term && m.term > initialTerm {
+	if (isFirstAnswer || replacesAnswer) && m.term == g.term && m.term > initialTerm {
 		g.abstain(b)
 	}
 }
@@ -167,19 +174,23 @@ func (g *Group) abstain(b *burst) {
 // nil. Unless it is damaged, a failed replica may be loaded again, and may hold the only copy of a committed entry.
 func reportStoredLogEnd(b *burst, request *message, g *Group) {
 	if g == nil || g.replicaID != request.to || g.isDamaged.Load() {
-		reportLogEnd(b, request, logPosition{}, 0, nil)
+		reportLogEnd(b, request, logPosition{}, 0, nil, false)
 		return
 	}
 	hardState, _, _ := g.replica.InitialState()
 	lastIndex, _ := g.replica.LastIndex()
 	// Term fails only if a reload or a deletion has changed the log since. The sender repeats request.
 	if lastTerm, err := g.replica.Term(lastIndex); err == nil {
-		reportLogEnd(b, request, logPosition{lastTerm, lastIndex}, hardState.GetTerm(), g.replica.Descriptor())
+		reportLogEnd(b, request, logPosition{lastTerm, lastIndex}, hardState.GetTerm(), g.replica.Descriptor(), false)
 	}
 }
 
-func reportLogEnd(b *burst, request *message, logEnd logPosition, term uint64, descriptor *pb.GroupDescriptor) {
-	request.sender.queueMessage(envelope{groupID: request.groupID, flags: flagLogEnd, configurationVersion: descriptor.GetConfigurationVersion()},
+func reportLogEnd(b *burst, request *message, logEnd logPosition, term uint64, descriptor *pb.GroupDescriptor, hasStableMembers bool) {
+	e := envelope{groupID: request.groupID, flags: flagLogEnd, configurationVersion: descriptor.GetConfigurationVersion()}
+	if hasStableMembers {
+		e.flags |= flagStableMembers
+	}
+	request.sender.queueMessage(e,
 		&raftpb.Message{Type: kindQuery.Enum(), To: &request.from, From: &request.to, Term: &term, LogTerm: &logEnd.term, Index: &logEnd.index})
 	b.markForFlush(request.sender)
 }

@@ -47,6 +47,8 @@ const (
 	// answers with that index and logTerm.
 	flagRequestsLogEnd
 	flagLogEnd
+	// flagStableMembers, with flagRequestsLogEnd, asks whether the log has no unapplied change of members. The answer has it if so.
+	flagStableMembers
 )
 
 // Flags of a heartbeat.

@@ -129,6 +129,9 @@ func (p *peer) dial() {
 // acceptStream reads an inbound connection. It is adopted only at its first frame, because the dialer
 // may be looking for a store that had this address before.
 func (h *Host) acceptStream(stream *rpc.Stream) {
+	if h.refusePeer(stream.Peer().StoreID) { // A peer that has fenced this store too sends no frame.
+		return
+	}
 	_ = stream.SetReadDeadline(time.Now().Add(dialTimeout))
 	(&connection{host: h, stream: stream, isInbound: true}).read()
 }
@@ -137,6 +140,10 @@ func (h *Host) acceptStream(stream *rpc.Stream) {
 func (c *connection) adopt() error {
 	h, remote := c.host, c.stream.Peer()
 	h.mutex.Lock()
+	if h.refusePeerLocked(remote.StoreID) {
+		h.mutex.Unlock()
+		return errFenced
+	}
 	p := h.getPeerLocked(remote.StoreID, remote.Address)
 	p.mutex.Lock()
 	h.mutex.Unlock()

@@ -85,6 +85,7 @@ type Host struct {
 	peers        map[uint64]*peer
 	addresses    map[uint64]string
 	activeGroups map[*Group]struct{}
+	fences       peerFences
 
 	workers workerPool
 	bursts  sync.Pool

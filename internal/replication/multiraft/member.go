@@ -24,6 +24,8 @@ type member struct {
 	isGuest bool
 	// The peer's counters when the group last examined them.
 	connectionCount, restartCount uint32
+	// isSkipped is true if a peer fence shows that the catch-up needs no answer from the member.
+	isSkipped bool
 	// logEnd is the last answer to queryLogEnds, or nil.
 	logEnd *logPosition
 	// reportedVersion is the configuration version in that answer.

@@ -15,6 +15,9 @@ import (
 // fenceDelayTicks is how long the last voters get to answer, since a fence costs an election.
 const fenceDelayTicks = 5
 
+// recordDelayTicks is how long the managers get to state their records of peer fences, which a term fence would void.
+const recordDelayTicks = 30
+
 // termFence is the state of a replica that catches up.
 type termFence struct {
 	// term is 0 until the fence is set.
@@ -22,9 +25,11 @@ type termFence struct {
 	waitedTicks int
 }
 
-// needsFence reports whether a voter is silent, and the answers do not exclude it from their terms.
+// needsFence reports whether a voter is silent, and the answers do not exclude it from their terms, or whether the record
+// of a lost peer fence may still hold.
 func (g *Group) needsFence() bool {
-	return g.fence.term == 0 && (slices.ContainsFunc(g.members, g.isLogEndAwaited) || slices.ContainsFunc(g.listRecordedVoters(), g.isUnknownVoter))
+	return g.fence.term == 0 && (g.host.AwaitsRecordedFences() ||
+		slices.ContainsFunc(g.members, g.isLogEndAwaited) || slices.ContainsFunc(g.listRecordedVoters(), g.isUnknownVoter))
 }
 
 // isFenceDue reports whether the catch-up awaits nothing but the fence.
@@ -36,7 +41,7 @@ func (g *Group) tickFence(b *burst) {
 	if g.fence.waitedTicks++; !g.isFenceDue() {
 		g.fence.waitedTicks = 0
 	}
-	if g.fence.waitedTicks < fenceDelayTicks {
+	if g.fence.waitedTicks < fenceDelayTicks || g.fence.waitedTicks < recordDelayTicks && g.host.AwaitsRecordedFences() {
 		return
 	}
 	for _, m := range g.members {
@@ -55,8 +60,12 @@ func (g *Group) precedesFence(answer *message) bool {
 // sendFence moves m to the term of the fence, if it is in an earlier one.
 func (g *Group) sendFence(m *member) {
 	if g.fence.term != 0 && m.logEnd == nil {
-		m.peer.queueMessage(envelope{groupID: g.id}, &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), To: &m.id, From: &g.replicaID, Term: &g.fence.term})
+		g.sendTerm(m, g.fence.term)
 	}
+}
+
+func (g *Group) sendTerm(m *member, term uint64) {
+	m.peer.queueMessage(envelope{groupID: g.id}, &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), To: &m.id, From: &g.replicaID, Term: &term})
 }
 
 // adoptTerm makes the replica a follower in term, if that is a later one, as any response of that term does.

@@ -4,6 +4,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -62,7 +63,8 @@ type Agent struct {
 	// saveRequests has a value if unsavedKeys may have an element.
 	saveRequests chan struct{}
 	// loadError is the result of loadState, which Run returns.
-	loadError error
+	loadError   error
+	fenceKeeper fenceKeeper
 	// client is set by Run, and used only by its goroutines.
 	client *admin.Client
 
@@ -82,7 +84,7 @@ func New(config Config) *Agent {
 	a := &Agent{Config: config, wakeup: make(chan struct{}, 1), refreshes: make(chan *FileSystem, maxQueuedRefreshes),
 		fileSystems: map[uint64]*FileSystem{}, running: map[instructionKey]struct{}{},
 		saveRequests: make(chan struct{}, 1), movedStores: map[uint64]*pb.GroupMember{}, unsavedKeys: map[string]struct{}{}}
-	a.loadError = a.loadState()
+	a.loadError = cmp.Or(a.loadState(), a.fenceKeeper.loadFences(a))
 	rpc.HandleCall(a.Node.Server, rpc.Method(pb.Method_METHOD_GET_ROUTE), rpc.AllRoles(), a.getRoute)
 	managers := []rpc.Role{rpc.RoleManager}
 	rpc.HandleCall(a.Node.Server, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_RECOVER_REPLICA), managers, a.recoverReplica)
@@ -110,6 +112,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	a.tasks.Go(func() { a.runSaves(ctx) })
 	a.tasks.Go(func() { a.runStallReports(ctx) })
 	a.tasks.Go(func() { a.runDelayMeter(ctx) })
+	a.tasks.Go(func() { a.fenceKeeper.runReviews(ctx) })
 	a.tasks.Go(func() { a.runRecoveryChecks(ctx) })
 	if err := a.runHeartbeats(ctx); ctx.Err() == nil {
 		return err

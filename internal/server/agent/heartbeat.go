@@ -122,8 +122,9 @@ func (l *heartbeatLoop) sendIfDue(ctx context.Context, isNotified bool) error {
 	if !isPeriodic && now < l.dueTime && len(heartbeat.Reports) == 0 && len(heartbeat.CompletedDeletions) == 0 {
 		return nil
 	}
+	heartbeat.FenceUpdate = l.fenceKeeper.prepareUpdate()
 	l.sendTime, l.dueTime = now, l.periodicTime
-	heartbeat.NeedsRecordedReplicas = l.Node.Store.NeedsCatchUp() && (isPeriodic || !l.isRegistered)
+	heartbeat.NeedsRecordedReplicas = l.Node.Store.NeedsCatchUp() && (isPeriodic || !l.isRegistered || l.Host.AwaitsRecordedFences())
 	if heartbeat.NeedsRecordedReplicas {
 		heartbeat.CleanShutdown, _ = l.Node.Store.GetCleanShutdown()
 	}
@@ -237,10 +238,14 @@ func (l *heartbeatLoop) applyResult(ctx context.Context, heartbeat *pb.ServerHea
 		l.GetFileSystem(update.FileSystemId).applyUpdate(update)
 	}
 	l.reporter.applyQuotas(result.FileSystems)
-	if heartbeat.NeedsRecordedReplicas {
+	if err := l.fenceKeeper.applyResult(heartbeat.FenceUpdate, result); err != nil {
+		return err
+	}
+	// The end of the catch-up would let the next run in this boot start without the recorded fences.
+	if heartbeat.NeedsRecordedReplicas && !l.Host.AwaitsRecordedFences() {
 		l.Host.SetRecordedReplicas(result.RecordedReplicas)
 	}
-	if l.isDiskCurrent(result) {
+	if l.isDiskCurrent(result) && !l.Host.AwaitsRecordedFences() {
 		l.Host.EndCatchUp()
 	}
 	l.startInstructions(ctx, result.Instructions)
