@@ -100,7 +100,9 @@ type server struct {
 	instructed map[uint64]instructionKey
 	// confirmed holds the completed deletions whose confirmation is not committed yet.
 	confirmed map[uint64]confirmation
-	load      int64
+	// followerLoads holds, by partition id, the reads per second that the server answers as a follower. load includes them.
+	followerLoads map[uint64]int64
+	load          int64
 	// averageLoad is load smoothed over several seconds.
 	averageLoad float64
 	// incomingCount is the count of moves to this server.
@@ -158,6 +160,8 @@ type partition struct {
 	record     *pb.PartitionRecord
 	fileSystem *fileSystem
 
+	// followerLoad is the sum of its servers' followerLoads. Unlike load, it does not move with the leadership.
+	followerLoad int64
 	// creationTimeout is the highest result of getCreationTimeout during the creation.
 	creationTimeout time.Duration
 
@@ -239,8 +243,8 @@ func (c *controller) mirrorServer(id uint64) {
 	s := c.servers[id]
 	if s == nil {
 		s = &server{Server: c.state.Servers[id], heartbeatTime: c.clock.Now(), livenessTime: c.clock.Now(), hosted: map[uint64]uint64{}, failureCounts: map[uint64]uint32{},
-			strays: map[uint64]bool{},
-			led:    partitionSet{}, instructed: map[uint64]instructionKey{}, confirmed: map[uint64]confirmation{}}
+			strays: map[uint64]bool{}, followerLoads: map[uint64]int64{},
+			led: partitionSet{}, instructed: map[uint64]instructionKey{}, confirmed: map[uint64]confirmation{}}
 		c.servers[id] = s
 	}
 	if s.catalogEntry != s.Record {
@@ -329,6 +333,11 @@ func (c *controller) mirrorPartition(id uint64) {
 func (c *controller) removePartition(p *partition) {
 	id := p.record.Id
 	c.storeReport(p, nil, nil, 0)
+	if p.followerLoad != 0 {
+		for _, s := range c.servers {
+			c.storeFollowerLoad(p, s, 0)
+		}
+	}
 	c.countReplicaSet(p, nil)
 	if p.countedLeader != 0 {
 		c.placement.CountLeader(p.countedLeader, -1)
@@ -415,6 +424,23 @@ func (c *controller) storeReport(p *partition, leader *server, report *pb.Partit
 	p.leader, p.report, p.load = leader, report, load
 	c.countStoredBytes(p, 1)
 }
+
+// storeFollowerLoad keeps the same sums up to date.
+func (c *controller) storeFollowerLoad(p *partition, follower *server, load int64) {
+	change := load - follower.followerLoads[p.record.Id]
+	if follower.followerLoads[p.record.Id] = load; load == 0 {
+		delete(follower.followerLoads, p.record.Id)
+	}
+	follower.load, p.followerLoad, p.fileSystem.load, c.load = follower.load+change, p.followerLoad+change, p.fileSystem.load+change, c.load+change
+}
+
+func (c *controller) clearFollowerLoads(s *server) {
+	for id := range s.followerLoads {
+		c.storeFollowerLoad(c.partitions[id], s, 0)
+	}
+}
+
+func (p *partition) getTotalLoad() int64 { return p.load + p.followerLoad }
 
 // isReplicaLive reports whether the member's server is up and runs its replica.
 func (c *controller) isReplicaLive(p *partition, member *pb.GroupMember) bool {

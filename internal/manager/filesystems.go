@@ -222,7 +222,7 @@ func (m *manager) listPartitions(_ context.Context, peer *rpc.Peer, request *pb.
 func (c *controller) describePartition(p *partition) *pb.PartitionInfo {
 	record := p.record
 	info := &pb.PartitionInfo{Id: record.Id, Start: record.Start, End: record.End, AllocationLimit: record.AllocationLimit,
-		State: p.getState(), Report: p.report, RequestsPerSecond: float64(p.load), ConfigurationVersion: record.Group.ConfigurationVersion}
+		State: p.getState(), Report: p.report, RequestsPerSecond: float64(p.getTotalLoad()), ConfigurationVersion: record.Group.ConfigurationVersion}
 	if p.report == nil {
 		info.Report = &pb.PartitionReport{}
 	}

@@ -207,6 +207,7 @@ func (c *controller) applyReports(s *server, heartbeat *pb.ServerHeartbeat) {
 		s.isReported = false
 		clear(s.hosted)
 		clear(s.failureCounts)
+		c.clearFollowerLoads(s)
 		for _, p := range s.led {
 			c.withdrawLeader(p)
 		}
@@ -238,6 +239,12 @@ func (c *controller) applyReport(s *server, report *pb.ReplicaReport) {
 	if _, isListed := s.Partitions[id]; !isListed {
 		s.strays[id] = false
 	}
+	load := int64(min(max(report.RequestsPerSecond, 0), 1e9))
+	if report.Term == 0 {
+		c.storeFollowerLoad(p, s, load)
+	} else {
+		c.storeFollowerLoad(p, s, 0)
+	}
 	if c.isLeaderReport(s, p, report) {
 		isChanged = isChanged || p.leader != s || report.Group != nil || p.isDurable != report.IsConfigurationDurable ||
 			p.report.GetAssignmentVersion() != report.Partition.AssignmentVersion
@@ -252,7 +259,7 @@ func (c *controller) applyReport(s *server, report *pb.ReplicaReport) {
 		}
 		p.term, p.isDurable, p.laggingReplicaIDs = report.Term, report.IsConfigurationDurable, report.LaggingReplicaIds
 		c.observeDemand(p, s, report.Partition)
-		c.storeReport(p, s, report.Partition, int64(min(max(report.RequestsPerSecond, 0), 1e9)))
+		c.storeReport(p, s, report.Partition, load)
 		c.countLeader(p)
 		c.classifyPartition(p)
 	} else if p.leader == s {

@@ -88,6 +88,7 @@ func (c *controller) updateLiveness(s *server) {
 		c.liveServerCount++
 	} else {
 		c.liveServerCount--
+		c.clearFollowerLoads(s)
 		c.logger.Warn("server is down", "server", s.Record.Name, "address", s.Record.Address)
 	}
 	c.updatePlacement(s)

@@ -133,8 +133,8 @@ func (m *manager) getOverview(_ context.Context, _ *rpc.Peer, request *pb.Overvi
 
 func (c *controller) listBusiestPartitions(limit int) (busiest []*partition) {
 	for _, p := range c.partitions {
-		if p.load > 0 && (len(busiest) < limit || limit > 0 && p.load > busiest[limit-1].load) {
-			index, _ := slices.BinarySearchFunc(busiest, p, func(a, b *partition) int { return cmp.Compare(b.load, a.load) })
+		if load := p.getTotalLoad(); load > 0 && (len(busiest) < limit || limit > 0 && load > busiest[limit-1].getTotalLoad()) {
+			index, _ := slices.BinarySearchFunc(busiest, p, func(a, b *partition) int { return cmp.Compare(b.getTotalLoad(), a.getTotalLoad()) })
 			busiest = slices.Insert(busiest, index, p)
 			busiest = busiest[:min(len(busiest), limit)]
 		}

@@ -17,6 +17,14 @@ func (s *server) GetReport(partitionID uint64) (report *pb.PartitionReport) {
 	return report
 }
 
+// GetRequestCount implements agent.Partitions.
+func (s *server) GetRequestCount(partitionID uint64) uint64 {
+	if target := s.getReplica(partitionID); target != nil {
+		return target.requestCount.Load()
+	}
+	return 0
+}
+
 // GetAssignment implements agent.Partitions.
 func (s *server) GetAssignment(partitionID uint64) (assignment *pb.PartitionAssignment) {
 	if target := s.getReplica(partitionID); target != nil {

@@ -20,6 +20,8 @@ import (
 type Partitions interface {
 	// GetReport returns a new report of the local replica, or nil if it is not loaded.
 	GetReport(partitionID uint64) *pb.PartitionReport
+	// GetRequestCount returns the RequestCount of that report. On a follower it counts the reads that it has answered.
+	GetRequestCount(partitionID uint64) uint64
 	// GetAssignment returns the assignment that the local replica has applied, or nil.
 	GetAssignment(partitionID uint64) *pb.PartitionAssignment
 	// RefuseRequests makes the local replica take no further request, if its id is at most replicaID.

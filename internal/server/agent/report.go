@@ -19,7 +19,8 @@ type replicaState struct {
 	// sent is the last report, with its group, or nil if the manager has none.
 	sent *pb.ReplicaReport
 
-	// The request count at the last periodic scan, and the rate since the one before.
+	// The request count at the last periodic scan, and the rate since the one before. A change of isLeading restarts both.
+	isLeading    bool
 	requestCount uint64
 	sampleTime   time.Duration
 	requestRate  float32
@@ -103,17 +104,20 @@ func (r *reporter) reportChange(replica *replicaState, now time.Duration, isPeri
 	if status.IsServing && r.hasLiveMajority(status.Descriptor, laggingIDs) {
 		partition = r.agent.Partitions.GetReport(group.ID())
 	}
-	if partition == nil {
-		failureCount := group.GetFailureCount()
-		if sent.GetReplicaId() == group.ReplicaID() && sent.Term == 0 && sent.FailureCount == failureCount {
-			return nil
-		}
-		replica.sent = &pb.ReplicaReport{PartitionId: group.ID(), ReplicaId: group.ReplicaID(), FailureCount: failureCount, FileSystemId: replica.fileSystem.id}
-		replica.sampleTime, replica.requestRate = 0, 0
-		return replica.sent
+	if isLeading := partition != nil; isLeading != replica.isLeading {
+		replica.isLeading, replica.sampleTime, replica.requestRate = isLeading, 0, 0
 	}
 	if isPeriodic || replica.sampleTime == 0 {
-		replica.sampleRate(now, partition.RequestCount)
+		replica.sampleRate(now, r.agent.Partitions.GetRequestCount(group.ID()))
+	}
+	if partition == nil {
+		failureCount := group.GetFailureCount()
+		if sent.GetReplicaId() == group.ReplicaID() && sent.Term == 0 && sent.FailureCount == failureCount && sent.RequestsPerSecond == replica.requestRate {
+			return nil
+		}
+		replica.sent = &pb.ReplicaReport{PartitionId: group.ID(), ReplicaId: group.ReplicaID(), FailureCount: failureCount, FileSystemId: replica.fileSystem.id,
+			RequestsPerSecond: replica.requestRate}
+		return replica.sent
 	}
 	version := status.Descriptor.ConfigurationVersion
 	isSameGroup := sent.GetTerm() == status.Term && sent.Group.ConfigurationVersion == version
