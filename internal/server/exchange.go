@@ -106,7 +106,9 @@ func (s *server) accept(conn *rpc.ServerConn, requestID uint64, payload []byte, 
 		e.fail(multiraft.ErrNotLeader)
 		return nil
 	}
-	e.replica.requestCount.Add(1)
+	if e.request.Transaction.GetReadIndex() == nil { // The follower counts the reads of such a batch.
+		e.replica.requestCount.Add(1)
+	}
 	return e
 }
 

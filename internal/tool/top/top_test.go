@@ -30,15 +30,18 @@ func TestFindsTheBusiestClientAndDirectory(t *testing.T) {
 			connection, host := cluster.Dial(client.Config{Credentials: &client.Credentials{UID: uid}})
 			fileSystem, err := connection.OpenFileSystem(ctx, name)
 			require.NoError(t, err)
-			load.Go(func() {
-				ticker := time.NewTicker(time.Second / time.Duration(rate))
-				defer ticker.Stop()
-				for index := range 11 * rate {
-					_, err := fileSystem.Stat(ctx, fmt.Sprint(busyPath, "/", index))
-					assert.ErrorIs(t, err, fs.ErrNotExist)
-					<-ticker.C
-				}
-			})
+			const workerCount = 4 // One would miss the rate if followers answer, which takes longer.
+			for range workerCount {
+				load.Go(func() {
+					ticker := time.NewTicker(workerCount * time.Second / time.Duration(rate))
+					defer ticker.Stop()
+					for index := range 11 * rate / workerCount {
+						_, err := fileSystem.Stat(ctx, fmt.Sprint(busyPath, "/", index))
+						assert.ErrorIs(t, err, fs.ErrNotExist)
+						<-ticker.C
+					}
+				})
+			}
 			return root, host
 		}
 		startLoad("quiet", 1000, busyRate/20)
