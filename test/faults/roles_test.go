@@ -68,7 +68,7 @@ func TestCertificateRoles(t *testing.T) {
 
 	t.Run("a client has only the methods of a client", func(t *testing.T) {
 		require.Equal(t, []int{
-			int(pb.Method_METHOD_READ), int(pb.Method_METHOD_MUTATE), int(pb.Method_METHOD_GET_ROUTE),
+			int(pb.Method_METHOD_READ), int(pb.Method_METHOD_MUTATE), int(pb.Method_METHOD_GET_ROUTE), int(pb.Method_METHOD_GET_TERM),
 			int(pb.Method_METHOD_FORWARD_READ), int(pb.Method_METHOD_FORWARD_MUTATE),
 		}, listAdmittedMethods(t, clientPool, server))
 		require.Equal(t, []int{
