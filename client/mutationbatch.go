@@ -2,10 +2,8 @@ package client
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"syscall"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -18,8 +16,6 @@ const (
 	minBatchLength = 2
 	// A request takes no further mutation once it has maxBatchBytes of them.
 	maxBatchBytes = 96 << 10
-	// windowSignalTimeout is how long a batch follows the moves of a full window before it polls instead.
-	windowSignalTimeout = 40 * time.Millisecond
 )
 
 // mutationBatch sends the mutations of one directory in one request. Those of other directories, mkdirs, and those
@@ -118,10 +114,7 @@ func (b *mutationBatch) flush() {
 func (b *mutationBatch) executeMembers(x *exchange) (deferred []encodedMutation) {
 	x.method, x.owner, x.furtherSequenceCount = pb.Method_METHOD_MUTATE, b.directory, uint64(len(b.members)-1)
 	x.request.Mutations, x.request.Session, x.request.Edges = b.encoded, &x.session, b.edges
-	err := b.send(x, false)
-	if errors.Is(err, errWindowFull) {
-		err = b.waitAndSendBatch(x)
-	}
+	err := b.sendInTurn(x, b.client.timeout)
 	if err == nil {
 		err = b.waitForResult(x)
 	}
@@ -162,21 +155,4 @@ func (b *mutationBatch) finishMember(index int, result *pb.Result) {
 	response := &b.scratch.response
 	response.Inode, response.Attributes = result.Inode, append(response.Attributes[:0], result.Attributes...)
 	b.finish(index, b.scratch, err)
-}
-
-// waitAndSendBatch is waitAndSend for a batch, of which a few fill the window without any stall.
-func (b *mutationBatch) waitAndSendBatch(x *exchange) error {
-	timer := time.NewTimer(windowSignalTimeout)
-	defer timer.Stop()
-	for {
-		windowMoved := b.getWindowSignal(x.entry.PartitionId)
-		if err := b.send(x, false); !errors.Is(err, errWindowFull) {
-			return err
-		}
-		select {
-		case <-windowMoved:
-		case <-timer.C:
-			return b.waitAndSend(x)
-		}
-	}
 }

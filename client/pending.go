@@ -47,10 +47,7 @@ func (p *PendingChange) Send(ctx context.Context) (FileInfo, error) {
 	}
 	o, x := p.fileSystem.newOperation(ctx), &p.exchange
 	x.response.Status = pb.Status_STATUS_NOT_LEADER
-	err := o.send(x, false)
-	if errors.Is(err, errWindowFull) {
-		err = o.waitAndSend(x)
-	}
+	err := o.sendInTurn(x, o.client.timeout)
 	if err == nil {
 		err = o.waitForResult(x)
 	}

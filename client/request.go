@@ -32,26 +32,31 @@ var (
 
 // execute sends the request of x and retries it until it has a final result.
 func (o *operation) execute(x *exchange) error {
-	err := o.send(x, false)
-	if errors.Is(err, errWindowFull) {
-		err = o.waitAndSend(x)
-	}
-	if err != nil {
+	if err := o.sendInTurn(x, o.client.timeout); err != nil {
 		return err
 	}
 	return o.complete(x)
 }
 
-// waitAndSend polls for a free slot in the session window, which is full only behind a stalled mutation.
-func (o *operation) waitAndSend(x *exchange) error {
-	startedAt := o.client.clock.Now()
-	for waited := time.Duration(0); waited < o.client.timeout; waited = o.client.clock.Now() - startedAt {
-		_ = router.WaitToRetry(o.ctx, router.GetBackoff(waited)) // send reports the end of the context
-		if err := o.send(x, false); !errors.Is(err, errWindowFull) {
-			return err
+// sendInTurn is send, but waits for room in the session window for up to timeout.
+func (o *operation) sendInTurn(x *exchange, timeout time.Duration) error {
+	err := o.send(x, false)
+	if !errors.Is(err, errWindowFull) {
+		return err
+	}
+	c := o.client
+	for deadline := c.clock.Now() + timeout; errors.Is(err, errWindowFull); {
+		if !o.waitForSequence(o.ctx, x.entry.PartitionId, &x.session, x.furtherSequenceCount, deadline-c.clock.Now()) {
+			return newAbandonedError(false, errWindowFull, c.getInterruption(o.ctx))
+		}
+		if !o.hasRecentIndex(x.entry.PartitionId) {
+			o.endMutation(x) // send fetches an index first.
+		}
+		if err = o.send(x, false); err != nil {
+			o.endMutation(x)
 		}
 	}
-	return newAbandonedError(false, errWindowFull, nil)
+	return err
 }
 
 // send routes x and starts a pass. Unless it fails, complete must follow. With isQueued, the write waits
@@ -168,25 +173,24 @@ func (o *operation) waitForResult(x *exchange) error {
 		if x.isDeferred && o.hasAbandonedDeferred {
 			timeout = 0
 		}
-		for isSent := false; !isSent; {
-			age := c.clock.Now() - startedAt
-			if age < timeout && c.getInterruption(o.ctx) == nil {
-				delay := o.prepareRetry(x, outcome.Address, cause, age)
-				_ = router.WaitToRetry(o.ctx, min(delay, timeout-age)) // the end of the context is checked next
-			}
-			if interruption := c.getInterruption(o.ctx); interruption != nil || c.clock.Now()-startedAt >= timeout {
-				return o.abandon(x, cause, interruption)
-			}
-			c.counters.retries.Add(1)
-			x.wasRetried = true
-			switch err := o.send(x, false); {
-			case errors.Is(err, errWindowFull) && !x.isPipelined:
-				cause, x.response.Status = err, pb.Status_STATUS_RETRY
-			case err != nil:
-				return err
-			default:
-				isSent = true
-			}
+		if age := c.clock.Now() - startedAt; age < timeout && c.getInterruption(o.ctx) == nil {
+			delay := o.prepareRetry(x, outcome.Address, cause, age)
+			_ = router.WaitToRetry(o.ctx, min(delay, timeout-age)) // the end of the context is checked next
+		}
+		remaining := timeout - (c.clock.Now() - startedAt)
+		if interruption := c.getInterruption(o.ctx); interruption != nil || remaining <= 0 {
+			return o.abandon(x, cause, interruption)
+		}
+		c.counters.retries.Add(1)
+		x.wasRetried = true
+		var err error
+		if x.isPipelined {
+			err = o.send(x, false)
+		} else {
+			err = o.sendInTurn(x, remaining)
+		}
+		if err != nil {
+			return err
 		}
 	}
 }

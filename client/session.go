@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -22,12 +23,24 @@ type session struct {
 	declaredSequence uint64
 	// unfinished is sorted.
 	unfinished []uint64
-	// windowMoved, unless it is nil, is closed when the lowest unfinished sequence ends.
-	windowMoved chan struct{}
+	// waiters get their sequences in order of arrival, as the window advances.
+	waiters []*sequenceWaiter
 	// observedIndex is the highest applied index that a response with recoveryCount has shown.
 	observedIndex, recoveryCount uint64
 	// observedIndexExpiry is a time of the client's clock.
 	observedIndexExpiry time.Duration
+}
+
+// sequenceWaiter is a mutation that waits for room in the window of a session.
+type sequenceWaiter struct {
+	// header is nil once the mutation has its sequence or has stopped waiting.
+	header       *pb.Session
+	furtherCount uint64
+	assigned     chan struct{}
+}
+
+func (s *session) hasRoom(furtherCount uint64) bool {
+	return len(s.unfinished) == 0 || s.lastSequence+1+furtherCount-s.unfinished[0] < sessionWindow
 }
 
 // getSession requires s.mutex.
@@ -67,7 +80,7 @@ func (s *fileSystemState) beginSequence(partitionID uint64, header *pb.Session, 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	current := s.getSession(partitionID)
-	if len(current.unfinished) > 0 && current.lastSequence+1+furtherCount-current.unfinished[0] >= sessionWindow {
+	if len(current.waiters) > 0 || !current.hasRoom(furtherCount) {
 		return false
 	}
 	s.assignSequence(current, header, furtherCount)
@@ -113,22 +126,50 @@ func (s *fileSystemState) endSequence(partitionID, sequence uint64, kept ...uint
 	if !found {
 		return
 	}
-	current.unfinished = slices.Replace(current.unfinished, index, index+1, kept...)
-	if index == 0 && current.windowMoved != nil {
-		close(current.windowMoved)
-		current.windowMoved = nil
+	if index == 0 && len(kept) == 0 && len(current.unfinished) > 1 {
+		current.unfinished = current.unfinished[1:]
+	} else {
+		current.unfinished = slices.Replace(current.unfinished, index, index+1, kept...)
+	}
+	s.serveWaiters(current)
+}
+
+// serveWaiters requires s.mutex.
+func (s *fileSystemState) serveWaiters(current *session) {
+	for len(current.waiters) > 0 {
+		if waiter := current.waiters[0]; waiter.header != nil {
+			if !current.hasRoom(waiter.furtherCount) {
+				return
+			}
+			s.assignSequence(current, waiter.header, waiter.furtherCount)
+			waiter.header = nil
+			close(waiter.assigned)
+		}
+		current.waiters[0], current.waiters = nil, current.waiters[1:]
 	}
 }
 
-// getWindowSignal returns a channel that is closed when the window of a partition may have more room.
-func (s *fileSystemState) getWindowSignal(partitionID uint64) <-chan struct{} {
+// waitForSequence is beginSequence, but waits for up to timeout, or until ctx ends or the client is closed.
+func (s *fileSystemState) waitForSequence(ctx context.Context, partitionID uint64, header *pb.Session, furtherCount uint64, timeout time.Duration) bool {
+	waiter := &sequenceWaiter{header: header, furtherCount: furtherCount, assigned: make(chan struct{})}
+	s.mutex.Lock()
+	current := s.getSession(partitionID)
+	current.waiters = append(current.waiters, waiter)
+	s.serveWaiters(current)
+	s.mutex.Unlock()
+	select {
+	case <-waiter.assigned:
+		return true
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	case <-s.client.lifetime.Done():
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	current := s.getSession(partitionID)
-	if current.windowMoved == nil {
-		current.windowMoved = make(chan struct{})
-	}
-	return current.windowMoved
+	isAssigned := waiter.header == nil
+	waiter.header = nil
+	s.serveWaiters(current)
+	return isAssigned
 }
 
 // observeResponse records the applied index and the route version that a response shows.
