@@ -12,7 +12,7 @@ import (
 )
 
 // Create creates an empty regular file. Like open(2) with O_CREAT and O_EXCL, it fails with EEXIST if
-// path exists, even as a dangling symbolic link. No umask applies.
+// path exists, even as a dangling symbolic link. Only the umask of [FileSystem.WithUmask] applies.
 func (f *FileSystem) Create(ctx context.Context, path string, permissions fs.FileMode) (FileInfo, error) {
 	return f.CreateAt(ctx, RootInode, path, permissions)
 }
@@ -143,7 +143,7 @@ func (o *operation) prepareCreate(x *exchange, directory uint64, path string, no
 		return err
 	}
 	mutation := x.setMutation(pb.MutationKind_MUTATION_KIND_CREATE, last.directory, last.name)
-	mutation.Mode, mutation.Device = node.Mode|nodeType.Mode(), node.Device
+	mutation.Mode, mutation.Flags, mutation.Device = node.Mode&^o.options.umask|nodeType.Mode(), node.Mode&o.options.umask, node.Device
 	if nodeType == inode.TypeSymlink {
 		mutation.Value = x.storeName(node.Target)
 	}

@@ -33,6 +33,7 @@ type fileSystemState struct {
 	announcedVersion atomic.Uint64
 	indexSnapshot    atomic.Pointer[indexSnapshot]
 	hints            hintTable
+	acls             atomic.Pointer[aclCache]
 	// checksEdges is set once a response has shown that the cluster has version 3.
 	checksEdges atomic.Bool
 

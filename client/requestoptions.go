@@ -11,6 +11,7 @@ type requestOptions struct {
 	// generations are the last two that were given, the newer one first.
 	generations                       [2]inodeGeneration
 	includesContents, includesRemoved bool
+	umask                             uint32
 }
 
 type inodeGeneration struct{ number, generation uint64 }

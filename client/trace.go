@@ -9,7 +9,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
-// PathEntry is one inode of a path. Unless HasAttributes is set, Attributes has only the mode, owner and group of a
+// PathEntry is one inode of a path. Unless HasAttributes is set, Attributes has only the mode, owner, group and ACLID of a
 // directory, and only the type of any other inode.
 type PathEntry struct {
 	DirEntry
@@ -36,7 +36,6 @@ func (f *FileSystem) TracePathAt(ctx context.Context, directory uint64, names []
 
 // extendTrace follows the hints from the last of entries, which is a directory, and sends one lookup.
 func (o *operation) extendTrace(entries []PathEntry, names []string) (_ []PathEntry, isComplete bool, err error) {
-	const permissionFieldCount = 3
 	firstIndex, name := len(entries)-1, "."
 	for len(entries) <= len(names) {
 		directory, next := entries[len(entries)-1].Inode, names[len(entries)-1]
@@ -54,12 +53,15 @@ func (o *operation) extendTrace(entries []PathEntry, names []string) (_ []PathEn
 	x.request.RequestsEdgePermissions = true
 	entry, err := o.executeForEntry(x, 0)
 	permissions := x.response.EdgePermissions
-	if _, isErrno := errors.AsType[syscall.Errno](err); err != nil && (!isErrno || x.response.Errno == 0) ||
-		len(permissions) != permissionFieldCount*(len(entries)-firstIndex) {
+	if _, isErrno := errors.AsType[syscall.Errno](err); err != nil && (!isErrno || x.response.Errno == 0) {
 		return nil, true, err
 	}
-	for index := firstIndex; index < len(entries); index, permissions = index+1, permissions[permissionFieldCount:] {
-		entries[index].Attributes, entries[index].HasAttributes = Attributes{Mode: permissions[0], UID: permissions[1], GID: permissions[2]}, false
+	for index := firstIndex; index < len(entries); index++ {
+		entry := &entries[index]
+		if entry.Attributes, permissions = edge.CutPermissions(permissions); entry.Attributes.Mode == 0 {
+			return nil, true, err
+		}
+		entry.HasAttributes = false
 	}
 	switch {
 	case err != nil:

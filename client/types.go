@@ -126,7 +126,7 @@ type AttributeChange struct {
 
 // Node describes an inode to create.
 type Node struct {
-	// Mode is a Unix mode. Without type bits the inode is a regular file. No umask applies.
+	// Mode is a Unix mode. Without type bits the inode is a regular file. Only the umask of [FileSystem.WithUmask] applies.
 	Mode uint32
 	// Device is the device number of a device file.
 	Device uint64

@@ -75,7 +75,7 @@ func (s *FileSystem) openInode(ctx context.Context, name string, number uint64, 
 		if info != nil {
 			attributes = info.Attributes
 		}
-		if !attributes.Permits(&pb.Credentials{Uid: credentials.UID, Gid: credentials.GID, Groups: credentials.Groups}, required) {
+		if err = file.metadata.ResolveACLs(ctx, number, &attributes); err == nil && !attributes.Permits(&pb.Credentials{Uid: credentials.UID, Gid: credentials.GID, Groups: credentials.Groups}, required) {
 			err = syscall.EACCES
 		}
 	}
@@ -128,8 +128,8 @@ func (s *inodeState) prepareView(ctx context.Context, info *client.FileInfo, rec
 	return s.refresh(ctx, ticket)
 }
 
-// OpenFile opens a regular file as os.OpenFile does, and checks the permissions of the FileSystem's credentials. No umask
-// applies to permissions. It does not create the target of a dangling symbolic link, and fails with EEXIST instead.
+// OpenFile opens a regular file as os.OpenFile does, and checks the permissions of the FileSystem's credentials. Only its
+// umask applies to permissions. It does not create the target of a dangling symbolic link, and fails with EEXIST instead.
 func (s *FileSystem) OpenFile(ctx context.Context, path string, flag int, permissions fs.FileMode) (*File, error) {
 	for {
 		info, isNew, err := s.findOrCreate(ctx, path, flag, permissions)

@@ -26,13 +26,13 @@ func newImportCommand(options *globalOptions) *cobra.Command {
 		Short: "Copy the metadata of a local tree, in parallel",
 		Long: `Copy the metadata of the local tree DIR to the new directory PATH, or to an empty root.
 
-import keeps names, types, modes, sizes, access and modification times, device numbers, and symbolic
-and hard links. It keeps owners if root runs it, and otherwise the groups of which the caller is a
+import keeps names, types, modes, POSIX ACLs, sizes, access and modification times, device numbers, and
+symbolic and hard links. It keeps owners if root runs it, and otherwise the groups of which the caller is a
 member. It does not copy contents or extended attributes. Through a mount, reading a non-empty file
 fails with EIO until it is replaced, as by 'rsync -a --ignore-times'.
 
 An unreadable source entry is reported and skipped, and the exit code is 1. So it is for an entry with
-an ACL, whose copy gets a mode that gives no user more access than the ACL did. After an interruption,
+an NFSv4 ACL, whose copy gets a mode that gives no user more access than the ACL did. After an interruption,
 remove PATH with 'rangefs rm -r' and run import again.`,
 		Example: `  rangefs import /mnt/projects/show1 show1:/project
   rangefs import -x / scratch:/system`,

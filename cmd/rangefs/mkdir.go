@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"path"
 	"strconv"
 	"strings"
@@ -23,7 +24,7 @@ func newMkdirCommand(options *globalOptions) *cobra.Command {
   rangefs mkdir -p -m 2775 show1:/shots/010/comp show1:/shots/020/comp`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: options.runWithSession(func(ctx context.Context, s *session, arguments []string) error {
-			node := client.Node{Mode: syscall.S_IFDIR | uint32(applyUmask(0o777))}
+			node, umask := client.Node{Mode: syscall.S_IFDIR | 0o777}, getUmask()
 			if octalMode != "" {
 				mode, err := strconv.ParseUint(octalMode, 8, 12)
 				if err != nil {
@@ -36,9 +37,12 @@ func newMkdirCommand(options *globalOptions) *cobra.Command {
 				}
 			}
 			return s.finishRecords(s.applyToPaths(ctx, "mkdir", arguments, func(target remotePath) error {
+				if octalMode == "" {
+					target.fileSystem = target.fileSystem.WithUmask(umask)
+				}
 				info, err := createDirectory(ctx, target, node)
 				if err != nil && createsParents {
-					info, err = createWithParents(ctx, target, node, err)
+					info, err = createWithParents(ctx, target, node, umask, err)
 				}
 				if err != nil {
 					return err
@@ -65,11 +69,11 @@ func createDirectory(ctx context.Context, target remotePath, node client.Node) (
 }
 
 // createWithParents continues mkdir -p after the creation of target failed with err.
-func createWithParents(ctx context.Context, target remotePath, node client.Node, err error) (info client.FileInfo, _ error) {
+func createWithParents(ctx context.Context, target remotePath, node client.Node, umask fs.FileMode, err error) (info client.FileInfo, _ error) {
 	if errors.Is(err, syscall.ENOENT) {
 		parent, _ := path.Split(strings.TrimRight(target.path, "/"))
 		// The owner must be able to create the next component, whatever the umask.
-		if _, err := target.fileSystem.MkdirAll(ctx, parent, applyUmask(0o777)|0o300); err != nil {
+		if _, err := target.fileSystem.WithUmask(umask&^0o300).MkdirAll(ctx, parent, 0o777); err != nil {
 			return info, err
 		}
 		info, err = createDirectory(ctx, target, node)

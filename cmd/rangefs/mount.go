@@ -48,7 +48,7 @@ of FS. Without it, writes fail with EOPNOTSUPP.
 
 While a partition is unavailable, system calls wait without limit, unless --timeout is set.
 
--o takes remount, ro, noexec, suid, dev, allow_other (the default for root), and any flag
+-o takes remount, ro, noexec, noacl, suid, dev, allow_other (the default for root), and any flag
 as NAME=VALUE. For /etc/fstab, link /sbin/mount.rangefs to this program; see docs/mount.md.`,
 		Example: `  rangefs mount show1 /mnt/show1 --data-dir /mnt/storage/rangefs
   rangefs mount show1:/software /opt/show1 --background -o ro,cache-timeout=10s,data-dir=/mnt/storage/rangefs`,
@@ -73,7 +73,8 @@ as NAME=VALUE. For /etc/fstab, link /sbin/mount.rangefs to this program; see doc
 			name, subdirectory, _ := strings.Cut(arguments[0], ":")
 			config := mount.Config{
 				Client: options.getClientConfig(), FileSystemName: name, Subdirectory: subdirectory, MountPoint: arguments[1], CacheTimeout: mounting.cacheTimeout,
-				DataDirectory: mounting.dataDirectory, AdoptionToken: mounting.adoptionToken, KernelOptions: kernelOptions,
+				DataDirectory: mounting.dataDirectory, AdoptionToken: mounting.adoptionToken, DisablesACLs: slices.Contains(kernelOptions, "noacl"),
+				KernelOptions: slices.DeleteFunc(slices.Clone(kernelOptions), func(option string) bool { return option == "noacl" }),
 			}
 			if os.Getenv("GOMAXPROCS") == "" {
 				config.MaxProcessorCount = runtime.GOMAXPROCS(0)
@@ -106,12 +107,12 @@ func applyMountOptions(command *cobra.Command, optionList []string) ([]string, e
 	for _, option := range optionList {
 		name, value, hasValue := strings.Cut(strings.TrimSpace(option), "=")
 		switch name = strings.ToLower(name); {
-		case slices.Contains([]string{"ro", "noexec", "suid", "dev", "allow_other", "remount"}, name) && !hasValue:
+		case slices.Contains([]string{"ro", "noexec", "noacl", "suid", "dev", "allow_other", "remount"}, name) && !hasValue:
 			enabled[name] = true
 		case name == "rw":
 			enabled["ro"] = false
-		case name == "exec":
-			enabled["noexec"] = false
+		case name == "exec", name == "acl":
+			enabled["no"+name] = false
 		case name == "nosuid", name == "nodev":
 			enabled[strings.TrimPrefix(name, "no")] = false
 		case isIgnoredMountOption(name):

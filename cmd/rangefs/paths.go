@@ -182,11 +182,11 @@ func statPath(ctx context.Context, target remotePath, followsSymlink bool) (clie
 	return target.fileSystem.Lstat(ctx, target.path)
 }
 
-// applyUmask removes the bits of the process's umask from permissions.
-func applyUmask(permissions fs.FileMode) fs.FileMode {
+// getUmask returns the umask of the process. It must not overlap the creation of a local file.
+func getUmask() fs.FileMode {
 	mask := syscall.Umask(0)
 	syscall.Umask(mask)
-	return permissions &^ fs.FileMode(mask)
+	return fs.FileMode(mask)
 }
 
 // resolveLinkTarget returns the absolute path that a symbolic link at linkPath refers to.

@@ -22,11 +22,11 @@ func newTouchCommand(options *globalOptions) *cobra.Command {
 		Example: "  rangefs touch show1:/shots/010/frame.{0001..0100}.exr",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: options.runWithSession(func(ctx context.Context, s *session, arguments []string) error {
-			permissions := applyUmask(0o666)
+			umask := getUmask()
 			return s.finishRecords(s.applyToPaths(ctx, "touch", arguments, func(target remotePath) (err error) {
 				var info client.FileInfo
 				if !skipsCreate {
-					info, err = touchFile(ctx, target.fileSystem, target.path, permissions)
+					info, err = touchFile(ctx, target.fileSystem.WithUmask(umask), target.path, 0o666)
 				} else if info, err = updateTimes(ctx, target.fileSystem, target.path); errors.Is(err, syscall.ENOENT) {
 					return nil
 				}

@@ -108,6 +108,7 @@ func (f *fileSystem) fillAttributes(out *fuse.Attr, nodeID uint64, attributes *n
 		}
 	}
 	f.inodes.recordAttributes(nodeID, attributes)
+	f.recordACLs(nodeID, attributes)
 	f.replies.recordReply(number, "", getReplyValue(attributes))
 	if state := f.getPermissionState(nodeID); state != nil {
 		state.recordReply(attributes, false)

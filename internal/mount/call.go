@@ -37,6 +37,7 @@ const (
 	opcodeRead        = 15
 	opcodeWrite       = 16
 	opcodeRelease     = 18
+	opcodeGetXattr    = 22
 	opcodeFlush       = 25
 	opcodeInit        = 26
 	opcodeReleaseDir  = 29
@@ -84,6 +85,8 @@ func (f *fileSystem) mayWait(header *fuse.InHeader) bool {
 	switch header.Opcode {
 	case opcodeForget, opcodeBatchForget, opcodeInterrupt, opcodeReleaseDir:
 		return false
+	case opcodeGetXattr:
+		return !f.hasRequestedACL(header)
 	case opcodeFlush, opcodeRelease:
 		file := f.files.find(header.NodeId &^ aliasMask)
 		return file == nil || file.hadWriter.Load() || file.isRetained.Load() || len(file.lock) > 0 || len(f.locks.listLocks(file.number)) > 0

@@ -69,7 +69,7 @@ func (c *caller) assumeGroup(group uint32) *caller {
 	return &member
 }
 
-// inferGroups gives a caller with unknown groups the group of each inode, unless that only takes rights away. The kernel
+// inferGroups gives a caller with unknown groups the groups of each inode and of its ACL, unless that only takes rights away. The kernel
 // has checked the request against the real groups, and the servers must not refuse what it has allowed.
 func (f *fileSystem) inferGroups(c call, numbers ...uint64) *caller {
 	if !c.caller.hasUnknownGroups {
@@ -81,8 +81,18 @@ func (f *fileSystem) inferGroups(c call, numbers ...uint64) *caller {
 			info, err := f.root.LstatAt(c.ctx, number, "") // The operation reports any failure.
 			attributes.Attributes, found = info.Attributes, err == nil
 		}
-		if groupBits, otherBits := attributes.Mode>>3&7, attributes.Mode&7; found && (groupBits == otherBits || groupBits&^otherBits != 0) {
-			c.caller = c.caller.assumeGroup(attributes.GID)
+		groups := inode.ACL{{Tag: inode.TagOwningGroup, Permissions: 7}}
+		if f.root.ResolveACLs(c.ctx, number, &attributes.Attributes) == nil && attributes.ACLs != nil && len(attributes.ACLs.Access) > 0 {
+			groups = attributes.ACLs.Access
+		}
+		for _, entry := range groups {
+			if entry.Tag == inode.TagOwningGroup {
+				entry.ID = attributes.GID
+			}
+			groupBits, otherBits := uint32(entry.Permissions)&(attributes.Mode>>3), attributes.Mode&7
+			if found && entry.Tag != inode.TagUser && (groupBits == otherBits || groupBits&^otherBits != 0) {
+				c.caller = c.caller.assumeGroup(entry.ID)
+			}
 		}
 	}
 	return c.caller
@@ -91,14 +101,6 @@ func (f *fileSystem) inferGroups(c call, numbers ...uint64) *caller {
 func (c *caller) encodeCredentials() *pb.Credentials {
 	credentials := c.Credentials()
 	return &pb.Credentials{Uid: credentials.UID, Gid: credentials.GID, Groups: credentials.Groups}
-}
-
-// checkPermission fails with EACCES unless the attributes give the caller every right in required.
-func (c *caller) checkPermission(attributes *nodeAttributes, required inode.Permission) error {
-	if !attributes.Permits(c.encodeCredentials(), required) {
-		return syscall.EACCES
-	}
-	return nil
 }
 
 // getOpenPermission returns the rights that the flags of open(2) need.

@@ -84,7 +84,7 @@ func (f *fileSystem) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fu
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
 		attributes, err := f.getAttributes(c, in.NodeId)
 		if err == nil {
-			err = c.caller.checkPermission(&attributes, inode.PermissionRead)
+			err = c.checkPermission(in.NodeId, &attributes, inode.PermissionRead)
 		}
 		if err == nil {
 			directory := &openDirectory{number: in.NodeId, parent: attributes.Parent}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"syscall"
 	"time"
 
@@ -13,10 +14,10 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 )
 
-// createNode creates an inode of any type. The kernel has already applied the umask.
-func (f *fileSystem) createNode(interrupt <-chan struct{}, header *fuse.InHeader, name string, node client.Node, out *fuse.EntryOut) fuse.Status {
+// createNode creates an inode of any type.
+func (f *fileSystem) createNode(interrupt <-chan struct{}, header *fuse.InHeader, name string, node client.Node, umask uint32, out *fuse.EntryOut) fuse.Status {
 	return f.serve(interrupt, header, func(c call) error {
-		info, attributes, err := f.addNode(c, header.NodeId, name, node)
+		info, attributes, err := f.addNode(c, header.NodeId, name, node, umask)
 		if err == nil {
 			nodeID := info.Inode
 			if info.IsDir() {
@@ -30,28 +31,28 @@ func (f *fileSystem) createNode(interrupt <-chan struct{}, header *fuse.InHeader
 }
 
 // addNode gives a regular file its layout at once, which saves its first write a commit.
-func (f *fileSystem) addNode(c call, parent uint64, name string, node client.Node) (client.FileInfo, nodeAttributes, error) {
+func (f *fileSystem) addNode(c call, parent uint64, name string, node client.Node, umask uint32) (client.FileInfo, nodeAttributes, error) {
 	if f.contents != nil && node.Mode&syscall.S_IFMT == syscall.S_IFREG {
 		node.Initial.Fields = client.FieldExtents
 	}
 	defer f.replies.recordChange(parent, name)
-	info, err := c.caller.MknodAt(c.ctx, parent, name, node)
+	info, err := c.caller.WithUmask(fs.FileMode(umask)).MknodAt(c.ctx, parent, name, node)
 	return info, newAttributes(info.Attributes, info.Contents), err
 }
 
 // Mknod implements fuse.RawFileSystem.
 func (f *fileSystem) Mknod(interrupt <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
-	return f.createNode(interrupt, &in.InHeader, name, client.Node{Mode: in.Mode, Device: uint64(in.Rdev)}, out)
+	return f.createNode(interrupt, &in.InHeader, name, client.Node{Mode: in.Mode, Device: uint64(in.Rdev)}, in.Umask, out)
 }
 
 // Mkdir implements fuse.RawFileSystem.
 func (f *fileSystem) Mkdir(interrupt <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	return f.createNode(interrupt, &in.InHeader, name, client.Node{Mode: syscall.S_IFDIR | in.Mode&^syscall.S_IFMT}, out)
+	return f.createNode(interrupt, &in.InHeader, name, client.Node{Mode: syscall.S_IFDIR | in.Mode&^syscall.S_IFMT}, in.Umask, out)
 }
 
 // Symlink implements fuse.RawFileSystem.
 func (f *fileSystem) Symlink(interrupt <-chan struct{}, header *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
-	return f.createNode(interrupt, header, name, client.Node{Mode: syscall.S_IFLNK | 0o777, Target: target}, out)
+	return f.createNode(interrupt, header, name, client.Node{Mode: syscall.S_IFLNK | 0o777, Target: target}, 0, out)
 }
 
 // Readlink implements fuse.RawFileSystem.

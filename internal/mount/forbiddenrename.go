@@ -18,7 +18,7 @@ const maxRefusalAttempts = 100
 func (f *fileSystem) checkForbiddenRename(c call, attributes *nodeAttributes) error {
 	lookup := &c.thread.lookup
 	source, target := c.thread.getOtherStep(lookup), lookup.getStep()
-	if c.nodeID != source.parentID && c.nodeID != target.parentID || c.nodeID == target.nodeID || c.caller.checkPermission(attributes, inode.PermissionWrite) == nil {
+	if c.nodeID != source.parentID && c.nodeID != target.parentID || c.nodeID == target.nodeID || c.checkPermission(f.nodes.getNumber(c.nodeID), attributes, inode.PermissionWrite) == nil {
 		return nil
 	}
 	current, _ := c.readSystemCall()
@@ -51,7 +51,7 @@ func (f *fileSystem) checkForbiddenRename(c call, attributes *nodeAttributes) er
 // keepNodeOfSource is keepInodeOfSource for a caller that may not write the parent. lookup, which has no node, gets that of
 // former, so the kernel reports success without a permission check. The result is false if that is impossible.
 func (f *fileSystem) keepNodeOfSource(c call, lookup *lastLookup, former walkStep) bool {
-	if parent, found := f.lastSeen.get(lookup.parent); !found || c.caller.checkPermission(&parent, inode.PermissionWrite) == nil {
+	if parent, found := f.lastSeen.get(lookup.parent); !found || c.checkPermission(lookup.parent, &parent, inode.PermissionWrite) == nil {
 		return false
 	}
 	attributes, err := f.fetchAttributes(c.ctx, former.number)

@@ -269,6 +269,7 @@ func (f *fileSystem) Forget(nodeID, lookupCount uint64) {
 		f.linkTargets.remove(nodeID &^ aliasMask)
 		f.created.remove(nodeID)
 		f.removed.remove(nodeID)
+		f.acls.remove(nodeID)
 		f.loop.attributeChanges.recordWrite(nodeID)
 	}
 	f.latestNames.forgetNode(nodeID)

@@ -16,10 +16,13 @@ import (
 // permissionRefreshTimeout bounds the wait for that process, whose path may need a lock that the caller holds.
 const permissionRefreshTimeout = 5 * time.Second
 
-type permissions struct{ mode, uid, gid uint32 }
+type permissions struct {
+	mode, uid, gid uint32
+	aclID          uint64
+}
 
 func getPermissions(attributes *nodeAttributes) permissions {
-	return permissions{attributes.Mode, attributes.UID, attributes.GID}
+	return permissions{attributes.Mode, attributes.UID, attributes.GID, attributes.ACLID}
 }
 
 // permissionState tracks the permissions that the kernel has for a directory or an open file.

@@ -50,6 +50,8 @@ type Config struct {
 	DataDirectory string
 	// AdoptionToken overrides the refusal of DataDirectory that named it.
 	AdoptionToken string
+	// DisablesACLs saves the kernel's requests for ACLs. It then refuses whatever only an ACL allows.
+	DisablesACLs bool
 	// KernelOptions are mount(8) options that the kernel interprets, such as ro and allow_other.
 	KernelOptions []string
 	// MaxProcessorCount, unless it is zero, lets the mount set GOMAXPROCS up to that value.
@@ -103,6 +105,8 @@ type fileSystem struct {
 	inodes      inodeTable
 	removed     nodeMap[nodeAttributes]
 	linkTargets nodeMap[string]
+	acls        nodeMap[aclState]
+	hasACLs     bool
 	created     nodeMap[createdFile]
 	latestNames latestNameTable
 	files       fileTable
@@ -141,7 +145,7 @@ func (m *Mount) start(ctx context.Context, config Config) (err error) {
 	}
 	f := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), logger: config.Logger, timeout: config.Client.Timeout, cacheTimeout: config.CacheTimeout,
-		mountPoint: m.mountPoint,
+		mountPoint: m.mountPoint, hasACLs: !config.DisablesACLs,
 	}
 	f.isReadOnly.Store(slices.Contains(config.KernelOptions, "ro"))
 	f.shutdown.aborted, f.shutdown.abort = context.WithCancel(context.Background())
@@ -157,14 +161,14 @@ func (m *Mount) start(ctx context.Context, config Config) (err error) {
 	f.loop.mayWait, f.loop.logger, f.loop.ended = f.mayWait, config.Logger, m.unmounted
 	f.loop.tuner.maxCount = config.MaxProcessorCount
 	// The servers clear the set-user-ID and set-group-ID bits. A file handle would be stale once the kernel has evicted its inode.
-	capabilities := uint64(fuse.CAP_NO_EXPORT_SUPPORT | fuse.CAP_HANDLE_KILLPRIV_V2)
+	capabilities := uint64(fuse.CAP_NO_EXPORT_SUPPORT | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DONT_MASK)
 	if f.store != nil {
 		capabilities |= fuse.CAP_DIRECT_IO_ALLOW_MMAP
 	}
 	f.loop.protocol = fuse.NewProtocolServer(f, &fuse.MountOptions{
 		MaxWrite:      maxTransferSize,
 		Logger:        slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
-		MaxBackground: maxBackgroundRequests, EnableLocks: true,
+		MaxBackground: maxBackgroundRequests, EnableLocks: true, EnableAcl: f.hasACLs,
 		// Without a timeout the kernel looks up each name again, so the attributes in a listing would be wasted.
 		DisableReadDirPlus: config.CacheTimeout == 0,
 		ExtraCapabilities:  capabilities,

@@ -42,7 +42,7 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 			if err != nil {
 				return attributes, err
 			}
-			return attributes, c.caller.checkPermission(&attributes, getOpenPermission(in.Flags))
+			return attributes, c.checkPermission(in.NodeId, &attributes, getOpenPermission(in.Flags))
 		})
 	})
 }
@@ -139,11 +139,11 @@ func (f *fileSystem) openContents(ctx context.Context, number uint64, info *clie
 	return f.contents.OpenInode(ctx, number, options)
 }
 
-// Create implements fuse.RawFileSystem. The kernel has applied the umask, and found the name absent.
+// Create implements fuse.RawFileSystem. The kernel has found the name absent.
 func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
 		return repeatWhileDeleted(func() error {
-			info, attributes, err := f.addNode(c, in.NodeId, name, client.Node{Mode: in.Mode})
+			info, attributes, err := f.addNode(c, in.NodeId, name, client.Node{Mode: in.Mode}, in.Umask)
 			if errors.Is(err, syscall.EEXIST) && in.Flags&syscall.O_EXCL == 0 {
 				return f.openExisting(c, in, name, out)
 			}
@@ -181,7 +181,7 @@ func (f *fileSystem) openExisting(c call, in *fuse.CreateIn, name string, out *f
 	err = f.openInode(c, entry.Inode, name, in.Flags, &out.OpenOut, func() (nodeAttributes, error) {
 		attributes, err := f.fetchAttributes(c.ctx, entry.Inode)
 		if err == nil {
-			err = c.caller.checkPermission(&attributes, getOpenPermission(in.Flags))
+			err = c.checkPermission(entry.Inode, &attributes, getOpenPermission(in.Flags))
 		}
 		if err == nil && in.Flags&syscall.O_TRUNC != 0 {
 			attributes, err = f.setAttributes(c, entry.Inode, client.AttributeChange{Fields: client.FieldSize})

@@ -146,7 +146,7 @@ func (f *fileSystem) getStepAttributes(step *plannedStep, referenceCount int) (a
 		return step.attributes, f.isInodeCurrent(step)
 	}
 	attributes, _ = f.lastSeen.get(step.number) // No program receives the other fields.
-	attributes.Mode, attributes.UID, attributes.GID = step.attributes.Mode, step.attributes.UID, step.attributes.GID
+	attributes.Mode, attributes.UID, attributes.GID, attributes.ACLID = step.attributes.Mode, step.attributes.UID, step.attributes.GID, step.attributes.ACLID
 	attributes.Parent = cmp.Or(step.parent, attributes.Parent)
 	return attributes, attributes.LinkCount > 0 && f.isInodeCurrent(step)
 }

@@ -88,5 +88,5 @@ func getReplyValue(attributes *nodeAttributes) uint64 {
 	if !attributes.IsDirectory() {
 		return uint64(attributes.ChangeTime)
 	}
-	return (uint64(attributes.UID)<<32|uint64(attributes.GID))*hashMultiplier + uint64(attributes.Mode)
+	return (uint64(attributes.UID)<<32|uint64(attributes.GID))*hashMultiplier + uint64(attributes.Mode) + attributes.ACLID
 }

@@ -12,10 +12,12 @@ import (
 
 // isXattrSupported excludes the attributes of the data layer, and those that the kernel asks for before
 // writes and ls(1) for each file. After EOPNOTSUPP, ls stops asking.
-func isXattrSupported(name string) bool {
+func (f *fileSystem) isXattrSupported(name string) bool {
 	switch name {
-	case enableWritesXattr, "security.capability", "security.selinux", "system.posix_acl_access", "system.posix_acl_default":
+	case enableWritesXattr, "security.capability", "security.selinux", inode.ACLSetXattr:
 		return false
+	case inode.AccessACLXattr, inode.DefaultACLXattr:
+		return f.hasACLs
 	}
 	return !inode.IsUnlistedXattr(name) && !storage.IsReservedXattr(name)
 }
@@ -30,9 +32,13 @@ func copyValue(destination, value []byte) (uint32, error) {
 
 // GetXAttr implements fuse.RawFileSystem.
 func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (size uint32, status fuse.Status) {
-	if !isXattrSupported(name) && name != enableWritesXattr {
+	if !f.isXattrSupported(name) && name != enableWritesXattr {
 		f.recordCapabilityProbe(header.NodeId, name, len(destination))
 		return 0, fuse.ENOTSUP
+	}
+	if inode.IsACLXattr(name) {
+		size, err := f.getACL(interrupt, header, name, destination)
+		return size, f.convertError(err)
 	}
 	status = f.serve(interrupt, header, func(c call) error {
 		var value []byte
@@ -66,7 +72,7 @@ func (f *fileSystem) ListXAttr(interrupt <-chan struct{}, header *fuse.InHeader,
 		}
 		var list []byte
 		for _, name := range names {
-			if isXattrSupported(name) {
+			if f.isXattrSupported(name) {
 				list = append(append(list, name...), 0)
 			}
 		}
@@ -78,11 +84,11 @@ func (f *fileSystem) ListXAttr(interrupt <-chan struct{}, header *fuse.InHeader,
 
 // SetXAttr implements fuse.RawFileSystem.
 func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
-	if !isXattrSupported(name) {
+	if !f.isXattrSupported(name) {
 		return fuse.ENOTSUP
 	}
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
-		return f.changeXattrs(c, in.NodeId, func(number uint64) error {
+		return f.changeXattrs(c, in.NodeId, name, func(number uint64) error {
 			return c.caller.SetXattrAt(c.ctx, number, "", name, value, client.XattrFlags(in.Flags))
 		})
 	})
@@ -90,11 +96,11 @@ func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, na
 
 // RemoveXAttr implements fuse.RawFileSystem.
 func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	if !isXattrSupported(name) {
+	if !f.isXattrSupported(name) {
 		return fuse.ENOTSUP
 	}
 	return f.serve(interrupt, header, func(c call) error {
-		return f.changeXattrs(c, header.NodeId, func(number uint64) error { return c.caller.RemoveXattrAt(c.ctx, number, "", name) })
+		return f.changeXattrs(c, header.NodeId, name, func(number uint64) error { return c.caller.RemoveXattrAt(c.ctx, number, "", name) })
 	})
 }
 
@@ -104,7 +110,10 @@ func (f *fileSystem) readXattrs(c call, number uint64, read func(source *client.
 }
 
 // changeXattrs commits first, since an attribute can be the checksum of the contents, or say that they are complete.
-func (f *fileSystem) changeXattrs(c call, number uint64, change func(number uint64) error) error {
+func (f *fileSystem) changeXattrs(c call, number uint64, name string, change func(number uint64) error) error {
+	if inode.IsACLXattr(name) {
+		defer f.updateACLs(c.nodeID, (*aclState).markUncertain)
+	}
 	if err := f.commitInode(c.ctx, number); err != nil {
 		return err
 	}

@@ -183,5 +183,6 @@ func (e *exchange) serveReadIndex(barrierError error) {
 func (e *exchange) checkFollowerPath(encoded []byte) bool {
 	e.path.reset()
 	e.request.Edges, e.request.RequestsEdgePermissions, e.credentials.Uid = encoded, true, 0
-	return len(encoded) == 0 || e.decodePath() == nil && e.checkEdges() == partition.Done && e.path.verdict == pathValid
+	return len(encoded) == 0 || e.decodePath() == nil && e.checkEdges() == partition.Done && e.path.verdict == pathValid &&
+		len(e.path.permissions) <= edge.MaxSharedPermissions
 }

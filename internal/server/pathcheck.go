@@ -15,7 +15,7 @@ import (
 const (
 	// maxRegistrationRounds bounds the registrations of a request whose copies are revoked before it has used them.
 	maxRegistrationRounds = 3
-	// A cached path takes about 300 bytes, and at most 1.4 KiB. The cache has one per memoryPerCachedPath of the memory limit.
+	// A cached path takes about 300 bytes, and at most 2.7 KiB. The cache has one per memoryPerCachedPath of the memory limit.
 	maxCachedPaths      = 32768
 	memoryPerCachedPath = 128 << 10
 )
@@ -128,7 +128,7 @@ func (e *exchange) checkEdges() partition.Disposition {
 			}
 			parent, _ = view.GetTables().GetInode(assumed.Parent) // No intent changes permissions.
 		} else if found := r.holder.copies.Find(assumed.Parent, assumed.Name); found != nil && found.IsGranted() {
-			isCurrent, parent.Mode, parent.UID, parent.GID = found.Child == assumed.Child, found.Grant.ParentMode, found.Grant.ParentUid, found.Grant.ParentGid
+			isCurrent, parent = found.Child == assumed.Child, edge.DecodeParent(found.Grant)
 			found.MarkUsed()
 		} else {
 			if path.missingEdges == 0 {
@@ -142,7 +142,7 @@ func (e *exchange) checkEdges() partition.Disposition {
 			path.setFailure(pathRefused, index)
 			break
 		}
-		path.permissions = append(path.permissions, parent.Mode, parent.UID, parent.GID)
+		path.permissions = edge.AppendPermissions(path.permissions, &parent)
 	}
 	if path.verdict == pathValid {
 		e.server.paths.Add(r.group.ID(), e.request.Edges, r.getPathVersion(), path.term, path.permissions)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/mulberry-render-works/rangefs/internal/metadata/edge"
 	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
@@ -109,7 +110,7 @@ func (e *exchange) readState() partition.Disposition {
 		e.releaseValueBuffer()
 	} else if e.request.RequestsEdgePermissions && e.read.Kind == pb.ReadKind_READ_KIND_LOOKUP {
 		if directory, found := e.view.GetInode(e.read.Inode); found { // Its permissions follow those of the edges.
-			e.path.permissions = append(e.path.permissions, directory.Mode, directory.UID, directory.GID)
+			e.path.permissions = edge.AppendPermissions(e.path.permissions, &directory)
 		}
 	}
 	if e.response.ResolvedInodes != nil && (r.getStatus().isRecoveryUnchecked || e.server.node.GetClusterVersion() < schema.Version3) {

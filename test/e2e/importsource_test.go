@@ -12,11 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/tool/localcluster"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
-func TestImportNarrowsAndReportsACLs(t *testing.T) {
+func TestImportDumpAndLoadKeepACLs(t *testing.T) {
 	t.Parallel()
 	type aclEntry struct {
 		Tag, Permissions uint16
@@ -35,7 +36,7 @@ func TestImportNarrowsAndReportsACLs(t *testing.T) {
 	for _, name := range []string{"directory", "default"} {
 		require.NoError(t, os.Mkdir(filepath.Join(source, name), 0o755))
 	}
-	for _, name := range []string{"file", "denied", "plain"} {
+	for _, name := range []string{"file", "denied", "plain", "default/earlier"} {
 		require.NoError(t, os.WriteFile(filepath.Join(source, name), nil, 0o644))
 	}
 	for _, name := range []string{"", "directory", "file"} {
@@ -45,11 +46,29 @@ func TestImportNarrowsAndReportsACLs(t *testing.T) {
 	setACL("default", "default", 0, 4, 4, 4)
 	c := harness.StartCluster(t, localcluster.Config{})
 	c.RequireSuccess("fs", "create", "show")
-	result := c.RequireFailure(1, "/denied: rangefs has no ACLs, so the mode is narrowed from 0744 to 0700", "import", source, "show:/copy")
-	require.Contains(t, result.Stderr, "/default: rangefs has no ACLs, so new entries do not inherit")
-	require.Len(t, splitLines(result.Stderr), 5)
-	for name, mode := range map[string]string{"": "0740", "directory": "0740", "file": "0740", "denied": "0700", "default": "0755", "plain": "0644"} {
-		require.Equal(t, mode, statEntry(c.CLI, "show:/copy/"+name).Mode, name)
+	connection := c.Dial(client.Config{})
+	show, err := connection.OpenFileSystem(t.Context(), "show")
+	require.NoError(t, err)
+	require.NoError(t, show.SetACL(t.Context(), "/", client.DefaultACL, client.ACL{
+		{Tag: client.TagOwner, Permissions: 7}, {Tag: client.TagOwningGroup}, {Tag: client.TagGroup, ID: 9, Permissions: 7}, {Tag: client.TagMask, Permissions: 7}, {Tag: client.TagOther},
+	}))
+	c.RequireSuccess("import", source, "show:/copy")
+	dumpPath := filepath.Join(t.TempDir(), "dump")
+	c.RequireSuccess("dump", "show", dumpPath)
+	c.RequireSuccess("load", "loaded", dumpPath)
+	loaded, err := connection.OpenFileSystem(t.Context(), "loaded")
+	require.NoError(t, err)
+	for _, fileSystem := range []*client.FileSystem{show, loaded} {
+		for name, mode := range map[string]string{"": "0760", "directory": "0760", "file": "0760", "denied": "0744", "default": "0755", "default/earlier": "0644", "plain": "0644"} {
+			require.Equal(t, mode, statEntry(c.CLI, fileSystem.Name()+":/copy/"+name).Mode, name)
+			for _, kind := range []string{"system.posix_acl_access", "system.posix_acl_default"} {
+				expected := make([]byte, 100)
+				size, expectedError := unix.Getxattr(filepath.Join(source, name), kind, expected)
+				value, err := fileSystem.GetXattr(t.Context(), "/copy/"+name, kind)
+				require.ErrorIs(t, err, expectedError, name)
+				require.Equal(t, string(expected[:max(size, 0)]), string(value), name)
+			}
+		}
 	}
 }
 

@@ -164,7 +164,6 @@ func TestMetadataOperations(t *testing.T) {
 		require.ErrorIs(t, tryOpen(m.Directory, unix.O_TMPFILE|os.O_RDWR), syscall.EOPNOTSUPP)
 		writeFile(t, m.Path("plain"), "")
 		require.Error(t, unix.Renameat2(unix.AT_FDCWD, m.Path("plain"), unix.AT_FDCWD, m.Path("new"), unix.RENAME_WHITEOUT))
-		require.Error(t, unix.Setxattr(m.Path("plain"), "system.posix_acl_access", []byte{2, 0, 0, 0}, 0))
 		_, err := unix.IoctlGetInt(int(openFile(t, m.Path("plain"), os.O_RDONLY).Fd()), unix.FS_IOC_GETFLAGS)
 		require.Error(t, err)
 	})

@@ -4,9 +4,7 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"sync/atomic"
-	"syscall"
 
-	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
@@ -15,8 +13,6 @@ const (
 	maxCachedPathSize = 512
 	// wayCount is the number of slots in which a path can be. They share a cache line.
 	wayCount = 4
-	// searchBits lets every caller search a directory.
-	searchBits = 0o111
 )
 
 // PathVersion changes whenever an edge that a partition has checked, or the permissions of its parent, may have changed.
@@ -35,24 +31,13 @@ type VerifiedPath struct {
 	partitionID uint64
 	encoded     string
 	isPublic    bool
-	// Permissions has the mode, owner and group of the parent of each edge.
+	// Permissions has the result of AppendPermissions for the parent of each edge.
 	Permissions []uint32
 }
 
 // Permits reports whether caller may search the parent of every edge.
 func (p *VerifiedPath) Permits(caller *pb.Credentials) bool {
 	return p.isPublic || PermitsSearch(p.Permissions, caller)
-}
-
-// PermitsSearch reports whether caller may search each directory of permissions, which is as in VerifiedPath.
-func PermitsSearch(permissions []uint32, caller *pb.Credentials) bool {
-	for ; len(permissions) >= 3; permissions = permissions[3:] {
-		parent := inode.Attributes{Mode: permissions[0] | syscall.S_IFDIR, UID: permissions[1], GID: permissions[2]}
-		if !parent.Permits(caller, inode.PermissionExecute) {
-			return false
-		}
-	}
-	return true
 }
 
 // PathCache makes the check of a path in use one lookup. All partitions of a server share it, so its size is fixed and nothing
@@ -101,14 +86,11 @@ func (c *PathCache) Find(partitionID uint64, encoded []byte) *VerifiedPath {
 
 // Add records that the encoded edges held at version. It retains neither slice.
 func (c *PathCache) Add(partitionID uint64, encoded []byte, version PathVersion, term uint64, permissions []uint32) {
-	if len(encoded) > maxCachedPathSize {
+	if len(encoded) > maxCachedPathSize || len(permissions) > MaxSharedPermissions {
 		return
 	}
-	added := &VerifiedPath{Version: version, Term: term, partitionID: partitionID, encoded: string(encoded), isPublic: true}
+	added := &VerifiedPath{Version: version, Term: term, partitionID: partitionID, encoded: string(encoded), isPublic: isPublic(permissions)}
 	added.Permissions = append(added.Permissions, permissions...)
-	for index := 0; index < len(permissions); index += 3 {
-		added.isPublic = added.isPublic && permissions[index]&searchBits == searchBits
-	}
 	set, tag, way, found := c.findSlot(partitionID, encoded)
 	if found == nil {
 		way = int(set.insertionCount.Add(1) % wayCount)

@@ -32,7 +32,7 @@ func (t *Tables) discardInode(number uint64, attributes *inode.Attributes, stays
 	if key := encodeNumber(number); attributes.IsDirectory() {
 		t.deleteRow(tableQuotas, key[:])
 	}
-	if attributes.Type() == inode.TypeSymlink {
+	if t.releaseACLs(attributes); attributes.Type() == inode.TypeSymlink {
 		t.deleteValue(number, valueSymlinkTarget, nil)
 	}
 	if attributes.HasXattrs {

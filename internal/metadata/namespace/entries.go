@@ -190,6 +190,9 @@ func (p *Planner) initializeInode(attributes *inode.Attributes, unused *entry) s
 	if inheritedSetgid != 0 {
 		attributes.GID = unused.parent.GID
 	}
+	if unused.parent.ACLs != nil {
+		attributes.InheritACLs(&unused.parent, operation.Flags&0o777)
+	}
 	switch attributes.Type() {
 	case inode.TypeDirectory:
 		attributes.Mode = attributes.Mode&^(syscall.S_ISUID|syscall.S_ISGID) | inheritedSetgid
@@ -203,7 +206,7 @@ func (p *Planner) initializeInode(attributes *inode.Attributes, unused *entry) s
 		}
 		attributes.Device = operation.Device
 	}
-	if attributes.Mode&syscall.S_IXGRP != 0 && !maySetGroupID(operation.Caller, attributes.GID) {
+	if (operation.Mode|operation.Flags)&syscall.S_IXGRP != 0 && !maySetGroupID(operation.Caller, attributes.GID) {
 		attributes.Mode &^= syscall.S_ISGID
 	}
 	return 0

@@ -165,7 +165,7 @@ func (p *Planner) addStep(kind pb.StepKind, number uint64) *pb.Step {
 // addInodeStep appends a step that stores Result.Attributes, and the layout if the mutation sets it.
 func (p *Planner) addInodeStep(kind pb.StepKind, number uint64) *pb.Step {
 	step := p.addStep(kind, number)
-	step.Attributes = p.Result.Attributes.Append(p.encoded[:0])
+	step.Attributes = p.Result.Attributes.AppendWithACLs(p.encoded[:0])
 	if change := p.operation.Change; hasField(change, pb.AttributeField_ATTRIBUTE_FIELD_LAYOUT) {
 		step.HasLayout, step.Layout = true, change.Layout
 	}

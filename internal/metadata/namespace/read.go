@@ -181,13 +181,16 @@ func (t *Tables) readValue(view ReadView, caller *pb.Credentials, read *pb.Read,
 		response.Value, _ = t.appendValue(response.Value, read.Inode, valueLayout, nil)
 		return 0
 	case pb.ReadKind_READ_KIND_GET_XATTR:
+		if isACLRead(string(read.Path)) {
+			return t.readACL(&attributes, string(read.Path), response)
+		}
 		if errno := getFirstErrno(validateXattrName(read.Path), checkXattrAccess(&attributes, caller, read.Path, inode.PermissionRead)); errno != 0 {
 			return errno
 		}
 		response.Value, found = t.appendValue(response.Value, read.Inode, valueXattr, read.Path)
 		return errnoUnless(found, syscall.ENODATA)
 	case pb.ReadKind_READ_KIND_LIST_XATTRS:
-		response.Value = t.appendXattrNames(response.Value, read.Inode, func(name []byte) bool { return isXattrListed(caller, name) })
+		response.Value = t.appendXattrNames(t.appendACLNames(response.Value, &attributes), read.Inode, func(name []byte) bool { return isXattrListed(caller, name) })
 		return 0
 	default:
 		return syscall.EOPNOTSUPP

@@ -44,7 +44,9 @@ func (t *Tables) Records() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		var chunk []byte
 		var previous record
+		aclIDs := map[uint64]bool{}
 		for current := range t.iterateRecords {
+			t.addACLsToRecord(&current, aclIDs)
 			shared := 0
 			for shared < min(len(current.name), len(previous.name)) && current.name[shared] == previous.name[shared] {
 				shared++
@@ -58,6 +60,7 @@ func (t *Tables) Records() iter.Seq[[]byte] {
 					return
 				}
 				chunk, previous = chunk[:0], record{}
+				clear(aclIDs)
 			}
 		}
 		if len(chunk) > 0 {
@@ -107,7 +110,10 @@ func (t *Tables) PutRecords(chunk []byte, start, limit uint64) (highestNumber ui
 		highestNumber = max(highestNumber, current.number)
 		switch current.kind {
 		case recordInode:
-			t.putEncodedInode(current.number, current.value)
+			if !t.isInodeRecordValid(current.value) {
+				return highestNumber, ErrMalformedRecord
+			}
+			t.putInodeWithACLs(current.number, current.value)
 		case recordDentry:
 			t.setDentry(current.number, current.name, inode.DecodeReference(current.value))
 		case recordDeleted:
@@ -149,8 +155,7 @@ func (r *record) decodeNext(chunk []byte) []byte {
 func (r *record) isValid() bool {
 	switch r.kind {
 	case recordInode:
-		var attributes inode.Attributes
-		return len(r.name) == 0 && len(r.value) <= inode.MaxEncodedSize && attributes.Decode(r.value) == nil
+		return len(r.name) == 0
 	case recordDentry:
 		return validateName(r.name) == 0 && inode.DecodeReference(r.value).Number != 0
 	case recordSymlinkTarget:

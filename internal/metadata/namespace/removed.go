@@ -107,6 +107,7 @@ func (t *Tables) deleteContents(number uint64, attributes *inode.Attributes) (ex
 		garbageKey := encodePair(number, 0)
 		t.putRow(tableGarbage, garbageKey[:], nil)
 	}
+	t.releaseACLs(attributes)
 	extentCount = t.deleteExtents(number)
 	key := encodeNumber(number)
 	t.deleteValuesWithPrefix(key[:])

@@ -40,7 +40,7 @@ func AppendFingerprint(buffer []byte, attributes inode.Attributes, found bool) [
 		return buffer
 	}
 	if attributes.IsDirectory() {
-		attributes = inode.Attributes{Mode: attributes.Mode, UID: attributes.UID, GID: attributes.GID, Parent: attributes.Parent}
+		attributes = inode.Attributes{Mode: attributes.Mode, UID: attributes.UID, GID: attributes.GID, ACLID: attributes.ACLID, Parent: attributes.Parent}
 	}
 	return attributes.Append(buffer)
 }
@@ -88,7 +88,7 @@ func (t *Tables) changesDirectoryPermissions(step *pb.Step) bool {
 		return false
 	}
 	current, _ := t.GetInode(step.Inode)
-	return current.Mode != next.Mode || current.UID != next.UID || current.GID != next.GID
+	return current.Mode != next.Mode || current.UID != next.UID || current.GID != next.GID || current.ACLID != next.ACLID
 }
 
 // GetDentryGrowth returns the bytes that the dentries and the extents of steps would add to SizeBytes.
@@ -119,7 +119,7 @@ func (t *Tables) Apply(step *pb.Step, now int64) {
 		} else {
 			t.chargeResize(step)
 		}
-		t.putEncodedInode(step.Inode, step.Attributes)
+		t.putInodeWithACLs(step.Inode, step.Attributes)
 		if len(step.Value) > 0 {
 			t.putValue(step.Inode, valueSymlinkTarget, nil, step.Value)
 		}

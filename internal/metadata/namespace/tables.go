@@ -40,6 +40,7 @@ const (
 	tableQuotas // see quota.go
 	tableReachedQuotas
 	tableNearQuotas
+	tableACLs // see acls.go
 	tableCount
 
 	// version2TableCount is the number of tables before EnableExtents.
@@ -71,6 +72,7 @@ type Tables struct {
 	// its inode. A mutation would otherwise look it up two or three times.
 	cachedNumber     uint64
 	cachedAttributes inode.Attributes
+	aclCache         aclCache
 }
 
 // sequences are the counters that a checkpoint stores from version 3 on.
@@ -93,7 +95,7 @@ func (t *Tables) Free() {
 	for _, tree := range t.trees {
 		tree.Free()
 	}
-	t.sizeBytes, t.cachedNumber = 0, 0
+	t.sizeBytes, t.cachedNumber, t.aclCache = 0, 0, aclCache{}
 }
 
 // InodeCount returns the number of inodes, retained ones included.
@@ -150,7 +152,7 @@ func (t *Tables) GetInode(number uint64) (attributes inode.Attributes, found boo
 	if err := attributes.Decode(encoded); err != nil {
 		panic(fmt.Sprintf("inode %d in memory: %v", number, err))
 	}
-	if t.isWriting && attributes.IsDirectory() {
+	if t.resolveACLs(&attributes); t.isWriting && attributes.IsDirectory() {
 		t.cachedNumber, t.cachedAttributes = number, attributes
 	}
 	return attributes, true

@@ -13,7 +13,7 @@ import (
 // maxXattrListSize is the longest list of names that listxattr(2) can return.
 const maxXattrListSize = 64 << 10
 
-// checkXattrAccess applies the rules of xattr(7). The system namespace, and so POSIX ACLs, is not supported.
+// checkXattrAccess applies the rules of xattr(7). Of the system namespace, only acls.go supports any name.
 func checkXattrAccess(attributes *inode.Attributes, caller *pb.Credentials, name []byte, required inode.Permission) syscall.Errno {
 	isWrite := required == inode.PermissionWrite
 	refusal := syscall.ENODATA
@@ -50,6 +50,9 @@ func (p *Planner) planXattrChange(view LocalView) syscall.Errno {
 	attributes, found := view.GetInode(operation.Inode)
 	if !found {
 		return syscall.ESTALE
+	}
+	if inode.IsACLXattr(string(operation.Name)) && operation.Version >= pb.CommandVersion_COMMAND_VERSION_3 {
+		return p.planACLChange(&attributes)
 	}
 	if errno := checkXattrAccess(&attributes, operation.Caller, operation.Name, inode.PermissionWrite); errno != 0 {
 		return errno

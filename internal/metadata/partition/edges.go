@@ -42,9 +42,13 @@ func (p *Partition) PlanEdgeGrant(edge *pb.Edge) *pb.EdgeGrant {
 	if childType == 0 || !found {
 		return &pb.EdgeGrant{Verdict: pb.EdgeVerdict_EDGE_VERDICT_MISMATCH}
 	}
-	return &pb.EdgeGrant{
+	grant := &pb.EdgeGrant{
 		Verdict: pb.EdgeVerdict_EDGE_VERDICT_GRANTED, ParentMode: parent.Mode, ParentUid: parent.UID, ParentGid: parent.GID, ChildType: uint32(childType),
 	}
+	if parent.ACLID != 0 {
+		grant.ParentAttributes = parent.AppendWithACLs(nil)
+	}
+	return grant
 }
 
 func (p *Partition) applyRelease(release *pb.EdgeRelease) {

@@ -32,7 +32,7 @@ func (p *Partition) checkGrowth(command *pb.PartitionCommand, steps []*pb.Step) 
 		return 0
 	}
 	for _, step := range steps {
-		if step.Kind == pb.StepKind_STEP_KIND_CREATE_INODE || step.Kind == pb.StepKind_STEP_KIND_SET_XATTR || len(step.Layout) > 0 {
+		if step.Kind == pb.StepKind_STEP_KIND_CREATE_INODE || step.Kind == pb.StepKind_STEP_KIND_SET_XATTR || len(step.Layout) > 0 || p.tables.AddsACLs(step) {
 			return syscall.ENOSPC
 		}
 	}

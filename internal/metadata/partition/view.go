@@ -66,7 +66,7 @@ func (v *View) Fetch(key *pb.LeaseKey, fetched *pb.Fetched) Disposition {
 	}
 	fetched.Generation = v.partition.getGeneration(key.Parent)
 	if attributes, found := v.GetInode(key.Parent); found {
-		fetched.Attributes = attributes.Append(make([]byte, 0, inode.MaxEncodedSize))
+		fetched.Attributes = attributes.AppendWithACLs(make([]byte, 0, inode.MaxEncodedSize))
 		// A pending entry makes this stale, which the transaction finds out when it checks the emptiness.
 		fetched.HasEntries = attributes.IsDirectory() && !v.partition.tables.IsEmpty(key.Parent)
 	} else {

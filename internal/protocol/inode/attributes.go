@@ -67,7 +67,11 @@ type Attributes struct {
 	AccessTime int64
 	ModifyTime int64
 	ChangeTime int64
-	HasLayout  bool
+	// ACLID is zero without an ACL. Inodes with equal ACLs, apart from the mode, have equal ids.
+	ACLID uint64
+	// ACLs is what ACLID stands for. A client has it only after FileSystem.ResolveACLs.
+	ACLs      *ACLSet
+	HasLayout bool
 	// HasXattrs is set once the inode has had an extended attribute.
 	HasXattrs bool
 }
@@ -88,7 +92,7 @@ const (
 	PermissionRead    Permission = 4
 )
 
-// Permits reports whether Mode, UID and GID give the caller every right in required.
+// Permits reports whether the caller has every right in required. It is false if that depends on ACLs, and ACLs is nil.
 func (a *Attributes) Permits(caller *pb.Credentials, required Permission) bool {
 	granted := a.Mode
 	switch {
@@ -96,6 +100,8 @@ func (a *Attributes) Permits(caller *pb.Credentials, required Permission) bool {
 		return required&PermissionExecute == 0 || a.IsDirectory() || a.Mode&0o111 != 0
 	case caller.Uid == a.UID:
 		granted >>= 6
+	case a.ACLID != 0 && a.Mode&0o070 != 0 && (a.ACLs == nil || len(a.ACLs.Access) > 0): // Linux ignores an ACL with an empty mask.
+		return a.ACLs != nil && a.permitsByACL(caller, required)
 	case IsGroupMember(caller, a.GID):
 		granted >>= 3
 	}

@@ -14,7 +14,8 @@ var ErrMalformed = errors.New("malformed inode encoding")
 
 // The encoding is a flags byte, the mode (2 bytes), the change time (8 bytes), and then a uvarint for
 // each field whose flag is set, in the order of the flags. An absent link count is 1, an absent time
-// equals the change time, and any other absent field is zero.
+// equals the change time, and any other absent field is zero. An ACLID other than zero follows (8 bytes), and
+// after AppendWithACLs the ACLSet.
 const (
 	flagOwner = 1 << iota // uid, then gid
 	flagLinkCount
@@ -69,7 +70,17 @@ func (a *Attributes) Append(buffer []byte) []byte {
 	if a.HasXattrs {
 		flags |= flagXattrs
 	}
-	buffer[start] = flags
+	if buffer[start] = flags; a.ACLID != 0 {
+		buffer = binary.LittleEndian.AppendUint64(buffer, a.ACLID)
+	}
+	return buffer
+}
+
+// AppendWithACLs is Append with ACLs, if there are any. It can exceed MaxEncodedSize.
+func (a *Attributes) AppendWithACLs(buffer []byte) []byte {
+	if buffer = a.Append(buffer); a.ACLs != nil {
+		return a.ACLs.Append(buffer)
+	}
 	return buffer
 }
 
@@ -111,10 +122,20 @@ func (a *Attributes) Decode(encoded []byte) error {
 	if flags&flagAccessTime != 0 {
 		a.AccessTime -= fields.readInt64()
 	}
-	if fields.failed || len(fields.rest) != 0 {
+	if fields.failed || len(fields.rest) != 0 && !a.decodeACLs(fields.rest) {
 		return ErrMalformed
 	}
 	return nil
+}
+
+func (a *Attributes) decodeACLs(encoded []byte) (isValid bool) {
+	if len(encoded) < aclIDSize {
+		return false
+	}
+	if a.ACLID = binary.LittleEndian.Uint64(encoded); len(encoded) > aclIDSize {
+		a.ACLs = DecodeACLSet(encoded[aclIDSize:])
+	}
+	return a.ACLID != 0 && (a.ACLs != nil || len(encoded) == aclIDSize)
 }
 
 // fieldReader consumes fields from rest and records whether any was malformed.

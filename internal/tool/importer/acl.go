@@ -1,42 +1,68 @@
 package importer
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
 const (
-	accessACLName    = "system.posix_acl_access"
-	defaultACLName   = "system.posix_acl_default"
 	nfs4ACLName      = "system.nfs4_acl"
 	maxAttributeSize = 64 << 10
 )
 
 var errMalformedACL = errors.New("the ACL is malformed")
 
-// sourceStatus is the result of lstat, with a mode that gives no user more access than the entry's ACL does.
+// sourceStatus is the result of lstat, with a mode that gives no user more access than the entry's ACL does. The
+// copy has that mode until it gets a POSIX ACL, and keeps it if it cannot.
 type sourceStatus struct {
 	unix.Stat_t
 	// sourceMode is the mode before that.
 	sourceMode uint32
 	// hasAccessACL is false for an ACL that the mode expresses.
 	hasAccessACL, hasDefaultACL bool
+	// accessACL and defaultACL are the values of the POSIX ACLs, or nil.
+	accessACL, defaultACL []byte
 }
 
-// getACLError describes what the copy lacks, or returns nil.
-func (s *sourceStatus) getACLError() error {
+// copyACLs follows every other change of the mode of the inode number, which is the copy of the entry name of d.
+func (i *importer) copyACLs(ctx context.Context, d *directory, name string, number uint64, status *sourceStatus) (err error) {
+	if status.accessACL != nil {
+		err = i.FileSystem.SetXattrAt(ctx, number, "", inode.AccessACLXattr, status.accessACL, 0)
+	}
+	if status.defaultACL != nil && err == nil {
+		err = i.FileSystem.SetXattrAt(ctx, number, "", inode.DefaultACLXattr, status.defaultACL, 0)
+	}
+	errno, _ := errors.AsType[unix.Errno](err)
+	var cause error = errno
 	switch {
-	case s.Mode != s.sourceMode:
-		return fmt.Errorf("rangefs has no ACLs, so the mode is narrowed from %04o to %04o", s.sourceMode&permissionBits, s.Mode&permissionBits)
-	case s.hasAccessACL:
-		return fmt.Errorf("rangefs has no ACLs, so only the mode %04o applies to the users and groups that it names", s.Mode&permissionBits)
-	case s.hasDefaultACL:
-		return errors.New("rangefs has no ACLs, so new entries do not inherit the default ACL")
+	case status.accessACL == nil && status.defaultACL == nil:
+		cause = errors.New("rangefs has no NFSv4 ACLs")
+	case errno != unix.E2BIG && errno != unix.EOPNOTSUPP && errno != unix.EINVAL:
+		return i.wrapDestinationError("set the ACL of", d, name, err)
+	}
+	if loss := status.describeLoss(); loss != "" {
+		i.reportSourceError("copy the ACL of", d, name, fmt.Errorf("%w, so %s", cause, loss))
 	}
 	return nil
+}
+
+// describeLoss says what a copy without the ACLs lacks, if anything.
+func (s *sourceStatus) describeLoss() string {
+	switch {
+	case s.Mode != s.sourceMode:
+		return fmt.Sprintf("the mode is narrowed from %04o to %04o", s.sourceMode&permissionBits, s.Mode&permissionBits)
+	case s.hasAccessACL:
+		return fmt.Sprintf("only the mode %04o applies to the users and groups that it names", s.Mode&permissionBits)
+	case s.hasDefaultACL:
+		return "new entries do not inherit the default ACL"
+	}
+	return ""
 }
 
 // readStatus does not follow a symbolic link.
@@ -59,15 +85,14 @@ func (d *directory) readStatus(source, name string, status *sourceStatus) error 
 }
 
 func (s *sourceStatus) readACLs(path string) error {
-	acl, err := readAttribute(path, accessACLName)
+	acl, err := readAttribute(path, inode.AccessACLXattr)
 	apply := s.applyPOSIXACL
-	if errors.Is(err, unix.EOPNOTSUPP) {
+	if s.accessACL = acl; errors.Is(err, unix.EOPNOTSUPP) {
 		acl, err = readAttribute(path, nfs4ACLName)
 		apply = s.applyNFS4ACL
 	} else if err == nil && isDirectory(&s.Stat_t) {
-		var defaultACL []byte
-		defaultACL, err = readAttribute(path, defaultACLName)
-		s.hasDefaultACL = len(defaultACL) > 0
+		s.defaultACL, err = readAttribute(path, inode.DefaultACLXattr)
+		s.hasDefaultACL = s.defaultACL != nil
 	}
 	if errors.Is(err, unix.EOPNOTSUPP) {
 		return nil
@@ -86,10 +111,12 @@ func readAttribute(path, name string) ([]byte, error) {
 	if len(buffer) > 0 {
 		size, err = unix.Lgetxattr(path, name, buffer)
 	}
-	if errors.Is(err, unix.ENODATA) {
+	if errors.Is(err, unix.ENODATA) || err == nil && size == 0 {
 		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
-	return buffer[:min(max(size, 0), len(buffer))], err
+	return buffer[:min(size, len(buffer))], nil
 }
 
 // narrowMode keeps only these rwx bits of the group and of the others.
@@ -97,27 +124,25 @@ func (s *sourceStatus) narrowMode(groupBits, otherBits uint32) {
 	s.Mode &^= (7&^groupBits)<<3 | 7&^otherBits
 }
 
-// applyPOSIXACL reads the format of linux/posix_acl_xattr.h: a version, then entries of a 16-bit tag, 16 permission
-// bits and a 32-bit id.
-func (s *sourceStatus) applyPOSIXACL(acl []byte) error {
-	const headerSize, entrySize = 4, 8
-	const tagUser, tagOwningGroup, tagGroup = 0x02, 0x04, 0x08
-	if len(acl)%entrySize != headerSize {
+func (s *sourceStatus) applyPOSIXACL(value []byte) error {
+	acl, errno := inode.DecodeACL(value)
+	if errno == unix.E2BIG {
+		s.hasAccessACL = true
+		s.narrowMode(0, 0)
+	} else if errno != 0 {
 		return errMalformedACL
 	}
-	mask := s.sourceMode >> 3 & 7
-	for entry := acl[headerSize:]; len(entry) > 0; entry = entry[entrySize:] {
-		bits, id := uint32(binary.LittleEndian.Uint16(entry[2:]))&mask, binary.LittleEndian.Uint32(entry[4:])
-		switch tag := binary.LittleEndian.Uint16(entry); {
-		case tag == tagOwningGroup:
+	for _, entry := range acl {
+		switch bits := uint32(entry.Permissions) & (s.sourceMode >> 3 & 7); {
+		case entry.Tag == inode.TagOwningGroup:
 			s.narrowMode(bits, 7)
-		case tag == tagUser && id != s.Uid: // In the copy, this user is in the group or among the others.
+		case entry.Tag == inode.TagUser && entry.ID != s.Uid: // In the copy, this user is in the group or among the others.
 			s.narrowMode(bits, bits)
 			s.hasAccessACL = true
-		case tag == tagGroup && id != s.Gid: // A member of the owning group also has the permissions of that one.
+		case entry.Tag == inode.TagGroup && entry.ID != s.Gid: // A member of the owning group also has the permissions of that one.
 			s.narrowMode(7, bits)
 			s.hasAccessACL = true
-		case tag == tagGroup:
+		case entry.Tag == inode.TagGroup:
 			s.hasAccessACL = true
 		}
 	}

@@ -54,7 +54,7 @@ func TestPOSIXACLNarrowsTheMode(t *testing.T) {
 		status := newStatus(test.mode)
 		require.NoError(t, status.applyPOSIXACL(encodePOSIXACL(test.entries...)), name)
 		require.Equal(t, test.expectedMode, status.Mode, name)
-		require.Error(t, status.getACLError(), name)
+		require.NotEmpty(t, status.describeLoss(), name)
 	}
 }
 
@@ -75,7 +75,7 @@ func TestNFS4ACLNarrowsTheMode(t *testing.T) {
 		status := newStatus(test.mode)
 		require.NoError(t, status.applyNFS4ACL(encodeNFS4ACL(test.entries...)), name)
 		require.Equal(t, test.expectedMode, status.Mode, name)
-		require.Equal(t, test.isReported, status.getACLError() != nil, name)
+		require.Equal(t, test.isReported, status.describeLoss() != "", name)
 	}
 }
 

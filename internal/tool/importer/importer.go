@@ -43,7 +43,7 @@ type Config struct {
 	Destination string
 	// OneFileSystem imports a mount point as an empty directory.
 	OneFileSystem bool
-	// OnError receives each failure to read the source and each entry with an ACL, and the import continues. It is
+	// OnError receives each failure to read the source and each ACL that is not copied, and the import continues. It is
 	// required, and is called concurrently. A failure in the destination ends the import.
 	OnError func(error)
 }
@@ -106,7 +106,7 @@ func (d *directory) getPath(prefix, name string) string {
 	return treewalk.JoinPath(prefix, name)
 }
 
-// Import copies types, modes, sizes, access and modification times, device numbers, symbolic and hard
+// Import copies types, modes, POSIX ACLs, sizes, access and modification times, device numbers, symbolic and hard
 // links, and the owners that the credentials of config.FileSystem may assign. It is not atomic.
 func Import(ctx context.Context, config Config, statistics *Statistics) error {
 	file, err := os.OpenFile(config.Source, os.O_RDONLY|unix.O_DIRECTORY, 0)
@@ -122,13 +122,15 @@ func Import(ctx context.Context, config Config, statistics *Statistics) error {
 		pendingCreates: semaphore.NewWeighted(maxPendingCreates), layout: storage.EncodeUnstoredLayout(time.Now())}
 	root := &directory{file: file}
 	created, err := i.createDestination(ctx, &status.Stat_t)
+	if err == nil && created.Attributes.ACLID != 0 { // No entry may inherit what the source lacks.
+		err = cmp.Or(i.FileSystem.SetACLAt(ctx, created.Inode, "", client.DefaultACL, nil), i.FileSystem.SetACLAt(ctx, created.Inode, "", client.AccessACL, nil))
+	}
 	if err != nil {
 		return i.wrapDestinationError("mkdir", root, "", err)
 	}
-	i.reportACL(root, "", &status)
 	root.inode, i.destinationInode = created.Inode, created.Inode
 	return forkjoin.Run(ctx, concurrency, func(task *forkjoin.Task) error {
-		return i.importDirectory(task, root, &status.Stat_t, &created.Attributes)
+		return i.importDirectory(task, root, &status, &created.Attributes)
 	})
 }
 
@@ -152,7 +154,7 @@ func (i *importer) createDestination(ctx context.Context, status *unix.Stat_t) (
 
 // importDirectory imports the entries of d, unless d.file is nil, and then gives the copy, which was
 // created with the attributes `created`, its final attributes.
-func (i *importer) importDirectory(task *forkjoin.Task, d *directory, status *unix.Stat_t, created *client.Attributes) error {
+func (i *importer) importDirectory(task *forkjoin.Task, d *directory, status *sourceStatus, created *client.Attributes) error {
 	for d.file != nil && task.Context().Err() == nil {
 		names, err := d.file.Readdirnames(batchSize)
 		if len(names) == batchSize {
@@ -170,8 +172,10 @@ func (i *importer) importDirectory(task *forkjoin.Task, d *directory, status *un
 	if err := task.Join(); err != nil {
 		return err
 	}
-	_, err := i.FileSystem.SetAttrAt(task.Context(), d.inode, "", buildDirectoryChange(status, i.FileSystem.Credentials(), created))
-	return i.wrapDestinationError("set attributes of", d, "", err)
+	if _, err := i.FileSystem.SetAttrAt(task.Context(), d.inode, "", buildDirectoryChange(&status.Stat_t, i.FileSystem.Credentials(), created)); err != nil {
+		return i.wrapDestinationError("set attributes of", d, "", err)
+	}
+	return i.copyACLs(task.Context(), d, "", d.inode, status)
 }
 
 // sourceEntry is an entry of a source directory.
@@ -199,7 +203,6 @@ func (i *importer) importEntries(task *forkjoin.Task, d *directory, names []stri
 			i.reportSourceError("import", d, name, errImportIntoItself)
 			continue
 		}
-		i.reportACL(d, name, &entry.status)
 		isFirstName := true
 		if entry.status.Nlink > 1 && !isDirectory(&entry.status.Stat_t) {
 			entry.link, isFirstName = i.links.recordName(&entry.status.Stat_t)
@@ -216,9 +219,13 @@ func (i *importer) importEntries(task *forkjoin.Task, d *directory, names []stri
 		return err
 	}
 	for index := range entries {
-		if isDirectory(&entries[index].status.Stat_t) {
+		if status := &entries[index].status; isDirectory(&status.Stat_t) {
 			entry, created := entries[index], results[index].Info
 			task.Fork(func(task *forkjoin.Task) error { return i.importSubdirectory(task, d, &entry, &created) })
+		} else if status.accessACL != nil || status.describeLoss() != "" {
+			task.Fork(func(*forkjoin.Task) error {
+				return i.copyACLs(ctx, d, entries[index].name, results[index].Info.Inode, status)
+			})
 		}
 	}
 	for index := range additionalLinks {
@@ -311,13 +318,7 @@ func (i *importer) importSubdirectory(task *forkjoin.Task, parent *directory, en
 			defer d.file.Close()
 		}
 	}
-	return i.importDirectory(task, d, &entry.status.Stat_t, &created.Attributes)
-}
-
-func (i *importer) reportACL(d *directory, name string, status *sourceStatus) {
-	if err := status.getACLError(); err != nil {
-		i.reportSourceError("copy the ACL of", d, name, err)
-	}
+	return i.importDirectory(task, d, &entry.status, &created.Attributes)
 }
 
 func (i *importer) reportSourceError(operation string, d *directory, name string, err error) {
