@@ -21,7 +21,6 @@ func (m *manager) registerHandlers(ctx context.Context) {
 	observers := []rpc.Role{rpc.RoleAdmin, rpc.RoleManager}
 	handleOnLeader(m, pb.ManagerMethod(pb.TelemetryMethod_TELEMETRY_METHOD_GET_OVERVIEW), observers, m.getOverview)
 	handleOnLeader(m, pb.ManagerMethod(pb.TelemetryMethod_TELEMETRY_METHOD_GET_PARTITION_SLICE), observers, m.getPartitionSlice)
-	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_GET_FILE_SYSTEM, everyone, m.getFileSystem)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_LIST_FILE_SYSTEMS, everyone, m.listFileSystems)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_GET_ROUTE, everyone, m.getRoute)
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_LIST_PARTITIONS, everyone, m.listPartitions)
@@ -40,6 +39,7 @@ func (m *manager) registerHandlers(ctx context.Context) {
 	handleOnLeader(m, pb.ManagerMethod_MANAGER_METHOD_REPORT_STALL, []rpc.Role{rpc.RoleServer}, m.handleStallReport)
 
 	server := m.node.Server
+	rpc.HandleCall(server, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_GET_FILE_SYSTEM), everyone, m.serveGetFileSystem)
 	rpc.HandleCall(server, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_MANAGER_HEARTBEAT), managers, m.serveManagerHeartbeat)
 	rpc.HandleCall(server, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_PROBE), observers, m.answerProbe)
 	rpc.HandleCall(server, rpc.Method(pb.Method_METHOD_GET_ROUTE), everyone, m.getRoute)

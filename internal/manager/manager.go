@@ -74,7 +74,8 @@ type manager struct {
 	heartbeats   chan struct{}
 	requestCount atomic.Uint64
 	// isRebuilding is true while the state may still be the empty one from before a rebuild.
-	isRebuilding atomic.Bool
+	isRebuilding   atomic.Bool
+	openForwarding openForwarding
 
 	// mutex guards the fields below and the controller. It is never held across a call that may run
 	// the Raft group.
