@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/testing/history"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
@@ -21,42 +22,7 @@ const usageDelay = 30 * time.Second
 // requireUsageEqualsWalk accepts any one of its directories for a file with several links.
 func (f *fixture) requireUsageEqualsWalk(u user) {
 	f.t.Helper()
-	type total struct{ bytes, inodeCount uint64 }
-	linkedSizes, linkCounts := map[uint64]uint64{}, map[uint64]uint32{}
-	// walk returns what directory must count, and the files with several links of which it has only some.
-	var walk func(directory uint64, directoryPath string) (total, map[uint64]uint32)
-	walk = func(directory uint64, directoryPath string) (least total, partial map[uint64]uint32) {
-		entries, err := u.ReadDirAt(f.ctx, directory, ".")
-		require.NoError(f.t, err)
-		partial = map[uint64]uint32{}
-		for _, entry := range entries {
-			if !entry.IsDir() {
-				linkedSizes[entry.Inode], linkCounts[entry.Inode] = entry.Attributes.Size, entry.Attributes.LinkCount
-				partial[entry.Inode]++
-				continue
-			}
-			child, childPartial := walk(entry.Inode, path.Join(directoryPath, entry.Name()))
-			least = total{least.bytes + child.bytes, least.inodeCount + child.inodeCount + 1}
-			for number, count := range childPartial {
-				partial[number] += count
-			}
-		}
-		var optional total
-		for number, count := range partial {
-			sum := &optional
-			if count == linkCounts[number] {
-				sum = &least
-				delete(partial, number)
-			}
-			sum.bytes, sum.inodeCount = sum.bytes+linkedSizes[number], sum.inodeCount+1
-		}
-		usage, err := u.GetUsageAt(f.ctx, directory)
-		require.NoError(f.t, err)
-		require.True(f.t, usage.Bytes-least.bytes <= optional.bytes && usage.InodeCount-least.inodeCount <= optional.inodeCount,
-			"%s has the usage %+v, expected %+v and at most %+v more", directoryPath, usage, least, optional)
-		return least, partial
-	}
-	walk(client.RootInode, "/")
+	require.NoError(f.t, history.CheckUsage(f.ctx, u.FileSystem))
 }
 
 // changeRandomly makes changes of every kind that usage follows. Many fail, since other clients change the same names.

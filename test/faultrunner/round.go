@@ -128,6 +128,9 @@ func (r *runner) checkRound(finished *round, mayDelete bool) error {
 	if r.mountCount == 0 {
 		r.addViolation(r.checkWhenAvailable(name, func(ctx context.Context) error { return history.CheckDeletedInodes(ctx, finished.fileSystem, recorded) }))
 	}
+	r.addViolation(r.checkWhenAvailable(name, func(ctx context.Context) error {
+		return history.WaitForUsage(ctx, finished.fileSystem, r.recoveryTimeout/2)
+	}))
 	result := history.Check(recorded)
 	for _, violation := range result.Violations {
 		r.addViolation(fmt.Errorf("%s: %v", name, violation))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/replication/store"
+	"github.com/mulberry-render-works/rangefs/internal/transport/batching"
 )
 
 // scenario is the configuration that a seed selects. Its fields are exported for the log.
@@ -18,6 +19,7 @@ type scenario struct {
 	RepairDelay               time.Duration
 	SpreadsAllReads           bool
 	RestoresTrash             bool
+	Batching                  batching.Policy
 	DisablePathCache          bool
 	KeepDirectoriesTogether   bool
 	ClientTimeouts            [clientCount]time.Duration
@@ -61,6 +63,14 @@ func (s *scenario) drawSideWorkloads(random *rand.Rand) {
 	s.MaxBatchLength = drawElement(random, 0, 0, 0, 0, 0, 16, 16, 64, 64, 700)
 	s.InodeQuota = drawElement(random, 0, 0, 0, 8)
 	s.RestoresTrash = random.IntN(3) == 0
+}
+
+// drawBatchingPolicy returns, for half of the seeds, a policy that an event loop chooses under load.
+func drawBatchingPolicy(random *rand.Rand) batching.Policy {
+	if random.IntN(2) == 0 {
+		return batching.Policy{}
+	}
+	return batching.Policy{SyncInterval: 1250 * time.Microsecond, UsesSpareFollowers: true, IsBusy: random.IntN(2) == 0}
 }
 
 func drawElement[Element any](random *rand.Rand, elements ...Element) Element {

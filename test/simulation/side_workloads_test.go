@@ -76,10 +76,15 @@ func (w *world) runAtQuota(ctx context.Context) {
 	}
 }
 
-// checkSideWorkloads runs after the faults. It includes the queue of deleted inodes of the main workload.
+// checkSideWorkloads runs after the faults. It includes the queue of deleted inodes and the usage of the main workload.
 func (w *world) checkSideWorkloads() {
 	ctx := w.t.Context()
 	w.requireWhenAvailable(func() error { return history.CheckDeletedInodes(ctx, w.clients[0].fileSystem, w.workload.GetHistory()) })
+	for _, fileSystem := range []*client.FileSystem{w.clients[0].fileSystem, w.trashClient} {
+		if fileSystem != nil {
+			w.requireWhenAvailable(func() error { return history.WaitForUsage(ctx, fileSystem, progressTimeout) })
+		}
+	}
 	if w.batches != nil {
 		w.requireWhenAvailable(func() error { return w.batches.CheckFinalState(ctx) })
 	}

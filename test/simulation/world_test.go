@@ -83,6 +83,7 @@ func startWorld(t *testing.T, seed uint64, log io.Writer) *world {
 	w.scenario.drawSideWorkloads(rand.New(rand.NewPCG(seed, 2)))
 	w.scenario.ManagerCount = drawElement(rand.New(rand.NewPCG(seed, 3)), 3, 3, 5)
 	w.scenario.SpreadsAllReads = seed%3 == 0
+	w.scenario.Batching = drawBatchingPolicy(rand.New(rand.NewPCG(seed, 4)))
 	w.frames.random, w.frames.rules = w.forkRandom(), map[string]*frameRule{}
 	w.routes.versions, w.routes.capped = map[uint64][]inodeRange{}, make(chan struct{})
 	w.logger.Info("starting", "seed", seed, "scenario", w.scenario)
@@ -93,6 +94,7 @@ func startWorld(t *testing.T, seed uint64, log io.Writer) *world {
 	}
 	config.PrepareNode = func(node *testcluster.Node) {
 		node.Clock = newMachineClock(w.forkRandom())
+		node.BatchingPolicy = w.scenario.Batching
 		node.Disk.SetSyncLatency(w.scenario.SyncTime)
 	}
 	config.Manager.StoreTuning, config.Server.StoreTuning = w.scenario.Store, w.scenario.Store

@@ -11,6 +11,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
 	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
 	"github.com/mulberry-render-works/rangefs/internal/server"
+	"github.com/mulberry-render-works/rangefs/internal/transport/batching"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
@@ -27,6 +28,8 @@ type Node struct {
 	// SkipManagerWitnesses is that of node.Config, and MachineID that of node.Environment, for the next Start.
 	SkipManagerWitnesses bool
 	MachineID            string
+	// BatchingPolicy is that of node.Environment.
+	BatchingPolicy batching.Policy
 
 	cluster *Cluster
 	role    rpc.Role
@@ -43,7 +46,7 @@ func (n *Node) Start() {
 	template := n.cluster.config
 	environment := node.Environment{
 		Network: n.cluster.getNetwork(n.Name), FileSystem: n.Disk, Clock: n.Clock, Logger: template.Logger.With("node", n.Name),
-		MachineID: cmp.Or(n.MachineID, n.Name),
+		MachineID: cmp.Or(n.MachineID, n.Name), BatchingPolicy: n.BatchingPolicy,
 	}
 	if template.ObserveApply != nil {
 		environment.ObserveApply = func(groupID uint64, batch *multiraft.Batch, stateMachine multiraft.StateMachine) {
