@@ -306,9 +306,16 @@ func (c *Client) CreateFileSystem(ctx context.Context, name string, options File
 	return fileSystem, wrapPathError("create file system", name, err)
 }
 
-// OpenFileSystem returns the file system called name, or fails with ENOENT. It needs the managers;
+// OpenFileSystem returns the file system called name, or for "FS@NAME" a snapshot, or fails with ENOENT. It needs the managers;
 // calls on the result do not, except [FileSystem.StatFS] and the end of [FileSystem.ListDeleted].
 func (c *Client) OpenFileSystem(ctx context.Context, name string) (*FileSystem, error) {
+	if liveName, snapshotName, isSnapshot := strings.Cut(name, "@"); isSnapshot {
+		live, err := c.OpenFileSystem(ctx, liveName)
+		if err != nil {
+			return nil, err
+		}
+		return live.OpenSnapshot(ctx, snapshotName)
+	}
 	var fileSystem *FileSystem
 	err := c.callManagers(ctx, false, func(ctx context.Context) error {
 		info, wholeRoute, err := c.managers.GetFileSystemWithRoute(ctx, name)

@@ -24,9 +24,12 @@ type FileSystem struct {
 
 // fileSystemState is shared by all handles that one client has on a file system.
 type fileSystemState struct {
-	client    *Client
-	id        uint64
-	name      string
+	client *Client
+	id     uint64
+	name   string
+	// snapshot and live are set only in the state of a snapshot, which has no hints and no sessions.
+	snapshot  Snapshot
+	live      *fileSystemState
 	route     atomic.Pointer[route.Table]
 	isDeleted atomic.Bool
 	// announcedVersion is the highest route version that a response has shown since the last refresh.

@@ -63,6 +63,9 @@ func (o *operation) sendInTurn(x *exchange, timeout time.Duration) error {
 // for a flush of x.leader.
 func (o *operation) send(x *exchange, isQueued bool) error {
 	c := o.client
+	if x.request.SnapshotId = o.snapshot.id; o.snapshot.id != 0 && x.isMutation() {
+		return errReadOnlySnapshot
+	}
 	o.attachEdges(x)
 	if interruption := c.getInterruption(o.ctx); interruption != nil {
 		return newAbandonedError(x.mayApply, nil, interruption)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
 	"math"
 	"slices"
@@ -15,10 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/tool/cut"
 	"github.com/mulberry-render-works/rangefs/internal/tool/fsck"
-	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 func newFsckCommand(options *globalOptions) *cobra.Command {
@@ -163,14 +160,11 @@ func printFsckReport(console *console, report *fsck.Report) error {
 
 // runWithCluster returns a RunE function that calls run with an administrator's access to the servers.
 func (o *globalOptions) runWithCluster(run func(ctx context.Context, cluster cut.Cluster, arguments []string) error) func(*cobra.Command, []string) error {
-	return func(command *cobra.Command, arguments []string) (err error) {
-		config := rpc.TransportConfig{Logger: slog.New(slog.DiscardHandler)}
-		if o.tlsDirectory != "" {
-			if config.TLS, err = rpc.LoadTLSConfig(o.tlsDirectory); err != nil {
-				return err
-			}
+	return func(command *cobra.Command, arguments []string) error {
+		cluster, err := cut.Dial(o.getClientConfig())
+		if err != nil {
+			return err
 		}
-		cluster := cut.Connect(config, o.managers, clock.System{})
 		defer cluster.Pool.Close()
 		return run(command.Context(), cluster, arguments)
 	}

@@ -53,14 +53,15 @@ func finishRecoveries(ctx context.Context, options *globalOptions, cluster cut.C
 	if err != nil {
 		return err
 	}
-	if err := recountUsage(ctx, connection, fileSystemName); err != nil {
-		return fmt.Errorf("recount the usage of file system %q: %w", fileSystemName, err)
+	if err := repairDerivedState(ctx, connection, fileSystemName); err != nil {
+		return fmt.Errorf("repair the usage and the snapshots of file system %q: %w", fileSystemName, err)
 	}
 	return resumeRemovals(ctx, options, cluster, report.UncheckedRecoveries)
 }
 
-// recountUsage replaces the reports of usage that a recovery has lost or outdated. There are none below cluster version 3.
-func recountUsage(ctx context.Context, connection *client.Client, fileSystemName string) error {
+// repairDerivedState handles the reports of usage and the names of snapshots that a recovery has lost. There are none below
+// cluster version 3.
+func repairDerivedState(ctx context.Context, connection *client.Client, fileSystemName string) error {
 	fileSystem, err := connection.OpenFileSystem(ctx, fileSystemName)
 	if err != nil {
 		return err
@@ -69,7 +70,7 @@ func recountUsage(ctx context.Context, connection *client.Client, fileSystemName
 	if _, err := fileSystem.GetUsageAt(ctx, client.RootInode); errors.Is(err, syscall.EOPNOTSUPP) {
 		return nil
 	}
-	return fileSystem.RecountUsage(ctx)
+	return errors.Join(fileSystem.RecountUsage(ctx), fileSystem.DeleteLostSnapshots(ctx))
 }
 
 // repairUntilStable returns a report without surplus names, or with only those of directories that neither a repair nor a

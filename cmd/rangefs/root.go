@@ -53,6 +53,7 @@ func listCommandGroups() []commandGroup {
 		}},
 		{"Other", constructors{
 			newFsckCommand,
+			newSnapshotCommand,
 			newDumpCommand,
 			newLoadCommand,
 			newGcCommand,

@@ -106,6 +106,9 @@ func (s *server) handleFreeze(conn *rpc.ServerConn, requestID uint64, payload []
 		freeze := &pb.Freeze{CutId: e.request.Freeze.CutId, Index: e.request.Freeze.Index}
 		if s.node.GetClusterVersion() >= schema.Version3 {
 			freeze.DurationNanoseconds = min(e.request.Freeze.DurationNanoseconds, int64(partition.MaxExtendedFreezeDuration))
+			freeze.StartsSnapshot = e.request.Freeze.StartsSnapshot
+		} else if e.request.Freeze.StartsSnapshot {
+			return errNeedsVersion3
 		}
 		return e.commit(&pb.PartitionCommand{Freeze: freeze})
 	})

@@ -41,6 +41,7 @@ func (s *server) runMaintenance(ctx context.Context) {
 		}
 		now := s.clock.Now()
 		s.cuts.expire(now)
+		s.expireSnapshotReaders(now)
 		s.checkMemory()
 		s.planReadSpreading(now)
 		btree.ReservePages()

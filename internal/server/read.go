@@ -25,6 +25,10 @@ func (s *server) handleRead(conn *rpc.ServerConn, requestID uint64, payload []by
 }
 
 func (e *exchange) startRead() {
+	if e.request.SnapshotId != 0 {
+		e.startSnapshotRead()
+		return
+	}
 	if e.isOnFollower {
 		e.replica.queueFollowerRead(e)
 		return

@@ -72,6 +72,7 @@ type server struct {
 	caller           *router.Caller
 	tasks            taskGroup
 	cuts             cutTable
+	snapshots        snapshotCache
 	spreadingPlanner spreadingPlanner
 	paths            *edge.PathCache
 	// forwardingPool keeps forwarded requests of clients off the connections that carry transactions.
@@ -125,6 +126,7 @@ func (s *server) serve(ctx context.Context) error {
 		s.host.Close()
 		s.tasks.wait()
 		s.cuts.expire(math.MaxInt64)
+		s.snapshots.evict(math.MaxInt64, math.MaxInt64)
 	}()
 	s.registerHandlers()
 	s.checkMemory() // The first snapshots arrive before the first maintenance.

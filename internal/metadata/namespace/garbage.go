@@ -133,6 +133,10 @@ func (t *Tables) checkReferences(view ReadView, objects []*pb.ObjectReference, r
 				isReferenced[[2]uint64{number, extent.ObjectID}] = true
 				extentCount++
 			}
+			t.visitSnapshotObjects(number, func(objectID uint64) {
+				isReferenced[[2]uint64{number, objectID}] = true
+				extentCount++
+			})
 		}
 		if report.CheckedCount++; view.Owns(object.Inode) && !isReferenced[[2]uint64{object.Inode, object.ObjectId}] {
 			report.Objects = append(report.Objects, object)

@@ -17,12 +17,13 @@ type Snapshot struct {
 	trees     [tableCount]*btree.Snapshot
 	sizeBytes uint64
 	contents  *pb.ContentsState
+	snapshots []*pb.StoredSnapshot
 	sequences
 }
 
 // Snapshot returns a copy-on-write copy of the tables. It counts as a mutation.
 func (t *Tables) Snapshot() *Snapshot {
-	snapshot := &Snapshot{sizeBytes: t.sizeBytes, contents: t.contents, sequences: t.sequences}
+	snapshot := &Snapshot{sizeBytes: t.sizeBytes, contents: t.contents, sequences: t.sequences, snapshots: t.snapshots}
 	for index, tree := range t.trees {
 		snapshot.trees[index] = tree.Snapshot()
 	}
@@ -31,7 +32,7 @@ func (t *Tables) Snapshot() *Snapshot {
 
 // Fork returns a copy-on-write copy that can be changed. The caller must free it.
 func (s *Snapshot) Fork() *Tables {
-	tables := &Tables{sizeBytes: s.sizeBytes, contents: s.contents, sequences: s.sequences}
+	tables := &Tables{sizeBytes: s.sizeBytes, contents: s.contents, sequences: s.sequences, snapshots: s.snapshots}
 	for index, tree := range s.trees {
 		tables.trees[index] = tree.Fork()
 	}

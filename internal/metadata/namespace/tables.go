@@ -41,6 +41,7 @@ const (
 	tableReachedQuotas
 	tableNearQuotas
 	tableACLs // see acls.go
+	tableUndo // see undo.go
 	tableCount
 
 	// version2TableCount is the number of tables before EnableExtents.
@@ -62,6 +63,9 @@ type Tables struct {
 	contents *pb.ContentsState
 	// edgeChangeCount is local to the replica. See CountEdgeChanges.
 	edgeChangeCount uint64
+	// snapshots is immutable. It and limit are not stored with the tables.
+	snapshots []*pb.StoredSnapshot
+	limit     uint64
 	sequences
 	directChangeCount uint64
 	// trashRetentionSeconds is not stored.
@@ -95,7 +99,7 @@ func (t *Tables) Free() {
 	for _, tree := range t.trees {
 		tree.Free()
 	}
-	t.sizeBytes, t.cachedNumber, t.aclCache = 0, 0, aclCache{}
+	t.sizeBytes, t.cachedNumber, t.aclCache, t.snapshots = 0, 0, aclCache{}, nil
 }
 
 // InodeCount returns the number of inodes, retained ones included.

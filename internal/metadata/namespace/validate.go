@@ -49,7 +49,8 @@ func ValidateMutation(mutation *pb.Mutation) syscall.Errno {
 			validateXattrName(mutation.Name),
 			errnoUnless(len(mutation.Value) <= inode.MaxValueLength, syscall.E2BIG))
 	case pb.MutationKind_MUTATION_KIND_RENEW_RETAINED, pb.MutationKind_MUTATION_KIND_RELEASE_RETAINED,
-		pb.MutationKind_MUTATION_KIND_ACKNOWLEDGE_DELETED, pb.MutationKind_MUTATION_KIND_CANCEL, pb.MutationKind_MUTATION_KIND_SET_QUOTA:
+		pb.MutationKind_MUTATION_KIND_ACKNOWLEDGE_DELETED, pb.MutationKind_MUTATION_KIND_CANCEL, pb.MutationKind_MUTATION_KIND_SET_QUOTA,
+		pb.MutationKind_MUTATION_KIND_CONTROL_SNAPSHOT:
 		return 0
 	case pb.MutationKind_MUTATION_KIND_CHANGE_EXTENTS:
 		return validateExtentChange(mutation)

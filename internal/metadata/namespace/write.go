@@ -21,6 +21,9 @@ func (t *Tables) writeRow(table int, key []byte, after rowValue) (existed bool) 
 	var before rowValue
 	before.bytes, before.exists = tree.GetForUpdate(key)
 	t.sizeBytes += getNominalSize(table, key, after) - getNominalSize(table, key, before)
+	if len(t.snapshots) > 0 && versionedTables[table] {
+		t.saveUndoRow(table, key, before, after)
+	}
 	if table == tableInodes && decodeNumber(key) == t.cachedNumber {
 		t.cachedNumber = 0
 	}

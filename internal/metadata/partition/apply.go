@@ -144,6 +144,7 @@ func (a *Applier) applyUnlessFrozen(p *Partition, entry Entry) (outcome Outcome,
 		p.sessions.age()
 		p.mutationWatches.removalIndexes, p.readWatches.removalIndexes = nil, nil
 		p.tables.AdvanceRemovalEpoch()
+		p.agePendingSnapshots()
 		p.tables.ReleaseAbandoned(p.isAbandoned)
 	case pb.CommandKind_COMMAND_KIND_USAGE:
 		outcome = p.applyUsage(entry, command)
@@ -152,6 +153,7 @@ func (a *Applier) applyUnlessFrozen(p *Partition, entry Entry) (outcome Outcome,
 	case pb.CommandKind_COMMAND_KIND_DELETE_EXPIRED_INODES:
 		p.tables.ExpireTrash(p.getTrashExpiry(command.PurgedTrashSequence), expiredRowsPerCommand)
 		p.tables.DeleteExpiredInodes(expiredRowsPerCommand)
+		p.tables.MergeDeletedSnapshot(expiredRowsPerCommand)
 	default:
 		err = fmt.Errorf("a command of entry %d has version %d and no kind", entry.Index, command.Version)
 	}
@@ -220,6 +222,8 @@ func (a *Applier) executeMutation(p *Partition, entry Entry) Outcome {
 		return Outcome{Result: namespace.Result{Errno: syscall.ECANCELED}}
 	case pb.MutationKind_MUTATION_KIND_CONTROL_CONTENTS:
 		return Outcome{Result: namespace.Result{Errno: p.tables.ControlContents(operation)}}
+	case pb.MutationKind_MUTATION_KIND_CONTROL_SNAPSHOT:
+		return Outcome{Result: namespace.Result{Errno: p.controlSnapshot(operation)}}
 	case pb.MutationKind_MUTATION_KIND_SET_QUOTA:
 		return p.applyQuotaChange(operation)
 	case pb.MutationKind_MUTATION_KIND_RENEW_RETAINED:

@@ -59,6 +59,7 @@ func (p *Partition) Snapshot() *Snapshot {
 			LastNameRemovalIndex: p.mutationWatches.lastRemovalIndex, NameWatches: p.mutationWatches.encodeWatches(),
 			ServedNanoseconds: int64(p.sessions.servedTime), WithheldKeys: p.encodeWithheldKeys(), MaxSizeBytes: p.maxSizeBytes,
 			CommandVersion: p.version, Contents: p.tables.GetContentsState(), Generations: p.generations, FlushedRecoveryCount: p.flushedRecoveryCount,
+			Snapshots: p.tables.GetSnapshots(),
 		},
 		sessions: make([]sessionCopy, 0, len(p.sessions.byClient)),
 	}
@@ -158,7 +159,8 @@ func Read(reader io.Reader) (*Partition, error) {
 	if p.tables, err = namespace.ReadTables(reader, state.Contents); err != nil {
 		return nil, err
 	}
-	p.updateTrashRetention()
+	p.configureTables()
+	p.tables.SetSnapshots(state.Snapshots)
 	return p, nil
 }
 

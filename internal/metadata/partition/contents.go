@@ -70,10 +70,12 @@ func (p *Partition) completeContents(read *pb.Read, response *pb.Response) {
 	}
 }
 
-// HasRemovedInodes reports whether the session epoch must keep advancing, so that removed inodes expire.
-func (p *Partition) HasRemovedInodes() bool { return p.tables.HasRemovedInodes() }
+// HasRemovedInodes reports whether the session epoch must keep advancing, so that removed inodes and snapshots expire.
+func (p *Partition) HasRemovedInodes() bool {
+	return p.tables.HasRemovedInodes() || p.hasUnsettledSnapshot()
+}
 
 // HasExpiredInodes reports whether a command of COMMAND_KIND_DELETE_EXPIRED_INODES is due.
 func (p *Partition) HasExpiredInodes(purgedTrashSequence uint64) bool {
-	return p.tables.HasExpiredInodes() || p.tables.HasExpiredTrash(p.getTrashExpiry(purgedTrashSequence))
+	return p.tables.HasExpiredInodes() || p.tables.HasExpiredTrash(p.getTrashExpiry(purgedTrashSequence)) || p.tables.HasDeletedSnapshot()
 }

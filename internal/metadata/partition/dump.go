@@ -19,6 +19,7 @@ func (s *Snapshot) Export(committed []*pb.Resolve) iter.Seq[*pb.DumpChunk] {
 		}
 		tables := s.Tables.Fork()
 		defer tables.Free()
+		tables.SetSnapshots(nil)
 		for _, intent := range s.GetState().Intents {
 			if committedIndexes[GetTransactionKey(intent.Prepare.Id)] == intent.Index {
 				for _, step := range intent.Prepare.Steps {

@@ -32,6 +32,8 @@ func (p *Partition) applyFreeze(entry Entry, freeze *pb.Freeze) Outcome {
 	case freeze.Index != 0:
 		p.freeze = nil
 		return Outcome{}
+	case !isFrozen && freeze.StartsSnapshot && !p.startSnapshot(entry, freeze.CutId):
+		return Outcome{Disposition: Outdated}
 	case !isFrozen:
 		p.freeze, p.freezeTime = &pb.Freeze{CutId: freeze.CutId, Index: entry.Index, DurationNanoseconds: freeze.DurationNanoseconds}, entry.Time
 		return Outcome{IsFreezeStart: true, IntentIndex: entry.Index}

@@ -151,7 +151,7 @@ func (p *Partition) applyAssignment(entry Entry, command *pb.PartitionCommand) {
 	}
 	p.assignment = assignment.CloneVT()
 	p.assignment.AllocationLimit = min(max(assignment.AllocationLimit, current.GetAllocationLimit()), inode.MaxNumber)
-	p.updateTrashRetention()
+	p.configureTables()
 	if assignment.UncheckedRecoveryVersion > current.GetUncheckedRecoveryVersion() {
 		p.withheldAges = nil // The lost log may have released the keys.
 		p.tables.StartHistory(getRandom(entry, command))

@@ -9,8 +9,9 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
-// updateTrashRetention follows each change of the assignment.
-func (p *Partition) updateTrashRetention() {
+// configureTables follows each change of the assignment.
+func (p *Partition) configureTables() {
+	p.tables.SetLimit(p.assignment.GetAllocationLimit())
 	seconds := uint64(inode.DefaultTrashRetention / time.Second)
 	if p.assignment != nil && p.assignment.TrashRetentionSeconds != nil {
 		seconds = *p.assignment.TrashRetentionSeconds

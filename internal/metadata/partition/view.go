@@ -32,6 +32,10 @@ func (v *View) Read(caller *pb.Credentials, read *pb.Read, response *pb.Response
 		response.Errno = uint32(syscall.EUCLEAN)
 		return Done
 	}
+	if read.Kind == pb.ReadKind_READ_KIND_LIST_SNAPSHOTS && v.partition.version >= pb.CommandVersion_COMMAND_VERSION_3 {
+		response.Snapshots = v.partition.listSnapshots()
+		return Done
+	}
 	var formerAttributes map[int][]byte
 	var isAccepted bool
 	if read.UsesRemovalHistory {

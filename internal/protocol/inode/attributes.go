@@ -28,6 +28,8 @@ const (
 	MaxListingEntries = 4096
 	// MaxBatchLength bounds the mutations of one request.
 	MaxBatchLength = 512
+	// MaxSnapshots bounds the snapshots of a file system.
+	MaxSnapshots = 256
 	// DefaultTrashRetention applies to a file system without that setting. It is part of the log's semantics.
 	DefaultTrashRetention = 24 * time.Hour
 )

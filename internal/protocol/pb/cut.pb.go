@@ -85,8 +85,10 @@ type Freeze struct {
 	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// For a start: the time after which the freeze ends by itself, if that is above the default. From cluster version 3.
 	DurationNanoseconds int64 `protobuf:"varint,55,opt,name=duration_nanoseconds,json=durationNanoseconds,proto3" json:"duration_nanoseconds,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// For a start: the partition adds a pending StoredSnapshot. Cluster version 3.
+	StartsSnapshot bool `protobuf:"varint,70,opt,name=starts_snapshot,json=startsSnapshot,proto3" json:"starts_snapshot,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Freeze) Reset() {
@@ -138,6 +140,13 @@ func (x *Freeze) GetDurationNanoseconds() int64 {
 		return x.DurationNanoseconds
 	}
 	return 0
+}
+
+func (x *Freeze) GetStartsSnapshot() bool {
+	if x != nil {
+		return x.StartsSnapshot
+	}
+	return false
 }
 
 // CutPart names the snapshot that each replica of a partition took at a freeze.
@@ -355,11 +364,12 @@ var File_cut_proto protoreflect.FileDescriptor
 
 const file_cut_proto_rawDesc = "" +
 	"\n" +
-	"\tcut.proto\x12\arangefs\x1a\x11transaction.proto\"h\n" +
+	"\tcut.proto\x12\arangefs\x1a\x11transaction.proto\"\x91\x01\n" +
 	"\x06Freeze\x12\x15\n" +
 	"\x06cut_id\x18\x01 \x01(\x06R\x05cutId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x121\n" +
-	"\x14duration_nanoseconds\x187 \x01(\x03R\x13durationNanoseconds\"B\n" +
+	"\x14duration_nanoseconds\x187 \x01(\x03R\x13durationNanoseconds\x12'\n" +
+	"\x0fstarts_snapshot\x18F \x01(\bR\x0estartsSnapshot\"B\n" +
 	"\aCutPart\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"`\n" +

@@ -28,6 +28,7 @@ func (m *Freeze) CloneVT() *Freeze {
 	r.CutId = m.CutId
 	r.Index = m.Index
 	r.DurationNanoseconds = m.DurationNanoseconds
+	r.StartsSnapshot = m.StartsSnapshot
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -142,6 +143,9 @@ func (this *Freeze) EqualVT(that *Freeze) bool {
 		return false
 	}
 	if this.DurationNanoseconds != that.DurationNanoseconds {
+		return false
+	}
+	if this.StartsSnapshot != that.StartsSnapshot {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -313,6 +317,18 @@ func (m *Freeze) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartsSnapshot {
+		i--
+		if m.StartsSnapshot {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.DurationNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DurationNanoseconds))
@@ -549,6 +565,9 @@ func (m *Freeze) SizeVT() (n int) {
 	if m.DurationNanoseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DurationNanoseconds))
 	}
+	if m.StartsSnapshot {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -712,6 +731,26 @@ func (m *Freeze) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartsSnapshot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StartsSnapshot = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -59,6 +59,8 @@ const (
 	MutationKind_MUTATION_KIND_CONTROL_CONTENTS MutationKind = 14
 	// inode (a directory), quota (absent for none). It needs uid 0. Cluster version 3.
 	MutationKind_MUTATION_KIND_SET_QUOTA MutationKind = 20
+	// inode (any number of the partition), snapshot_control. It needs uid 0. Cluster version 3.
+	MutationKind_MUTATION_KIND_CONTROL_SNAPSHOT MutationKind = 21
 )
 
 // Enum value maps for MutationKind.
@@ -80,6 +82,7 @@ var (
 		13: "MUTATION_KIND_CHANGE_EXTENTS",
 		14: "MUTATION_KIND_CONTROL_CONTENTS",
 		20: "MUTATION_KIND_SET_QUOTA",
+		21: "MUTATION_KIND_CONTROL_SNAPSHOT",
 	}
 	MutationKind_value = map[string]int32{
 		"MUTATION_KIND_UNSPECIFIED":         0,
@@ -98,6 +101,7 @@ var (
 		"MUTATION_KIND_CHANGE_EXTENTS":      13,
 		"MUTATION_KIND_CONTROL_CONTENTS":    14,
 		"MUTATION_KIND_SET_QUOTA":           20,
+		"MUTATION_KIND_CONTROL_SNAPSHOT":    21,
 	}
 )
 
@@ -273,6 +277,8 @@ const (
 	ReadKind_READ_KIND_GET_USAGE ReadKind = 20
 	// inode (the number to start at), limit. Returns this partition's directories with a quota in usages, and has_more.
 	ReadKind_READ_KIND_LIST_QUOTAS ReadKind = 21
+	// inode (any number of the partition). Returns those that it serves in snapshots, without next_inode and intents.
+	ReadKind_READ_KIND_LIST_SNAPSHOTS ReadKind = 22
 )
 
 // Enum value maps for ReadKind.
@@ -297,6 +303,7 @@ var (
 		16: "READ_KIND_GET_TRASH_ATTRIBUTES",
 		20: "READ_KIND_GET_USAGE",
 		21: "READ_KIND_LIST_QUOTAS",
+		22: "READ_KIND_LIST_SNAPSHOTS",
 	}
 	ReadKind_value = map[string]int32{
 		"READ_KIND_UNSPECIFIED":          0,
@@ -318,6 +325,7 @@ var (
 		"READ_KIND_GET_TRASH_ATTRIBUTES": 16,
 		"READ_KIND_GET_USAGE":            20,
 		"READ_KIND_LIST_QUOTAS":          21,
+		"READ_KIND_LIST_SNAPSHOTS":       22,
 	}
 )
 
@@ -462,8 +470,9 @@ type Mutation struct {
 	// the entry or its inode has left the trash, or the caller may not restore it. Returns no attributes. Cluster version 3.
 	TrashSequence uint64 `protobuf:"varint,70,opt,name=trash_sequence,json=trashSequence,proto3" json:"trash_sequence,omitempty"`
 	// With trash_sequence: the directory's modification time becomes the lower of its own and that of the entry.
-	RestoresDirectoryTime bool            `protobuf:"varint,71,opt,name=restores_directory_time,json=restoresDirectoryTime,proto3" json:"restores_directory_time,omitempty"`
-	Quota                 *DirectoryQuota `protobuf:"bytes,72,opt,name=quota,proto3" json:"quota,omitempty"`
+	RestoresDirectoryTime bool             `protobuf:"varint,71,opt,name=restores_directory_time,json=restoresDirectoryTime,proto3" json:"restores_directory_time,omitempty"`
+	Quota                 *DirectoryQuota  `protobuf:"bytes,72,opt,name=quota,proto3" json:"quota,omitempty"`
+	SnapshotControl       *SnapshotControl `protobuf:"bytes,73,opt,name=snapshot_control,json=snapshotControl,proto3" json:"snapshot_control,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -711,6 +720,13 @@ func (x *Mutation) GetRestoresDirectoryTime() bool {
 func (x *Mutation) GetQuota() *DirectoryQuota {
 	if x != nil {
 		return x.Quota
+	}
+	return nil
+}
+
+func (x *Mutation) GetSnapshotControl() *SnapshotControl {
+	if x != nil {
+		return x.SnapshotControl
 	}
 	return nil
 }
@@ -1133,11 +1149,12 @@ var File_namespace_proto protoreflect.FileDescriptor
 
 const file_namespace_proto_rawDesc = "" +
 	"\n" +
-	"\x0fnamespace.proto\x12\arangefs\x1a\x0econtents.proto\x1a\vusage.proto\"I\n" +
+	"\x0fnamespace.proto\x12\arangefs\x1a\x0econtents.proto\x1a\x0esnapshot.proto\x1a\vusage.proto\"I\n" +
 	"\vCredentials\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xfe\t\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xc3\n" +
+	"\n" +
 	"\bMutation\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.rangefs.MutationKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1174,7 +1191,8 @@ const file_namespace_proto_rawDesc = "" +
 	"\x14repairs_surplus_name\x184 \x01(\bR\x12repairsSurplusName\x12%\n" +
 	"\x0etrash_sequence\x18F \x01(\x04R\rtrashSequence\x126\n" +
 	"\x17restores_directory_time\x18G \x01(\bR\x15restoresDirectoryTime\x12-\n" +
-	"\x05quota\x18H \x01(\v2\x17.rangefs.DirectoryQuotaR\x05quota\"W\n" +
+	"\x05quota\x18H \x01(\v2\x17.rangefs.DirectoryQuotaR\x05quota\x12C\n" +
+	"\x10snapshot_control\x18I \x01(\v2\x18.rangefs.SnapshotControlR\x0fsnapshotControl\"W\n" +
 	"\rNameCondition\x12%\n" +
 	"\x0eobserved_index\x18\x01 \x01(\x04R\robservedIndex\x12\x1f\n" +
 	"\vname_hashes\x18\x02 \x03(\aR\n" +
@@ -1217,7 +1235,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\x0emax_hint_count\x18( \x01(\rR\fmaxHintCount\"<\n" +
 	"\fDeletedInode\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x16\n" +
-	"\x06layout\x18\x02 \x01(\fR\x06layout*\xf5\x03\n" +
+	"\x06layout\x18\x02 \x01(\fR\x06layout*\x99\x04\n" +
 	"\fMutationKind\x12\x1d\n" +
 	"\x19MUTATION_KIND_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14MUTATION_KIND_CREATE\x10\x01\x12\x18\n" +
@@ -1235,7 +1253,8 @@ const file_namespace_proto_rawDesc = "" +
 	"\x14MUTATION_KIND_CANCEL\x10\f\x12 \n" +
 	"\x1cMUTATION_KIND_CHANGE_EXTENTS\x10\r\x12\"\n" +
 	"\x1eMUTATION_KIND_CONTROL_CONTENTS\x10\x0e\x12\x1b\n" +
-	"\x17MUTATION_KIND_SET_QUOTA\x10\x14*\x97\x04\n" +
+	"\x17MUTATION_KIND_SET_QUOTA\x10\x14\x12\"\n" +
+	"\x1eMUTATION_KIND_CONTROL_SNAPSHOT\x10\x15*\x97\x04\n" +
 	"\x0eAttributeField\x12\x18\n" +
 	"\x14ATTRIBUTE_FIELD_NONE\x10\x00\x12\x18\n" +
 	"\x14ATTRIBUTE_FIELD_MODE\x10\x01\x12\x17\n" +
@@ -1252,7 +1271,7 @@ const file_namespace_proto_rawDesc = "" +
 	" ATTRIBUTE_FIELD_RECORD_DISCARDED\x10\x80\x10\x12)\n" +
 	"$ATTRIBUTE_FIELD_REQUIRE_NO_DISCARDED\x10\x80 \x12%\n" +
 	" ATTRIBUTE_FIELD_ABANDONED_ERASED\x10\x80@\x12\x1d\n" +
-	"\x17ATTRIBUTE_FIELD_EXTENTS\x10\x80\x80\x01*\x90\x04\n" +
+	"\x17ATTRIBUTE_FIELD_EXTENTS\x10\x80\x80\x01*\xae\x04\n" +
 	"\bReadKind\x12\x19\n" +
 	"\x15READ_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10READ_KIND_LOOKUP\x10\x01\x12\x1c\n" +
@@ -1273,7 +1292,8 @@ const file_namespace_proto_rawDesc = "" +
 	"\x14READ_KIND_LIST_TRASH\x10\x0f\x12\"\n" +
 	"\x1eREAD_KIND_GET_TRASH_ATTRIBUTES\x10\x10\x12\x17\n" +
 	"\x13READ_KIND_GET_USAGE\x10\x14\x12\x19\n" +
-	"\x15READ_KIND_LIST_QUOTAS\x10\x15B?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
+	"\x15READ_KIND_LIST_QUOTAS\x10\x15\x12\x1c\n" +
+	"\x18READ_KIND_LIST_SNAPSHOTS\x10\x16B?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
 
 var (
 	file_namespace_proto_rawDescOnce sync.Once
@@ -1302,7 +1322,8 @@ var file_namespace_proto_goTypes = []any{
 	(*ExtentChange)(nil),    // 9: rangefs.ExtentChange
 	(*ContentsControl)(nil), // 10: rangefs.ContentsControl
 	(*DirectoryQuota)(nil),  // 11: rangefs.DirectoryQuota
-	(*ObjectReference)(nil), // 12: rangefs.ObjectReference
+	(*SnapshotControl)(nil), // 12: rangefs.SnapshotControl
+	(*ObjectReference)(nil), // 13: rangefs.ObjectReference
 }
 var file_namespace_proto_depIdxs = []int32{
 	0,  // 0: rangefs.Mutation.kind:type_name -> rangefs.MutationKind
@@ -1311,14 +1332,15 @@ var file_namespace_proto_depIdxs = []int32{
 	10, // 3: rangefs.Mutation.contents_control:type_name -> rangefs.ContentsControl
 	5,  // 4: rangefs.Mutation.condition:type_name -> rangefs.NameCondition
 	11, // 5: rangefs.Mutation.quota:type_name -> rangefs.DirectoryQuota
-	2,  // 6: rangefs.Read.kind:type_name -> rangefs.ReadKind
-	5,  // 7: rangefs.Read.condition:type_name -> rangefs.NameCondition
-	12, // 8: rangefs.Read.objects:type_name -> rangefs.ObjectReference
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	12, // 6: rangefs.Mutation.snapshot_control:type_name -> rangefs.SnapshotControl
+	2,  // 7: rangefs.Read.kind:type_name -> rangefs.ReadKind
+	5,  // 8: rangefs.Read.condition:type_name -> rangefs.NameCondition
+	13, // 9: rangefs.Read.objects:type_name -> rangefs.ObjectReference
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_namespace_proto_init() }
@@ -1327,6 +1349,7 @@ func file_namespace_proto_init() {
 		return
 	}
 	file_contents_proto_init()
+	file_snapshot_proto_init()
 	file_usage_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

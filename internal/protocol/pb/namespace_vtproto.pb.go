@@ -74,6 +74,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.TrashSequence = m.TrashSequence
 	r.RestoresDirectoryTime = m.RestoresDirectoryTime
 	r.Quota = m.Quota.CloneVT()
+	r.SnapshotControl = m.SnapshotControl.CloneVT()
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -353,6 +354,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 		return false
 	}
 	if !this.Quota.EqualVT(that.Quota) {
+		return false
+	}
+	if !this.SnapshotControl.EqualVT(that.SnapshotControl) {
 		return false
 	}
 	if len(this.ProtectedInodes) != len(that.ProtectedInodes) {
@@ -686,6 +690,18 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xda
+	}
+	if m.SnapshotControl != nil {
+		size, err := m.SnapshotControl.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xca
 	}
 	if m.Quota != nil {
 		size, err := m.Quota.MarshalToSizedBufferVT(dAtA[:i])
@@ -1403,6 +1419,10 @@ func (m *Mutation) SizeVT() (n int) {
 	}
 	if m.Quota != nil {
 		l = m.Quota.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SnapshotControl != nil {
+		l = m.SnapshotControl.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.ProtectedInodes) > 0 {
@@ -2450,6 +2470,42 @@ func (m *Mutation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Quota = &DirectoryQuota{}
 			}
 			if err := m.Quota.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 73:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotControl", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SnapshotControl == nil {
+				m.SnapshotControl = &SnapshotControl{}
+			}
+			if err := m.SnapshotControl.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

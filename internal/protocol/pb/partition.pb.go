@@ -88,7 +88,7 @@ const (
 	// One of the changes of name filters and withheld keys.
 	CommandKind_COMMAND_KIND_CHANGE_LEASES CommandKind = 11
 	// purged_trash_sequence. Deletes a bounded number of the rows of the trash and of the removed inodes that have expired, and
-	// queues their objects.
+	// of a deleted snapshot, and queues their objects.
 	CommandKind_COMMAND_KIND_DELETE_EXPIRED_INODES CommandKind = 12
 	// registration.
 	CommandKind_COMMAND_KIND_REGISTER_EDGES CommandKind = 13
@@ -946,8 +946,10 @@ type PartitionCheckpoint struct {
 	Contents             *ContentsState      `protobuf:"bytes,16,opt,name=contents,proto3" json:"contents,omitempty"`
 	Generations          []*StoredGeneration `protobuf:"bytes,17,rep,name=generations,proto3" json:"generations,omitempty"`
 	FlushedRecoveryCount uint64              `protobuf:"varint,18,opt,name=flushed_recovery_count,json=flushedRecoveryCount,proto3" json:"flushed_recovery_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Oldest first.
+	Snapshots     []*StoredSnapshot `protobuf:"bytes,70,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionCheckpoint) Reset() {
@@ -1148,13 +1150,20 @@ func (x *PartitionCheckpoint) GetFlushedRecoveryCount() uint64 {
 	return 0
 }
 
+func (x *PartitionCheckpoint) GetSnapshots() []*StoredSnapshot {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
 var File_partition_proto protoreflect.FileDescriptor
 
 const file_partition_proto_rawDesc = "" +
 	"\n" +
 	"\x0fpartition.proto\x12\arangefs\x1a\x0econtents.proto\x1a\tcut.proto\x1a\n" +
 	"dump.proto\x1a\n" +
-	"edge.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x11transaction.proto\x1a\vusage.proto\"\xf3\r\n" +
+	"edge.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x0esnapshot.proto\x1a\x11transaction.proto\x1a\vusage.proto\"\xf3\r\n" +
 	"\x10PartitionCommand\x121\n" +
 	"\aversion\x18\r \x01(\x0e2\x17.rangefs.CommandVersionR\aversion\x12(\n" +
 	"\x04kind\x18\x0e \x01(\x0e2\x14.rangefs.CommandKindR\x04kind\x12\x16\n" +
@@ -1223,7 +1232,7 @@ const file_partition_proto_rawDesc = "" +
 	"\x0fStoredNameWatch\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x1b\n" +
 	"\tname_hash\x18\x02 \x01(\aR\bnameHash\x12#\n" +
-	"\rremoval_index\x18\x03 \x01(\x04R\fremovalIndex\"\xf8\b\n" +
+	"\rremoval_index\x18\x03 \x01(\x04R\fremovalIndex\"\xaf\t\n" +
 	"\x13PartitionCheckpoint\x12<\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1c.rangefs.PartitionAssignmentR\n" +
@@ -1255,7 +1264,8 @@ const file_partition_proto_rawDesc = "" +
 	"\x0fcommand_version\x18\x0f \x01(\x0e2\x17.rangefs.CommandVersionR\x0ecommandVersion\x122\n" +
 	"\bcontents\x18\x10 \x01(\v2\x16.rangefs.ContentsStateR\bcontents\x12;\n" +
 	"\vgenerations\x18\x11 \x03(\v2\x19.rangefs.StoredGenerationR\vgenerations\x124\n" +
-	"\x16flushed_recovery_count\x18\x12 \x01(\x04R\x14flushedRecoveryCount*C\n" +
+	"\x16flushed_recovery_count\x18\x12 \x01(\x04R\x14flushedRecoveryCount\x125\n" +
+	"\tsnapshots\x18F \x03(\v2\x17.rangefs.StoredSnapshotR\tsnapshots*C\n" +
 	"\x0eCommandVersion\x12\x1a\n" +
 	"\x16COMMAND_VERSION_LEGACY\x10\x00\x12\x15\n" +
 	"\x11COMMAND_VERSION_3\x10\x03*\xf9\x03\n" +
@@ -1322,6 +1332,7 @@ var file_partition_proto_goTypes = []any{
 	(*Result)(nil),              // 25: rangefs.Result
 	(*ContentsState)(nil),       // 26: rangefs.ContentsState
 	(*StoredGeneration)(nil),    // 27: rangefs.StoredGeneration
+	(*StoredSnapshot)(nil),      // 28: rangefs.StoredSnapshot
 }
 var file_partition_proto_depIdxs = []int32{
 	0,  // 0: rangefs.PartitionCommand.version:type_name -> rangefs.CommandVersion
@@ -1355,11 +1366,12 @@ var file_partition_proto_depIdxs = []int32{
 	0,  // 28: rangefs.PartitionCheckpoint.command_version:type_name -> rangefs.CommandVersion
 	26, // 29: rangefs.PartitionCheckpoint.contents:type_name -> rangefs.ContentsState
 	27, // 30: rangefs.PartitionCheckpoint.generations:type_name -> rangefs.StoredGeneration
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	28, // 31: rangefs.PartitionCheckpoint.snapshots:type_name -> rangefs.StoredSnapshot
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }
@@ -1373,6 +1385,7 @@ func file_partition_proto_init() {
 	file_edge_proto_init()
 	file_namespace_proto_init()
 	file_route_proto_init()
+	file_snapshot_proto_init()
 	file_transaction_proto_init()
 	file_usage_proto_init()
 	type x struct{}

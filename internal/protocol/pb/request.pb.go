@@ -145,6 +145,8 @@ type Request struct {
 	AcceptsFollower bool `protobuf:"varint,45,opt,name=accepts_follower,json=acceptsFollower,proto3" json:"accepts_follower,omitempty"`
 	// With a read, unless zero: the client has also sent METHOD_GET_TERM to this replica, after its call began.
 	ProbedReplicaId uint64 `protobuf:"varint,46,opt,name=probed_replica_id,json=probedReplicaId,proto3" json:"probed_replica_id,omitempty"`
+	// With a read, unless zero: the StoredSnapshot that it reads. EIO if the partition does not serve it. Cluster version 3.
+	SnapshotId uint64 `protobuf:"fixed64,70,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
 	// For METHOD_TRANSACTION.
 	Transaction *TransactionRequest `protobuf:"bytes,9,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// For METHOD_FREEZE.
@@ -290,6 +292,13 @@ func (x *Request) GetProbedReplicaId() uint64 {
 	return 0
 }
 
+func (x *Request) GetSnapshotId() uint64 {
+	if x != nil {
+		return x.SnapshotId
+	}
+	return 0
+}
+
 func (x *Request) GetTransaction() *TransactionRequest {
 	if x != nil {
 		return x.Transaction
@@ -363,7 +372,8 @@ type Response struct {
 	RestoreErrno uint32            `protobuf:"varint,71,opt,name=restore_errno,json=restoreErrno,proto3" json:"restore_errno,omitempty"`
 	Usages       []*DirectoryUsage `protobuf:"bytes,72,rep,name=usages,proto3" json:"usages,omitempty"`
 	// For TransactionRequest.usage: QuotaFlag bits.
-	QuotaFlags []uint32 `protobuf:"varint,73,rep,packed,name=quota_flags,json=quotaFlags,proto3" json:"quota_flags,omitempty"`
+	QuotaFlags []uint32          `protobuf:"varint,73,rep,packed,name=quota_flags,json=quotaFlags,proto3" json:"quota_flags,omitempty"`
+	Snapshots  []*StoredSnapshot `protobuf:"bytes,74,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	// For TransactionRequest.fetch: Fetched.generation.
 	Generation uint64 `protobuf:"fixed64,45,opt,name=generation,proto3" json:"generation,omitempty"`
 	// For a read with accepts_follower, unless zero: the follower to which the client should send its next one. Cluster version 3.
@@ -636,6 +646,13 @@ func (x *Response) GetQuotaFlags() []uint32 {
 	return nil
 }
 
+func (x *Response) GetSnapshots() []*StoredSnapshot {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
 func (x *Response) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
@@ -670,7 +687,7 @@ const file_request_proto_rawDesc = "" +
 	"\n" +
 	"\rrequest.proto\x12\arangefs\x1a\x0econtents.proto\x1a\tcut.proto\x1a\n" +
 	"dump.proto\x1a\n" +
-	"edge.proto\x1a\x0fnamespace.proto\x1a\x11transaction.proto\x1a\vtrash.proto\x1a\vusage.proto\"\x93\x06\n" +
+	"edge.proto\x1a\x0fnamespace.proto\x1a\x0esnapshot.proto\x1a\x11transaction.proto\x1a\vtrash.proto\x1a\vusage.proto\"\xb4\x06\n" +
 	"\aRequest\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12#\n" +
@@ -687,11 +704,13 @@ const file_request_proto_rawDesc = "" +
 	"\x05edges\x18\x0e \x01(\fR\x05edges\x12:\n" +
 	"\x19requests_edge_permissions\x18\x0f \x01(\bR\x17requestsEdgePermissions\x12)\n" +
 	"\x10accepts_follower\x18- \x01(\bR\x0facceptsFollower\x12*\n" +
-	"\x11probed_replica_id\x18. \x01(\x04R\x0fprobedReplicaId\x12=\n" +
+	"\x11probed_replica_id\x18. \x01(\x04R\x0fprobedReplicaId\x12\x1f\n" +
+	"\vsnapshot_id\x18F \x01(\x06R\n" +
+	"snapshotId\x12=\n" +
 	"\vtransaction\x18\t \x01(\v2\x1b.rangefs.TransactionRequestR\vtransaction\x12'\n" +
 	"\x06freeze\x18\n" +
 	" \x01(\v2\x0f.rangefs.FreezeR\x06freeze\x12&\n" +
-	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\x87\v\n" +
+	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\"\xbe\v\n" +
 	"\bResponse\x12'\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x0f.rangefs.StatusR\x06status\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12#\n" +
@@ -732,7 +751,8 @@ const file_request_proto_rawDesc = "" +
 	"\rrestore_errno\x18G \x01(\rR\frestoreErrno\x12/\n" +
 	"\x06usages\x18H \x03(\v2\x17.rangefs.DirectoryUsageR\x06usages\x12\x1f\n" +
 	"\vquota_flags\x18I \x03(\rR\n" +
-	"quotaFlags\x12\x1e\n" +
+	"quotaFlags\x125\n" +
+	"\tsnapshots\x18J \x03(\v2\x17.rangefs.StoredSnapshotR\tsnapshots\x12\x1e\n" +
 	"\n" +
 	"generation\x18- \x01(\x06R\n" +
 	"generation\x12&\n" +
@@ -790,7 +810,8 @@ var file_request_proto_goTypes = []any{
 	(*EdgeReply)(nil),          // 16: rangefs.EdgeReply
 	(*TrashPage)(nil),          // 17: rangefs.TrashPage
 	(*DirectoryUsage)(nil),     // 18: rangefs.DirectoryUsage
-	(*ReadIndexReply)(nil),     // 19: rangefs.ReadIndexReply
+	(*StoredSnapshot)(nil),     // 19: rangefs.StoredSnapshot
+	(*ReadIndexReply)(nil),     // 20: rangefs.ReadIndexReply
 }
 var file_request_proto_depIdxs = []int32{
 	3,  // 0: rangefs.Request.credentials:type_name -> rangefs.Credentials
@@ -810,12 +831,13 @@ var file_request_proto_depIdxs = []int32{
 	16, // 14: rangefs.Response.edge_reply:type_name -> rangefs.EdgeReply
 	17, // 15: rangefs.Response.trash:type_name -> rangefs.TrashPage
 	18, // 16: rangefs.Response.usages:type_name -> rangefs.DirectoryUsage
-	19, // 17: rangefs.Response.read_index:type_name -> rangefs.ReadIndexReply
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	19, // 17: rangefs.Response.snapshots:type_name -> rangefs.StoredSnapshot
+	20, // 18: rangefs.Response.read_index:type_name -> rangefs.ReadIndexReply
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -828,6 +850,7 @@ func file_request_proto_init() {
 	file_dump_proto_init()
 	file_edge_proto_init()
 	file_namespace_proto_init()
+	file_snapshot_proto_init()
 	file_transaction_proto_init()
 	file_trash_proto_init()
 	file_usage_proto_init()

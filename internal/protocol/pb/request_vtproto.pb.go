@@ -38,6 +38,7 @@ func (m *Request) CloneVT() *Request {
 	r.RequestsEdgePermissions = m.RequestsEdgePermissions
 	r.AcceptsFollower = m.AcceptsFollower
 	r.ProbedReplicaId = m.ProbedReplicaId
+	r.SnapshotId = m.SnapshotId
 	r.Transaction = m.Transaction.CloneVT()
 	r.Freeze = m.Freeze.CloneVT()
 	r.Load = m.Load.CloneVT()
@@ -158,6 +159,13 @@ func (m *Response) CloneVT() *Response {
 		copy(tmpContainer, rhs)
 		r.QuotaFlags = tmpContainer
 	}
+	if rhs := m.Snapshots; rhs != nil {
+		tmpContainer := make([]*StoredSnapshot, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Snapshots = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -227,6 +235,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.ProbedReplicaId != that.ProbedReplicaId {
+		return false
+	}
+	if this.SnapshotId != that.SnapshotId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -444,6 +455,23 @@ func (this *Response) EqualVT(that *Response) bool {
 			return false
 		}
 	}
+	if len(this.Snapshots) != len(that.Snapshots) {
+		return false
+	}
+	for i, vx := range this.Snapshots {
+		vy := that.Snapshots[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &StoredSnapshot{}
+			}
+			if q == nil {
+				q = &StoredSnapshot{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -483,6 +511,14 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SnapshotId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SnapshotId))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb1
 	}
 	if m.ProbedReplicaId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProbedReplicaId))
@@ -671,6 +707,20 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Snapshots) > 0 {
+		for iNdEx := len(m.Snapshots) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Snapshots[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xd2
+		}
 	}
 	if len(m.QuotaFlags) > 0 {
 		var pksize2 int
@@ -1109,6 +1159,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.ProbedReplicaId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProbedReplicaId))
 	}
+	if m.SnapshotId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1266,6 +1319,12 @@ func (m *Response) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.Snapshots) > 0 {
+		for _, e := range m.Snapshots {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1803,6 +1862,16 @@ func (m *Request) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotId", wireType)
+			}
+			m.SnapshotId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SnapshotId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2952,6 +3021,40 @@ func (m *Response) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field QuotaFlags", wireType)
 			}
+		case 74:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Snapshots", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Snapshots = append(m.Snapshots, &StoredSnapshot{})
+			if err := m.Snapshots[len(m.Snapshots)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -11,15 +11,20 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
+// ListCommitted returns the transactions that had committed at the cut with an intent in part.
+func (c *Cut) ListCommitted(part *Part) (committed []*pb.Resolve) {
+	for key := range c.decisions {
+		if index := c.getCommittedIndex(part, key); index != 0 {
+			committed = append(committed, &pb.Resolve{Id: key.ID(), CommittedIntentIndex: index})
+		}
+	}
+	return committed
+}
+
 // Export passes the chunks of a dump of a part to consume, the summary last. If a replica fails, another
 // continues at the same chunk. consume may fail only because ctx has ended.
 func (c *Cut) Export(ctx context.Context, part *Part, consume func(*pb.DumpChunk) error) error {
-	request := &pb.ExportRequest{Part: part.getName()}
-	for key := range c.decisions {
-		if index := c.getCommittedIndex(part, key); index != 0 {
-			request.Committed = append(request.Committed, &pb.Resolve{Id: key.ID(), CommittedIntentIndex: index})
-		}
-	}
+	request := &pb.ExportRequest{Part: part.getName(), Committed: c.ListCommitted(part)}
 	var consumedChecksums []uint64
 	exportFrom := func(address string) error {
 		return c.readStream(ctx, address, rpc.StreamExport, request, func(stream *rpc.Stream) error {

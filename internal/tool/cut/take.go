@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -59,6 +60,17 @@ func Connect(config rpc.TransportConfig, managers []string, source clock.Clock) 
 	return Cluster{Transport: transport, Pool: pool, Admin: admin.New(pool, managers), Clock: source}
 }
 
+// Dial is Connect with the settings of a client.
+func Dial(config client.Config) (cluster Cluster, err error) {
+	transport := rpc.TransportConfig{Network: config.Network, Logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler))}
+	if config.TLSDirectory != "" {
+		if transport.TLS, err = rpc.LoadTLSConfig(config.TLSDirectory); err != nil {
+			return cluster, err
+		}
+	}
+	return Connect(transport, config.Managers, cmp.Or[clock.Clock](config.Clock, clock.System{})), nil
+}
+
 // Part is the share of one partition in a cut.
 type Part struct {
 	Entry *pb.RouteEntry
@@ -71,6 +83,7 @@ type Part struct {
 
 // Cut is a consistent state of a file system, held by its servers until Close.
 type Cut struct {
+	ID uint64
 	// Parts are in the order of their ranges.
 	Parts []*Part
 	// StartTime precedes the first freeze.
@@ -90,7 +103,19 @@ type Cut struct {
 // except in slow partitions.
 // If a partition is down, the error matches client.ErrUnavailable, and if the managers are, admin.ErrUnavailable.
 func Take(ctx context.Context, cluster Cluster, fileSystemID uint64) (*Cut, error) {
-	taker := &taker{cluster: cluster, fileSystemID: fileSystemID, caller: router.NewCaller(cluster.Pool, cluster.Clock), slowIDs: map[uint64]bool{}}
+	return takeCut(ctx, cluster, fileSystemID, false)
+}
+
+// TakeForSnapshot is Take, and leaves each partition with a pending pb.StoredSnapshot whose id is that of the cut.
+func TakeForSnapshot(ctx context.Context, cluster Cluster, fileSystemID uint64) (*Cut, error) {
+	return takeCut(ctx, cluster, fileSystemID, true)
+}
+
+func takeCut(ctx context.Context, cluster Cluster, fileSystemID uint64, startsSnapshot bool) (*Cut, error) {
+	taker := &taker{
+		cluster: cluster, fileSystemID: fileSystemID, startsSnapshot: startsSnapshot,
+		caller: router.NewCaller(cluster.Pool, cluster.Clock), slowIDs: map[uint64]bool{},
+	}
 	for failureCount, conflictCount := 0, 0; ; {
 		taken := &Cut{cluster: cluster}
 		err := taker.freezeAndThaw(ctx, taken)
@@ -148,9 +173,10 @@ func (c *Cut) broadcast(ctx context.Context, action pb.CutAction) {
 }
 
 type taker struct {
-	cluster      Cluster
-	fileSystemID uint64
-	caller       *router.Caller
+	cluster        Cluster
+	fileSystemID   uint64
+	startsSnapshot bool
+	caller         *router.Caller
 
 	// The fields below describe the attempts so far.
 	slowIDs        map[uint64]bool
@@ -192,7 +218,7 @@ func (t *taker) freezeAndThaw(ctx context.Context, taken *Cut) (err error) {
 	}
 
 	cutID := rand.Uint64() | 1
-	taken.StartTime = time.Now()
+	taken.ID, taken.StartTime = cutID, time.Now()
 	// A partition that joins the route during the freeze may already hold inodes of the frozen ones.
 	for added := newParts(route.Entries); len(added) > 0 && err == nil; {
 		taken.Parts = append(taken.Parts, added...)
@@ -211,7 +237,7 @@ func (t *taker) freezeParts(ctx context.Context, cutID uint64, parts []*Part) er
 	for _, isSlow := range []bool{true, false} {
 		round := slices.DeleteFunc(slices.Clone(parts), func(part *Part) bool { return t.isSlow(part) != isSlow })
 		if err := runForEach(round, func(part *Part) error {
-			freeze := &pb.Freeze{CutId: cutID}
+			freeze := &pb.Freeze{CutId: cutID, StartsSnapshot: t.startsSnapshot}
 			if isSlow {
 				freeze.DurationNanoseconds = int64(t.getFreezeDuration(part))
 			}

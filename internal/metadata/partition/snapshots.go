@@ -1,0 +1,179 @@
+package partition
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+	"syscall"
+
+	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+)
+
+// pendingEpochLimit session epochs, at least four minutes, end a snapshot that nobody has confirmed. It is part of the log's
+// semantics.
+const pendingEpochLimit = 9
+
+const (
+	statePending   = pb.SnapshotState_SNAPSHOT_STATE_PENDING
+	stateConfirmed = pb.SnapshotState_SNAPSHOT_STATE_CONFIRMED
+	statePublished = pb.SnapshotState_SNAPSHOT_STATE_PUBLISHED
+	stateDeleted   = pb.SnapshotState_SNAPSHOT_STATE_DELETED
+)
+
+func (p *Partition) findSnapshotIndex(id uint64) int {
+	return slices.IndexFunc(p.tables.GetSnapshots(), func(snapshot *pb.StoredSnapshot) bool { return snapshot.Id == id })
+}
+
+func isServed(snapshot *pb.StoredSnapshot) bool {
+	return snapshot.State == stateConfirmed || snapshot.State == statePublished
+}
+
+// FindSnapshot returns the snapshot with this id if the partition serves it, and else nil.
+func (p *Partition) FindSnapshot(id uint64) *pb.StoredSnapshot {
+	if index := p.findSnapshotIndex(id); index >= 0 && isServed(p.tables.GetSnapshots()[index]) {
+		return p.tables.GetSnapshots()[index]
+	}
+	return nil
+}
+
+// startSnapshot runs at the start of a freeze. It reports false for the id of an earlier one, whose freeze has ended.
+func (p *Partition) startSnapshot(entry Entry, id uint64) bool {
+	if p.findSnapshotIndex(id) >= 0 || p.version < pb.CommandVersion_COMMAND_VERSION_3 {
+		return false
+	}
+	snapshot := &pb.StoredSnapshot{Id: id, Time: entry.Time, NextInode: p.nextInode}
+	for _, intent := range p.intents {
+		snapshot.Intents = append(snapshot.Intents, &pb.SnapshotIntent{Prepare: intent.Prepare, Index: intent.Index})
+	}
+	slices.SortFunc(snapshot.Intents, func(a, b *pb.SnapshotIntent) int {
+		return cmp.Or(cmp.Compare(a.Index, b.Index), GetTransactionKey(a.Prepare.Id).compare(GetTransactionKey(b.Prepare.Id)))
+	})
+	p.tables.SetSnapshots(append(slices.Clip(p.tables.GetSnapshots()), snapshot))
+	return true
+}
+
+// editSnapshot replaces a snapshot by a copy, since checkpoints share it, and returns that.
+func (p *Partition) editSnapshot(index int) *pb.StoredSnapshot {
+	snapshots := slices.Clone(p.tables.GetSnapshots())
+	snapshots[index] = snapshots[index].CloneVT()
+	p.tables.SetSnapshots(snapshots)
+	return snapshots[index]
+}
+
+func (p *Partition) agePendingSnapshots() {
+	for index, snapshot := range p.tables.GetSnapshots() {
+		if snapshot.State != statePending {
+			continue
+		}
+		snapshot = p.editSnapshot(index)
+		if snapshot.PendingEpochCount++; snapshot.PendingEpochCount == pendingEpochLimit {
+			snapshot.State = stateDeleted
+		}
+	}
+}
+
+func (p *Partition) hasUnsettledSnapshot() bool {
+	return slices.ContainsFunc(p.tables.GetSnapshots(), func(snapshot *pb.StoredSnapshot) bool { return !isServed(snapshot) })
+}
+
+// controlSnapshot executes a mutation of MUTATION_KIND_CONTROL_SNAPSHOT.
+func (p *Partition) controlSnapshot(operation namespace.Operation) syscall.Errno {
+	control, snapshots := operation.SnapshotControl, p.tables.GetSnapshots()
+	index := p.findSnapshotIndex(control.GetId())
+	switch state := control.GetState(); {
+	case operation.Caller.GetUid() != 0:
+		return syscall.EPERM
+	case state < stateConfirmed || state > stateDeleted || len(control.Name) > inode.MaxNameLength:
+		return syscall.EINVAL
+	case index < 0 || snapshots[index].State == stateDeleted:
+		if state == stateDeleted {
+			return 0
+		}
+		return syscall.ENOENT
+	case snapshots[index].State != statePending || state == stateDeleted:
+		p.editSnapshot(index).State = state
+		return 0
+	case state != stateConfirmed || len(control.Name) == 0:
+		return syscall.EINVAL
+	}
+	if p.Owns(inode.Root) {
+		if served := p.listSnapshots(); slices.ContainsFunc(served, func(other *pb.StoredSnapshot) bool { return bytes.Equal(other.Name, control.Name) }) {
+			return syscall.EEXIST
+		} else if len(served) >= inode.MaxSnapshots {
+			return syscall.ENOSPC
+		}
+	}
+	snapshot := p.editSnapshot(index)
+	snapshot.State, snapshot.Name = stateConfirmed, bytes.Clone(control.Name)
+	snapshot.Intents = slices.DeleteFunc(snapshot.Intents, func(intent *pb.SnapshotIntent) bool {
+		return !slices.ContainsFunc(control.Committed, func(resolve *pb.Resolve) bool {
+			return resolve.CommittedIntentIndex == intent.Index && resolve.Id.EqualVT(intent.Prepare.Id)
+		})
+	})
+	return 0
+}
+
+// listSnapshots describes the snapshots that the partition serves.
+func (p *Partition) listSnapshots() (described []*pb.StoredSnapshot) {
+	for _, snapshot := range p.tables.GetSnapshots() {
+		if isServed(snapshot) {
+			described = append(described, &pb.StoredSnapshot{Id: snapshot.Id, State: snapshot.State, Name: snapshot.Name, Time: snapshot.Time})
+		}
+	}
+	return described
+}
+
+// SnapshotReader answers the reads of one snapshot in one partition, concurrently.
+type SnapshotReader struct {
+	snapshot *pb.StoredSnapshot
+	fork     *Partition
+}
+
+// ForkSnapshot takes constant time, and needs exclusion. It returns nil unless the partition serves the snapshot. The caller
+// must call Build before the first read, and Free at the end.
+func (p *Partition) ForkSnapshot(id uint64) *SnapshotReader {
+	snapshot := p.FindSnapshot(id)
+	if snapshot == nil {
+		return nil
+	}
+	tables := p.tables.Snapshot()
+	defer tables.Release()
+	fork := &Partition{tables: tables.Fork(), assignment: p.assignment, nextInode: snapshot.NextInode, version: p.version, generations: p.generations}
+	fork.tables.SetLimit(p.assignment.AllocationLimit)
+	return &SnapshotReader{snapshot, fork}
+}
+
+// Build takes time for each dentry and each change since the snapshot.
+func (r *SnapshotReader) Build() {
+	tables := r.fork.tables
+	tables.RevertToSnapshot(r.snapshot)
+	for _, intent := range r.snapshot.Intents {
+		for _, step := range intent.Prepare.Steps {
+			tables.Apply(step, getLateStepTime(tables, step, intent.Prepare.Time, math.MaxInt64))
+		}
+	}
+}
+
+// Free releases the pages that the partition no longer shares with the reader.
+func (r *SnapshotReader) Free() { r.fork.Free() }
+
+// Read is View.Read for the snapshot.
+func (r *SnapshotReader) Read(caller *pb.Credentials, read *pb.Read, response *pb.Response) Disposition {
+	isNew := func(number uint64) bool { return number >= r.snapshot.NextInode && r.fork.Owns(number) }
+	switch {
+	case read.Kind > pb.ReadKind_READ_KIND_READ_EXTENTS || read.Kind == pb.ReadKind_READ_KIND_LIST_DELETED:
+		response.Errno = uint32(syscall.EROFS)
+		return Done
+	case read.Kind != pb.ReadKind_READ_KIND_GET_INDEX && isNew(read.Inode) || slices.ContainsFunc(read.Inodes, isNew):
+		response.Errno = uint32(syscall.ESTALE)
+		return Done
+	}
+	read.Condition, read.UsesRemovalHistory, read.IncludesRemoved = nil, false, false // No name changes.
+	view := r.fork.NewView()
+	disposition := view.Read(caller, read, response)
+	response.ResolvedInodes = nil // They would become hints for the live file system.
+	return disposition
+}

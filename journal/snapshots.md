@@ -1,0 +1,47 @@
+# Snapshots
+
+## Problem
+
+A studio wants yesterday's state of a show, and a version of its software that 3,000 nodes can cache forever. A snapshot must survive restarts and repair, cover
+contents, and cost a frame at most 5%.
+
+## Storage
+
+| Option | Result |
+|---|---|
+| Keep the copy-on-write roots that a cut takes | Not built. They exist in one process only, a checkpoint would write each in full, and a scattered change retains a whole page. |
+| An undo table with the former value of each changed row | Chosen. It is an ordinary tree, so checkpoints, repair and the comparison of replicas cover it. |
+
+The key starts with the snapshot, not with the row's key. The write path needs one lookup either way, and a deletion or a rebuild then reads only its own rows.
+Rows of inodes beyond the snapshot's allocation cursor need no undo row, nor does the dentry of such an inode. A frame therefore writes one row per directory.
+
+## Reading
+
+| Option | Result |
+|---|---|
+| Each read merges the undo rows with the live ones | Not built. Lookups, listings, batched attributes, values and extents each use cursors directly, so each would need a second form. |
+| Fork the tables, revert the fork, and run the ordinary reads on it | Chosen. The first read pays for a pass over the dentries and the undo rows. The fork retains pages as the live tables change, so it is dropped when idle and rebuilt every ten minutes. |
+
+A replica that has the snapshot answers without a read barrier. One that lacks it asks the leader's barrier first, so that a lagging follower gives no false `EIO`.
+
+Hints are not used: the servers check a hint against the live edges. A mount of a snapshot caches in the kernel instead.
+
+## Who records a snapshot
+
+The design had the managers record each snapshot with its partitions. That needs manager commands, a place in the catalog and a rule for a rebuild. It turned out
+that no list of partitions is needed: a snapshot's dentries name only inodes of partitions that existed then, and a partition without the snapshot gives `EIO`. So
+the root's partition holds the name. It confirms first and deletes last, which makes every interruption visible as `incomplete`. A share that nobody confirms expires after four minutes
+of serving time.
+
+Intents at the freeze are stored with the snapshot. The confirmation says which of them had committed, from the cut's decisions, and the fork applies those.
+
+## Deletion
+
+Rows move to the preceding snapshot unless it has the key. Until the last has moved, a deleted snapshot that is the newest still receives new undo rows. Writing
+them to its predecessor at once would be wrong: the deleted one may hold an older value of that key which has not moved yet.
+
+A collector drops a queued object that is still referenced, so the removal of an undo row of an extent queues its object again.
+
+## Not built
+
+Snapshots in dumps, a check of them by `fsck`, schedules, and a rollback of the live file system.
