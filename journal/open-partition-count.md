@@ -46,3 +46,20 @@ looked like noise. With 30 it was a slow, steady climb.
 | Tail only if no other partition is left, 20 rounds | 9 in all 12 runs |
 
 So an empty tail is often listed as sealed: it is the reserve.
+
+## The factor on the load's share: 2, not 4
+
+On 400 real servers with 40 file systems whose ranks rotate, the partitions grew from 2,000 to 4,920 in 85 s, each with a thirtieth of its threshold. Each new group
+costs clients a route update and connections, and smaller partitions batch less. The model of `TestPeakLoadIsSpreadAndFollowed`, with 2,000 initial partitions and a
+rotation every 14 s for 84 s, reproduced that. Three runs each; the weighted load is the rate of the partition that a request meets, on average.
+
+| Variant | New partitions | Weighted load, requests/s | Busiest server over the mean | In the first 20 s of one file system | Transfers |
+|---|---|---|---|---|---|
+| Factor 4 | 2,249 | 2,150 | 1.15 to 1.18 | 2.9 to 3.1 | 385 to 424 |
+| **Factor 2** | 885 | 2,640 | 1.24 to 1.27 | 2.9 | 377 to 386 |
+| Factor 1.5 | 567 | 2,920 | 1.27 to 1.34 | 2.9 to 3.0 | 451 to 516 |
+| Factor 2, and `servers/16` when idle | 885 | 3,050 | 1.29 to 1.32 | 4.6 to 4.7 | 474 to 501 |
+| Factor 2; leader counts may differ by 3, not 1 | 885 | 2,640 | 1.21 to 1.22 | 2.9 to 3.3 | 229 to 240 |
+| The same, and a server is hot from 1.3 times the mean | 885 | 2,650 | 1.21 to 1.23 | 2.9 to 3.0 | 653 to 699 |
+
+The wider tolerance for leader counts was not taken: it saves under two transfers per second among 400 servers, and would leave three servers with 4, 3 and 1 leaders.

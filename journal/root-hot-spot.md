@@ -103,3 +103,23 @@ Real servers showed no cost. The benchmark makes its first directories before it
 For the first seconds, the 50 leaders still get about ten times the mean, and the model lets them serve it. Real ones would queue.
 Only more open partitions in an idle file system lower that ([creation-pacing.md](creation-pacing.md) has their cost), and
 `--open-partitions` provides them before a known burst.
+
+## Toward 1.5: three choices, and small partitions
+
+The same model, with the ranks rotating and the [factor 2](open-partition-count.md). Three runs each, over the last 60 of 84 s.
+
+| Choice of a new directory's partition | One file system | 40 file systems |
+|---|---|---|
+| The less loaded of two | 1.26 to 1.30 | 1.25 to 1.30 |
+| Of two, by the last second only | 1.34 to 1.41 | 1.33 to 1.51 |
+| Of two, by the mean of the last second and the average | 1.23 to 1.25 | 1.24 to 1.30 |
+| **The least loaded of three** | 1.17 to 1.18 | 1.18 to 1.22 |
+| Of three, by that mean | 1.16 to 1.17 | 1.27 to 1.34 |
+
+No variant moved the ratio over 5 s on one file system from 1.5 to 1.6, or that of the first 20 s after an idle start from about 3. A server then has about seven active
+directories, whose loads are unknown when they are placed, and one busy partition, so no transfer helps. The 2.08 of the 5 s run in virtual time
+([checked-paths.md](checked-paths.md)) is such a figure, and was not repeated. In a real run of 20 s on 400 servers, which gave 1.54, the busiest servers had their excess in the first 6 s.
+
+**Read-hot partitions.** Followers now report the reads that they answer, which count toward their servers' loads. That alone moved nothing: the balancer subtracted its margin
+for noise, a tenth of the mean load, from each candidate's load, so a hot server could shed no partition smaller than that. The margin now applies to the difference between
+the two servers. `TestOtherLeadersLeaveTheServersOfAReadHotPartition` had 50 of 60 leaders left after a minute before, and now has 8 to 19.

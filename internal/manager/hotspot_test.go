@@ -43,16 +43,13 @@ type peakModel struct {
 
 type placementKey struct{ parentID, partitionID uint64 }
 
-// replaceDirectory makes the choice of a server: the less loaded of two open partitions.
+// replaceDirectory makes the choice of a server.
 func (m *peakModel) replaceDirectory(d *modelDirectory, f *fileSystem) {
 	list, parentID := f.openList, m.inputIDs[f][m.random.IntN(parentPartitionCount)]
 	estimateLoad := func(index int) float64 {
 		return float64(list.Loads[index]) + m.addedLoads[placementKey{parentID, list.PartitionIds[index]}].EstimateTotal(m.time.now, len(list.Loads))
 	}
-	chosen, other := m.random.IntN(len(list.Loads)), m.random.IntN(len(list.Loads))
-	if estimateLoad(other) < estimateLoad(chosen) {
-		chosen = other
-	}
+	chosen, _ := placement.DrawLeastLoaded(func() int { return m.random.IntN(len(list.Loads)) }, estimateLoad)
 	key := placementKey{parentID, list.PartitionIds[chosen]}
 	added := m.addedLoads[key]
 	added.AddDirectory(m.time.now)
@@ -142,7 +139,7 @@ func TestPeakLoadIsSpreadAndFollowed(t *testing.T) {
 		ratio := getBusiestRatio(seconds[warmUpSeconds:])
 		t.Logf("%d file systems: busiest server over the mean %.2f in 60 s after the warm-up, %.2f in the first 60 s; in each of the first seconds %.1f",
 			len(loaded), ratio, getBusiestRatio(seconds[:balanceSeconds]), firstRatios)
-		require.Less(t, ratio, 2.0)
+		require.Less(t, ratio, 1.5)
 	}
 }
 
@@ -188,4 +185,33 @@ func TestBalancerKeepsFewOpenPartitionsOnDistinctLeaders(t *testing.T) {
 		}
 	}
 	require.Greater(t, transferCount, 50)
+}
+
+func TestOtherLeadersLeaveTheServersOfAReadHotPartition(t *testing.T) {
+	const otherLoad, hotLoad = 500, 20_000
+	m := newModel(t, 16, 320)
+	m.config.DisableBalancing = false
+	hot := m.partitions[slices.Max(slices.Collect(maps.Keys(m.partitions)))]
+	countLedByHotServers := func() (count int) {
+		for _, storeID := range hot.countedSet {
+			count += len(m.servers[storeID].led)
+		}
+		return count
+	}
+	initialCount := countLedByHotServers()
+	for range 60 {
+		for _, s := range m.models {
+			for id, report := range s.replicas {
+				if report = report.CloneVT(); id == hot.record.Id {
+					report.RequestsPerSecond = hotLoad
+				} else if report.Term != 0 {
+					report.RequestsPerSecond = otherLoad
+				}
+				s.putReport(report)
+			}
+		}
+		m.runSecond(t)
+	}
+	require.EqualValues(t, len(hot.countedSet)*hotLoad, hot.getTotalLoad())
+	require.Less(t, countLedByHotServers(), initialCount/2)
 }

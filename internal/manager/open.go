@@ -118,7 +118,7 @@ func (c *controller) expireGrace() {
 // requests per second. See journal/open-partition-count.md.
 func computeOpenTarget(serverCount int, load, clusterLoad int64) int {
 	share := float64(load) / float64(max(clusterLoad, int64(serverCount)*minimumLoadPerServer, 1))
-	return max(1, min(serverCount, max(8, min(serverCount/8, maxIdleOpenCount), int(math.Ceil(4*share*float64(serverCount))))))
+	return max(1, min(serverCount, max(8, min(serverCount/8, maxIdleOpenCount), int(math.Ceil(2*share*float64(serverCount))))))
 }
 
 // updateOpenTarget follows a rise of the load at once, and a fall after openTargetHold.

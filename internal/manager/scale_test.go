@@ -204,7 +204,7 @@ func TestComputeOpenTarget(t *testing.T) {
 	require.Equal(t, 50, computeOpenTarget(400, 10, 10), "a few requests in an idle cluster")
 	require.Equal(t, 50, computeOpenTarget(400, 45_000, 1_800_000))
 	require.Equal(t, 64, computeOpenTarget(2000, 0, 0))
-	require.Equal(t, 160, computeOpenTarget(400, 180_000, 1_800_000))
+	require.Equal(t, 80, computeOpenTarget(400, 180_000, 1_800_000))
 	require.Equal(t, 400, computeOpenTarget(400, 1_800_000, 1_800_000))
 }
 

@@ -117,15 +117,11 @@ func (f *fileSystem) chooseOpenPartition(request transaction.PlacementRequest, n
 		// The overflow of one directory stays together, so its commits batch and its listings need few requests.
 		return findUsable(request.Parent + request.PartitionID).ID
 	}
-	chosen, other := findUsable(uint64(rand.Uint32())), findUsable(uint64(rand.Uint32()))
+	chosen, other := placement.DrawLeastLoaded(func() agent.OpenPartition { return findUsable(uint64(rand.Uint32())) }, func(entry agent.OpenPartition) float64 {
+		return entry.Load + f.candidates.byID[entry.ID].addedLoad.EstimateTotal(now, len(open))
+	})
 	if chosen.ID == 0 {
 		return 0
-	}
-	estimateLoad := func(entry agent.OpenPartition) float64 {
-		return entry.Load + f.candidates.byID[entry.ID].addedLoad.EstimateTotal(now, len(open))
-	}
-	if estimateLoad(other) < estimateLoad(chosen) {
-		chosen, other = other, chosen
 	}
 	if !f.server.config.SpreadDirectories && request.SiblingCount < maxKeptSiblings {
 		if index := slices.IndexFunc(open, func(entry agent.OpenPartition) bool { return entry.ID == request.PartitionID }); index >= 0 {

@@ -17,6 +17,8 @@ const (
 	// A server sheds leaders if its load is above both hotLoadRatio times the mean and minimumHotLoad.
 	hotLoadRatio   = 1.5
 	minimumHotLoad = 1000
+	// A partition with less than this share of the mean load is not worth the redirection of its clients.
+	minimumTransferredShare = 0.02
 )
 
 // Candidate is a partition that may be moved.
@@ -192,8 +194,8 @@ func (c *Cluster) PlanLeaderTransfers(loads map[uint64]float64, getLoadLimit fun
 			break
 		}
 		plan.addTransfers(source.ID, slices.Collect(listLed(source.ID)), 1, func(candidate Candidate, target uint64) float64 {
-			// The gain is the decrease of the higher of the two loads, less a margin for noise.
-			return min(candidate.Load, loads[source.ID]-loads[target]-candidate.Load) - balanceTolerance*meanLoad
+			// The gain is the decrease of the higher of the two loads, less a margin for noise and the cost of a transfer.
+			return min(candidate.Load-minimumTransferredShare*meanLoad, loads[source.ID]-loads[target]-candidate.Load-balanceTolerance*meanLoad)
 		})
 	}
 

@@ -1,7 +1,9 @@
 package placement
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -12,7 +14,19 @@ const (
 	directoryLoadHalfLife = time.Second
 	// maxPlacingServers bounds the servers that are assumed to place directories at the same time.
 	maxPlacingServers = 32
+	// directoryChoiceCount is how many open partitions a server compares. See journal/root-hot-spot.md.
+	directoryChoiceCount = 3
 )
+
+// DrawLeastLoaded calls draw a few times, and returns the result with the lowest estimated load, and the runner-up.
+func DrawLeastLoaded[Choice any](draw func() Choice, estimateLoad func(Choice) float64) (best, second Choice) {
+	var choices [directoryChoiceCount]Choice
+	for index := range choices {
+		choices[index] = draw()
+	}
+	slices.SortStableFunc(choices[:], func(a, b Choice) int { return cmp.Compare(estimateLoad(a), estimateLoad(b)) })
+	return choices[0], choices[1]
+}
 
 // AddedLoad is the load of the directories that one server has recently placed on one partition.
 type AddedLoad struct {
