@@ -48,7 +48,7 @@ func splitMutations(encoded []byte, mutation *pb.Mutation, visit func()) error {
 
 // executeBatch proposes each mutation of a request as an ordinary command. One that is not direct, or that ends without a result,
 // is deferred to the client, which sends it by itself.
-func (e *exchange) executeBatch(path checkedPath, reader *connection) {
+func (e *exchange) executeBatch(path checkedPath) {
 	s, set, proposedCount := e.server, e.takeProposalSet(finishBatch), 0
 	err := splitMutations(e.request.Mutations, &e.mutation, func() {
 		command := &set.mutation.Command
@@ -74,14 +74,14 @@ func (e *exchange) executeBatch(path checkedPath, reader *connection) {
 	e.admitProposals(len(set.proposals))
 	target := e.replica
 	for _, due := range target.throttle.update(e.session.ClientId, target.getStatus().appliedIndex, set, nil) {
-		due.propose(target.group, reader)
+		due.propose(target.group)
 	}
 }
 
 func finishBatch(set *proposalSet) (hasResponse bool) {
 	e, target, count := set.exchange, set.exchange.replica, len(set.proposals)
 	for _, due := range target.throttle.update(e.session.ClientId, target.getStatus().appliedIndex, nil, set) {
-		target.Spawn(func(context.Context) { due.propose(target.group, nil) })
+		target.Spawn(func(context.Context) { due.propose(target.group) })
 	}
 	set.results, set.attributes = slices.Grow(set.results[:0], count)[:count], slices.Grow(set.attributes[:0], count*inode.MaxEncodedSize)
 	results, deferred := make([]*pb.Result, count), make([]byte, (count+7)/8)

@@ -2,55 +2,40 @@ package server
 
 import (
 	"slices"
+	"sync/atomic"
 
-	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
+	"github.com/mulberry-render-works/rangefs/internal/server/scheduling"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 // connection is the state of one client connection. It belongs to the connection's goroutine.
 type connection struct {
-	// unflushed are the groups that have proposals from the current read of the socket.
-	unflushed []*multiraft.Group
-	// flows has the file systems that the connection has used, the most recent first.
-	flows []*clientFlow
+	// flows has the file systems that the connection has used, the most recent first. They are values, so that a search has
+	// no cache miss per element.
+	flows []clientFlow
 }
 
-func getConnection(conn *rpc.ServerConn) *connection {
-	state, exists := conn.State.(*connection)
+// clientFlow refers to the state of one connection in one file system.
+type clientFlow struct {
+	fileSystem *fileSystem
+	client     *scheduling.Client
+	// listingCost is a decaying maximum over its listings, since the size of one is known only after it has run.
+	listingCost *atomic.Int64
+}
+
+func getFlow(conn *rpc.ServerConn, target *fileSystem) clientFlow {
+	c, exists := conn.State.(*connection)
 	if !exists {
-		state = &connection{}
-		conn.State = state
+		c = new(connection)
+		conn.State = c
 	}
-	return state
-}
-
-// deferFlush runs a group when the socket is drained, so that pipelined mutations share a log entry.
-func (c *connection) deferFlush(group *multiraft.Group) {
-	if !slices.Contains(c.unflushed, group) {
-		c.unflushed = append(c.unflushed, group)
-	}
-}
-
-func (s *server) flushProposals(conn *rpc.ServerConn) {
-	if state, exists := conn.State.(*connection); exists {
-		state.flush()
-	}
-}
-
-func (c *connection) flush() {
-	for _, group := range c.unflushed {
-		group.Flush()
-	}
-	clear(c.unflushed)
-	c.unflushed = c.unflushed[:0]
-}
-
-func (c *connection) getFlow(target *fileSystem) *clientFlow {
-	index := slices.IndexFunc(c.flows, func(flow *clientFlow) bool { return flow.fileSystem == target })
+	index := slices.IndexFunc(c.flows, func(flow clientFlow) bool { return flow.fileSystem == target })
 	if index < 0 {
-		index, c.flows = len(c.flows), append(c.flows, &clientFlow{fileSystem: target, client: target.scheduling.NewClient()})
+		index, c.flows = len(c.flows), append(c.flows, clientFlow{target, target.scheduling.NewClient(), new(atomic.Int64)})
 		c.flows[index].listingCost.Store(firstListingCost)
 	}
-	c.flows[0], c.flows[index] = c.flows[index], c.flows[0]
+	if index > 0 {
+		c.flows[0], c.flows[index] = c.flows[index], c.flows[0]
+	}
 	return c.flows[0]
 }

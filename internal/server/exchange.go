@@ -38,8 +38,8 @@ type exchange struct {
 	// isOnFollower is set for a read that a follower has accepted. pathIndex then locates its edges in its batch.
 	isOnFollower bool
 	pathIndex    int
-	// flow is nil unless the request is scheduled. size is that of its encoding.
-	flow       *clientFlow
+	// flow is zero unless the request is scheduled. size is that of its encoding.
+	flow       clientFlow
 	ticket     scheduling.Ticket
 	isRead     bool
 	size, cost int
@@ -225,10 +225,10 @@ func (e *exchange) releaseValueBuffer() {
 }
 
 func (e *exchange) release() {
-	if e.flow != nil {
+	if e.flow.client != nil {
 		e.recordListingCost()
 		e.server.scheduler.Finish(&e.ticket)
-		e.flow = nil
+		e.flow = clientFlow{}
 	}
 	e.releaseValueBuffer()
 	if e.proposals != nil {

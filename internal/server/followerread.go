@@ -89,17 +89,17 @@ func (r *replica) runFollowerBatch(ctx context.Context, batch []*exchange) {
 		}
 	}
 	reply := r.waitForReadIndex(ctx, request)
-	conns := make([]*rpc.ServerConn, len(batch))
-	for index, e := range batch {
-		if conns[index] = e.conn; reply != nil && e.executeFollowerRead(reply) {
+	var unflushed *rpc.ServerConn
+	for _, e := range batch {
+		if reply != nil && e.executeFollowerRead(reply) {
 			e.response.ReadReplicaId = drawReadReplica(reply.Shares)
 		} else {
 			e.path.reset()
 			e.setDisposition(partition.NotServing)
 		}
-		e.queueReply()
+		unflushed = e.queueReplyAfter(unflushed)
 	}
-	flushConnections(conns)
+	flushConnection(unflushed)
 
 	queue := &r.followerReads
 	queue.mutex.Lock()

@@ -43,7 +43,7 @@ func (s *server) handleMutation(conn *rpc.ServerConn, requestID uint64, payload 
 	}
 }
 
-func (e *exchange) startMutation(reader *connection) {
+func (e *exchange) startMutation() {
 	switch {
 	case e.replica.isSessionExpired(&e.session):
 		e.refuse(pb.Status_STATUS_SESSION_EXPIRED, "")
@@ -53,7 +53,7 @@ func (e *exchange) startMutation(reader *connection) {
 		e.refuseOverloaded()
 	default:
 		e.replica.throttle.observeClient(e.session.ClientId, e.replica.getStatus().appliedIndex)
-		e.executeMutations(e.server.tasks.ctx, reader)
+		e.executeMutations(e.server.tasks.ctx, false)
 	}
 }
 
@@ -63,20 +63,20 @@ type checkedPath struct {
 	isRefused bool
 }
 
-// executeMutations checks the path of a request, and starts its mutations. reader is nil on a goroutine that may wait.
-func (e *exchange) executeMutations(ctx context.Context, reader *connection) {
-	term, verdict := e.checkMutationPath(ctx, reader == nil)
+// executeMutations checks the path of a request, and starts its mutations.
+func (e *exchange) executeMutations(ctx context.Context, mayWait bool) {
+	term, verdict := e.checkMutationPath(ctx, mayWait)
 	switch path := (checkedPath{term, verdict == pathRefused}); {
 	case verdict == pathNotServing:
 		e.fail(multiraft.ErrNotLeader)
 	case verdict == pathPending:
-		if !e.replica.SpawnRequest(func(ctx context.Context) { e.executeMutations(ctx, nil) }) {
+		if !e.replica.SpawnRequest(func(ctx context.Context) { e.executeMutations(ctx, true) }) {
 			e.refuseOverloaded()
 		}
 	case len(e.request.Mutations) > 0:
-		e.executeBatch(path, reader)
+		e.executeBatch(path)
 	default:
-		e.executeMutation(path, reader)
+		e.executeMutation(path)
 	}
 }
 
@@ -110,7 +110,7 @@ func (e *exchange) buildCommand(path checkedPath, command *pb.PartitionCommand) 
 	return target.completeCommand(command) || target.executor.IsDirect(mutation), nil
 }
 
-func (e *exchange) executeMutation(path checkedPath, reader *connection) {
+func (e *exchange) executeMutation(path checkedPath) {
 	target, set := e.replica, e.takeProposalSet(finishMutation)
 	mutation := &set.mutation
 	isDirect, err := e.buildCommand(path, &mutation.Command)
@@ -133,7 +133,7 @@ func (e *exchange) executeMutation(path checkedPath, reader *connection) {
 	}
 	set.add(&mutation.Command)
 	mutation.Proposal = &set.proposals[0]
-	set.propose(target.group, reader)
+	set.propose(target.group)
 }
 
 func finishMutation(set *proposalSet) (hasResponse bool) {

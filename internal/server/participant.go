@@ -55,7 +55,7 @@ func (e *exchange) proposeAsParticipant(earlierResolve *pb.Resolve, command *pb.
 		e.fail(err)
 		return
 	}
-	set.propose(e.replica.group, getConnection(e.conn))
+	set.propose(e.replica.group)
 }
 
 func finishParticipation(set *proposalSet) (hasResponse bool) {

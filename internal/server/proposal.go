@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -13,10 +12,6 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/server/transaction"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
-
-// maxInlineFlushes is the number of connections that the goroutine that applies an entry writes to itself.
-// More are written in parallel, so that one busy group is not bound by the kernel's cost per reply.
-const maxInlineFlushes = 32
 
 // proposalSet is the commands of one request: a mutation, a batch, a prepare with an earlier resolve, or those of Commit.
 type proposalSet struct {
@@ -73,9 +68,8 @@ func (s *proposalSet) addChecked(target *replica, command *pb.PartitionCommand) 
 	return commandSchema.Check(s.proposals[len(s.proposals)-1].Command())
 }
 
-// propose submits the commands in order. On the goroutine of a connection, which then passes its state, they share a log entry
-// with the other commands of one read of the socket.
-func (s *proposalSet) propose(group *multiraft.Group, reader *connection) {
+// propose submits the commands in order. They share a log entry with the other commands of one cycle of the event loop.
+func (s *proposalSet) propose(group *multiraft.Group) {
 	count := int32(1) // The set must outlive the loop.
 	for index := range s.proposals {
 		if p := &s.proposals[index]; p.end > p.start {
@@ -91,11 +85,7 @@ func (s *proposalSet) propose(group *multiraft.Group, reader *connection) {
 	if e := s.endProposal(); e != nil {
 		e.reply()
 	}
-	if reader == nil {
-		group.Flush()
-	} else {
-		reader.deferFlush(group)
-	}
+	group.Flush()
 }
 
 // endProposal returns the exchange if the caller must send its response.
@@ -138,7 +128,7 @@ func (r *replica) Commit(commands ...*pb.PartitionCommand) (partition.Outcome, e
 		}
 	}
 	done.Add(1)
-	set.propose(r.group, nil)
+	set.propose(r.group)
 	done.Wait()
 	if last := &set.proposals[len(commands)-1]; last.err != nil {
 		return partition.Outcome{}, last.err
@@ -146,32 +136,32 @@ func (r *replica) Commit(commands ...*pb.PartitionCommand) (partition.Outcome, e
 	return set.proposals[len(commands)-1].outcome, nil
 }
 
-// CompleteProposals implements transaction.Replica. It makes one write per connection.
+// CompleteProposals implements transaction.Replica. Consecutive replies on a connection share a write.
 func (r *replica) CompleteProposals(proposals []multiraft.Proposal, outcomes []partition.Outcome) {
-	var buffer [maxInlineFlushes]*rpc.ServerConn
-	unflushed := buffer[:0]
+	var unflushed *rpc.ServerConn
 	for index, completed := range proposals {
 		p := completed.(*proposal)
 		p.outcome = outcomes[index]
-		e := p.set.endProposal()
-		if e == nil {
-			continue
+		if e := p.set.endProposal(); e != nil {
+			unflushed = e.queueReplyAfter(unflushed)
 		}
-		if len(unflushed) == 0 || unflushed[len(unflushed)-1] != e.conn {
-			if len(unflushed) == maxInlineFlushes {
-				conns := slices.Clone(unflushed)
-				r.Spawn(func(context.Context) { flushConnections(conns) })
-				unflushed = unflushed[:0]
-			}
-			unflushed = append(unflushed, e.conn)
-		}
-		e.queueReply()
 	}
-	flushConnections(unflushed)
+	flushConnection(unflushed)
 }
 
-func flushConnections(conns []*rpc.ServerConn) {
-	for _, conn := range conns {
+// queueReplyAfter is queueReply for one of many exchanges. It flushes unflushed, which may be nil, unless that is its own
+// connection, and returns the latter.
+func (e *exchange) queueReplyAfter(unflushed *rpc.ServerConn) *rpc.ServerConn {
+	conn := e.conn
+	if conn != unflushed {
+		flushConnection(unflushed)
+	}
+	e.queueReply()
+	return conn
+}
+
+func flushConnection(conn *rpc.ServerConn) {
+	if conn != nil {
 		conn.Flush()
 	}
 }

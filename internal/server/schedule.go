@@ -31,16 +31,6 @@ type scheduler struct {
 	origin                 time.Time
 	dispatchTask, tickTask rpc.Task
 	isDispatchRequested    atomic.Bool
-	// reader has the groups with proposals that the jobs of one Dispatch have made.
-	reader connection
-}
-
-// clientFlow is the state of one connection in one file system.
-type clientFlow struct {
-	fileSystem *fileSystem
-	client     *scheduling.Client
-	// listingCost is a decaying maximum over its listings, since the size of one is known only after it has run.
-	listingCost atomic.Int64
 }
 
 func newScheduler(transport *rpc.Transport, maxQueuedCount int) *scheduler {
@@ -49,7 +39,6 @@ func newScheduler(transport *rpc.Transport, maxQueuedCount int) *scheduler {
 	s.tickTask = rpc.Task{Run: func() { s.Tick(s.getTime(), s.tickTask.GetLag()) }}
 	s.Scheduler = scheduling.New(scheduling.Config{
 		MaxQueuedCount: maxQueuedCount, IsBusy: transport.IsBusy, RequestDispatch: s.requestDispatch, RequestTick: s.requestTick,
-		FinishDispatch: s.reader.flush,
 	})
 	return s
 }
@@ -73,20 +62,17 @@ func (s *scheduler) requestTick() {
 
 // schedule starts a read or a mutation of a client, now or in its turn.
 func (e *exchange) schedule(isRead bool, size int) {
-	s, reader := e.server.scheduler, getConnection(e.conn)
-	e.flow, e.isRead, e.size = reader.getFlow(e.replica.fileSystem), isRead, size
+	s := e.server.scheduler
+	e.flow, e.isRead, e.size = getFlow(e.conn, e.replica.fileSystem), isRead, size
 	e.cost = e.estimateCost()
 	switch s.Submit(&e.ticket, e, e.flow.client, e.cost, s.getTime()) {
 	case scheduling.Started:
-		e.start(reader)
+		e.Start()
 	case scheduling.Refused:
 		e.Refuse()
 	case scheduling.Queued:
 	}
 }
-
-// Start implements scheduling.Job.
-func (e *exchange) Start() { e.start(&e.server.scheduler.reader) }
 
 // Refuse implements scheduling.Job. Unlike refuseOverloaded, it makes the client limit its requests on this connection.
 func (e *exchange) Refuse() {
@@ -96,12 +82,13 @@ func (e *exchange) Refuse() {
 	e.release()
 }
 
-func (e *exchange) start(reader *connection) {
+// Start implements scheduling.Job.
+func (e *exchange) Start() {
 	e.resetLostIndexes()
 	if e.isRead {
 		e.startRead()
 	} else {
-		e.startMutation(reader)
+		e.startMutation()
 	}
 }
 

@@ -1,6 +1,6 @@
 // Package server is the daemon that hosts replicas of partitions and handles requests for them.
 //
-// A read runs on its connection's goroutine. A mutation is proposed from there and answered by the goroutine
+// A read runs on the event loop. A mutation is proposed from there and answered by the goroutine
 // that applies it. Only what must wait (a transaction, a lock, a registration) gets a goroutine of its own.
 package server
 
@@ -159,8 +159,6 @@ func (s *server) registerHandlers() {
 	listener.Handle(rpc.Method(pb.Method_METHOD_FORWARD_READ), rpc.AllRoles(), s.newForwardingHandler(pb.Method_METHOD_READ))
 	listener.Handle(rpc.Method(pb.Method_METHOD_FORWARD_MUTATE), rpc.AllRoles(), s.newForwardingHandler(pb.Method_METHOD_MUTATE))
 	listener.Handle(rpc.Method(pb.Method_METHOD_FORWARD_TRANSACTION), []rpc.Role{rpc.RoleServer}, s.newForwardingHandler(pb.Method_METHOD_TRANSACTION))
-	listener.HandleDrain(s.flushProposals)
-	listener.HandleClose(s.flushProposals)
 	resources.Register(s.node, s.host, s.recorder.GetRequestCount)
 }
 

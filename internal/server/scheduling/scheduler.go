@@ -60,8 +60,6 @@ type Config struct {
 	IsBusy func() bool
 	// RequestDispatch causes a call of Dispatch soon, and RequestTick one of Tick after TickInterval. Neither may make the call itself.
 	RequestDispatch, RequestTick func()
-	// FinishDispatch follows the jobs of one Dispatch. No two calls of it or of jobs overlap.
-	FinishDispatch func()
 }
 
 // Scheduler is safe for concurrent use. Without a queue, a request takes no lock.
@@ -221,16 +219,14 @@ func (s *Scheduler) Dispatch(now time.Duration) {
 	}
 	for s.isDispatching = true; !s.due.isEmpty(); {
 		t := s.due.pop()
-		client, isLast := t.client, s.due.isEmpty()
+		client := t.client
 		s.mutex.Unlock()
 		if t.usesWindow || t.usesClientShare {
 			t.job.Start()
 		} else {
 			t.job.Refuse()
 		}
-		if client.unstartedCount.Add(-1); isLast {
-			s.config.FinishDispatch()
-		}
+		client.unstartedCount.Add(-1)
 		s.mutex.Lock()
 	}
 	s.isDispatching = false

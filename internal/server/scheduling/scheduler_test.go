@@ -41,7 +41,7 @@ func (r *request) Refuse() {
 func newFixture() *fixture {
 	f := &fixture{now: time.Hour, startedCost: map[*Client]int{}}
 	f.Scheduler = New(Config{
-		MaxQueuedCount: 4096, IsBusy: func() bool { return f.isBusy }, FinishDispatch: func() {},
+		MaxQueuedCount: 4096, IsBusy: func() bool { return f.isBusy },
 		RequestDispatch: func() { f.hookCallCount++ }, RequestTick: func() { f.hookCallCount, f.isTickDue = f.hookCallCount+1, true },
 	})
 	return f
@@ -206,7 +206,7 @@ func (r *concurrentRequest) Refuse() { r.t.Error("refused without a tick") }
 // There is no tick, so a lost wake-up would leave a request in the queue.
 func TestConcurrentRequestsStartOnceAndInOrder(t *testing.T) {
 	var s *Scheduler
-	s = New(Config{MaxQueuedCount: 1 << 20, IsBusy: func() bool { return true }, FinishDispatch: func() {}, RequestTick: func() {},
+	s = New(Config{MaxQueuedCount: 1 << 20, IsBusy: func() bool { return true }, RequestTick: func() {},
 		RequestDispatch: func() { go s.Dispatch(time.Hour) }})
 	var fileSystems [2]FileSystem
 	var ended sync.WaitGroup

@@ -112,17 +112,14 @@ func TestErrorsSayWhetherTheRequestWasExecuted(t *testing.T) {
 func TestPushesStateAndCloseHooks(t *testing.T) {
 	runOnAllTransports(t, func(t *testing.T, f *fixture) {
 		events := make(chan string, 8)
-		closedStates := make(chan any, 1)
 		pool := f.newPool(t, PoolConfig{
 			OnPush:       func(address string, payload []byte) { events <- address + " " + string(payload) },
 			OnDisconnect: func(address string) { events <- address + " disconnected" },
 		})
 		f.server.Handle(methodTest, AllRoles(), func(conn *ServerConn, requestID uint64, _ []byte) {
-			conn.State = conn.Peer().ClientID
 			conn.Push(Bytes("revoke"))
 			conn.Reply(requestID, nil)
 		})
-		f.server.HandleClose(func(conn *ServerConn) { closedStates <- conn.State })
 		require.NoError(t, pool.Call(t.Context(), f.address, methodTest, nil, nil))
 		require.Len(t, events, 1, "a push is delivered before a later reply")
 		require.Equal(t, f.address+" revoke", <-events)
@@ -133,18 +130,15 @@ func TestPushesStateAndCloseHooks(t *testing.T) {
 
 		f.server.CloseConnections()
 		require.Equal(t, f.address+" disconnected", <-events)
-		require.Equal(t, uint64(9), <-closedStates)
 	})
 }
 
-func TestPipelinedRequestsShareOneWriteAndOneDrainHook(t *testing.T) {
+func TestPipelinedRequestsShareOneWrite(t *testing.T) {
 	for _, usesTLS := range []bool{false, true} {
 		network := &countingNetwork{}
 		runInMemory(t, fixtureConfig{usesTLS: usesTLS, editServer: network.wrap}, func(t *testing.T, f *fixture) {
 			require.NoError(t, f.callEcho())
 			synctest.Wait()
-			var drainCount atomic.Int64
-			f.server.HandleDrain(func(*ServerConn) { drainCount.Add(1) })
 			network.writeCount.Store(0)
 			calls, responses := make([]*PendingCall, 20), make([]Bytes, 20)
 			for index := range calls {
@@ -153,7 +147,6 @@ func TestPipelinedRequestsShareOneWriteAndOneDrainHook(t *testing.T) {
 			f.pool.Flush(f.address)
 			time.Sleep(time.Second)
 			require.EqualValues(t, 1, network.writeCount.Load())
-			require.EqualValues(t, 1, drainCount.Load())
 			for index, call := range calls {
 				require.NoError(t, call.Wait(t.Context(), time.Nanosecond))
 				require.Equal(t, strconv.Itoa(index), string(responses[index]))

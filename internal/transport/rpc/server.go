@@ -29,9 +29,7 @@ type Server struct {
 	// loop is nil unless the listener is a TCP socket.
 	loop *eventLoop
 
-	methods   [256]atomic.Pointer[methodHandler]
-	drainHook atomic.Pointer[connectionHook]
-	closeHook atomic.Pointer[connectionHook]
+	methods [256]atomic.Pointer[methodHandler]
 	// acceptCount is the epoch of idleConnection.
 	acceptCount atomic.Uint64
 	retention   retention
@@ -57,8 +55,6 @@ type streamHandler struct {
 	allowed roleSet
 	handle  func(*Stream)
 }
-
-type connectionHook func(conn *ServerConn)
 
 // Listen binds address. Without TLS it refuses an address other than loopback, unless insecure is set.
 func (t *Transport) Listen(address string, insecure bool) (*Server, error) {
@@ -140,21 +136,6 @@ func (s *Server) HandleStream(kind StreamKind, allowed []Role, handler func(*Str
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.streams[kind] = streamHandler{allowed: newRoleSet(allowed), handle: handler}
-}
-
-// HandleDrain sets the hook that runs on a connection's goroutine after the last request of each
-// read, even if the connection then fails. It must not block.
-func (s *Server) HandleDrain(hook func(conn *ServerConn)) { storeHook(&s.drainHook, hook) }
-
-// HandleClose sets the hook that runs on a connection's goroutine after its last request.
-func (s *Server) HandleClose(hook func(conn *ServerConn)) { storeHook(&s.closeHook, hook) }
-
-func storeHook(slot *atomic.Pointer[connectionHook], hook connectionHook) {
-	if hook == nil {
-		slot.Store(nil)
-	} else {
-		slot.Store(&hook)
-	}
 }
 
 // Start begins to accept connections. Later calls have no effect.

@@ -25,7 +25,7 @@ const (
 // goroutine, encode their message before they return, and never block. A peer that leaves 32 MiB
 // unread is disconnected, or a client that leaves less while all clients together exceed the retention limit.
 type ServerConn struct {
-	// State belongs to the handlers and hooks, which use it on the connection's goroutine.
+	// State belongs to the handlers, which use it on the connection's goroutine.
 	State any
 
 	server     *Server
@@ -141,9 +141,6 @@ func (c *ServerConn) serveRequests() {
 	if c.cancel != nil {
 		c.cancel()
 	}
-	if hook := c.server.closeHook.Load(); hook != nil {
-		(*hook)(c)
-	}
 }
 
 func (c *ServerConn) beginBatch() error {
@@ -166,7 +163,7 @@ func (c *ServerConn) handleFrame(received frame) error {
 	}
 	if queuedSize := c.connection.queuedSize.Load(); queuedSize >= backpressureSize {
 		c.connection.socket.prepareToBlock()
-		c.runDrainHook()
+		c.batchRequestCount = 0
 		c.checkRetention()
 		return c.connection.waitForQueuedSize(backpressureSize / 2)
 	} else if queuedSize >= corkedFlushSize {
@@ -202,7 +199,7 @@ func (c *ServerConn) endBatch() {
 		// A large request on a slow link delays the dialer's pings, so its progress is acknowledged.
 		c.queueOrClose(frameHeader{kind: framePong}, nil)
 	}
-	c.runDrainHook()
+	c.batchRequestCount = 0
 	if partial := c.connection.decoder.partial; partial != nil {
 		c.partialSize.Store(int64(cap(partial.data)))
 	} else if c.partialSize.Load() != 0 {
@@ -213,14 +210,4 @@ func (c *ServerConn) endBatch() {
 	} else {
 		c.checkRetention()
 	}
-}
-
-func (c *ServerConn) runDrainHook() {
-	if hook := c.server.drainHook.Load(); hook != nil && c.batchRequestCount > 0 {
-		if c.server.loop == nil {
-			c.connection.flushCorked() // Replies that are ready do not wait for the hook.
-		}
-		(*hook)(c)
-	}
-	c.batchRequestCount = 0
 }
