@@ -13,7 +13,6 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/server"
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
@@ -108,7 +107,7 @@ func TestMovesToAnotherServerContinueWhileItHasMemory(t *testing.T) {
 	})
 }
 
-func TestKnownBugGrowingRenamesFailAtTheMemoryLimit(t *testing.T) {
+func TestGrowingRenamesFailAtTheMemoryLimit(t *testing.T) {
 	runWithCluster(t, testcluster.Config{Server: server.Config{MemoryLimit: 100 << 30}}, client.FileSystemOptions{}, func(t *testing.T, f *fixture) {
 		u, names := f.open(client.Config{}), generateNames("frame", 100)
 		for _, name := range names {
@@ -116,10 +115,14 @@ func TestKnownBugGrowingRenamesFailAtTheMemoryLimit(t *testing.T) {
 		}
 		f.Servers()[0].MemoryUsage.Store(95 << 30)
 		time.Sleep(time.Second)
-		var violation error
+		refusedCount := 0
 		for _, name := range names {
-			violation = cmp.Or(violation, u.Rename(f.ctx, name, name+strings.Repeat("a", 240)))
+			if err := u.Rename(f.ctx, name, name+strings.Repeat("a", 240)); err != nil {
+				require.ErrorIs(t, err, syscall.ENOSPC)
+				f.check(u.Stat(f.ctx, name))
+				refusedCount++
+			}
 		}
-		knownbug.ExpectFailure(t, "growing-renames-fail-at-memory-limit", violation)
+		require.NotZero(t, refusedCount)
 	})
 }

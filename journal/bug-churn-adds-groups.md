@@ -32,4 +32,8 @@ None.
 
 ## Test
 
-`TestKnownBugChurnAddsGroups`, with small ranges.
+`TestChurnAddsGroupsOnlyForUsedUpRanges`, with small ranges.
+
+## A stated limit
+
+This was not fixed. `docs/limits.md` states it, and the test now asserts the stated behaviour.

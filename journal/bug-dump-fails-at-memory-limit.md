@@ -23,4 +23,8 @@ These were considered, and none was built:
 
 ## Test
 
-`TestKnownBugDumpFailsAtTheMemoryLimit`.
+`TestDumpFailsAtTheMemoryLimit`.
+
+## A stated limit
+
+This was not fixed. `docs/limits.md` states it, and the test now asserts the stated behaviour.

@@ -32,4 +32,8 @@ None.
 
 ## Test
 
-`TestKnownBugGrowingRenamesFailAtTheMemoryLimit`.
+`TestGrowingRenamesFailAtTheMemoryLimit`.
+
+## A stated limit
+
+This was not fixed. `docs/limits.md` states it, and the test now asserts the stated behaviour.

@@ -24,5 +24,9 @@ None.
 
 ## Test
 
-`TestKnownBugLostPartitionFailsPathsThroughIt`,
+`TestLostPartitionFailsPathsThroughIt`,
 `TestPathThroughUnreachablePartitionIsRefused`, `TestMajorityLossAffectsOnlyPathsThroughThePartition`.
+
+## A stated limit
+
+This was not fixed. `docs/limits.md` states it, and the test now asserts the stated behaviour.

@@ -38,4 +38,9 @@ The first release elected a leader in both cases.
 
 ## Test
 
-`TestKnownBugRestartedMajorityHasNoLeader`.
+`TestRestartedMajorityAwaitsTheThirdReplica`.
+
+## A stated limit
+
+[Peer fences](peer-fences.md) and the record of a clean shutdown ([disk-confirmation.md](disk-confirmation.md)) remove the common cases. For the rest the argument above
+holds, and `confirm-disks` has replaced the flag. `docs/guarantees.md` states them, and the test now asserts the retryable error.

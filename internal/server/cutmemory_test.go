@@ -13,7 +13,6 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/metadata/btree"
 	"github.com/mulberry-render-works/rangefs/internal/server"
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 	"github.com/mulberry-render-works/rangefs/internal/tool/dump"
 )
@@ -57,7 +56,7 @@ func TestDumpHoldsNoDeletedPagesAtTheMemoryLimit(t *testing.T) {
 	}
 }
 
-func TestKnownBugDumpFailsAtTheMemoryLimit(t *testing.T) {
+func TestDumpFailsAtTheMemoryLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		config := testcluster.Config{Server: server.Config{MemoryLimit: 100 << 30}}
 		cluster, _ := startWithDirectories(t, config, client.FileSystemOptions{}, 1)
@@ -69,8 +68,9 @@ func TestKnownBugDumpFailsAtTheMemoryLimit(t *testing.T) {
 				time.Sleep(time.Second)
 			}
 		})
-		_, violation := dump.Write(t.Context(), cluster.ConnectAdministrator(), "show", hookedWriter(raiseUsage), dump.Options{})
-		knownbug.ExpectFailure(t, "dump-fails-at-memory-limit", violation)
+		_, err := dump.Write(t.Context(), cluster.ConnectAdministrator(), "show", hookedWriter(raiseUsage), dump.Options{})
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		require.ErrorContains(t, err, "memory limit")
 	})
 }
 

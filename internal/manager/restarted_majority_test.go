@@ -4,12 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
-func TestKnownBugRestartedMajorityHasNoLeader(t *testing.T) {
+// No rule can elect safely here. See journal/bug-restart-leaves-majority-leaderless.md.
+func TestRestartedMajorityAwaitsTheThirdReplica(t *testing.T) {
 	for name, stopServers := range map[string]func(cluster){
 		"reboot": func(c cluster) { c.Servers()[0].LosePower(); c.Servers()[1].Kill() },
 		"restart without managers": func(c cluster) {
@@ -26,10 +28,10 @@ func TestKnownBugRestartedMajorityHasNoLeader(t *testing.T) {
 				stopServers(c)
 				restartNodes(c.Servers()[:2])
 				time.Sleep(time.Minute)
-				_, violation := fileSystem.Mkdir(t.Context(), "/directory", 0o755)
+				_, err := fileSystem.Mkdir(t.Context(), "/directory", 0o755)
+				require.ErrorIs(t, err, client.ErrUnavailable)
 				c.Servers()[2].Start()
 				makeDirectories(t, fileSystem, "afterwards", 5)
-				knownbug.ExpectFailure(t, "restart-leaves-majority-leaderless", violation)
 			})
 		})
 	}
