@@ -27,6 +27,9 @@ takes two round trips, as on the leader. The leader checks each path, and return
 | Send followers 1% of the reads, and learn their loads from the batches | The dials for that 1% would be the p99. |
 | The leader asks its followers' servers for their request counts, twice a second | Chosen. Only a partition with 1,000 reads per second asks. |
 
+At first a partition's rate and the ratio of the loads sufficed. On 16 servers with 600 requests per second each, partitions then spread with batches of
+one read, which raised the requests per frame from 12.5 to 14 and relieved nobody. The leader's server now needs 5,000 requests per second too.
+
 The leader adds back the reads that it has passed on, and so computes the shares from the loads that the servers would have without them. That needs no
 hysteresis, and ends by itself. Each response names the replica for the client's next read, so clients have no policy. A client that meets a silent
 follower loses 250 ms once, and then uses the leader for 5 s.

@@ -19,9 +19,10 @@ import (
 
 const (
 	spreadingInterval = 500 * time.Millisecond
-	// A partition spreads its reads from minSpreadReadRate on, if its leader would otherwise have minSpreadLoadRatio times the
-	// mean load of its followers.
+	// A partition spreads its reads from minSpreadReadRate on, if its leader would otherwise have minSpreadLoad, and
+	// minSpreadLoadRatio times the mean load of its followers. A lighter leader has capacity left, and a batch would hold one read.
 	minSpreadReadRate  = 1000
+	minSpreadLoad      = 5000
 	minSpreadLoadRatio = 1.4
 	// A server that takes longer than loadProbeTimeout to report its load gets no reads for slowPeerBackoff.
 	loadProbeTimeout = 200 * time.Millisecond
@@ -134,6 +135,7 @@ func (s *server) planReadSpreading(now time.Duration) {
 	seconds := (now - planner.own.measuredAt).Seconds()
 	planner.own.observeCount(s.recorder.GetRequestCount(), now)
 	var hot []hotPartition
+	var followerReadCount uint64
 	s.mutex.Lock()
 	for leader := range s.leaders {
 		readCount, followerReadCounts := leader.spreading.takeCounts()
@@ -144,11 +146,16 @@ func (s *server) planReadSpreading(now time.Duration) {
 		rates := map[uint64]float64{}
 		for replicaID, count := range followerReadCounts {
 			rates[replicaID] = float64(count) / seconds
+			followerReadCount += count
 		}
 		hot = append(hot, hotPartition{leader, rates})
 	}
 	s.mutex.Unlock()
-	if len(hot) == 0 || s.node.GetClusterVersion() < schema.Version3 {
+	isLight := planner.own.load+float64(followerReadCount)/seconds < minSpreadLoad && !s.config.SpreadsAllReads
+	if len(hot) == 0 || isLight || s.node.GetClusterVersion() < schema.Version3 {
+		for _, target := range hot {
+			target.spreading.shares.Store(nil)
+		}
 		planner.peers = nil
 		return
 	}
