@@ -161,7 +161,7 @@ func TestQuotaReachesDistantDirectoriesAndEnds(t *testing.T) {
 		}
 		require.ErrorIs(t, createNext(), syscall.EDQUOT)
 		require.NoError(t, u.Rename(f.ctx, "show/a", "a"))
-		time.Sleep(5 * time.Second)
+		time.Sleep(8 * time.Second)
 		f.check(u.Create(f.ctx, "a/b/c/moved", 0o644))
 	})
 }

@@ -24,7 +24,7 @@ They are absolute, so a retry or a failover is harmless. What must be excluded i
 | A version in each row | Not built: the row of a moved or removed child must then stay forever. |
 | The child reports zero to its former parent; the recipient keeps the highest sequence of each sending partition | Chosen. There are no tombstones, and dentries are not involved. |
 
-After a move, the former parent hears first and passes the report on at the next tick. The new parent hears one round later. Otherwise a common ancestor
+After a move, the former parent hears first and passes the report on at the next tick. The new parent hears 2 s later. At first it heard in the next round, which failed 8 of 30 runs: the moved directory's own partition can be on the former path, and then starts that round at once. Without that order, a common ancestor
 counts the tree twice for some seconds, and refuses frames. A partition that stalls on the former path can still cause that.
 
 A report costs a commit at its recipient. With 1,000 clients at 4,500 frames/s, one round per second would have been about 2,500 commits/s by count, so a

@@ -23,6 +23,9 @@ const (
 	busyUsageInterval = 8 * time.Second
 	// usageQuietTime without a change of a file ends the state in which busyUsageInterval applies.
 	usageQuietTime = 2 * time.Second
+	// usageMoveDelay separates the report to the former parent of a directory from that to its new one. The first is passed on at
+	// each tick, so it reaches a common ancestor sooner.
+	usageMoveDelay = 2 * time.Second
 	// usageCallTimeout bounds the time by which an unavailable partition delays a round.
 	usageCallTimeout = 3 * time.Second
 	// usagePageLength bounds the directories, and the dentries of a scan, that one round handles.
@@ -40,6 +43,8 @@ type usageReporter struct {
 	term                    uint64
 	lastRound, lastChange   time.Duration
 	directChangeCount, next uint64
+	// moveTimes has the time of the first answer to each report for a former parent, by directory and former parent.
+	moveTimes map[[2]uint64]time.Duration
 	// hasMore is set while a round has left a page.
 	hasMore bool
 	// settlement has the results of the last round. It shares the commit of the next one.
@@ -53,7 +58,7 @@ func (r *replica) reportUsage(now time.Duration) {
 		return
 	}
 	if u.term != status.servingTerm {
-		u.term, u.lastRound, u.settlement = status.servingTerm, now-busyUsageInterval, new(pb.UsageSettlement)
+		u.term, u.lastRound, u.settlement, u.moveTimes = status.servingTerm, now-busyUsageInterval, new(pb.UsageSettlement), nil
 	}
 	if u.directChangeCount != status.directUsageChangeCount {
 		u.directChangeCount, u.lastChange = status.directUsageChangeCount, now
@@ -196,13 +201,33 @@ func (r *usageRound) sendCalls(ctx context.Context) (isComplete bool) {
 func (r *usageRound) recordReply(call *usageCall) {
 	settlement := r.usage.settlement
 	for index, due := range slices.Concat(call.reports, call.queries) {
-		if !due.IsQuery {
+		if !due.HasMoved {
+			delete(r.usage.moveTimes, [2]uint64{due.Change.Directory, due.Change.FormerParent})
+		}
+		if !due.IsQuery && (!due.HasMoved || r.hasMovePassed(due.Change)) {
 			settlement.ReportedChanges = append(settlement.ReportedChanges, due.Change)
 		}
 		if flags := call.flags[index]; due.Change.FormerParent == 0 && flags != due.Flags {
 			settlement.QuotaFlags = append(settlement.QuotaFlags, &pb.QuotaFlags{Directory: due.Change.Directory, Flags: flags})
 		}
 	}
+}
+
+// hasMovePassed reports whether the first answer to the report of a move is usageMoveDelay old.
+func (r *usageRound) hasMovePassed(change *pb.UsageChange) bool {
+	u, key, now := &r.usage, [2]uint64{change.Directory, change.FormerParent}, r.server.clock.Now()
+	firstTime, found := u.moveTimes[key]
+	if found && now-firstTime >= usageMoveDelay {
+		delete(u.moveTimes, key)
+		return true
+	}
+	if u.moveTimes == nil {
+		u.moveTimes = map[[2]uint64]time.Duration{}
+	}
+	if !found {
+		u.moveTimes[key] = now
+	}
+	return false
 }
 
 // serveUsage answers the reports of another partition. Flags that a deposed leader has read are corrected by the next round.
