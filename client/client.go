@@ -43,6 +43,10 @@ type Config struct {
 	// DisablePathCache makes every call walk its path at the servers, with one request per partition on it. The
 	// results are the same, since the servers check each cached path.
 	DisablePathCache bool
+	// EnableTermProbes sends each read's confirmation to a follower in parallel with the read, which then takes one round trip
+	// instead of two. It is off because it doubles the client's requests, and followers cannot batch them. Turn it on for a few
+	// clients whose latency matters more than the servers' CPU. See journal/read-confirmation.md.
+	EnableTermProbes bool
 	// PathCacheEntries bounds the cached directories and symbolic links of each file system. The default is
 	// DefaultPathCacheEntries.
 	PathCacheEntries int
@@ -163,6 +167,9 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	c.transport = rpc.NewTransport(transportConfig)
 	c.pool, c.idlePool = c.transport.NewPool(rpc.PoolConfig{}), c.transport.NewPool(rpc.PoolConfig{})
 	c.caller = router.NewCaller(c.pool, c.clock)
+	if config.EnableTermProbes {
+		c.caller.EnableTermProbes()
+	}
 	// When a farm starts, the first manager would otherwise have a handshake with every client, only to name the leader.
 	rand.Shuffle(len(managers), func(first, second int) { managers[first], managers[second] = managers[second], managers[first] })
 	c.managers = admin.New(c.pool, managers)

@@ -86,7 +86,11 @@ func (p *Pass) startFirstAttempt(leader string, now time.Duration) {
 			address, p.isAtFollower = follower, true
 		}
 	}
+	if !p.isAtFollower {
+		p.startTermProbe(leader)
+	}
 	p.primary = p.startAttempt(address, now, p.isQueued)
+	p.request.ProbedReplicaId = 0
 	// A later attempt looks for the leader, so no follower may answer it.
 	p.acceptsFollower, p.request.AcceptsFollower = p.request.AcceptsFollower, false
 }

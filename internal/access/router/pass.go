@@ -42,6 +42,7 @@ type Pass struct {
 	isAwaited bool
 	// acceptsFollower and isAtFollower describe the first attempt.
 	acceptsFollower, isAtFollower bool
+	termProbe                     *termProbe
 	// silenceTimeout replaces SilenceTimeout before the first probe, unless it is zero.
 	silenceTimeout time.Duration
 	// silentAddress is the first server that did not respond in time.
@@ -89,6 +90,9 @@ func (p *Pass) Wait(ctx context.Context, timeout time.Duration) (Outcome, error)
 	var err error
 	if !p.isAtFollower || !p.waitForFollower(ctx) {
 		err = p.run(ctx)
+	}
+	if p.termProbe != nil {
+		err = p.finishTermProbe(ctx, err)
 	}
 	if p.acceptsFollower && err == nil {
 		p.followReadReplica()
