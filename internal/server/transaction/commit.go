@@ -115,7 +115,7 @@ func (t *transaction) absorbStep(step *pb.Step) bool {
 	}
 	key := directoryStepKey{step.Kind, step.Inode}
 	earlier := t.directorySteps[key]
-	if earlier != nil && bytes.Equal(earlier.Attributes, step.Attributes) {
+	if earlier != nil && bytes.Equal(earlier.Attributes, step.Attributes) && earlier.RestoredModifyTime == nil && step.RestoredModifyTime == nil {
 		earlier.LinkDelta += step.LinkDelta
 		return true
 	}
