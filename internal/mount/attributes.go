@@ -21,13 +21,13 @@ const sectorSize, blockSize = 512, 128 << 10
 
 // nodeMap holds a value for an inode until the kernel forgets it.
 type nodeMap[Value comparable] struct {
-	mutex    sync.RWMutex
+	mutex    sync.Mutex
 	byNumber map[uint64]Value
 }
 
 func (t *nodeMap[Value]) get(number uint64) (value Value, found bool) {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	value, found = t.byNumber[number]
 	return value, found
 }
@@ -53,8 +53,8 @@ func (t *nodeMap[Value]) remove(number uint64) {
 }
 
 func (t *nodeMap[Value]) listValues() []Value {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	return slices.Collect(maps.Values(t.byNumber))
 }
 
@@ -162,6 +162,7 @@ func (f *fileSystem) getAttributes(c call, number uint64) (nodeAttributes, error
 	if p := c.thread.plan; p != nil && p.result.number == number && f.isInodeCurrent(&p.result) {
 		return p.result.attributes, nil
 	}
+	c.role.beginWait()
 	attributes, err := f.fetchAttributesFrom(c.ctx, c.caller.FileSystem, number)
 	attributes, err = f.checkGeneration(c, attributes, err)
 	return f.recoverAttributes(c, number, attributes, err)
@@ -227,6 +228,9 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
 		if err := f.followPlan(c, in.NodeId, f.isDirectoryNode(c.nodeID)); err != nil {
 			return err
+		}
+		if f.files.find(in.NodeId) != nil {
+			c.role.beginWait()
 		}
 		getAttributes := f.getNodeAttributes
 		if in.Flags()&fuse.FUSE_GETATTR_FH == 0 {

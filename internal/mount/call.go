@@ -58,6 +58,12 @@ type call struct {
 	// thread is what the earlier requests of the system call have left.
 	thread     *threadState
 	systemCall *systemCallCache
+	role       *readerRole
+}
+
+// isWalkRequest reports whether a plan can answer a request. Such a request has the readerRole of its call, and begins its own waits.
+func isWalkRequest(opcode uint32) bool {
+	return opcode == opcodeLookup || opcode == opcodeGetAttr
 }
 
 // interruptWatcher provides the context of a call. The kernel asks to interrupt a request for every
@@ -72,6 +78,7 @@ type interruptWatcher struct {
 	// thread and systemCall are the storage of those fields of call.
 	thread     threadState
 	systemCall systemCallCache
+	role       *readerRole
 }
 
 type watchedRequest struct {
@@ -100,16 +107,23 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, ope
 	if isReused {
 		w.timer.Reset(interruptInterval)
 	} else {
-		w = &interruptWatcher{request: make(chan watchedRequest, 1)}
+		w = &interruptWatcher{request: make(chan watchedRequest, 1), role: f.loop.newReaderRole()}
 		w.ctx, w.cancel = context.WithCancel(context.Background())
 		w.timer = time.AfterFunc(interruptInterval, w.watchRequest)
 	}
 	w.request <- watchedRequest{interrupt, header.Pid, header.Opcode == opcodeFlush}
-	c := call{ctx: w.ctx, caller: f.callers.getCaller(f.root, header.Caller), threadID: header.Pid, nodeID: header.NodeId &^ reservedNameAlias, thread: &w.thread, systemCall: &w.systemCall}
+	c := call{
+		ctx: w.ctx, caller: f.callers.getCaller(f.root, header.Caller), threadID: header.Pid, nodeID: header.NodeId &^ reservedNameAlias,
+		thread: &w.thread, systemCall: &w.systemCall, role: w.role,
+	}
+	isWalk := isWalkRequest(header.Opcode)
+	if isWalk {
+		c.role.beginRequest(false)
+	}
 	w.systemCall = systemCallCache{reader: &f.systemCalls}
 	f.loadThread(c, header.Opcode)
 	if p := c.thread.plan; p != nil && header.Opcode == opcodeLookup { // No system call starts with a lookup.
-		w.systemCall.isRead, w.systemCall.current = true, p.systemCall
+		c.assumeSystemCall(p.systemCall)
 	}
 	header.NodeId = f.nodes.getNumber(c.nodeID)
 	if header.Opcode != opcodeGetAttr && header.Opcode != opcodeRead && header.Opcode != opcodeWrite && header.Opcode != opcodeFlush {
@@ -117,6 +131,9 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, ope
 		c.caller = f.bindGeneration(c, c.nodeID, header.NodeId)
 	}
 	err := operation(c)
+	if isWalk {
+		c.role.endRequest()
+	}
 	f.threads.endRequest(c.thread)
 	status := f.convertError(err)
 	if p := c.thread.plan; err != nil && p != nil && (header.Opcode != opcodeLookup || status != fuse.ENOENT) {

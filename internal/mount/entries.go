@@ -21,7 +21,7 @@ func (f *fileSystem) createNode(interrupt <-chan struct{}, header *fuse.InHeader
 		if err == nil {
 			nodeID := info.Inode
 			if info.IsDir() {
-				nodeID = f.nodes.acquire(nodeRequest{number: info.Inode, parent: c.nodeID, name: name}).id
+				nodeID = f.nodes.acquire(nodeRequest{number: info.Inode, parent: c.nodeID, name: name, leavesNoReference: true}).id
 			}
 			f.fillEntry(out, nodeID, &attributes)
 			f.grantEntry(out, true, 0)

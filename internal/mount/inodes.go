@@ -43,6 +43,7 @@ func (a *nodeAttributes) getAllocatedBytes() uint64 {
 
 // peekDirectory is client.FileSystem.PeekDirectory.
 func (f *fileSystem) peekDirectory(c call, number uint64) (attributes nodeAttributes, isPending bool, err error) {
+	c.role.beginWait()
 	err = f.readAsCaller(c, func(source *client.FileSystem) (err error) {
 		var info client.FileInfo
 		info, isPending, err = source.PeekDirectoryInfo(c.ctx, number)
@@ -66,13 +67,13 @@ type kernelInode struct {
 
 // inodeTable holds each kernelInode by node id.
 type inodeTable struct {
-	mutex    sync.RWMutex
+	mutex    sync.Mutex
 	byNodeID map[uint64]kernelInode
 }
 
 func (t *inodeTable) get(nodeID uint64) kernelInode {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	return t.byNodeID[nodeID]
 }
 

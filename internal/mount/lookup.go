@@ -99,6 +99,9 @@ func (f *fileSystem) chooseNode(c call, lookup *lastLookup) (attributes nodeAttr
 // chooseDirectoryNode returns the node for the lookup of a directory.
 func (f *fileSystem) chooseDirectoryNode(c call, lookup *lastLookup) nodeReply {
 	request := nodeRequest{number: lookup.number, parent: c.nodeID, name: lookup.name, requestedAt: lookup.requestedAt, threadID: c.threadID}
+	if p := c.thread.plan; p != nil && p.directoryID == c.nodeID && p.names[0] == lookup.name && !p.mayBeMisplaced {
+		request.leavesNoReference = p.systemCall.getOpenFlags()&unix.O_PATH == 0 && p.systemCall.number != unix.SYS_OPENAT2
+	}
 	if retry := lookup.systemCall.readRename(c.threadID); retry != nil && retry.source.name == lookup.name {
 		request.isTemporary = true // A new node is no ancestor of the target. See checkRenameTarget.
 		return f.nodes.acquireNew(request)
@@ -170,6 +173,7 @@ func (f *fileSystem) resolveName(c call, lookup *lastLookup) error {
 		}
 		return nil
 	}
+	c.role.beginWait()
 	mark := f.beginRead()
 	lookup.commitCount = mark.commitCount
 	err := f.readName(c, lookup)

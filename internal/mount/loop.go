@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -22,11 +23,13 @@ const (
 	maxIdleWorkers = 64
 	// stallTimeout bounds the delay of other requests when one waits that was expected not to.
 	stallTimeout = 10 * time.Millisecond
+	// backlogPeriod is the number of consecutive requests that were already queued, after which a worker starts another.
+	backlogPeriod = 4
 )
 
 // requestLoop reads the kernel's requests. A worker serves each request that it reads, and reads again before
 // it sleeps, so a request changes neither goroutine nor thread. Another worker starts only when every one waits
-// for a server. See journal/mount-request-loop.md.
+// for a server, or requests queue up. See journal/mount-request-loop.md.
 type requestLoop struct {
 	device     *os.File
 	connection syscall.RawConn
@@ -35,6 +38,7 @@ type requestLoop struct {
 	mayWait                   func(header *fuse.InHeader) bool
 	logger                    *slog.Logger
 	tuner                     processorTuner
+	spinner                   spinner
 	resizes, attributeChanges resizeTable
 	// creations holds the requests of fillMappedEntry by their ids.
 	creations nodeMap[*resize]
@@ -55,6 +59,7 @@ type requestLoop struct {
 func (l *requestLoop) start() (err error) {
 	if l.connection, err = l.device.SyscallConn(); err == nil {
 		l.resume = make(chan struct{})
+		l.tuner.processorCount.Store(int32(runtime.GOMAXPROCS(0)))
 		l.readerCount.Store(1)
 		go l.runWorker()
 	}
@@ -63,14 +68,53 @@ func (l *requestLoop) start() (err error) {
 
 // removeReader finds a replacement for the last reader.
 func (l *requestLoop) removeReader() {
-	if l.readerCount.Add(-1) > 0 {
-		return
+	if l.readerCount.Add(-1) <= 0 {
+		l.addReader()
 	}
+}
+
+func (l *requestLoop) addReader() {
 	l.readerCount.Add(1)
 	select {
 	case l.resume <- struct{}{}:
 	default:
 		go l.runWorker()
+	}
+}
+
+// readerRole counts a worker as a reader during a request, until it waits or stallTimeout has passed.
+type readerRole struct {
+	loop       *requestLoop
+	isHeld     atomic.Bool
+	stallTimer *time.Timer
+}
+
+func (l *requestLoop) newReaderRole() *readerRole {
+	role := &readerRole{loop: l}
+	role.stallTimer = time.AfterFunc(time.Hour, role.beginWait)
+	role.stallTimer.Stop()
+	return role
+}
+
+func (r *readerRole) beginRequest(mayWait bool) {
+	if mayWait {
+		r.loop.removeReader()
+		return
+	}
+	r.isHeld.Store(true)
+	r.stallTimer.Reset(stallTimeout)
+}
+
+// beginWait does nothing for a request that has begun with mayWait.
+func (r *readerRole) beginWait() {
+	if r != nil && r.isHeld.Swap(false) {
+		r.loop.removeReader()
+	}
+}
+
+func (r *readerRole) endRequest() {
+	if r.stallTimer.Stop(); !r.isHeld.Swap(false) {
+		r.loop.readerCount.Add(1)
 	}
 }
 
@@ -97,21 +141,27 @@ func (l *requestLoop) runWorker() {
 	_ = unix.Madvise(buffers, unix.MADV_NOHUGEPAGE)
 	w := &worker{request: buffers[:messageBufferSize:messageBufferSize], reply: buffers[messageBufferSize:]}
 	read := func(descriptor uintptr) { w.transfer(unix.SYS_READ, descriptor, w.request) }
+	backlogCount := 0
+	readOrSpin := func(descriptor uintptr) {
+		if read(descriptor); w.errno == syscall.EAGAIN {
+			backlogCount = 0
+			l.spinner.spin(l.tuner.countSpareProcessors(), func() bool { read(descriptor); return w.errno != syscall.EAGAIN })
+		} else if backlogCount++; backlogCount%backlogPeriod == 0 && l.readerCount.Load() < l.tuner.countSpareProcessors() {
+			l.addReader()
+		}
+	}
 	poll := func(descriptor uintptr) bool { read(descriptor); return w.errno != syscall.EAGAIN }
 	write := func(descriptor uintptr) { w.transfer(unix.SYS_WRITE, descriptor, w.reply[:w.length]) }
-	stallTimer := time.AfterFunc(time.Hour, l.removeReader)
-	stallTimer.Stop()
+	role := l.newReaderRole()
 	for {
-		var err error
-		if l.hasPoller.CompareAndSwap(false, true) {
+		err := l.connection.Control(readOrSpin)
+		if err == nil && w.errno == syscall.EAGAIN && l.hasPoller.CompareAndSwap(false, true) {
 			err = l.connection.Read(poll)
 			l.hasPoller.Store(false)
-		} else {
-			err = l.connection.Control(read)
 		}
 		switch {
 		case err == nil && w.errno == 0:
-			l.serveRequest(w, stallTimer, write)
+			l.serveRequest(w, role, write)
 		case err == nil && w.errno == syscall.EAGAIN:
 			if !l.waitUntilNeeded() {
 				return
@@ -125,7 +175,7 @@ func (l *requestLoop) runWorker() {
 	}
 }
 
-func (l *requestLoop) serveRequest(w *worker, stallTimer *time.Timer, write func(descriptor uintptr)) {
+func (l *requestLoop) serveRequest(w *worker, role *readerRole, write func(descriptor uintptr)) {
 	request, header := w.request[:w.length], (*fuse.InHeader)(unsafe.Pointer(&w.request[0]))
 	if header.Opcode == opcodeInit {
 		l.canMapDirectHandles.Store((*fuse.InitIn)(unsafe.Pointer(header)).Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0)
@@ -139,13 +189,11 @@ func (l *requestLoop) serveRequest(w *worker, stallTimer *time.Timer, write func
 	if header.Opcode == opcodeCreate {
 		defer l.endCreation(header.Unique)
 	}
-	mayWait := l.mayWait(header)
-	if mayWait {
-		l.tuner.beginRequest(header.Opcode)
-		l.removeReader()
-	} else {
-		stallTimer.Reset(stallTimeout)
+	if !isWalkRequest(header.Opcode) {
+		role.beginRequest(l.mayWait(header))
+		defer role.endRequest()
 	}
+	l.tuner.beginRequest(header.Opcode)
 	if header.NodeId == fuse.FUSE_ROOT_ID && bytes.Contains(request, []byte(reservedName)) {
 		header.NodeId |= reservedNameAlias
 	}
@@ -154,15 +202,10 @@ func (l *requestLoop) serveRequest(w *worker, stallTimer *time.Timer, write func
 		w.length = int(unsafe.Sizeof(fuse.OutHeader{}))
 		*(*fuse.OutHeader)(unsafe.Pointer(&w.reply[0])) = fuse.OutHeader{Length: uint32(w.length), Status: -int32(status), Unique: header.Unique}
 	}
-	if mayWait {
-		l.tuner.endRequest()
-	}
+	l.tuner.endRequest()
 	// ENOENT means that the kernel no longer has the request.
 	if w.length > 0 && l.connection.Control(write) == nil && w.errno != 0 && w.errno != syscall.ENOENT {
 		l.logger.Warn("the kernel refused a reply", "opcode", header.Opcode, "error", w.errno)
-	}
-	if mayWait || !stallTimer.Stop() {
-		l.readerCount.Add(1)
 	}
 }
 

@@ -120,8 +120,8 @@ func (m *Mount) GetMonitorSource() monitor.Source {
 
 func (m *Mount) collectMetrics(e monitor.Emitter) {
 	f, requests := m.fileSystem, m.Statistics()
-	e.EmitCounter("mount_calls_total", "FUSE requests that may wait for a server or for the storage.", uint64(f.loop.tuner.requestCount.Load()))
-	e.EmitGauge("mount_active_calls", "Such requests in progress.", float64(f.loop.tuner.activeCount.Load()))
+	e.EmitCounter("mount_calls_total", "FUSE requests.", uint64(f.loop.tuner.requestCount.Load()))
+	e.EmitGauge("mount_active_calls", "FUSE requests in progress.", float64(f.loop.tuner.activeCount.Load()))
 	e.EmitCounter("mount_requests_total", "Requests to the servers, retries included.", requests.RequestCount)
 	e.EmitCounter("mount_retries_total", "Repeated requests to the servers.", requests.RetryCount)
 	if f.contents == nil {

@@ -61,8 +61,10 @@ type directoryNode struct {
 	// isTemporary is set if no program can refer to the node.
 	isTemporary bool
 	// isDead is set if the kernel has removed the directory or is about to, after which it refuses every lookup there.
-	isDead      bool
-	permissions permissionState
+	isDead bool
+	// mayBeReferenced is set once the node may have become a descriptor, a working directory or a mount point.
+	mayBeReferenced bool
+	permissions     permissionState
 }
 
 // countReply records the reply to request, and returns it.
@@ -76,7 +78,8 @@ func (t *nodeTable) countReply(n *directoryNode, request *nodeRequest) nodeReply
 	if n.nameHash != hashName(n.parent, request.name) || t.byName[n.nameHash] != n {
 		t.setName(n, request.name)
 	}
-	return nodeReply{id: n.id, moveCount: n.moveCount, threadID: request.threadID}
+	n.mayBeReferenced = n.mayBeReferenced || !request.leavesNoReference
+	return nodeReply{id: n.id, moveCount: n.moveCount, threadID: request.threadID, isOnlyCrossed: !n.mayBeReferenced}
 }
 
 func (n *directoryNode) dropExpiredReplies(now time.Time) {
@@ -154,6 +157,8 @@ type nodeRequest struct {
 	mayMove     bool
 	// isStat makes an alias temporary if it only postpones a move, so that a later lookup makes that move.
 	isStat bool
+	// leavesNoReference is set if the system call keeps no reference to the directory without a GETATTR of it.
+	leavesNoReference bool
 }
 
 // allows reports whether the lookup may return node.
@@ -168,6 +173,8 @@ type nodeReply struct {
 	isMove        bool
 	// isNew is set by acquireNew.
 	isNew bool
+	// isOnlyCrossed is set if no walk can start at the node, or leave the mount there.
+	isOnlyCrossed bool
 }
 
 // getNumber returns the inode number of a node id.
@@ -193,6 +200,14 @@ func (t *nodeTable) getPermissionState(nodeID uint64) *permissionState {
 		return &node.permissions
 	}
 	return nil
+}
+
+func (t *nodeTable) markReferenced(nodeID uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if node := t.byNodeID[nodeID]; node != nil {
+		node.mayBeReferenced = true
+	}
 }
 
 // acquireUnmoved counts a reply, unless it would need a move or an alias.

@@ -47,13 +47,23 @@ type mountEntry struct {
 
 // findEntry follows a path of a thread until it enters the mount. It uses only the kernel's caches, so it never waits for a file system.
 func (f *fileSystem) findEntry(threadID uint32, argument pathArgument) (entry mountEntry, err error) {
-	start, err := unix.Open(argument.getStartLink(threadID), unix.O_PATH|unix.O_CLOEXEC, 0)
+	resolved, names, isAbsolute, link := ".", splitPath(argument.text), path.IsAbs(argument.text), argument.getStartLink(threadID)
+	if !isAbsolute {
+		if status := readCachedStatus(link); f.isInside(&status) {
+			return mountEntry{number: status.Ino, names: names}, nil
+		}
+	}
+	start, err := unix.Open(link, unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return entry, err
 	}
 	defer unix.Close(start)
+	if rest, hasPrefix := strings.CutPrefix(argument.text, f.mountPoint); hasPrefix && path.IsAbs(rest) {
+		if status, _, err := inspectCachedPath(start, "."+f.mountPoint); err == nil && f.isInside(&status) {
+			return mountEntry{number: status.Ino, names: names[strings.Count(f.mountPoint, "/"):]}, nil
+		}
+	}
 	// resolved leads from start to the next name, and has no symbolic link.
-	resolved, names, isAbsolute := ".", splitPath(argument.text), path.IsAbs(argument.text)
 	for linkCount := 0; linkCount <= maxLinkCount && !strings.HasPrefix(resolved, "proc/"); { // A link in /proc depends on its reader.
 		status, target, err := inspectCachedPath(start, resolved)
 		switch {
@@ -61,7 +71,7 @@ func (f *fileSystem) findEntry(threadID uint32, argument pathArgument) (entry mo
 			return entry, nil
 		case err != nil:
 			return entry, err
-		case unix.Mkdev(status.Dev_major, status.Dev_minor) == f.device.Load():
+		case f.isInside(&status):
 			return mountEntry{status.Ino, names, entry.mayEndEarly}, nil
 		case target != "":
 			targetNames := splitPath(target)
@@ -83,6 +93,10 @@ func (f *fileSystem) findEntry(threadID uint32, argument pathArgument) (entry mo
 		}
 	}
 	return entry, unix.ELOOP
+}
+
+func (f *fileSystem) isInside(status *unix.Statx_t) bool {
+	return unix.Mkdev(status.Dev_major, status.Dev_minor) == f.device.Load()
 }
 
 // inspectCachedPath returns the status of a path below start, and its target if it is a symbolic link.

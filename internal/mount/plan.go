@@ -74,6 +74,9 @@ func (f *fileSystem) followPlan(c call, number uint64, isDirectory bool) error {
 		p = new(plan)
 		f.setPlan(c, p)
 	}
+	if lookup := &c.thread.lookup; p.hasResolvedName(c) && len(p.names) > 1 && lookup.node.id == c.nodeID && lookup.node.isOnlyCrossed && !p.mayBeMisplaced {
+		c.assumeSystemCall(p.systemCall) // The walk is sure to continue.
+	}
 	current, err := c.readSystemCall()
 	if p.check, p.isAscent, p.result = checkUnknown, false, (plannedStep{}); err == nil && current == p.systemCall {
 		p.check = f.advanceCursor(c, &p.cursor)
@@ -84,6 +87,9 @@ func (f *fileSystem) followPlan(c call, number uint64, isDirectory bool) error {
 			return nil
 		}
 		p.check = f.restartCursor(c, &p.cursor, current)
+	}
+	if p.check == checkUnknown || p.check == checkResult && current.kind == callWalk {
+		f.nodes.markReferenced(c.nodeID)
 	}
 	switch names := p.listNextNames(); {
 	case p.check == checkResult:
@@ -101,6 +107,7 @@ func (f *fileSystem) readSteps(c call, directory uint64, names []string) error {
 		p.steps = p.steps[:0]
 		return nil
 	}
+	c.role.beginWait()
 	mark := f.beginRead()
 	entries, err := f.bindGeneration(c, c.nodeID, directory).TracePathAt(c.ctx, directory, names)
 	if _, isErrno := errors.AsType[syscall.Errno](err); err != nil && !isErrno {

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// tuningPeriod is the number of waiting requests between two choices of GOMAXPROCS.
+	// tuningPeriod is the number of requests between two choices of GOMAXPROCS.
 	tuningPeriod = 512
 	// targetUtilization is the busy share of the processors above which another one is added.
 	targetUtilization = 0.7
@@ -20,25 +20,33 @@ const (
 type processorTuner struct {
 	// maxCount is zero if tuning is off.
 	maxCount int
-	// requestCount counts the waiting requests, and parallelCount those that overlap another or transfer contents.
+	// requestCount counts the requests, and parallelCount those that overlap another or transfer contents.
 	requestCount, parallelCount, activeCount atomic.Int64
+	processorCount                           atomic.Int32
 
 	mutex       sync.Mutex
 	tunedAt     time.Time
 	lastCPUTime time.Duration
 }
 
-// beginRequest counts a request that may wait. The caller must call endRequest.
+// beginRequest counts a request. The caller must call endRequest.
 func (p *processorTuner) beginRequest(opcode uint32) {
 	if p.activeCount.Add(1) > 1 || opcode == opcodeRead || opcode == opcodeWrite {
 		p.parallelCount.Add(1)
 	}
 	if p.requestCount.Add(1)%tuningPeriod == 0 && p.maxCount > 0 {
-		runtime.GOMAXPROCS(min(chooseProcessorCount(p.parallelCount.Swap(0), p.measureUtilization()), p.maxCount))
+		count := min(chooseProcessorCount(p.parallelCount.Swap(0), p.measureUtilization()), p.maxCount)
+		runtime.GOMAXPROCS(count)
+		p.processorCount.Store(int32(count))
 	}
 }
 
 func (p *processorTuner) endRequest() { p.activeCount.Add(-1) }
+
+// countSpareProcessors leaves one processor to the replies of the servers, if any request waits.
+func (p *processorTuner) countSpareProcessors() int32 {
+	return p.processorCount.Load() - int32(min(p.activeCount.Load(), 1))
+}
 
 // measureUtilization returns the mean number of busy CPUs since its last call.
 func (p *processorTuner) measureUtilization() float64 {

@@ -119,17 +119,24 @@ func (c call) readSystemCall() (systemCall, error) {
 	return c.systemCall.current, c.systemCall.err
 }
 
+// assumeSystemCall spares a request the read of /proc.
+func (c call) assumeSystemCall(current systemCall) {
+	c.systemCall.isRead, c.systemCall.current = true, current
+}
+
 // waitForSystemCall waits for a thread that is still running. It cannot run far, since it needs the reply to its request.
 func (r *systemCallReader) waitForSystemCall(ctx context.Context, threadID uint32) (systemCall, error) {
-	const shortWaitCount, maxAttempts = 4, 30_000
+	const spinCount, shortWaitCount, maxAttempts = 8, 12, 30_000
 	for attempt := 0; attempt < maxAttempts && ctx.Err() == nil; attempt++ {
 		if current, err := r.read(threadID); !errors.Is(err, errThreadRunning) {
 			return current, err
 		}
-		if attempt < shortWaitCount {
+		switch {
+		case attempt < spinCount: // A thread on another processor is about to sleep.
+		case attempt < shortWaitCount:
 			// This yields the processor to that thread. An idle Go scheduler rounds a sleep up to a millisecond.
 			_ = unix.Nanosleep(&unix.Timespec{Nsec: 1000}, nil)
-		} else {
+		default:
 			time.Sleep(time.Millisecond)
 		}
 	}
