@@ -135,7 +135,8 @@ func (f *fileSystem) chooseFileNode(c call, lookup *lastLookup, isContended bool
 		switch current, err := c.readSystemCall(); {
 		case isContended && current.kind == callLink:
 			nodeID |= linkAlias
-		case current.kind == callRename || (err != nil || current.number == unix.SYS_IO_URING_ENTER) && nodeID == other.nodeID && !f.hasBothNames(c, lookup, other):
+		case nodeID != other.nodeID:
+		case current.kind == callRename || (err != nil || current.number == unix.SYS_IO_URING_ENTER) && !f.hasBothNames(c, lookup, other):
 			nodeID |= targetAlias // See chooseDirectoryNode.
 		}
 	}
