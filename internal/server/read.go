@@ -33,6 +33,9 @@ func (e *exchange) startRead() {
 		e.replica.queueFollowerRead(e)
 		return
 	}
+	if e.read.MaxHintCount > 0 && e.answerUnconfirmed() {
+		return
+	}
 	if e.request.AcceptsFollower {
 		e.replica.spreading.readCount.Add(1)
 	}
