@@ -164,7 +164,7 @@ func (p *peer) queueMessage(e envelope, m *raftpb.Message) {
 
 func (p *peer) resetFrameLocked() {
 	p.frameNumber++
-	if cap(p.frame) > 4*maxEntryBytes {
+	if cap(p.frame) > 4*maxAppendBytes {
 		p.frame = nil
 	}
 	p.frame = append(p.frame[:0], make([]byte, frameHeaderSize)...)

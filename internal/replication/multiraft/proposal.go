@@ -11,8 +11,12 @@ const (
 	fullEntryCommandCount = 64
 	// maxUnappliedEntries bounds how far the commit index can run ahead of the state machine.
 	maxUnappliedEntries = 64
-	// An entry takes no further command once it has maxEntryBytes.
-	maxEntryBytes = 256 << 10
+	// An entry takes no further command once it has fullEntryBytes, which apply in about a millisecond, so that the stages of
+	// a busy group overlap. Up to maxUncommittedFullEntries of them are in flight.
+	fullEntryBytes            = 32 << 10
+	maxUncommittedFullEntries = 24
+	// maxAppendBytes bounds the entries of one message, unless it has only one.
+	maxAppendBytes = 256 << 10
 
 	// MaxQueuedProposals bounds the commands of one group that wait for an entry.
 	MaxQueuedProposals     = 32768
@@ -106,7 +110,7 @@ func (g *Group) proposeWaiting(b *burst) {
 		}
 		b.entryData = appendEntryHeader(b.entryData[:0], g.host.clock.WallTime().UnixNano())
 		count, commandBytes := 0, 0
-		for ; count < len(l.waiting) && len(b.entryData) < maxEntryBytes; count++ {
+		for ; count < len(l.waiting) && len(b.entryData) < fullEntryBytes; count++ {
 			b.entryData = appendBytes(b.entryData, l.waiting[count].command)
 			commandBytes += len(l.waiting[count].command)
 		}
@@ -131,10 +135,15 @@ func (g *Group) proposeWaiting(b *burst) {
 
 func (g *Group) mayStartEntry() bool {
 	l := g.leadership
-	if g.lastIndex >= g.commitIndex+maxUncommittedEntries || len(l.inflight) >= maxUnappliedEntries {
+	switch uncommittedCount := g.lastIndex - g.commitIndex; {
+	case len(l.inflight) >= maxUnappliedEntries:
 		return false
+	case uncommittedCount >= maxUncommittedEntries:
+		bytes := g.queuedProposalBytes.Load()
+		return uncommittedCount < maxUncommittedFullEntries && bytes >= fullEntryBytes && bytes/int64(len(l.waiting)) <= fullEntryBytes
+	default:
+		return uncommittedCount == 0 || len(l.waiting) >= fullEntryCommandCount || !g.host.config.Transport.IsBusy()
 	}
-	return g.lastIndex <= g.commitIndex || len(l.waiting) >= fullEntryCommandCount || !g.host.config.Transport.IsBusy()
 }
 
 // takeProposals returns the proposals of a committed entry, if this leader proposed it.

@@ -37,7 +37,7 @@ func TestWaitingCommandsShareEntries(t *testing.T) {
 		for i, result := range results {
 			require.Equal(t, proposalResult{count: uint64(i + 1)}, <-result)
 		}
-		require.LessOrEqual(t, c.nodes[0].getStatistics().EntriesProposed, uint64(maxUncommittedEntries+1))
+		require.LessOrEqual(t, c.nodes[0].getStatistics().EntriesProposed, uint64(maxUncommittedEntries+2), "46 KB are two entries")
 	})
 }
 
@@ -136,6 +136,10 @@ func TestQueuesAndCommandSizeAreBounded(t *testing.T) {
 		var last <-chan proposalResult
 		for range maxUncommittedEntries {
 			c.startProposal(g, 0)
+			synctest.Wait()
+		}
+		for range 2 * (maxUncommittedFullEntries - maxUncommittedEntries) {
+			c.startProposal(g, fullEntryBytes/2)
 			synctest.Wait()
 		}
 		for range MaxQueuedProposals + 1 {

@@ -17,7 +17,9 @@ const (
 type readState struct {
 	waiting, inflight []func(error)
 	// confirmed holds the reads that need no request, and await only the entries that were committed at their arrival.
-	confirmed []func(error)
+	// awaitedIndex is that of applying. The others wait for their turn, so that a stream of commits starves none.
+	confirmed, applying []func(error)
+	awaitedIndex        uint64
 	// requestID identifies the request of inflight.
 	requestID uint64
 	// confirmedIndex is the result of that request, or 0.
@@ -75,8 +77,9 @@ func waitForResult(ctx context.Context, result <-chan error) error {
 
 func (g *Group) advanceReads() {
 	r := &g.leadership.reads
-	if g.appliedIndex >= g.commitIndex && g.isServing() {
-		g.finishReads(&r.confirmed, nil)
+	for g.appliedIndex >= r.awaitedIndex && len(r.applying)+len(r.confirmed) > 0 && g.isServing() {
+		g.finishReads(&r.applying, nil)
+		r.applying, r.confirmed, r.awaitedIndex = r.confirmed, r.applying, g.commitIndex
 	}
 	if r.confirmedIndex != 0 && r.confirmedIndex <= g.appliedIndex {
 		r.confirmedIndex, r.stalledTicks = 0, 0

@@ -21,9 +21,9 @@ type pendingWrite struct {
 }
 
 // advance runs the library until it has nothing to do. Messages go out before entries apply, so
-// that the next entry replicates while this one executes.
+// that the next entry replicates while this one executes. In a round, it returns between two applies if the inbox has work.
 func (g *Group) advance(b *burst) {
-	for {
+	for hasApplied := false; ; {
 		if g.leadership != nil {
 			g.proposeWaiting(b)
 			g.advanceReads()
@@ -38,9 +38,10 @@ func (g *Group) advance(b *burst) {
 			g.send(b, response)
 		}
 		g.responses = clearSlice(g.responses)
-		if len(g.committed) == 0 || !g.applyCommitted(b) {
+		if len(g.committed) == 0 || hasApplied && b.isInRound && g.hasInput() || !g.applyCommitted(b) {
 			return
 		}
+		hasApplied = true
 	}
 }
 
@@ -135,6 +136,7 @@ func (g *Group) endLeadership(l *leadership) {
 	g.failProposals(&l.waiting, ErrNotLeader)
 	g.finishReads(&l.reads.inflight, ErrNotLeader)
 	g.finishReads(&l.reads.waiting, ErrNotLeader)
+	g.finishReads(&l.reads.applying, ErrNotLeader)
 	g.finishReads(&l.reads.confirmed, ErrNotLeader)
 	if l.change != nil {
 		l.change.result <- ErrLeadershipLost

@@ -56,8 +56,10 @@ func clearSlice[T any](slice []T) []T {
 type burst struct {
 	// isInline is true on a goroutine that has other duties.
 	isInline bool
-	groups   []*Group
-	peers    []*peer
+	// isInRound is true while run processes an inbox, and so will return to entries that have not applied.
+	isInRound bool
+	groups    []*Group
+	peers     []*peer
 
 	input     inbox
 	entryData []byte
@@ -109,6 +111,12 @@ func (g *Group) claimAndUnlock() bool {
 	g.hasWork, g.isOwned = true, true
 	g.mutex.Unlock()
 	return isClaimed
+}
+
+func (g *Group) hasInput() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.hasWork
 }
 
 // postEvent returns the result of claimAndUnlock.
@@ -163,7 +171,9 @@ func (g *Group) run(b *burst) {
 		input.durableCount, input.events = g.inbox.durableCount, g.inbox.events
 		g.inbox.durableCount, g.inbox.events, g.inboxBytes, g.hasWork = 0, 0, 0, false
 		g.mutex.Unlock()
+		b.isInRound = true
 		g.runRound(b, input)
+		b.isInRound = false
 		input.messages = clearSlice(input.messages)
 	}
 }
