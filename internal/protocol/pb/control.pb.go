@@ -109,7 +109,8 @@ type ReplicaReport struct {
 	// A majority of the voters has durably applied the configuration.
 	IsConfigurationDurable bool             `protobuf:"varint,5,opt,name=is_configuration_durable,json=isConfigurationDurable,proto3" json:"is_configuration_durable,omitempty"`
 	Partition              *PartitionReport `protobuf:"bytes,6,opt,name=partition,proto3" json:"partition,omitempty"`
-	RequestsPerSecond      float32          `protobuf:"fixed32,7,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
+	// Also set by a follower, for the reads that it answers.
+	RequestsPerSecond float32 `protobuf:"fixed32,7,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
 	// Zero unless the replica is out of service. It is then how often the replica has failed in this run of the server.
 	FailureCount uint32 `protobuf:"varint,8,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
 	// The voters that have not caught up, and so cannot acknowledge a new entry.
@@ -331,8 +332,6 @@ type ServerHeartbeat struct {
 	SyncDelay *DelaySummary `protobuf:"bytes,55,opt,name=sync_delay,json=syncDelay,proto3" json:"sync_delay,omitempty"`
 	// How late the process runs after a timer expires, unless its own load is the cause. Absent below cluster version 3.
 	SchedulingDelay *DelaySummary `protobuf:"bytes,56,opt,name=scheduling_delay,json=schedulingDelay,proto3" json:"scheduling_delay,omitempty"`
-	// The reads that the server answers as a follower. No ReplicaReport includes them.
-	FollowerReadsPerSecond float32 `protobuf:"fixed32,57,opt,name=follower_reads_per_second,json=followerReadsPerSecond,proto3" json:"follower_reads_per_second,omitempty"`
 	// ManagerCommand.update_fences. With version 0 it replaces nothing.
 	FenceUpdate   *FenceSet `protobuf:"bytes,58,opt,name=fence_update,json=fenceUpdate,proto3" json:"fence_update,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -558,13 +557,6 @@ func (x *ServerHeartbeat) GetSchedulingDelay() *DelaySummary {
 	return nil
 }
 
-func (x *ServerHeartbeat) GetFollowerReadsPerSecond() float32 {
-	if x != nil {
-		return x.FollowerReadsPerSecond
-	}
-	return 0
-}
-
 func (x *ServerHeartbeat) GetFenceUpdate() *FenceSet {
 	if x != nil {
 		return x.FenceUpdate
@@ -742,8 +734,10 @@ type RecordedReplica struct {
 	VoterIds []uint64 `protobuf:"varint,3,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
 	// The members whose stores are neither replaced nor removed.
 	CurrentMemberIds []uint64 `protobuf:"varint,4,rep,packed,name=current_member_ids,json=currentMemberIds,proto3" json:"current_member_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// All members of the recorded configuration.
+	MemberIds     []uint64 `protobuf:"varint,55,rep,packed,name=member_ids,json=memberIds,proto3" json:"member_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecordedReplica) Reset() {
@@ -800,6 +794,13 @@ func (x *RecordedReplica) GetVoterIds() []uint64 {
 func (x *RecordedReplica) GetCurrentMemberIds() []uint64 {
 	if x != nil {
 		return x.CurrentMemberIds
+	}
+	return nil
+}
+
+func (x *RecordedReplica) GetMemberIds() []uint64 {
+	if x != nil {
+		return x.MemberIds
 	}
 	return nil
 }
@@ -2317,7 +2318,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11RouteSubscription\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12!\n" +
-	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\xd9\n" +
+	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\x9e\n" +
 	"\n" +
 	"\x0fServerHeartbeat\x12-\n" +
 	"\x06server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordR\x06server\x12!\n" +
@@ -2350,8 +2351,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eclean_shutdown\x18x \x01(\v2\x16.rangefs.CleanShutdownR\rcleanShutdown\x124\n" +
 	"\n" +
 	"sync_delay\x187 \x01(\v2\x15.rangefs.DelaySummaryR\tsyncDelay\x12@\n" +
-	"\x10scheduling_delay\x188 \x01(\v2\x15.rangefs.DelaySummaryR\x0fschedulingDelay\x129\n" +
-	"\x19follower_reads_per_second\x189 \x01(\x02R\x16followerReadsPerSecond\x124\n" +
+	"\x10scheduling_delay\x188 \x01(\v2\x15.rangefs.DelaySummaryR\x0fschedulingDelay\x124\n" +
 	"\ffence_update\x18: \x01(\v2\x11.rangefs.FenceSetR\vfenceUpdate\"p\n" +
 	"\fDelaySummary\x125\n" +
 	"\x16persistent_nanoseconds\x18\x01 \x01(\x03R\x15persistentNanoseconds\x12)\n" +
@@ -2362,13 +2362,15 @@ const file_control_proto_rawDesc = "" +
 	"isDiskFull\"_\n" +
 	"\x11StallReportResult\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x126\n" +
-	"\tdeletions\x18\x02 \x03(\v2\x18.rangefs.ReplicaDeletionR\tdeletions\"\x9e\x01\n" +
+	"\tdeletions\x18\x02 \x03(\v2\x18.rangefs.ReplicaDeletionR\tdeletions\"\xbd\x01\n" +
 	"\x0fRecordedReplica\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x1b\n" +
 	"\tvoter_ids\x18\x03 \x03(\x04R\bvoterIds\x12,\n" +
-	"\x12current_member_ids\x18\x04 \x03(\x04R\x10currentMemberIds\"\xfc\x02\n" +
+	"\x12current_member_ids\x18\x04 \x03(\x04R\x10currentMemberIds\x12\x1d\n" +
+	"\n" +
+	"member_ids\x187 \x03(\x04R\tmemberIds\"\xfc\x02\n" +
 	"\vInstruction\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.rangefs.InstructionKindR\x04kind\x12!\n" +
 	"\fpartition_id\x18\x02 \x01(\x04R\vpartitionId\x12.\n" +

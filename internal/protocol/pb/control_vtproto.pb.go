@@ -98,7 +98,6 @@ func (m *ServerHeartbeat) CloneVT() *ServerHeartbeat {
 	r.CleanShutdown = m.CleanShutdown.CloneVT()
 	r.SyncDelay = m.SyncDelay.CloneVT()
 	r.SchedulingDelay = m.SchedulingDelay.CloneVT()
-	r.FollowerReadsPerSecond = m.FollowerReadsPerSecond
 	r.FenceUpdate = m.FenceUpdate.CloneVT()
 	if rhs := m.Reports; rhs != nil {
 		tmpContainer := make([]*ReplicaReport, len(rhs))
@@ -213,6 +212,11 @@ func (m *RecordedReplica) CloneVT() *RecordedReplica {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.CurrentMemberIds = tmpContainer
+	}
+	if rhs := m.MemberIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.MemberIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -924,9 +928,6 @@ func (this *ServerHeartbeat) EqualVT(that *ServerHeartbeat) bool {
 	if !this.SchedulingDelay.EqualVT(that.SchedulingDelay) {
 		return false
 	}
-	if this.FollowerReadsPerSecond != that.FollowerReadsPerSecond {
-		return false
-	}
 	if !this.FenceUpdate.EqualVT(that.FenceUpdate) {
 		return false
 	}
@@ -1076,6 +1077,15 @@ func (this *RecordedReplica) EqualVT(that *RecordedReplica) bool {
 	}
 	for i, vx := range this.CurrentMemberIds {
 		vy := that.CurrentMemberIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.MemberIds) != len(that.MemberIds) {
+		return false
+	}
+	for i, vx := range this.MemberIds {
+		vy := that.MemberIds[i]
 		if vx != vy {
 			return false
 		}
@@ -2201,14 +2211,6 @@ func (m *ServerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
-	if m.FollowerReadsPerSecond != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.FollowerReadsPerSecond))))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xcd
-	}
 	if m.SchedulingDelay != nil {
 		size, err := m.SchedulingDelay.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2542,14 +2544,14 @@ func (m *RecordedReplica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.CurrentMemberIds) > 0 {
+	if len(m.MemberIds) > 0 {
 		var pksize2 int
-		for _, num := range m.CurrentMemberIds {
+		for _, num := range m.MemberIds {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.CurrentMemberIds {
+		for _, num := range m.MemberIds {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -2560,16 +2562,18 @@ func (m *RecordedReplica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
-		dAtA[i] = 0x22
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xba
 	}
-	if len(m.VoterIds) > 0 {
+	if len(m.CurrentMemberIds) > 0 {
 		var pksize4 int
-		for _, num := range m.VoterIds {
+		for _, num := range m.CurrentMemberIds {
 			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize4
 		j3 := i
-		for _, num := range m.VoterIds {
+		for _, num := range m.CurrentMemberIds {
 			for num >= 1<<7 {
 				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -2579,6 +2583,26 @@ func (m *RecordedReplica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j3++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i--
+		dAtA[i] = 0x22
+	}
+	if len(m.VoterIds) > 0 {
+		var pksize6 int
+		for _, num := range m.VoterIds {
+			pksize6 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize6
+		j5 := i
+		for _, num := range m.VoterIds {
+			for num >= 1<<7 {
+				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j5++
+			}
+			dAtA[j5] = uint8(num)
+			j5++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -4191,9 +4215,6 @@ func (m *ServerHeartbeat) SizeVT() (n int) {
 		l = m.SchedulingDelay.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.FollowerReadsPerSecond != 0 {
-		n += 6
-	}
 	if m.FenceUpdate != nil {
 		l = m.FenceUpdate.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4309,6 +4330,13 @@ func (m *RecordedReplica) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.MemberIds) > 0 {
+		l = 0
+		for _, e := range m.MemberIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5817,17 +5845,6 @@ func (m *ServerHeartbeat) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 57:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FollowerReadsPerSecond", wireType)
-			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.FollowerReadsPerSecond = float32(math.Float32frombits(v))
 		case 58:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FenceUpdate", wireType)
@@ -6631,6 +6648,82 @@ func (m *RecordedReplica) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field CurrentMemberIds", wireType)
+			}
+		case 55:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.MemberIds = append(m.MemberIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.MemberIds) == 0 {
+					m.MemberIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.MemberIds = append(m.MemberIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemberIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
