@@ -38,7 +38,7 @@ func newMountCommand(options *globalOptions) *cobra.Command {
 	var mounting mountOptions
 	var kernelOptions []string
 	command := &cobra.Command{
-		Use:   "mount FS[:/PATH] DIR",
+		Use:   "mount FS[@SNAPSHOT][:/PATH] DIR",
 		Short: "Mount a file system with FUSE",
 		Long: `Mount the file system FS, or its directory PATH, on the directory DIR,
 until umount, SIGHUP, SIGINT or SIGTERM.

@@ -15,6 +15,9 @@ import (
 // times faster, but is off because other clients' changes then show late. It suits software trees, workstations and Samba.
 // See journal/mount-cache-timeout.md.
 
+// snapshotCacheTimeout stands for no limit.
+const snapshotCacheTimeout = 100 * 365 * 24 * time.Hour
+
 // errCacheOutdated makes the kernel resolve a path again without its cache.
 var errCacheOutdated = fmt.Errorf("the cached inode has changed: %w", syscall.ESTALE)
 

@@ -94,7 +94,9 @@ func (f *fileSystem) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fu
 			if f.cacheTimeout > 0 {
 				directory.beginRead = f.beginRead
 			}
-			out.Fh = f.directories.add(directory)
+			if out.Fh = f.directories.add(directory); f.isSnapshot {
+				out.OpenFlags = fuse.FOPEN_CACHE_DIR | fuse.FOPEN_KEEP_CACHE
+			}
 		}
 		return err
 	})

@@ -39,7 +39,8 @@ const (
 // Config describes a mount.
 type Config struct {
 	// Client connects to the cluster. If its Timeout is zero, a system call retries without limit.
-	Client         client.Config
+	Client client.Config
+	// FileSystemName may be FS@SNAPSHOT.
 	FileSystemName string
 	// Subdirectory is the path of the directory to mount. The mount keeps that inode when it is renamed. The default is the root.
 	Subdirectory string
@@ -87,6 +88,8 @@ type fileSystem struct {
 	// timeout bounds each wait for the data path, unless it is zero.
 	timeout      time.Duration
 	cacheTimeout time.Duration
+	// isSnapshot is set if nothing can change, so that the kernel may cache everything.
+	isSnapshot bool
 	// isReadOnly is set from a read-only start until enableWrites.
 	isReadOnly   atomic.Bool
 	enableWrites func(context.Context) error
@@ -153,6 +156,10 @@ func (m *Mount) start(ctx context.Context, config Config) (err error) {
 	if err := m.openFileSystem(ctx, config); err != nil {
 		return err
 	}
+	if f.isSnapshot = f.root.SnapshotName() != ""; f.isSnapshot {
+		f.cacheTimeout, config.KernelOptions = snapshotCacheTimeout, append(slices.Clip(config.KernelOptions), "ro")
+		f.isReadOnly.Store(true)
+	}
 	if config.DataDirectory != "" {
 		if err := m.openStore(ctx, &config); err != nil {
 			return err
@@ -168,9 +175,11 @@ func (m *Mount) start(ctx context.Context, config Config) (err error) {
 	f.loop.protocol = fuse.NewProtocolServer(f, &fuse.MountOptions{
 		MaxWrite:      maxTransferSize,
 		Logger:        slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
-		MaxBackground: maxBackgroundRequests, EnableLocks: true, EnableAcl: f.hasACLs,
+		MaxBackground: maxBackgroundRequests,
+		// The lock files belong to the live inodes, so the locks of a snapshot stay in the kernel.
+		EnableLocks: !f.isSnapshot, EnableAcl: f.hasACLs,
 		// Without a timeout the kernel looks up each name again, so the attributes in a listing would be wasted.
-		DisableReadDirPlus: config.CacheTimeout == 0,
+		DisableReadDirPlus: f.cacheTimeout == 0,
 		ExtraCapabilities:  capabilities,
 		// Contents are revalidated by open(2). AUTO_INVAL_DATA would add a server request to each read(2).
 		// ASYNC_DIO would make fillMappedBuffer unsafe.
@@ -228,7 +237,7 @@ func (m *Mount) openStore(ctx context.Context, config *Config) error {
 		return err
 	}
 	storageConfig := storage.Config{DataDirectory: dataDirectory, AdoptionToken: config.AdoptionToken, IsReadOnly: f.isReadOnly.Load(), Logger: config.Logger}
-	store, err := storage.Open(ctx, m.client, f.root, storageConfig)
+	store, err := storage.Open(ctx, m.client, f.root.WithoutSnapshot(), storageConfig)
 	if err != nil {
 		return err
 	}

@@ -80,6 +80,10 @@ func (f *fileSystem) openInode(c call, number uint64, name string, flags uint32,
 		out.OpenFlags = fuse.FOPEN_NOFLUSH | fuse.FOPEN_DIRECT_IO
 		return nil
 	}
+	if f.isSnapshot {
+		out.OpenFlags = fuse.FOPEN_NOFLUSH | fuse.FOPEN_KEEP_CACHE
+		return nil
+	}
 	if c.mayBeSQLiteIndex(name) {
 		file.isSQLiteIndex.Store(true)
 	}

@@ -45,6 +45,9 @@ func (f *fileSystem) readEnableWrites(c call) (value []byte, err error) {
 	if c.caller.identity.Uid != 0 {
 		return nil, syscall.EPERM
 	}
+	if f.isSnapshot {
+		return []byte("a snapshot cannot be changed"), nil
+	}
 	if f.store != nil {
 		if err := f.enableWrites(c.ctx); err != nil {
 			value = []byte(err.Error())
