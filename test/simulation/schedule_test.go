@@ -45,6 +45,7 @@ func getFaultKinds() []faultKind {
 		{"fsck", 2, (*fault).checkUnderLoad, false},
 		{"churn_file_systems", 2, (*fault).churnFileSystems, false},
 		{"dump_and_load", 2, (*fault).dumpAndLoad, false},
+		{"snapshot", 4, (*fault).takeSnapshots, false},
 		{"change_settings", 1, (*fault).changeSettings, false},
 		{"reach_quota", 1, (*fault).reachQuota, false},
 		{"exhaust_memory", 1, (*fault).exhaustMemory, false},

@@ -43,6 +43,8 @@ type world struct {
 	batches                  *history.BatchWorkload
 	quotaClient, trashClient *client.FileSystem
 	ancestors                ancestorWorkload
+	// snapshots belongs to the fault that has acquired the host "snapshots".
+	snapshots []keptSnapshot
 	// limitFaultCount counts the faults so far that allow ENOSPC and EDQUOT.
 	limitFaultCount atomic.Int32
 	frames          frameFaults
@@ -158,6 +160,7 @@ func (w *world) run() {
 	defer cancel()
 	require.NoError(w.t, w.workload.ReadFinalState(ctx))
 	w.checkSideWorkloads()
+	w.checkSnapshots()
 	require.NoError(w.t, w.waitUntilRepaired(repairTimeout))
 	for _, node := range w.listNodes(w.cluster.Nodes()) {
 		w.checkRunning(node)
