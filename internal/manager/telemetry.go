@@ -3,13 +3,16 @@ package manager
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 
+	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/access/admin"
 	"github.com/mulberry-render-works/rangefs/internal/daemon/monitor"
 	"github.com/mulberry-render-works/rangefs/internal/manager/dashboard"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/tool/top"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
@@ -24,7 +27,15 @@ func (m *manager) serveMonitor(ctx context.Context) error {
 	// A pool of its own keeps the dashboard's large replies from delaying heartbeats.
 	pool := m.node.Transport.NewPool(rpc.PoolConfig{})
 	defer pool.Close()
-	page := dashboard.New(admin.New(pool, append([]string{m.getAddress()}, m.node.Managers...)))
+	managers := append([]string{m.getAddress()}, m.node.Managers...)
+	connection, err := client.Dial(context.WithoutCancel(ctx), client.Config{
+		Managers: managers, TLSDirectory: m.node.TLS.GetDirectory(), Credentials: &client.Credentials{}, DisablePathCache: true, Network: m.node.Network, Clock: m.node.Clock,
+	})
+	if err != nil {
+		return fmt.Errorf("connect the dashboard: %w", err)
+	}
+	defer connection.Close()
+	page := dashboard.New(admin.New(pool, managers), top.NewCollector(connection))
 	defer m.node.Monitor.Attach(monitor.Source{Store: m.node.Store, Host: m.host, CollectMetrics: m.collectMetrics, CheckReady: m.checkReady, Dashboard: page})()
 	page.Run(ctx)
 	return nil

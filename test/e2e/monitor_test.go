@@ -107,7 +107,7 @@ func TestMonitorFollowsTheCluster(t *testing.T) {
 
 func TestMonitorRequiresCertificates(t *testing.T) {
 	t.Parallel()
-	c := harness.StartCluster(t, localcluster.Config{ManagerCount: 3, ServerCount: 1, TLS: true, Dashboard: true})
+	c := harness.StartCluster(t, localcluster.Config{ManagerCount: 3, ServerCount: 3, TLS: true, Dashboard: true})
 	bundle, err := certificate.ReadBundle(c.AdminTLSDirectory())
 	require.NoError(t, err)
 	anonymous := &tls.Config{RootCAs: x509.NewCertPool()}
@@ -138,9 +138,18 @@ func TestMonitorRequiresCertificates(t *testing.T) {
 		_, body := fetchURL(t, administrator, url+"/api/state")
 		return strings.Contains(body, "server-1")
 	})
+	c.RequireSuccess("fs", "create", "show")
+	c.RequireSuccess("mkdir", "-m", "700", "show:/private")
+	c.RequireSuccess("quota", "set", "show:/private", "--inodes", "77")
+	c.RequireSuccess("snapshot", "create", "show", "first")
+	harness.WaitUntil(t, "the page of the file system has every list", func() bool {
+		_, body := fetchURL(t, administrator, url+"/api/filesystem?fs=show&path=/")
+		return strings.Count(body, `{"path":"/private","bytes":0,"inode_count":0,"max_bytes":0,"max_inodes":77}`) == 2 &&
+			strings.Contains(body, `"Name":"first"`) && strings.Contains(body, `"name":"server-1"`)
+	})
 	for path, expected := range map[string][]int{
 		"/healthz": {200, 200, 200, 0}, "/metrics": {200, 200, 403, 0}, "/": {200, 403, 403, 0},
-		"/api/state": {200, 403, 403, 0}, "/debug/pprof/heap": {200, 403, 403, 0},
+		"/api/state": {200, 403, 403, 0}, "/api/filesystem?fs=show&path=/": {200, 403, 403, 0}, "/debug/pprof/heap": {200, 403, 403, 0},
 	} {
 		for index, config := range []*tls.Config{administrator, reader, anonymous, foreigner} {
 			code, body := fetchURL(t, config, url+path)

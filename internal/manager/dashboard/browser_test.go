@@ -98,7 +98,7 @@ func TestHiddenPageNoticesHangingManager(t *testing.T) {
 	tab := startBrowser(t)
 	var isHanging atomic.Bool
 	routes := http.NewServeMux()
-	routes.Handle("/", New(nil))
+	routes.Handle("/", New(nil, nil))
 	routes.HandleFunc("/api/state", func(response http.ResponseWriter, _ *http.Request) {
 		if isHanging.Load() {
 			<-t.Context().Done()

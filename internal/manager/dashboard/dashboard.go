@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/tool/top"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 	// idlePollInterval keeps a coarse history while no page is open.
 	idlePollInterval = 15 * time.Second
 	managerTimeout   = 3 * time.Second
+	// fileSystemTimeout bounds the time for which an unavailable partition delays the page of its file system.
+	fileSystemTimeout = 8 * time.Second
 	// sliceLength is the count of partitions in one answer of /api/partitions.
 	sliceLength = 8
 
@@ -39,22 +42,32 @@ type Cluster interface {
 	CollectActivity(context.Context, []*pb.ServerInfo, *pb.ActivityRequest) []*pb.ServerActivity
 }
 
+// FileSystemCollector is the part of top.Collector that the dashboard reads.
+type FileSystemCollector interface {
+	CollectFileSystem(ctx context.Context, name, directoryPath string) (*top.FileSystemReport, error)
+}
+
 // Dashboard is an http.Handler, which answers while Run runs.
 type Dashboard struct {
 	cluster Cluster
-	routes  *http.ServeMux
+	// collectors holds the only one while no request uses it.
+	collectors chan FileSystemCollector
+	routes     *http.ServeMux
 	// stateRequests carries a channel, with capacity for one value, for the encoded state.
 	stateRequests chan chan []byte
 	stopped       chan struct{}
 }
 
 // New returns a Dashboard.
-func New(cluster Cluster) *Dashboard {
+func New(cluster Cluster, collector FileSystemCollector) *Dashboard {
 	d := &Dashboard{cluster: cluster, routes: http.NewServeMux(), stateRequests: make(chan chan []byte), stopped: make(chan struct{})}
+	d.collectors = make(chan FileSystemCollector, 1)
+	d.collectors <- collector
 	files, _ := fs.Sub(assets, "assets") // The name is valid.
 	d.routes.Handle("GET /", http.FileServerFS(files))
 	d.routes.HandleFunc("GET /api/state", d.serveState)
 	d.routes.HandleFunc("GET /api/partitions", d.servePartitions)
+	d.routes.HandleFunc("GET /api/filesystem", d.serveFileSystem)
 	return d
 }
 
@@ -125,4 +138,22 @@ func (d *Dashboard) servePartitions(response http.ResponseWriter, request *http.
 	}
 	response.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(response).Encode(documents) // The page asks again.
+}
+
+func (d *Dashboard) serveFileSystem(response http.ResponseWriter, request *http.Request) {
+	var collector FileSystemCollector
+	select {
+	case collector = <-d.collectors:
+	case <-request.Context().Done():
+		return
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), fileSystemTimeout)
+	defer cancel()
+	report, err := collector.CollectFileSystem(ctx, request.FormValue("fs"), request.FormValue("path"))
+	if d.collectors <- collector; err != nil {
+		http.Error(response, err.Error(), http.StatusBadGateway)
+		return
+	}
+	response.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(response).Encode(report) // The page asks again.
 }

@@ -97,7 +97,7 @@ func startDashboard(t *testing.T) (*Dashboard, *largeCluster) {
 }
 
 func runDashboard(t *testing.T, cluster Cluster) *Dashboard {
-	dashboard := New(cluster)
+	dashboard := New(cluster, new(largeFileSystem))
 	go dashboard.Run(t.Context())
 	t.Cleanup(func() { <-dashboard.stopped })
 	return dashboard

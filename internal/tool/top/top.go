@@ -98,15 +98,20 @@ func (c *Collector) Collect(ctx context.Context, limit int) (*Report, error) {
 		info := load.Partition
 		report.Partitions = append(report.Partitions, Partition{load.FileSystemName, info.Id, info.RequestsPerSecond, info.LeaderName, info.Report.GetInodeCount()})
 	}
-	activities := managers.CollectActivity(ctx, list.Servers, &pb.ActivityRequest{HeavyHitterLimit: heavyHitterLimit})
+	c.addActivity(ctx, report, list.Servers, names, limit)
+	return report, nil
+}
+
+// addActivity sets the directories and the clients of report, for the file systems in names.
+func (c *Collector) addActivity(ctx context.Context, report *Report, servers []*pb.ServerInfo, names map[uint64]string, limit int) {
+	activities := c.connection.Admin().CollectActivity(ctx, servers, &pb.ActivityRequest{HeavyHitterLimit: heavyHitterLimit})
 	for index, activity := range activities {
 		if activity == nil {
-			report.MissingServers = append(report.MissingServers, list.Servers[index].Name)
+			report.MissingServers = append(report.MissingServers, servers[index].Name)
 		}
 	}
 	report.addHeavyHitters(activities, names, limit)
 	c.resolver.resolvePaths(ctx, report.Directories)
-	return report, nil
 }
 
 // addHeavyHitters sums the rates over the servers. It skips the file systems that are not in names.

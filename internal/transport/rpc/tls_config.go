@@ -27,6 +27,14 @@ type TLSConfig struct {
 	lastFailure   string
 }
 
+// GetDirectory returns the argument of LoadTLSConfig. It is empty for plaintext, which is a nil TLSConfig.
+func (c *TLSConfig) GetDirectory() string {
+	if c == nil {
+		return ""
+	}
+	return c.directory
+}
+
 // tlsState is one immutable version of the credentials.
 type tlsState struct {
 	bundle      certificate.Bundle

@@ -7,6 +7,18 @@ export function createElement(tag, className, ...children) {
   return element;
 }
 
+export const createLink = (href, label) => Object.assign(createElement("a", "", label), { href });
+
+// Calls render, and gives the focus to the replacement of the link or the canvas that had it.
+export function keepFocus(render) {
+  const { href, ariaLabel } = document.activeElement;
+  const container = document.activeElement.parentElement?.closest("[id]");
+  render();
+  if (!(href || ariaLabel) || document.activeElement !== document.body) return;
+  const candidates = [...container.querySelectorAll("a, canvas")];
+  (candidates.find((element) => element.href === href && element.ariaLabel === ariaLabel) ?? container).focus({ preventScroll: true });
+}
+
 export const getElement = (id) => document.getElementById(id);
 
 export const getColor = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);

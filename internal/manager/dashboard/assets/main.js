@@ -1,7 +1,7 @@
 // Polls the manager and renders its answer.
 
 import { renderCharts } from "./charts.js";
-import { createElement, formatBytes, formatCompact, formatExact, formatLatency, getElement } from "./elements.js";
+import { createElement, formatBytes, formatCompact, formatExact, formatLatency, getElement, keepFocus } from "./elements.js";
 import { renderRanges } from "./ranges.js";
 import { renderServers } from "./servers.js";
 
@@ -52,7 +52,7 @@ function renderState() {
   if (!state) return;
   renderTotals(state);
   renderCharts(state.history);
-  renderRanges(state.file_systems, state.managers_down);
+  keepFocus(() => renderRanges(state.file_systems, state.managers_down));
   renderServers(state.servers, state.managers_down);
 }
 

@@ -1,10 +1,12 @@
 // The partitions of each file system, in the order of their inode ranges, as cells on a canvas.
 
-import { createElement, createKey, createTable, formatCompact, formatExact, getColor, getElement, prepareCanvas } from "./elements.js";
+import { createElement, createKey, createLink, createTable, formatCompact, formatExact, getColor, getElement, prepareCanvas } from "./elements.js";
 
 const MAX_FILE_SYSTEM_COUNT = 8;
 const MAX_CANVAS_HEIGHT = 96;
 const MAX_FILL_LEVEL = 9;
+// The partitions in one answer of api/partitions.
+const DETAIL_ROW_COUNT = 8;
 // In drawing order, so that a fault stays visible where many partitions share a pixel.
 const STATES = { s: "sealed", f: "full", o: "open", d: "degraded", u: "unavailable" };
 // [width, height] of a cell with its gap. The first that fits is used.
@@ -48,13 +50,22 @@ function drawCells(canvas, { name, states, fill_levels: fillLevels }) {
   canvas.onmousemove = (event) => {
     canvas.title = `Range ${formatExact(getIndex(event) + 1)} of ${formatExact(states.length)}: ${STATES[states[getIndex(event)]]}`;
   };
-  canvas.onclick = (event) => {
-    const firstIndex = getIndex(event);
-    selection = selection?.name === name && selection.firstIndex === firstIndex ? null : { name, firstIndex };
+  const select = (firstIndex) => {
+    selection = firstIndex === null ? null : { name, firstIndex };
     details.replaceChildren();
     canvas.after(details);
     loadDetails(states);
   };
+  const getSelectedIndex = () => (selection?.name === name ? selection.firstIndex : null);
+  canvas.onclick = (event) => select(getSelectedIndex() === getIndex(event) ? null : getIndex(event));
+  canvas.onkeydown = (event) => {
+    const current = getSelectedIndex();
+    const next = { Enter: current === null ? 0 : null, ArrowLeft: (current ?? 0) - DETAIL_ROW_COUNT, ArrowRight: (current ?? 0) + DETAIL_ROW_COUNT, Home: 0, End: Infinity }[event.key];
+    if (next === undefined) return;
+    event.preventDefault();
+    select(next === null ? null : Math.max(0, Math.min(states.length - 1, next)));
+  };
+  Object.assign(canvas, { tabIndex: 0, ariaLabel: `Partitions of ${name}. Enter shows details, and the arrow keys move them.` });
 }
 
 async function loadDetails(states) {
@@ -79,14 +90,16 @@ async function loadDetails(states) {
   if (selection === requested) details.replaceChildren(content);
 }
 
+const linkFileSystem = (name) => createLink(`filesystem.html?${new URLSearchParams({ name })}`, name);
+
 export function renderRanges(fileSystems, areManagersDown) {
   getElement("state-legend").replaceChildren(...[..."osfdu"].map((letter) => createKey(STATES[letter], STATES[letter])));
   const filter = getElement("file-system-filter").value.toLowerCase();
   const getSeverity = ({ states }) => (states.includes("u") ? 2 : Number(states.includes("d")));
   const matches = fileSystems.filter(({ name }) => name.toLowerCase().includes(filter));
-  // The rows are in the order of their names, so that they do not move with the load.
+  // The one with open details stays. The rows are in the order of their names, so that they do not move with the load.
   const shown = matches
-    .toSorted((a, b) => getSeverity(b) - getSeverity(a) || b.request_rate - a.request_rate)
+    .toSorted((a, b) => (b.name === selection?.name) - (a.name === selection?.name) || getSeverity(b) - getSeverity(a) || b.request_rate - a.request_rate)
     .slice(0, MAX_FILE_SYSTEM_COUNT)
     .sort((a, b) => a.name.localeCompare(b.name));
   const container = getElement("file-systems");
@@ -95,7 +108,7 @@ export function renderRanges(fileSystems, areManagersDown) {
     const inodes = `${formatCompact(inodeCount)} inodes${states.includes("u") ? " or more" : ""}`;
     const activity = areManagersDown ? "as of the managers' last answer" : `${formatCompact(requestRate)} requests/s`;
     const figures = `${formatExact(states.length)} partitions · ${inodes} · ${activity}`;
-    const summary = createElement("div", "summary", createElement("strong", "", name), createElement("span", "muted", figures));
+    const summary = createElement("div", "summary", createElement("strong", "", linkFileSystem(name)), createElement("span", "muted", figures));
     return createElement("div", "file-system", summary, createElement("canvas", ""));
   }));
   container.querySelectorAll("canvas").forEach((canvas, index) => {
@@ -105,9 +118,11 @@ export function renderRanges(fileSystems, areManagersDown) {
       loadDetails(shown[index].states);
     }
   });
+  const others = matches.filter((fileSystem) => !shown.includes(fileSystem));
+  getElement("other-file-systems").replaceChildren(...others.flatMap(({ name }, index) => [index ? ", " : "Others: ", linkFileSystem(name)]));
   const omitted = matches.length > shown.length ? `${shown.length} of ${formatExact(matches.length)} file systems: those with faults, then the busiest. ` : "";
   getElement("file-system-note").textContent = fileSystems.length
-    ? `${omitted}Each cell is a partition, from inode 1 on, filled towards its size threshold. Click one for details.`
+    ? `${omitted}Each cell is a partition, from inode 1 on, filled towards its size threshold. Click one, or press Enter and the arrow keys, for details.`
     : areManagersDown ? "The file systems are unknown until the managers answer."
     : "There is no file system yet. Create one with 'rangefs fs create NAME'.";
 }
