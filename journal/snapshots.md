@@ -44,4 +44,4 @@ A collector drops a queued object that is still referenced, so the removal of an
 
 ## Not built
 
-Snapshots in dumps, a check of them by `fsck`, schedules, and a rollback of the live file system.
+Snapshots in dumps, a check of their trees and contents by `fsck`, schedules, and a rollback of the live file system.

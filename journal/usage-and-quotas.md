@@ -50,5 +50,6 @@ quota is removed, its partition can keep the 1 s interval.
 
 ## Not built
 
-`fsck` does not compare the totals: a cut has reports in flight, and a dump omits these tables. `quota recount` rebuilds them from the charges. It does not
+`fsck` checks that each total is the sum of its charges and stored reports. It does not compare those with their senders, since a cut has reports in flight.
+`quota recount` has them sent again. It does not
 correct a charge that a recovery has left in another directory than the file's name; the file's next rename does.

@@ -37,6 +37,7 @@ const (
 	KindLinkCount    Kind = "link_count"
 	KindOrphan       Kind = "orphan"
 	KindUnreachable  Kind = "unreachable"
+	KindAccounting   Kind = "accounting"
 	KindReplica      Kind = "replica"
 	KindStrayReplica Kind = "stray_replica"
 )
