@@ -92,6 +92,8 @@ func (f *fileSystem) mayWait(header *fuse.InHeader) bool {
 	switch header.Opcode {
 	case opcodeForget, opcodeBatchForget, opcodeInterrupt, opcodeReleaseDir:
 		return false
+	case opcodeRead, opcodeWrite:
+		return !f.files.find(header.NodeId &^ aliasMask).hasFastTransfers()
 	case opcodeGetXattr:
 		return !f.hasRequestedACL(header)
 	case opcodeFlush, opcodeRelease:

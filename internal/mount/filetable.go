@@ -47,6 +47,8 @@ type openFile struct {
 	truncations  ownTruncations
 	sizeLimit    sizeLimit
 	padding      paddingState
+	// fastTransferCount counts the latest reads and writes that did not wait.
+	fastTransferCount atomic.Uint32
 	// hadUnknownWrite is set once the flags of a write were unknown.
 	hadUnknownWrite atomic.Bool
 	// failedWrite is nil unless the last write failed.
@@ -74,6 +76,22 @@ type openFile struct {
 
 // isDirty may also be true for writes that the data path has committed by itself.
 func (file *openFile) isDirty() bool { return file.committedCount.Load() != file.changeCount.Load() }
+
+// recordTransfer follows a READ or a WRITE.
+func (file *openFile) recordTransfer(startedAt time.Time) {
+	const maxFastDuration = 100 * time.Microsecond
+	if time.Since(startedAt) > maxFastDuration {
+		file.fastTransferCount.Store(0)
+	} else if !file.hasFastTransfers() {
+		file.fastTransferCount.Add(1)
+	}
+}
+
+// hasFastTransfers predicts that the next READ or WRITE takes less time than waking another worker.
+func (file *openFile) hasFastTransfers() bool {
+	const minCount = 8
+	return file != nil && file.fastTransferCount.Load() >= minCount
+}
 
 // fileTable holds the inodes that are open or whose names are being removed.
 type fileTable struct {

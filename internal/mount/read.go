@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -25,7 +26,9 @@ func isDirectRead(in *fuse.ReadIn) bool { return in.ReadFlags&fuse.READ_LOCKOWNE
 func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (result fuse.ReadResult, status fuse.Status) {
 	status = f.serve(interrupt, &in.InHeader, func(c call) (err error) {
 		var data []byte
-		if file := f.files.find(in.NodeId); !isDirectRead(in) {
+		file := f.files.find(in.NodeId)
+		defer file.recordTransfer(time.Now())
+		if !isDirectRead(in) {
 			data, err = f.readPages(c, file, in, buffer[:in.Size])
 		} else if data, err = f.readContents(c.ctx, file, buffer[:in.Size], in.Offset, in.Flags&syscall.O_DIRECT != 0); err == nil {
 			err = f.fillMappedBuffer(c, in, data)

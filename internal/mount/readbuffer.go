@@ -7,7 +7,7 @@ import (
 	"math"
 	"os"
 	"strconv"
-	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -21,7 +21,7 @@ import (
 // fillMappedBuffer stores data in the caller's buffer, if that is known and may be a shared mapping. Without CAP_ASYNC_DIO,
 // the thread of a direct read stays in its system call until the reply, so the buffer stays valid.
 func (f *fileSystem) fillMappedBuffer(c call, in *fuse.ReadIn, data []byte) error {
-	if len(data) == 0 || f.files.cleanPageCount.Load() == 0 && !f.files.mappings.hasSharedMapping(in.Pid, in.Fh) {
+	if len(data) == 0 || in.Pid == 0 || lacksMappingQuery.Load() && f.files.cleanPageCount.Load() == 0 {
 		return nil
 	}
 	current, _ := c.readSystemCall()
@@ -29,7 +29,7 @@ func (f *fileSystem) fillMappedBuffer(c call, in *fuse.ReadIn, data []byte) erro
 		return nil
 	}
 	buffers := current.readBuffers(in.Pid)
-	if !f.mayBeMapped(in.Pid, buffers) {
+	if !f.mayBeMapped(in, buffers) {
 		return nil
 	}
 	offset, found := current.readFileOffset(in.Pid, in.NodeId)
@@ -73,76 +73,76 @@ func (s *systemCall) readFileOffset(threadID uint32, number uint64) (offset uint
 
 // mappingQuery is struct procmap_query of Linux 6.11.
 type mappingQuery struct {
-	size, flags, address, start, end uint64
-	_                                [4]uint64
-	deviceMajor, deviceMinor         uint32
-	_                                [3]uint64
+	size, flags, address, start, end, mappingFlags uint64
+	_                                              [3]uint64
+	deviceMajor, deviceMinor                       uint32
+	_                                              [3]uint64
 }
 
-func openMappings(threadID uint32) (descriptor int, err error) {
-	return unix.Open(fmt.Sprintf("/proc/%d/maps", threadID), unix.O_RDONLY|unix.O_CLOEXEC, 0)
-}
+// lacksMappingQuery is set on an earlier kernel, where only this mount's mappings count.
+var lacksMappingQuery atomic.Bool
 
-// findSharedMapping returns the first shared, writable mapping that ends after address. descriptor is from openMappings.
-func findSharedMapping(descriptor int, address uint64) (mappingQuery, unix.Errno) {
-	const procmapQuery, writable, shared, coveringOrNext = 0xc0686611, 0x02, 0x08, 0x10
-	query := mappingQuery{size: uint64(unsafe.Sizeof(mappingQuery{})), flags: writable | shared | coveringOrNext, address: address}
-	_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), procmapQuery, uintptr(unsafe.Pointer(&query)))
-	return query, errno
-}
+// mappingsTable keeps /proc/ID/maps open for recent readers.
+type mappingsTable [64]atomic.Pointer[mappingsFile]
 
-// mappingsTable keeps the results of openMappings for recent readers.
-type mappingsTable [64]mappingsSlot
-
-type mappingsSlot struct {
-	mutex      sync.Mutex
-	descriptor int
-	// An execve(2) after vfork(2) reads through another handle, and leaves the descriptor with the memory of the parent.
+type mappingsFile struct {
+	*os.File
+	// An execve(2) after vfork(2) reads through another handle, and leaves the file with the memory of the parent.
 	threadID uint32
 	handle   uint64
+	// openedAt bounds the use after the thread id was reused.
 	openedAt time.Time
 }
 
-// hasSharedMapping reports whether findSharedMapping finds any mapping of threadID. It does not wait until that thread sleeps.
-func (t *mappingsTable) hasSharedMapping(threadID uint32, handle uint64) bool {
-	slot := &t[(uint64(threadID)+handle)%uint64(len(t))]
-	if !slot.mutex.TryLock() { // The query can wait for an mmap(2), which can wait for this mount.
-		slot = new(mappingsSlot)
-		defer func() { _ = unix.Close(slot.descriptor) }()
-	} else {
-		defer slot.mutex.Unlock()
-	}
-	if slot.threadID == threadID && slot.handle == handle && time.Since(slot.openedAt) < time.Second { // The id can be reused.
-		if _, errno := findSharedMapping(slot.descriptor, 0); errno != unix.ESRCH {
-			return errno == 0
+// findMapping returns the mapping of the caller of a read that contains address.
+func (t *mappingsTable) findMapping(in *fuse.ReadIn, address uint64) (query mappingQuery, err error) {
+	ask := func(file *os.File) error {
+		const procmapQuery = 0xc0686611
+		connection, err := file.SyscallConn()
+		var errno unix.Errno
+		if err == nil {
+			err = connection.Control(func(descriptor uintptr) {
+				query = mappingQuery{size: uint64(unsafe.Sizeof(query)), address: address}
+				_, _, errno = unix.Syscall(unix.SYS_IOCTL, descriptor, procmapQuery, uintptr(unsafe.Pointer(&query)))
+			})
 		}
+		if errno != 0 {
+			return errno
+		}
+		return err
 	}
-	if !slot.openedAt.IsZero() {
-		_ = unix.Close(slot.descriptor)
+	slot := &t[(uint64(in.Pid)+in.Fh)%uint64(len(t))]
+	if cached := slot.Load(); cached != nil && cached.threadID == in.Pid && cached.handle == in.Fh && time.Since(cached.openedAt) < time.Second && ask(cached.File) == nil {
+		return query, nil
 	}
-	slot.descriptor, _ = openMappings(threadID) // Each call fails with the descriptor -1.
-	slot.threadID, slot.handle, slot.openedAt = threadID, handle, time.Now()
-	_, errno := findSharedMapping(slot.descriptor, 0)
-	return errno == 0
+	descriptor, err := unix.Open(fmt.Sprintf("/proc/%d/maps", in.Pid), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return query, err
+	}
+	opened := &mappingsFile{os.NewFile(uintptr(descriptor), "maps"), in.Pid, in.Fh, time.Now()}
+	err = ask(opened.File)
+	if previous := slot.Swap(opened); previous != nil {
+		previous.Close()
+	}
+	return query, err
 }
 
 // mayBeMapped reports whether a buffer overlaps a shared, writable mapping of a rangefs mount, or the kernel cannot tell.
-func (f *fileSystem) mayBeMapped(threadID uint32, buffers []unix.RemoteIovec) bool {
-	descriptor, err := openMappings(threadID)
-	if err != nil {
-		return false
-	}
-	defer unix.Close(descriptor)
+func (f *fileSystem) mayBeMapped(in *fuse.ReadIn, buffers []unix.RemoteIovec) bool {
+	const writableAndShared = 0x02 | 0x08
 	for _, buffer := range buffers {
 		for address, end := uint64(buffer.Base), uint64(buffer.Base)+uint64(buffer.Len); address < end; {
-			query, errno := findSharedMapping(descriptor, address)
-			if errno == unix.ENOENT || query.start >= end {
-				break
+			query, err := f.files.mappings.findMapping(in, address)
+			if errors.Is(err, unix.ENOTTY) {
+				lacksMappingQuery.Store(true)
+				return f.files.cleanPageCount.Load() > 0
+			} else if err != nil {
+				return false // The read ends before that address.
 			}
-			if errno != 0 || unix.Mkdev(query.deviceMajor, query.deviceMinor) == f.device.Load() || isMountDevice(threadID, query.deviceMajor, query.deviceMinor) {
+			if address = query.end; query.mappingFlags&writableAndShared == writableAndShared &&
+				(unix.Mkdev(query.deviceMajor, query.deviceMinor) == f.device.Load() || isMountDevice(in.Pid, query.deviceMajor, query.deviceMinor)) {
 				return true
 			}
-			address = query.end
 		}
 	}
 	return false

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -23,6 +24,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		if !found {
 			return f.refuseContents()
 		}
+		defer w.file.recordTransfer(time.Now())
 		if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 			return f.writePages(c, w, data, in.Offset)
 		}
