@@ -108,10 +108,7 @@ func (d *Directory) PutObject(ctx context.Context, key string, parts ...[]byte) 
 	if err != nil {
 		return d.checkAbsence(err)
 	}
-	if parts, err = writeDirectly(file, parts); err == nil {
-		err = writeParts(file, parts)
-	}
-	if err == nil {
+	if err = writeParts(file, parts); err == nil {
 		err = d.syncFile(file)
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
