@@ -3,6 +3,7 @@ package mount
 import (
 	"bytes"
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -14,23 +15,28 @@ import (
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
+var benchmarkDirectory = flag.String("data-benchmark-directory", "", "an empty directory for BenchmarkData, in place of a new mount")
+
 // BenchmarkData makes one call after another through a mount, and checks each read. Run it with -benchtime 1x.
 func BenchmarkData(b *testing.B) {
 	const blockSize, largeSize, smallFileCount = 1 << 20, 1 << 30, 1000
-	harness.SkipWithoutFUSE(b)
-	f := fixture{harness.StartCluster(b, localcluster.Config{}), b.TempDir()}
-	f.RequireSuccess("fs", "create", fileSystemName)
-	m, block, buffer := f.mount(), make([]byte, blockSize), make([]byte, blockSize)
+	directory, block, buffer := *benchmarkDirectory, make([]byte, blockSize), make([]byte, blockSize)
+	if directory == "" {
+		harness.SkipWithoutFUSE(b)
+		f := fixture{harness.StartCluster(b, localcluster.Config{}), b.TempDir()}
+		f.RequireSuccess("fs", "create", fileSystemName)
+		directory = f.mount().Directory
+	}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(block)
 	write := func(name string, flags, length, size int) error {
-		file, err := os.OpenFile(m.Path(name), os.O_CREATE|os.O_WRONLY|os.O_TRUNC|flags, 0o666)
+		file, err := os.OpenFile(directory+"/"+name, os.O_CREATE|os.O_WRONLY|os.O_TRUNC|flags, 0o666)
 		for offset := 0; offset < size && err == nil; offset += length {
 			_, err = file.Write(block[offset%(blockSize/length*length):][:length])
 		}
 		return errors.Join(err, file.Sync(), file.Close())
 	}
 	read := func(name string, length, size, stride int) error {
-		file, err := os.Open(m.Path(name))
+		file, err := os.Open(directory + "/" + name)
 		for index := 0; index < size/length && err == nil; index++ {
 			offset := index * stride * length % largeSize
 			if _, err = file.ReadAt(buffer[:length], int64(offset)); err == nil && !bytes.Equal(buffer[:length], block[offset%blockSize:][:length]) {
