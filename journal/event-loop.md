@@ -120,3 +120,50 @@ replica, 60% of it for the messages that etcd Raft builds and 20% for those that
 
 That holds only for runs of 20 to 30 s. In runs of 10 minutes, two thirds or more of the windows missed a limit with almost no steal time.
 [peak-latency.md](peak-latency.md) has the cause.
+
+## Cycles of ordered tasks
+
+The dispatcher above gave each share of sockets a new goroutine, wrote each reply at once, and parked in the runtime's poller between
+polls. At the studio's load per server, a profile had 20% in `finish_task_switch`, 10% in futex calls and 8% in the runtime's monitor thread.
+A frame took 17.3 context switches and 86 system calls, of which 41 moved data.
+
+The loop now has one queue per phase: streams, requests, Raft groups, the log, writes to streams, replies. A worker takes the oldest task of the
+earliest phase, and polls when there is none. Another worker is woken only for 300 µs of queued work, and no worker waits for another.
+
+| Option | Verdict |
+|---|---|
+| One thread for everything | Not built: a server could use only one core. |
+| Fork and join in each phase | Not built: one descheduled thread or one long task would hold up the cycle. |
+| Ordered queues without a barrier | Chosen. A cycle grows with the load by itself, because the next poll waits for empty queues. |
+
+One run each on a loaded machine, three servers on three cores at 1,125 frames/s, counted with `perf stat`:
+
+| Sleep between polls | Server µs per frame | Context switches | System calls | `epoll_pwait`; `nanosleep` |
+|---|---|---|---|---|
+| The former loop | 1,399 (1,242 in another run) | 17.3 | 86 | 13.7; 3.9 |
+| `ppoll` that keeps the Go processor; park if a goroutine is runnable | 18% above the former loop | 16% above | 5% below | 27% below; 81% above |
+| **Kept:** the same, but yield first, and park only if one is still runnable | 1,262 | 13.3 | 76 | 6.5; 0.5 |
+
+Mixing the two kinds of sleep was the worst. Each park lets the monitor thread sleep deeply, and after each wake-up it runs 50 times at 20 µs.
+`runtime/metrics` tells whether a goroutine is runnable, so nothing depends on the runtime's internals.
+
+Saturated, on two cores, a frame went from 14.5 to 12.1 to 12.9 `sendto` calls, and has 12.4 reads, for 12.6 requests. That is the floor for clients
+with one call in flight. Those two calls are 28% of the profile with TLS, and the records of TLS 8%.
+
+Not kept:
+
+- **Keeping the processor in an unpaced wait,** for up to 2 ms. One client's creates fell from 1,127 to 826 per second, since the log's goroutine
+  then had to be stolen by another thread.
+- **One more Go processor than cores,** so that the hand-off before a sync finds an idle one: a quarter fewer futex calls, and about 3% of the CPU,
+  which is within the noise of two runs each.
+- **A record layer of our own.** By the profile, half of the 8% is AES-GCM and the first touch of its keys. The rest is not worth code that handles keys.
+
+## Bare acknowledgements
+
+A trace of `net_dev_xmit` showed 0.67 packets without data per request. Linux acknowledges at once after a pause of 40 ms, and a client
+pauses for that long at each server. A caller now clears `TCP_QUICKACK` before each write, so the acknowledgement of a reply can ride on
+the next request of a burst. By itself that gave 0.39 such packets per request with three servers, and 6% fewer with twelve, where most come from
+Raft streams. The CPU time did not change measurably on loopback. One run each.
+
+A stream acknowledges at a read that finds two segments. Peeking, and discarding the input after the cycle's write, would save by estimate 4% of the
+packets for one more system call per read. It was not built.
