@@ -80,8 +80,9 @@ func (o *operation) readTrashPage(directory, sequence uint64, listing *TrashList
 	return page.NextSequence, nil
 }
 
+// explainVersionError takes the error of a read that needs no inode. A server that lacks its kind looks for that inode first.
 func explainVersionError(err error) error {
-	if errors.Is(err, syscall.EOPNOTSUPP) {
+	if errors.Is(err, syscall.EOPNOTSUPP) || errors.Is(err, syscall.ESTALE) && !errors.Is(err, errFileSystemDeleted) {
 		return fmt.Errorf("this needs cluster version 3; upgrade all managers and servers: %w", syscall.EOPNOTSUPP)
 	}
 	return err

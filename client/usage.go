@@ -64,7 +64,9 @@ func (f *FileSystem) readUsages(ctx context.Context, kind pb.ReadKind, number ui
 	x := o.client.acquireExchange()
 	defer o.client.releaseExchange(x)
 	x.setRead(kind, number, "")
-	if err := o.execute(x); err != nil {
+	if err := o.execute(x); kind == pb.ReadKind_READ_KIND_GET_USAGE && errors.Is(err, syscall.ESTALE) {
+		return nil, false, err
+	} else if err != nil {
 		return nil, false, explainVersionError(err)
 	}
 	for _, usage := range x.response.Usages {
