@@ -40,3 +40,7 @@ replica is still slow. A dead connection to a server that was slow is noticed 6 
 
 `TestServerThatWasSlowIsNotProbedWithinItsLatency`, which had required the erasure, and
 `TestClientKeepsItsConnectionToASlowServer`. `TestThreeTimesTheCapacityCausesNoCollapse` keeps its limits.
+
+## Later
+
+[overload-shedding.md](overload-shedding.md) closes what was open here. `TestLongQueuesDoNotMultiplyRequests` has replaced the known-bug test.
