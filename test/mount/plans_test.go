@@ -442,3 +442,51 @@ func TestDirectoryBehindAChangingOuterLinkIsCurrent(t *testing.T) {
 		require.EqualValues(t, version, status.Mtim.Sec)
 	}
 }
+
+// The walk of a slow thread has found the name absent before another client creates it, and another thread opens it.
+func TestOldPlanKeepsNewerDentry(t *testing.T) {
+	f := startFixture(t)
+	m, other := f.mount(), f.openFileSystem()
+	var index atomic.Int32
+	slowDirectory := m.Path(strings.Repeat("./", 300))
+	statSlowly := func() error {
+		return ignoreErrnos(unix.Stat(fmt.Sprint(slowDirectory, index.Load()), &unix.Stat_t{}), unix.ENOENT)
+	}
+	defer startLoops(t, statSlowly, statSlowly)()
+	for range 20 {
+		name := fmt.Sprint(index.Add(1))
+		require.NoError(t, statSlowly())
+		_, err := other.Create(t.Context(), name, 0o644)
+		require.NoError(t, err)
+		file := openFile(t, m.Path(name), os.O_RDONLY)
+		require.NoError(t, errors.Join(statSlowly(), statSlowly()))
+		require.Equal(t, file.Name(), readDescriptorPath(t, file))
+	}
+}
+
+func TestCallsInAnotherRootAreCurrent(t *testing.T) {
+	skipUnlessRoot(t)
+	if runInChildProcess(t) { // The thread keeps its own root directory.
+		return
+	}
+	f := startFixture(t)
+	m, other := f.mount(), f.openFileSystem()
+	runScript(t, `cd "$1"; mkdir -p a/b "./$1/a/b"; ln -s /a/b link; ln -s ../../../.. a/b/top`, m.Directory)
+	root := int(openFile(t, "/", os.O_RDONLY).Fd())
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	require.NoError(t, errors.Join(unix.Unshare(unix.CLONE_FS), unix.Chroot(m.Directory), unix.Chdir("/")))
+	defer func() { require.NoError(t, errors.Join(unix.Fchdir(root), unix.Chroot("."))) }()
+	var version int64
+	for path, changedPath := range map[string]string{
+		"/a/b": "a/b", "/link": "a/b", "link/..": "a", "/../a": "a", "/a/b/top/a": "a", m.Path("a"): m.Path("a"), m.Path("a/b"): m.Path("a/b"),
+	} {
+		for range 2 {
+			version++
+			require.NoError(t, other.Chtimes(t.Context(), changedPath, time.Unix(0, 0), time.Unix(version, 0)))
+			var status unix.Stat_t
+			require.NoError(t, unix.Stat(path, &status), path)
+			require.EqualValues(t, version, status.Mtim.Sec, path)
+		}
+	}
+}
