@@ -117,7 +117,7 @@ func (g *Group) startConfirmation(quorum *readQuorum, confirmer *member, done fu
 	if confirmer != nil {
 		confirmers = append(confirmers, confirmer)
 	}
-	now := g.host.clock.Now()
+	now := g.host.getTime()
 	voters := quorum.chooseVoters(confirmers, now, func(m *member) bool { return !m.refusesConfirmations.Load() })
 	if len(voters) < quorum.requiredCount {
 		return false
@@ -230,7 +230,7 @@ func (c *connection) handleConfirmationResponse(response confirmationResponse) {
 		return
 	}
 	estimate := c.peer.roundTripTime.Load()
-	c.peer.roundTripTime.Store(estimate + (int64(c.host.clock.Now()-c.answered[0].sentAt)-estimate)/4)
+	c.peer.roundTripTime.Store(estimate + (int64(c.host.getTime()-c.answered[0].sentAt)-estimate)/4)
 	c.host.counters.readConfirmations.Add(response.confirmedCount)
 	for _, sent := range c.answered {
 		isConfirmed := response.lastID-sent.id < response.confirmedCount
@@ -289,7 +289,7 @@ func (h *Host) scanConfirmations() {
 		p.mutex.Unlock()
 		h.scheduleConfirmationScan()
 		timeout := min(max(timeoutRoundTrips*time.Duration(p.roundTripTime.Load()), minConfirmationTimeout), maxConfirmationTimeout)
-		if c != nil && h.clock.Now()-sentAt >= timeout {
+		if c != nil && h.getTime()-sentAt >= timeout {
 			p.roundTripTime.Store(int64(timeout))
 			c.failConfirmations() // Responses arrive in order, so the later requests are late too.
 		}

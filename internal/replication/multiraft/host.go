@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"golang.org/x/time/rate"
@@ -65,6 +66,7 @@ type Host struct {
 	storeID    uint64
 	runID      uint64
 	clock      clock.Clock
+	createdAt  time.Time
 	logger     *slog.Logger
 	raftLogger raft.Logger
 
@@ -138,6 +140,7 @@ func NewHost(config Config) *Host {
 		store:           config.Store,
 		storeID:         config.Store.StoreID(),
 		runID:           rand.Uint64() | 1,
+		createdAt:       time.Now(),
 		clock:           config.Clock,
 		logger:          cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		loaded:          make(chan struct{}),

@@ -45,7 +45,7 @@ func (g *Group) chooseSpares() {
 		!g.host.config.Transport.GetBatchingPolicy().UsesSpareFollowers {
 		return
 	}
-	now, hedgeDelay := g.host.clock.Now(), maxHedgeDelay
+	now, hedgeDelay := g.host.getTime(), maxHedgeDelay
 	for _, m := range quorum.voters {
 		if m.peer.isLive() {
 			hedgeDelay = min(hedgeDelay, max(hedgeLatencyFactor*time.Duration(m.peer.appendLatency.Load()), minHedgeDelay))
@@ -110,7 +110,7 @@ func (g *Group) sendHeldAppends(b *burst) {
 
 func (g *Group) startTiming(m *member) {
 	if m.timedIndex == 0 && m.offeredIndex > m.matchIndex && g.host.config.Transport.GetBatchingPolicy().UsesSpareFollowers {
-		m.timedIndex, m.timedAt = m.offeredIndex, g.host.clock.Now()
+		m.timedIndex, m.timedAt = m.offeredIndex, g.host.getTime()
 	}
 }
 
@@ -118,7 +118,7 @@ func (g *Group) startTiming(m *member) {
 func (g *Group) finishTiming(m *member) {
 	if m.timedIndex != 0 && m.matchIndex >= m.timedIndex {
 		estimate := m.peer.appendLatency.Load()
-		m.peer.appendLatency.Store(estimate + (int64(min(g.host.clock.Now()-m.timedAt, 2*maxHedgeDelay))-estimate)/8)
+		m.peer.appendLatency.Store(estimate + (int64(min(g.host.getTime()-m.timedAt, 2*maxHedgeDelay))-estimate)/8)
 		m.timedIndex = 0
 	}
 }
@@ -153,7 +153,7 @@ func (q *hedgeQueue) add(added hedge, now time.Duration) {
 // scanHedges drops the hedges of committed entries, and runs the groups of those that are due.
 func (q *hedgeQueue) scanHedges() {
 	var due []*Group
-	now := q.host.clock.Now()
+	now := q.host.getTime()
 	q.mutex.Lock()
 	q.scanAt = now + maxHedgeDelay
 	q.hedges = slices.DeleteFunc(q.hedges, func(h hedge) bool {

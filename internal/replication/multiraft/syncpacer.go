@@ -32,7 +32,7 @@ func (p *syncPacer) holdSync() bool {
 	if interval == 0 {
 		return false
 	}
-	delay := time.Duration(p.startedAt.Load()) + interval - p.host.clock.Now()
+	delay := time.Duration(p.startedAt.Load()) + interval - p.host.getTime()
 	if delay > 0 || !transport.Defer(&p.task) {
 		p.timer.start(min(delay, interval))
 	}
@@ -40,6 +40,6 @@ func (p *syncPacer) holdSync() bool {
 }
 
 func (p *syncPacer) releaseSync() {
-	p.startedAt.Store(int64(p.host.clock.Now()))
+	p.startedAt.Store(int64(p.host.getTime()))
 	p.host.store.ReleaseSync()
 }

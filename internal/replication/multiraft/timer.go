@@ -4,8 +4,17 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
+
+// getTime is the clock of batching and of round trips. Unlike clock.System it needs no system call, and its origin differs.
+func (h *Host) getTime() time.Duration {
+	if _, isSystem := h.clock.(clock.System); isSystem {
+		return time.Since(h.createdAt)
+	}
+	return h.clock.Now()
+}
 
 // cycleTimer calls a function at the start of a cycle of a paced event loop, which wakes no thread. Otherwise it uses a
 // timer of the runtime. The function must not block, and may be called early, repeatedly and concurrently.
