@@ -39,3 +39,18 @@ release, or one with a later configuration waits for a heartbeat result.
 
 `TestRolledBackDiskDoesNotRecreateAVotingReplica`, `TestRecreatedReplicaDoesNotVoteAfterASecondRestart`,
 `TestRolledBackDiskAwaitsTheRecordedVoters` and `TestRolledBackDiskDoesNotVoteWithARejoinedReplica`.
+
+## A replica that missed a move never elected
+
+Found by an independent tester, a model. A loses power, C is moved to D, B loses its disk, and A boots. A and D are a live majority, but A awaited D without ever asking it,
+since D was no member, and awaited the deleted C. With B alive that never showed, because B and D elect, and A then applies the move.
+
+- A recorded voter is now queried as soon as its first message has made it a guest.
+- A voter whose removal the managers have recorded is no longer awaited. Each entry that it helped to commit precedes that removal, or is on two of the three remaining voters.
+- A recorded voter that the replica does not know, and whose store has been replaced, counts as having lost its log. For a known voter, another store must also answer at its address.
+
+With moves added to `TestRandomRebootsLoseNothing`, 3 of 300 seeds ended without a leader. One needed the third rule. In another, a group had two voters, one of them on a draining server,
+and repair replaced that one instead of adding a third; the next disk fault took the majority. A group with too few voters now grows first.
+In a later run the record was the older one, and the replica awaited a voter whose removal it had applied. The order of the replica ids now shows that.
+
+Test: `TestRebootedReplicaThatMissedAMoveAwaitsTheNewVoter`.

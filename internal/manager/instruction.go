@@ -145,7 +145,7 @@ func (c *controller) listRecordedReplicas(s *server) (replicas []*pb.RecordedRep
 			}
 		}
 		for _, other := range record.Group.Members {
-			if c.servers[other.StoreId].IsCurrent() {
+			if replica.MemberIds = append(replica.MemberIds, other.ReplicaId); c.servers[other.StoreId].IsCurrent() {
 				replica.CurrentMemberIds = append(replica.CurrentMemberIds, other.ReplicaId)
 			}
 		}

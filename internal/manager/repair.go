@@ -225,7 +225,8 @@ func (c *controller) planRepair(p *partition) *pb.ReplicaMove {
 			}
 			return nil
 		}
-		if len(unfit) > 0 {
+		// A group with too few voters keeps a live replica until it is whole, since there may be no further target.
+		if len(unfit) > 0 && (voterCount >= minimum || !c.isReplicaLive(p, unfit[0])) {
 			move.OutgoingReplicaId = unfit[0].ReplicaId
 		}
 		return move

@@ -177,7 +177,7 @@ func TestRebootWithoutManagersVoidsTheRecords(t *testing.T) {
 
 var fenceSeedCount = flag.Int("fence-seed-count", 4, "count of seeds of TestRandomRebootsLoseNothing")
 
-// One server's disk is rolled back repeatedly, beside kills, reboots, cut links and outages of the managers.
+// One server's disk is rolled back repeatedly, beside kills, reboots, cut links, moves and outages of the managers.
 func TestRandomRebootsLoseNothing(t *testing.T) {
 	for seed := range uint64(*fenceSeedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -185,12 +185,16 @@ func TestRandomRebootsLoseNothing(t *testing.T) {
 			runReboot(t, func(t *testing.T, f rebootFixture) {
 				random, servers := rand.New(rand.NewPCG(seed, 0)), []*testcluster.Node{f.leader, f.first, f.second}
 				faulty := servers[random.IntN(len(servers))]
+				if seed%2 == 1 {
+					servers = append(servers, f.cluster.AddServer())
+				}
 				// backups is by the identity of the store. The managers refuse a store that a quarantine has replaced.
 				backups := map[string][]*memorydisk.Disk{readIdentity(t, faulty): {faulty.Disk.Clone()}}
 				var acknowledged []string
+				drained := faulty
 				for step := range 40 {
 					server, other := servers[random.IntN(len(servers))], servers[random.IntN(len(servers))]
-					switch identity := readIdentity(t, faulty); random.IntN(12) {
+					switch identity := readIdentity(t, faulty); random.IntN(14) {
 					case 0:
 						server.Kill()
 					case 1, 2:
@@ -206,6 +210,12 @@ func TestRandomRebootsLoseNothing(t *testing.T) {
 						f.cutFromManagers(server)
 					case 9:
 						backups[identity] = append(backups[identity], faulty.Disk.Clone())
+					case 10, 11: // Either request fails if too few servers run, but may still take effect.
+						ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+						_ = f.cluster.Admin.ResumeServer(ctx, drained.Name)
+						_ = f.cluster.Admin.DrainServer(ctx, server.Name)
+						drained = server
+						cancel()
 					default:
 						if usable := backups[identity]; len(usable) > 0 {
 							f.rollBack(faulty, usable[random.IntN(len(usable))])

@@ -45,8 +45,10 @@ func (g *Group) isErased(m *member) bool {
 	return !g.host.config.AwaitsMembershipConfirmation && findMemberByStore(g.descriptor, occupantID) == nil
 }
 
+// canReportLogEnd also follows the changes of members that the managers have recorded and this replica has not applied.
 func (g *Group) canReportLogEnd(m *member) bool {
-	return m.isVoter() && !g.isErased(m) && !g.host.isWaived(m.peer.storeID)
+	isVoter := m.isVoter() && !g.isRecordedAsRemoved(m) || g.isLaterVoter(m.id)
+	return isVoter && !g.isErased(m) && !g.host.isWaived(m.peer.storeID)
 }
 
 func (g *Group) isLogEndAwaited(m *member) bool {

@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"slices"
+
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
@@ -31,10 +33,13 @@ func (g *Group) mayHaveLaterSilentQuorum() bool {
 	if g.host.recordedReplicas.Load() == nil {
 		return g.mayLackMemberChange()
 	}
-	voterIDs := g.listRecordedVoters()
+	record := g.getRecord()
+	voterIDs := record.GetVoterIds()
 	silentCount, lostCount := 0, 0
 	for _, id := range voterIDs {
 		switch m := g.getMember(id); {
+		case g.isUnknownVoter(id) && slices.Contains(record.MemberIds, id) && !slices.Contains(record.CurrentMemberIds, id):
+			lostCount++ // Its store has been replaced, and this replica has no address at which to check that.
 		case g.isUnknownVoter(id) || m != nil && g.isLogEndAwaited(m):
 			silentCount++
 		case id == g.replicaID || m != nil && g.hasLostLog(m):
@@ -44,17 +49,37 @@ func (g *Group) mayHaveLaterSilentQuorum() bool {
 	return silentCount > 0 && silentCount+lostCount > max(len(voterIDs)/2, 1)
 }
 
-func (g *Group) listRecordedVoters() []uint64 {
+func (g *Group) getRecord() *pb.RecordedReplica {
 	if recorded := g.host.recordedReplicas.Load(); recorded != nil {
-		return (*recorded)[g.id].GetVoterIds()
+		return (*recorded)[g.id]
 	}
 	return nil
 }
 
-// isUnknownVoter reports whether a recorded voter is awaited although this replica does not know it as one.
+func (g *Group) listRecordedVoters() []uint64 { return g.getRecord().GetVoterIds() }
+
+// isLaterVoter reports whether a recorded voter counts although this replica does not know it as a voter.
+func (g *Group) isLaterVoter(replicaID uint64) bool {
+	if replicaID == g.replicaID || !slices.Contains(g.listRecordedVoters(), replicaID) || g.host.isWaived(UnknownStoreID) {
+		return false
+	}
+	if known := findMemberByID(g.descriptor, replicaID); known != nil {
+		return known.IsLearner
+	}
+	// Members join in the order of their ids, so otherwise this replica has applied a removal that the record lacks.
+	return !slices.ContainsFunc(g.descriptor.Members, func(m *pb.GroupMember) bool { return m.ReplicaId > replicaID })
+}
+
+// isUnknownVoter reports whether a later voter cannot be queried yet. Its first message makes it a guest.
 func (g *Group) isUnknownVoter(replicaID uint64) bool {
-	m := g.getMember(replicaID)
-	return replicaID != g.replicaID && (m == nil || !m.isVoter()) && !g.host.isWaived(UnknownStoreID)
+	return g.isLaterVoter(replicaID) && g.getMember(replicaID) == nil
+}
+
+// isRecordedAsRemoved reports whether the group has committed the removal of m. A majority of the recorded voters then
+// has each entry that m helped to commit, so their answers replace that of m, which may have been deleted.
+func (g *Group) isRecordedAsRemoved(m *member) bool {
+	memberIDs := g.getRecord().GetMemberIds()
+	return !slices.Contains(memberIDs, m.id) && slices.ContainsFunc(memberIDs, func(id uint64) bool { return id > m.id })
 }
 
 // mayLackMemberChange reports whether a voter has applied a later configuration, or the removal of one voter would
