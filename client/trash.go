@@ -115,9 +115,13 @@ func (f *FileSystem) restoreTrashEntry(ctx context.Context, entry TrashEntry, na
 	o := f.newOperation(ctx)
 	x := o.client.acquireExchange()
 	defer o.client.releaseExchange(x)
+	x.setRestore(entry, name, restoresDirectoryTime)
+	return wrapPathError("restore", name, o.execute(x))
+}
+
+func (x *exchange) setRestore(entry TrashEntry, name string, restoresDirectoryTime bool) {
 	mutation := x.setMutation(pb.MutationKind_MUTATION_KIND_LINK, entry.Directory, name)
 	mutation.TargetInode, mutation.TrashSequence, mutation.RestoresDirectoryTime = entry.Inode, entry.sequence, restoresDirectoryTime
-	return wrapPathError("restore", name, o.execute(x))
 }
 
 // PurgeTrash deletes for good what is in the trash of the file system, and returns when every partition has done so. The

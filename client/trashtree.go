@@ -16,7 +16,7 @@ import (
 )
 
 // trashConcurrency bounds the requests in flight of one restore.
-const trashConcurrency = 512
+const trashConcurrency = 128
 
 // trashLocation is what a path names if the trash is taken into account.
 type trashLocation struct {
@@ -250,11 +250,27 @@ func (r *restorer) restoreName(ctx context.Context, parent restoredDirectory, en
 			err = fmt.Errorf("both this name and %q are in use: %w", entry.Name, syscall.EBUSY)
 		}
 	}
-	if errors.Is(err, syscall.ENOENT) {
-		err = errExpiredTrash
-	}
 	restored := restoredDirectory{path.Join(parent.path, name), err == nil}
-	return restored, r.reportOutcome(RestoreOutcome{restored.path, name != entry.Name, err})
+	return restored, r.reportOutcome(RestoreOutcome{restored.path, name != entry.Name, explainRestoreError(err)})
+}
+
+func explainRestoreError(err error) error {
+	if errors.Is(err, syscall.ENOENT) {
+		return errExpiredTrash
+	}
+	return err
+}
+
+// restoreFiles is restoreName for entries of one directory, without suffixes, in one request.
+func (r *restorer) restoreFiles(ctx context.Context, parent restoredDirectory, entries []TrashEntry) (failure error) {
+	o := r.fileSystem.newOperation(ctx)
+	o.runMutations(len(entries), func(index int, x *exchange) error {
+		x.setRestore(entries[index], entries[index].Name, parent.wasRemoved)
+		return nil
+	}, func(index int, _ *exchange, err error) {
+		failure = cmp.Or(failure, r.reportOutcome(RestoreOutcome{Path: path.Join(parent.path, entries[index].Name), Err: explainRestoreError(err)}))
+	})
+	return failure
 }
 
 func (r *restorer) attemptRestore(ctx context.Context, parent restoredDirectory, entry TrashEntry, name string) error {
@@ -296,11 +312,20 @@ func (r *restorer) restoreChildren(task *forkjoin.Task, directory restoredDirect
 		return r.reportOutcome(RestoreOutcome{Path: directory.path, Err: err})
 	}
 	hasLaterVersion := make(map[string]bool, len(listing.Entries))
+	var files []TrashEntry
 	for _, entry := range slices.Backward(listing.Entries) {
-		if !hasLaterVersion[entry.Name] && !entry.isRestored && !r.isOmitted(entry) {
+		switch {
+		case hasLaterVersion[entry.Name] || entry.isRestored || r.isOmitted(entry):
+		case entry.Type.IsDir() || r.options.DryRun:
 			task.Fork(func(task *forkjoin.Task) error { return r.restoreTree(task, directory, entry, entry.Type.IsDir()) })
+		default:
+			files = append(files, entry)
 		}
 		hasLaterVersion[entry.Name] = true
+	}
+	slices.Reverse(files)
+	for batch := range slices.Chunk(files, inode.MaxBatchLength) {
+		task.Fork(func(task *forkjoin.Task) error { return r.restoreFiles(task.Context(), directory, batch) })
 	}
 	if listing.HiddenCount > 0 {
 		return r.reportOutcome(RestoreOutcome{Path: directory.path, Err: errHiddenTrash})
