@@ -92,7 +92,7 @@ func (r *replica) runFollowerBatch(ctx context.Context, batch []*exchange) {
 	var unflushed *rpc.ServerConn
 	for _, e := range batch {
 		if reply != nil && e.executeFollowerRead(reply) {
-			e.response.ReadReplicaId = drawReadReplica(reply.Shares)
+			e.response.ReadReplicaId = e.chooseReadReplica(reply.Shares)
 		} else {
 			e.path.reset()
 			e.setDisposition(partition.NotServing)

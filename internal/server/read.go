@@ -102,7 +102,7 @@ func (e *exchange) executeRead() partition.Disposition {
 	}
 	disposition := e.readState()
 	if e.request.AcceptsFollower {
-		e.response.ReadReplicaId = drawReadReplica(r.spreading.getShares())
+		e.response.ReadReplicaId = e.chooseReadReplica(r.spreading.getShares())
 	}
 	return disposition
 }

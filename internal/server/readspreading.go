@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -60,12 +61,18 @@ func (s *readSpreading) takeCounts() (readCount uint64, followerReadCounts map[u
 	return s.readCount.Swap(0), followerReadCounts
 }
 
-// drawReadReplica returns the follower for a client's next read, or zero for the leader.
-func drawReadReplica(shares []*pb.ReadShare) uint64 {
+// chooseReadReplica returns the follower for the client's next read, or zero for the leader. Every replica chooses alike, so that a
+// client keeps to one connection, whose requests then carry its TCP acknowledgements. Only one with many requests uses them all.
+func (e *exchange) chooseReadReplica(shares []*pb.ReadShare) uint64 {
 	if len(shares) == 0 {
 		return 0
 	}
-	position := rand.Float32()
+	const positionBits = 24
+	var source rand.PCG
+	if source.Seed(e.conn.Peer().ClientID, e.request.PartitionId); e.conn.ExceedsFairShare() {
+		source.Seed(rand.Uint64(), 0)
+	}
+	position := float32(source.Uint64()%(1<<positionBits)) / (1 << positionBits)
 	for _, share := range shares {
 		if position -= share.Fraction; position < 0 {
 			return share.ReplicaId
@@ -89,8 +96,8 @@ func computeReadShares(leaderLoad float64, followerLoads map[uint64]float64) (sh
 		return computeReadShares(leaderLoad, lighter)
 	}
 	// Every partition of the leader passes on the same fraction, so together they pass on the difference once.
-	for replicaID, load := range lighter {
-		shares = append(shares, &pb.ReadShare{ReplicaId: replicaID, Fraction: float32((level - load) / leaderLoad)})
+	for _, replicaID := range slices.Sorted(maps.Keys(lighter)) { // In a fixed order, a new share moves few clients.
+		shares = append(shares, &pb.ReadShare{ReplicaId: replicaID, Fraction: float32((level - lighter[replicaID]) / leaderLoad)})
 	}
 	return shares
 }
