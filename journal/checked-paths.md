@@ -126,3 +126,21 @@ Server µs per frame in three alternating runs on 32 cores, with the two command
 
 The targets were 0.42 and 0.65. The hosts differed, so these runs do not show what the profile gains by itself. On the busy host the second release
 fell behind at the studio's load and batched more, which made it look cheaper.
+
+## A cache of verified paths
+
+In a profile of saturated frames, decoding and checking edges took 5.2% of the servers' CPU: a lookup per edge in the tables or the copies, each with
+several cache misses. A server now keeps the result for the encoded edges, with a version that changes whenever the partition drops a copy, changes
+an edge or the permissions of a directory, or locks an edge. The same share is then 2%, and a mutation takes no lock for its check.
+
+| Option | Verdict |
+|---|---|
+| A map per partition | It needs a lock, and an expiry so that idle partitions hold no memory. |
+| One set-associative table per server, of fixed size | Chosen. |
+| Invalidating only the paths through a changed edge | Not built. A miss costs what every request cost before, and one allocation. |
+
+Saturated frames on an idle machine, three alternating runs of 8 s: 583, 523 and 587 µs without the cache, and 519, 498 and 481 with it. That overstates
+the gain, since a miss now reads the permissions of every parent, also for root.
+
+Omitting any of the five changes of the version, or the caller's permission, fails `TestCachedPathEndsWithItsLocalEdges`,
+`TestEveryChangeOfAnAncestorRevokesItsCopies` or `TestLeaderDropsItsCopiesWithItsTerm`.

@@ -34,6 +34,22 @@ The leader adds back the reads that it has passed on, and so computes the shares
 hysteresis, and ends by itself. Each response names the replica for the client's next read, so clients have no policy. A client that meets a silent
 follower loses 250 ms once, and then uses the leader for 5 s.
 
+## Measurements
+
+`rangefs bench --local --server-count 3 --workload probe --file-systems 1 --open-partitions 1 --clients 3000 --rate 0 --duration 10s`, with each server
+pinned to one core of an idle machine. A task is nine reads. Three alternating runs per row.
+
+| | Tasks/s without follower reads | With them | Server µs per task, without; with |
+|---|---|---|---|
+| A random replica for each read | 9,022, 8,037, 8,681 | 12,608, 11,553, 12,037 | 121; 210 |
+| One replica for each client | 7,544, 8,044, 6,472 | 13,767, 16,668, 14,319 | 140; 191 |
+
+The first row gained only 1.4 times, and also cost the clients a third more CPU. I attribute that to TCP: a client's next request went to another
+server, so it carried no acknowledgement. Packets were not counted. With one replica per client the medians differ by 1.9 times, and the pairs
+by 1.8 to 2.2. That is not 3, because a read costs more on a server with 1,000 busy connections than on one with 3,000.
+
+Saturated frames on three servers took 535, 525 and 589 µs without follower reads, and 474 and 514 with them; a third run was disturbed by the host.
+
 ## Planted omissions
 
 | Omission | Failing test |

@@ -47,7 +47,21 @@ well there. In a profile of that load, sending and answering the requests take 3
 With checked paths too, against 1bb32ed without its path cache and shared polling, on a much busier host: 1,168, 1,084 and 965 µs per saturated frame against 2,529,
 2,476 and 2,163. With 12 servers at 280 frames/s, the median stat took 5.0, 5.8 and 3.8 ms against 53, 12 and 34.
 
-A client could ask a follower for its term in parallel with its read, and save the second round trip. That is neither built nor measured.
+## The client's probe
+
+With `Config.EnableTermProbes`, a client asks one follower for its term in parallel with its read. The leader counts that follower as confirming, and
+names its own term in the response. Unless the two match within 50 ms, the client repeats the read without a probe. With five voters the leader still asks one more.
+
+12 servers on 16 cores, 1,000 clients and 4,500 frames/s on an idle machine, in three alternating runs of 8 s:
+
+| | The leader confirms | The client probes |
+|---|---|---|
+| Stat: median; p99 (ms) | 1.57 to 1.66; 4.1 to 4.4 | 0.75 to 0.77; 2.8 to 3.3 |
+| Create: p99 (ms) | 9.2 to 9.7 | 7.4 to 7.8 |
+| Server µs per frame | 1,410 to 1,512 | 1,553 to 1,620 |
+| Client µs per frame | 833 to 897 | 1,077 to 1,088 |
+
+It is off: the leader's confirmations share packets as the load grows, and probes never do. [Between machines](where-the-time-goes.md) the cost is per packet.
 
 ## Tests
 

@@ -120,3 +120,22 @@ shared only within one queue, and the benchmark has 240 queues. Two ways to go f
 |---|---|
 | Keep a new directory with its parent while mkdirs are frequent | A job that creates all its shot directories at once would put all its frames on one server. |
 | Reserve numbers in the participant, commit only the dentry, and create the inode later | Every read of a reserved number would have to ask the coordinator, so one partition's loss would block another's directories. Cuts, `fsck` and dumps would need the same rule. |
+
+## Third round: predicted reads
+
+A rename into another partition fetched the new parent and the new name, and was planned twice. Its prepare checks both anyway, so it now assumes that
+the parent is as it last was, and that the name is absent. A failed prediction costs a commit, and the next then needs eight times as many absent names
+in a row, so renames that mostly replace stop predicting.
+
+`BenchmarkCalls` on an idle machine, server µs per call with 256 in flight. Three alternating runs, of which the host disturbed one with predictions:
+
+| | Create | Rename across directories | Mkdir |
+|---|---|---|---|
+| Fetched | 64, 64, 66 | 206, 205, 253 | 138, 146, 161 |
+| Predicted | 58, 64, 123 | 158, 171, 181 | 134, 142, 226 |
+
+One rename at a time took 1.9 to 2.5 ms before, and 1.8 after. A rename now costs 2.7 creates instead of 3.2, and a mkdir 2.3. The aim was 2.
+
+Half of what remains is the fixed cost of three commits instead of one. Allocation is 11% of a rename, and the lock tables 3%. Only another protocol
+removes a commit: a mkdir with a number that the participant has reserved, or a decision in parallel with the prepare. Both change cuts, recovery and
+the log, for calls that are 0.3% of the mutations of the main job, and were not built.

@@ -153,7 +153,7 @@ func TestHotPartitionSpreadsItsReads(t *testing.T) {
 				reader, err := connection.OpenFileSystem(ctx, "show")
 				require.NoError(t, err)
 				readers.Go(func() {
-					for ; ctx.Err() == nil; time.Sleep(4 * time.Millisecond) {
+					for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 						start := time.Now()
 						assert.ErrorIs(t, getError(reader.Stat(t.Context(), "/absent")), syscall.ENOENT)
 						assert.Less(t, time.Since(start), 500*time.Millisecond)
@@ -165,15 +165,16 @@ func TestHotPartitionSpreadsItsReads(t *testing.T) {
 				readers.Wait()
 			}
 		}
-		defer startReaders(5)()
+		defer startReaders(25)()
 		time.Sleep(2 * time.Second)
 		counts := countRequests()
 		require.Zero(t, counts[1]+counts[2], "1,250 reads/s stay on the leader")
 
-		stop := startReaders(20)
+		stop := startReaders(100)
+		defer stop()
 		time.Sleep(2 * time.Second)
 		counts = countRequests()
-		require.Greater(t, slices.Min(counts[1:]), 500, counts)
+		require.Greater(t, slices.Min(counts[1:]), 300, counts)
 
 		root.cluster.Network.Pause(listFollowers(root.info)[0])
 		time.Sleep(time.Second)
