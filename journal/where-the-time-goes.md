@@ -132,3 +132,39 @@ take four round trips, and so sets the p99 of writes on a quiet network. Any app
 confirmation and save one. But a leader that resumes after a pause of over a minute would hand out an index below the watermark, and a write
 that it then proposes would end with an unknown outcome, where today the read fails over. The saving therefore needs a flag in the protocol and
 a test of the leader's recent contact with a quorum. On these machines it is far below the noise.
+
+## 40 servers with the new commit path
+
+Question: what do the new commit path, spare followers, larger batches, the client's probe and stricter limits for slow servers each gain on a
+network whose cost is per packet? One machine cannot say, since it has no such cost and no slow machines.
+
+The same layout as above on other machines, at 15,000 frames/s on 40 file systems for 16 s, in this order. The new build is 1fb31f8 with
+temporary switches. No run had an error or a wrong answer, and each cluster's `fsck` was clean. The slowest machines changed from minute to
+minute, so latencies differ by 15% between equal runs; the counts are steadier. The p99 is that of the median client machine.
+
+| Build | Stat p50; read p99 (ms) | Set size p50; write p99 | Server µs per frame | Packets per frame, servers; clients | Confirmations; Raft messages; syncs per frame |
+|---|---|---|---|---|---|
+| New | 12.3; 53 | 18.4; 80 | 1,201 | 24.1; 14.8 | 5.5; 4.2; 1.08 |
+| New, the client probes a follower | 16.1; 63 | 26.6; 123 | 1,172 | 25.9; 25.8 | 1.0; 3.6; 1.03 |
+| Floor, unconfirmed (p99 of all clients) | 6.0; 156 | 12.1; 194 | | | |
+| de4883a, before the commit path | 13.8; 74 | 18.4; 117 | 1,134 | 24.5; 15.2 | 11.0; 6.4; 1.06 |
+| New, a server is slow from 4 ms per sync and 3 times the median (30 s) | 13.6; 54 | 21.0; 74 | 1,207 | 23.3; 14.6 | 4.8; 4.0; 0.98 |
+| New, appends to both followers at once | 16.4; 109 | 22.0; 152 | 1,193 | 23.0; 14.6 | 4.9; 5.4; 0.97 |
+| New, polls of up to 1.5 ms | 14.6; 68 | 24.6; 88 | 1,117 | 21.2; 14.6 | 4.7; 3.5; 0.50 |
+| New, fewer wake-ups of helper threads | 14.3; 88 | 20.5; 113 | 1,160 | 21.3; 14.5 | 4.8; 3.8; 0.95 |
+| New, again | 14.1; 115 | 22.5; 139 | 1,196 | 22.2; 14.5 | 5.3; 3.5; 0.92 |
+| New, 4,000 frames/s | 5.5; 32 | 6.7; 43 | 3,495 | 43.2; 15.3 | 9.1; 9.3; 4.77 |
+| The same, the client probes | 4.4; 23 | 7.4; 41 | 2,888 | 36.2; 27.3 | 1.0; 8.0; 4.03 |
+
+- **The new commit path gains nothing measurable here.** It halves the confirmations and removes a third of the Raft messages, but those already
+  shared packets: a server sends 12.7 replies and about 10 packets to its peers per frame, before and after. Its waits for a CPU had made the batches.
+- The client's probe saves a fifth of a read at a low rate, and loses a third at the studio's, because clients send 75% more packets.
+- Spare followers, longer polls and fewer wake-ups differ by no more than two equal runs do. Longer polls halve the syncs and save 7% of the CPU.
+- The stricter limits named 7 of the 40 servers within 40 s, and doubled the elections. That run had the lowest tail of the later runs, at the same median; one run does not prove it.
+- 3,000 clients opened 40 file systems in 13 s instead of 26 to 30, now that an open is one request to any manager.
+- Two threads instead of four in each client process saved 10% of its CPU, and changed no latency.
+
+Faults at 10,000 frames/s, from `probe stalls`: after a kill no call took 0.2 s. A disk with 20 operations per second stalled writes for at most
+1.0 s and reads not at all, and its server had lost its leaders after 3 s. A zone cut stalled its partitions for 0.8 to 0.9 s, one for 2.1 s, and the benchmark's
+longest call took 2.9 s. The write p99 stayed near 300 ms throughout the cut, which fits each client waiting 250 ms once for each partition whose leader it
+believes to be there. The return stalled no probe for 0.2 s. After 173 partitions crossed their thresholds, the last successor served after 0.5 s.
