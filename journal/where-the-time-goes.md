@@ -168,3 +168,8 @@ Faults at 10,000 frames/s, from `probe stalls`: after a kill no call took 0.2 s.
 1.0 s and reads not at all, and its server had lost its leaders after 3 s. A zone cut stalled its partitions for 0.8 to 0.9 s, one for 2.1 s, and the benchmark's
 longest call took 2.9 s. The write p99 stayed near 300 ms throughout the cut, which fits each client waiting 250 ms once for each partition whose leader it
 believes to be there. The return stalled no probe for 0.2 s. After 173 partitions crossed their thresholds, the last successor served after 0.5 s.
+
+## Second table: 400 servers for ten minutes
+
+Question 3, on the layout of the first table. Starting 300 machines costs as much as three minutes of the run, so the faults are in the last third
+of the ten minutes instead of a run of their own. Of 100 client machines, the four with the most stolen time in the first run generate no load.

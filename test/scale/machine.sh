@@ -14,7 +14,7 @@ set -euo pipefail
 : "${RUN_NAME:=run}" "${CLIENT_COUNT:=3000}" "${FRAME_RATE:=150000}" "${DURATION_SECONDS:=600}" "${FILE_SYSTEM_COUNT:=40}"
 # SETUP_SECONDS is the time for the clients' setup and prefill. PREFILL_RATE sizes the prefill of a closed loop.
 : "${SETUP_SECONDS:=60}" "${PREFILL_RATE:=$FRAME_RATE}" "${ROUND_TRIP:=0s}"
-: "${LISTEN_HOST:=0.0.0.0}" "${BASE_PORT:=7400}" "${TIMEOUT_SECONDS:=40}" "${FSCK_PROCESS_COUNT:=8}"
+: "${LISTEN_HOST:=0.0.0.0}" "${BASE_PORT:=7400}" "${TIMEOUT_SECONDS:=40}"
 # ECHO_PEERS has HOST:PORT of the other machines' recorders, separated by spaces. The port is BASE_PORT + 9.
 : "${ECHO_PEERS:=}" "${SERVER_FLAGS:=}" "${MANAGER_FLAGS:=}" "${BENCH_FLAGS:=}"
 export PATH=$PROGRAM_DIRECTORY:$PATH RANGEFS_TLS_DIR=$PROGRAM_DIRECTORY/admin-tls
@@ -133,8 +133,7 @@ check) # LIVE_SERVER_COUNT
   wait_until has_status "live_server_count=$2" unavailable_partition_count=0 under_replicated_partition_count=0 deleting_replica_count=0 || true
   log_event "starting fsck"
   exit_code=0
-  seq -f "$file_system_prefix-%02g" 0 $((FILE_SYSTEM_COUNT - 1)) |
-    xargs -P "$FSCK_PROCESS_COUNT" -I '{}' sh -c 'rangefs fsck "$0" --json >"$1/fsck-$0.json"' '{}' "$run_directory" || exit_code=$?
+  rangefs fsck --json >"$run_directory/fsck.json" || exit_code=$?
   log_event "fsck ended with exit code $exit_code"
   exit "$exit_code"
   ;;
