@@ -14,7 +14,9 @@ Unknown.
 
 ## Fix
 
-Open, with no attempt.
+Open. After [the plans](mount-plans.md), a search did not reproduce it: 32 runs of that test, and 220 s in which four processes moved two ancestors back and forth, on
+one mount or two, beside eight that created, renamed and unlinked below them. Those had 11,357 successful unlinks and no `ESTALE`. Reading the code found no
+second failure after the kernel's retry, which gets aliases that need no move.
 
 ## Cost
 
