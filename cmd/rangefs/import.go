@@ -29,7 +29,7 @@ func newImportCommand(options *globalOptions) *cobra.Command {
 import keeps names, types, modes, POSIX ACLs, sizes, access and modification times, device numbers, and
 symbolic and hard links. It keeps owners if root runs it, and otherwise the groups of which the caller is a
 member. It does not copy contents or extended attributes. Through a mount, reading a non-empty file
-fails with EIO until it is replaced, as by 'rsync -a --ignore-times'.
+fails with EIO until it is replaced, as by 'rangefs sync', which copies a tree with its contents.
 
 An unreadable source entry is reported and skipped, and the exit code is 1. So it is for an entry with
 an NFSv4 ACL, whose copy gets a mode that gives no user more access than the ACL did. After an interruption,
@@ -72,7 +72,7 @@ func runImport(ctx context.Context, console *console, config importer.Config) er
 	}
 	if count := statistics.NonEmptyFileCount.Load(); count > 0 {
 		console.printNotice("Contents are not imported, so reading any of the %d non-empty files fails with EIO. "+
-			"Copy them into a mount with 'rsync -a --ignore-times' or 'cp -a'; a plain 'rsync -a' skips them.", count)
+			"Copy them with 'rangefs sync', or into a mount with 'rsync -a --ignore-times'; a plain 'rsync -a' skips them.", count)
 	}
 	return console.printResult(result, "Imported %s: %d directories, %d files, %d symbolic links, %d hard links, %d special files.",
 		formatRate(result.EntryCount, elapsed), result.DirectoryCount, result.FileCount, result.SymlinkCount, result.HardLinkCount, result.SpecialFileCount)

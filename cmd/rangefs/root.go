@@ -49,6 +49,7 @@ func listCommandGroups() []commandGroup {
 			newRmCommand,
 			newTrashCommand,
 			newImportCommand,
+			newSyncCommand,
 			newMountCommand,
 		}},
 		{"Other", constructors{

@@ -89,7 +89,7 @@ func (s *Store) registerStore(ctx context.Context, isUpgrade bool) (storeID, err
 		return storeID{}, err
 	}
 	if !isUpgrade {
-		if err := checkNoFormerImports(ctx, s.fileSystem); err != nil {
+		if err := CheckNoFormerImports(ctx, s.fileSystem); err != nil {
 			return storeID{}, err
 		}
 	}
@@ -132,8 +132,8 @@ func (s *Store) createStore(ctx context.Context, path string) error {
 	return putOwnerRecord(ctx, directory, record)
 }
 
-// checkNoFormerImports fails if the first release may have imported files, which would read as zeros.
-func checkNoFormerImports(ctx context.Context, fileSystem *client.FileSystem) error {
+// CheckNoFormerImports fails if the first release may have imported files, which would read as zeros.
+func CheckNoFormerImports(ctx context.Context, fileSystem *client.FileSystem) error {
 	root, err := fileSystem.WithContents().Lstat(ctx, "/")
 	if err != nil || root.Contents.Generation != inode.InitialGeneration {
 		return err

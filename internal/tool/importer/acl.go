@@ -12,11 +12,15 @@ import (
 )
 
 const (
-	nfs4ACLName      = "system.nfs4_acl"
+	// NFS4ACLXattr is the extended attribute in which an NFSv4 mount shows an ACL.
+	NFS4ACLXattr     = "system.nfs4_acl"
 	maxAttributeSize = 64 << 10
 )
 
-var errMalformedACL = errors.New("the ACL is malformed")
+var (
+	errMalformedACL = errors.New("the ACL is malformed")
+	errNFS4ACL      = errors.New("rangefs has no NFSv4 ACLs")
+)
 
 // sourceStatus is the result of lstat, with a mode that gives no user more access than the entry's ACL does. The
 // copy has that mode until it gets a POSIX ACL, and keeps it if it cannot.
@@ -42,7 +46,7 @@ func (i *importer) copyACLs(ctx context.Context, d *directory, name string, numb
 	var cause error = errno
 	switch {
 	case status.accessACL == nil && status.defaultACL == nil:
-		cause = errors.New("rangefs has no NFSv4 ACLs")
+		cause = errNFS4ACL
 	case errno != unix.E2BIG && errno != unix.EOPNOTSUPP && errno != unix.EINVAL:
 		return i.wrapDestinationError("set the ACL of", d, name, err)
 	}
@@ -50,6 +54,18 @@ func (i *importer) copyACLs(ctx context.Context, d *directory, name string, numb
 		i.reportSourceError("copy the ACL of", d, name, fmt.Errorf("%w, so %s", cause, loss))
 	}
 	return nil
+}
+
+// NarrowMode returns a mode that gives nobody more access than an NFSv4 ACL does. The error says what that loses, if anything.
+func NarrowMode(mode uint32, acl []byte) (uint32, error) {
+	status := sourceStatus{Stat_t: unix.Stat_t{Mode: mode}, sourceMode: mode}
+	if err := status.applyNFS4ACL(acl); err != nil {
+		return mode &^ 0o77, err
+	}
+	if loss := status.describeLoss(); loss != "" {
+		return status.Mode, fmt.Errorf("%w, so %s", errNFS4ACL, loss)
+	}
+	return mode, nil
 }
 
 // describeLoss says what a copy without the ACLs lacks, if anything.
@@ -88,7 +104,7 @@ func (s *sourceStatus) readACLs(path string) error {
 	acl, err := readAttribute(path, inode.AccessACLXattr)
 	apply := s.applyPOSIXACL
 	if s.accessACL = acl; errors.Is(err, unix.EOPNOTSUPP) {
-		acl, err = readAttribute(path, nfs4ACLName)
+		acl, err = readAttribute(path, NFS4ACLXattr)
 		apply = s.applyNFS4ACL
 	} else if err == nil && isDirectory(&s.Stat_t) {
 		s.defaultACL, err = readAttribute(path, inode.DefaultACLXattr)

@@ -13,9 +13,9 @@ const permissionBits = 0o7777
 
 func isDirectory(status *unix.Stat_t) bool { return status.Mode&unix.S_IFMT == unix.S_IFDIR }
 
-// buildChange returns the attributes of status that a caller with credentials can give its own inode.
+// BuildChange returns the attributes of status that a caller with credentials can give its own inode.
 // As with cp -p, a file whose owner or group is not preserved loses its set-user-ID or set-group-ID bit.
-func buildChange(status *unix.Stat_t, credentials client.Credentials) client.AttributeChange {
+func BuildChange(status *unix.Stat_t, credentials client.Credentials) client.AttributeChange {
 	change := client.AttributeChange{
 		Fields: client.FieldMode | client.FieldAccessTime | client.FieldModifyTime,
 		Mode:   status.Mode & permissionBits, UID: status.Uid, GID: status.Gid,
@@ -38,7 +38,7 @@ func buildChange(status *unix.Stat_t, credentials client.Credentials) client.Att
 // buildNode returns the inode to create for status, without the target of a symbolic link. A directory
 // stays writable by its owner until its entries exist.
 func buildNode(status *unix.Stat_t, credentials client.Credentials) client.Node {
-	node := client.Node{Initial: buildChange(status, credentials)}
+	node := client.Node{Initial: BuildChange(status, credentials)}
 	switch status.Mode & unix.S_IFMT {
 	case unix.S_IFDIR:
 		node.Initial.Mode |= unix.S_IRWXU
@@ -57,7 +57,7 @@ func buildNode(status *unix.Stat_t, credentials client.Credentials) client.Node 
 // buildDirectoryChange returns the change that completes a directory that was created with the
 // attributes `created`. It omits an unchanged mode or owner, since setting one revokes leases.
 func buildDirectoryChange(status *unix.Stat_t, credentials client.Credentials, created *client.Attributes) client.AttributeChange {
-	change := buildChange(status, credentials)
+	change := BuildChange(status, credentials)
 	if change.Mode == created.Mode&permissionBits {
 		change.Fields &^= client.FieldMode
 	}
