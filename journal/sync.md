@@ -1,0 +1,41 @@
+# Copying trees with their contents
+
+## Problem
+
+`import` copies no contents, so a migration needed `rsync` into a mount. That copies one file at a time, and each file waits for
+several commits and for the storage. Restoring one directory from a snapshot or a backup needed two mounts.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Contents in `import` | Rejected. It only creates, from a local tree to a new directory. Every other case needs a comparison with an existing tree. |
+| Several `rsync` processes on a mount | Rejected. They lose hard links between their parts, and need FUSE. |
+| One walk over an interface with a local and a remote implementation | Chosen. All four directions share the comparison, the copy and the order of the metadata. |
+
+## Decisions
+
+- **The destination is the only state.** There is no checkpoint file. A run compares sizes and modification times, so the next one continues
+  it. A file that was interrupted starts again, however large it is.
+- **Every name is created by a rename,** also a new one. Writing a new file in place would save one of four mutations, but a reader
+  could take a part of it for the whole. The temporary name has a random id of the run, by which a later run finds and deletes it.
+- **Both listings are merged in the order of the names.** A remote listing is streamed, and a local one is sorted in memory. A name is deleted
+  only after the source has listed a later one, or all, so a failed listing deletes nothing that the source has.
+- **256 entries are in progress,** so that the servers commit many mutations at once, and the storage gets many `fsync` calls at once.
+- **Two tables keep hard links.** One maps a source inode to its first copy. The other keeps an inode of the destination for only one of the source, since
+  two names that became different files can have equal sizes and times. A row leaves once all names of its inode were met.
+- **An imported file has the size and the time of its source, but no contents.** Such a file has a layout, so `sync` asks for the format of each equal file
+  that has one.
+- **A set-user-ID bit and an NFSv4 ACL follow the rules of `import`,** with the same code.
+- **An overlap is refused** from the paths where they are comparable. Through a mount, the walk recognizes the other root by its inode number and
+  change time, and skips it. By then it may have changed other entries of the destination.
+
+## Figures
+
+[docs/performance.md](../docs/performance.md) has the rates.
+
+## Open
+
+- There are no filters, no limit of the bandwidth, and no copy between two clusters without a mount.
+- A copy within one file system copies the bytes. It could share the objects.
+- While the servers are unavailable, a commit of contents waits without the limit of `--timeout`.
