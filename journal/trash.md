@@ -13,6 +13,8 @@ to a create or an unlink, must not trust a clock, and must not let a deleted fil
 | One row with the inode, which holds its former parent and name | One row | Every partition must be asked, since most subdirectories are in another partition than their parent. A tree of D directories costs D × partitions requests. It also misses the removal of a link that is not the last. | Not built. |
 | The name stays with the directory, the inode in its own partition | Two rows, and one each for the order | Local | Chosen. |
 
+A removal takes about 5.3 µs to apply instead of 2.2, and the file then takes 120 B instead of 63.
+
 The two halves expire independently. A name whose inode is gone is omitted by `trash list`, and gives an error in a restore. An inode without
 its name is unreachable until it expires. Hard links need nothing special: a restore links the inode, whether it is in the trash, retained or linked.
 

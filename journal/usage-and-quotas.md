@@ -35,7 +35,9 @@ partition whose files keep changing reports every 8 s unless it knows of a quota
 | Saturated, 3 servers | 467, 474, 492 | 447, 485, 492 |
 | 12 servers at 4,500 frames/s | 1,632, 1,655, 1,709 | 1,611, 1,648, 1,720 |
 
-The difference is within the range of either. The cost with a quota that is near was not measured.
+The difference is within the range of either. By itself, on a loaded machine, a replica applies a create in 3.4 to 3.6 µs instead of 2.2 to 2.7, and a
+change of the size in 2.3 to 3.0 instead of 1.7 to 2.0: about 5 µs per frame on three replicas. Keeping the change's sequence in the row of the usage would save one of the three
+added tree updates, and was not built. The cost with a quota that is near was not measured.
 
 ## Enforcement
 

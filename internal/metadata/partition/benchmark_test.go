@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mulberry-render-works/rangefs/internal/metadata/btree"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
@@ -23,6 +24,7 @@ func BenchmarkApplyCreate(b *testing.B) {
 		sequence := uint64(1 + index)
 		var err error
 		commands[index], err = (&pb.PartitionCommand{
+			Version: pb.CommandVersion_COMMAND_VERSION_3, Kind: pb.CommandKind_COMMAND_KIND_MUTATION, Random: random.Uint64(),
 			Session: &pb.Session{ClientId: uint64(1 + random.IntN(clientCount)), Sequence: sequence, LowestUnfinishedSequence: sequence},
 			Mutation: &pb.Mutation{
 				Kind: pb.MutationKind_MUTATION_KIND_CREATE, Inode: inode.Root, Mode: syscall.S_IFREG | 0o644,
@@ -63,6 +65,7 @@ func (w *frameWorkload) encode(clientID, window uint64, mutation *pb.Mutation) [
 	w.sequences[clientID]++
 	sequence := w.sequences[clientID]
 	encoded, err := (&pb.PartitionCommand{
+		Version: pb.CommandVersion_COMMAND_VERSION_3, Kind: pb.CommandKind_COMMAND_KIND_MUTATION, Random: sequence,
 		Mutation: mutation, Session: &pb.Session{ClientId: clientID, Sequence: sequence, LowestUnfinishedSequence: max(sequence, window) - window},
 	}).MarshalVT()
 	require.NoError(w.b, err)
@@ -91,15 +94,25 @@ func measureCPU(b *testing.B, unit string, count int, action func()) {
 }
 
 // BenchmarkFrames applies the mutations of 400,000 frames and lists them. With "interleaved", 3,000 clients write
-// 64 directories at once. With "batched", one client writes each directory in turn. Run it with -benchtime 1x.
+// 64 directories at once. With "batched", one client writes each directory in turn. "snapshot" is the first with a snapshot of
+// the empty directories. Run it with -benchtime 1x.
 func BenchmarkFrames(b *testing.B) {
-	b.Run("interleaved", func(b *testing.B) { measureFrames(b, 64, 3000, 0) })
-	b.Run("batched", func(b *testing.B) { measureFrames(b, 1, 1, 2000) })
+	b.Run("interleaved", func(b *testing.B) { measureFrames(b, 64, 3000, 0, false) })
+	b.Run("snapshot", func(b *testing.B) { measureFrames(b, 64, 3000, 0, true) })
+	b.Run("batched", func(b *testing.B) { measureFrames(b, 1, 1, 2000, false) })
 }
 
-func measureFrames(b *testing.B, activeCount, clientCount int, window uint64) {
+func measureFrames(b *testing.B, activeCount, clientCount int, window uint64, hasSnapshot bool) {
 	const directoryCount = 2048
 	w, random := newFrameWorkload(b, directoryCount), rand.New(rand.NewPCG(1, 1))
+	w.partition.assignment.TrashRetentionSeconds = nil
+	w.partition.configureTables()
+	require.True(b, !hasSnapshot || w.partition.startSnapshot(w.entry, 1))
+	initialBytes := btree.UsedBytes()
+	reportMemory := func(unit string) {
+		b.ReportMetric(float64(btree.UsedBytes()-initialBytes)/(directoryCount*frameCount), unit)
+	}
+	defer reportMemory("B/file-in-trash")
 	measurePhase := func(unit, extension string, build func(mutation *pb.Mutation, frame int)) {
 		var commands [][]byte
 		for active := range slices.Chunk(w.directories, activeCount) {
@@ -128,6 +141,7 @@ func measureFrames(b *testing.B, activeCount, clientCount int, window uint64) {
 	measurePhase("ns/rename", "tmp", func(m *pb.Mutation, frame int) {
 		m.Kind, m.NewParent, m.NewName = pb.MutationKind_MUTATION_KIND_RENAME, m.Inode, getFrameName(m.Inode, frame, "exr")
 	})
+	reportMemory("B/file")
 	var response pb.Response
 	measureCPU(b, "ns/listing", 8*directoryCount, func() {
 		for range 8 * directoryCount {
