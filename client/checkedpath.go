@@ -122,7 +122,7 @@ func (o *operation) countAssumableEdges(directory uint64, components string, pol
 		return 0
 	}
 	count := strings.Count(components, "/")
-	if policy&hintLastDirectory != 0 {
+	if policy&hintLastDirectory != 0 && policy&expectDirectory != 0 {
 		count++
 	}
 	return min(count, edge.MaxCount-o.edges.count)

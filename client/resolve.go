@@ -29,6 +29,8 @@ const (
 	// hintLastDirectory takes a directory from a hint. The next request must read it, or act on a name in it: the check
 	// of a mutation's edges precedes its commit.
 	hintLastDirectory symlinkPolicy = 2
+	// expectDirectory means that any other type is an error, so that a lookup will probably give a hint.
+	expectDirectory symlinkPolicy = 4
 )
 
 // applyToInode resolves path and calls apply with its inode. It repeats both if the inode is deleted or may have lost
@@ -91,7 +93,7 @@ func (o *operation) resolve(directory uint64, path string, policy symlinkPolicy)
 }
 
 func (o *operation) walkToDirectory(directory uint64, components string, policy symlinkPolicy) (DirEntry, error) {
-	entry, err := o.walk(directory, components, policy|followSymlink)
+	entry, err := o.walk(directory, components, policy|followSymlink|expectDirectory)
 	if err == nil && !entry.IsDir() {
 		return DirEntry{}, syscall.ENOTDIR
 	}
@@ -227,7 +229,7 @@ func (o *operation) setLookup(x *exchange, directory uint64, components string) 
 // getTargetPolicy returns the policy for the target of a symbolic link, after which a path with policy continues with rest.
 func getTargetPolicy(policy symlinkPolicy, rest string) symlinkPolicy {
 	if rest != "" {
-		return followSymlink | hintLastDirectory
+		return followSymlink | hintLastDirectory | expectDirectory
 	}
 	return policy
 }

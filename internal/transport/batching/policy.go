@@ -7,14 +7,14 @@ import "time"
 
 const (
 	// DefaultMaxPollInterval bounds Policy.PollInterval unless it is configured.
-	DefaultMaxPollInterval = 500 * time.Microsecond
+	DefaultMaxPollInterval = 400 * time.Microsecond
 	// minPollInterval is the shortest interval that saves more than its timer costs.
 	minPollInterval = 100 * time.Microsecond
 	// eventsPerPoll is the batch beyond which a longer interval adds latency and saves little.
 	eventsPerPoll = 24
 	// The log records of eventsPerSync events share one sync, or those of pollsPerSync intervals if that is sooner.
-	eventsPerSync = 32
-	pollsPerSync  = 3
+	eventsPerSync = 128
+	pollsPerSync  = 5
 	// intervalDivisor bounds the interval to this fraction of the mean time between two requests of one
 	// connection. Clients that wait for each reply are then slowed by a few percent at most.
 	intervalDivisor = 16
