@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"path"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,6 +16,9 @@ import (
 
 // A lost disk counts against its groups until they are repaired, and two in a group of three exceed what is promised.
 // So the faults of this file start from full replication, and no other fault starts until it is restored.
+
+// witnessTimeout is the time for which a rebooted node waits for silent witnesses.
+const witnessTimeout = 20 * time.Second
 
 // acquireDiskOwners returns one node, or sometimes two of five managers.
 func (f *fault) acquireDiskOwners() []*testcluster.Node {
@@ -103,6 +107,78 @@ func (f *fault) rollBackDisk() {
 			node.Disk, node.Clock = backups[node], newMachineClock(f.random)
 		}
 	})
+}
+
+// rollBackBesideFence lets two servers fence each other, and often lifts that fence, with the managers or without, for writes
+// that a third lacks. It then restores a backup of one of the two while the other is down. The record of a fence may end
+// the wait for that one only if no such write can exist.
+func (f *fault) rollBackBesideFence() {
+	if !f.requireRepair() {
+		return
+	}
+	servers, network := f.cluster.Servers(), f.cluster.Network
+	restored, silent, third := f.acquireFrom(servers), f.acquireFrom(servers), f.acquireFrom(servers)
+	backups := []*memorydisk.Disk{restored.Disk.Clone()}
+	waitAndCopy := func(minimum, maximum time.Duration) {
+		time.Sleep(drawDuration(f.random, minimum, maximum))
+		backups = append(backups, restored.Disk.Clone())
+	}
+	f.record()
+	var drain sync.WaitGroup
+	defer drain.Wait()
+	if f.random.IntN(2) == 0 { // The backups then lack changes of members.
+		drainer := &fault{world: f.world, name: "drain", random: f.forkRandom(), duration: f.duration}
+		delay := time.Duration(f.random.Int64N(int64(10 * time.Second)))
+		drain.Go(func() {
+			time.Sleep(delay)
+			drainer.drainServer()
+		})
+	}
+	switch f.random.IntN(3) {
+	case 0:
+		network.Cut(restored.Name, silent.Name)
+	case 1:
+		network.Isolate(silent.Name)
+	default:
+		network.Isolate(restored.Name)
+	}
+	waitAndCopy(4*time.Second, 8*time.Second)
+	if f.random.IntN(4) > 0 {
+		network.HealAll()
+		for _, node := range drawElement(f.random, nil, []*testcluster.Node{restored}, []*testcluster.Node{silent}, []*testcluster.Node{restored, silent}) {
+			for _, manager := range f.cluster.Managers() {
+				network.Cut(node.Name, manager.Name)
+			}
+		}
+		waitAndCopy(500*time.Millisecond, 6*time.Second)
+	}
+	// No witness but the silent server learns of the writes after the last backup.
+	for _, node := range f.cluster.Nodes() {
+		if node != silent && node != restored {
+			network.Cut(restored.Name, node.Name)
+		}
+	}
+	network.Cut(silent.Name, third.Name)
+	backups = append(backups, slices.Repeat([]*memorydisk.Disk{restored.Disk.Clone()}, 6)...)
+	time.Sleep(drawDuration(f.random, time.Second, 4*time.Second))
+	f.waitForBurst()
+	f.allowQuarantine(restored)
+	restored.LosePower()
+	restored.Disk, restored.Clock = drawElement(f.random, backups...), newMachineClock(f.random)
+	network.HealAll()
+	network.Isolate(silent.Name)
+	restored.Start()
+	if f.random.IntN(3) == 0 {
+		third.LosePower()
+		third.Start()
+	}
+	unblock := f.blockAllCalls()
+	time.Sleep(witnessTimeout)
+	unblock()
+	time.Sleep(drawDuration(f.random, 2*time.Second, 5*time.Second))
+	network.Rejoin(silent.Name)
+	time.Sleep(2 * time.Second)
+	f.requireRepair()
 }
 
 func (f *fault) allowQuarantine(node *testcluster.Node) {

@@ -54,6 +54,7 @@ func getFaultKinds() []faultKind {
 		{"total_power_loss", 3, (*fault).loseAllPower, true},
 		{"wipe", 2, (*fault).wipeDisk, true},
 		{"roll_back", 3, (*fault).rollBackDisk, true},
+		{"roll_back_beside_fence", 3, (*fault).rollBackBesideFence, true},
 		{"damage_disk", 3, (*fault).damageDisk, true},
 		{"remove_server", 1, (*fault).removeServer, true},
 		{"replace_manager", 1, (*fault).replaceManager, true},
