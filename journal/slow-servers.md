@@ -48,3 +48,10 @@ batches and the creates saturated the second core, no server was found slow in s
 ## Not covered
 
 A slow or lossy network interface, a disk that is slow only on reads or on a minority of its syncs, a disk below 100 ms, and slow managers.
+
+## Lower minima: not adopted
+
+On 400 real servers, the machines with over 45% of stolen time set the p99, with syncs of 13 ms against a median of 1.7 ([where-the-time-goes.md](where-the-time-goes.md)).
+Applied to that run's samples of 2 s, a rule of 5 ms and four times the median would have named 122 servers in 70 s, with 345 onsets; after 10 s of persistence, still 47 with 56.
+Each onset redirects every client of about ten partitions. One run on 40 servers with 4 ms, 2 ms and a factor of 3 named 7 servers in 40 s, and its p99 was within the noise of the
+default's. With the defaults, a disk that was slowed there lost its leaders in 3 s.
