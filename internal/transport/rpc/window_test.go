@@ -77,3 +77,23 @@ func TestCallThatWaitsForTheWindowIsNotSentAndNotBlockedForEver(t *testing.T) {
 		require.NoError(t, f.callEcho())
 	})
 }
+
+func TestOnlyRequestsOfClientsAreShed(t *testing.T) {
+	for _, request := range []struct {
+		role     Role
+		delay    time.Duration
+		position int
+		expected bool
+	}{
+		{RoleClient, maxExcessDelay, FairShare + 1, false},
+		{RoleClient, maxRequestDelay, FairShare, false},
+		{RoleClient, maxExcessDelay + 1, FairShare + 1, true},
+		{RoleClient, maxRequestDelay + 1, 1, true},
+		{RoleAdmin, time.Minute, 1, false},
+		{RoleServer, time.Minute, FairShare + 1, false},
+	} {
+		conn := &ServerConn{batchRequestCount: request.position,
+			connection: &connection{peer: Peer{Role: request.role}, socket: &socket{polled: &polledSocket{delay: request.delay}}}}
+		assert.Equal(t, request.expected, conn.isShed(), "%+v", request)
+	}
+}
