@@ -125,7 +125,7 @@ func TestWindowFollowsTheLag(t *testing.T) {
 	f.submit(fileSystem.NewClient(), 1, 1)
 	f.submit(fileSystem.NewClient(), 1, 2000)
 	require.Equal(t, 1+ClientShare+minWindow, f.getRunningCost())
-	for range 150 {
+	for range 300 {
 		f.tick(0, 100, true)
 	}
 	require.Equal(t, 2001, f.getRunningCost(), "a bulk job gets the spare capacity")
@@ -140,7 +140,7 @@ func TestRequestsThatNeverFinishBlockNoOthers(t *testing.T) {
 	var fileSystem FileSystem
 	f.submit(fileSystem.NewClient(), 1, 1)
 	f.submit(fileSystem.NewClient(), 1, 1000)
-	for range 5 * maxStalledTicks {
+	for range 6 * maxStalledTicks {
 		f.tick(2*maxLag, 0, false)
 	}
 	require.Equal(t, 1001, f.getRunningCost())

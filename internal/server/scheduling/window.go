@@ -8,12 +8,12 @@ const (
 
 	// While there are light clients, the window shrinks at a lag above maxLag, down to minWindow. Without them
 	// only throughput matters, so the limits are those of bulk jobs.
-	maxLag, maxBulkLag       = time.Millisecond, 20 * time.Millisecond
-	minWindow, minBulkWindow = 64, 8192
+	maxLag, maxBulkLag       = 500 * time.Microsecond, 20 * time.Millisecond
+	minWindow, minBulkWindow = 48, 8192
 	maxWindow                = 1 << 20
 	// A tick adds 1/growthDivisor of the window, or removes 1/shrinkDivisor. Their ratio is about the share of
 	// the ticks that lag.
-	growthDivisor, shrinkDivisor = 32, 4
+	growthDivisor, shrinkDivisor = 48, 4
 	// windowMemory is the pause in its use after which the window forgets its size.
 	windowMemory = 100 * time.Millisecond
 	// After maxStalledTicks without a finished request, the window waits for something other than a processor.
