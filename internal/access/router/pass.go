@@ -104,6 +104,9 @@ func (p *Pass) Wait(ctx context.Context, timeout time.Duration) (Outcome, error)
 
 func (p *Pass) run(ctx context.Context) error {
 	timeout := cmp.Or(p.silenceTimeout, SilenceTimeout)
+	if p.caller.silences.contains(p.primary.address, p.startedAt) {
+		timeout = suspectSilenceTimeout
+	}
 	if p.isQueued && (p.deadline <= p.startedAt || p.caller.GetLeader(p.entry) != p.knownLeader) {
 		timeout = 0 // an earlier pass of the same batch has already waited for this server
 	}
@@ -114,7 +117,9 @@ func (p *Pass) run(ctx context.Context) error {
 			p.silentAddress = cmp.Or(p.silentAddress, p.primary.address)
 			err = p.handleSilence(ctx)
 		case err == nil && p.handleResponse(finished):
-			p.outcome.HasReplacedSilentLeader = p.silentAddress != "" && p.silentAddress != finished.address
+			if p.outcome.HasReplacedSilentLeader = p.silentAddress != "" && p.silentAddress != finished.address; p.outcome.HasReplacedSilentLeader {
+				p.caller.silences.add(p.silentAddress, p.startedAt)
+			}
 			return nil
 		case ctx.Err() != nil:
 			return ctx.Err()
@@ -176,6 +181,7 @@ func resetResponse(response *pb.Response) {
 func (p *Pass) handleResponse(answered *attempt) bool {
 	p.outcome.Address, p.outcome.SentAt = cmp.Or(answered.forwarder, answered.address), answered.sentAt
 	p.observeLatency(answered)
+	p.caller.silences.remove(p.outcome.Address)
 	switch p.response.Status {
 	case pb.Status_STATUS_NO_REPLICA:
 		p.handleError(answered, errNoReplica)

@@ -68,6 +68,7 @@ type Caller struct {
 
 	latencies latencyTable
 	followers followerTable
+	silences  silenceTable
 	// probeOffset selects the follower of term probes. It is zero without them.
 	probeOffset atomic.Uint32
 	// hasForwarders lets a request skip the mutex until some partition has had a forwarder.

@@ -168,6 +168,30 @@ func TestPausedLeaderIsReplacedThroughProbes(t *testing.T) {
 	})
 }
 
+func TestSilentServerDelaysOnlyTheFirstOfItsPartitions(t *testing.T) {
+	runWithGroup(t, func(t *testing.T, g *group) {
+		callNextPartition := func() (time.Duration, Outcome) {
+			g.entry.PartitionId++
+			start := time.Now()
+			outcome, err := g.call(t.Context(), 10*time.Second)
+			require.NoError(t, err)
+			return time.Since(start), outcome
+		}
+		g.network.Pause("a")
+		g.electAfter(0, "b:1")
+		duration, _ := callNextPartition()
+		require.GreaterOrEqual(t, duration, SilenceTimeout)
+		duration, _ = callNextPartition()
+		require.Less(t, duration, SilenceTimeout/10)
+
+		g.network.Resume("a")
+		g.update(func() { g.leader, g.leaderDelay = "a:1", SilenceTimeout/2 })
+		callNextPartition()
+		_, outcome := callNextPartition()
+		require.Zero(t, outcome.ExtraAttemptCount, "a response ends the suspicion")
+	})
+}
+
 func TestSlowLeaderReceivesNoDuplicate(t *testing.T) {
 	runWithGroup(t, func(t *testing.T, g *group) {
 		g.update(func() { g.leaderDelay = 6 * time.Second })
