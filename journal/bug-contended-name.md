@@ -40,7 +40,22 @@ effects in order, so the log needs nothing new. Members may need no read and no 
 inodes whose changed attributes no result shows, stay out; renames in a sticky directory of another user thus still take turns.
 
 A member that needs fewer partitions than the first could fail with each of them for a lost one. So nothing is combined while the last request to a participant
-has timed out. At first each member of a failed transaction ran by itself from then on. One timeout under contention then sent hundreds back to
+got no response. At first each member of a failed transaction ran by itself from then on. One timeout under contention then sent hundreds back to
 one transaction each, and the test below failed in 1 of 12 runs.
 
 `TestThousandsOfRenamesOntoOneNameShareTransactions` makes 2,000 renames, links and unlinks with syncs of 15 ms. It times out without combining.
+
+## With real processes it still failed
+
+The test in virtual time passed, but `BenchmarkContendedName` on two cores, beside four busy loops, failed in 4 of 4 runs. A log of every attempt showed
+69,603 attempts for 47 commits. Each row adds to those above it, and has one to three runs on a busy machine.
+
+| Change | Seconds for 3,000 renames | Attempts for 6,000 |
+|---|---|---|
+| A stalled queue releases one waiter per timeout instead of all, unless a partition is silent; a conflict counts as progress | 8 to 19 | 8,000 to 16,900 |
+| Only a request of 500 ms without a response makes a partition silent | 18 | 3,400 |
+| One attempt at a time per key, also if an older mutation returns from its client | 10 to 18 | 2,500 |
+| The members of a failed transaction can be taken again at once, and not only after their goroutines have woken | 2.2 to 4.6 | 460 to 720 |
+
+Releasing all waiters was meant for a lost partition. On busy cores, a slow attempt looked the same, and the attempts of all waiters then kept each
+other slow. Virtual time cannot show that, since attempts cost none.

@@ -61,7 +61,8 @@ names its own term in the response. Unless the two match within 50 ms, the clien
 | Server µs per frame | 1,410 to 1,512 | 1,553 to 1,620 |
 | Client µs per frame | 833 to 897 | 1,077 to 1,088 |
 
-It is off: the leader's confirmations share packets as the load grows, and probes never do. [Between machines](where-the-time-goes.md) the cost is per packet.
+It is off: the leader's confirmations share packets as the load grows, and probes never do. [Between machines](where-the-time-goes.md) the cost is per packet, and the probes were
+faster only at a light load.
 
 ## Tests
 

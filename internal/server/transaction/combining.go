@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"context"
 	"errors"
 	"slices"
 
@@ -17,15 +18,17 @@ import (
 // offer is a waiting mutation that an older one may take into its transaction.
 type offer struct {
 	plan *plan
-	// result is nil until the offer is taken. It then receives one value.
+	// result is nil unless the offer is taken. It then receives one value, or is reset by returnOffers.
 	result chan combinedResult
+	// endWait wakes the owner.
+	endWait context.CancelFunc
 }
 
-// combinedResult is final, unless isRepeated is set.
+// combinedResult is the zero value if the mutation must continue.
 type combinedResult struct {
-	outcome    partition.Outcome
-	err        error
-	isRepeated bool
+	outcome partition.Outcome
+	err     error
+	isFinal bool
 }
 
 type dentryName struct {
@@ -63,29 +66,46 @@ func isCombinable(mutation *pb.Mutation) bool {
 	}
 }
 
-// makeOffer lasts until withdrawOffer. The caller does not use p meanwhile, except for its ticket.
-func (t *queueTable) makeOffer(p *plan) {
-	if p.isLocal || p.refusesCombining || !isCombinable(p.Command.Mutation) {
-		return
+// waitOrCombine is waitForTurn for a mutation, which meanwhile an older one may commit. It then returns that result.
+func (x *Executor) waitOrCombine(ctx context.Context, p *plan) (hasTurn bool, result combinedResult) {
+	t, keys := &x.queues, x.appendKeys(nil, p.Command.Mutation)
+	if p.ticket.isSerial = !p.isLocal; p.ticket.isSerial && p.ticket.keys == nil && t.hasQueue(keys) {
+		x.claimKeys(p)
 	}
+	if p.isLocal || p.refusesCombining || p.ticket.keys == nil || !isCombinable(p.Command.Mutation) {
+		return t.waitForTurn(ctx, p.ticket, keys, x.getStallPolicy()), result
+	}
+	ctx, endWait := context.WithCancel(ctx)
+	defer endWait()
+	offered := &offer{plan: p, endWait: endWait}
+	t.mutex.Lock()
+	p.ticket.offer = offered // Until it is withdrawn, only the ticket of p may be used here.
+	t.mutex.Unlock()
+	hasTurn = t.waitForTurn(ctx, p.ticket, keys, x.getStallPolicy())
+	t.mutex.Lock()
+	p.ticket.offer = nil
+	taken := offered.result
+	t.mutex.Unlock()
+	if taken != nil {
+		result = <-taken
+	}
+	return hasTurn, result
+}
+
+// returnOffers lets the next transaction take the offers whose owners still wait.
+func (t *queueTable) returnOffers(offers ...*offer) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	p.ticket.offer = &offer{plan: p}
-}
-
-// withdrawOffer waits for the transaction that has taken the offer, if there is one.
-func (t *queueTable) withdrawOffer(owner *ticket) (result combinedResult, wasTaken bool) {
-	t.mutex.Lock()
-	withdrawn := owner.offer
-	owner.offer = nil
-	t.mutex.Unlock()
-	if withdrawn == nil || withdrawn.result == nil {
-		return result, false
+	for _, offered := range offers {
+		if offered.plan.ticket.offer == offered {
+			offered.result = nil
+		} else {
+			offered.result <- combinedResult{}
+		}
 	}
-	return <-withdrawn.result, true
 }
 
-// takeOffers returns the oldest offers in the queues of first. The caller sends each its result.
+// takeOffers returns the oldest offers in the queues of first. The caller finishes or returns each.
 func (t *queueTable) takeOffers(first *ticket) (taken []*offer) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -113,11 +133,8 @@ func (t *transaction) combineWaiters() (combined []*offer) {
 	if first.refusesCombining || first.planner.ConcernsDirectory || !isCombinable(first.Command.Mutation) {
 		return nil
 	}
-	// A participant that has just timed out may be lost, and needed only by the first member.
-	if slices.ContainsFunc(t.shares, func(remote *share) bool {
-		_, isSlow := t.slowParticipants.Load(remote.partitionID)
-		return isSlow
-	}) {
+	// A participant that did not respond may be lost, and needed only by the first member.
+	if t.hasSilentParticipant(func(partitionID uint64) bool { return t.findShare(partitionID) != nil }) {
 		return nil
 	}
 	offers := t.queues.takeOffers(first.ticket)
@@ -133,7 +150,7 @@ func (t *transaction) combineWaiters() (combined []*offer) {
 		isPlanned := !ids[p.ticket.id] && t.buildPlan(getCanceledContext(), p) == nil && t.acceptsCombined(p)
 		p.prefetched, p.overlay, p.isLocal = prefetchedReads{}, nil, false
 		if !isPlanned {
-			offered.result <- combinedResult{isRepeated: true}
+			t.queues.returnOffers(offered)
 			continue
 		}
 		ids[p.ticket.id] = true
@@ -152,15 +169,14 @@ func (t *transaction) acceptsCombined(p *plan) bool {
 }
 
 // finishCombined takes the results of transaction.commit.
-func finishCombined(combined []*offer, outcome *partition.Outcome, err error) {
+func (t *queueTable) finishCombined(combined []*offer, outcome *partition.Outcome, err error) {
+	// After any other error, the decision may still apply.
+	if !outcome.IsCommitted && (err == nil || errors.Is(err, ErrRetry)) {
+		t.returnOffers(combined...)
+		return
+	}
 	for _, offered := range combined {
-		switch {
-		case outcome.IsCommitted:
-			offered.result <- combinedResult{outcome: partition.Outcome{Result: offered.plan.planner.Result}}
-		case err != nil && !errors.Is(err, ErrRetry): // The decision may still apply.
-			offered.result <- combinedResult{err: err}
-		default:
-			offered.result <- combinedResult{isRepeated: true}
-		}
+		offered.result <- combinedResult{partition.Outcome{Result: offered.plan.planner.Result}, err, true}
+		offered.endWait()
 	}
 }

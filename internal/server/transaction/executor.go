@@ -117,6 +117,8 @@ type Executor struct {
 	// slowParticipants maps the partition ids for which callPrepare extends the timeout to the time.Time of the last timeout of
 	// a prepare, which is zero if only a fetch has timed out.
 	slowParticipants sync.Map
+	// silentParticipants maps the ids of the partitions whose last request got no response to the time.Time of that failure.
+	silentParticipants sync.Map
 
 	mutex       sync.Mutex
 	lastCounter uint64
@@ -141,10 +143,15 @@ func (x *Executor) inspect(read func(*partition.Partition)) {
 
 // call sends a request to another partition, and turns every status but STATUS_OK into an error.
 func (x *Executor) call(ctx context.Context, partitionID uint64, request *pb.TransactionRequest) (*pb.Response, error) {
+	startTime := time.Now()
 	response, err := x.peers.Call(ctx, partitionID, request)
 	if err != nil {
+		if ctx.Err() == nil || time.Since(startTime) >= minSilence {
+			x.silentParticipants.Store(partitionID, time.Now())
+		}
 		return nil, fmt.Errorf("%w: partition %d: %s", ErrRetry, partitionID, err.Error())
 	}
+	x.silentParticipants.Delete(partitionID)
 	switch response.Status {
 	case pb.Status_STATUS_OK:
 		return response, nil

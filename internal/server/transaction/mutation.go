@@ -120,11 +120,8 @@ func (x *Executor) claimKeys(p *plan) {
 // runAttempts returns an outcome for the client, an error that matches ErrRetry, or that of a proposal.
 func (x *Executor) runAttempts(ctx context.Context, p *plan) (partition.Outcome, error) {
 	for backoff, lockCount, hasRefreshedRoute := minConflictBackoff, 0, false; ; {
-		keys := x.appendKeys(nil, p.Command.Mutation)
-		x.queues.makeOffer(p)
-		hasTurn := x.queues.waitForTurn(ctx, p.ticket, keys, x.getStallTimeout())
-		switch result, wasTaken := x.queues.withdrawOffer(p.ticket); {
-		case wasTaken && !result.isRepeated:
+		switch hasTurn, result := x.waitOrCombine(ctx, p); {
+		case result.isFinal:
 			return result.outcome, result.err
 		case !hasTurn && !p.isLocal:
 			return partition.Outcome{}, errContended
@@ -136,7 +133,7 @@ func (x *Executor) runAttempts(ctx context.Context, p *plan) (partition.Outcome,
 			outcome, err = x.attempt(extended, p)
 			cancel()
 		}
-		if isConflict(err) {
+		if x.queues.endAttempt(p.ticket, false); isConflict(err) {
 			x.claimKeys(p)
 		}
 		switch {
@@ -185,7 +182,8 @@ func (x *Executor) attempt(ctx context.Context, p *plan) (outcome partition.Outc
 		combined := txn.combineWaiters()
 		outcome, err = txn.commit(ctx)
 		x.resolveInBackground(txn.unresolved)
-		finishCombined(combined, &outcome, err)
+		x.queues.finishCombined(combined, &outcome, err)
+		x.queues.endAttempt(p.ticket, err == nil || isConflict(err))
 		if outcome.Disposition == partition.NotOpen || errors.Is(err, errNoDentrySpace) {
 			if len(combined) > 0 { // There may be space for this mutation.
 				p.refusesCombining = true

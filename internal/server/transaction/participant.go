@@ -33,7 +33,7 @@ func (x *Executor) findPrepareKeys(request *pb.TransactionRequest) (keys changed
 func (x *Executor) Prepare(ctx context.Context, request *pb.TransactionRequest) (outcome partition.Outcome, err error) {
 	preparer := x.takePrepareTicket(request.Prepare)
 	defer func() { x.returnPrepareTicket(preparer, request, &outcome) }()
-	if !x.queues.waitForTurn(ctx, preparer, listLockedKeys(request.Prepare.Steps), x.getStallTimeout()) {
+	if !x.queues.waitForTurn(ctx, preparer, listLockedKeys(request.Prepare.Steps), x.getStallPolicy()) {
 		return partition.Outcome{Disposition: partition.Locked}, nil
 	}
 	var revoked revocation

@@ -79,13 +79,25 @@ type ticket struct {
 	dequeued chan struct{}
 	// offer is guarded by the table's mutex.
 	offer *offer
+	// isSerial is set for a transaction of this partition, which also waits for the running attempt of a younger one.
+	isSerial bool
 }
 
 type queue struct {
 	// tickets is sorted by priority.
 	tickets []*ticket
-	// progressTime is when an operation of the queue last finished.
-	progressTime time.Time
+	// progressTime is when an operation of the queue last finished, or met a conflict. overtakeTime is when one last left it stalled.
+	progressTime, overtakeTime time.Time
+	// runner, unless it is nil, has its turn for one attempt. attemptEnded is closed after that.
+	runner       *ticket
+	attemptEnded chan struct{}
+}
+
+func (q *queue) endAttempt(runner *ticket) {
+	if q.runner == runner {
+		q.runner = nil
+		close(q.attemptEnded)
+	}
 }
 
 // search returns the number of tickets that are older than limit.
@@ -126,10 +138,8 @@ func (t *queueTable) returnTicket(returned *ticket, isRetried bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if !isRetried || len(t.retained) == maxRetainedTickets {
-		if returned.dequeued != nil && !isRetried {
-			for _, claimed := range returned.keys {
-				t.queues[claimed].progressTime = time.Now()
-			}
+		if !isRetried {
+			t.recordProgressLocked(returned)
 		}
 		t.dequeue(returned)
 		return
@@ -149,6 +159,28 @@ func (t *queueTable) returnTicket(returned *ticket, isRetried bool) {
 			t.retained = nil
 		}
 	})
+}
+
+// endAttempt passes the turn of a ticket on. isAnswered shows that its queues are not waiting for a lost partition.
+func (t *queueTable) endAttempt(runner *ticket, isAnswered bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if isAnswered {
+		t.recordProgressLocked(runner)
+	}
+	for _, claimed := range runner.keys {
+		if q := t.queues[claimed]; q != nil {
+			q.endAttempt(runner)
+		}
+	}
+}
+
+func (t *queueTable) recordProgressLocked(claimant *ticket) {
+	if claimant.dequeued != nil {
+		for _, claimed := range claimant.keys {
+			t.queues[claimed].progressTime = time.Now()
+		}
+	}
 }
 
 // expireClaim dequeues a ticket after claimDuration.
@@ -200,6 +232,7 @@ func (t *queueTable) dequeue(claimant *ticket) {
 	claimant.dequeued = nil
 	for _, claimed := range claimant.keys {
 		q := t.queues[claimed]
+		q.endAttempt(claimant)
 		index := q.search(claimant.priority)
 		if q.tickets = slices.Delete(q.tickets, index, index+1); len(q.tickets) == 0 {
 			delete(t.queues, claimed)
@@ -223,9 +256,17 @@ func (t *queueTable) hasQueue(keys []key) bool {
 	return slices.ContainsFunc(keys, func(candidate key) bool { return t.queues[candidate] != nil })
 }
 
+// stallPolicy says when an operation leaves a queue without progress.
+type stallPolicy struct {
+	timeout time.Duration
+	// releasesAll lets every waiter leave, since the older ones may need a lost partition. Otherwise one leaves per timeout: on
+	// a busy machine, the attempts of all would keep each other from finishing.
+	releasesAll bool
+}
+
 // waitForTurn waits until no older ticket claims one of keys, or their queue has stalled. It reports false if the deadline of
 // the ticket or ctx ends the wait first.
-func (t *queueTable) waitForTurn(ctx context.Context, waiter *ticket, keys []key, stallTimeout time.Duration) bool {
+func (t *queueTable) waitForTurn(ctx context.Context, waiter *ticket, keys []key, stall stallPolicy) bool {
 	if len(waiter.keys) > 0 && waiter.keys[0].delaysOnlyPrepares {
 		return true // The prepares of the older tickets wait for this one.
 	}
@@ -233,12 +274,11 @@ func (t *queueTable) waitForTurn(ctx context.Context, waiter *ticket, keys []key
 	lastSerial := t.lastSerial
 	t.mutex.Unlock()
 	for {
-		dequeued, progressTime := t.findPredecessor(waiter, keys, lastSerial)
 		if waiter.waitStart.IsZero() {
 			waiter.waitStart = time.Now()
 		}
-		remaining := stallTimeout - min(time.Since(waiter.waitStart), time.Since(progressTime))
-		if dequeued == nil || remaining <= 0 {
+		dequeued, remaining := t.findPredecessor(waiter, keys, lastSerial, stall)
+		if dequeued == nil {
 			waiter.waitStart = time.Time{}
 			return true
 		}
@@ -249,9 +289,10 @@ func (t *queueTable) waitForTurn(ctx context.Context, waiter *ticket, keys []key
 	}
 }
 
-// findPredecessor returns the signal of a ticket that directly precedes waiter in the queue of one of keys, or nil. A prepare
+// findPredecessor returns the signal of a ticket that directly precedes waiter in the queue of one of keys, and the time until
+// that queue stalls. The signal is nil if waiter may proceed. A prepare
 // yields to the reads and local mutations up to lastSerial, whatever the clock of its coordinator shows.
-func (t *queueTable) findPredecessor(waiter *ticket, keys []key, lastSerial uint64) (dequeued <-chan struct{}, progressTime time.Time) {
+func (t *queueTable) findPredecessor(waiter *ticket, keys []key, lastSerial uint64, stall stallPolicy) (dequeued <-chan struct{}, remaining time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, candidate := range keys {
@@ -264,14 +305,34 @@ func (t *queueTable) findPredecessor(waiter *ticket, keys []key, lastSerial uint
 			count = q.search(waiter.priority)
 		}
 		if count > 0 {
-			return q.tickets[count-1].dequeued, q.progressTime
+			dequeued = q.tickets[count-1].dequeued
+		} else if q != nil && q.runner != nil && q.runner != waiter && waiter.isSerial {
+			dequeued = q.attemptEnded
+		} else {
+			continue
+		}
+		stalled := min(time.Since(waiter.waitStart), time.Since(q.progressTime))
+		if !stall.releasesAll {
+			stalled = min(stalled, time.Since(q.overtakeTime))
+		}
+		if stalled < stall.timeout {
+			return dequeued, stall.timeout - stalled
+		}
+		q.overtakeTime = time.Now()
+		break
+	}
+	for _, claimed := range waiter.keys {
+		if q := t.queues[claimed]; q != nil && q.runner == nil && waiter.isSerial && waiter.dequeued != nil {
+			q.runner, q.attemptEnded = waiter, make(chan struct{})
 		}
 	}
-	return nil, time.Time{}
+	return nil, 0
 }
 
-func (x *Executor) getStallTimeout() time.Duration {
-	return min(max(2*time.Duration(x.lastDuration.Load()), minStallTimeout), maxStallTimeout)
+func (x *Executor) getStallPolicy() (stall stallPolicy) {
+	stall.timeout = min(max(2*time.Duration(x.lastDuration.Load()), minStallTimeout), maxStallTimeout)
+	stall.releasesAll = x.hasSilentParticipant(func(uint64) bool { return true })
+	return stall
 }
 
 // RepeatWhileLocked executes a read after each applied entry, until it meets no intent or ctx ends. New intents on the inode

@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -55,7 +56,7 @@ func TestWaitForTurn(t *testing.T) {
 				older := []*ticket{claimInode(&table, 1), claimInode(&table, 2), claimInode(&table, 3)}
 				waiter, startTime := claimInode(&table, 4), time.Now()
 				go test.act(&table, older)
-				require.Equal(t, test.expectsTurn, table.waitForTurn(t.Context(), waiter, waiter.keys, minStallTimeout))
+				require.Equal(t, test.expectsTurn, table.waitForTurn(t.Context(), waiter, waiter.keys, stallPolicy{minStallTimeout, true}))
 				require.Equal(t, test.expectedDuration, time.Since(startTime))
 				time.Sleep(ticketRetention)
 			})
@@ -78,7 +79,31 @@ func TestPrepareYieldsOnlyToEarlierReads(t *testing.T) {
 			table.returnTicket(reader, false)
 		})
 		preparer := table.takeTicket(operationID{2, 1}, priority{firstAttemptTime: -1})
-		require.True(t, table.waitForTurn(t.Context(), preparer, []key{{inode: 1, delaysOnlyPrepares: true}}, minStallTimeout))
+		require.True(t, table.waitForTurn(t.Context(), preparer, []key{{inode: 1, delaysOnlyPrepares: true}}, stallPolicy{minStallTimeout, true}))
 		require.Equal(t, time.Millisecond, time.Since(startTime))
 	})
+}
+
+// The waiters arrive from the youngest to the oldest, and each attempt outlasts the stall timeout.
+func TestAttemptsOnOneKeyDoNotStartTogether(t *testing.T) {
+	for releasesAll, expectedCounts := range map[bool][]int32{false: {1, 2}, true: {1, 10}} {
+		synctest.Test(t, func(t *testing.T) {
+			var table queueTable
+			var startedCount atomic.Int32
+			for age := range uint64(10) {
+				waiter := table.takeTicket(operationID{age}, priority{firstAttemptTime: -int64(age)})
+				waiter.isSerial = true
+				table.claim(waiter, []key{{inode: 1}}, false)
+				go func() {
+					if table.waitForTurn(t.Context(), waiter, waiter.keys, stallPolicy{minStallTimeout, releasesAll}) {
+						startedCount.Add(1)
+					}
+				}()
+				synctest.Wait()
+			}
+			require.Equal(t, expectedCounts[0], startedCount.Load())
+			time.Sleep(time.Second)
+			require.Equal(t, expectedCounts[1], startedCount.Load())
+		})
+	}
 }

@@ -70,3 +70,18 @@ func (x *Executor) CheckParticipant(mutation *pb.Mutation) error {
 	}
 	return nil
 }
+
+// minSilence exceeds the time for which a participant lets a prepare wait for its turn.
+const minSilence = maxTurnWait + 150*time.Millisecond
+
+// hasSilentParticipant reports whether a partition that isRelevant accepts may be lost.
+func (x *Executor) hasSilentParticipant(isRelevant func(partitionID uint64) bool) bool {
+	for partitionID, failedAt := range x.silentParticipants.Range {
+		if time.Since(failedAt.(time.Time)) >= participantSkipDuration {
+			x.silentParticipants.CompareAndDelete(partitionID, failedAt)
+		} else if isRelevant(partitionID.(uint64)) {
+			return true
+		}
+	}
+	return false
+}
