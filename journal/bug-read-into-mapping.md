@@ -26,8 +26,8 @@ faults in any page that was dropped. Cached handles would avoid the pinning, but
 ## Cost
 
 One server read at the first fault of such a file. While the mount has cached pages of a file that is open for reading and writing,
-each read inspects its caller with four system calls. Otherwise it takes three to find that the caller has no shared, writable mapping:
-on a busy machine, 30 to 50 µs more for 4 KiB, and 70 to 90 µs for 128 KiB. A read into a mapping is copied three times; before Linux 6.11, every such read is.
+each read inspects its caller with four system calls. Otherwise it first took three to find that the caller has no shared, writable mapping:
+on a busy machine, 30 to 50 µs more for 4 KiB, and 70 to 90 µs for 128 KiB. [A later entry](data-throughput.md) reduced that. A read into a mapping is copied three times; before Linux 6.11, every such read is.
 As during an invalidation, a mount that is killed during that fault can wait for its own reply, until its watchdog aborts the connection.
 
 ## Test

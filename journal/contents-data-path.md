@@ -48,7 +48,7 @@ wait forever. A read of a view older than 1 s starts a refresh, and waits 100 ms
 
 **Blocks** have 16 KiB: 0.02% of space, and a random read of 4 KiB takes 5.6 to 6.9 µs. No other size was measured.
 
-**Read-ahead** is that of the kernel on the object's descriptor, which stays open for 3 s. A bucket will need its own.
+**Read-ahead** was at first that of the kernel on the object's descriptor, which stays open for 3 s. [A later entry](data-throughput.md) added its own.
 
 ## Compaction
 

@@ -34,6 +34,11 @@ several commits and for the storage. Restoring one directory from a snapshot or 
 
 [docs/performance.md](../docs/performance.md) has the rates.
 
+## Tests
+
+`test/e2e/sync_test.go` compares trees after copies in each direction, after changes, after a SIGKILL and without privileges. By hand, a copy
+of 51,237 entries continued when one of three servers was killed, and `--verify` then found no difference. With all three killed, it exited with 75.
+
 ## Open
 
 - There are no filters, no limit of the bandwidth, and no copy between two clusters without a mount.

@@ -112,7 +112,9 @@ func (s *session) openSyncLocation(ctx context.Context, argument string, config 
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storeCloseTimeout)
 		defer cancel()
 		if _ = files.Close(ctx); store != nil { // Each file has reported its own failure.
-			s.reportError(store.Close(ctx))
+			if err := store.Close(ctx); err != nil {
+				s.reportError(fmt.Errorf("release the data directory of %q: %w", target.fileSystemName, err))
+			}
 		}
 	}
 	location, err := treesync.OpenRemote(ctx, target.fileSystem, files, target.fileSystemName, target.path)
