@@ -1,0 +1,39 @@
+# Throughput of contents through the mount
+
+## Problem
+
+[The data path](contents-data-path.md) read each range on demand, and verified a block of 16 KiB for each read of 4 KiB. Each new object went to a
+random one of 65,536 directories, which usually had to be created and synced. Each read inspected its caller with three system calls.
+
+## Changes
+
+- **Read-ahead.** From its second consecutive read, a stream reads twice its length so far ahead, between 64 KiB and 8 MiB. Chunks belong to one version
+  of the file, so they need no invalidation. A process holds at most 128 MiB of them.
+- **Few directories.** A process takes turns among 8 random directories, and puts 256 objects into each. An id keeps 48 bits that are drawn for it alone.
+- **The caller's mappings.** `/proc/ID/maps` stays open for 1 s, and one `PROCMAP_QUERY` asks about the buffer of the read.
+- **No change of worker.** After 8 reads or writes of a file that took under 100 µs each, the thread that has received the next one serves it.
+
+## Each gain
+
+`BenchmarkData`, three runs, MB/s, before the last change. The disk wrote 1.6 to 1.7 GB/s with `dd conv=fsync`, and read 2.2 to 2.5 GB/s with `iflag=direct`.
+
+| Workload | Without the first three | With them | And `O_DIRECT` |
+|---|---|---|---|
+| Writes of 1 MiB | 998 to 1,119 | 864 to 1,122 | 986 to 1,136 |
+| Reads of 1 MiB | 1,477 to 1,843 | 1,576 to 1,967 | 1,343 to 1,576 |
+| Reads of 128 KiB | 822 to 908 | 1,126 to 1,139 | 1,102 to 1,300 |
+| Reads of 4 KiB | 42 to 48 | 63 to 65 | 61 to 70 |
+| Random reads of 4 KiB | 37 to 50 | 52 to 54 | 50 to 58 |
+| Writes of 4 KiB | 42 to 51 | 42 to 47 | 42 to 53 |
+| New files of 4 KiB, one at a time | 0.73 to 0.91 | 0.83 to 1.10 | 0.89 to 1.13 |
+
+The three were switched off together. Only the directories affect new files, and read-ahead does not affect random reads. The gains for reads of 1 MiB and for
+new files are within the noise. In two alternating runs on a busy machine, the last change took writes of 4 KiB from 55 to 56 MB/s to 77 to 91, and such reads
+from 59 to 63 to 83 to 86.
+
+## What failed
+
+- **Writing large objects with `O_DIRECT`** (commit c5ed069) was no faster and used no less CPU, and the next read was slower.
+- **Sequential reads of 4 KiB miss their goal,** the first release's 267,000 per second. That came from the kernel's page cache. Handles are direct, since
+  [cached ones can return zeros](bug-read-into-mapping.md), so each `read` is a FUSE request.
+- **A new file waits for three durable writes in turn:** its create, its object and its commit. [`sync`](sync.md) overlaps those of many files.
