@@ -31,3 +31,17 @@ Server µs per operation, three alternating runs on three busy cores, before hin
 | Rename | 165, 143, 180 | 160, 142, 163 |
 
 Mkdir was 5 to 16% dearer in every run, and creates 0 to 15%. The cause has not been looked for.
+
+## The executor's share of a frame
+
+With the [cache of paths](checked-paths.md#a-cache-of-verified-paths), a read and a direct mutation start no goroutine and no timer. In a profile of
+saturated frames on two busy cores, the server and the state take about 21% of the CPU, and the kernel 45%. Almost all of those 21% are first touches:
+of an exchange, a connection, a tree's root and its leaves. No function has over 2.5%. The figures below are shares of such profiles.
+
+| Change | Result |
+|---|---|
+| The event loop batches proposals and replies, in place of the server's lists per connection | Less code. `create-one-dir` took 48 and 40 µs against 50 and 47, which is within the noise. |
+| A connection's file systems as values instead of pointers | The search took 1.4% before. |
+| Prefetching an exchange at both of its uses, and the slots of a tree's root | Answering reads fell from 10.2% to 9.6%, in three alternating runs. Not kept. |
+| Reading at the arrival, and holding only the encoded reply until the confirmation | Not built. It would save one touch of the exchange, at most 3%, for a second path of reads. |
+| Keeping the permissions of the last directory in the cached path | Not built. At most 1.5%. |
