@@ -105,23 +105,25 @@ func (f *FileSystem) StatTrashEntry(ctx context.Context, entry TrashEntry) (Attr
 // directory returns empty. The caller needs the permissions of a create. The error is EEXIST if name exists, and ENOENT if
 // the directory does not, or if the entry or its inode has left the trash.
 func (f *FileSystem) RestoreTrashEntry(ctx context.Context, entry TrashEntry, name string) error {
-	return f.restoreTrashEntry(ctx, entry, name, false)
+	return f.restoreTrashEntry(ctx, restoredDirectory{}, entry, name)
 }
 
-func (f *FileSystem) restoreTrashEntry(ctx context.Context, entry TrashEntry, name string, restoresDirectoryTime bool) error {
+func (f *FileSystem) restoreTrashEntry(ctx context.Context, parent restoredDirectory, entry TrashEntry, name string) error {
 	if entry.sequence == 0 {
 		return wrapPathError("restore", name, fmt.Errorf("the TrashEntry is not from a listing: %w", syscall.EINVAL))
 	}
 	o := f.newOperation(ctx)
 	x := o.client.acquireExchange()
 	defer o.client.releaseExchange(x)
-	x.setRestore(entry, name, restoresDirectoryTime)
+	x.setRestore(parent, entry, name)
 	return wrapPathError("restore", name, o.execute(x))
 }
 
-func (x *exchange) setRestore(entry TrashEntry, name string, restoresDirectoryTime bool) {
+func (x *exchange) setRestore(parent restoredDirectory, entry TrashEntry, name string) {
 	mutation := x.setMutation(pb.MutationKind_MUTATION_KIND_LINK, entry.Directory, name)
-	mutation.TargetInode, mutation.TrashSequence, mutation.RestoresDirectoryTime = entry.Inode, entry.sequence, restoresDirectoryTime
+	mutation.TargetInode, mutation.TrashSequence = entry.Inode, entry.sequence
+	// The order of the requests does not matter, since only one changes the time.
+	mutation.RestoresDirectoryTime, mutation.KeepsDirectoryTime = parent.wasRemoved && (parent.firstSequence == 0 || entry.sequence == parent.firstSequence), parent.wasRemoved
 }
 
 // PurgeTrash deletes for good what is in the trash of the file system, and returns when every partition has done so. The

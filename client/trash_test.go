@@ -99,6 +99,7 @@ func TestRestoredTreeEqualsTheRemovedOne(t *testing.T) {
 	runWithCluster(t, testcluster.Config{}, spreadOptions, func(t *testing.T, f *fixture) {
 		u := f.open(client.Config{})
 		f.createRandomTree(u, "shot", 300)
+		require.NoError(t, u.Chtimes(f.ctx, "shot", time.Now(), time.Now().Add(time.Hour))) // The removals have earlier times.
 		expected := f.describeTree(u, "shot")
 		for range 2 {
 			f.removeTree(u, "shot")
@@ -209,7 +210,7 @@ func TestRestoreOptionsSelectNames(t *testing.T) {
 		u := f.open(client.Config{})
 		f.check(u.MkdirAll(f.ctx, "show/shot", 0o755))
 		for _, name := range []string{"show/shot/early", "show/shot/late"} {
-			time.Sleep(time.Hour)
+			time.Sleep(2 * time.Minute)
 			f.check(u.Create(f.ctx, name, 0o644))
 			require.NoError(t, u.Unlink(f.ctx, name))
 		}

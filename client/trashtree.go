@@ -217,6 +217,8 @@ type restorer struct {
 type restoredDirectory struct {
 	path       string
 	wasRemoved bool
+	// firstSequence is that of the earliest removal that is restored into it. It is zero if there is only one.
+	firstSequence uint64
 }
 
 func (r *restorer) isOmitted(entry TrashEntry) bool { return entry.RemovalTime.Before(r.options.Since) }
@@ -250,7 +252,7 @@ func (r *restorer) restoreName(ctx context.Context, parent restoredDirectory, en
 			err = fmt.Errorf("both this name and %q are in use: %w", entry.Name, syscall.EBUSY)
 		}
 	}
-	restored := restoredDirectory{path.Join(parent.path, name), err == nil}
+	restored := restoredDirectory{path: path.Join(parent.path, name), wasRemoved: err == nil}
 	return restored, r.reportOutcome(RestoreOutcome{restored.path, name != entry.Name, explainRestoreError(err)})
 }
 
@@ -265,7 +267,7 @@ func explainRestoreError(err error) error {
 func (r *restorer) restoreFiles(ctx context.Context, parent restoredDirectory, entries []TrashEntry) (failure error) {
 	o := r.fileSystem.newOperation(ctx)
 	o.runMutations(len(entries), func(index int, x *exchange) error {
-		x.setRestore(entries[index], entries[index].Name, parent.wasRemoved)
+		x.setRestore(parent, entries[index], entries[index].Name)
 		return nil
 	}, func(index int, _ *exchange, err error) {
 		failure = cmp.Or(failure, r.reportOutcome(RestoreOutcome{Path: path.Join(parent.path, entries[index].Name), Err: explainRestoreError(err)}))
@@ -275,7 +277,7 @@ func (r *restorer) restoreFiles(ctx context.Context, parent restoredDirectory, e
 
 func (r *restorer) attemptRestore(ctx context.Context, parent restoredDirectory, entry TrashEntry, name string) error {
 	if !r.options.DryRun {
-		return errors.Unwrap(r.fileSystem.restoreTrashEntry(ctx, entry, name, parent.wasRemoved))
+		return errors.Unwrap(r.fileSystem.restoreTrashEntry(ctx, parent, entry, name))
 	}
 	if !parent.wasRemoved {
 		if _, err := r.fileSystem.LstatAt(ctx, entry.Directory, name); !errors.Is(err, syscall.ENOENT) {
@@ -312,18 +314,20 @@ func (r *restorer) restoreChildren(task *forkjoin.Task, directory restoredDirect
 		return r.reportOutcome(RestoreOutcome{Path: directory.path, Err: err})
 	}
 	hasLaterVersion := make(map[string]bool, len(listing.Entries))
-	var files []TrashEntry
+	var selected, files []TrashEntry
 	for _, entry := range slices.Backward(listing.Entries) {
-		switch {
-		case hasLaterVersion[entry.Name] || entry.isRestored || r.isOmitted(entry):
-		case entry.Type.IsDir() || r.options.DryRun:
-			task.Fork(func(task *forkjoin.Task) error { return r.restoreTree(task, directory, entry, entry.Type.IsDir()) })
-		default:
-			files = append(files, entry)
+		if !hasLaterVersion[entry.Name] && !entry.isRestored && !r.isOmitted(entry) {
+			selected, directory.firstSequence = append(selected, entry), entry.sequence
 		}
 		hasLaterVersion[entry.Name] = true
 	}
-	slices.Reverse(files)
+	for _, entry := range slices.Backward(selected) {
+		if entry.Type.IsDir() || r.options.DryRun {
+			task.Fork(func(task *forkjoin.Task) error { return r.restoreTree(task, directory, entry, entry.Type.IsDir()) })
+		} else {
+			files = append(files, entry)
+		}
+	}
 	for batch := range slices.Chunk(files, inode.MaxBatchLength) {
 		task.Fork(func(task *forkjoin.Task) error { return r.restoreFiles(task.Context(), directory, batch) })
 	}

@@ -45,6 +45,11 @@ The first version deleted an entry when it restored it. An independent tester in
 reported success and restored nothing more, and by reading it would have brought back earlier versions of directories. A restored entry now stays, marked, until it
 expires, so the latest version of each name is known, and so is the suffix under which it returned.
 
+## The times of directories
+
+Each entry has its directory's modification time from just before the removal. At first every restore set the lower of that and the present time. A shared transaction
+merged those steps and kept only one, which failed 2 of 90 runs, and a wall clock that went back during the removal defeated the rule. Now the earliest entry sets the time, and the others leave it.
+
 ## Not built
 
 - Merging a removed directory into a new one of the same name. The entry and the new dentry would be in different partitions.

@@ -24,7 +24,7 @@ type snapshotKey struct {
 }
 
 type cachedSnapshotReader struct {
-	// The first user sets reader, and closes built. reader is nil if the snapshot was deleted meanwhile.
+	// The first user sets reader, and closes built. reader is nil if the replica lacked the snapshot by then.
 	reader *partition.SnapshotReader
 	built  chan struct{}
 	// The cache's mutex guards the other fields.
@@ -57,6 +57,8 @@ func (c *snapshotCache) acquire(key snapshotKey, now time.Duration) *cachedSnaps
 		key.replica.mutex.Unlock()
 		if cached.reader != nil {
 			cached.reader.Build()
+		} else {
+			c.evictIf(func(other *cachedSnapshotReader) bool { return other == cached })
 		}
 		close(cached.built)
 	}
@@ -76,10 +78,14 @@ func (c *snapshotCache) release(cached *cachedSnapshotReader) {
 
 // evict removes the readers that were last used before usedAt, or created before createdAt.
 func (c *snapshotCache) evict(usedAt, createdAt time.Duration) {
+	c.evictIf(func(cached *cachedSnapshotReader) bool { return cached.usedAt < usedAt || cached.createdAt < createdAt })
+}
+
+func (c *snapshotCache) evictIf(isEvicted func(*cachedSnapshotReader) bool) {
 	var evicted []*cachedSnapshotReader
 	c.mutex.Lock()
 	for key, cached := range c.readers {
-		if cached.usedAt < usedAt || cached.createdAt < createdAt {
+		if isEvicted(cached) {
 			evicted = append(evicted, cached)
 			delete(c.readers, key)
 		}
@@ -131,8 +137,8 @@ func (e *exchange) spawnSnapshotRead() {
 	if e.exceedsFairShare() || !s.tasks.spawnWaiter(&s.clientWaiters, func(context.Context) {
 		cached := s.snapshots.acquire(snapshotKey{e.replica, e.request.SnapshotId}, s.clock.Now())
 		defer s.snapshots.release(cached)
-		if cached.reader == nil {
-			e.response.Errno = uint32(syscall.EIO)
+		if cached.reader == nil { // The replica may be installing a Raft snapshot. The leader decides.
+			e.setDisposition(partition.NotServing)
 		} else {
 			e.setDisposition(cached.reader.Read(&e.credentials, &e.read, &e.response))
 		}

@@ -35,7 +35,8 @@ func (p *Planner) planRestore() syscall.Errno {
 		relink.Child, relink.LinkDelta = unused.parentNumber, emptyDirectoryLinkCount
 	}
 	p.setDentry(unused.parentNumber, unused.name, target).TrashSequence = removed.Sequence
-	if touch := p.touchDirectory(unused.parentNumber, countSubdirectory(target.Type)); operation.RestoresDirectoryTime {
+	touch := p.touchDirectory(unused.parentNumber, countSubdirectory(target.Type))
+	if touch.KeepsModifyTime = operation.KeepsDirectoryTime; operation.RestoresDirectoryTime {
 		touch.RestoredModifyTime = &removed.DirectoryModifyTime
 	}
 	return 0

@@ -53,5 +53,5 @@ func GetOperand(mutation *pb.Mutation) uint64 {
 func NeedsVersion3(mutation *pb.Mutation) bool {
 	return mutation.Kind >= pb.MutationKind_MUTATION_KIND_CHANGE_EXTENTS || mutation.Generation|mutation.OperandGeneration != 0 || mutation.ExtentChange != nil ||
 		mutation.ContentsControl != nil || mutation.SnapshotControl != nil ||
-		mutation.Quota != nil || mutation.TrashSequence != 0 || mutation.RestoresDirectoryTime || hasField(mutation.Change, pb.AttributeField_ATTRIBUTE_FIELD_EXTENTS)
+		mutation.Quota != nil || mutation.TrashSequence != 0 || mutation.RestoresDirectoryTime || mutation.KeepsDirectoryTime || hasField(mutation.Change, pb.AttributeField_ATTRIBUTE_FIELD_EXTENTS)
 }

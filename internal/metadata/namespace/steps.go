@@ -158,8 +158,8 @@ func (t *Tables) updateInode(step *pb.Step, now int64) {
 	switch step.Kind {
 	case pb.StepKind_STEP_KIND_TOUCH_DIRECTORY:
 		if step.RestoredModifyTime != nil {
-			attributes.ModifyTime = min(attributes.ModifyTime, *step.RestoredModifyTime)
-		} else {
+			attributes.ModifyTime = *step.RestoredModifyTime
+		} else if !step.KeepsModifyTime {
 			attributes.ModifyTime = attributes.ChangeTime
 		}
 	case pb.StepKind_STEP_KIND_SET_XATTR:

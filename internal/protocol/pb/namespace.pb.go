@@ -469,8 +469,9 @@ type Mutation struct {
 	// For a link, unless zero: restores this TrashEntry of the directory, whose inode is target_inode, under name. ENOENT if
 	// the entry or its inode has left the trash, or the caller may not restore it. Returns no attributes. Cluster version 3.
 	TrashSequence uint64 `protobuf:"varint,70,opt,name=trash_sequence,json=trashSequence,proto3" json:"trash_sequence,omitempty"`
-	// With trash_sequence: the directory's modification time becomes the lower of its own and that of the entry.
+	// With trash_sequence: the directory gets the modification time that it had before the removal, or keeps its own.
 	RestoresDirectoryTime bool             `protobuf:"varint,71,opt,name=restores_directory_time,json=restoresDirectoryTime,proto3" json:"restores_directory_time,omitempty"`
+	KeepsDirectoryTime    bool             `protobuf:"varint,74,opt,name=keeps_directory_time,json=keepsDirectoryTime,proto3" json:"keeps_directory_time,omitempty"`
 	Quota                 *DirectoryQuota  `protobuf:"bytes,72,opt,name=quota,proto3" json:"quota,omitempty"`
 	SnapshotControl       *SnapshotControl `protobuf:"bytes,73,opt,name=snapshot_control,json=snapshotControl,proto3" json:"snapshot_control,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -713,6 +714,13 @@ func (x *Mutation) GetTrashSequence() uint64 {
 func (x *Mutation) GetRestoresDirectoryTime() bool {
 	if x != nil {
 		return x.RestoresDirectoryTime
+	}
+	return false
+}
+
+func (x *Mutation) GetKeepsDirectoryTime() bool {
+	if x != nil {
+		return x.KeepsDirectoryTime
 	}
 	return false
 }
@@ -1153,7 +1161,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\vCredentials\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xc3\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xf5\n" +
 	"\n" +
 	"\bMutation\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.rangefs.MutationKindR\x04kind\x12\x14\n" +
@@ -1190,7 +1198,8 @@ const file_namespace_proto_rawDesc = "" +
 	"\x12orphan_change_time\x183 \x01(\x03R\x10orphanChangeTime\x120\n" +
 	"\x14repairs_surplus_name\x184 \x01(\bR\x12repairsSurplusName\x12%\n" +
 	"\x0etrash_sequence\x18F \x01(\x04R\rtrashSequence\x126\n" +
-	"\x17restores_directory_time\x18G \x01(\bR\x15restoresDirectoryTime\x12-\n" +
+	"\x17restores_directory_time\x18G \x01(\bR\x15restoresDirectoryTime\x120\n" +
+	"\x14keeps_directory_time\x18J \x01(\bR\x12keepsDirectoryTime\x12-\n" +
 	"\x05quota\x18H \x01(\v2\x17.rangefs.DirectoryQuotaR\x05quota\x12C\n" +
 	"\x10snapshot_control\x18I \x01(\v2\x18.rangefs.SnapshotControlR\x0fsnapshotControl\"W\n" +
 	"\rNameCondition\x12%\n" +

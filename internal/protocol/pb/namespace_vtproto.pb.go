@@ -73,6 +73,7 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.RepairsSurplusName = m.RepairsSurplusName
 	r.TrashSequence = m.TrashSequence
 	r.RestoresDirectoryTime = m.RestoresDirectoryTime
+	r.KeepsDirectoryTime = m.KeepsDirectoryTime
 	r.Quota = m.Quota.CloneVT()
 	r.SnapshotControl = m.SnapshotControl.CloneVT()
 	if rhs := m.Name; rhs != nil {
@@ -357,6 +358,9 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 		return false
 	}
 	if !this.SnapshotControl.EqualVT(that.SnapshotControl) {
+		return false
+	}
+	if this.KeepsDirectoryTime != that.KeepsDirectoryTime {
 		return false
 	}
 	if len(this.ProtectedInodes) != len(that.ProtectedInodes) {
@@ -690,6 +694,18 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xda
+	}
+	if m.KeepsDirectoryTime {
+		i--
+		if m.KeepsDirectoryTime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.SnapshotControl != nil {
 		size, err := m.SnapshotControl.MarshalToSizedBufferVT(dAtA[:i])
@@ -1424,6 +1440,9 @@ func (m *Mutation) SizeVT() (n int) {
 	if m.SnapshotControl != nil {
 		l = m.SnapshotControl.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.KeepsDirectoryTime {
+		n += 3
 	}
 	if len(m.ProtectedInodes) > 0 {
 		l = 0
@@ -2509,6 +2528,26 @@ func (m *Mutation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 74:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsDirectoryTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsDirectoryTime = bool(v != 0)
 		case 75:
 			if wireType == 0 {
 				var v uint64

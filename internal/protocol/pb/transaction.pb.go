@@ -141,8 +141,9 @@ type Step struct {
 	TrashSequence uint64 `protobuf:"varint,70,opt,name=trash_sequence,json=trashSequence,proto3" json:"trash_sequence,omitempty"`
 	// With STEP_KIND_RELINK_INODE: checks that the inode exists or is in the trash, and takes it from there.
 	RestoresInode bool `protobuf:"varint,71,opt,name=restores_inode,json=restoresInode,proto3" json:"restores_inode,omitempty"`
-	// With STEP_KIND_TOUCH_DIRECTORY: the modification time becomes the lower of this and its own.
+	// With STEP_KIND_TOUCH_DIRECTORY: the modification time becomes this, or stays.
 	RestoredModifyTime *int64 `protobuf:"fixed64,72,opt,name=restored_modify_time,json=restoredModifyTime,proto3,oneof" json:"restored_modify_time,omitempty"`
+	KeepsModifyTime    bool   `protobuf:"varint,73,opt,name=keeps_modify_time,json=keepsModifyTime,proto3" json:"keeps_modify_time,omitempty"`
 	// With STEP_KIND_CREATE_INODE and STEP_KIND_RELINK_INODE, unless zero: the directories in which the inode gets and loses a name.
 	NewParent     uint64 `protobuf:"varint,15,opt,name=new_parent,json=newParent,proto3" json:"new_parent,omitempty"`
 	FormerParent  uint64 `protobuf:"varint,16,opt,name=former_parent,json=formerParent,proto3" json:"former_parent,omitempty"`
@@ -311,6 +312,13 @@ func (x *Step) GetRestoredModifyTime() int64 {
 		return *x.RestoredModifyTime
 	}
 	return 0
+}
+
+func (x *Step) GetKeepsModifyTime() bool {
+	if x != nil {
+		return x.KeepsModifyTime
+	}
+	return false
 }
 
 func (x *Step) GetNewParent() uint64 {
@@ -1407,7 +1415,7 @@ var File_transaction_proto protoreflect.FileDescriptor
 const file_transaction_proto_rawDesc = "" +
 	"\n" +
 	"\x11transaction.proto\x12\arangefs\x1a\x0econtents.proto\x1a\n" +
-	"edge.proto\x1a\vlease.proto\x1a\vusage.proto\"\xda\x05\n" +
+	"edge.proto\x1a\vlease.proto\x1a\vusage.proto\"\x86\x06\n" +
 	"\x04Step\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.rangefs.StepKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1434,7 +1442,8 @@ const file_transaction_proto_rawDesc = "" +
 	"removerUid\x12%\n" +
 	"\x0etrash_sequence\x18F \x01(\x04R\rtrashSequence\x12%\n" +
 	"\x0erestores_inode\x18G \x01(\bR\rrestoresInode\x125\n" +
-	"\x14restored_modify_time\x18H \x01(\x10H\x00R\x12restoredModifyTime\x88\x01\x01\x12\x1d\n" +
+	"\x14restored_modify_time\x18H \x01(\x10H\x00R\x12restoredModifyTime\x88\x01\x01\x12*\n" +
+	"\x11keeps_modify_time\x18I \x01(\bR\x0fkeepsModifyTime\x12\x1d\n" +
 	"\n" +
 	"new_parent\x18\x0f \x01(\x04R\tnewParent\x12#\n" +
 	"\rformer_parent\x18\x10 \x01(\x04R\fformerParentB\x17\n" +

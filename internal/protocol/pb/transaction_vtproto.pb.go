@@ -40,6 +40,7 @@ func (m *Step) CloneVT() *Step {
 	r.RemoverUid = m.RemoverUid
 	r.TrashSequence = m.TrashSequence
 	r.RestoresInode = m.RestoresInode
+	r.KeepsModifyTime = m.KeepsModifyTime
 	r.NewParent = m.NewParent
 	r.FormerParent = m.FormerParent
 	if rhs := m.Name; rhs != nil {
@@ -513,6 +514,9 @@ func (this *Step) EqualVT(that *Step) bool {
 		return false
 	}
 	if p, q := this.RestoredModifyTime, that.RestoredModifyTime; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.KeepsModifyTime != that.KeepsModifyTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1101,6 +1105,18 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepsModifyTime {
+		i--
+		if m.KeepsModifyTime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.RestoredModifyTime != nil {
 		i -= 8
@@ -2337,6 +2353,9 @@ func (m *Step) SizeVT() (n int) {
 	if m.RestoredModifyTime != nil {
 		n += 10
 	}
+	if m.KeepsModifyTime {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3234,6 +3253,26 @@ func (m *Step) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			v = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.RestoredModifyTime = &v
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsModifyTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsModifyTime = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -115,7 +115,8 @@ func (t *transaction) absorbStep(step *pb.Step) bool {
 	}
 	key := directoryStepKey{step.Kind, step.Inode}
 	earlier := t.directorySteps[key]
-	if earlier != nil && bytes.Equal(earlier.Attributes, step.Attributes) && earlier.RestoredModifyTime == nil && step.RestoredModifyTime == nil {
+	if earlier != nil && bytes.Equal(earlier.Attributes, step.Attributes) && earlier.KeepsModifyTime == step.KeepsModifyTime &&
+		earlier.RestoredModifyTime == nil && step.RestoredModifyTime == nil {
 		earlier.LinkDelta += step.LinkDelta
 		return true
 	}

@@ -13,18 +13,18 @@ import (
 
 func TestCollectorsKeepTheObjectsOfTheTrash(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		_, err := f.Admin.SetFileSystem(t.Context(), fileSystemName, &pb.FileSystemSettings{TrashRetentionSeconds: new(uint64(3600))}, false)
+		_, err := f.Admin.SetFileSystem(t.Context(), fileSystemName, &pb.FileSystemSettings{TrashRetentionSeconds: new(uint64(600))}, false)
 		require.NoError(t, err)
 		time.Sleep(2 * time.Second)
 		numbers := f.createFiles(t, 2, "first")
 		require.NoError(t, f.fileSystem.Unlink(t.Context(), "0/file"))
 		require.NoError(t, f.fileSystem.Unlink(t.Context(), "1/file"))
-		for range 30 {
+		for range 9 {
 			time.Sleep(time.Minute)
 			require.Zero(t, f.collect(t, withSweep(withExpiry(immediately))).DeletedObjectCount)
 		}
 		require.NoError(t, f.fileSystem.RestoreTrash(t.Context(), "0/file", client.RestoreOptions{}))
-		time.Sleep(time.Hour)
+		time.Sleep(2 * time.Minute)
 		f.collect(t, withExpiry(immediately))
 		require.Equal(t, 1, f.countKeys(t, object.Prefix))
 		f.requireData(t, "first", numbers[0])
