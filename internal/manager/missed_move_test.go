@@ -8,6 +8,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/manager"
+	"github.com/mulberry-render-works/rangefs/internal/server"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
@@ -41,4 +42,19 @@ func TestRebootedReplicaThatMissedAMoveAwaitsTheNewVoter(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestGroupOfTwoGrowsBeforeADrainingVoterLeaves(t *testing.T) {
+	runCluster(t, testcluster.Config{ServerCount: 2, Server: server.Config{MemoryLimit: 100 << 30}}, func(t *testing.T, c cluster) {
+		c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
+		c.waitUntilSettled(time.Minute)
+		added := c.AddServer()
+		added.MemoryUsage.Store(85 << 30) // It takes no replica until the drain has begun.
+		time.Sleep(5 * time.Second)
+		require.Len(t, c.listPartitions("show")[0].Replicas, 2)
+		require.NoError(t, c.Admin.DrainServer(t.Context(), c.Servers()[0].Name))
+		added.MemoryUsage.Store(0)
+		time.Sleep(time.Minute)
+		require.Len(t, c.listPartitions("show")[0].Replicas, 3)
+	})
 }
