@@ -29,3 +29,29 @@ page of 4,096 entries would delay everything by 0.7 to 1.4 ms, and the window wo
 
 The first rule for requests that never finish doubled the window after 20 ticks without progress. A lagging server shrank it again in between,
 so the window never passed 128. A test found that. It now becomes twice the cost in progress.
+
+## The choice of the lag
+
+The window trades the bulk job's rate for the others' p99, and no setting gave both. Three servers with two cores each; 50 light clients of another file system
+write 100 frames/s. Each cell has the light clients' p99 in ms, and the flood's rate. Without a flood, that p99 was 1.8 to 2.0 ms in the first four rows (one run each).
+
+| Lag; least window; growth | 4,096 mkdirs | 16 batches of 512 | 256 listings of 4,096 |
+|---|---|---|---|
+| The flood alone | 66,454/s | 568/s | 1,523/s |
+| 1 ms; 64; 1/32 | 12.0; 34,690 | 9.5; 392 | 6.4; 1,367 |
+| The same, with a time slice of 200 µs from `sched_setattr` | 11.3; 28,999 | 7.4; 432 | 5.5; 1,453 |
+| 400 µs; 32; 1/64 | 3.5; 7,856 | 7.2; 402 | 2.5; 729 |
+| The same, with that slice and a third Go processor | 3.5; 9,781 | 5.3; 455 | 2.5; 734 |
+| **Kept:** 500 µs; 48; 1/48. Three runs on a busy host, with 2.3 to 7.0 ms without a flood | 4.9 to 6.7; 12,594 to 13,253 | 8.5 to 10.3; 311 to 413 | 4.2 to 13.2; 493 to 539 |
+| Before (b6d5a7d), alternating with those | 28 to 33; 93,396 to 106,172 | 27 to 36; 615 to 827 | 269 to 400; 884 to 1,105 |
+
+The kept setting favours the light clients, since a render farm always has some. With one core per server, the first setting gave 10 to 11, 13 to 16 and 7 to 9 ms.
+
+What bounds it:
+
+- A batch is 2.5 ms of work on each replica, however small the window is. Only smaller batches would help.
+- A flood of mutations makes a server with a small heap collect garbage several times a second, for 5 to 13 ms each. That is over 1% of the time, so it sets the p99.
+- A mkdir takes about 2 ms, so its rate follows the window, and the window stays near its least size once one tick in 13 lags.
+
+The shorter time slice and the third processor gained too little for two more settings. A flood alone is not slowed by the scheduler: with the shares
+made unlimited, mkdirs and batches were no faster (one run each). So the fall of mkdirs alone from about 100,000 to 58,000 per second since b6d5a7d has another cause, which was not found.

@@ -74,3 +74,29 @@ I also suspected the admission control. On one machine, three servers on three c
 call of 1.0 to 5.3 s in eight runs, which followed the machine's other load. Only the slowest shed any handshake (83). Without the
 yield after each admission it was 0.8 to 3.7 s, so that stays. The cache with P-256 alone gave 0.6 to 1.6 s. The cache by itself was
 within the noise: 0.4 to 1.6 s against 0.5 to 1.5 s, in five alternating runs each. The accept queue, of 4,096, never overflowed.
+
+## Toward one second
+
+Three managers and four servers have two cores each. 3,000 clients on 18 other cores start at one instant, open a file system, and make a `stat` and a create.
+Three alternating runs per pair of builds; the figures are the longest calls, in seconds.
+
+| Build | Open | First `stat` | All three calls | CPU seconds of the managers |
+|---|---|---|---|---|
+| Before | 1.90 to 1.99 | 0.21 to 0.41 | 1.99 to 2.13 | 2.8, 1.1, 0.1 |
+| The first five changes below | 1.36 to 1.54 | 0.24 to 0.34 | 1.61 to 1.80 | 2.6, 1.0, 0.9 |
+| Followers forward opens (two runs, not alternating) | 0.51, 0.57 | 1.07, 1.32 | 1.50, 1.80 | 0.9 each |
+| The same on a busy host | 0.57 to 0.67 | 1.27 to 1.52 | 1.77 to 2.09 | 1.0 each |
+| b6d5a7d, alternating with those | 2.11 to 2.95 | 0.18 to 0.23 | 2.20 to 3.04 | 3.4, 1.9, 0.7 |
+
+The first five were measured only together:
+
+- **The first requests follow the hello,** in the packet of the last TLS flight. A first call takes three round trips instead of four. A refused hello still means
+  that nothing was executed, but silence after it is now an unknown outcome. Plaintext waits for the reply as before, since nothing has shown that a daemon listens.
+- **P-256 with ML-KEM.** The table above found no gain in a noisy comparison. By the profile, the curve's share of the listener's handshake falls from 22% to 10%.
+- **No probe in the first second of a handshake.** Each probe opened another connection, to a follower that only named the leader.
+- **A slot for half of the processors and one more, and shedding after 3 s.** With two cores, all first steps had shared one. A storm of 1.2 s was prolonged by shedding at 1 s.
+- **A client starts at a random manager.**
+
+A follower now answers an open by asking the leader, and clients that arrive meanwhile share its next call. That moved the queue to the leader of the root
+partition, which needs 0.8 ms for each of the 3,000 clients: 1.2 s on two cores. **So the longest call still misses 1 s.** The profile of that time is flat, and half of
+it is `crypto/tls`. What remains is to give up the post-quantum key exchange, for about 15%, or to answer the first lookups on the root's followers.

@@ -44,3 +44,17 @@ A single stall does not have this effect, and one fast reply ends it.
 A tester ran 40,000 concurrent callers in one client. Those beyond the 4,096 unfinished mutations of a session polled with a backoff, so the oldest slept longest:
 throughput fell from 30,000 to 4,000 calls/s, and 14,000 calls failed after 30 s. They now wait in order, and are handed their sequence. The same script gave
 30,000 to 53,000 calls/s and no failure, through a kill, a pause and a power loss.
+
+## With processes
+
+Five servers share one core. 2,000 clients offer three times their closed-loop rate for 14 s, with up to 32,000 tasks in progress, and then 0.4 times. One run:
+
+| | Calls/s | Requests per call | p50; p99 (ms) |
+|---|---|---|---|
+| Closed loop | 33,637 | 1.19 | 45; 227 |
+| Before the overload | 12,925 | 1.24 | 5; 28 |
+| Overload | 58,099 | 1.20 | 475; 2,442 |
+
+No call failed. The p99 was 424 ms in the fifth second afterwards, and normal in the eighth. That is the time for the 32,000 tasks, which no server can drop.
+No request was shed in this run, because the waits were spread over several hops and stayed below 500 ms at each. The build before these changes
+also kept its throughput and its requests per call in this scenario, on a loaded machine, so the gains above appear only with longer queues.
