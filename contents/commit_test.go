@@ -92,6 +92,22 @@ func TestFailedCommitIsReportedOnceToEveryWriter(t *testing.T) {
 	}
 }
 
+func TestFailedCommitDoesNotRefuseLaterPages(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		m := f.addMachine(contents.Config{})
+		mapped, appender := f.open(m), f.open(m)
+		f.commit(mapped, "page", 0)
+		f.store.SetFault(func(object.Step, string) error { return syscall.ENOSPC })
+		require.NoError(t, appender.Append(f.ctx, []byte("lost")))
+		require.ErrorIs(t, appender.Close(f.ctx), syscall.ENOSPC)
+		f.store.SetFault(nil)
+		require.NoError(t, mapped.WriteChanges(f.ctx, []byte("pale"), []byte("page"), 0))
+		require.ErrorIs(t, mapped.WriteAt(f.ctx, []byte("x"), 0), syscall.ENOSPC)
+		require.ErrorIs(t, mapped.Sync(f.ctx), syscall.ENOSPC)
+		require.Equal(t, "pale", f.readCommitted())
+	})
+}
+
 func TestPowerLossAtEachStepOfAnUploadLosesNothing(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
 		file := f.open(f.addMachine(contents.Config{}))

@@ -64,7 +64,7 @@ func (f *File) EndAppend() {
 
 // WriteChanges buffers those bytes of data that differ from base, which has the same length, or all if base is nil. The commit
 // merges them into the version that the file has then, and drops those past its end. So clients can write back copies of one
-// page, in which each has changed other bytes.
+// page, in which each has changed other bytes. It does not report the loss of earlier writes.
 func (f *File) WriteChanges(ctx context.Context, data, base []byte, offset int64) error {
 	if base != nil && len(base) != len(data) {
 		return wrapError("write", f.name, fmt.Errorf("base has %d bytes, and data %d: %w", len(base), len(data), syscall.EINVAL))
@@ -163,8 +163,11 @@ func (f *File) bufferWrite(ctx context.Context, w write) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	err := f.writeError
-	if f.writeError = nil; f.isReleased {
+	var err error
+	if w.kind != kindMerge { // Nobody repeats the write-back of a page, so its refusal would be another loss.
+		err, f.writeError = f.writeError, nil
+	}
+	if f.isReleased {
 		err = fs.ErrClosed
 	}
 	if err != nil {
