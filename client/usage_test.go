@@ -13,6 +13,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/testing/history"
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
@@ -182,6 +183,26 @@ func TestMoveWithinAQuotaIsNotCountedTwice(t *testing.T) {
 			require.LessOrEqual(t, usage.Bytes, uint64(1000))
 		}
 		require.EqualValues(t, 1000, usage.Bytes)
+	})
+}
+
+func TestKnownBugMovedFileCountsTwice(t *testing.T) {
+	runWithCluster(t, testcluster.Config{}, client.FileSystemOptions{OpenPartitions: 6}, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		file := f.createDistantDirectory(u) + "/file"
+		f.check(u.Create(f.ctx, file, 0o644))
+		require.NoError(t, u.Truncate(f.ctx, file, 550))
+		require.NoError(t, u.SetQuota(f.ctx, "show", client.Quota{MaxBytes: 1000}))
+		time.Sleep(usageDelay)
+		require.NoError(t, u.Rename(f.ctx, file, "show/file"))
+		var violation error
+		for index := 0; index < 100 && violation == nil; index++ {
+			time.Sleep(50 * time.Millisecond)
+			violation = getError(u.Create(f.ctx, fmt.Sprint("show/", index), 0o644))
+		}
+		knownbug.ExpectFailure(t, "moved-file-counts-twice", violation)
+		time.Sleep(usageDelay)
+		f.check(u.Create(f.ctx, "show/later", 0o644))
 	})
 }
 

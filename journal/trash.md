@@ -50,6 +50,12 @@ expires, so the latest version of each name is known, and so is the suffix under
 Each entry has its directory's modification time from just before the removal. At first every restore set the lower of that and the present time. A shared transaction
 merged those steps and kept only one, which failed 2 of 90 runs, and a wall clock that went back during the removal defeated the rule. Now the earliest entry sets the time, and the others leave it.
 
+## After a recovery
+
+A recovery can undo the removal of a dentry whose inode another partition has already moved to its trash. An independent tester then restored that inode through
+a later entry: it had two names and one link, and removing either name took the file from both. `fsck` now counts such a dentry as a surplus name, and its repair takes the inode
+from the trash, before the recovered partition removes any name. Purging the trash after a recovery would also have been safe, but it may hold the only copy.
+
 ## Not built
 
 - Merging a removed directory into a new one of the same name. The entry and the new dentry would be in different partitions.

@@ -203,6 +203,25 @@ func TestSurplusNameBesideADanglingNameIsRepaired(t *testing.T) {
 	f.RequireSuccess("stat", "s:/old")
 }
 
+// The recovery brings back a name of a file that another partition has in its trash, under a later name.
+func TestRecoveredNameOfAFileInTheTrashIsRepaired(t *testing.T) {
+	t.Parallel()
+	f := startRecoveryFixture(t)
+	f.RequireSuccess("touch", "s:/file")
+	f.RequireSuccess("mv", "s:/file", "s:/lost")
+	f.RequireSuccess("du", "s:/") // Waits until every intent is resolved.
+	f.loseMutations(func() {
+		f.RequireSuccess("mv", "s:/lost/file", "s:/")
+		f.RequireSuccess("rm", "s:/file")
+		f.RequireSuccess("du", "s:/")
+	})
+	f.RequireFailure(1, "Raised the link count", "fsck", "s", "--link-orphans")
+	f.RequireSuccess("trash", "restore", "s:/file")
+	f.RequireSuccess("rm", "s:/file")
+	f.RequireSuccess("stat", "s:/lost/file")
+	harness.WaitUntil(t, "fsck finds no problem", func() bool { return f.Run("fsck", "s").ExitCode == 0 })
+}
+
 // loseParentChange moves /first/shot to /second/shot, and loses the change of its parent pointer.
 func (f recoveryFixture) loseParentChange() {
 	f.makeDirectoryInPartition("s:/first", false)

@@ -30,14 +30,19 @@ func (p *Planner) planRestore() syscall.Errno {
 	if errno != 0 {
 		return errno
 	}
-	relink := p.setParents(p.addStep(pb.StepKind_STEP_KIND_RELINK_INODE, target.Number), unused.parentNumber, 0)
-	if relink.RestoresInode, relink.LinkDelta = true, 1; target.Type == inode.TypeDirectory {
-		relink.Child, relink.LinkDelta = unused.parentNumber, emptyDirectoryLinkCount
-	}
+	p.restoreInode(target, unused.parentNumber)
 	p.setDentry(unused.parentNumber, unused.name, target).TrashSequence = removed.Sequence
 	touch := p.touchDirectory(unused.parentNumber, countSubdirectory(target.Type))
 	if touch.KeepsModifyTime = operation.KeepsDirectoryTime; operation.RestoresDirectoryTime {
 		touch.RestoredModifyTime = &removed.DirectoryModifyTime
 	}
 	return 0
+}
+
+// restoreInode gives an inode, which may be in the trash, the link of a name in parent.
+func (p *Planner) restoreInode(target inode.Reference, parent uint64) {
+	relink := p.setParents(p.addStep(pb.StepKind_STEP_KIND_RELINK_INODE, target.Number), parent, 0)
+	if relink.RestoresInode, relink.LinkDelta = true, 1; target.Type == inode.TypeDirectory {
+		relink.Child, relink.LinkDelta = parent, emptyDirectoryLinkCount
+	}
 }

@@ -21,6 +21,9 @@ func (p *Planner) planSurplusNameRepair() syscall.Errno {
 	}
 	target, found := p.view.GetInode(operation.TargetInode)
 	switch {
+	case !found && isLink && p.view.CheckRestorable(operation.TargetInode) != syscall.ENOENT:
+		p.restoreInode(surplus.target, surplus.parentNumber) // Otherwise a later restore would give it one link and two names.
+		return 0
 	case !found:
 		return syscall.ENOENT
 	case surplus.isDirectory() && isLink:

@@ -151,6 +151,12 @@ func (t *Tables) getTrashInode(number uint64) (attributes inode.Attributes, sequ
 	return attributes, sequence
 }
 
+// GetTrashInode returns the attributes of an inode in the trash.
+func (t *Tables) GetTrashInode(number uint64) (attributes inode.Attributes, found bool) {
+	attributes, sequence := t.getTrashInode(number)
+	return attributes, sequence != 0
+}
+
 // CheckRestorable returns ENOENT unless the inode is in the trash.
 func (t *Tables) CheckRestorable(number uint64) syscall.Errno {
 	key := encodeNumber(number)

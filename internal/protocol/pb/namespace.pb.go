@@ -464,7 +464,7 @@ type Mutation struct {
 	// name refers to target_inode, which has more dentries than links. A link only raises the link count of that file,
 	// if it has orphan_change_time. An rmdir only removes the dentry, if the directory also has target_name in its
 	// parent. A link of a directory only sets its parent pointer, if that gives no cycle.
-	// Otherwise EAGAIN. Cluster version 2.
+	// Otherwise EAGAIN. Cluster version 2. A link also takes an inode from the trash.
 	RepairsSurplusName bool `protobuf:"varint,52,opt,name=repairs_surplus_name,json=repairsSurplusName,proto3" json:"repairs_surplus_name,omitempty"`
 	// For a link, unless zero: restores this TrashEntry of the directory, whose inode is target_inode, under name. ENOENT if
 	// the entry or its inode has left the trash, or the caller may not restore it. Returns no attributes. Cluster version 3.

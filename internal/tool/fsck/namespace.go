@@ -161,12 +161,14 @@ func (c *namespaceChecker) listUnmatchedTargets() (numbers []uint64) {
 	return numbers
 }
 
-// reopenInodes adds those of the unmatched targets numbers that exist in content to openInodes.
+// reopenInodes adds those of the unmatched targets numbers that exist in content, or in its trash, to openInodes.
 func (c *namespaceChecker) reopenInodes(content *cut.Content, numbers []uint64) {
 	var attributes inode.Attributes
 	for _, number := range numbers {
 		if attributes.Decode(content.Tables.GetEncodedInode(number)) == nil {
 			c.openInodes[number] = openInode{inodeType: attributes.Type(), changeTime: attributes.ChangeTime}
+		} else if removed, found := content.Tables.GetTrashInode(number); found {
+			c.openInodes[number] = openInode{inodeType: removed.Type(), changeTime: removed.ChangeTime}
 		}
 	}
 }
