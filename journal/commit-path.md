@@ -27,7 +27,7 @@ The [event loop's cycle](event-loop.md) came first. Gains are in server CPU time
 | Polls every 400 µs instead of 500, for the read p99 | switched, busy machine | -5% | |
 | Round trips are timed without a system call; a new profile for the compiler | not measured alone | 1.2% of a profile | |
 
-A sync every fifth poll, 2 ms, is the longest that keeps the write p99 under 7 ms. [Unconfirmed hints](unconfirmed-hints.md) made room for it.
+A sync every fifth poll, 2 ms, leaves the write p99 a millisecond below its goal. [Unconfirmed hints](unconfirmed-hints.md) made room for it.
 
 `transport/batching` chooses the intervals from the load of the last 100 ms, and is pure. The simulation has no event loop, so it sets a fixed policy: it runs
 the pacing of syncs and entries and the spare followers, but neither the polls nor the choice of the policy.
@@ -60,6 +60,40 @@ the rate was 145,000 to 147,000 on a slower host, so the gain by itself is not e
 
 The first version returned in the middle of one of the library's apply messages. The library then lags behind the applied index, and panicked when it looked for
 unapplied changes of members. The library now gets a small limit for those messages instead.
+
+## Result
+
+Three alternating runs of 281b09f and 1bb32ed, with no error or wrong answer. They include everything else that changed since the figures at the top,
+among it the trash, snapshots, recursive usage and fair queueing.
+
+| | 281b09f | 1bb32ed | Ratio of the medians | Goal |
+|---|---|---|---|---|
+| Saturated, µs per frame | 512, 458, 436 | 1,524, 1,614, 1,480 | 0.30 | 0.25, missed |
+| Studio load, µs per frame | 1,462, 1,462, 1,408 | 3,181, 3,163, 3,162 | 0.46 | 0.40, missed |
+| There: read p99, ms | 2.8, 2.8, 2.7 | 29, 26, 26 | | 3 |
+| There: write p99, ms | 6.0, 6.0, 5.9 | 32, 30, 30 | | 7 |
+| Median create on an idle cluster, ms | 0.80, 0.70, 0.77 | | | 0.9 |
+| Creates/s in one directory | 144,000, 161,000, 163,000 | | | 170,000, missed |
+
+## What bounds it
+
+The roofline below is the part of a profile that today's messages and syncs need in any implementation. It is derived from one profile of each load, taken with
+polls of 500 µs and syncs every 1.5 ms, and not from separate measurements of an echo and a sync.
+
+| µs per frame | Studio load | Saturated |
+|---|---|---|
+| 12.8 replies | 295 | 187 |
+| Writes to peers | 178 | 6 |
+| Reads of sockets, polls and sleeps | 180 | 42 |
+| Syncs, with their wake-ups | 225 | 6 |
+| Lookups, and applies on three replicas | 155 | 87 |
+| Roofline; as a ratio to 1bb32ed | 1,033; 0.33 | 328; 0.22 |
+| Raft, decoding, queues and allocation: the rest | 501 | 147 |
+
+The goals would need that rest to fall by half and by two thirds. It has no peak: no function has 2%, and most samples are first touches of a connection, a group or a
+message. On loopback, 14 to 18% of all samples are the wake-ups of other threads, most of them a client's during a reply. At the studio's load, longer
+polls trade the read p99 for CPU time, and `--max-poll-interval` selects that. Between machines a round trip hides a longer poll, so the interval could follow the
+round trip: polls of 1.5 ms saved 7% in [one run on 40 servers](where-the-time-goes.md). That is not built.
 
 ## Not kept
 
