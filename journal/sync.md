@@ -27,8 +27,8 @@ several commits and for the storage. Restoring one directory from a snapshot or 
 - **An imported file has the size and the time of its source, but no contents.** Such a file has a layout, so `sync` asks for the format of each equal file
   that has one.
 - **A set-user-ID bit and an NFSv4 ACL follow the rules of `import`,** with the same code.
-- **An overlap is refused** from the paths where they are comparable. Through a mount, the walk recognizes the other root by its inode number and
-  change time, and skips it. By then it may have changed other entries of the destination.
+- **An overlap is refused** from the paths where they are comparable. Through a mount, the walk recognizes the other root by its inode number, its
+  change time and the name in `/proc/self/mountinfo`, and skips it. Without the name, it took a snapshot for the live directory. By then it may have changed other entries of the destination.
 
 ## Figures
 

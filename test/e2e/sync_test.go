@@ -271,7 +271,22 @@ func TestSyncRefusesToDestroyItsSource(t *testing.T) {
 	mount := c.StartMount("show", "--data-dir", dataDirectory)
 	c.RequireFailure(1, "overlap", "sync", "--delete", mount.Path("copy/shot"), "show:/copy")
 	c.RequireFailure(1, "overlap", "sync", "--delete", "show:/copy/shot", mount.Path("copy"))
+	c.RequireFailure(1, "overlap", "sync", "--delete", c.StartMount("show:/copy", "--data-dir", dataDirectory).Path("shot"), mount.Path("copy"))
 	requireExportEquals(t, c.CLI, describeContents(t, source+"/shot"), "show:/copy/shot")
+}
+
+func TestSyncRestoresASnapshotThroughMounts(t *testing.T) {
+	t.Parallel()
+	c, dataDirectory := startSyncCluster(t)
+	source := createSyncSource(t)
+	c.RequireSuccess("sync", source, "show:/copy")
+	c.RequireSuccess("snapshot", "create", "show", "first")
+	live, snapshot := c.StartMount("show", "--data-dir", dataDirectory).Path("copy"), c.StartMount("show@first", "--data-dir", dataDirectory).Path("copy")
+	for _, roots := range [][2]string{{snapshot, "show:/copy"}, {"show@first:/copy", live}, {snapshot, live}} {
+		c.RequireSuccess("rm", "show:/copy/shot/link") // The root keeps its change time.
+		c.RequireSuccess("sync", "--delete", roots[0], roots[1])
+		requireExportEquals(t, c.CLI, describeContents(t, source), "show:/copy")
+	}
 }
 
 func TestSyncWithoutPrivileges(t *testing.T) {

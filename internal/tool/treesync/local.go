@@ -63,6 +63,18 @@ func (d *localDirectory) getPath(name string) string { return treewalk.JoinPath(
 
 func (d *localDirectory) close() { _ = unix.Close(d.descriptor) }
 
+func (d *localDirectory) getFileSystemName(e *entry) string {
+	mounts, _ := os.ReadFile("/proc/self/mountinfo")
+	for line := range strings.Lines(string(mounts)) {
+		_, source, isRangefs := strings.Cut(line, " - fuse.rangefs ")
+		if isRangefs && strings.Fields(line)[2] == fmt.Sprintf("%d:%d", unix.Major(e.Dev), unix.Minor(e.Dev)) {
+			name, _, _ := strings.Cut(strings.Fields(source)[0], ":")
+			return name
+		}
+	}
+	return ""
+}
+
 var hasProc = sync.OnceValue(func() bool { return unix.Access("/proc/self/fd", unix.X_OK) == nil })
 
 // getShortPath is for the calls on extended attributes, which take no directory before Linux 6.13.

@@ -73,6 +73,11 @@ func (d *remoteDirectory) getPath(name string) string { return treewalk.JoinPath
 
 func (d *remoteDirectory) close() {}
 
+func (d *remoteDirectory) getFileSystemName(*entry) string {
+	name, _, _ := strings.Cut(d.path, ":")
+	return name
+}
+
 func (d *remoteDirectory) listEntries(ctx context.Context) iter.Seq2[*entry, error] {
 	return func(yield func(*entry, error) bool) {
 		for page, err := range treewalk.ReadPages(ctx, d.fileSystem, d.number, client.ListOptions{}) {

@@ -159,11 +159,17 @@ func (s *syncer) syncEntry(task *forkjoin.Task, source, destination *entry, isLi
 	return s.reportError("sync", source, err)
 }
 
-// isRoot reports whether the directory e of one tree is root, that of the other. Through a mount only the number and the
-// change time show that.
+// isRoot reports whether the directory e of one tree is root, that of the other. Through a mount, the name of the file
+// system, the number and the change time show that.
 func (s *syncer) isRoot(ctx context.Context, e *entry, root entry) bool {
-	if e.Ino != root.Ino || s.Source.volume != "" && s.Destination.volume != "" || s.Source.volume == s.Destination.volume {
-		return s.Source.volume == s.Destination.volume && e.getKey() == root.getKey()
+	isSameVolume := s.Source.volume == s.Destination.volume
+	if e.Ino != root.Ino || isSameVolume && e.Dev == root.Dev {
+		return e.Ino == root.Ino
+	}
+	// A snapshot and a loaded dump have the numbers and the times of their original. A mount through NFS has no name.
+	name, rootName := e.parent.getFileSystemName(e), root.parent.getFileSystemName(&root)
+	if name != "" && rootName != "" && name != rootName || name == "" && rootName == "" {
+		return false
 	}
 	before, other := root, *e
 	return cmp.Or(root.parent.loadStatus(ctx, &before), e.parent.loadStatus(ctx, &other), root.parent.loadStatus(ctx, &root)) == nil &&

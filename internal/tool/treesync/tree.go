@@ -34,6 +34,8 @@ func (e *entry) getKey() inodeKey { return inodeKey{e.Dev, e.Ino} }
 type directory interface {
 	getPath(name string) string
 	close()
+	// getFileSystemName returns FS or FS@SNAPSHOT, or "" if e is not known to be in rangefs.
+	getFileSystemName(e *entry) string
 	// listEntries iterates in the order of the names. An entry may need loadStatus, which its zero Mode shows.
 	listEntries(ctx context.Context) iter.Seq2[*entry, error]
 	loadStatus(ctx context.Context, e *entry) error
