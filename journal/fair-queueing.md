@@ -54,4 +54,4 @@ What bounds it:
 - A mkdir takes about 2 ms, so its rate follows the window, and the window stays near its least size once one tick in 13 lags.
 
 The shorter time slice and the third processor gained too little for two more settings. A flood alone is not slowed by the scheduler: with the shares
-made unlimited, mkdirs and batches were no faster (one run each). So the fall of mkdirs alone from about 100,000 to 58,000 per second since b6d5a7d has another cause, which was not found.
+made unlimited, mkdirs and batches were no faster (one run each). So the fall of mkdirs alone from about 100,000 to 58,000 per second since b6d5a7d has another cause. A profile has 16% in the requests and settlements of directory usage, which are new, and that is the likeliest part.
