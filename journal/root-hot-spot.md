@@ -123,3 +123,12 @@ directories, whose loads are unknown when they are placed, and one busy partitio
 **Read-hot partitions.** Followers now report the reads that they answer, which count toward their servers' loads. That alone moved nothing: the balancer subtracted its margin
 for noise, a tenth of the mean load, from each candidate's load, so a hot server could shed no partition smaller than that. The margin now applies to the difference between
 the two servers. `TestOtherLeadersLeaveTheServersOfAReadHotPartition` had 50 of 60 leaders left after a minute before, and now has 8 to 19.
+
+## Open: parents that are made while a file system is new
+
+On 400 real servers after these changes, the busiest had 1.41 times the mean over ten minutes on 40 file systems, but 4.12 over 25 s on one new file system. That server answered
+0.16 lookups per frame and no writes, which fits one partition that holds all parents of the frames' directories.
+
+The likely cause, from the code and not reproduced: only the call that creates a file system waits for its open partitions. The other load generators get `EEXIST` at once,
+open it as soon as the root serves, and make their parents while no other partition is open. Directories never move afterwards. An open could share that wait, which would
+also have to be long enough for 50 new groups. Why the followers did not take those lookups is unknown.
