@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
@@ -81,5 +82,20 @@ func TestUnknownMemberChangeStopsEveryReplica(t *testing.T) {
 		for _, n := range c.nodes {
 			c.waitUntil("the replica stops", func() bool { return n.group().GetFailureCount() > 0 })
 		}
+	})
+}
+
+func TestReplicaReloadsInsteadOfSkippingAnEntry(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		follower := c.nodes[1]
+		c.createGroups(1, c.nodes...)
+		c.waitForCount(c.mustIncrement(c.nodes[0], 3), c.nodes...)
+		g := follower.group()
+		require.ErrorIs(t, g.execute(t.Context(), func(b *burst) error {
+			g.applyEntry(b, &raftpb.Entry{Index: new(g.appliedIndex + 2), Term: new(g.term)})
+			return nil
+		}), ErrClosed)
+		c.waitUntil("the replica has reloaded", func() bool { return follower.group() != nil && follower.group() != g })
+		c.waitForCount(c.mustIncrement(c.nodes[0], 1), c.nodes...)
 	})
 }
