@@ -53,6 +53,12 @@ func (f *FileSystem) popLight() *Ticket {
 	return f.light.pop()
 }
 
+// isNextLarge reports whether the result of popNext would exceed ClientShare, and so can start only in the window.
+func (f *FileSystem) isNextLarge() bool {
+	client, exists := f.bulkClients.getNext()
+	return f.light.isEmpty() && exists && client.queue.peek().cost > ClientShare
+}
+
 // popNext requires hasRequests.
 func (f *FileSystem) popNext() *Ticket {
 	if !f.light.isEmpty() {

@@ -115,7 +115,7 @@ func (s *Scheduler) Submit(t *Ticket, job Job, client *Client, cost int, now tim
 	}
 	switch {
 	case s.queuedCount == 0 && client.unstartedCount.Load() == 0 && s.window.hasRoom():
-		s.takeWindowLocked(t)
+		s.takeWindowLocked(t, now)
 		return Started
 	case s.queuedCount >= s.config.MaxQueuedCount && client.unstartedCount.Load() >= ClientShare:
 		return Refused
@@ -164,10 +164,10 @@ func (s *Scheduler) hasLightClients(now time.Duration) bool {
 	return s.lightClients.hasSeveral(now) || last != nil && !last.isBulk(now)
 }
 
-func (s *Scheduler) takeWindowLocked(t *Ticket) {
+func (s *Scheduler) takeWindowLocked(t *Ticket, now time.Duration) {
 	t.releaseShares()
 	t.usesWindow = true
-	s.window.used += t.cost
+	s.window.acquire(t.cost, now)
 }
 
 // Tick adapts the window and refuses the requests that have waited too long. lag is the time by which a busy
@@ -176,6 +176,13 @@ func (s *Scheduler) Tick(now, lag time.Duration) {
 	s.mutex.Lock()
 	s.lastTickAt = now
 	s.window.adapt(lag, s.hasLightClients(now), s.queuedCount > 0)
+	for now >= s.window.startDeadline {
+		fileSystem, exists := s.waiting.getNext()
+		if !exists || !fileSystem.isNextLarge() {
+			break
+		}
+		s.selectNextLocked(fileSystem, now)
+	}
 	if now >= s.nextExpiryAt {
 		s.nextExpiryAt = now + expiryInterval
 		s.expireLocked(now - MaxQueueDelay)
@@ -254,10 +261,15 @@ func (s *Scheduler) selectLocked(now time.Duration) {
 		if !exists {
 			return
 		}
-		t := fileSystem.popNext()
-		fileSystem.charge(t.cost)
-		s.takeWindowLocked(t)
-		s.refillable = t.client.markRefillable(s.refillable)
-		s.pushDueLocked(t)
+		s.selectNextLocked(fileSystem, now)
 	}
+}
+
+// selectNextLocked moves the next request of fileSystem into the window.
+func (s *Scheduler) selectNextLocked(fileSystem *FileSystem, now time.Duration) {
+	t := fileSystem.popNext()
+	fileSystem.charge(t.cost)
+	s.takeWindowLocked(t, now)
+	s.refillable = t.client.markRefillable(s.refillable)
+	s.pushDueLocked(t)
 }

@@ -2,6 +2,7 @@ package scheduling
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -133,6 +134,38 @@ func TestWindowFollowsTheLag(t *testing.T) {
 		f.tick(2*maxLag, 100, true)
 	}
 	require.LessOrEqual(t, f.getRunningCost(), 1+ClientShare+minWindow)
+}
+
+// Eight readers list a directory of 1,000 entries 250 times per second, and each listing waits 15 ms for a follower.
+func TestSlowListingsKeepTheirRateUnderConstantLag(t *testing.T) {
+	const listingCost, listingTicks, arrivalTicks, tickCount = 85, 15, 4, 4000
+	f := newFixture()
+	var fileSystem FileSystem
+	light, readers := fileSystem.NewClient(), make([]*Client, 8)
+	for index := range readers {
+		readers[index] = fileSystem.NewClient()
+	}
+	startTicks := map[*request]int{}
+	for tick := range tickCount {
+		if tick%arrivalTicks == 0 {
+			require.Equal(t, Started, f.submit(light, 1, 1))
+			f.submit(readers[tick/arrivalTicks%len(readers)], listingCost, 1)
+		}
+		f.tick(4*maxLag, 0, false)
+		f.running = slices.DeleteFunc(f.running, func(r *request) bool {
+			if _, isKnown := startTicks[r]; !isKnown {
+				startTicks[r] = tick
+			}
+			isFinished := tick-startTicks[r] >= listingTicks
+			if isFinished {
+				f.Finish(&r.ticket)
+			}
+			return isFinished
+		})
+		f.Dispatch(f.now)
+	}
+	require.Zero(t, f.refusedCount)
+	require.LessOrEqual(t, f.queuedCount, 1)
 }
 
 func TestRequestsThatNeverFinishBlockNoOthers(t *testing.T) {

@@ -18,13 +18,28 @@ const (
 	windowMemory = 100 * time.Millisecond
 	// After maxStalledTicks without a finished request, the window waits for something other than a processor.
 	maxStalledTicks = 20
+
+	// A request also occupies the window while it waits for a follower, and a virtual machine can lag with idle
+	// processors, so minWindow alone may admit very few. Requests above ClientShare, which have no other way to start,
+	// therefore do so at a minimum rate: one per TickInterval or one unit of cost per maxTimePerCost, whichever is
+	// slower. See journal/bug-window-starves-listings.md.
+	maxTimePerCost = 16 * time.Microsecond
+	// maxCatchUp bounds the time for which a late tick makes up.
+	maxCatchUp = 8 * TickInterval
 )
 
 // window bounds the cost in progress beyond the shares. It follows the lag of the processors, and not the latency of
-// requests, so a slow network, a slow disk or a lock make it grow.
+// requests, so a slow network, a slow disk or a lock make it grow unless the processors lag too.
 type window struct {
 	size, used       int64
 	stalledTickCount int
+	// startDeadline is the time at which the minimum rate requires the next request to start.
+	startDeadline time.Duration
+}
+
+func (w *window) acquire(cost int64, now time.Duration) {
+	interval := max(TickInterval, time.Duration(cost)*maxTimePerCost)
+	w.used, w.startDeadline = w.used+cost, min(max(w.startDeadline, now-maxCatchUp), now)+interval
 }
 
 // hasRoom lets the last request exceed the size, so that any cost fits.
