@@ -21,3 +21,7 @@ file system needs 180 listings per second. On loopback a confirmation takes 0.2 
 | A minimum rate for the requests above a client's share | Chosen: 1,000 per second, or 62,500 units of cost, which is 730 listings of 1,000 entries. It does not depend on the round trip. |
 
 `TestSlowListingsKeepTheirRateUnderConstantLag` had 616 of its 1,000 listings refused before the change, and has none after it.
+
+## On 40 servers
+
+Question: is this the cause, and does the minimum rate remove it on the same kind of machines? The lag and the round trip exist only there.
