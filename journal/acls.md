@@ -44,6 +44,9 @@ of the [mode](bug-permission-check-uses-former-mode.md).
 | No `default_permissions` | The mount would have to repeat every check of the kernel. |
 | **On by default, with `-o noacl`** | Chosen. |
 
+In three runs on a busy machine, `ls -l` of 1,000 files took 0.71 to 0.81 s with ACLs, and 0.36 to 0.51 s with `-o noacl`. A `stat` at depth 8 by a user
+who owns no ancestor took 0.81 to 1.27 ms, against 0.64 to 0.92 ms. For the owner there was no difference.
+
 ## Tests
 
 `TestACLsMatchTheLocalFileSystem` sends random calls by four users to two mounts and the Go API, on partitions of 8 inodes, and compares each errno, mode, ACL and

@@ -31,6 +31,9 @@ The three were switched off together. Only the directories affect new files, and
 new files are within the noise. In two alternating runs on a busy machine, the last change took writes of 4 KiB from 55 to 56 MB/s to 77 to 91, and such reads
 from 59 to 63 to 83 to 86.
 
+The table is from an idle machine, and the [published figures](../docs/performance.md#contents) from a busy one. Those are higher also for large writes, which the last change
+should not affect. The final build has not run on the idle machine.
+
 ## What failed
 
 - **Writing large objects with `O_DIRECT`** (commit c5ed069) was no faster and used no less CPU, and the next read was slower.
