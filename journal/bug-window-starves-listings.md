@@ -25,3 +25,13 @@ file system needs 180 listings per second. On loopback a confirmation takes 0.2 
 ## On 40 servers
 
 Question: is this the cause, and does the minimum rate remove it on the same kind of machines? The lag and the round trip exist only there.
+
+It did not answer. With 160 clients, 16 file systems and 14,000 frames/s for 80 s, neither 6b961d8 nor the first version of the fix had an error. They
+refused 1,506 and 2,141 requests, and their longest listings took 7.4 and 11.3 s, with 17% and 21% of the servers' CPU time stolen.
+
+Nearly all those refusals came from machines with over 50% stolen, where a stat took 50 to 300 ms. There the tick is presumably late by tens of
+milliseconds, and the first version made up for only 8 ms, which left a tenth of the minimum rate. The server with the most refusals among the 400 was on such a machine too. A late tick
+now makes up for 100 ms. The test has that case: 575 refusals with 8 ms, none with 100.
+
+**The final version has run only in that test.** No run on separate machines shows that the errors are gone, and its cost for light clients beside a flood of
+listings or batches was not measured.

@@ -120,6 +120,9 @@ func (s *Scheduler) Submit(t *Ticket, job Job, client *Client, cost int, now tim
 	case s.queuedCount >= s.config.MaxQueuedCount && client.unstartedCount.Load() >= ClientShare:
 		return Refused
 	}
+	if s.queuedCount == 0 {
+		s.window.startDeadline = max(s.window.startDeadline, now) // The time without a queue is no deficit.
+	}
 	s.queuedCount++
 	client.unstartedCount.Add(1)
 	if t.usesClientShare {

@@ -136,9 +136,15 @@ func TestWindowFollowsTheLag(t *testing.T) {
 	require.LessOrEqual(t, f.getRunningCost(), 1+ClientShare+minWindow)
 }
 
-// Eight readers list a directory of 1,000 entries 250 times per second, and each listing waits 15 ms for a follower.
+// Eight readers list a directory of 1,000 entries 250 times per second, and each listing waits for a follower.
 func TestSlowListingsKeepTheirRateUnderConstantLag(t *testing.T) {
-	const listingCost, listingTicks, arrivalTicks, tickCount = 85, 15, 4, 4000
+	t.Run("punctual ticks", func(t *testing.T) { checkListingRate(t, 15, 1) })
+	t.Run("a stolen processor", func(t *testing.T) { checkListingRate(t, 80, 80) })
+}
+
+// checkListingRate lets a listing take listingTicks, and runs the server once in serverTicks.
+func checkListingRate(t *testing.T, listingTicks, serverTicks int) {
+	const listingCost, arrivalTicks, tickCount = 85, 4, 4000
 	f := newFixture()
 	var fileSystem FileSystem
 	light, readers := fileSystem.NewClient(), make([]*Client, 8)
@@ -147,9 +153,15 @@ func TestSlowListingsKeepTheirRateUnderConstantLag(t *testing.T) {
 	}
 	startTicks := map[*request]int{}
 	for tick := range tickCount {
-		if tick%arrivalTicks == 0 {
+		if tick%listingTicks == 0 {
 			require.Equal(t, Started, f.submit(light, 1, 1))
+		}
+		if tick%arrivalTicks == 0 {
 			f.submit(readers[tick/arrivalTicks%len(readers)], listingCost, 1)
+		}
+		if (tick+1)%serverTicks != 0 {
+			f.now += TickInterval
+			continue
 		}
 		f.tick(4*maxLag, 0, false)
 		f.running = slices.DeleteFunc(f.running, func(r *request) bool {

@@ -24,8 +24,8 @@ const (
 	// therefore do so at a minimum rate: one per TickInterval or one unit of cost per maxTimePerCost, whichever is
 	// slower. See journal/bug-window-starves-listings.md.
 	maxTimePerCost = 16 * time.Microsecond
-	// maxCatchUp bounds the time for which a late tick makes up.
-	maxCatchUp = 8 * TickInterval
+	// maxCatchUp bounds the time for which a late tick makes up. A host can steal a processor for tens of milliseconds.
+	maxCatchUp = 100 * time.Millisecond
 )
 
 // window bounds the cost in progress beyond the shares. It follows the lag of the processors, and not the latency of
