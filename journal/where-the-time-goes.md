@@ -173,3 +173,78 @@ believes to be there. The return stalled no probe for 0.2 s. After 173 partition
 
 Question 3, on the layout of the first table. Starting 300 machines costs as much as three minutes of the run, so the faults are in the last third
 of the ten minutes instead of a run of their own. Of 100 client machines, the four with the most stolen time in the first run generate no load.
+
+Commit 6b961d8. **The run failed: 9,561 calls, nearly all of them listings, timed out**, 7,160 of them before the first fault. The cause was the new
+[scheduler](bug-window-starves-listings.md). No answer was wrong, and `fsck` found no problem in 99 million inodes and 4,831 partitions.
+
+| | 40 file systems, 10 min | One, 25 s | One, 300,000 offered, 15 s | Floor of the first table | By count |
+|---|---|---|---|---|---|
+| Frames/s | 142,520; 147,222 before the churn and the faults | 125,021 | 166,171 | | |
+| Errors | 9,561 | 0 | 1 | | |
+| Stat p50; p99 (ms) | 20.0; 295 | 25.1; 492 | 26.6; 319 | 11.6; 286 | 3 or 6 |
+| Set size p50; p99 | 27.1; 270 | 33.8; 500 | 34.8; 328 | 20.3; 572 | 6.7 |
+| Create, from its schedule, p50; p99 | 188; 151,000 | 2,687; 14,680 | 3,998; 11,010 | | 6.7 |
+| Round trip under the load, p50; p99 | 7.4; 98 | 11.9; 176 | 11.1; 98 | 11.7; 597 | |
+| Server; client CPU per frame (µs) | 1,323; 834 | 1,318; 927 | 1,164; 809 | | |
+| Packets per frame from servers; from clients | 22.4; 15.2 | 19.2; 15.7 | 18.4; 15.8 | | |
+| Busiest server over the mean | 1.41 | 4.12 | 1.62 | | |
+
+The floor's run on these machines is void: only 44 of its 288 client processes finished in time. Their medians were 13.8 ms for a read and 25.3 for a write.
+The first table's floor is from other machines of the same kind.
+
+| Phase of the ten minutes | Half of the machines finished (s) | 90% | All |
+|---|---|---|---|
+| Start of the servers | 0.77 | 1.02 | 1.36 |
+| 40 new file systems with 2,000 partitions | | | 4.4 |
+| Clients connect, open 40 file systems and make their directories | 10.0 | 20.2 | 23.3 |
+| Prefill of 26 million files | 15.0 | 18.3 | 20.7 |
+| The 600 s of load, until the last task ended | 606.8 | 617.9 | 621.3 |
+| Verification | 3.7 | 11.0 | 15.6 |
+| `fsck`, one machine for each file system | 2.7 | 6.4 | 21.1 |
+
+| Share of a server machine's four CPUs, mean | |
+|---|---|
+| rangefs | 24% |
+| The tunnel; kernel threads | 13%; 23% |
+| Stolen | 16% (up to 52%) |
+| Idle, with a sync in progress; otherwise | 5%; 26% |
+
+rangefs's threads waited for a CPU twice as long as they ran. A stat spent 14.1 ms in the server, waiting for its confirmation, and a create 23.4, of which a sync was 1.7.
+The last tasks were last because they waited for starved listings. Among the servers the slow ones were again those with stolen time: a mean stat took 7.8 ms on
+the 120 with under 10% stolen, and 25 ms on the 52 with over 25%, at equal load. Over ten minutes the slowness moved between machines.
+
+| Fault, at this second | Longest call to a partition that it hit, median of them and maximum (s) | Maximum elsewhere | Recovery |
+|---|---|---|---|
+| 419: a server is killed | 0.37; 0.37 | 1.0 | 26 replicas rebuilt within 2 s after `--repair-delay` |
+| 439: two servers' disk has 20 operations per second, for 20 s | 0.69; 1.0. Reads: 0.3 | 0.9 | Both named as slow after 3.9 s |
+| 499: a zone of 80 servers is cut off for 25 s | 0.92; 2.1, with 90% within 1.2 | 1.6 | 114,000 frames/s meanwhile |
+| 524: it returns | 0.37; 1.4 | 1.5 | |
+| 550: 1,092 partitions cross their thresholds | 0.26; 1.2, of all partitions | | Last successor after 1.4 s |
+
+These are from `probe stalls`, whose medians count only partitions with a call of 0.2 s or more. Calls of 0.9 to 1.9 s also occurred without a fault, the longest just as the probe
+opened its connections. So only the zone's cut stands out from the noise. The managers' leader was not in that zone.
+
+On one file system, one server answered 20,000 lookups per second, and no writes, for the whole run, and it had 50% stolen. That is 0.16 per frame, which fits every lookup of a leaf directory going to
+one partition. The file system had been created 7 s or less before its directories. The later run on it had 1.62. The cause was not isolated ([root-hot-spot.md](root-hot-spot.md)).
+
+Memory and disk did not level off during the churn: from second 400 to 600 the daemons' RSS grew from 154 to 172 GB, and their disk use from 36 to 51 GB. The storm added 1,181 groups in that
+time, and the generators unlinked 27 million files while they created about 26 million.
+
+### What ends the rate
+
+Offered 300,000 frames/s, the cluster completed 166,171, with servers at half a core each. The 96 generators keep at most 98,304 tasks in progress, and a task of 12 calls took about 0.6 s, so latency
+bounded the rate. The machines had little room left: they were 25 to 30% idle, which on these hosts is the state of a saturated machine (the floor ended at 15 to 25% idle, at
+640 frames/s per server, which is 255,000 for 400). The build 6b961d8 also starved listings. 450,000 was not tried.
+
+## What stands in the way of twice the limit
+
+Against the floor on the same kind of machines, the median stat takes 1.7 times as long and the median write 1.3 times, and their p99s are no higher. That is within twice the limit,
+but that floor is itself 4 times the idle network's. Against the idle network, a stat takes 6.7 round trips instead of one, and the latency limits are missed by a factor of 12 to 17.
+
+| Obstacle | Measurement | What would remove it |
+|---|---|---|
+| The machines' cost per packet and per wake-up | The tunnel, kernel threads and stolen time take 52% of a machine, and rangefs 24%. The round trip of a datagram is 3 ms when idle, and 7.4 with a p99 of 98 under the load. | Other machines. 25 of the 38 packets per frame are the calls themselves. |
+| The confirmation of each read | 14 of a stat's mean milliseconds. On 40 servers it takes the floor's median from 7.2 to 26.4 ms. | Leases, which depend on clocks. The client's probe lost at this load. |
+| Slow machines lead as many groups as fast ones | 25 ms against 7.8 in the server. | Placement by measured latency. Stricter limits for slow servers were inconclusive. |
+| First contacts | A client's first write to a partition reads the index, and its first call to a server makes a TLS handshake: 13% and 5% of the frames in the first minute. | See the section on the index read. |
+| Bulk requests on a lagging server | The errors above. | A fix has landed and has not run at this size. |
