@@ -216,7 +216,7 @@ the 120 with under 10% stolen, and 25 ms on the 52 with over 25%, at equal load.
 | Fault, at this second | Longest call to a partition that it hit, median of them and maximum (s) | Maximum elsewhere | Recovery |
 |---|---|---|---|
 | 419: a server is killed | 0.37; 0.37 | 1.0 | 26 replicas rebuilt within 2 s after `--repair-delay` |
-| 439: two servers' disk has 20 operations per second, for 20 s | 0.69; 1.0. Reads: 0.3 | 0.9 | Both named as slow after 3.9 s |
+| 439: two servers' disk has 20 operations per second, for 20 s | 0.69; 1.0. Reads: 0.3 | 0.9 | Both named as slow after 3.8 s |
 | 499: a zone of 80 servers is cut off for 25 s | 0.92; 2.1, with 90% within 1.2 | 1.6 | 114,000 frames/s meanwhile |
 | 524: it returns | 0.37; 1.4 | 1.5 | |
 | 550: 1,092 partitions cross their thresholds | 0.26; 1.2, of all partitions | | Last successor after 1.4 s |
@@ -225,21 +225,21 @@ These are from `probe stalls`, whose medians count only partitions with a call o
 opened its connections. So only the zone's cut stands out from the noise. The managers' leader was not in that zone.
 
 On one file system, one server answered 20,000 lookups per second, and no writes, for the whole run, and it had 50% stolen. That is 0.16 per frame, which fits every lookup of a leaf directory going to
-one partition. The file system had been created 7 s or less before its directories. The later run on it had 1.62. The cause was not isolated ([root-hot-spot.md](root-hot-spot.md)).
+one partition. The file system had been created 3.5 s before the setup began, and its 50 partitions were serving. The later run on it had 1.62. The cause was not isolated ([root-hot-spot.md](root-hot-spot.md)).
 
 Memory and disk did not level off during the churn: from second 400 to 600 the daemons' RSS grew from 154 to 172 GB, and their disk use from 36 to 51 GB. The storm added 1,181 groups in that
 time, and the generators unlinked 27 million files while they created about 26 million.
 
 ### What ends the rate
 
-Offered 300,000 frames/s, the cluster completed 166,171, with servers at half a core each. The 96 generators keep at most 98,304 tasks in progress, and a task of 12 calls took about 0.6 s, so latency
-bounded the rate. The machines had little room left: they were 25 to 30% idle, which on these hosts is the state of a saturated machine (the floor ended at 15 to 25% idle, at
-640 frames/s per server, which is 255,000 for 400). The build 6b961d8 also starved listings. 450,000 was not tried.
+Offered 300,000 frames/s, the cluster completed 166,171, with servers at half a core each. The 96 generators keep at most 98,304 tasks in progress and had a backlog throughout, so latency
+bounded the rate: 0.6 s for the 12 calls of a task, with the starved listings included. The machines were 25 to 30% idle. On 40 servers the floor itself ended at 640 frames/s per server, with its
+machines 15 to 25% idle, which would be 255,000 for 400. So these machines cannot reach 450,000, and it was not tried.
 
 ## What stands in the way of twice the limit
 
-Against the floor on the same kind of machines, the median stat takes 1.7 times as long and the median write 1.3 times, and their p99s are no higher. That is within twice the limit,
-but that floor is itself 4 times the idle network's. Against the idle network, a stat takes 6.7 round trips instead of one, and the latency limits are missed by a factor of 12 to 17.
+Against the floor on the same kind of machines, the median stat takes 1.7 times as long and the median set size 1.3 times, with similar or lower p99s. That is within twice the limit, except for creates, which include the generators' backlog,
+but that floor is itself 4 times the idle network's. Against the idle network, a stat takes 6.7 round trips instead of one, and the latency limits are missed by a factor of 12 or more.
 
 | Obstacle | Measurement | What would remove it |
 |---|---|---|
