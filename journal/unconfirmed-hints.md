@@ -32,6 +32,10 @@ With polls of 500 µs, the write p99 fell from 8.7 to 6.0 ms and the read p99 fr
 The first version counted the last component of every stat as a possible hint, since it might be a directory. The server then looked up each file twice,
 and the first lookup was 4.4% of a saturated profile. Only a path that must be a directory counts now.
 
+The redirect of a request for the index was unconfirmed too. A deposed leader of the tail, with an old allocation limit, then made a client give `ESTALE` for an
+existing inode. An independent tester found that in 1 of 4,800 simulation seeds (104792). Such a redirect takes the barrier now;
+`TestDeposedLeaderOfTheTailDoesNotDeclareANumberUnissued` failed every run before.
+
 ## Rejected
 
 Sending the confirmed lookups of a walk in parallel, from unconfirmed hints, would avoid the records. Their order would no longer be that of the path.

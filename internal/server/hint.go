@@ -16,7 +16,7 @@ func (e *exchange) answerUnconfirmed() bool {
 	switch {
 	case e.replica.GetServingTerm() == 0:
 		return false
-	case e.read.Kind == pb.ReadKind_READ_KIND_GET_INDEX:
+	case e.read.Kind == pb.ReadKind_READ_KIND_GET_INDEX && e.isInodeOwned():
 		e.onReadBarrier(nil)
 	case e.read.Kind == pb.ReadKind_READ_KIND_LOOKUP && e.lookUpHint():
 		e.response.IsHint = true
@@ -27,6 +27,14 @@ func (e *exchange) answerUnconfirmed() bool {
 		return false
 	}
 	return true
+}
+
+// isInodeOwned reports whether the read will not be redirected. A redirect needs a barrier, since the client takes one from the
+// tail as proof that the number has not been issued.
+func (e *exchange) isInodeOwned() bool {
+	e.replica.mutex.RLock()
+	defer e.replica.mutex.RUnlock()
+	return e.replica.state.CheckOwnership(e.read.Inode) == partition.Done
 }
 
 // lookUpHint reports whether the response is a hint that is cheap to check. One that leads to another partition is that only
