@@ -61,3 +61,8 @@ from the trash, before the recovered partition removes any name. Purging the tra
 - Merging a removed directory into a new one of the same name. The entry and the new dentry would be in different partitions.
 - The trash in dumps, and a purge of one path.
 - `fs upgrade-contents` purges the trash, because its scan does not examine those files.
+
+## Timings on a contended host
+
+Before the figures in `docs/performance.md`, three runs fell on a host that withheld about half of the CPU time. With 1 million files, `rm -r` took 13 to 25 s,
+`trash restore` 8.6 to 11.6 and `trash purge` 3.6 to 4.7. A saturated frame took 701 to 1,057 µs with the trash and 857 to 989 without, which shows nothing.
