@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"net"
@@ -159,18 +160,21 @@ func TestInterruptedTruncationLeavesNoFormerBytes(t *testing.T) {
 	m, other := f.mount(), f.mount()
 	writeFile(t, m.Path("file"), "former")
 	file := openFile(t, m.Path("file"), os.O_RDWR)
-	for _, server := range f.listServers() {
-		require.NoError(t, f.Pause(server))
-	}
-	command := exec.Command("perl", "-e", "truncate STDOUT, 2")
+	// Start must return before the truncation blocks. See journal/bug-fork-deadlocks-paused-test.md.
+	command := exec.Command("perl", "-e", "print STDERR 1; <STDIN>; truncate STDOUT, 2")
 	command.Stdout = file
-	require.NoError(t, command.Start())
+	trigger, inputErr := command.StdinPipe()
+	readiness, outputErr := command.StderrPipe()
+	require.NoError(t, errors.Join(inputErr, outputErr, command.Start()))
+	_, err := readiness.Read(make([]byte, 1))
+	require.NoError(t, err)
+	resume := f.pauseServers()
+	_, err = trigger.Write([]byte("\n"))
+	require.NoError(t, err)
 	waitUntilBlocked(t, command.Process)
 	require.NoError(t, command.Process.Kill())
 	require.Error(t, command.Wait())
-	for _, server := range f.listServers() {
-		require.NoError(t, f.Resume(server))
-	}
+	resume()
 	writeFile(t, m.Path("later"), "")
 	size := getStatus(t, other.Path("file")).Size
 	require.NoError(t, os.Truncate(other.Path("file"), 8))
