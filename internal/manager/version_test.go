@@ -41,12 +41,12 @@ func TestClusterVersionRisesOnlyAfterEveryDaemonIsUpgraded(t *testing.T) {
 		}
 		return committed.GetClusterVersion()
 	}
-	require.Equal(t, schema.Version1, reportVersions(2, 3, true))
-	require.Equal(t, schema.Version1, reportVersions(3, 2, true))
-	require.Equal(t, schema.Version1, reportVersions(3, 3, false))
+	require.Equal(t, schema.Version1, reportVersions(3, 4, true))
+	require.Equal(t, schema.Version1, reportVersions(4, 3, true))
+	require.Equal(t, schema.Version1, reportVersions(4, 4, false))
 	require.Zero(t, committed.Counters.ClusterVersion)
-	require.Equal(t, schema.Version3, reportVersions(3, 3, true))
-	require.ErrorContains(t, c.checkVersion(serverID, "server", 2), `the cluster has version 3, and "server" runs a release that supports only version 2`)
+	require.Equal(t, schema.Version4, reportVersions(4, 4, true))
+	require.ErrorContains(t, c.checkVersion(serverID, "server", 3), `the cluster has version 4, and "server" runs a release that supports only version 3`)
 }
 
 func TestLostServerInRemovalDoesNotHoldTheClusterVersion(t *testing.T) {
@@ -71,7 +71,7 @@ func TestClusterVersionRisesOnlyAfterTheLeasesOfAnOlderServer(t *testing.T) {
 	require.NoError(t, c.checkVersion(1, "server", 2))
 	stepped.now += time.Minute // The older process may grant leases without reaching the managers.
 	for range 6 {
-		require.NoError(t, c.checkVersion(1, "server", 3))
+		require.NoError(t, c.checkVersion(1, "server", uint32(schema.CurrentVersion)))
 		require.False(t, c.areAllUpgraded(nil))
 		stepped.now += time.Second
 	}

@@ -108,7 +108,7 @@ func (s *server) handleFreeze(conn *rpc.ServerConn, requestID uint64, payload []
 			freeze.DurationNanoseconds = min(e.request.Freeze.DurationNanoseconds, int64(partition.MaxExtendedFreezeDuration))
 			freeze.StartsSnapshot = e.request.Freeze.StartsSnapshot
 		} else if e.request.Freeze.StartsSnapshot {
-			return errNeedsVersion3
+			return newVersionError(schema.Version3)
 		}
 		return e.commit(&pb.PartitionCommand{Freeze: freeze})
 	})

@@ -15,10 +15,13 @@ import (
 )
 
 var (
-	errNeedsVersion3     = fmt.Errorf("%w: the mutation needs cluster version 3; finish the upgrade of all managers and servers", transaction.ErrRetry)
 	errUncheckedRecovery = fmt.Errorf("%w: %s", transaction.ErrRetry, uncheckedRecoveryMessage)
 	errTooManyResults    = fmt.Errorf("%w: the partition stores too many results for the memory of its servers", multiraft.ErrOverloaded)
 )
+
+func newVersionError(required schema.Version) error {
+	return fmt.Errorf("%w: the mutation needs cluster version %d; finish the upgrade of all managers and servers", transaction.ErrRetry, required)
+}
 
 var knownAttributeFields = func() (fields uint32) {
 	for field := range pb.AttributeField_name {
@@ -98,8 +101,8 @@ func (e *exchange) buildCommand(path checkedPath, command *pb.PartitionCommand) 
 		err = syscall.EPERM
 	case mutation.Change.GetFields()&^knownAttributeFields != 0:
 		err = syscall.EINVAL
-	case namespace.NeedsVersion3(mutation) && e.server.node.GetClusterVersion() < schema.Version3:
-		err = errNeedsVersion3
+	case namespace.GetRequiredVersion(mutation) > e.server.node.GetClusterVersion():
+		err = newVersionError(namespace.GetRequiredVersion(mutation))
 	case target.defersRemoval(mutation):
 		err = errUncheckedRecovery
 	case e.request.SkipsSlowParticipant:

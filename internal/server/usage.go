@@ -257,7 +257,7 @@ func (r *usageRound) hasMovePassed(change *pb.UsageChange) bool {
 func (e *exchange) serveUsage(ctx context.Context) error {
 	r, request := e.replica, e.request.Transaction.Usage
 	if e.server.node.GetClusterVersion() < schema.Version3 {
-		return errNeedsVersion3
+		return newVersionError(schema.Version3)
 	}
 	if request.IsFlush {
 		return r.flushReleases(ctx)

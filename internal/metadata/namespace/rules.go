@@ -5,6 +5,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 )
 
 // Rules are the behaviours that version 2 of the log has added to a mutation. The zero value gives those of version 1.
@@ -49,8 +50,15 @@ func GetOperand(mutation *pb.Mutation) uint64 {
 	return mutation.NewParent
 }
 
-// NeedsVersion3 reports whether a replica of cluster version 2 would refuse or misread the mutation.
-func NeedsVersion3(mutation *pb.Mutation) bool {
+// GetRequiredVersion returns the cluster version below which a replica would refuse or misread the mutation.
+func GetRequiredVersion(mutation *pb.Mutation) schema.Version {
+	if needsVersion3(mutation) {
+		return schema.Version3
+	}
+	return schema.Version1
+}
+
+func needsVersion3(mutation *pb.Mutation) bool {
 	return mutation.Kind >= pb.MutationKind_MUTATION_KIND_CHANGE_EXTENTS || mutation.Generation|mutation.OperandGeneration != 0 || mutation.ExtentChange != nil ||
 		mutation.ContentsControl != nil || mutation.SnapshotControl != nil || mutation.LockSet != nil ||
 		mutation.Quota != nil || mutation.TrashSequence != 0 || mutation.RestoresDirectoryTime || mutation.KeepsDirectoryTime || hasField(mutation.Change, pb.AttributeField_ATTRIBUTE_FIELD_EXTENTS)

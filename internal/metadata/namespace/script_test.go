@@ -146,7 +146,7 @@ func describeErrno(errno syscall.Errno) string { return cmp.Or(unix.ErrnoName(er
 
 func (s *script) executeMutation(mutation *pb.Mutation, printsSteps bool) {
 	var planner namespace.Planner
-	operation := namespace.Operation{Mutation: mutation, Caller: s.caller, Rules: namespace.GetRules(mutation, s.caller), Version: pb.CommandVersion_COMMAND_VERSION_3}
+	operation := namespace.Operation{Mutation: mutation, Caller: s.caller, Rules: namespace.GetRules(mutation, s.caller), Version: pb.CommandVersion(schema.CurrentVersion)}
 	switch planner.Result.Errno = namespace.ValidateMutation(mutation); {
 	case planner.Result.Errno != 0:
 	case namespace.ChangesEntries(mutation.Kind):

@@ -18,7 +18,7 @@ func SetVersion(command *pb.PartitionCommand, clusterVersion schema.Version) {
 		command.Kind = inferKind(command)
 	}
 	if clusterVersion >= schema.Version3 {
-		command.Version, command.Random = pb.CommandVersion_COMMAND_VERSION_3, rand.Uint64()
+		command.Version, command.Random = pb.CommandVersion(clusterVersion), rand.Uint64()
 		return
 	}
 	current := getCurrentRules(command)

@@ -38,7 +38,7 @@ var dispositionNames = map[Disposition]string{
 // A STEP is absent:NAME, set:NAME, link or allocate. The first checks a name, the second points it at inode 5000, and the third
 // adds a link to the root directory.
 func TestScripts(t *testing.T) {
-	for _, version := range []schema.Version{schema.Version2, schema.Version3} {
+	for _, version := range []schema.Version{schema.Version2, schema.Version3, schema.Version4} {
 		t.Run(fmt.Sprint("version", version), func(t *testing.T) {
 			datadriven.Walk(t, "testdata", func(t *testing.T, file string) {
 				if strings.HasSuffix(file, ".txt") {

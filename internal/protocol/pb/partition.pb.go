@@ -28,6 +28,7 @@ const (
 	// Cluster versions 1 and 2. The command has no kind, and has a field for each rule of version 2.
 	CommandVersion_COMMAND_VERSION_LEGACY CommandVersion = 0
 	CommandVersion_COMMAND_VERSION_3      CommandVersion = 3
+	CommandVersion_COMMAND_VERSION_4      CommandVersion = 4
 )
 
 // Enum value maps for CommandVersion.
@@ -35,10 +36,12 @@ var (
 	CommandVersion_name = map[int32]string{
 		0: "COMMAND_VERSION_LEGACY",
 		3: "COMMAND_VERSION_3",
+		4: "COMMAND_VERSION_4",
 	}
 	CommandVersion_value = map[string]int32{
 		"COMMAND_VERSION_LEGACY": 0,
 		"COMMAND_VERSION_3":      3,
+		"COMMAND_VERSION_4":      4,
 	}
 )
 
@@ -1265,10 +1268,11 @@ const file_partition_proto_rawDesc = "" +
 	"\bcontents\x18\x10 \x01(\v2\x16.rangefs.ContentsStateR\bcontents\x12;\n" +
 	"\vgenerations\x18\x11 \x03(\v2\x19.rangefs.StoredGenerationR\vgenerations\x124\n" +
 	"\x16flushed_recovery_count\x18\x12 \x01(\x04R\x14flushedRecoveryCount\x125\n" +
-	"\tsnapshots\x18F \x03(\v2\x17.rangefs.StoredSnapshotR\tsnapshots*C\n" +
+	"\tsnapshots\x18F \x03(\v2\x17.rangefs.StoredSnapshotR\tsnapshots*Z\n" +
 	"\x0eCommandVersion\x12\x1a\n" +
 	"\x16COMMAND_VERSION_LEGACY\x10\x00\x12\x15\n" +
-	"\x11COMMAND_VERSION_3\x10\x03*\xf9\x03\n" +
+	"\x11COMMAND_VERSION_3\x10\x03\x12\x15\n" +
+	"\x11COMMAND_VERSION_4\x10\x04*\xf9\x03\n" +
 	"\vCommandKind\x12\x1c\n" +
 	"\x18COMMAND_KIND_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15COMMAND_KIND_MUTATION\x10\x01\x12\x19\n" +

@@ -13,8 +13,10 @@ const (
 	Version2 Version = 2
 	// Version3 is the third release, whose partition commands state their version.
 	Version3 Version = 3
+	// Version4 is the fourth release. docs/formats.md lists what it adds.
+	Version4 Version = 4
 	// CurrentVersion is the highest version that this build supports.
-	CurrentVersion = Version3
+	CurrentVersion = Version4
 )
 
 // DecodeVersion returns the Version in a protobuf field, which release d5f92b9 leaves at 0.
