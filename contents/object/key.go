@@ -24,7 +24,7 @@ var (
 func drawID() uint64 {
 	count := drawCount.Add(1)
 	directory := maphash.Comparable(directorySeed, [2]uint64{count % activeDirectoryCount, count / (activeDirectoryCount * objectsPerDirectory)})
-	return directory<<48 | rand.Uint64()>>16
+	return directory<<48 | rand.Uint64N(spilledMask)
 }
 
 // FormatKey returns the key of an object of an inode: objects/XX/YY/INODE-ID in hexadecimal, where XX and YY are the first
