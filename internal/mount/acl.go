@@ -95,6 +95,24 @@ func (f *fileSystem) fetchACLs(ctx context.Context, nodeID uint64, known aclStat
 	return nil
 }
 
+// needsLookupForACL reports whether only the servers can check the search permission of a directory, so that each walk needs a LOOKUP in it.
+func (f *fileSystem) needsLookupForACL(nodeID uint64) bool {
+	if f.hasACLs {
+		return false
+	}
+	directory, found := f.lastSeen.get(f.nodes.getNumber(nodeID))
+	return !found || directory.ACLID != 0
+}
+
+// getKernelMode returns the mode for a reply. The kernel opens a special file without a request, so if it ignores
+// ACLs, such a file with an ACL is left to its owner.
+func (f *fileSystem) getKernelMode(attributes *nodeAttributes) uint32 {
+	if f.hasACLs || attributes.ACLID == 0 || attributes.IsDirectory() || attributes.Type() == inode.TypeFile {
+		return attributes.Mode
+	}
+	return attributes.Mode &^ (syscall.S_IRWXG | syscall.S_IRWXO)
+}
+
 // checkPermission fails with EACCES unless the attributes of the inode number give the caller every right in required.
 func (c call) checkPermission(number uint64, attributes *nodeAttributes, required inode.Permission) error {
 	resolved, credentials := attributes.Attributes, c.caller.encodeCredentials()

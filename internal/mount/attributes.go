@@ -39,7 +39,7 @@ func (f *fileSystem) fillCreatedEntry(c call, out *fuse.EntryOut, number uint64,
 		f.planCreatedFile(c, number, attributes)
 	}
 	f.fillEntry(out, number, attributes)
-	f.setCacheTimeouts(out, true, 0)
+	f.setCacheTimeouts(c, out, true, 0)
 }
 
 func (f *fileSystem) fillAttributes(out *fuse.Attr, nodeID uint64, attributes *nodeAttributes) {
@@ -64,7 +64,7 @@ func (f *fileSystem) fillAttributes(out *fuse.Attr, nodeID uint64, attributes *n
 	}
 	*out = fuse.Attr{
 		Ino: number, Size: attributes.Size, Blocks: (allocatedBytes + sectorSize - 1) / sectorSize, Blksize: blockSize,
-		Mode: attributes.Mode, Nlink: attributes.LinkCount, Owner: fuse.Owner{Uid: attributes.UID, Gid: attributes.GID},
+		Mode: f.getKernelMode(attributes), Nlink: attributes.LinkCount, Owner: fuse.Owner{Uid: attributes.UID, Gid: attributes.GID},
 		Rdev: uint32(attributes.Device),
 	}
 	out.Atime, out.Atimensec = splitTime(attributes.AccessTime)
@@ -258,7 +258,7 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 			}
 		}
 		if in.Valid&fuse.FATTR_GID != 0 {
-			c.caller = c.caller.assumeGroup(in.Gid)
+			c.caller = c.caller.assumeGroups(append([]uint32{in.Gid}, c.caller.Credentials().Groups...)...)
 		}
 		setAttributes := f.setAttributes
 		if f.mayBeKernelTruncation(c, in) {

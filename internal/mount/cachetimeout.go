@@ -32,9 +32,9 @@ func (f *fileSystem) getAttributeTimeout(nodeID uint64) time.Duration {
 	return f.cacheTimeout
 }
 
-// setCacheTimeouts lets the kernel cache a name that was read age ago, and with hasAttributes its attributes.
-func (f *fileSystem) setCacheTimeouts(out *fuse.EntryOut, hasAttributes bool, age time.Duration) {
-	if f.cacheTimeout <= age || out.NodeId&aliasMask != 0 {
+// setCacheTimeouts lets the kernel cache a name in the directory of c that was read age ago, and with hasAttributes its attributes.
+func (f *fileSystem) setCacheTimeouts(c call, out *fuse.EntryOut, hasAttributes bool, age time.Duration) {
+	if f.cacheTimeout <= age || out.NodeId&aliasMask != 0 || f.needsLookupForACL(c.nodeID) {
 		return
 	}
 	if out.SetEntryTimeout(f.cacheTimeout - age); hasAttributes {
@@ -56,7 +56,7 @@ func (f *fileSystem) fillListedEntry(c call, out *fuse.EntryOut, page *directory
 	}
 	if isUsable {
 		f.fillEntry(out, reply.id, &attributes)
-		f.setCacheTimeouts(out, true, age)
+		f.setCacheTimeouts(c, out, true, age)
 	}
 }
 

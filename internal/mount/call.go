@@ -31,20 +31,30 @@ const (
 	opcodeGetAttr     = 3
 	opcodeSetAttr     = 4
 	opcodeReadlink    = 5
+	opcodeSymlink     = 6
+	opcodeMknod       = 8
+	opcodeMkdir       = 9
 	opcodeUnlink      = 10
+	opcodeRmdir       = 11
 	opcodeRename      = 12
 	opcodeLink        = 13
+	opcodeOpen        = 14
 	opcodeRead        = 15
 	opcodeWrite       = 16
 	opcodeRelease     = 18
+	opcodeSetXattr    = 21
 	opcodeGetXattr    = 22
+	opcodeRemoveXattr = 24
 	opcodeFlush       = 25
 	opcodeInit        = 26
+	opcodeOpenDir     = 27
+	opcodeReadDir     = 28
 	opcodeReleaseDir  = 29
 	opcodeFsyncDir    = 30
 	opcodeCreate      = 35
 	opcodeInterrupt   = 36
 	opcodeBatchForget = 42
+	opcodeReadDirPlus = 44
 	opcodeRename2     = 45
 	opcodeSyncFS      = 50
 )
@@ -131,7 +141,7 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, ope
 	}
 	header.NodeId = f.nodes.getNumber(c.nodeID)
 	if header.Opcode != opcodeGetAttr && header.Opcode != opcodeRead && header.Opcode != opcodeWrite && header.Opcode != opcodeFlush {
-		c.caller = f.inferGroups(c, header.NodeId)
+		c.caller = f.inferGroups(c, inodeAccess{header.NodeId, getRequiredPermission(header)})
 		c.caller = f.bindGeneration(c, c.nodeID, header.NodeId)
 	}
 	err := operation(c)

@@ -2,7 +2,6 @@ package mount
 
 import (
 	"errors"
-	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -56,46 +55,6 @@ func (c *callerCache) getCaller(root *client.FileSystem, identity fuse.Caller) *
 	result.FileSystem = root.WithCredentials(credentials)
 	slot.Store(result)
 	return result
-}
-
-// assumeGroup returns a caller that is a member of group, if the groups of c are not known.
-func (c *caller) assumeGroup(group uint32) *caller {
-	if !c.hasUnknownGroups {
-		return c
-	}
-	member, credentials := *c, c.Credentials()
-	credentials.Groups = append(slices.Clip(credentials.Groups), group)
-	member.FileSystem = c.WithCredentials(credentials)
-	return &member
-}
-
-// inferGroups gives a caller with unknown groups the groups of each inode and of its ACL, unless that only takes rights away. The kernel
-// has checked the request against the real groups, and the servers must not refuse what it has allowed.
-func (f *fileSystem) inferGroups(c call, numbers ...uint64) *caller {
-	if !c.caller.hasUnknownGroups {
-		return c.caller
-	}
-	for _, number := range numbers {
-		attributes, found := f.lastSeen.get(number)
-		if !found && number != 0 {
-			info, err := f.root.LstatAt(c.ctx, number, "") // The operation reports any failure.
-			attributes.Attributes, found = info.Attributes, err == nil
-		}
-		groups := inode.ACL{{Tag: inode.TagOwningGroup, Permissions: 7}}
-		if f.root.ResolveACLs(c.ctx, number, &attributes.Attributes) == nil && attributes.ACLs != nil && len(attributes.ACLs.Access) > 0 {
-			groups = attributes.ACLs.Access
-		}
-		for _, entry := range groups {
-			if entry.Tag == inode.TagOwningGroup {
-				entry.ID = attributes.GID
-			}
-			groupBits, otherBits := uint32(entry.Permissions)&(attributes.Mode>>3), attributes.Mode&7
-			if found && entry.Tag != inode.TagUser && (groupBits == otherBits || groupBits&^otherBits != 0) {
-				c.caller = c.caller.assumeGroup(entry.ID)
-			}
-		}
-	}
-	return c.caller
 }
 
 func (c *caller) encodeCredentials() *pb.Credentials {

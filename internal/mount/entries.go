@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
 // createNode creates an inode of any type.
@@ -24,7 +25,7 @@ func (f *fileSystem) createNode(interrupt <-chan struct{}, header *fuse.InHeader
 				nodeID = f.nodes.acquire(nodeRequest{number: info.Inode, parent: c.nodeID, name: name, leavesNoReference: true}).id
 			}
 			f.fillEntry(out, nodeID, &attributes)
-			f.setCacheTimeouts(out, true, 0)
+			f.setCacheTimeouts(c, out, true, 0)
 		}
 		return err
 	})
@@ -99,10 +100,11 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 		attributes, err := f.addLink(c, number, in.NodeId, name)
 		if err == nil {
 			// The kernel adopts this size even after a later write, and has locked only the old node against writes.
-			c.nodeID = in.Oldnodeid
-			f.equalizeKernelSize(c, &attributes, false, false)
+			linked := c
+			linked.nodeID = in.Oldnodeid
+			f.equalizeKernelSize(linked, &attributes, false, false)
 			f.fillEntry(out, in.Oldnodeid, &attributes)
-			f.setCacheTimeouts(out, true, 0)
+			f.setCacheTimeouts(c, out, true, 0)
 		} else if errors.Is(err, syscall.ESTALE) && c.thread.isRetrying() {
 			return syscall.ENOENT // As on a local disk, when the source is deleted after its lookup.
 		}
@@ -159,7 +161,13 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 		defer f.replies.recordChange(newParent, newName)
 		defer f.nodes.beginRename(source)()
 		defer f.nodes.beginRename(target)()
-		c.caller = f.inferGroups(c, newParent, f.nodes.getNumber(source), f.nodes.getNumber(target))
+		accesses := []inodeAccess{{in.NodeId, permissionChangeEntries}, {newParent, permissionChangeEntries}}
+		for index, moved := range [...]uint64{source, target} {
+			if newParent != in.NodeId && (index == 0 || in.Flags&unix.RENAME_EXCHANGE != 0) && f.isDirectoryNode(moved) {
+				accesses = append(accesses, inodeAccess{f.nodes.getNumber(moved), inode.PermissionWrite})
+			}
+		}
+		c.caller = f.inferGroups(c, accesses...)
 		c.caller = f.bindGeneration(c, in.Newdir, newParent)
 		rename := func(handle *client.FileSystem, expectedNumber, retainedNumber uint64) error {
 			err := handle.RenameAt(c.ctx, in.NodeId, oldName, newParent, newName, client.RenameOptions{

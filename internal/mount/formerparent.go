@@ -83,10 +83,10 @@ func (f *fileSystem) hasFormerParent(c call, nodeID uint64, path pathArgument) b
 	// The root of a process or of a bind mount does not use the parent of its dentry.
 	var start unix.Statx_t
 	if unix.Statx(unix.AT_FDCWD, path.getStartLink(c.threadID), unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &start) != nil ||
-		!f.isInside(&start) || f.isPathOf(fmt.Sprintf("/proc/%d/root", c.threadID), step.number) {
+		!f.isInside(&start) || f.isPathOf(getProcDirectory(c.threadID)+"/root", step.number) {
 		return false
 	}
-	return !hasMount(c.threadID, func(mount threadMount) bool {
+	return !hasMount(getProcDirectory(c.threadID), func(mount threadMount) bool {
 		return mount.id == fmt.Sprint(start.Mnt_id) && strings.Count(strings.TrimSuffix(mount.root, "/"), "/") >= len(f.nodes.listStepsToRoot(nodeID))
 	})
 }

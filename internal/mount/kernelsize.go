@@ -224,7 +224,7 @@ func (f *fileSystem) lowerKernelSize(ctx context.Context, threadID uint32, file 
 
 // findDescriptorPath returns the path in /proc of a thread's descriptor of the inode number, or an empty string.
 func (f *fileSystem) findDescriptorPath(threadID uint32, number uint64) string {
-	directory := fmt.Sprintf("/proc/%d/fd/", threadID)
+	directory := getProcDirectory(threadID) + "/fd/"
 	entries, _ := os.ReadDir(directory)
 	for _, entry := range entries {
 		if f.isPathOf(directory+entry.Name(), number) {

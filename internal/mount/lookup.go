@@ -62,7 +62,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 		}
 		if err = cmp.Or(f.checkRenameTarget(c, &lookup), err); err == nil {
 			f.fillEntry(out, lookup.node.id, &attributes)
-			f.setCacheTimeouts(out, !lookup.isPending && attributes.LinkCount == lookup.attributes.LinkCount, 0)
+			f.setCacheTimeouts(c, out, !lookup.isPending && attributes.LinkCount == lookup.attributes.LinkCount, 0)
 			if attributes.IsDirectory() {
 				f.grantCrossing(c, header, &lookup, out)
 			}
@@ -70,7 +70,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 			f.withdrawNode(&lookup)
 		}
 		if lookup.number == 0 && f.cacheTimeout > 0 && errors.Is(err, syscall.ENOENT) {
-			f.setCacheTimeouts(out, false, 0) // A reply without a node caches the absence.
+			f.setCacheTimeouts(c, out, false, 0) // A reply without a node caches the absence.
 			err = nil
 		}
 		f.replies.recordReply(lookup.parent, name, lookup.number)

@@ -174,7 +174,7 @@ func (m *Mount) start(ctx context.Context, config Config) (err error) {
 	f.loop.mayWait, f.loop.logger, f.loop.ended = f.mayWait, config.Logger, m.unmounted
 	f.loop.tuner.maxCount, f.loop.recordGrantReply = config.MaxProcessorCount, f.nodes.recordGrantReply
 	// The servers clear the set-user-ID and set-group-ID bits. A file handle would be stale once the kernel has evicted its inode.
-	capabilities := uint64(fuse.CAP_NO_EXPORT_SUPPORT | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DONT_MASK)
+	capabilities := uint64(fuse.CAP_NO_EXPORT_SUPPORT | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DONT_MASK | fuse.CAP_SETXATTR_EXT)
 	if f.store != nil {
 		capabilities |= fuse.CAP_DIRECT_IO_ALLOW_MMAP | capabilitySyncFS
 	}

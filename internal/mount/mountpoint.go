@@ -16,7 +16,7 @@ func isMountedOn(path string) bool {
 	if unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &status) != nil || status.Attributes&unix.STATX_ATTR_MOUNT_ROOT == 0 {
 		return false
 	}
-	return hasMount("self", func(mount threadMount) bool { return mount.isRangeFS && mount.id == fmt.Sprint(status.Mnt_id) })
+	return hasMount("/proc/self", func(mount threadMount) bool { return mount.isRangeFS && mount.id == fmt.Sprint(status.Mnt_id) })
 }
 
 // checkMountPoint fails if a mount would hide another one, or one of the directories that its process uses.

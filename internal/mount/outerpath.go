@@ -26,11 +26,11 @@ type pathArgument struct {
 func (p pathArgument) getStartLink(threadID uint32) string {
 	switch {
 	case path.IsAbs(p.text):
-		return fmt.Sprintf("/proc/%d/root", threadID)
+		return getProcDirectory(threadID) + "/root"
 	case p.descriptor == unix.AT_FDCWD:
-		return fmt.Sprintf("/proc/%d/cwd", threadID)
+		return getProcDirectory(threadID) + "/cwd"
 	}
-	return fmt.Sprintf("/proc/%d/fd/%d", threadID, p.descriptor)
+	return fmt.Sprintf("%s/fd/%d", getProcDirectory(threadID), p.descriptor)
 }
 
 func splitPath(text string) []string {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 )
 
@@ -15,11 +16,26 @@ import (
 const terminationSignals = 1<<(syscall.SIGHUP-1) | 1<<(syscall.SIGINT-1) | 1<<(syscall.SIGQUIT-1) |
 	1<<(syscall.SIGKILL-1) | 1<<(syscall.SIGTERM-1)
 
+// hasOwnProc reports whether /proc belongs to the PID namespace of this process, whose thread ids are those of FUSE.
+var hasOwnProc = sync.OnceValue(func() bool {
+	text, _ := os.ReadFile("/proc/self/status")
+	return threadStatus(text).getField("NSpid") == strconv.Itoa(os.Getpid())
+})
+
+// getProcDirectory returns the directory of a thread in /proc. In the /proc of another PID namespace the id belongs to an unrelated
+// thread, so it then returns the directory of id 0, which never exists.
+func getProcDirectory(threadID uint32) string {
+	if !hasOwnProc() {
+		threadID = 0
+	}
+	return "/proc/" + strconv.FormatUint(uint64(threadID), 10)
+}
+
 // threadStatus is the text of /proc/ID/status.
 type threadStatus string
 
 func readThreadStatus(threadID uint32) (threadStatus, error) {
-	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", threadID))
+	text, err := os.ReadFile(getProcDirectory(threadID) + "/status")
 	return threadStatus(text), err
 }
 
@@ -70,7 +86,7 @@ func readThreadActivity(threadID uint32) (isRunnable bool, ticks uint64) {
 
 // readStatFields returns the fields of /proc/ID/stat after the name of the program, which can contain any character.
 func readStatFields(threadID uint32) []string {
-	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%d/stat", threadID, threadID))
+	text, _ := os.ReadFile(fmt.Sprintf("%s/task/%d/stat", getProcDirectory(threadID), threadID))
 	return strings.Fields(string(text[bytes.LastIndexByte(text, ')')+1:]))
 }
 
@@ -94,10 +110,10 @@ type threadMount struct {
 	isRangeFS        bool
 }
 
-// hasMount reports whether a mount in the namespace of thread, which is a name in /proc, matches.
-func hasMount(thread any, matches func(threadMount) bool) bool {
+// hasMount reports whether a mount in the namespace of the thread with procDirectory matches.
+func hasMount(procDirectory string, matches func(threadMount) bool) bool {
 	const deviceIndex, rootIndex = 2, 3
-	text, _ := os.ReadFile(fmt.Sprintf("/proc/%v/mountinfo", thread))
+	text, _ := os.ReadFile(procDirectory + "/mountinfo")
 	for line := range strings.Lines(string(text)) {
 		if fields := strings.Split(line, " "); len(fields) > rootIndex &&
 			matches(threadMount{fields[0], fields[deviceIndex], fields[rootIndex], strings.Contains(line, " - fuse.rangefs ")}) {

@@ -62,7 +62,7 @@ func (s *systemCall) isRead() bool {
 // readFileOffset returns the offset at which a read starts, if its descriptor refers to the inode number. The kernel
 // advances the descriptor's offset only when the call ends.
 func (s *systemCall) readFileOffset(threadID uint32, number uint64) (offset uint64, found bool) {
-	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%d", threadID, uint32(s.arguments[0])))
+	text, _ := os.ReadFile(fmt.Sprintf("%s/fdinfo/%d", getProcDirectory(threadID), uint32(s.arguments[0])))
 	info := threadStatus("\n" + string(text))
 	offset, err := strconv.ParseUint(info.getField("pos"), 10, 64)
 	if s.number != unix.SYS_READ && s.number != unix.SYS_READV && s.arguments[3] != math.MaxUint64 {
@@ -115,7 +115,7 @@ func (t *mappingsTable) findMapping(in *fuse.ReadIn, address uint64) (query mapp
 	if cached := slot.Load(); cached != nil && cached.threadID == in.Pid && cached.handle == in.Fh && time.Since(cached.openedAt) < time.Second && ask(cached.File) == nil {
 		return query, nil
 	}
-	descriptor, err := unix.Open(fmt.Sprintf("/proc/%d/maps", in.Pid), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	descriptor, err := unix.Open(getProcDirectory(in.Pid)+"/maps", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return query, err
 	}
@@ -150,7 +150,7 @@ func (f *fileSystem) mayBeMapped(in *fuse.ReadIn, buffers []unix.RemoteIovec) bo
 
 // isMountDevice reports whether the mount namespace of threadID has a rangefs mount with that device number.
 func isMountDevice(threadID, major, minor uint32) bool {
-	return hasMount(threadID, func(mount threadMount) bool {
+	return hasMount(getProcDirectory(threadID), func(mount threadMount) bool {
 		return mount.isRangeFS && mount.device == fmt.Sprintf("%d:%d", major, minor)
 	})
 }

@@ -2,7 +2,6 @@ package mount
 
 import (
 	"context"
-	"fmt"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -36,7 +35,7 @@ func (t *refreshProcessTable) startProcess(nodeID uint64, path string) (*exec.Cm
 // findNodePath returns a path by which a child process reaches the node of c. It makes no FUSE request.
 func (f *fileSystem) findNodePath(c call, attributes *nodeAttributes) (path string) {
 	number := f.nodes.getNumber(c.nodeID)
-	workingDirectory := fmt.Sprintf("/proc/%d/cwd", c.threadID)
+	workingDirectory := getProcDirectory(c.threadID) + "/cwd"
 	if f.isPathOf(workingDirectory, number) {
 		return workingDirectory
 	}

@@ -54,7 +54,7 @@ func (r *systemCallReader) read(threadID uint32) (current systemCall, err error)
 		length = readOnce(file.File, buffer[:]) // The file of an earlier thread with this id is empty.
 	}
 	if length == 0 {
-		file, err := os.Open(fmt.Sprintf("/proc/%d/syscall", threadID))
+		file, err := os.Open(getProcDirectory(threadID) + "/syscall")
 		if err != nil {
 			return current, err
 		}

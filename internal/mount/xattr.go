@@ -88,6 +88,9 @@ func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, na
 		return fuse.ENOTSUP
 	}
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
+		if name == inode.AccessACLXattr && in.SetXAttrFlags&fuse.SETXATTR_ACL_KILL_SGID != 0 {
+			c.caller = c.caller.assumeGroups() // The caller is not in the group of the inode.
+		}
 		return f.changeXattrs(c, in.NodeId, name, func(number uint64) error {
 			return c.caller.SetXattrAt(c.ctx, number, "", name, value, client.XattrFlags(in.Flags))
 		})

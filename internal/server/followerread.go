@@ -40,7 +40,7 @@ type followerReads struct {
 }
 
 func (e *exchange) isFollowerRead() bool {
-	return e.request.AcceptsFollower && len(e.request.Edges) <= maxFollowerPathSize && router.IsFollowerRead(&e.read)
+	return e.request.AcceptsFollower && len(e.request.Edges) <= maxFollowerPathSize && router.IsFollowerRead(&e.request)
 }
 
 // queueFollowerRead takes a read for which isFollowerRead holds.

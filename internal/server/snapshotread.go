@@ -8,7 +8,6 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
-	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
 )
 
 const (
@@ -109,27 +108,23 @@ func (e *exchange) hasSnapshot() (found bool) {
 	return found
 }
 
-// startSnapshotRead needs no barrier on a replica that has the snapshot, since that never changes.
+// startSnapshotRead passes the barrier of every read. The data of a snapshot never changes, but its existence and the client rules do.
 func (e *exchange) startSnapshotRead() {
-	switch {
-	case len(e.request.Edges) > 0:
+	if len(e.request.Edges) > 0 {
 		e.refuse(pb.Status_STATUS_INVALID, "a read of a snapshot takes no edges")
-	case e.hasSnapshot():
-		e.spawnSnapshotRead()
-	case e.isOnFollower:
-		e.fail(multiraft.ErrNotLeader)
-	default:
-		e.replica.group.ReadBarrier(func(err error) {
-			if err != nil {
-				e.fail(err)
-			} else if e.hasSnapshot() {
-				e.spawnSnapshotRead()
-			} else { // It was deleted, or a recovery has lost it.
-				e.response.Errno = uint32(syscall.EIO)
-				e.reply()
-			}
-		})
+		return
 	}
+	e.startReadBarrier(func(err error) {
+		switch {
+		case err != nil:
+			e.fail(err)
+		case e.hasSnapshot():
+			e.spawnSnapshotRead()
+		default: // It was deleted, or a recovery has lost it.
+			e.response.Errno = uint32(syscall.EIO)
+			e.reply()
+		}
+	})
 }
 
 func (e *exchange) spawnSnapshotRead() {

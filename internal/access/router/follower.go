@@ -24,9 +24,10 @@ const (
 )
 
 // IsFollowerRead reports whether a follower can answer read. A condition depends on what its replica has recorded.
-func IsFollowerRead(read *pb.Read) bool {
+func IsFollowerRead(request *pb.Request) bool {
+	read := request.Read
 	isPlain := read.GetKind() >= pb.ReadKind_READ_KIND_LOOKUP && read.Kind <= pb.ReadKind_READ_KIND_GET_LAYOUT || read.GetKind() == pb.ReadKind_READ_KIND_READ_EXTENTS
-	return isPlain && read.Condition == nil && !read.UsesRemovalHistory
+	return isPlain && read.Condition == nil && !read.UsesRemovalHistory && request.SnapshotId == 0
 }
 
 // followerTable holds the replica for the next read of each partition whose leader spreads its reads.
@@ -99,7 +100,7 @@ func (c *Caller) SpreadFirstReads(partitionID uint64, replicaIDs []uint64) {
 // startFirstAttempt sends the request to leader, or a read to the follower that the last response has named.
 func (s *LeaderSearch) startFirstAttempt(leader string, now time.Duration) {
 	address := leader
-	if s.request.AcceptsFollower = s.method == pb.Method_METHOD_READ && IsFollowerRead(s.request.Read); s.request.AcceptsFollower {
+	if s.request.AcceptsFollower = s.method == pb.Method_METHOD_READ && IsFollowerRead(s.request); s.request.AcceptsFollower {
 		if follower := s.caller.followers.findAddress(s.entry, now); follower != "" && follower != leader {
 			address, s.isAtFollower = follower, true
 		}

@@ -46,7 +46,16 @@ func (p *Planner) findUnusedEntry() (entry, syscall.Errno) {
 	unused, errno := p.findEntry(p.operation.Inode, p.operation.Name)
 	return unused, getFirstErrno(errno,
 		errnoUnless(!unused.exists(), syscall.EEXIST),
-		checkPermission(&unused.parent, p.operation.Caller, inode.PermissionWrite))
+		p.checkParentWritable(&unused))
+}
+
+// checkParentWritable tests whether the caller may add or remove names in the directory of an entry.
+func (p *Planner) checkParentWritable(changed *entry) syscall.Errno {
+	required := inode.PermissionWrite
+	if p.operation.Version >= pb.CommandVersion_COMMAND_VERSION_4 {
+		required |= inode.PermissionExecute // One entry of an ACL must grant both.
+	}
+	return checkPermission(&changed.parent, p.operation.Caller, required)
 }
 
 // checkRemoval tests whether the caller may remove or replace an existing entry, and returns its attributes if
@@ -60,7 +69,7 @@ func (p *Planner) checkRemoval(removed *entry, expectDirectory bool) (attributes
 	}
 	return attributes, getFirstErrno(
 		errnoUnless(found || p.operation.Rules.RemovesDanglingName, syscall.ENOENT),
-		checkPermission(&removed.parent, caller, inode.PermissionWrite),
+		p.checkParentWritable(removed),
 		errnoUnless(!requiresOwner || isOwnerOrRoot(caller, &attributes), syscall.EPERM),
 		errnoUnless(removed.isDirectory() || !expectDirectory, syscall.ENOTDIR),
 		errnoUnless(expectDirectory || !removed.isDirectory(), syscall.EISDIR))

@@ -150,7 +150,8 @@ func (t *Tables) describeUsage(directory uint64, attributes *inode.Attributes, c
 	if quota := t.getQuota(directory); quota != (Usage{}) {
 		described.Quota = &pb.DirectoryQuota{MaxBytes: quota.Bytes, MaxInodes: quota.InodeCount}
 	}
-	if described.IsHidden = described.Quota == nil && !attributes.Permits(caller, inode.PermissionRead|inode.PermissionExecute); !described.IsHidden {
+	mayWalk := attributes.Permits(caller, inode.PermissionRead) && attributes.Permits(caller, inode.PermissionExecute)
+	if described.IsHidden = described.Quota == nil && !mayWalk; !described.IsHidden {
 		usage := t.GetUsage(directory)
 		described.Bytes, described.InodeCount = usage.Bytes, usage.InodeCount
 	}

@@ -116,7 +116,7 @@ func (p *Planner) checkRenamePermissions(source, destination *entry, isExchange 
 	var replaced inode.Attributes
 	switch {
 	case !destination.exists():
-		errno = checkPermission(&destination.parent, caller, inode.PermissionWrite)
+		errno = p.checkParentWritable(destination)
 	case isExchange:
 		replaced, errno = p.checkRemoval(destination, destination.isDirectory())
 	default:
