@@ -306,6 +306,8 @@ type ServerHeartbeat struct {
 	// What memory_state is derived from. Both are zero if the server has no limit, or is of an earlier release.
 	MemoryUsageBytes uint64 `protobuf:"varint,110,opt,name=memory_usage_bytes,json=memoryUsageBytes,proto3" json:"memory_usage_bytes,omitempty"`
 	MemoryLimitBytes uint64 `protobuf:"varint,111,opt,name=memory_limit_bytes,json=memoryLimitBytes,proto3" json:"memory_limit_bytes,omitempty"`
+	// Absent without a limit, and below cluster version 4.
+	Memory *MemoryReport `protobuf:"bytes,146,opt,name=memory,proto3" json:"memory,omitempty"`
 	// The highest ServerHeartbeatResult.term that the store has seen.
 	Term uint64 `protobuf:"varint,40,opt,name=term,proto3" json:"term,omitempty"`
 	// The version of the sender's ClusterCatalog.
@@ -466,6 +468,13 @@ func (x *ServerHeartbeat) GetMemoryLimitBytes() uint64 {
 		return x.MemoryLimitBytes
 	}
 	return 0
+}
+
+func (x *ServerHeartbeat) GetMemory() *MemoryReport {
+	if x != nil {
+		return x.Memory
+	}
+	return nil
 }
 
 func (x *ServerHeartbeat) GetTerm() uint64 {
@@ -2382,7 +2391,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11RouteSubscription\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12!\n" +
-	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\xc4\v\n" +
+	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\xf4\v\n" +
 	"\x0fServerHeartbeat\x12-\n" +
 	"\x06server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordR\x06server\x12!\n" +
 	"\fwal_sequence\x18\x02 \x01(\x04R\vwalSequence\x12\x15\n" +
@@ -2398,7 +2407,8 @@ const file_control_proto_rawDesc = "" +
 	"\x15quarantined_store_ids\x18\v \x03(\x04R\x13quarantinedStoreIds\x127\n" +
 	"\fmemory_state\x18\x14 \x01(\x0e2\x14.rangefs.MemoryStateR\vmemoryState\x12,\n" +
 	"\x12memory_usage_bytes\x18n \x01(\x04R\x10memoryUsageBytes\x12,\n" +
-	"\x12memory_limit_bytes\x18o \x01(\x04R\x10memoryLimitBytes\x12\x12\n" +
+	"\x12memory_limit_bytes\x18o \x01(\x04R\x10memoryLimitBytes\x12.\n" +
+	"\x06memory\x18\x92\x01 \x01(\v2\x15.rangefs.MemoryReportR\x06memory\x12\x12\n" +
 	"\x04term\x18( \x01(\x04R\x04term\x12'\n" +
 	"\x0fcatalog_version\x18) \x01(\x04R\x0ecatalogVersion\x124\n" +
 	"\x16synced_catalog_version\x18* \x01(\x04R\x14syncedCatalogVersion\x12+\n" +
@@ -2644,13 +2654,14 @@ var file_control_proto_goTypes = []any{
 	(*ServerRecord)(nil),           // 35: rangefs.ServerRecord
 	(*ReplicaDeletion)(nil),        // 36: rangefs.ReplicaDeletion
 	(MemoryState)(0),               // 37: rangefs.MemoryState
-	(*CleanShutdown)(nil),          // 38: rangefs.CleanShutdown
-	(*FenceSet)(nil),               // 39: rangefs.FenceSet
-	(*GroupMember)(nil),            // 40: rangefs.GroupMember
-	(*PartitionAssignment)(nil),    // 41: rangefs.PartitionAssignment
-	(*RouteDelta)(nil),             // 42: rangefs.RouteDelta
-	(*PeerFence)(nil),              // 43: rangefs.PeerFence
-	(*ManagerRecord)(nil),          // 44: rangefs.ManagerRecord
+	(*MemoryReport)(nil),           // 38: rangefs.MemoryReport
+	(*CleanShutdown)(nil),          // 39: rangefs.CleanShutdown
+	(*FenceSet)(nil),               // 40: rangefs.FenceSet
+	(*GroupMember)(nil),            // 41: rangefs.GroupMember
+	(*PartitionAssignment)(nil),    // 42: rangefs.PartitionAssignment
+	(*RouteDelta)(nil),             // 43: rangefs.RouteDelta
+	(*PeerFence)(nil),              // 44: rangefs.PeerFence
+	(*ManagerRecord)(nil),          // 45: rangefs.ManagerRecord
 }
 var file_control_proto_depIdxs = []int32{
 	33, // 0: rangefs.ReplicaReport.group:type_name -> rangefs.GroupDescriptor
@@ -2660,52 +2671,53 @@ var file_control_proto_depIdxs = []int32{
 	2,  // 4: rangefs.ServerHeartbeat.subscriptions:type_name -> rangefs.RouteSubscription
 	36, // 5: rangefs.ServerHeartbeat.completed_deletions:type_name -> rangefs.ReplicaDeletion
 	37, // 6: rangefs.ServerHeartbeat.memory_state:type_name -> rangefs.MemoryState
-	38, // 7: rangefs.ServerHeartbeat.clean_shutdown:type_name -> rangefs.CleanShutdown
-	4,  // 8: rangefs.ServerHeartbeat.sync_delay:type_name -> rangefs.DelaySummary
-	4,  // 9: rangefs.ServerHeartbeat.scheduling_delay:type_name -> rangefs.DelaySummary
-	39, // 10: rangefs.ServerHeartbeat.fence_update:type_name -> rangefs.FenceSet
-	29, // 11: rangefs.ServerHeartbeat.limit_utilizations:type_name -> rangefs.ServerHeartbeat.LimitUtilizationsEntry
-	36, // 12: rangefs.StallReportResult.deletions:type_name -> rangefs.ReplicaDeletion
-	0,  // 13: rangefs.Instruction.kind:type_name -> rangefs.InstructionKind
-	33, // 14: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
-	40, // 15: rangefs.Instruction.member:type_name -> rangefs.GroupMember
-	41, // 16: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
-	42, // 17: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
-	9,  // 18: rangefs.FileSystemUpdate.open:type_name -> rangefs.OpenPartitionList
-	10, // 19: rangefs.FileSystemUpdate.quota:type_name -> rangefs.QuotaState
-	8,  // 20: rangefs.ServerHeartbeatResult.instructions:type_name -> rangefs.Instruction
-	11, // 21: rangefs.ServerHeartbeatResult.file_systems:type_name -> rangefs.FileSystemUpdate
-	40, // 22: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
-	23, // 23: rangefs.ServerHeartbeatResult.catalog:type_name -> rangefs.ClusterCatalog
-	7,  // 24: rangefs.ServerHeartbeatResult.recorded_replicas:type_name -> rangefs.RecordedReplica
-	39, // 25: rangefs.ServerHeartbeatResult.fences:type_name -> rangefs.FenceSet
-	43, // 26: rangefs.ServerHeartbeatResult.incoming_fences:type_name -> rangefs.PeerFence
-	13, // 27: rangefs.ServerHeartbeatResult.limit_divisors:type_name -> rangefs.LimitDivisors
-	30, // 28: rangefs.LimitDivisors.by_host:type_name -> rangefs.LimitDivisors.ByHostEntry
-	33, // 29: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
-	15, // 30: rangefs.ManagerProbe.bootstrap:type_name -> rangefs.ManagerBootstrap
-	44, // 31: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
-	33, // 32: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
-	40, // 33: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
-	31, // 34: rangefs.ManagerHeartbeatResult.server_sequences:type_name -> rangefs.ManagerHeartbeatResult.ServerSequencesEntry
-	32, // 35: rangefs.ManagerHeartbeatResult.server_silence_nanoseconds:type_name -> rangefs.ManagerHeartbeatResult.ServerSilenceNanosecondsEntry
-	41, // 36: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
-	33, // 37: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
-	41, // 38: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
-	41, // 39: rangefs.InventoryReplica.unapplied_assignment:type_name -> rangefs.PartitionAssignment
-	35, // 40: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
-	21, // 41: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
-	23, // 42: rangefs.ServerInventory.catalog:type_name -> rangefs.ClusterCatalog
-	40, // 43: rangefs.StoredControlState.moved_stores:type_name -> rangefs.GroupMember
-	42, // 44: rangefs.StoredRoutes.routes:type_name -> rangefs.RouteDelta
-	33, // 45: rangefs.RecoveredGroupList.groups:type_name -> rangefs.GroupDescriptor
-	28, // 46: rangefs.RecoveredGroupList.confirming_members:type_name -> rangefs.QueriedMember
-	28, // 47: rangefs.RecoveryQuery.members:type_name -> rangefs.QueriedMember
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	38, // 7: rangefs.ServerHeartbeat.memory:type_name -> rangefs.MemoryReport
+	39, // 8: rangefs.ServerHeartbeat.clean_shutdown:type_name -> rangefs.CleanShutdown
+	4,  // 9: rangefs.ServerHeartbeat.sync_delay:type_name -> rangefs.DelaySummary
+	4,  // 10: rangefs.ServerHeartbeat.scheduling_delay:type_name -> rangefs.DelaySummary
+	40, // 11: rangefs.ServerHeartbeat.fence_update:type_name -> rangefs.FenceSet
+	29, // 12: rangefs.ServerHeartbeat.limit_utilizations:type_name -> rangefs.ServerHeartbeat.LimitUtilizationsEntry
+	36, // 13: rangefs.StallReportResult.deletions:type_name -> rangefs.ReplicaDeletion
+	0,  // 14: rangefs.Instruction.kind:type_name -> rangefs.InstructionKind
+	33, // 15: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
+	41, // 16: rangefs.Instruction.member:type_name -> rangefs.GroupMember
+	42, // 17: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
+	43, // 18: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
+	9,  // 19: rangefs.FileSystemUpdate.open:type_name -> rangefs.OpenPartitionList
+	10, // 20: rangefs.FileSystemUpdate.quota:type_name -> rangefs.QuotaState
+	8,  // 21: rangefs.ServerHeartbeatResult.instructions:type_name -> rangefs.Instruction
+	11, // 22: rangefs.ServerHeartbeatResult.file_systems:type_name -> rangefs.FileSystemUpdate
+	41, // 23: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
+	23, // 24: rangefs.ServerHeartbeatResult.catalog:type_name -> rangefs.ClusterCatalog
+	7,  // 25: rangefs.ServerHeartbeatResult.recorded_replicas:type_name -> rangefs.RecordedReplica
+	40, // 26: rangefs.ServerHeartbeatResult.fences:type_name -> rangefs.FenceSet
+	44, // 27: rangefs.ServerHeartbeatResult.incoming_fences:type_name -> rangefs.PeerFence
+	13, // 28: rangefs.ServerHeartbeatResult.limit_divisors:type_name -> rangefs.LimitDivisors
+	30, // 29: rangefs.LimitDivisors.by_host:type_name -> rangefs.LimitDivisors.ByHostEntry
+	33, // 30: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
+	15, // 31: rangefs.ManagerProbe.bootstrap:type_name -> rangefs.ManagerBootstrap
+	45, // 32: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
+	33, // 33: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
+	41, // 34: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
+	31, // 35: rangefs.ManagerHeartbeatResult.server_sequences:type_name -> rangefs.ManagerHeartbeatResult.ServerSequencesEntry
+	32, // 36: rangefs.ManagerHeartbeatResult.server_silence_nanoseconds:type_name -> rangefs.ManagerHeartbeatResult.ServerSilenceNanosecondsEntry
+	42, // 37: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
+	33, // 38: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
+	42, // 39: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
+	42, // 40: rangefs.InventoryReplica.unapplied_assignment:type_name -> rangefs.PartitionAssignment
+	35, // 41: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
+	21, // 42: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
+	23, // 43: rangefs.ServerInventory.catalog:type_name -> rangefs.ClusterCatalog
+	41, // 44: rangefs.StoredControlState.moved_stores:type_name -> rangefs.GroupMember
+	43, // 45: rangefs.StoredRoutes.routes:type_name -> rangefs.RouteDelta
+	33, // 46: rangefs.RecoveredGroupList.groups:type_name -> rangefs.GroupDescriptor
+	28, // 47: rangefs.RecoveredGroupList.confirming_members:type_name -> rangefs.QueriedMember
+	28, // 48: rangefs.RecoveryQuery.members:type_name -> rangefs.QueriedMember
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

@@ -85,6 +85,7 @@ func (m *ServerHeartbeat) CloneVT() *ServerHeartbeat {
 	r.MemoryState = m.MemoryState
 	r.MemoryUsageBytes = m.MemoryUsageBytes
 	r.MemoryLimitBytes = m.MemoryLimitBytes
+	r.Memory = m.Memory.CloneVT()
 	r.Term = m.Term
 	r.CatalogVersion = m.CatalogVersion
 	r.SyncedCatalogVersion = m.SyncedCatalogVersion
@@ -1002,6 +1003,9 @@ func (this *ServerHeartbeat) EqualVT(that *ServerHeartbeat) bool {
 		return false
 	}
 	if !this.CleanShutdown.EqualVT(that.CleanShutdown) {
+		return false
+	}
+	if !this.Memory.EqualVT(that.Memory) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2172,6 +2176,18 @@ func (m *ServerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Memory != nil {
+		size, err := m.Memory.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.CleanShutdown != nil {
 		size, err := m.CleanShutdown.MarshalToSizedBufferVT(dAtA[:i])
@@ -4415,6 +4431,10 @@ func (m *ServerHeartbeat) SizeVT() (n int) {
 		l = m.CleanShutdown.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Memory != nil {
+		l = m.Memory.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6383,6 +6403,42 @@ func (m *ServerHeartbeat) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.CleanShutdown = &CleanShutdown{}
 			}
 			if err := m.CleanShutdown.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 146:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Memory", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Memory == nil {
+				m.Memory = &MemoryReport{}
+			}
+			if err := m.Memory.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -1366,6 +1366,181 @@ func (x *PartitionList) GetNextId() uint64 {
 	return 0
 }
 
+// MemoryReport has the memory of a server by use.
+type MemoryReport struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	LimitBytes uint64                 `protobuf:"varint,1,opt,name=limit_bytes,json=limitBytes,proto3" json:"limit_bytes,omitempty"`
+	LiveBytes  uint64                 `protobuf:"varint,2,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
+	TrashBytes uint64                 `protobuf:"varint,3,opt,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty"`
+	// The undo rows of snapshots.
+	UndoBytes uint64 `protobuf:"varint,4,opt,name=undo_bytes,json=undoBytes,proto3" json:"undo_bytes,omitempty"`
+	// Cuts, views of snapshots, checkpoints and replicas in transit.
+	TransientBytes   uint64 `protobuf:"varint,5,opt,name=transient_bytes,json=transientBytes,proto3" json:"transient_bytes,omitempty"`
+	TrashBudgetBytes uint64 `protobuf:"varint,6,opt,name=trash_budget_bytes,json=trashBudgetBytes,proto3" json:"trash_budget_bytes,omitempty"`
+	// Sorted by file system.
+	ShortenedTrashes []*ShortenedTrash `protobuf:"bytes,7,rep,name=shortened_trashes,json=shortenedTrashes,proto3" json:"shortened_trashes,omitempty"`
+	// The file system with the most undo rows on the server and its oldest snapshot, unless those rows take little memory.
+	UndoFileSystem string `protobuf:"bytes,8,opt,name=undo_file_system,json=undoFileSystem,proto3" json:"undo_file_system,omitempty"`
+	OldestSnapshot []byte `protobuf:"bytes,9,opt,name=oldest_snapshot,json=oldestSnapshot,proto3" json:"oldest_snapshot,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *MemoryReport) Reset() {
+	*x = MemoryReport{}
+	mi := &file_manager_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemoryReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemoryReport) ProtoMessage() {}
+
+func (x *MemoryReport) ProtoReflect() protoreflect.Message {
+	mi := &file_manager_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemoryReport.ProtoReflect.Descriptor instead.
+func (*MemoryReport) Descriptor() ([]byte, []int) {
+	return file_manager_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *MemoryReport) GetLimitBytes() uint64 {
+	if x != nil {
+		return x.LimitBytes
+	}
+	return 0
+}
+
+func (x *MemoryReport) GetLiveBytes() uint64 {
+	if x != nil {
+		return x.LiveBytes
+	}
+	return 0
+}
+
+func (x *MemoryReport) GetTrashBytes() uint64 {
+	if x != nil {
+		return x.TrashBytes
+	}
+	return 0
+}
+
+func (x *MemoryReport) GetUndoBytes() uint64 {
+	if x != nil {
+		return x.UndoBytes
+	}
+	return 0
+}
+
+func (x *MemoryReport) GetTransientBytes() uint64 {
+	if x != nil {
+		return x.TransientBytes
+	}
+	return 0
+}
+
+func (x *MemoryReport) GetTrashBudgetBytes() uint64 {
+	if x != nil {
+		return x.TrashBudgetBytes
+	}
+	return 0
+}
+
+func (x *MemoryReport) GetShortenedTrashes() []*ShortenedTrash {
+	if x != nil {
+		return x.ShortenedTrashes
+	}
+	return nil
+}
+
+func (x *MemoryReport) GetUndoFileSystem() string {
+	if x != nil {
+		return x.UndoFileSystem
+	}
+	return ""
+}
+
+func (x *MemoryReport) GetOldestSnapshot() []byte {
+	if x != nil {
+		return x.OldestSnapshot
+	}
+	return nil
+}
+
+// ShortenedTrash describes a file system of which a server has had rows purged that would still be within the retention.
+type ShortenedTrash struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FileSystem string                 `protobuf:"bytes,1,opt,name=file_system,json=fileSystem,proto3" json:"file_system,omitempty"`
+	// The time since the latest removal that was purged.
+	KeptSeconds      uint64 `protobuf:"varint,2,opt,name=kept_seconds,json=keptSeconds,proto3" json:"kept_seconds,omitempty"`
+	RetentionSeconds uint64 `protobuf:"varint,3,opt,name=retention_seconds,json=retentionSeconds,proto3" json:"retention_seconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ShortenedTrash) Reset() {
+	*x = ShortenedTrash{}
+	mi := &file_manager_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShortenedTrash) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShortenedTrash) ProtoMessage() {}
+
+func (x *ShortenedTrash) ProtoReflect() protoreflect.Message {
+	mi := &file_manager_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShortenedTrash.ProtoReflect.Descriptor instead.
+func (*ShortenedTrash) Descriptor() ([]byte, []int) {
+	return file_manager_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ShortenedTrash) GetFileSystem() string {
+	if x != nil {
+		return x.FileSystem
+	}
+	return ""
+}
+
+func (x *ShortenedTrash) GetKeptSeconds() uint64 {
+	if x != nil {
+		return x.KeptSeconds
+	}
+	return 0
+}
+
+func (x *ShortenedTrash) GetRetentionSeconds() uint64 {
+	if x != nil {
+		return x.RetentionSeconds
+	}
+	return 0
+}
+
 type ServerInfo struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1394,14 +1569,16 @@ type ServerInfo struct {
 	// The process runs the old-disk check, which precedes its first heartbeat. is_live is false.
 	IsStarting bool `protobuf:"varint,55,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
 	// Set if the server is much slower than the others, and therefore gets no leaders.
-	SlowCause     SlowCause `protobuf:"varint,56,opt,name=slow_cause,json=slowCause,proto3,enum=rangefs.SlowCause" json:"slow_cause,omitempty"`
+	SlowCause SlowCause `protobuf:"varint,56,opt,name=slow_cause,json=slowCause,proto3,enum=rangefs.SlowCause" json:"slow_cause,omitempty"`
+	// As in ServerHeartbeat.
+	Memory        *MemoryReport `protobuf:"bytes,146,opt,name=memory,proto3" json:"memory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerInfo) Reset() {
 	*x = ServerInfo{}
-	mi := &file_manager_proto_msgTypes[11]
+	mi := &file_manager_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1590,7 @@ func (x *ServerInfo) String() string {
 func (*ServerInfo) ProtoMessage() {}
 
 func (x *ServerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[11]
+	mi := &file_manager_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1603,7 @@ func (x *ServerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerInfo.ProtoReflect.Descriptor instead.
 func (*ServerInfo) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{11}
+	return file_manager_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ServerInfo) GetName() string {
@@ -1562,6 +1739,13 @@ func (x *ServerInfo) GetSlowCause() SlowCause {
 	return SlowCause_SLOW_CAUSE_NONE
 }
 
+func (x *ServerInfo) GetMemory() *MemoryReport {
+	if x != nil {
+		return x.Memory
+	}
+	return nil
+}
+
 type ManagerInfo struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Name                string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1577,7 +1761,7 @@ type ManagerInfo struct {
 
 func (x *ManagerInfo) Reset() {
 	*x = ManagerInfo{}
-	mi := &file_manager_proto_msgTypes[12]
+	mi := &file_manager_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1773,7 @@ func (x *ManagerInfo) String() string {
 func (*ManagerInfo) ProtoMessage() {}
 
 func (x *ManagerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[12]
+	mi := &file_manager_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1786,7 @@ func (x *ManagerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerInfo.ProtoReflect.Descriptor instead.
 func (*ManagerInfo) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{12}
+	return file_manager_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ManagerInfo) GetName() string {
@@ -1665,7 +1849,7 @@ type ServerList struct {
 
 func (x *ServerList) Reset() {
 	*x = ServerList{}
-	mi := &file_manager_proto_msgTypes[13]
+	mi := &file_manager_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1861,7 @@ func (x *ServerList) String() string {
 func (*ServerList) ProtoMessage() {}
 
 func (x *ServerList) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[13]
+	mi := &file_manager_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1874,7 @@ func (x *ServerList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerList.ProtoReflect.Descriptor instead.
 func (*ServerList) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{13}
+	return file_manager_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ServerList) GetServers() []*ServerInfo {
@@ -1755,7 +1939,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_manager_proto_msgTypes[14]
+	mi := &file_manager_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1951,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[14]
+	mi := &file_manager_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1964,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{14}
+	return file_manager_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -1973,7 +2157,7 @@ type StorageReport struct {
 
 func (x *StorageReport) Reset() {
 	*x = StorageReport{}
-	mi := &file_manager_proto_msgTypes[15]
+	mi := &file_manager_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2169,7 @@ func (x *StorageReport) String() string {
 func (*StorageReport) ProtoMessage() {}
 
 func (x *StorageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[15]
+	mi := &file_manager_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2182,7 @@ func (x *StorageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageReport.ProtoReflect.Descriptor instead.
 func (*StorageReport) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{15}
+	return file_manager_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StorageReport) GetFileSystem() string {
@@ -2042,7 +2226,7 @@ type UnavailablePartition struct {
 
 func (x *UnavailablePartition) Reset() {
 	*x = UnavailablePartition{}
-	mi := &file_manager_proto_msgTypes[16]
+	mi := &file_manager_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2238,7 @@ func (x *UnavailablePartition) String() string {
 func (*UnavailablePartition) ProtoMessage() {}
 
 func (x *UnavailablePartition) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[16]
+	mi := &file_manager_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2251,7 @@ func (x *UnavailablePartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnavailablePartition.ProtoReflect.Descriptor instead.
 func (*UnavailablePartition) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{16}
+	return file_manager_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UnavailablePartition) GetFileSystemName() string {
@@ -2132,7 +2316,7 @@ type UnfinishedDeletion struct {
 
 func (x *UnfinishedDeletion) Reset() {
 	*x = UnfinishedDeletion{}
-	mi := &file_manager_proto_msgTypes[17]
+	mi := &file_manager_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +2328,7 @@ func (x *UnfinishedDeletion) String() string {
 func (*UnfinishedDeletion) ProtoMessage() {}
 
 func (x *UnfinishedDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[17]
+	mi := &file_manager_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2157,7 +2341,7 @@ func (x *UnfinishedDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfinishedDeletion.ProtoReflect.Descriptor instead.
 func (*UnfinishedDeletion) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{17}
+	return file_manager_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UnfinishedDeletion) GetName() string {
@@ -2194,7 +2378,7 @@ type ServerStateRequest struct {
 
 func (x *ServerStateRequest) Reset() {
 	*x = ServerStateRequest{}
-	mi := &file_manager_proto_msgTypes[18]
+	mi := &file_manager_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2390,7 @@ func (x *ServerStateRequest) String() string {
 func (*ServerStateRequest) ProtoMessage() {}
 
 func (x *ServerStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[18]
+	mi := &file_manager_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2403,7 @@ func (x *ServerStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerStateRequest.ProtoReflect.Descriptor instead.
 func (*ServerStateRequest) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{18}
+	return file_manager_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ServerStateRequest) GetName() string {
@@ -2254,7 +2438,7 @@ type ManagerRemovalRequest struct {
 
 func (x *ManagerRemovalRequest) Reset() {
 	*x = ManagerRemovalRequest{}
-	mi := &file_manager_proto_msgTypes[19]
+	mi := &file_manager_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2450,7 @@ func (x *ManagerRemovalRequest) String() string {
 func (*ManagerRemovalRequest) ProtoMessage() {}
 
 func (x *ManagerRemovalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[19]
+	mi := &file_manager_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2463,7 @@ func (x *ManagerRemovalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerRemovalRequest.ProtoReflect.Descriptor instead.
 func (*ManagerRemovalRequest) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{19}
+	return file_manager_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ManagerRemovalRequest) GetName() string {
@@ -2316,7 +2500,7 @@ type PartitionRecoveryRequest struct {
 
 func (x *PartitionRecoveryRequest) Reset() {
 	*x = PartitionRecoveryRequest{}
-	mi := &file_manager_proto_msgTypes[20]
+	mi := &file_manager_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2512,7 @@ func (x *PartitionRecoveryRequest) String() string {
 func (*PartitionRecoveryRequest) ProtoMessage() {}
 
 func (x *PartitionRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[20]
+	mi := &file_manager_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2525,7 @@ func (x *PartitionRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*PartitionRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{20}
+	return file_manager_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PartitionRecoveryRequest) GetFileSystemName() string {
@@ -2412,7 +2596,7 @@ type PartitionRecovery struct {
 
 func (x *PartitionRecovery) Reset() {
 	*x = PartitionRecovery{}
-	mi := &file_manager_proto_msgTypes[21]
+	mi := &file_manager_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2608,7 @@ func (x *PartitionRecovery) String() string {
 func (*PartitionRecovery) ProtoMessage() {}
 
 func (x *PartitionRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[21]
+	mi := &file_manager_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2621,7 @@ func (x *PartitionRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRecovery.ProtoReflect.Descriptor instead.
 func (*PartitionRecovery) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{21}
+	return file_manager_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PartitionRecovery) GetSurvivorName() string {
@@ -2494,7 +2678,7 @@ type StrayReplica struct {
 
 func (x *StrayReplica) Reset() {
 	*x = StrayReplica{}
-	mi := &file_manager_proto_msgTypes[22]
+	mi := &file_manager_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2506,7 +2690,7 @@ func (x *StrayReplica) String() string {
 func (*StrayReplica) ProtoMessage() {}
 
 func (x *StrayReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[22]
+	mi := &file_manager_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2519,7 +2703,7 @@ func (x *StrayReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StrayReplica.ProtoReflect.Descriptor instead.
 func (*StrayReplica) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{22}
+	return file_manager_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StrayReplica) GetServerName() string {
@@ -2554,7 +2738,7 @@ type StrayReplicaList struct {
 
 func (x *StrayReplicaList) Reset() {
 	*x = StrayReplicaList{}
-	mi := &file_manager_proto_msgTypes[23]
+	mi := &file_manager_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2750,7 @@ func (x *StrayReplicaList) String() string {
 func (*StrayReplicaList) ProtoMessage() {}
 
 func (x *StrayReplicaList) ProtoReflect() protoreflect.Message {
-	mi := &file_manager_proto_msgTypes[23]
+	mi := &file_manager_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2763,7 @@ func (x *StrayReplicaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StrayReplicaList.ProtoReflect.Descriptor instead.
 func (*StrayReplicaList) Descriptor() ([]byte, []int) {
-	return file_manager_proto_rawDescGZIP(), []int{23}
+	return file_manager_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StrayReplicaList) GetReplicas() []*StrayReplica {
@@ -2687,7 +2871,26 @@ const file_manager_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x03 \x03(\v2\x16.rangefs.PartitionInfoR\n" +
 	"partitions\x12\x17\n" +
-	"\anext_id\x18\x04 \x01(\x04R\x06nextId\"\xdd\x05\n" +
+	"\anext_id\x18\x04 \x01(\x04R\x06nextId\"\xfe\x02\n" +
+	"\fMemoryReport\x12\x1f\n" +
+	"\vlimit_bytes\x18\x01 \x01(\x04R\n" +
+	"limitBytes\x12\x1d\n" +
+	"\n" +
+	"live_bytes\x18\x02 \x01(\x04R\tliveBytes\x12\x1f\n" +
+	"\vtrash_bytes\x18\x03 \x01(\x04R\n" +
+	"trashBytes\x12\x1d\n" +
+	"\n" +
+	"undo_bytes\x18\x04 \x01(\x04R\tundoBytes\x12'\n" +
+	"\x0ftransient_bytes\x18\x05 \x01(\x04R\x0etransientBytes\x12,\n" +
+	"\x12trash_budget_bytes\x18\x06 \x01(\x04R\x10trashBudgetBytes\x12D\n" +
+	"\x11shortened_trashes\x18\a \x03(\v2\x17.rangefs.ShortenedTrashR\x10shortenedTrashes\x12(\n" +
+	"\x10undo_file_system\x18\b \x01(\tR\x0eundoFileSystem\x12'\n" +
+	"\x0foldest_snapshot\x18\t \x01(\fR\x0eoldestSnapshot\"\x81\x01\n" +
+	"\x0eShortenedTrash\x12\x1f\n" +
+	"\vfile_system\x18\x01 \x01(\tR\n" +
+	"fileSystem\x12!\n" +
+	"\fkept_seconds\x18\x02 \x01(\x04R\vkeptSeconds\x12+\n" +
+	"\x11retention_seconds\x18\x03 \x01(\x04R\x10retentionSeconds\"\x8d\x06\n" +
 	"\n" +
 	"ServerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
@@ -2713,7 +2916,8 @@ const file_manager_proto_rawDesc = "" +
 	"\vis_starting\x187 \x01(\bR\n" +
 	"isStarting\x121\n" +
 	"\n" +
-	"slow_cause\x188 \x01(\x0e2\x12.rangefs.SlowCauseR\tslowCause\"\xdb\x01\n" +
+	"slow_cause\x188 \x01(\x0e2\x12.rangefs.SlowCauseR\tslowCause\x12.\n" +
+	"\x06memory\x18\x92\x01 \x01(\v2\x15.rangefs.MemoryReportR\x06memory\"\xdb\x01\n" +
 	"\vManagerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x18\n" +
@@ -2879,7 +3083,7 @@ func file_manager_proto_rawDescGZIP() []byte {
 }
 
 var file_manager_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_manager_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_manager_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_manager_proto_goTypes = []any{
 	(ManagerMethod)(0),               // 0: rangefs.ManagerMethod
 	(ManagerCode)(0),                 // 1: rangefs.ManagerCode
@@ -2898,23 +3102,25 @@ var file_manager_proto_goTypes = []any{
 	(*ReplicaInfo)(nil),              // 14: rangefs.ReplicaInfo
 	(*PartitionInfo)(nil),            // 15: rangefs.PartitionInfo
 	(*PartitionList)(nil),            // 16: rangefs.PartitionList
-	(*ServerInfo)(nil),               // 17: rangefs.ServerInfo
-	(*ManagerInfo)(nil),              // 18: rangefs.ManagerInfo
-	(*ServerList)(nil),               // 19: rangefs.ServerList
-	(*ClusterStatus)(nil),            // 20: rangefs.ClusterStatus
-	(*StorageReport)(nil),            // 21: rangefs.StorageReport
-	(*UnavailablePartition)(nil),     // 22: rangefs.UnavailablePartition
-	(*UnfinishedDeletion)(nil),       // 23: rangefs.UnfinishedDeletion
-	(*ServerStateRequest)(nil),       // 24: rangefs.ServerStateRequest
-	(*ManagerRemovalRequest)(nil),    // 25: rangefs.ManagerRemovalRequest
-	(*PartitionRecoveryRequest)(nil), // 26: rangefs.PartitionRecoveryRequest
-	(*PartitionRecovery)(nil),        // 27: rangefs.PartitionRecovery
-	(*StrayReplica)(nil),             // 28: rangefs.StrayReplica
-	(*StrayReplicaList)(nil),         // 29: rangefs.StrayReplicaList
-	(*GroupMember)(nil),              // 30: rangefs.GroupMember
-	(PartitionState)(0),              // 31: rangefs.PartitionState
-	(*PartitionReport)(nil),          // 32: rangefs.PartitionReport
-	(*ClientRuleStatus)(nil),         // 33: rangefs.ClientRuleStatus
+	(*MemoryReport)(nil),             // 17: rangefs.MemoryReport
+	(*ShortenedTrash)(nil),           // 18: rangefs.ShortenedTrash
+	(*ServerInfo)(nil),               // 19: rangefs.ServerInfo
+	(*ManagerInfo)(nil),              // 20: rangefs.ManagerInfo
+	(*ServerList)(nil),               // 21: rangefs.ServerList
+	(*ClusterStatus)(nil),            // 22: rangefs.ClusterStatus
+	(*StorageReport)(nil),            // 23: rangefs.StorageReport
+	(*UnavailablePartition)(nil),     // 24: rangefs.UnavailablePartition
+	(*UnfinishedDeletion)(nil),       // 25: rangefs.UnfinishedDeletion
+	(*ServerStateRequest)(nil),       // 26: rangefs.ServerStateRequest
+	(*ManagerRemovalRequest)(nil),    // 27: rangefs.ManagerRemovalRequest
+	(*PartitionRecoveryRequest)(nil), // 28: rangefs.PartitionRecoveryRequest
+	(*PartitionRecovery)(nil),        // 29: rangefs.PartitionRecovery
+	(*StrayReplica)(nil),             // 30: rangefs.StrayReplica
+	(*StrayReplicaList)(nil),         // 31: rangefs.StrayReplicaList
+	(*GroupMember)(nil),              // 32: rangefs.GroupMember
+	(PartitionState)(0),              // 33: rangefs.PartitionState
+	(*PartitionReport)(nil),          // 34: rangefs.PartitionReport
+	(*ClientRuleStatus)(nil),         // 35: rangefs.ClientRuleStatus
 }
 var file_manager_proto_depIdxs = []int32{
 	1,  // 0: rangefs.ManagerReply.code:type_name -> rangefs.ManagerCode
@@ -2923,28 +3129,30 @@ var file_manager_proto_depIdxs = []int32{
 	9,  // 3: rangefs.LoadRequest.file_system:type_name -> rangefs.FileSystemRequest
 	8,  // 4: rangefs.FileSystemInfo.settings:type_name -> rangefs.FileSystemSettings
 	11, // 5: rangefs.FileSystemList.file_systems:type_name -> rangefs.FileSystemInfo
-	30, // 6: rangefs.ReplicaInfo.member:type_name -> rangefs.GroupMember
-	31, // 7: rangefs.PartitionInfo.state:type_name -> rangefs.PartitionState
-	32, // 8: rangefs.PartitionInfo.report:type_name -> rangefs.PartitionReport
+	32, // 6: rangefs.ReplicaInfo.member:type_name -> rangefs.GroupMember
+	33, // 7: rangefs.PartitionInfo.state:type_name -> rangefs.PartitionState
+	34, // 8: rangefs.PartitionInfo.report:type_name -> rangefs.PartitionReport
 	14, // 9: rangefs.PartitionInfo.replicas:type_name -> rangefs.ReplicaInfo
 	15, // 10: rangefs.PartitionList.partitions:type_name -> rangefs.PartitionInfo
-	3,  // 11: rangefs.ServerInfo.state:type_name -> rangefs.ServerState
-	4,  // 12: rangefs.ServerInfo.memory_state:type_name -> rangefs.MemoryState
-	5,  // 13: rangefs.ServerInfo.slow_cause:type_name -> rangefs.SlowCause
-	17, // 14: rangefs.ServerList.servers:type_name -> rangefs.ServerInfo
-	18, // 15: rangefs.ServerList.managers:type_name -> rangefs.ManagerInfo
-	18, // 16: rangefs.ClusterStatus.managers:type_name -> rangefs.ManagerInfo
-	22, // 17: rangefs.ClusterStatus.unavailable_partitions:type_name -> rangefs.UnavailablePartition
-	23, // 18: rangefs.ClusterStatus.unfinished_deletions:type_name -> rangefs.UnfinishedDeletion
-	21, // 19: rangefs.ClusterStatus.storage_failures:type_name -> rangefs.StorageReport
-	33, // 20: rangefs.ClusterStatus.client_rules:type_name -> rangefs.ClientRuleStatus
-	3,  // 21: rangefs.ServerStateRequest.state:type_name -> rangefs.ServerState
-	28, // 22: rangefs.StrayReplicaList.replicas:type_name -> rangefs.StrayReplica
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	18, // 11: rangefs.MemoryReport.shortened_trashes:type_name -> rangefs.ShortenedTrash
+	3,  // 12: rangefs.ServerInfo.state:type_name -> rangefs.ServerState
+	4,  // 13: rangefs.ServerInfo.memory_state:type_name -> rangefs.MemoryState
+	5,  // 14: rangefs.ServerInfo.slow_cause:type_name -> rangefs.SlowCause
+	17, // 15: rangefs.ServerInfo.memory:type_name -> rangefs.MemoryReport
+	19, // 16: rangefs.ServerList.servers:type_name -> rangefs.ServerInfo
+	20, // 17: rangefs.ServerList.managers:type_name -> rangefs.ManagerInfo
+	20, // 18: rangefs.ClusterStatus.managers:type_name -> rangefs.ManagerInfo
+	24, // 19: rangefs.ClusterStatus.unavailable_partitions:type_name -> rangefs.UnavailablePartition
+	25, // 20: rangefs.ClusterStatus.unfinished_deletions:type_name -> rangefs.UnfinishedDeletion
+	23, // 21: rangefs.ClusterStatus.storage_failures:type_name -> rangefs.StorageReport
+	35, // 22: rangefs.ClusterStatus.client_rules:type_name -> rangefs.ClientRuleStatus
+	3,  // 23: rangefs.ServerStateRequest.state:type_name -> rangefs.ServerState
+	30, // 24: rangefs.StrayReplicaList.replicas:type_name -> rangefs.StrayReplica
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_manager_proto_init() }
@@ -2962,7 +3170,7 @@ func file_manager_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_manager_proto_rawDesc), len(file_manager_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -619,7 +619,9 @@ type TransactionRequest struct {
 	// Cluster version 3.
 	Usage *UsageRequest `protobuf:"bytes,70,opt,name=usage,proto3" json:"usage,omitempty"`
 	// From a follower of the same partition. Returns read_index. Cluster version 3.
-	ReadIndex     *ReadIndexRequest `protobuf:"bytes,45,opt,name=read_index,json=readIndex,proto3" json:"read_index,omitempty"`
+	ReadIndex *ReadIndexRequest `protobuf:"bytes,45,opt,name=read_index,json=readIndex,proto3" json:"read_index,omitempty"`
+	// From the server of one of the partition's own replicas. Cluster version 4.
+	TrashPurge    *TrashPurge `protobuf:"bytes,146,opt,name=trash_purge,json=trashPurge,proto3" json:"trash_purge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -731,6 +733,68 @@ func (x *TransactionRequest) GetReadIndex() *ReadIndexRequest {
 	return nil
 }
 
+func (x *TransactionRequest) GetTrashPurge() *TrashPurge {
+	if x != nil {
+		return x.TrashPurge
+	}
+	return nil
+}
+
+// TrashPurge asks a leader to purge the oldest trash, because it exceeds the budget of the sender's server.
+type TrashPurge struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The term of the sender's replica. The leader of another term refuses.
+	Term uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// PartitionCommand.purged_trash_sequence.
+	Sequence      uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrashPurge) Reset() {
+	*x = TrashPurge{}
+	mi := &file_transaction_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrashPurge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrashPurge) ProtoMessage() {}
+
+func (x *TrashPurge) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrashPurge.ProtoReflect.Descriptor instead.
+func (*TrashPurge) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TrashPurge) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *TrashPurge) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 // ReadIndexRequest asks the leader for the log index from which a follower may answer the reads that it has received so far.
 type ReadIndexRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -746,7 +810,7 @@ type ReadIndexRequest struct {
 
 func (x *ReadIndexRequest) Reset() {
 	*x = ReadIndexRequest{}
-	mi := &file_transaction_proto_msgTypes[6]
+	mi := &file_transaction_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +822,7 @@ func (x *ReadIndexRequest) String() string {
 func (*ReadIndexRequest) ProtoMessage() {}
 
 func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[6]
+	mi := &file_transaction_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +835,7 @@ func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexRequest.ProtoReflect.Descriptor instead.
 func (*ReadIndexRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{6}
+	return file_transaction_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadIndexRequest) GetReplicaId() uint64 {
@@ -815,7 +879,7 @@ type ReadIndexReply struct {
 
 func (x *ReadIndexReply) Reset() {
 	*x = ReadIndexReply{}
-	mi := &file_transaction_proto_msgTypes[7]
+	mi := &file_transaction_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +891,7 @@ func (x *ReadIndexReply) String() string {
 func (*ReadIndexReply) ProtoMessage() {}
 
 func (x *ReadIndexReply) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[7]
+	mi := &file_transaction_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +904,7 @@ func (x *ReadIndexReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexReply.ProtoReflect.Descriptor instead.
 func (*ReadIndexReply) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{7}
+	return file_transaction_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadIndexReply) GetIndex() uint64 {
@@ -876,7 +940,7 @@ type PathVerdict struct {
 
 func (x *PathVerdict) Reset() {
 	*x = PathVerdict{}
-	mi := &file_transaction_proto_msgTypes[8]
+	mi := &file_transaction_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +952,7 @@ func (x *PathVerdict) String() string {
 func (*PathVerdict) ProtoMessage() {}
 
 func (x *PathVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[8]
+	mi := &file_transaction_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +965,7 @@ func (x *PathVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathVerdict.ProtoReflect.Descriptor instead.
 func (*PathVerdict) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{8}
+	return file_transaction_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PathVerdict) GetCheckedIndex() uint64 {
@@ -929,7 +993,7 @@ type ReadShare struct {
 
 func (x *ReadShare) Reset() {
 	*x = ReadShare{}
-	mi := &file_transaction_proto_msgTypes[9]
+	mi := &file_transaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1005,7 @@ func (x *ReadShare) String() string {
 func (*ReadShare) ProtoMessage() {}
 
 func (x *ReadShare) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[9]
+	mi := &file_transaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1018,7 @@ func (x *ReadShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadShare.ProtoReflect.Descriptor instead.
 func (*ReadShare) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{9}
+	return file_transaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadShare) GetReplicaId() uint64 {
@@ -992,7 +1056,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_transaction_proto_msgTypes[10]
+	mi := &file_transaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1068,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[10]
+	mi := &file_transaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1081,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{10}
+	return file_transaction_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Fetched) GetAttributes() []byte {
@@ -1086,7 +1150,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_transaction_proto_msgTypes[11]
+	mi := &file_transaction_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1162,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[11]
+	mi := &file_transaction_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1175,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{11}
+	return file_transaction_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Session) GetClientId() uint64 {
@@ -1164,7 +1228,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_transaction_proto_msgTypes[12]
+	mi := &file_transaction_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1240,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[12]
+	mi := &file_transaction_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1253,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{12}
+	return file_transaction_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Result) GetErrno() uint32 {
@@ -1244,7 +1308,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_transaction_proto_msgTypes[13]
+	mi := &file_transaction_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1320,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[13]
+	mi := &file_transaction_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1333,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{13}
+	return file_transaction_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Decision) GetId() *TransactionID {
@@ -1325,7 +1389,7 @@ type BatchedResult struct {
 
 func (x *BatchedResult) Reset() {
 	*x = BatchedResult{}
-	mi := &file_transaction_proto_msgTypes[14]
+	mi := &file_transaction_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1401,7 @@ func (x *BatchedResult) String() string {
 func (*BatchedResult) ProtoMessage() {}
 
 func (x *BatchedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[14]
+	mi := &file_transaction_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1414,7 @@ func (x *BatchedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchedResult.ProtoReflect.Descriptor instead.
 func (*BatchedResult) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{14}
+	return file_transaction_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BatchedResult) GetSession() *Session {
@@ -1378,7 +1442,7 @@ type Revoked struct {
 
 func (x *Revoked) Reset() {
 	*x = Revoked{}
-	mi := &file_transaction_proto_msgTypes[15]
+	mi := &file_transaction_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1454,7 @@ func (x *Revoked) String() string {
 func (*Revoked) ProtoMessage() {}
 
 func (x *Revoked) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[15]
+	mi := &file_transaction_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1467,7 @@ func (x *Revoked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoked.ProtoReflect.Descriptor instead.
 func (*Revoked) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{15}
+	return file_transaction_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Revoked) GetTerm() uint64 {
@@ -1474,7 +1538,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\x16committed_intent_index\x18\x02 \x01(\x04R\x14committedIntentIndex\"S\n" +
 	"\vParticipant\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12!\n" +
-	"\fintent_index\x18\x02 \x01(\x04R\vintentIndex\"\xf6\x03\n" +
+	"\fintent_index\x18\x02 \x01(\x04R\vintentIndex\"\xad\x04\n" +
 	"\x12TransactionRequest\x12*\n" +
 	"\aprepare\x18\x01 \x01(\v2\x10.rangefs.PrepareR\aprepare\x12*\n" +
 	"\aresolve\x18\x02 \x01(\v2\x10.rangefs.ResolveR\aresolve\x12,\n" +
@@ -1487,7 +1551,13 @@ const file_transaction_proto_rawDesc = "" +
 	"\x05edges\x18\t \x01(\v2\x14.rangefs.EdgeRequestR\x05edges\x12+\n" +
 	"\x05usage\x18F \x01(\v2\x15.rangefs.UsageRequestR\x05usage\x128\n" +
 	"\n" +
-	"read_index\x18- \x01(\v2\x19.rangefs.ReadIndexRequestR\treadIndex\"z\n" +
+	"read_index\x18- \x01(\v2\x19.rangefs.ReadIndexRequestR\treadIndex\x125\n" +
+	"\vtrash_purge\x18\x92\x01 \x01(\v2\x13.rangefs.TrashPurgeR\n" +
+	"trashPurge\"<\n" +
+	"\n" +
+	"TrashPurge\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"z\n" +
 	"\x10ReadIndexRequest\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x12\n" +
@@ -1576,7 +1646,7 @@ func file_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_transaction_proto_goTypes = []any{
 	(StepKind)(0),              // 0: rangefs.StepKind
 	(*Step)(nil),               // 1: rangefs.Step
@@ -1585,53 +1655,55 @@ var file_transaction_proto_goTypes = []any{
 	(*Resolve)(nil),            // 4: rangefs.Resolve
 	(*Participant)(nil),        // 5: rangefs.Participant
 	(*TransactionRequest)(nil), // 6: rangefs.TransactionRequest
-	(*ReadIndexRequest)(nil),   // 7: rangefs.ReadIndexRequest
-	(*ReadIndexReply)(nil),     // 8: rangefs.ReadIndexReply
-	(*PathVerdict)(nil),        // 9: rangefs.PathVerdict
-	(*ReadShare)(nil),          // 10: rangefs.ReadShare
-	(*Fetched)(nil),            // 11: rangefs.Fetched
-	(*Session)(nil),            // 12: rangefs.Session
-	(*Result)(nil),             // 13: rangefs.Result
-	(*Decision)(nil),           // 14: rangefs.Decision
-	(*BatchedResult)(nil),      // 15: rangefs.BatchedResult
-	(*Revoked)(nil),            // 16: rangefs.Revoked
-	(*ExtentChange)(nil),       // 17: rangefs.ExtentChange
-	(*LeaseKey)(nil),           // 18: rangefs.LeaseKey
-	(*EdgeRequest)(nil),        // 19: rangefs.EdgeRequest
-	(*UsageRequest)(nil),       // 20: rangefs.UsageRequest
-	(*ContentsView)(nil),       // 21: rangefs.ContentsView
+	(*TrashPurge)(nil),         // 7: rangefs.TrashPurge
+	(*ReadIndexRequest)(nil),   // 8: rangefs.ReadIndexRequest
+	(*ReadIndexReply)(nil),     // 9: rangefs.ReadIndexReply
+	(*PathVerdict)(nil),        // 10: rangefs.PathVerdict
+	(*ReadShare)(nil),          // 11: rangefs.ReadShare
+	(*Fetched)(nil),            // 12: rangefs.Fetched
+	(*Session)(nil),            // 13: rangefs.Session
+	(*Result)(nil),             // 14: rangefs.Result
+	(*Decision)(nil),           // 15: rangefs.Decision
+	(*BatchedResult)(nil),      // 16: rangefs.BatchedResult
+	(*Revoked)(nil),            // 17: rangefs.Revoked
+	(*ExtentChange)(nil),       // 18: rangefs.ExtentChange
+	(*LeaseKey)(nil),           // 19: rangefs.LeaseKey
+	(*EdgeRequest)(nil),        // 20: rangefs.EdgeRequest
+	(*UsageRequest)(nil),       // 21: rangefs.UsageRequest
+	(*ContentsView)(nil),       // 22: rangefs.ContentsView
 }
 var file_transaction_proto_depIdxs = []int32{
 	0,  // 0: rangefs.Step.kind:type_name -> rangefs.StepKind
-	17, // 1: rangefs.Step.extent_change:type_name -> rangefs.ExtentChange
+	18, // 1: rangefs.Step.extent_change:type_name -> rangefs.ExtentChange
 	2,  // 2: rangefs.Prepare.id:type_name -> rangefs.TransactionID
 	1,  // 3: rangefs.Prepare.steps:type_name -> rangefs.Step
 	2,  // 4: rangefs.Resolve.id:type_name -> rangefs.TransactionID
 	3,  // 5: rangefs.TransactionRequest.prepare:type_name -> rangefs.Prepare
 	4,  // 6: rangefs.TransactionRequest.resolve:type_name -> rangefs.Resolve
 	2,  // 7: rangefs.TransactionRequest.query:type_name -> rangefs.TransactionID
-	18, // 8: rangefs.TransactionRequest.fetch:type_name -> rangefs.LeaseKey
-	18, // 9: rangefs.TransactionRequest.fetches:type_name -> rangefs.LeaseKey
+	19, // 8: rangefs.TransactionRequest.fetch:type_name -> rangefs.LeaseKey
+	19, // 9: rangefs.TransactionRequest.fetches:type_name -> rangefs.LeaseKey
 	4,  // 10: rangefs.TransactionRequest.earlier_resolve:type_name -> rangefs.Resolve
-	19, // 11: rangefs.TransactionRequest.edges:type_name -> rangefs.EdgeRequest
-	20, // 12: rangefs.TransactionRequest.usage:type_name -> rangefs.UsageRequest
-	7,  // 13: rangefs.TransactionRequest.read_index:type_name -> rangefs.ReadIndexRequest
-	9,  // 14: rangefs.ReadIndexReply.paths:type_name -> rangefs.PathVerdict
-	10, // 15: rangefs.ReadIndexReply.shares:type_name -> rangefs.ReadShare
-	21, // 16: rangefs.Result.contents:type_name -> rangefs.ContentsView
-	2,  // 17: rangefs.Decision.id:type_name -> rangefs.TransactionID
-	1,  // 18: rangefs.Decision.steps:type_name -> rangefs.Step
-	5,  // 19: rangefs.Decision.participants:type_name -> rangefs.Participant
-	13, // 20: rangefs.Decision.result:type_name -> rangefs.Result
-	15, // 21: rangefs.Decision.batched_results:type_name -> rangefs.BatchedResult
-	12, // 22: rangefs.BatchedResult.session:type_name -> rangefs.Session
-	13, // 23: rangefs.BatchedResult.result:type_name -> rangefs.Result
-	18, // 24: rangefs.Revoked.keys:type_name -> rangefs.LeaseKey
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	20, // 11: rangefs.TransactionRequest.edges:type_name -> rangefs.EdgeRequest
+	21, // 12: rangefs.TransactionRequest.usage:type_name -> rangefs.UsageRequest
+	8,  // 13: rangefs.TransactionRequest.read_index:type_name -> rangefs.ReadIndexRequest
+	7,  // 14: rangefs.TransactionRequest.trash_purge:type_name -> rangefs.TrashPurge
+	10, // 15: rangefs.ReadIndexReply.paths:type_name -> rangefs.PathVerdict
+	11, // 16: rangefs.ReadIndexReply.shares:type_name -> rangefs.ReadShare
+	22, // 17: rangefs.Result.contents:type_name -> rangefs.ContentsView
+	2,  // 18: rangefs.Decision.id:type_name -> rangefs.TransactionID
+	1,  // 19: rangefs.Decision.steps:type_name -> rangefs.Step
+	5,  // 20: rangefs.Decision.participants:type_name -> rangefs.Participant
+	14, // 21: rangefs.Decision.result:type_name -> rangefs.Result
+	16, // 22: rangefs.Decision.batched_results:type_name -> rangefs.BatchedResult
+	13, // 23: rangefs.BatchedResult.session:type_name -> rangefs.Session
+	14, // 24: rangefs.BatchedResult.result:type_name -> rangefs.Result
+	19, // 25: rangefs.Revoked.keys:type_name -> rangefs.LeaseKey
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_transaction_proto_init() }
@@ -1650,7 +1722,7 @@ func file_transaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_transaction_proto_rawDesc), len(file_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
