@@ -836,8 +836,10 @@ type AttributeChange struct {
 	ExpectedChangeTime int64 `protobuf:"fixed64,9,opt,name=expected_change_time,json=expectedChangeTime,proto3" json:"expected_change_time,omitempty"`
 	// The same for the modification time. The removal of an extended attribute uses it too, and fails with ENODATA.
 	ExpectedModifyTime int64 `protobuf:"fixed64,10,opt,name=expected_modify_time,json=expectedModifyTime,proto3" json:"expected_modify_time,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Cluster version 4. An earlier one ignores it, which only refuses more.
+	Tolerance     *ContentsTolerance `protobuf:"bytes,11,opt,name=tolerance,proto3" json:"tolerance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AttributeChange) Reset() {
@@ -940,6 +942,67 @@ func (x *AttributeChange) GetExpectedModifyTime() int64 {
 	return 0
 }
 
+func (x *AttributeChange) GetTolerance() *ContentsTolerance {
+	if x != nil {
+		return x.Tolerance
+	}
+	return nil
+}
+
+// ContentsTolerance admits a change whose expected times or expected version do not match, if the file still has
+// truncation_id, and if its change time is at most max_change_time.
+type ContentsTolerance struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TruncationId  uint32                 `protobuf:"fixed32,1,opt,name=truncation_id,json=truncationId,proto3" json:"truncation_id,omitempty"`
+	MaxChangeTime int64                  `protobuf:"fixed64,2,opt,name=max_change_time,json=maxChangeTime,proto3" json:"max_change_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ContentsTolerance) Reset() {
+	*x = ContentsTolerance{}
+	mi := &file_namespace_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContentsTolerance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContentsTolerance) ProtoMessage() {}
+
+func (x *ContentsTolerance) ProtoReflect() protoreflect.Message {
+	mi := &file_namespace_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContentsTolerance.ProtoReflect.Descriptor instead.
+func (*ContentsTolerance) Descriptor() ([]byte, []int) {
+	return file_namespace_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ContentsTolerance) GetTruncationId() uint32 {
+	if x != nil {
+		return x.TruncationId
+	}
+	return 0
+}
+
+func (x *ContentsTolerance) GetMaxChangeTime() int64 {
+	if x != nil {
+		return x.MaxChangeTime
+	}
+	return 0
+}
+
 // Read is one linearizable read in the partition that owns `inode`.
 type Read struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -980,7 +1043,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_namespace_proto_msgTypes[4]
+	mi := &file_namespace_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1055,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[4]
+	mi := &file_namespace_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1068,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{4}
+	return file_namespace_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Read) GetKind() ReadKind {
@@ -1144,7 +1207,7 @@ type DeletedInode struct {
 
 func (x *DeletedInode) Reset() {
 	*x = DeletedInode{}
-	mi := &file_namespace_proto_msgTypes[5]
+	mi := &file_namespace_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1219,7 @@ func (x *DeletedInode) String() string {
 func (*DeletedInode) ProtoMessage() {}
 
 func (x *DeletedInode) ProtoReflect() protoreflect.Message {
-	mi := &file_namespace_proto_msgTypes[5]
+	mi := &file_namespace_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1232,7 @@ func (x *DeletedInode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletedInode.ProtoReflect.Descriptor instead.
 func (*DeletedInode) Descriptor() ([]byte, []int) {
-	return file_namespace_proto_rawDescGZIP(), []int{5}
+	return file_namespace_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DeletedInode) GetInode() uint64 {
@@ -1240,7 +1303,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\rNameCondition\x12%\n" +
 	"\x0eobserved_index\x18\x01 \x01(\x04R\robservedIndex\x12\x1f\n" +
 	"\vname_hashes\x18\x02 \x03(\aR\n" +
-	"nameHashes\"\xb3\x02\n" +
+	"nameHashes\"\xed\x02\n" +
 	"\x0fAttributeChange\x12\x16\n" +
 	"\x06fields\x18\x01 \x01(\rR\x06fields\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -1254,7 +1317,11 @@ const file_namespace_proto_rawDesc = "" +
 	"\x06layout\x18\b \x01(\fR\x06layout\x120\n" +
 	"\x14expected_change_time\x18\t \x01(\x10R\x12expectedChangeTime\x120\n" +
 	"\x14expected_modify_time\x18\n" +
-	" \x01(\x10R\x12expectedModifyTime\"\xd1\x05\n" +
+	" \x01(\x10R\x12expectedModifyTime\x128\n" +
+	"\ttolerance\x18\v \x01(\v2\x1a.rangefs.ContentsToleranceR\ttolerance\"`\n" +
+	"\x11ContentsTolerance\x12#\n" +
+	"\rtruncation_id\x18\x01 \x01(\aR\ftruncationId\x12&\n" +
+	"\x0fmax_change_time\x18\x02 \x01(\x10R\rmaxChangeTime\"\xd1\x05\n" +
 	"\x04Read\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.rangefs.ReadKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1356,43 +1423,45 @@ func file_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_namespace_proto_goTypes = []any{
-	(MutationKind)(0),       // 0: rangefs.MutationKind
-	(AttributeField)(0),     // 1: rangefs.AttributeField
-	(ReadKind)(0),           // 2: rangefs.ReadKind
-	(*Credentials)(nil),     // 3: rangefs.Credentials
-	(*Mutation)(nil),        // 4: rangefs.Mutation
-	(*NameCondition)(nil),   // 5: rangefs.NameCondition
-	(*AttributeChange)(nil), // 6: rangefs.AttributeChange
-	(*Read)(nil),            // 7: rangefs.Read
-	(*DeletedInode)(nil),    // 8: rangefs.DeletedInode
-	(*ExtentChange)(nil),    // 9: rangefs.ExtentChange
-	(*ContentsControl)(nil), // 10: rangefs.ContentsControl
-	(*DirectoryQuota)(nil),  // 11: rangefs.DirectoryQuota
-	(*SnapshotControl)(nil), // 12: rangefs.SnapshotControl
-	(*LockSet)(nil),         // 13: rangefs.LockSet
-	(*ObjectReference)(nil), // 14: rangefs.ObjectReference
-	(*LockQuery)(nil),       // 15: rangefs.LockQuery
+	(MutationKind)(0),         // 0: rangefs.MutationKind
+	(AttributeField)(0),       // 1: rangefs.AttributeField
+	(ReadKind)(0),             // 2: rangefs.ReadKind
+	(*Credentials)(nil),       // 3: rangefs.Credentials
+	(*Mutation)(nil),          // 4: rangefs.Mutation
+	(*NameCondition)(nil),     // 5: rangefs.NameCondition
+	(*AttributeChange)(nil),   // 6: rangefs.AttributeChange
+	(*ContentsTolerance)(nil), // 7: rangefs.ContentsTolerance
+	(*Read)(nil),              // 8: rangefs.Read
+	(*DeletedInode)(nil),      // 9: rangefs.DeletedInode
+	(*ExtentChange)(nil),      // 10: rangefs.ExtentChange
+	(*ContentsControl)(nil),   // 11: rangefs.ContentsControl
+	(*DirectoryQuota)(nil),    // 12: rangefs.DirectoryQuota
+	(*SnapshotControl)(nil),   // 13: rangefs.SnapshotControl
+	(*LockSet)(nil),           // 14: rangefs.LockSet
+	(*ObjectReference)(nil),   // 15: rangefs.ObjectReference
+	(*LockQuery)(nil),         // 16: rangefs.LockQuery
 }
 var file_namespace_proto_depIdxs = []int32{
 	0,  // 0: rangefs.Mutation.kind:type_name -> rangefs.MutationKind
 	6,  // 1: rangefs.Mutation.change:type_name -> rangefs.AttributeChange
-	9,  // 2: rangefs.Mutation.extent_change:type_name -> rangefs.ExtentChange
-	10, // 3: rangefs.Mutation.contents_control:type_name -> rangefs.ContentsControl
+	10, // 2: rangefs.Mutation.extent_change:type_name -> rangefs.ExtentChange
+	11, // 3: rangefs.Mutation.contents_control:type_name -> rangefs.ContentsControl
 	5,  // 4: rangefs.Mutation.condition:type_name -> rangefs.NameCondition
-	11, // 5: rangefs.Mutation.quota:type_name -> rangefs.DirectoryQuota
-	12, // 6: rangefs.Mutation.snapshot_control:type_name -> rangefs.SnapshotControl
-	13, // 7: rangefs.Mutation.lock_set:type_name -> rangefs.LockSet
-	2,  // 8: rangefs.Read.kind:type_name -> rangefs.ReadKind
-	5,  // 9: rangefs.Read.condition:type_name -> rangefs.NameCondition
-	14, // 10: rangefs.Read.objects:type_name -> rangefs.ObjectReference
-	15, // 11: rangefs.Read.lock_query:type_name -> rangefs.LockQuery
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 5: rangefs.Mutation.quota:type_name -> rangefs.DirectoryQuota
+	13, // 6: rangefs.Mutation.snapshot_control:type_name -> rangefs.SnapshotControl
+	14, // 7: rangefs.Mutation.lock_set:type_name -> rangefs.LockSet
+	7,  // 8: rangefs.AttributeChange.tolerance:type_name -> rangefs.ContentsTolerance
+	2,  // 9: rangefs.Read.kind:type_name -> rangefs.ReadKind
+	5,  // 10: rangefs.Read.condition:type_name -> rangefs.NameCondition
+	15, // 11: rangefs.Read.objects:type_name -> rangefs.ObjectReference
+	16, // 12: rangefs.Read.lock_query:type_name -> rangefs.LockQuery
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_namespace_proto_init() }
@@ -1410,7 +1479,7 @@ func file_namespace_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespace_proto_rawDesc), len(file_namespace_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
