@@ -32,7 +32,7 @@ type lockOwner struct {
 // parseLockRequest identifies an open file description by its handle, because the kernel reuses in.Owner before the
 // RELEASE of its former handle arrives.
 func (c call) parseLockRequest(in *fuse.LkIn) lockRecord {
-	request := lockRecord{FileLock: in.Lk, number: in.NodeId, handle: in.Fh, owner: lockOwner{id: in.Owner}}
+	request := lockRecord{FileLock: in.Lk, number: in.NodeId, handle: in.Fh, owner: lockOwner{id: in.Owner}, uid: in.Uid}
 	if in.LkFlags&fuse.LK_FLOCK != 0 {
 		request.owner = lockOwner{id: in.Fh, isFlock: true}
 	} else if current, _ := c.readSystemCall(); current.number == unix.SYS_FCNTL {
@@ -55,7 +55,7 @@ func (f *fileSystem) applyToLocks(ctx context.Context, file *openFile, request l
 	}
 	return f.lockFile(ctx, file.number, func(*openFile) error {
 		if file.locks[request.owner] == nil {
-			lock, err := f.openLockFile(file)
+			lock, err := f.openProgramLock(file, request.uid)
 			if err != nil {
 				return err
 			}
@@ -77,6 +77,15 @@ func (f *fileSystem) openLockFile(file *openFile) (lockfile.Owner, error) {
 		return nil, syscall.ENOLCK
 	}
 	return f.lockStore.Open(file.number, shared.Info().Contents.Generation)
+}
+
+// openProgramLock is openLockFile for an owner that lasts as long as a program of uid keeps it.
+func (f *fileSystem) openProgramLock(file *openFile, uid uint32) (lockfile.Owner, error) {
+	directory, isDirectory := f.lockStore.(lockfile.Directory)
+	if shared := file.contents.Load(); isDirectory && shared != nil {
+		return directory.OpenForUser(uid, file.number, shared.Info().Contents.Generation)
+	}
+	return f.openLockFile(file)
 }
 
 // acquireMark returns a new owner that holds the mark of space.

@@ -20,6 +20,8 @@ type lockRecord struct {
 	handle uint64
 	// isProcess is set if owner is known to be a process.
 	isProcess bool
+	// uid is that of the caller.
+	uid uint32
 }
 
 func (r lockRecord) getRange() lockfile.Range {

@@ -42,6 +42,8 @@ type Directory string
 type File struct {
 	file      *os.File
 	closeOnce sync.Once
+	// onClose may be nil.
+	onClose func()
 }
 
 // WaitForUnlocks implements [Store].
@@ -84,7 +86,9 @@ func openFile(path string, flags int) (*File, error) {
 func (f *File) Close() {
 	f.closeOnce.Do(func() {
 		_ = f.setLock(syscall.F_UNLCK, 0, 0) // After a failure, they end with the last descriptor.
-		f.file.Close()
+		if f.file.Close(); f.onClose != nil {
+			f.onClose()
+		}
 	})
 }
 
