@@ -88,7 +88,7 @@ func TestTimesShareTheCommitOfWritesUnlessTheyAreRefused(t *testing.T) {
 }
 
 func TestFailedCommitIsReportedOnceToEveryWriter(t *testing.T) {
-	for cause, expected := range map[syscall.Errno]syscall.Errno{syscall.ENOSPC: syscall.ENOSPC, syscall.ENOENT: syscall.EIO} {
+	for cause, expected := range map[error]syscall.Errno{syscall.ENOSPC: syscall.ENOSPC, object.ErrRefused: syscall.EIO} {
 		t.Run(cause.Error(), func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, f *fixture) {
 				m := f.addMachine(contents.Config{})

@@ -1,24 +1,29 @@
 package contents
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"syscall"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/contents/object"
-	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 )
 
-// uploadDelays precede the attempts of an upload.
-var uploadDelays = [...]time.Duration{0, 100 * time.Millisecond, time.Second}
+// failedObjectTimeout bounds the deletion of what a failed attempt may have left.
+const failedObjectTimeout = 3 * time.Second
 
-// upload stores sorted segments as one object.
+// errStorageOutage is an EIO of the storage that a repetition may mend.
+var errStorageOutage = fmt.Errorf("%w", syscall.EIO)
+
+// upload stores sorted segments as one object. It fails only with an error that is object.IsFinal, or after cancel.
 type upload struct {
 	// epoch was read before the object was created. A sweep may delete the object once the partition has another.
-	epoch uint64
+	epoch  uint64
+	cancel context.CancelFunc
 	// done is closed once the other fields are final.
 	done chan struct{}
 	// segments is nil if the object has the only copy.
@@ -29,10 +34,17 @@ type upload struct {
 
 // startUpload does not wait. Unless freedBytes is zero, the upload drops segments at its end, and releases that space.
 func (s *inodeState) startUpload(segments []segment, epoch uint64, freedBytes int64) *upload {
-	u := &upload{epoch: epoch, done: make(chan struct{}), segments: segments}
+	return s.launchUpload(segments, epoch, freedBytes, freedBytes > 0)
+}
+
+// launchUpload is startUpload. isSpilled says that the object will have the only copy of segments.
+func (s *inodeState) launchUpload(segments []segment, epoch uint64, freedBytes int64, isSpilled bool) *upload {
+	ctx, cancel := context.WithCancel(s.fileSystem.lifetime)
+	u := &upload{epoch: epoch, cancel: cancel, done: make(chan struct{}), segments: segments}
 	go func() {
 		defer close(u.done)
-		if u.extents, u.err = s.writeObject(s.fileSystem.lifetime, segments); freedBytes > 0 {
+		defer cancel()
+		if u.extents, u.err = s.writeObject(ctx, segments, isSpilled); freedBytes > 0 {
 			u.segments = nil
 			s.fileSystem.releaseSpace(freedBytes)
 		}
@@ -40,12 +52,14 @@ func (s *inodeState) startUpload(segments []segment, epoch uint64, freedBytes in
 	return u
 }
 
-func (s *inodeState) writeObject(ctx context.Context, segments []segment) (extents []client.Extent, err error) {
+func (s *inodeState) writeObject(ctx context.Context, segments []segment, isSpilled bool) (extents []client.Extent, err error) {
 	fileSystem, parts := s.fileSystem, make([][]byte, len(segments))
 	var length, id uint64
 	write := object.Write
 	if segments[0].isMerged {
 		write = object.WriteMerged
+	} else if isSpilled {
+		write = object.WriteSpilled
 	}
 	for index, part := range segments {
 		if len(extents) == 0 || extents[len(extents)-1].End() != part.offset {
@@ -58,19 +72,19 @@ func (s *inodeState) writeObject(ctx context.Context, segments []segment) (exten
 		return nil, err
 	}
 	defer fileSystem.uploadSlots.Release(1)
-	for _, delay := range uploadDelays {
-		if delay > 0 && clock.Sleep(ctx, delay) != nil {
-			break
-		}
+	err = object.Repeat(ctx, object.IsFinal, func(ctx context.Context) (err error) {
 		// Each attempt has a new id, since a failed one may have left a part of the object.
 		id, err = write(ctx, fileSystem.config.Store, s.number, parts...)
-		fileSystem.counters.recordStorageResult(err)
-		if err == nil || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-			break
+		if err != nil && !object.IsFinal(err) && !errors.Is(err, fs.ErrExist) {
+			go s.deleteFailedObject(id)
 		}
-	}
+		if ctx.Err() == nil {
+			fileSystem.recordUploadResult(err)
+		}
+		return err
+	})
 	if err != nil {
-		return nil, convertStorageError(err)
+		return nil, convertStorageError(cmp.Or(ctx.Err(), err))
 	}
 	fileSystem.counters.uploads.Add(1)
 	fileSystem.counters.uploadedBytes.Add(length)
@@ -80,6 +94,14 @@ func (s *inodeState) writeObject(ctx context.Context, segments []segment) (exten
 	return extents, nil
 }
 
+// recordUploadResult logs the start of an outage.
+func (s *FileSystem) recordUploadResult(err error) {
+	if err != nil && !object.IsFinal(err) && s.counters.storageError.Load() == nil {
+		s.config.Logger.Warn("an upload has failed; its writes stay buffered, and it is repeated", "error", err)
+	}
+	s.counters.recordStorageResult(err)
+}
+
 // convertStorageError hides an errno that a caller would take for one of its file, such as ENOENT.
 func convertStorageError(err error) error {
 	for _, errno := range [...]syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG} {
@@ -87,7 +109,22 @@ func convertStorageError(err error) error {
 			return err
 		}
 	}
+	if isOutage(err) {
+		return fmt.Errorf("%s: %w", err.Error(), errStorageOutage)
+	}
 	return fmt.Errorf("%s: %w", err.Error(), syscall.EIO)
+}
+
+// isOutage reports whether err, of an upload or a read, is neither final nor the store's statement that an object is lost.
+func isOutage(err error) bool {
+	return !object.IsFinal(err) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, object.ErrDamaged) && !errors.Is(err, context.Canceled)
+}
+
+// deleteFailedObject keeps a store that loses its replies from filling with the attempts of one upload.
+func (s *inodeState) deleteFailedObject(id uint64) {
+	ctx, cancel := context.WithTimeout(s.fileSystem.lifetime, failedObjectTimeout)
+	defer cancel()
+	_ = s.fileSystem.config.Store.DeleteObject(ctx, object.FormatKey(s.number, id)) // A sweep deletes what remains.
 }
 
 // waitForUploads returns the extents of uploads. It first repeats each upload that has another epoch.
@@ -106,12 +143,15 @@ func (s *inodeState) waitForUploads(uploads []*upload, epoch uint64) (extents []
 		segments := u.segments
 		if segments == nil {
 			segments = []segment{{offset: u.extents[0].Offset, data: make([]byte, u.extents[0].Length)}}
-			if err := s.readExtents(ctx, u.extents, segments[0].data, segments[0].offset); err != nil {
+			err := object.Repeat(ctx, func(err error) bool { return !isOutage(err) }, func(ctx context.Context) error {
+				return s.readExtents(ctx, u.extents, segments[0].data, segments[0].offset)
+			})
+			if err != nil {
 				return nil, convertStorageError(err)
 			}
 		}
 		s.discardUploads(uploads[index : index+1])
-		uploads[index] = s.startUpload(segments, epoch, 0)
+		uploads[index] = s.launchUpload(segments, epoch, 0, u.segments == nil)
 		if err := waitForSignal(ctx, uploads[index].done); err != nil {
 			return nil, err
 		}
@@ -120,9 +160,11 @@ func (s *inodeState) waitForUploads(uploads []*upload, epoch uint64) (extents []
 	return extents, nil
 }
 
-// discardUploads deletes, in the background, objects that no change has named or will. A sweep deletes what remains.
+// discardUploads ends uploads that no change has named or will, and deletes their objects in the background. A sweep deletes
+// what remains.
 func (s *inodeState) discardUploads(uploads []*upload) {
 	for _, u := range uploads {
+		u.cancel()
 		go func() {
 			if <-u.done; u.err == nil {
 				_ = s.fileSystem.config.Store.DeleteObject(s.fileSystem.lifetime, object.FormatKey(s.number, u.extents[0].ObjectID))

@@ -15,10 +15,10 @@ import (
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
-	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/smithy-go/logging"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/mulberry-render-works/rangefs/contents/object"
 )
@@ -36,6 +36,8 @@ const (
 	// probeKey is the empty object of CheckExclusiveCreation.
 	probeKey = "write-probe"
 )
+
+var errForeignReply = errors.New("a reply with a successful status is not from S3; a proxy may be serving a page of its own")
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{1,254}$`)
 
@@ -70,7 +72,7 @@ func Open(ctx context.Context, url string) (*Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	settings, err := config.LoadDefaultConfig(ctx, config.WithLogger(logging.Nop{}), config.WithHTTPClient(awshttp.NewBuildableClient()))
+	settings, err := loadSettings(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("load the AWS configuration for %s: %s", url, err.Error()) // ENOENT must not pass for an absent object.
 	}
@@ -80,7 +82,9 @@ func Open(ctx context.Context, url string) (*Bucket, error) {
 	// HTTP/2 would put all requests on one connection, and keep that after a timeout.
 	c.transport.Protocols, c.transport.TLSNextProto, c.transport.TLSClientConfig.NextProtos = new(http.Protocols), nil, nil
 	c.transport.Protocols.SetHTTP1(true)
+	c.credentials.provider.Store(&settings.Credentials)
 	c.client = s3.NewFromConfig(settings, func(options *s3.Options) {
+		options.Credentials = &c.credentials
 		options.HTTPClient = &http.Client{Transport: c.transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 		options.Retryer, options.RetryMaxAttempts = aws.NopRetryer{}, 0
 		// Objects have their own checksums, and many servers refuse those of the SDK.
@@ -117,13 +121,17 @@ func (b *Bucket) PutObject(ctx context.Context, key string, parts ...[]byte) err
 	data, putID, mayExist := newBody(parts), rand.Text(), false
 	defer data.detach()
 	return b.sendRequest(ctx, "put", b.formatURL(key), int(data.length), func(ctx context.Context) error {
-		_, err := b.client.PutObject(ctx, &s3.PutObjectInput{
+		output, err := b.client.PutObject(ctx, &s3.PutObjectInput{
 			Bucket: &b.name, Key: new(b.prefix + key), Body: io.NewSectionReader(data, 0, data.length), IfNoneMatch: new("*"), Metadata: map[string]string{putIDKey: putID},
 		})
+		if err == nil && !isPutReply(output) {
+			if isOwn, _ := b.hasOwnObject(ctx, key, putID, data.length); !isOwn {
+				err = errForeignReply
+			}
+		}
 		switch {
 		case getStatus(err) == http.StatusPreconditionFailed && mayExist:
-			stored, headError := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: new(b.prefix + key)})
-			if headError != nil || stored.Metadata[putIDKey] == putID {
+			if isOwn, headError := b.hasOwnObject(ctx, key, putID, data.length); headError != nil || isOwn {
 				return headError
 			}
 		case hasUnknownOutcome(err) && strings.HasPrefix(key, object.Prefix):
@@ -132,6 +140,21 @@ func (b *Bucket) PutObject(ctx context.Context, key string, parts ...[]byte) err
 		mayExist = true // A gateway can answer 503 after its server has stored the object.
 		return err
 	})
+}
+
+// isPutReply reports whether a successful reply has the form of S3's: an ETag and no body. A static page can have an ETag too.
+func isPutReply(output *s3.PutObjectOutput) bool {
+	response, isHTTP := awsmiddleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response)
+	return isHTTP && aws.ToString(output.ETag) != "" && response.ContentLength == 0
+}
+
+// hasOwnObject reports whether key has the whole object of the put with putID.
+func (b *Bucket) hasOwnObject(ctx context.Context, key, putID string, length int64) (bool, error) {
+	stored, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: new(b.prefix + key)})
+	if err == nil && stored.ETag == nil && stored.Metadata[putIDKey] == "" {
+		err = errForeignReply
+	}
+	return err == nil && stored.Metadata[putIDKey] == putID && aws.ToInt64(stored.ContentLength) == length, err
 }
 
 // CheckExclusiveCreation fails if the server lets a put replace an object, or refuses puts.
@@ -148,7 +171,7 @@ func (b *Bucket) CheckExclusiveCreation(ctx context.Context) error {
 
 // ReadObject implements [object.Store].
 func (b *Bucket) ReadObject(ctx context.Context, key string, offset int64, buffer []byte) (count int, _ error) {
-	err := b.sendRequest(ctx, "read", b.formatURL(key), len(buffer), func(ctx context.Context) error {
+	err := b.sendRequest(ctx, "read", b.formatURL(key), 0, func(ctx context.Context) error {
 		count = 0
 		byteRange := fmt.Sprintf("bytes=%d-%d", offset, offset+int64(max(len(buffer), 1))-1)
 		output, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: new(b.prefix + key), Range: &byteRange})
@@ -158,6 +181,9 @@ func (b *Bucket) ReadObject(ctx context.Context, key string, offset int64, buffe
 			return err
 		}
 		defer output.Body.Close()
+		if output.ContentRange == nil && output.ETag == nil {
+			return errForeignReply
+		}
 		if offset > 0 && !strings.HasPrefix(aws.ToString(output.ContentRange), fmt.Sprintf("bytes %d-", offset)) {
 			return finalError{fmt.Errorf("the server has answered a request for %s with the range %q", byteRange, aws.ToString(output.ContentRange))}
 		}

@@ -183,6 +183,7 @@ func TestBrokenBodyIsNoShortObject(t *testing.T) {
 	require.NoError(t, f.PutObject(t.Context(), dataKey, []byte("whole")))
 	f.failRequests(2, func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
 		writer.Header().Set("Content-Length", "5")
+		writer.Header().Set("Content-Range", "bytes 0-4/5")
 		writer.WriteHeader(http.StatusPartialContent)
 		fmt.Fprint(writer, "wh")
 		_ = http.NewResponseController(writer).Flush()
@@ -260,6 +261,7 @@ func TestWrongSettingsAreNamed(t *testing.T) {
 func TestProfileSelectsAServerWithTLS(t *testing.T) {
 	url, directory := harness.StartS3(t).URL, t.TempDir()
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("ETag", `"1"`)
 		fmt.Fprint(writer, request.Proto, " ", strings.Contains(request.Header.Get("Authorization"), "/far-1/s3/"))
 	}))
 	server.EnableHTTP2, server.TLS = true, &tls.Config{NextProtos: []string{"h2", "http/1.1"}}

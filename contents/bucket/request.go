@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -18,19 +17,18 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/mulberry-render-works/rangefs/contents/object"
-	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 )
 
 const (
-	// minTransferRate, in bytes per second, extends the timeout of an attempt.
+	// minTransferRate, in bytes per second, extends the timeout of a put: its server can be silent while it stores the bytes.
 	minTransferRate = 256 << 10
-	// The delay before a repetition doubles within these bounds, before jitter.
-	minRetryDelay, maxRetryDelay = 50 * time.Millisecond, 3 * time.Second
+	// maxRefusalCount lets a request outlast both expired credentials and a wrong clock.
+	maxRefusalCount = 2
 	// initialAttemptCount bounds the attempts until the server has first answered, so that a wrong endpoint fails quickly.
 	initialAttemptCount = 3
 )
 
-// timeouts bound one attempt, and the time during which a request is repeated.
+// timeouts bound the time for which an attempt makes no progress, and the time during which a request is repeated.
 type timeouts struct{ attempt, request time.Duration }
 
 var defaultTimeouts = timeouts{attempt: 15 * time.Second, request: time.Minute}
@@ -40,6 +38,7 @@ type connection struct {
 	client      *s3.Client
 	transport   *http.Transport
 	timeouts    timeouts
+	credentials credentialSource
 	hasResponse atomic.Bool
 	// outage is nil unless the last attempt has failed in a way that a repetition may mend.
 	outage atomic.Pointer[outage]
@@ -82,6 +81,12 @@ func isDeferral(err error) bool {
 	return slices.Contains(statuses, getStatus(err)) || getCode(err) == "RequestTimeout"
 }
 
+// isRefusal reports whether the server may have refused the credentials or the time of a request. The codes differ between
+// servers, and the reply to a HEAD has none.
+func isRefusal(err error) bool {
+	return slices.Contains([]int{http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden}, getStatus(err)) && !isDeferral(err) && !isFull(err)
+}
+
 func hasUnknownOutcome(err error) bool {
 	failure, isNetworkError := errors.AsType[*net.OpError](err)
 	return isTransient(err) && !isDeferral(err) && (!isNetworkError || failure.Op != "dial")
@@ -109,25 +114,36 @@ func convertError(operationName, url string, err error) error {
 	text := err.Error()
 	if failure, found := errors.AsType[smithy.APIError](err); found && getStatus(err) != 0 {
 		text = fmt.Sprintf("HTTP status %d, %s %q", getStatus(err), failure.ErrorCode(), failure.ErrorMessage())
-	} else if errors.Is(err, context.DeadlineExceeded) {
-		text = "the server has not answered in time"
+	} else if errors.Is(err, object.ErrStalled) {
+		return fmt.Errorf("%s %s: %w: %w", operationName, url, object.ErrStalled, kind)
 	} else if failure, found := errors.AsType[*smithyhttp.RequestSendError](err); found {
 		text = failure.Err.Error()
 	}
 	return fmt.Errorf("%s %s: %s: %w", operationName, url, text, kind)
 }
 
-// sendRequest repeats attempt, which transfers up to length bytes, until it has a final result.
+// sendRequest repeats attempt, which sends length bytes, until it has a final result or timeouts.request has passed.
 func (c *connection) sendRequest(ctx context.Context, operationName, url string, length int, attempt func(context.Context) error) error {
 	var err error
-	for startedAt, attemptCount, delay := time.Now(), 1, minRetryDelay; ; attemptCount, delay = attemptCount+1, min(2*delay, maxRetryDelay) {
-		attemptContext, cancel := context.WithTimeout(ctx, c.timeouts.attempt+time.Duration(length)*time.Second/minTransferRate)
-		cause := attempt(attemptContext)
-		if cancel(); cause != nil && ctx.Err() != nil {
-			break
+	startedAt, attemptCount, refusalCount := time.Now(), 0, 0
+	isFinal := func(cause error) bool {
+		if _, isFinal := errors.AsType[finalError](cause); isFinal || ctx.Err() != nil {
+			return true
 		}
-		if errors.Is(cause, context.DeadlineExceeded) {
-			c.transport.CloseIdleConnections() // Each of them may lead to a server that has lost power.
+		if isRefusal(cause) && refusalCount < maxRefusalCount {
+			// The SDK has learned the server's time from the reply.
+			if refusalCount++; getCode(cause) != "RequestTimeTooSkewed" {
+				c.credentials.reload(ctx)
+			}
+			return false
+		}
+		return !isTransient(cause) || time.Since(startedAt) > c.timeouts.request || attemptCount >= initialAttemptCount && !c.hasResponse.Load()
+	}
+	cause := object.Repeat(ctx, isFinal, func(ctx context.Context) error {
+		attemptCount++
+		cause := c.runAttempt(ctx, length, attempt)
+		if cause != nil && ctx.Err() != nil {
+			return cause
 		}
 		if err = nil; cause != nil {
 			err = convertError(operationName, url, cause)
@@ -135,23 +151,39 @@ func (c *connection) sendRequest(ctx context.Context, operationName, url string,
 		if cause == nil || getStatus(cause) != 0 {
 			c.hasResponse.Store(true)
 		}
-		if !isTransient(cause) {
+		if isTransient(cause) {
+			c.outage.CompareAndSwap(nil, &outage{startedAt, err})
+		} else {
 			c.outage.Store(nil)
-			return err
 		}
-		c.outage.CompareAndSwap(nil, &outage{startedAt, err})
-		_, isFinal := errors.AsType[finalError](cause)
-		if isFinal || time.Since(startedAt) > c.timeouts.request || attemptCount == initialAttemptCount && !c.hasResponse.Load() {
-			return err
-		}
-		if clock.Sleep(ctx, delay/2+rand.N(delay)) != nil {
-			break
-		}
-	}
-	if err != nil {
+		return cause
+	})
+	switch {
+	case cause == nil || ctx.Err() == nil:
+		return err
+	case err != nil:
 		return fmt.Errorf("%w after this failure: %s", ctx.Err(), err.Error())
 	}
 	return fmt.Errorf("%s %s: %w", operationName, url, ctx.Err())
+}
+
+// runAttempt fails with object.ErrStalled if attempt has ended for lack of progress.
+func (c *connection) runAttempt(ctx context.Context, length int, attempt func(context.Context) error) error {
+	timeout := c.timeouts.attempt
+	if length > 0 {
+		timeout = (timeout + time.Duration(length)*time.Second/minTransferRate) * time.Duration(object.GetTimeoutFactor(ctx))
+	}
+	ctx, stop := watchProgress(ctx, timeout)
+	defer stop()
+	err := attempt(ctx)
+	if err == nil || !errors.Is(context.Cause(ctx), object.ErrStalled) {
+		return err
+	}
+	c.transport.CloseIdleConnections() // Each of them may lead to a server that has lost power.
+	if _, isFinal := errors.AsType[finalError](err); isFinal {
+		return finalError{object.ErrStalled}
+	}
+	return object.ErrStalled
 }
 
 // CheckResponses fails if every attempt has failed for longer than duration. It sends no request.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/contents/object"
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
@@ -181,6 +182,8 @@ func (s *Store) verifyDirectory(ctx context.Context, published claim) error {
 	conflict := ""
 	switch {
 	case err != nil:
+	case published.Owner == s.identity && s.id.isUpgraded && record.sequence == 0:
+		err = fmt.Errorf("%w: %s has no owner record", object.ErrNoRoot, s.Directory()) // It may be the mount point of its storage.
 	case published.Owner == s.identity && s.id.isUpgraded:
 		conflict, err = s.findOwnConflict(ctx, published, record)
 	default:
@@ -207,7 +210,7 @@ func (s *Store) runMonitor(ctx context.Context) {
 		previous := s.Check()
 		s.monitorOnce(ctx)
 		if err := s.Check(); err != nil && previous == nil && ctx.Err() == nil {
-			s.config.Logger.Error("the data directory has failed; writes fail until it is back", "error", err)
+			s.config.Logger.Error("the data directory has failed; no write is committed until it is back", "error", err)
 		} else if err == nil && previous != nil {
 			s.config.Logger.Info("the data directory is back")
 		}

@@ -27,7 +27,7 @@ const ContentFilePrefix = "files/"
 
 var (
 	// ErrRefused means that a data directory has the store of a file system, in a state that needs an adoption.
-	ErrRefused = errors.New("cannot serve")
+	ErrRefused = object.ErrRefused
 	// ErrNotUpgraded explains why a store is read-only.
 	ErrNotUpgraded = errors.New("mounts of an earlier release have written its contents, which are read-only until 'rangefs fs upgrade-contents'")
 )
@@ -201,7 +201,7 @@ func (s *Store) Check() error {
 func (s *Store) checkWritable(ctx context.Context) error {
 	switch {
 	case s.config.IsReadOnly:
-		return syscall.EROFS
+		return fmt.Errorf("a read-only store %w a write: %w", ErrRefused, syscall.EROFS)
 	case s.Check() != nil:
 		return s.verifyDirectory(ctx, claim{})
 	}

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/mulberry-render-works/rangefs/contents/object"
 	"github.com/mulberry-render-works/rangefs/contents/storage"
 	"github.com/mulberry-render-works/rangefs/internal/access/admin"
 	"github.com/mulberry-render-works/rangefs/internal/daemon/monitor"
@@ -17,15 +18,20 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
-// storageFailureDuration is how long a failed upload counts as a failure of the storage, and how long a probe may take.
-const storageFailureDuration = 10 * time.Second
+const (
+	// storageFailureDuration is how long a failed upload counts as a failure of the storage, and how long a probe may take.
+	storageFailureDuration = 10 * time.Second
+	// maxShutdownOutage is the age of an outage of the storage up to which the end of a mount waits for its uploads.
+	maxShutdownOutage = time.Minute
+)
 
 // monitoredStore observes the uploads.
 type monitoredStore struct {
 	*storage.Store
 	// writable is set by enableWrites.
-	writable                 atomic.Pointer[storage.Store]
-	startedCount, endedCount atomic.Uint64
+	writable    atomic.Pointer[storage.Store]
+	storedCount atomic.Uint64
+	activeCount atomic.Int64
 	// failedUpload is nil if the last upload has succeeded.
 	failedUpload atomic.Pointer[failedUpload]
 	// probeStartedAt is nil unless probeStorage waits.
@@ -33,14 +39,20 @@ type monitoredStore struct {
 }
 
 type failedUpload struct {
-	err     error
-	endedAt time.Time
+	err error
+	// firstFailedAt is the end of the first attempt since the last successful one.
+	firstFailedAt, endedAt time.Time
 }
 
 func (s *monitoredStore) getLatest() *storage.Store { return cmp.Or(s.writable.Load(), s.Store) }
 
-// Check is storage.Store.Check.
-func (s *monitoredStore) Check() error { return s.getLatest().Check() }
+// Check fails while the store is refused. During an outage a write is buffered, and its upload waits.
+func (s *monitoredStore) Check() error {
+	if err := s.getLatest().Check(); object.IsFinal(err) {
+		return err
+	}
+	return nil
+}
 
 // DeleteObject implements object.Store.
 func (s *monitoredStore) DeleteObject(ctx context.Context, key string) error {
@@ -57,15 +69,29 @@ func (s *monitoredStore) Close(ctx context.Context) (err error) {
 
 // PutObject implements object.Store.
 func (s *monitoredStore) PutObject(ctx context.Context, key string, parts ...[]byte) error {
-	s.startedCount.Add(1)
-	defer s.endedCount.Add(1)
+	s.activeCount.Add(1)
+	defer s.activeCount.Add(-1)
 	err := s.getLatest().PutObject(ctx, key, parts...)
 	if err == nil {
+		s.storedCount.Add(1)
 		s.failedUpload.Store(nil)
 	} else if ctx.Err() == nil {
-		s.failedUpload.Store(&failedUpload{err, time.Now()})
+		failed := failedUpload{err, time.Now(), time.Now()}
+		if previous := s.failedUpload.Load(); previous != nil && !object.IsFinal(previous.err) {
+			failed.firstFailedAt = previous.firstFailedAt
+		}
+		s.failedUpload.Store(&failed)
 	}
 	return err
+}
+
+// isUploading reports whether an upload runs or awaits its next attempt, unless all have failed for maxShutdownOutage.
+func (s *monitoredStore) isUploading() bool {
+	isActive := s.activeCount.Load() > 0
+	if failed := s.failedUpload.Load(); failed != nil && !object.IsFinal(failed.err) {
+		return time.Since(failed.firstFailedAt) < maxShutdownOutage && (isActive || time.Since(failed.endedAt) < storageFailureDuration)
+	}
+	return isActive
 }
 
 // probeStorage starts a request to the storage, unless the last one still waits. A hard NFS mount returns no error.
@@ -86,7 +112,7 @@ func (s *monitoredStore) getFailure() error {
 	if failed := s.failedUpload.Load(); failed != nil && time.Since(failed.endedAt) < storageFailureDuration {
 		return failed.err
 	}
-	return cmp.Or(s.getLatest().CheckResponses(storageFailureDuration), s.CheckResponses(storageFailureDuration), s.Check())
+	return cmp.Or(s.getLatest().CheckResponses(storageFailureDuration), s.CheckResponses(storageFailureDuration), s.getLatest().Check())
 }
 
 // reportStorage tells the managers of each failure of the storage, and of its end, until ctx ends.

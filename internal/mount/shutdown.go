@@ -58,8 +58,7 @@ func (f *fileSystem) closeFiles(abort func()) error {
 	}()
 	countProgress := func() (count uint64, isUploading bool) {
 		if f.store != nil {
-			count = f.store.endedCount.Load()
-			isUploading = f.store.startedCount.Load() > count
+			isUploading, count = f.store.isUploading(), f.store.storedCount.Load()
 		}
 		return count + closedCount.Load(), isUploading
 	}

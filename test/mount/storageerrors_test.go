@@ -28,7 +28,7 @@ func TestFirstLockSurvivesCreateConflictOfStorage(t *testing.T) {
 func TestStorageErrorsReachTheWriter(t *testing.T) {
 	f, storage := startFaultyFixture(t)
 	path, otherPath := f.mount().Path("log"), f.mount().Path("log")
-	for errno, expected := range map[syscall.Errno]error{syscall.EIO: syscall.EIO, syscall.EDQUOT: syscall.EDQUOT, syscall.EROFS: syscall.EIO} {
+	for _, errno := range []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG} {
 		writeFile(t, path, "old")
 		file := openFile(t, path, os.O_RDWR)
 		mapping := mapFile(t, file, 3)
@@ -36,8 +36,8 @@ func TestStorageErrorsReachTheWriter(t *testing.T) {
 		mapping[0] = 'O'
 		syncError, appendError := file.Sync(), writeDurably(otherPath, os.O_APPEND, "lost")
 		storage.writeErrno.Store(0)
-		require.ErrorIs(t, syncError, expected)
-		require.ErrorIs(t, appendError, expected)
+		require.ErrorIs(t, syncError, errno)
+		require.ErrorIs(t, appendError, errno)
 		require.Error(t, file.Close())
 		require.NoError(t, errors.Join(writeDurably(otherPath, os.O_APPEND, "new"), compareText(t, "oldnew", otherPath), os.Remove(path)))
 	}
@@ -162,12 +162,14 @@ func TestStatusAndMetricsShowLostStorage(t *testing.T) {
 	require.Contains(t, fetchMetrics(t, m), "rangefs_ready 1")
 
 	require.NoError(t, os.Rename(f.dataDirectory, movedPath))
-	require.ErrorIs(t, writeDurably(m.Path("frame"), 0, "lost"), syscall.EIO)
 	harness.WaitUntil(t, "status names the mount", isReported)
+	file := openFile(t, m.Path("frame"), os.O_WRONLY)
+	writeAt(t, file, "P", 0)
+	synced := startBlockedCall(t, file.Sync)
 	require.Contains(t, fetchMetrics(t, m), "rangefs_ready 0")
 
 	require.NoError(t, os.Rename(movedPath, f.dataDirectory))
-	harness.WaitUntil(t, "a write succeeds", func() bool { return writeDurably(m.Path("frame"), 0, "P") == nil })
+	require.NoError(t, <-synced)
 	harness.WaitUntil(t, "status no longer names the mount", func() bool { return !isReported() })
 	requireText(t, "Pixels", m.Path("frame"))
 }
