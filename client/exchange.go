@@ -94,6 +94,9 @@ func (x *exchange) setChange(change *AttributeChange) error {
 	fields, encoded := change.Fields, &x.change
 	encoded.Fields, encoded.Mode, encoded.Uid, encoded.Gid = encodeFields(fields), change.Mode, change.UID, change.GID
 	encoded.Size, encoded.ExpectedChangeTime, encoded.ExpectedModifyTime = change.Size, change.ExpectedChangeTime, change.ExpectedModifyTime
+	if encoded.Tolerance = nil; change.Tolerance != nil {
+		encoded.Tolerance = &pb.ContentsTolerance{TruncationId: change.Tolerance.TruncationID, MaxChangeTime: change.Tolerance.MaxChangeTime}
+	}
 	if fields&FieldAccessTime != 0 {
 		encoded.AccessTime = toNanoseconds(change.AccessTime)
 	}

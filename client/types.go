@@ -122,6 +122,15 @@ type AttributeChange struct {
 	ExpectedChangeTime int64
 	// ExpectedModifyTime is the same for Attributes.ModifyTime, which fewer calls change.
 	ExpectedModifyTime int64
+	// Tolerance, unless it is nil, admits the change although these times or ExtentChange.ExpectedVersion differ. It has no
+	// effect before cluster version 4.
+	Tolerance *ContentsTolerance
+}
+
+// ContentsTolerance matches a file that has the ContentsView.TruncationID, and an Attributes.ChangeTime of at most MaxChangeTime.
+type ContentsTolerance struct {
+	TruncationID  uint32
+	MaxChangeTime int64
 }
 
 // Node describes an inode to create.

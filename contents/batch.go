@@ -37,6 +37,8 @@ const (
 type segment struct {
 	offset     uint64
 	data, base []byte
+	// writer is nil for a write-back.
+	writer *handle
 	// isMerged is for object.WriteMerged.
 	isMerged bool
 }
@@ -89,11 +91,16 @@ type batch struct {
 	unusedStart *uint64
 	// expectedChangeCount, unless it is nil, must be inodeState.externalChangeCount at the commit.
 	expectedChangeCount *uint64
-	// late is set once the close of a writer has given up.
-	late *lateWrites
+	// departures has the writers that no longer wait for the commit. The key of a kindMerge is nil.
+	departures map[*handle]*departure
+	// isOverdue is set once CommitChanges has returned before the commit of this kindMerge.
+	isOverdue bool
+	// toleranceEnd is the time until which another client's change does not refuse an attempt that may be in transit.
+	toleranceEnd time.Time
 
-	isSealed bool
-	timer    *time.Timer
+	// With isAwaited, the batch is sealed as soon as it is the first of the queue.
+	isSealed, isAwaited bool
+	timer               *time.Timer
 	// uploads store the segments. Only an append can have several.
 	uploads []*upload
 	// interrupt ends the current attempt of the commit. It is nil before the first.
@@ -122,7 +129,7 @@ func (b *batch) getSizeAfter(size uint64) uint64 {
 }
 
 // addSegment copies data and base. The offset of an append is ignored.
-func (b *batch) addSegment(offset uint64, data, base []byte) {
+func (b *batch) addSegment(writer *handle, offset uint64, data, base []byte) {
 	if b.kind == kindAppend {
 		offset = b.end
 	}
@@ -133,8 +140,8 @@ func (b *batch) addSegment(offset uint64, data, base []byte) {
 		return
 	}
 	first, last := b.findSegments(offset, end)
-	added := segment{offset: offset}
-	if first > 0 && first == last && b.segments[first-1].getEnd() == offset {
+	added := segment{offset: offset, writer: writer}
+	if first > 0 && first == last && b.segments[first-1].getEnd() == offset && b.segments[first-1].writer == writer {
 		previous := &b.segments[first-1]
 		if cap(previous.data)-len(previous.data) >= len(data) {
 			previous.data = append(previous.data, data...)
@@ -159,6 +166,14 @@ func (b *batch) findSegments(start, end uint64) (first, last int) {
 	}
 	return sort.Search(len(b.segments), func(index int) bool { return b.segments[index].getEnd() > start }),
 		sort.Search(len(b.segments), func(index int) bool { return b.segments[index].offset >= end })
+}
+
+// endTolerance cancels the attempt that is in transit, and returns toleranceEnd. A resent attempt could meet the clock of another leader.
+func (b *batch) endTolerance() time.Time {
+	if b.interrupt != nil {
+		b.interrupt()
+	}
+	return b.toleranceEnd
 }
 
 func (b *batch) addWriter(h *handle, metadata *client.FileSystem) {

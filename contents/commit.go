@@ -33,6 +33,8 @@ type commit struct {
 	mergeBase *view
 	// unresolvedVersion is set once the result of an attempt has expired. It is the version before that attempt.
 	unresolvedVersion *uint64
+	// refusalCount counts the attempts whose condition has failed.
+	refusalCount int
 	// mayBeReferenced is set if a change that names uploads may have applied.
 	mayBeReferenced bool
 	// needsCompaction is set if the change has applied, and may have left something to compact.
@@ -43,6 +45,9 @@ type commit struct {
 func (s *inodeState) runCommitter() {
 	for {
 		s.mutex.Lock()
+		if len(s.queue) == 1 && s.queue[0].isAwaited {
+			s.sealQueue()
+		}
 		if len(s.queue) == 0 || !s.queue[0].isSealed {
 			close(s.committerDone)
 			s.committerDone = nil
@@ -90,6 +95,14 @@ func (c *commit) attempt() error {
 	if err != nil {
 		return err
 	}
+	// The next holder of a lost lock replaces the version. So this check, after the read of that, covers the whole attempt.
+	if p.isConditional && conditions.isLocked && conditions.verifyLocks != nil {
+		if err := conditions.verifyLocks(interrupted); interrupted.Err() != nil {
+			return errRepeat
+		} else if err != nil {
+			return err
+		}
+	}
 	if err := c.lockRequests(lifetime); err != nil {
 		return err
 	}
@@ -117,6 +130,7 @@ func (c *commit) attempt() error {
 		return errRepeat
 	case errors.Is(err, syscall.EKEYEXPIRED) || errors.Is(err, syscall.EUCLEAN) && p.isConditional:
 		// The change could be refused again, but only after another one has applied.
+		c.refusalCount++
 		if err := c.fetchPage(lifetime, c.getRefreshStart()); err != nil {
 			return err
 		}
@@ -163,7 +177,11 @@ func (c *commit) applyResult(r request, p *plan, result client.FileInfo) {
 			change = nil
 		}
 		c.isExtension = isExtension(c.view, change)
-		c.needsCompaction = c.advanceLateWrites(change, result) == 0 && mayNeedCompaction(change, c.isExtension, result)
+		c.isContended = c.refusalCount > 0 || result.Contents.PreviousVersion != p.view.getVersion()
+		if c.batch.isAbandoned { // Its caller takes the file for unchanged.
+			c.externalChangeCount++
+		}
+		c.needsCompaction = c.advanceDepartures(change, result) == 0 && mayNeedCompaction(change, c.isExtension, result)
 		c.setView(r, c.view.withChange(change, result), result.Contents.PreviousVersion)
 		c.hasCommitted = true
 	}

@@ -102,7 +102,7 @@ func (s *inodeState) compactOneRange(mergesTail bool) (isDone bool, err error) {
 	s.fileSystem.counters.compactedBytes.Add(uint64(len(data)))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.advanceLateWrites(&change, result)
+	s.advanceDepartures(&change, result)
 	s.setView(r, s.view.withChange(&change, result), result.Contents.PreviousVersion)
 	return false, nil
 }

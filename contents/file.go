@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"syscall"
+	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
 )
@@ -86,6 +87,14 @@ func (s *inodeState) commitAndRefresh(ctx context.Context) error {
 func (f *File) Sync(ctx context.Context) error { return wrapError("sync", f.name, f.sync(ctx)) }
 
 func (f *File) sync(ctx context.Context) error {
+	err := f.waitForWrites(ctx)
+	if err != nil && ctx.Err() == nil {
+		_ = f.state.fileSystem.TakeLoss(f.state.number) // err reports it.
+	}
+	return err
+}
+
+func (f *File) waitForWrites(ctx context.Context) error {
 	if err := waitForSignal(ctx, f.state.startCommit()); err != nil {
 		return err
 	}
@@ -98,15 +107,18 @@ func (f *File) sync(ctx context.Context) error {
 
 // Flush is Sync for a caller that is about to end. It does nothing for a read-only File.
 //
-// If ctx ends first, the caller's job may be run again elsewhere, so its writes must not replace those of that run. They are
-// committed later only where no other client has changed the file in the meantime, and are otherwise lost.
+// If ctx ends first, the writes of f are abandoned: the caller's job may be run again elsewhere, and they must not undo that run.
+// They are committed later, except where another client has truncated the file or written the same range in the meantime.
 func (f *File) Flush(ctx context.Context) error {
 	if !f.isWritable() {
 		return nil
 	}
-	err := f.sync(ctx)
-	if err != nil && ctx.Err() != nil {
-		f.state.markLate(f.handle)
+	err := f.waitForWrites(ctx)
+	if s := f.state; err != nil && ctx.Err() != nil {
+		s.mutex.Lock()
+		toleranceEnd := s.abandonWrites(f.handle, func(*batch) bool { return true })
+		s.mutex.Unlock()
+		time.Sleep(time.Until(toleranceEnd))
 	}
 	return wrapError("close", f.name, err)
 }
@@ -118,7 +130,7 @@ func (f *File) Close(ctx context.Context) error {
 	return f.Flush(ctx)
 }
 
-// Release closes the file without waiting. Its buffered writes are committed in the background. It may be called again.
+// Release closes the file without waiting. It abandons its buffered writes, as a Flush that gives up does. It may be called again.
 func (f *File) Release() {
 	f.EndAppend()
 	s := f.state
@@ -128,7 +140,7 @@ func (f *File) Release() {
 		return
 	}
 	if f.isReleased = true; f.isWritable() {
-		s.sealQueue()
+		s.abandonWrites(f.handle, func(b *batch) bool { return b.isOverdue })
 	}
 	f.setLocked(false)
 	delete(s.handles, f.handle)
@@ -145,6 +157,9 @@ func (f *File) SetAttr(ctx context.Context, change client.AttributeChange) (clie
 		}
 	}
 	info, err := f.execute(ctx, &batch{kind: kindAttributes, change: client.ExtentChange{Attributes: change}})
+	if err == nil && change.Fields&(client.FieldSize|client.FieldGrowOnly) == client.FieldSize && change.Size == 0 {
+		_ = f.state.fileSystem.TakeLoss(f.state.number) // An empty file lacks no write.
+	}
 	return info, wrapError("setattr", f.name, err)
 }
 
@@ -184,7 +199,7 @@ func (f *File) PunchHole(ctx context.Context, offset, length int64) (err error) 
 }
 
 // BeginLock follows the grant of a lock on the file, which the caller keeps elsewhere. It commits and refreshes. Until EndLock,
-// each change of the inode names the version that it follows.
+// each change of the inode applies only to the version that it follows.
 //
 // A change of a holder that has crashed can still be in transit. With followsCrash, BeginLock first replaces the version, so
 // that no such change applies afterwards. A read-only FileSystem does not.
@@ -203,6 +218,14 @@ func (f *File) BeginLock(ctx context.Context, followsCrash bool) (err error) {
 	defer f.state.mutex.Unlock()
 	f.setLocked(!f.isReleased)
 	return nil
+}
+
+// SetLockVerifier makes verify precede each attempt to commit a change of the inode under a lock. It must fail if a lock was lost,
+// and the change is then lost with that error, unless that matches client.ErrUnavailable.
+func (f *File) SetLockVerifier(verify func(context.Context) error) {
+	f.state.mutex.Lock()
+	defer f.state.mutex.Unlock()
+	f.state.verifyLocks = verify
 }
 
 // EndLock undoes all calls of BeginLock on f. The caller must not release its lock before a Sync or a Commit has succeeded.

@@ -56,6 +56,7 @@ type FileSystem struct {
 	// compactionSpace bounds the memory of compactions.
 	compactionSpace *semaphore.Weighted
 	counters        counters
+	losses          lossTable
 	isReadOnly      atomic.Bool
 	// lifetime ends at Close.
 	lifetime    context.Context

@@ -46,11 +46,15 @@ type inodeState struct {
 	externalChangeCount  uint64
 	hasCommitted         bool
 	hasPrefetchedExtents bool
-	handles              map[*handle]struct{}
+	// isContended is set if another client's change has preceded the last attempt of a commit.
+	isContended bool
+	handles     map[*handle]struct{}
 	// streams has the most recently used one last.
 	streams []*stream
 	// lockCount counts the handles between BeginLock and EndLock.
 	lockCount int
+	// verifyLocks is that of SetLockVerifier, or nil.
+	verifyLocks func(context.Context) error
 	// queue has the uncommitted batches in order. Only the last one may be unsealed.
 	queue []*batch
 	// record is an append that has further parts. It enters queue at its end.

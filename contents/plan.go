@@ -2,37 +2,66 @@ package contents
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
 )
 
 var errEndMoved = fmt.Errorf("another client has written past the end of the file first: %w", syscall.EIO)
 
+// minTolerance is the first period for which a contended change tolerates other clients' changes. Each refusal doubles it.
+const minTolerance, maxToleranceDoublings = 50 * time.Millisecond, 8
+
 // conditions are the variable fields on which the plan of a batch depends, as of one instant.
 type conditions struct {
-	view *view
-	// lateBase is nil unless the batch is late.
-	lateBase            *view
+	view                *view
+	departures          map[*handle]*departure
 	isLocked            bool
+	verifyLocks         func(context.Context) error
 	externalChangeCount uint64
+	tolerance           *client.ContentsTolerance
 }
 
 // getConditions requires mutex.
 func (c *commit) getConditions() conditions {
-	current := conditions{view: c.view, isLocked: c.batch.isLocked || c.lockCount > 0, externalChangeCount: c.externalChangeCount}
-	if c.batch.late != nil {
-		current.lateBase = c.batch.late.base
+	current := conditions{
+		view: c.view, departures: maps.Clone(c.batch.departures), isLocked: c.batch.isLocked || c.lockCount > 0, verifyLocks: c.verifyLocks,
+		externalChangeCount: c.externalChangeCount,
+	}
+	if !current.isLocked {
+		current.tolerance = c.chooseTolerance()
 	}
 	return current
+}
+
+// chooseTolerance returns the changes of other clients, since the view, that need not refuse the next attempt. Without any, a busy
+// file would refuse a distant client forever. It requires mutex.
+func (c *commit) chooseTolerance() *client.ContentsTolerance {
+	b, info := c.batch, &c.view.info
+	switch {
+	case b.kind == kindMerge || b.unusedStart != nil || b.expectedChangeCount != nil || c.unresolvedVersion != nil:
+		return nil // The plan depends on the version.
+	case b.kind == kindAppend: // It can undo only a truncation.
+		return &client.ContentsTolerance{TruncationID: info.Contents.TruncationID, MaxChangeTime: math.MaxInt64}
+	case len(b.departures) > 0 || b.isAbandoned || c.refusalCount == 0 && !c.isContended:
+		return nil
+	}
+	// No caller gives up before toleranceEnd, so each tolerated change is concurrent with its call.
+	period := minTolerance << min(c.refusalCount, maxToleranceDoublings)
+	b.toleranceEnd = time.Now().Add(period)
+	return &client.ContentsTolerance{TruncationID: info.Contents.TruncationID, MaxChangeTime: info.Attributes.ChangeTime + int64(period)}
 }
 
 // plan is the change for one attempt.
 type plan struct {
 	change client.ExtentChange
-	// view precedes the attempt. With isConditional, the change applies only to that.
+	// view precedes the attempt. With isConditional, the change names it.
 	view          *view
 	isConditional bool
 	// partialError is set if the change omits some of the writes.
@@ -45,16 +74,16 @@ func (c *commit) planChange(current conditions) (*plan, error) {
 	p := &plan{change: b.change, view: v}
 	if b.kind == kindAttributes {
 		// A change of attributes cannot name a version, but each change of the bytes advances the change time.
-		if change := &p.change.Attributes; current.isLocked && change.Fields&client.FieldSize != 0 && change.ExpectedChangeTime == 0 && change.ExpectedModifyTime == 0 {
-			change.ExpectedChangeTime, p.isConditional = v.info.Attributes.ChangeTime, true
+		if change := &p.change.Attributes; change.Fields&client.FieldSize != 0 && change.ExpectedChangeTime == 0 && change.ExpectedModifyTime == 0 {
+			change.ExpectedChangeTime, change.Tolerance, p.isConditional = v.info.Attributes.ChangeTime, current.tolerance, true
 		}
 		return p, nil
 	}
-	p.change.Attributes.Fields |= client.FieldOpenForWrite
-	p.isConditional = current.isLocked || current.lateBase != nil || b.kind == kindMerge || b.unusedStart != nil || b.expectedChangeCount != nil
-	if p.change.ExpectedVersion = c.unresolvedVersion; p.isConditional && c.unresolvedVersion == nil {
-		p.change.ExpectedVersion = new(v.getVersion())
+	if p.change.Attributes.Fields |= client.FieldOpenForWrite; b.kind == kindExtents && b.change.Kind == client.ExtentWrite {
+		return p, nil // The replacement of the version changes no byte.
 	}
+	p.change.ExpectedVersion, p.change.Attributes.Tolerance = cmp.Or(c.unresolvedVersion, new(v.getVersion())), current.tolerance
+	p.isConditional = true
 	if b.kind == kindExtents {
 		return p, nil
 	}
@@ -65,8 +94,8 @@ func (c *commit) planChange(current conditions) (*plan, error) {
 	if err == nil && b.unusedStart != nil {
 		err = c.checkUnused(v, p.change.Extents, *b.unusedStart)
 	}
-	if err == nil && current.lateBase != nil {
-		err = c.restrictLateWrites(p, current.lateBase)
+	if err == nil && len(current.departures) > 0 {
+		err = c.restrictAbandonedWrites(p, current.departures)
 	}
 	return p, err
 }

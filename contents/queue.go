@@ -1,7 +1,6 @@
 package contents
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -26,9 +25,9 @@ func (s *inodeState) getOpenBatch(kind batchKind) *batch {
 		b = &batch{kind: kind}
 		s.enqueue(b)
 		if _, isUnknown := s.view.extents.findUnknown(0, math.MaxUint64); isUnknown && kind == kindWrite && !s.hasPrefetchedExtents {
-			// The open has read only the first page, and another client may have changed the file since. See lateWrites.
+			// The open has read only the first page, and another client may have changed the file since. See departure.
 			s.hasPrefetchedExtents = true
-			go s.loadAllExtents() //nolint:errcheck // Without them, such a commit fails.
+			go s.loadAllExtents() //nolint:errcheck // Without them, an abandoned write is dropped.
 		}
 		b.timer = time.AfterFunc(s.fileSystem.config.CommitDelay, func() {
 			s.mutex.Lock()
@@ -143,7 +142,7 @@ func (s *inodeState) discardRecord() {
 func (s *inodeState) finishBatch(err error) {
 	b := s.queue[0]
 	if err != nil && !b.isSynchronous {
-		s.reportLoss(b, err)
+		s.reportLoss(err)
 	}
 	s.queue = slices.Delete(s.queue, 0, 1)
 	s.fileSystem.releaseSpace(b.reservedBytes)
@@ -152,27 +151,15 @@ func (s *inodeState) finishBatch(err error) {
 	close(b.done)
 }
 
-func (s *inodeState) reportLoss(b *batch, cause error) {
-	err := fmt.Errorf("buffered writes were lost: %w", cause)
-	s.externalChangeCount++
-	s.fileSystem.counters.lastCommitError.Store(&err)
-	s.fileSystem.counters.failedCommits.Add(1)
-	s.fileSystem.config.Logger.Error("a commit has failed", "inode", s.number, "error", err)
-	for h := range s.handles {
-		// A File that was opened after a close gave up may belong to the next run of that job.
-		if h.isWritable() && (b.late == nil || slices.Contains(b.late.handles, h)) {
-			h.writeError, h.syncError = err, err
-		}
-	}
-}
-
 // abandon cancels a synchronous batch, and returns the error for its caller.
 func (s *inodeState) abandon(b *batch) error {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if b.isAbandoned = true; b.interrupt == nil {
+	b.isAbandoned = true
+	toleranceEnd, isAttempted := b.endTolerance(), b.interrupt != nil
+	s.mutex.Unlock()
+	if !isAttempted {
 		return client.ErrUnavailable
 	}
-	b.interrupt()
+	time.Sleep(time.Until(toleranceEnd))
 	return client.ErrUnknownOutcome
 }

@@ -85,6 +85,31 @@ func (f *File) WriteChanges(ctx context.Context, data, base []byte, offset int64
 	return f.write(ctx, write{kind: kindMerge, data: data, base: base, offset: offset})
 }
 
+// CommitChanges waits for the commit of earlier calls of WriteChanges, for a caller that may end without a Flush. Concurrent calls
+// share commits. It returns early if ctx ends, and at once while the changes of such a call are buffered. The next Release of a
+// writable File then abandons them, as a Flush that gives up does.
+func (f *File) CommitChanges(ctx context.Context) {
+	s := f.state
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.queue) == 0 {
+		return
+	}
+	if last := s.queue[len(s.queue)-1]; !slices.ContainsFunc(s.queue, func(b *batch) bool { return b.isOverdue }) {
+		if last.isAwaited = true; s.committerDone == nil {
+			s.sealQueue()
+		}
+		s.mutex.Unlock()
+		err := waitForSignal(ctx, last.done)
+		if s.mutex.Lock(); err == nil {
+			return
+		}
+	}
+	for _, b := range s.queue {
+		b.isOverdue = b.kind == kindMerge
+	}
+}
+
 // TryWriteAt commits up to 8 MiB after the buffered writes, unless another client has changed the file since
 // [File.GetExternalChangeCount] returned changeCount. It then fails with EUCLEAN, has no effect, and has refreshed the view.
 // The caller must get changeCount before it reads what the write depends on.
@@ -98,7 +123,7 @@ func (f *File) TryWriteAt(ctx context.Context, data []byte, offset int64, change
 		return wrapError("write", f.name, err)
 	}
 	if err = f.state.fileSystem.reserveSpace(ctx, b.reservedBytes); err == nil {
-		b.addSegment(uint64(offset), data, nil)
+		b.addSegment(f.handle, uint64(offset), data, nil)
 		if _, err = f.execute(ctx, b); err == nil {
 			f.state.fileSystem.counters.writtenBytes.Add(uint64(len(data)))
 		}
@@ -183,7 +208,7 @@ func (f *File) bufferWrite(ctx context.Context, w write) error {
 		b = s.getOpenBatch(w.kind)
 	}
 	b.addWriter(f.handle, f.metadata)
-	b.addSegment(uint64(w.offset), w.data, w.base)
+	b.addSegment(f.handle, uint64(w.offset), w.data, w.base)
 	b.reservedBytes += space
 	if w.isAtEnd && (b.unusedStart == nil || uint64(w.offset) < *b.unusedStart) {
 		b.unusedStart = new(uint64(w.offset))

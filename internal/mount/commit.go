@@ -27,6 +27,8 @@ type writer struct {
 	lostWrite atomic.Pointer[error]
 	// hasUnreportedWrite makes the next write fail with errWriteUncommitted.
 	hasUnreportedWrite atomic.Bool
+	// isFlushed is set once a descriptor of the handle was closed. Only mappings may then keep it open.
+	isFlushed atomic.Bool
 }
 
 // recordResult takes the result of a commit, and returns the one for the program.
@@ -71,7 +73,7 @@ func (f *fileSystem) waitForCommit(ctx context.Context, file *openFile) error {
 	return nil
 }
 
-// commitFile is waitForCommit with the timeout of the mount. A failed commit is reported only to the writers.
+// commitFile is waitForCommit with the timeout of the mount. The writers and takeLoss report a failed commit.
 func (f *fileSystem) commitFile(ctx context.Context, file *openFile) error {
 	if !file.isDirty() {
 		return nil
@@ -91,6 +93,14 @@ func (f *fileSystem) commitInode(ctx context.Context, number uint64) error {
 	return f.commitFile(ctx, file)
 }
 
+// syncInode is commitInode, but fails if writes to the inode were lost.
+func (f *fileSystem) syncInode(ctx context.Context, number uint64) error {
+	if err := f.commitInode(ctx, number); err != nil {
+		return err
+	}
+	return f.takeLoss(number)
+}
+
 // commitWriter calls commit, which is Sync or Flush of w.
 func (f *fileSystem) commitWriter(ctx context.Context, w *writer, commit func(context.Context) error) error {
 	ctx, cancel := f.applyTimeout(ctx)
@@ -103,25 +113,25 @@ func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Sta
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
 		file := f.files.find(in.NodeId)
 		file.endSplitAppend(file.splitAppend.Load())
+		var err error
 		if w, found := f.writers.get(in.Fh); found {
-			return f.commitWriter(c.ctx, w, w.Sync)
+			err = f.commitWriter(c.ctx, w, w.Sync)
+		} else {
+			err = f.commitFile(c.ctx, file)
 		}
-		return f.syncFile(c.ctx, file)
+		if isTemporaryError(err) {
+			return err
+		}
+		return cmp.Or(err, f.takeLoss(file.number))
 	})
 }
 
-// syncFile is commitFile, but reports a failed commit. It covers the writes of every descriptor.
-func (f *fileSystem) syncFile(ctx context.Context, file *openFile) error {
-	shared := file.contents.Load()
-	if shared == nil || !file.isDirty() {
+// takeLoss returns, once, the failure of a commit that no fsync(2) has reported. It follows a commit of the inode.
+func (f *fileSystem) takeLoss(number uint64) error {
+	if f.contents == nil {
 		return nil
 	}
-	w, err := f.openWriter(ctx, file, new(shared.Info()), os.O_APPEND)
-	if err != nil {
-		return err
-	}
-	defer w.Release()
-	return f.commitWriter(ctx, w, w.Sync)
+	return f.contents.TakeLoss(number)
 }
 
 func (f *fileSystem) openWriter(ctx context.Context, file *openFile, info *client.FileInfo, appendFlag int) (*writer, error) {
@@ -140,6 +150,9 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 			file.endSplitAppend(split)
 		}
 		if w, found := f.writers.get(in.Fh); found {
+			if !w.isFlushed.Swap(true) {
+				file.flushedWriterCount.Add(1)
+			}
 			err = f.commitWriter(c.ctx, w, w.Flush)
 		}
 		if isOwned := func(held lockRecord) bool { return held.owner == owner }; f.locks.hasLock(file.number, isOwned) {
@@ -173,8 +186,10 @@ func (f *fileSystem) releaseHandle(file *openFile, handle uint64) {
 		if split := file.splitAppend.Load(); split != nil && split.writer == w {
 			file.endSplitAppend(split)
 		}
-		f.writers.remove(handle)
-		defer w.Release()
+		if f.writers.remove(handle); w.isFlushed.Load() {
+			file.flushedWriterCount.Add(-1)
+		}
+		w.Release() // No program can wait for its writes any more.
 	}
 	isOwned := func(held lockRecord) bool { return held.handle == handle }
 	if isWriter || f.locks.hasLock(file.number, isOwned) {

@@ -203,10 +203,10 @@ func (f *fileSystem) commitRenamed(c call, source, target uint64, isExchange boo
 			}
 		}
 	}
-	if err := f.commitInode(c.ctx, f.nodes.getNumber(source)); err != nil || !isExchange {
+	if err := f.syncInode(c.ctx, f.nodes.getNumber(source)); err != nil || !isExchange {
 		return err
 	}
-	return f.commitInode(c.ctx, f.nodes.getNumber(target))
+	return f.syncInode(c.ctx, f.nodes.getNumber(target))
 }
 
 // removalFunc removes a name through handle. The numbers are those of client.FileSystem.UnlinkExpected.

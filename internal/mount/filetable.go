@@ -55,6 +55,9 @@ type openFile struct {
 	// splitAppend changes under the lock.
 	splitAppend    atomic.Pointer[splitAppend]
 	pendingUnlocks unlockQueue
+	lockGuard      lockGuard
+	// flushedWriterCount counts the handles with writer.isFlushed.
+	flushedWriterCount atomic.Int32
 	// missesLockRefresh is set while a lock is granted whose refresh of the view has failed.
 	missesLockRefresh atomic.Bool
 
@@ -66,8 +69,6 @@ type openFile struct {
 	closingMarks map[uint64]lockfile.Owner
 	// sharedMemoryMark is the claim of claimSQLiteIndex.
 	sharedMemoryMark lockfile.Owner
-	// writerSlot is held from the first exclusive lock until no lock remains.
-	writerSlot *lockfile.WriterSlot
 }
 
 // isDirty may also be true for writes that the data path has committed by itself.

@@ -193,30 +193,18 @@ func (f *fileSystem) attemptLock(interrupt <-chan struct{}, in *fuse.LkIn, isBlo
 
 // acquireLock serves a request on a locked file.
 func (f *fileSystem) acquireLock(ctx context.Context, file *openFile, lock lockfile.Owner, request lockRecord) error {
+	if err := file.lockGuard.checkGrant(); err != nil {
+		return err
+	}
 	err := f.setLock(ctx, lock, request)
 	if errors.Is(err, syscall.EAGAIN) && request.owner.isFlock {
 		request.Typ = syscall.F_UNLCK // As on a local disk, a conversion that fails releases the lock, so two cannot deadlock.
 		return cmp.Or(f.setLock(ctx, lock, request), err)
 	}
-	if err == nil && request.Typ == syscall.F_WRLCK {
-		f.acquireWriterSlot(file)
+	if err == nil {
+		f.recordGrant(file, lock, request.Typ == syscall.F_WRLCK)
 	}
 	return err
-}
-
-// acquireWriterSlot follows the grant of an exclusive lock on a locked file. In the servers, the release of a crashed mount's
-// locks replaces the version instead.
-func (f *fileSystem) acquireWriterSlot(file *openFile) {
-	if file.writerSlot != nil || f.isReadOnly.Load() || f.store.IsBucket() {
-		return
-	}
-	lock, err := f.openLockFile(file)
-	if err == nil {
-		file.writerSlot, err = lock.(*lockfile.File).AcquireSlot()
-	}
-	if err != nil { // A program may need the lock to free the space that the slot lacks.
-		f.logger.Warn("the next holder of a lock would not notice a crash of this mount", "inode", file.number, "error", err)
-	}
 }
 
 // clearLock serves an unlock, which takes effect later if it is interrupted or times out.

@@ -27,13 +27,11 @@ func (f *fileSystem) FsyncDir(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.
 		var group errgroup.Group
 		group.SetLimit(closeConcurrency)
 		for _, file := range f.files.listValues() {
-			group.Go(func() error {
-				if in.Fh == 0 { // Only syncfs(2) reports the loss of another program's writes.
-					return f.syncFile(c.ctx, file)
-				}
-				return f.commitFile(c.ctx, file)
-			})
+			group.Go(func() error { return f.commitFile(c.ctx, file) })
 		}
-		return group.Wait()
+		if err := group.Wait(); err != nil || f.contents == nil {
+			return err
+		}
+		return f.contents.TakeAllLosses()
 	})
 }

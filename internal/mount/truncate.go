@@ -2,8 +2,10 @@ package mount
 
 import (
 	"context"
+	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -49,35 +51,44 @@ func (f *fileSystem) truncateFile(c call, number uint64, change client.Attribute
 		}
 		return convertInfo(c.caller.LsetAttrAt(c.ctx, number, "", change))
 	}
-	// An interrupt ends the wait but not the change. The lock of the file orders later writes after it.
+	ctx, cancel := f.applyTimeout(c.ctx)
+	defer cancel()
 	var committed nodeAttributes
-	result, ctx := make(chan error, 1), context.WithoutCancel(c.ctx)
-	change.Fields |= client.FieldExtents
-	go func() {
-		result <- f.lockFile(c.ctx, number, func(file *openFile) (err error) {
-			if number == c.nodeID { // Once the size is committed, a store to the added bytes is valid.
-				if raisedSize := f.clearPageTail(file, f.findMappedEnd(c.ctx, file), change.Size); raisedSize > 0 {
-					file.kernelSizes.recordLock(raisedSize) // The kernel keeps it if the commit fails.
-				}
+	err := f.lockFile(ctx, number, func(file *openFile) (err error) {
+		if number == c.nodeID { // Once the size is committed, a store to the added bytes is valid.
+			if raisedSize := f.clearPageTail(file, f.findMappedEnd(ctx, file), change.Size); raisedSize > 0 {
+				file.kernelSizes.recordLock(raisedSize) // The kernel keeps it if the commit fails.
 			}
-			if shared := file.contents.Load(); shared != nil {
-				committed, err = convertInfo(shared.WithCredentials(c.caller.Credentials()).SetAttr(ctx, change))
-			} else {
-				committed, err = convertInfo(c.caller.LsetAttrAt(ctx, number, "", change))
+		}
+		target := file.contents.Load()
+		if target == nil {
+			if target, err = f.openTruncated(ctx, c, number); err != nil {
+				return err
 			}
-			if err == nil {
-				file.truncations.recordCommit(committed.Size)
-				file.kernelSizes.confirmSize(committed.Size)
-			}
-			return err
-		})
-	}()
-	select {
-	case err := <-result:
-		return committed, err
-	case <-c.ctx.Done():
-		return nodeAttributes{}, c.ctx.Err()
+			defer target.Release()
+		}
+		if committed, err = convertInfo(target.WithCredentials(c.caller.Credentials()).SetAttr(ctx, change)); err == nil {
+			file.truncations.recordCommit(committed.Size)
+			file.kernelSizes.confirmSize(committed.Size)
+		}
+		return err
+	})
+	return committed, err
+}
+
+// openTruncated serves a truncate(2) of a file that is not open. The attributes of its lookup save a read. If they are out of date,
+// the commit is refused and planned again.
+func (f *fileSystem) openTruncated(ctx context.Context, c call, number uint64) (*contents.File, error) {
+	var info *client.FileInfo
+	if lookup := &c.thread.lookup; lookup.number == number {
+		info = lookup.attributes.getInfo(number)
 	}
+	opened, err := f.openContents(ctx, number, info, os.O_RDONLY)
+	if err == nil && number == c.nodeID && isOtherGeneration(f.inodes.get(number).generation, opened.Info().Contents.Generation) {
+		opened.Release()
+		return nil, syscall.ESTALE
+	}
+	return opened, err
 }
 
 // Fallocate implements fuse.RawFileSystem. The kernel passes only modes that move no data. Objects reserve no space.
@@ -98,15 +109,17 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 		if err := f.commitInode(c.ctx, file.number); err != nil {
 			return err
 		}
-		end, formerEnd := in.Offset+in.Length, f.findMappedEnd(c.ctx, file)
-		return f.changeContents(c.ctx, c, w, func(target *contents.File) (err error) {
+		ctx, cancel := f.applyTimeout(c.ctx)
+		defer cancel()
+		end, formerEnd := in.Offset+in.Length, f.findMappedEnd(ctx, file)
+		return f.changeContents(ctx, c, w, func(target *contents.File) (err error) {
 			if isHole {
-				err = target.PunchHole(c.ctx, int64(in.Offset), int64(in.Length))
+				err = target.PunchHole(ctx, int64(in.Offset), int64(in.Length))
 			}
 			if err != nil || in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0 {
 				return err
 			}
-			if _, err := target.SetAttr(c.ctx, client.AttributeChange{Fields: client.FieldSize | client.FieldGrowOnly | client.FieldOpenForWrite, Size: end}); err != nil {
+			if _, err := target.SetAttr(ctx, client.AttributeChange{Fields: client.FieldSize | client.FieldGrowOnly | client.FieldOpenForWrite, Size: end}); err != nil {
 				return err
 			}
 			if file.kernelSizes.recordWrite(end); file.wasWritable.Load() {

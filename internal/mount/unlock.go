@@ -104,11 +104,10 @@ func (f *fileSystem) closeUnusedLocks(file *openFile) {
 	if len(file.locks) > 0 && len(f.locks.listLocks(file.number)) == 0 {
 		file.contents.Load().EndLock()
 		file.missesLockRefresh.Store(false)
-		file.writerSlot.Release()
-		file.writerSlot = nil
 	}
 	for owner, lock := range file.locks {
 		if !f.locks.hasLock(file.number, func(held lockRecord) bool { return held.owner == owner }) {
+			file.lockGuard.removeOwner(lock)
 			lock.Close()
 			delete(file.locks, owner)
 		}

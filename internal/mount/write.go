@@ -117,7 +117,7 @@ func (f *fileSystem) changeContents(ctx context.Context, c call, w *writer, chan
 	})
 }
 
-// writePages buffers the changes of a shared mapping. No signal ends the kernel's wait for the reply, so it waits for no server.
+// writePages buffers the changes of a shared mapping. No signal ends the kernel's wait for the reply, so that wait is bounded.
 func (f *fileSystem) writePages(c call, w *writer, data []byte, offset uint64) error {
 	file, ctx := w.file, f.shutdown.aborted
 	if isOtherGeneration(f.inodes.get(c.nodeID).generation, w.Info().Contents.Generation) {
@@ -131,6 +131,12 @@ func (f *fileSystem) writePages(c call, w *writer, data []byte, offset uint64) e
 	}
 	// The kernel keeps the pages even after a failure, and would write those bytes again.
 	if _ = file.cleanPages.record(f.directory, data, offset, false); err == nil {
+		// A process that has closed its descriptor sends no FLUSH at its exit, and does not wait for the RELEASE.
+		if file.flushedWriterCount.Load() > 0 {
+			ctx, cancel := context.WithTimeout(ctx, exitTimeout)
+			defer cancel()
+			w.CommitChanges(ctx)
+		}
 		return nil
 	}
 	// It reports the failure only to the first close(2), which may be that of a reader.

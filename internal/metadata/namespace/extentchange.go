@@ -55,6 +55,13 @@ func (p *Planner) checkWritableFile(attributes *inode.Attributes) syscall.Errno 
 	return getFirstErrno(checkRegularFile(attributes), errnoUnless(mayWrite, syscall.EACCES))
 }
 
+// isTolerated reports whether the change has a pb.ContentsTolerance that the file matches.
+func (p *Planner) isTolerated(tables *Tables, number uint64, attributes *inode.Attributes) bool {
+	tolerance := p.operation.Change.GetTolerance()
+	return tolerance != nil && p.operation.Version >= pb.CommandVersion_COMMAND_VERSION_4 && tables.contents != nil &&
+		attributes.ChangeTime <= tolerance.MaxChangeTime && tables.getContents(number, attributes).truncationID == tolerance.TruncationId
+}
+
 func (p *Planner) planExtentChange(view LocalView) syscall.Errno {
 	operation, tables := &p.operation, view.GetTables()
 	number, change := operation.Inode, operation.ExtentChange
@@ -63,9 +70,9 @@ func (p *Planner) planExtentChange(view LocalView) syscall.Errno {
 		return syscall.ESTALE
 	}
 	contents, isReplacement := tables.getContents(number, &attributes), change.Kind == pb.ExtentChangeKind_EXTENT_CHANGE_KIND_REPLACE
+	isExpected := (change.ExpectedVersion == nil || *change.ExpectedVersion == contents.version) && hasExpectedTimes(&attributes, operation.Change)
 	if errno := getFirstErrno(p.checkWritableFile(&attributes),
-		errnoUnless(change.ExpectedVersion == nil || *change.ExpectedVersion == contents.version, syscall.EUCLEAN),
-		errnoUnless(hasExpectedTimes(&attributes, operation.Change), syscall.EUCLEAN),
+		errnoUnless(isExpected || p.isTolerated(tables, number, &attributes), syscall.EUCLEAN),
 		errnoUnless(!isReplacement || change.End <= attributes.Size && tables.hasExpectedExtents(number, &contents, change), syscall.EUCLEAN),
 		errnoUnless(len(change.Extents) == 0 || change.UploadEpoch == tables.contents.UploadEpoch, syscall.EKEYEXPIRED)); errno != 0 {
 		return errno

@@ -67,3 +67,13 @@ func TestSlotShowsCrashUntilItIsFenced(t *testing.T) {
 	requireCrash(true, nil)
 	requireCrash(false, nil)
 }
+
+func TestSlotShowsTheLossOfItsLock(t *testing.T) {
+	directory := Directory(t.TempDir())
+	slot, err := openLockFile(t, directory).AcquireSlot()
+	require.NoError(t, err)
+	require.NoError(t, slot.Verify())
+	require.NoError(t, slot.file.setLock(syscall.F_UNLCK, 0, 0)) // The storage reports no loss.
+	require.NoError(t, RecoverCrashedWriters(openLockFile(t, directory), func(bool) error { return nil }))
+	require.ErrorIs(t, slot.Verify(), ErrLost)
+}

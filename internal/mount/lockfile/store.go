@@ -25,6 +25,8 @@ type Owner interface {
 	SetRange(ctx context.Context, lock Range) error
 	// FindRange returns a lock of another Owner that conflicts with lock, or one of type F_UNLCK.
 	FindRange(ctx context.Context, lock Range) (Range, error)
+	// Verify fails with [ErrLost] if the store no longer has the locks, and with client.ErrUnavailable if it cannot tell.
+	Verify(ctx context.Context) error
 	// Close releases the locks. It can be repeated.
 	Close()
 }

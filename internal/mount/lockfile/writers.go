@@ -5,16 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"math/rand/v2"
 	"syscall"
 )
 
-// The commit of a mount that has crashed can arrive after the next grant of its lock. So a mount with an exclusive lock
-// holds a slot: a byte that it has locked and set to one. A byte that is set and not locked shows a crash.
+// The commit of a mount that has crashed can arrive after the next grant of its lock. So a mount that may commit under a lock
+// holds a slot: a byte that it has locked and set. A byte that is set and not locked shows a crash.
 
 // WriterSlot is such a byte.
 type WriterSlot struct {
 	file   *File
 	offset int64
+	// value is random and not zero, so that the holder notices another mount's use of the slot.
+	value byte
 }
 
 // readSlots returns the bytes of the file, in which the slots are at their offsets.
@@ -42,8 +46,9 @@ func (f *File) AcquireSlot() (*WriterSlot, error) {
 		if slots, err = f.readSlots(); err == nil && slots[offset] != 0 {
 			_, err = f.setLock(syscall.F_UNLCK, offset, 1), syscall.EAGAIN
 		} else if err == nil {
-			if err = f.writeSlot(offset, 1); err == nil {
-				return &WriterSlot{f, offset}, nil
+			slot := &WriterSlot{f, offset, 1 + rand.N[byte](math.MaxUint8)}
+			if err = f.writeSlot(offset, slot.value); err == nil {
+				return slot, nil
 			}
 		}
 	}
@@ -53,10 +58,14 @@ func (f *File) AcquireSlot() (*WriterSlot, error) {
 
 // Release follows the last commit under a lock. s may be nil.
 func (s *WriterSlot) Release() {
-	if s != nil {
-		_ = s.file.writeSlot(s.offset, 0) // A failure passes for a crash.
-		s.file.Close()
+	if s == nil {
+		return
 	}
+	// After a loss, the slot may be that of another mount.
+	if slots, err := s.file.readSlots(); err == nil && slots[s.offset] == s.value {
+		_ = s.file.writeSlot(s.offset, 0) // A failure passes for a crash.
+	}
+	s.file.Close()
 }
 
 // RecoverCrashedWriters calls fence with whether a holder of a slot has crashed. If that succeeds, those slots become free.

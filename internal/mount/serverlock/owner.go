@@ -81,30 +81,24 @@ func (o *owner) isCoveredByMount(lock client.LockRange) bool {
 	return false
 }
 
-// checkPartition reports whether the partition has a lock of this mount that covers request, which an operator may have released.
-// It fails with EAGAIN on a conflict, which keeps the attempts of waiting programs out of the log.
-func (o *owner) checkPartition(ctx context.Context, request lockfile.Range) (isStored bool, _ error) {
-	t, lock := o.table, convertRange(request)
-	t.mutex.Lock()
-	isShared := o.isCoveredByMount(lock)
-	t.mutex.Unlock()
-	if isShared {
-		set, err := t.root.GetLocks(ctx, o.inode.number, t.holderID)
-		if set.IsRevoked {
-			err = syscall.EKEYREVOKED
-		}
-		return isCovered(lock, set.Ranges), err
+// checkConflict fails with EAGAIN if another mount has a conflicting lock, which keeps the attempts of waiting programs out of the log.
+func (o *owner) checkConflict(ctx context.Context, request lockfile.Range) error {
+	o.table.mutex.Lock()
+	isCovered := o.isCoveredByMount(convertRange(request))
+	o.table.mutex.Unlock()
+	if isCovered {
+		return nil
 	}
 	conflict, err := o.FindRange(ctx, request)
 	if err == nil && conflict.Type != syscall.F_UNLCK {
 		err = syscall.EAGAIN
 	}
-	return false, err
+	return err
 }
 
 // planRequest serves a request that needs no new range in the partition. For any other, it returns the set to store first.
-// isStored is a result of checkPartition.
-func (o *owner) planRequest(request lockfile.Range, isStored bool) (*client.LockSet, error) {
+// Only with isVerified, which follows verifySet, does it grant a lock.
+func (o *owner) planRequest(request lockfile.Range, isVerified bool) (*client.LockSet, error) {
 	t, lock := o.table, convertRange(request)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -115,7 +109,7 @@ func (o *owner) planRequest(request lockfile.Range, isStored bool) (*client.Lock
 	if t.isClosed && !isUnlock {
 		return nil, syscall.ENOLCK
 	}
-	ranges, isLocal := o.applyRequest(request), isUnlock || isCovered(lock, o.ranges) || isStored && o.isCoveredByMount(lock)
+	ranges, isLocal := o.applyRequest(request), isUnlock || isVerified && o.isCoveredByMount(lock)
 	stored := slices.Clone(ranges)
 	for _, held := range o.ranges {
 		// The owner keeps an exclusive lock if the wait for its downgrade is interrupted.
@@ -142,7 +136,7 @@ func (o *owner) SetRange(ctx context.Context, request lockfile.Range) error {
 	}
 	switch err := o.addRange(ctx, request); {
 	case errors.Is(err, syscall.EKEYREVOKED):
-		return fmt.Errorf("an operator has released this mount's locks on inode %d, so its programs must release them too: %w", o.inode.number, syscall.ENOLCK)
+		return fmt.Errorf("an operator or a recovery has released this mount's locks on inode %d, so its programs must release them too: %w", o.inode.number, syscall.ENOLCK)
 	case errors.Is(err, syscall.ENOLCK):
 		return fmt.Errorf("cannot store a lock on inode %d; 'rangefs lock list' shows whether a table is full: %w", o.inode.number, err)
 	default:
@@ -151,9 +145,9 @@ func (o *owner) SetRange(ctx context.Context, request lockfile.Range) error {
 }
 
 func (o *owner) addRange(ctx context.Context, request lockfile.Range) (err error) {
-	t, isStored := o.table, false
+	t := o.table
 	if request.Space != client.LockSpaceMounts {
-		if isStored, err = o.checkPartition(ctx, request); err != nil {
+		if err := o.checkConflict(ctx, request); err != nil {
 			return err
 		}
 		if err := t.register(ctx); err != nil {
@@ -163,7 +157,10 @@ func (o *owner) addRange(ctx context.Context, request lockfile.Range) (err error
 	if err := t.acquireTurn(ctx, o.inode); err != nil {
 		return err
 	}
-	set, err := o.planRequest(request, isStored)
+	var set *client.LockSet
+	if err = t.verifySet(ctx, o.inode); err == nil {
+		set, err = o.planRequest(request, true)
+	}
 	if set == nil {
 		<-o.inode.turn
 		return err
@@ -222,6 +219,19 @@ func (o *owner) FindRange(ctx context.Context, request lockfile.Range) (lockfile
 		conflict = sets[0].Ranges[index]
 	}
 	return lockfile.Range{Space: conflict.Space, Type: getType(conflict), Start: conflict.Start, End: conflict.End}, nil
+}
+
+// Verify implements [lockfile.Owner].
+func (o *owner) Verify(ctx context.Context) error {
+	if err := o.table.acquireTurn(ctx, o.inode); err != nil {
+		return err
+	}
+	defer func() { <-o.inode.turn }()
+	err := o.table.verifySet(ctx, o.inode)
+	if errors.Is(err, syscall.EKEYREVOKED) {
+		return fmt.Errorf("%w: an operator or a recovery has released this mount's locks on inode %d", lockfile.ErrLost, o.inode.number)
+	}
+	return err
 }
 
 // Close implements [lockfile.Owner].

@@ -105,8 +105,7 @@ func ReleaseHosts(ctx context.Context, root *client.FileSystem, release Release,
 // deleteSets releases the locks of holders that have ended. None of their commits under these locks applies afterwards.
 func deleteSets(ctx context.Context, root *client.FileSystem, sets []client.LockSet) error {
 	return visitSets(ctx, sets, func(ctx context.Context, set client.LockSet) error {
-		// A downgrade follows a commit, so a set without an exclusive lock has none in transit.
-		if set.IsRevoked || slices.ContainsFunc(set.Ranges, func(lock client.LockRange) bool { return lock.IsExclusive && lock.Space <= client.LockSpaceFlock }) {
+		if set.IsRevoked || slices.ContainsFunc(set.Ranges, isProgramLock) {
 			_, err := root.ChangeExtents(ctx, set.Inode, client.NewVersionChange())
 			// Nobody can change a file for which that has failed in one of these ways.
 			if err != nil && !errors.Is(err, syscall.ESTALE) && !errors.Is(err, syscall.EMEDIUMTYPE) && !errors.Is(err, syscall.EROFS) {

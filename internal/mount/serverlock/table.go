@@ -147,6 +147,23 @@ func (t *Table) acquireTurn(ctx context.Context, inode *inodeLocks) error {
 	}
 }
 
+// isProgramLock reports whether a program has requested lock. The others are marks of the mount.
+func isProgramLock(lock client.LockRange) bool { return lock.Space <= client.LockSpaceFlock }
+
+// verifySet fails with EKEYREVOKED if an operator has released the locks that the mount has stored, or if a recovery of the partition
+// has lost them. It requires the turn.
+func (t *Table) verifySet(ctx context.Context, inode *inodeLocks) error {
+	if inode.stored.Record == nil || !slices.ContainsFunc(inode.stored.Ranges, isProgramLock) {
+		return nil
+	}
+	set, err := t.root.GetLocks(ctx, inode.number, t.holderID)
+	isAbsent := func(lock client.LockRange) bool { return isProgramLock(lock) && !isCovered(lock, set.Ranges) }
+	if err == nil && (set.IsRevoked || slices.ContainsFunc(inode.stored.Ranges, isAbsent)) {
+		return syscall.EKEYREVOKED
+	}
+	return err
+}
+
 // storeSet requires the turn. Unless the table has been closed, no attempt applies after it has returned.
 func (t *Table) storeSet(inode *inodeLocks, generation uint64, set client.LockSet) error {
 	root := t.root.WithGeneration(inode.number, generation)
@@ -182,7 +199,14 @@ func (t *Table) flushSet(inode *inodeLocks) error {
 	t.mutex.Unlock()
 	if !slices.Equal(set.Ranges, inode.stored.Ranges) || !bytes.Equal(set.Record, inode.stored.Record) {
 		// The last unlock deletes a revoked set. A deleted file system has none.
-		if err := t.storeSet(inode, 0, set); errors.Is(err, syscall.EKEYREVOKED) || errors.Is(err, syscall.ESTALE) {
+		var err error
+		if slices.ContainsFunc(set.Ranges, isProgramLock) { // Storing the remaining locks would hide their loss.
+			err = t.verifySet(t.lifetime, inode)
+		}
+		if err == nil {
+			err = t.storeSet(inode, 0, set)
+		}
+		if errors.Is(err, syscall.EKEYREVOKED) || errors.Is(err, syscall.ESTALE) {
 			inode.stored = set
 		} else if err != nil {
 			return err

@@ -347,7 +347,35 @@ func TestReleasedLockIsNotSharedWithAnotherOwner(t *testing.T) {
 		require.ErrorIs(t, f.setRange(paused.addOwner(f.number, 0), shared), syscall.ENOLCK)
 		set.IsRevoked = false
 		require.NoError(t, errors.Join(f.root.SetLocks(t.Context(), set), f.setRange(other.addOwner(f.number, 0), exclusive)))
-		require.ErrorIs(t, f.setRange(paused.addOwner(f.number, 0), shared), syscall.EAGAIN)
+		require.ErrorIs(t, f.setRange(paused.addOwner(f.number, 0), shared), syscall.ENOLCK)
+	})
+}
+
+// An operator revokes a set, and a recovery of its partition loses it.
+func TestLostLockIsNeitherGrantedAgainNorRestored(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		table := f.startTable(describeBoot("10.0.0.1", 1))
+		for _, isRevoked := range []bool{false, true} {
+			holder := table.addOwner(f.number, 0)
+			require.NoError(t, errors.Join(f.setRange(holder, lockfile.Range{Type: syscall.F_WRLCK, End: 10}), holder.Verify(t.Context())))
+			require.NoError(t, f.root.SetLocks(t.Context(), client.LockSet{Inode: f.number, HolderID: table.holderID, IsRevoked: isRevoked}))
+			for _, request := range []lockfile.Range{{Type: syscall.F_WRLCK, End: 10}, {Type: syscall.F_RDLCK, End: 10}, {Type: syscall.F_WRLCK, End: 5}, exclusive} {
+				require.ErrorIs(t, f.setRange(holder, request), syscall.ENOLCK)
+			}
+			require.NoError(t, f.setRange(holder, lockfile.Range{Type: syscall.F_UNLCK, End: 5}))
+			require.ErrorIs(t, holder.Verify(t.Context()), lockfile.ErrLost)
+			require.NoError(t, errors.Join(f.setRange(holder, unlock), f.setRange(holder, exclusive), holder.Verify(t.Context()), f.setRange(holder, unlock)))
+		}
+	})
+}
+
+func TestReleaseOfASharedLockReplacesTheVersion(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		crashed := f.startTable(describeBoot("10.0.0.1", 1))
+		require.NoError(t, errors.Join(f.setRange(crashed.addOwner(f.number, 0), shared), crashed.Close(t.Context(), false)))
+		version := f.getVersion()
+		f.startTable(describeBoot("10.0.0.1", 2)).ReleaseEndedMounts(t.Context())
+		require.NotEqual(t, version, f.getVersion())
 	})
 }
 

@@ -1,0 +1,196 @@
+package contents
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/contents/object"
+)
+
+// Every attempt names a state of the file that precedes the departure of its writers, or that restrictAbandonedWrites has
+// compared with that state. So no attempt undoes the work of a job's retry, whenever it arrives. See journal/conditional-commits.md.
+
+// departure is the instant from which a writer no longer waits for its writes. Its job may then run again on another machine.
+type departure struct {
+	// base is the view at that instant, with the later commits of this FileSystem.
+	base *view
+	// handles get the error if writes are dropped.
+	handles []*handle
+	// hasConflict is set once a write was dropped. Only the committer uses it.
+	hasConflict bool
+}
+
+// supersededError reports the abandoned writes that a commit has omitted.
+type supersededError struct {
+	byteCount uint64
+	handles   []*handle
+}
+
+func (e *supersededError) Error() string {
+	return fmt.Sprintf("%d bytes were dropped, because another client has changed the file after their writer gave up", e.byteCount)
+}
+
+func (e *supersededError) Unwrap() error { return syscall.EIO }
+
+// abandonWrites records the departure of writer from its batches, and from the write-backs that includesWriteBack selects. Those
+// belong to no one handle. It requires mutex. The writer's caller must not return before the result.
+func (s *inodeState) abandonWrites(writer *handle, includesWriteBack func(*batch) bool) (toleranceEnd time.Time) {
+	s.sealQueue()
+	own := &departure{base: s.view, handles: []*handle{writer}}
+	shared := &departure{base: s.view, handles: slices.Collect(maps.Keys(s.handles))}
+	for _, b := range s.queue {
+		owner, added := writer, own
+		if b.kind == kindMerge {
+			owner, added = nil, shared
+		}
+		if b.departures[owner] != nil || owner == nil && !includesWriteBack(b) || owner != nil && !slices.Contains(b.writers, writer) {
+			continue
+		}
+		if b.departures == nil {
+			b.departures = map[*handle]*departure{}
+		}
+		b.departures[owner] = added
+		if end := b.endTolerance(); end.After(toleranceEnd) {
+			toleranceEnd = end
+		}
+	}
+	return toleranceEnd
+}
+
+// advanceDepartures adds a change of this FileSystem to the bases, and returns their count. It requires mutex.
+func (s *inodeState) advanceDepartures(change *client.ExtentChange, result client.FileInfo) int {
+	var advanced []*departure
+	for _, b := range s.queue {
+		for _, d := range b.departures {
+			if slices.Contains(advanced, d) {
+				continue
+			}
+			if advanced = append(advanced, d); d.base.getVersion() == result.Contents.PreviousVersion {
+				d.base = d.base.withChange(change, result)
+			} else {
+				d.base = &view{d.base.info, d.base.extents.applyChange(change, result.Attributes.Size)}
+			}
+		}
+	}
+	return len(advanced)
+}
+
+// writtenRange is a part of a change with one writer, which is nil for a write-back.
+type writtenRange struct {
+	client.ByteRange
+	writer *handle
+}
+
+// listWrittenRanges divides extents, which are those of the batch, into the units that are kept or dropped.
+func (b *batch) listWrittenRanges(extents []client.Extent) (ranges []writtenRange) {
+	switch {
+	case b.kind == kindMerge:
+		for _, extent := range extents {
+			ranges = append(ranges, writtenRange{client.ByteRange{Start: extent.Offset, End: extent.End()}, nil})
+		}
+	case len(b.segments) == 0 || b.kind == kindAppend && b.segments[0].offset > 0: // One append has spilled to objects.
+		ranges = []writtenRange{{client.ByteRange{End: b.end}, b.writers[0]}}
+	default:
+		for _, written := range b.segments {
+			ranges = append(ranges, writtenRange{client.ByteRange{Start: written.offset, End: written.getEnd()}, written.writer})
+		}
+	}
+	return ranges
+}
+
+// restrictAbandonedWrites removes from p each abandoned write that conflicts with a change after its writer's departure. After one
+// conflict it also removes those of that writer which would extend the file, since they would follow the output of the retry.
+func (c *commit) restrictAbandonedWrites(p *plan, departures map[*handle]*departure) error {
+	ranges, isAppend := c.batch.listWrittenRanges(p.change.Extents), p.change.Kind == client.ExtentAppend
+	hasConflict := make([]bool, len(ranges))
+	for index, written := range ranges {
+		if d := departures[written.writer]; d != nil {
+			var err error
+			if hasConflict[index], err = c.findConflict(d.base, p.view, written.ByteRange); err != nil {
+				return err
+			}
+			d.hasConflict = d.hasConflict || hasConflict[index]
+		}
+	}
+	var kept []client.Extent
+	var dropped supersededError
+	for index, written := range ranges {
+		if d := departures[written.writer]; d != nil && (hasConflict[index] || d.hasConflict && (isAppend || written.End > p.view.getSize())) {
+			dropped.byteCount, dropped.handles = dropped.byteCount+written.End-written.Start, append(dropped.handles, d.handles...)
+			continue
+		}
+		for _, extent := range extentList(p.change.Extents).intersect(written.Start, written.End) {
+			if isAppend {
+				extent.Offset -= dropped.byteCount
+			}
+			kept = appendExtent(kept, extent)
+		}
+	}
+	if dropped.byteCount == 0 {
+		return nil
+	}
+	if p.change.Extents, p.partialError = kept, &dropped; len(kept) == 0 {
+		return p.partialError
+	}
+	return nil
+}
+
+// appendExtent lengthens the last of extents if added continues it.
+func appendExtent(extents []client.Extent, added client.Extent) []client.Extent {
+	if count := len(extents); count > 0 {
+		if last := &extents[count-1]; last.ObjectID == added.ObjectID && last.End() == added.Offset && last.ObjectOffset+last.Length == added.ObjectOffset {
+			last.Length += added.Length
+			return extents
+		}
+	}
+	return append(extents, added)
+}
+
+// findConflict reports whether a range of the batch may undo a change between base and v.
+func (c *commit) findConflict(base, v *view, written client.ByteRange) (bool, error) {
+	if v.getVersion() == base.getVersion() {
+		return false, nil
+	}
+	if isTruncated := v.info.Contents.TruncationID != base.info.Contents.TruncationID; isTruncated || c.batch.kind == kindAppend {
+		return isTruncated, nil
+	}
+	if _, isUnknown := base.extents.findUnknown(written.Start, written.End); isUnknown {
+		return true, nil
+	}
+	if err := c.requireExtents(v, written.Start, written.End); err != nil {
+		return false, err
+	}
+	if isSame := hasSameExtents(base.extents, v.extents, written.Start, written.End); isSame || c.batch.kind != kindMerge {
+		return !isSame, nil
+	}
+	stored := make([]byte, written.End-written.Start) // The merged range has the other client's bytes too.
+	if isRead, err := c.readView(c.fileSystem.lifetime, v, stored, written.Start); !isRead {
+		return false, cmp.Or(err, errRepeat)
+	}
+	return c.hasSupersededByte(base, v, stored, written.Start), nil
+}
+
+// hasSupersededByte reports whether another client has written, between base and v, a byte that the kindMerge changes.
+// stored has the bytes of v from offset on, and is overwritten. Another merge has written only the bytes that it has changed.
+func (c *commit) hasSupersededByte(base, v *view, stored []byte, offset uint64) bool {
+	for _, changed := range c.batch.segments {
+		changed = changed.intersect(offset, offset+uint64(len(stored)))
+		for index, value := range changed.data {
+			position := changed.offset + uint64(index)
+			if changed.base != nil && value == changed.base[index] || hasSameExtents(base.extents, v.extents, position, position+1) {
+				continue
+			}
+			current := v.extents.intersect(position, position+1)
+			if changed.base == nil || len(current) == 0 || !object.IsMerged(current[0].ObjectID) || stored[position-offset] != changed.base[index] {
+				return true
+			}
+		}
+		changed.applyTo(stored, offset)
+	}
+	return false
+}

@@ -1,0 +1,252 @@
+package contents_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/contents"
+	"github.com/mulberry-render-works/rangefs/contents/object"
+)
+
+// jobChanges has each kind of change. It returns once that is committed, or ctx has ended.
+var jobChanges = map[string]func(ctx context.Context, file *contents.File) error{
+	"write": func(ctx context.Context, file *contents.File) error {
+		return errors.Join(file.WriteAt(ctx, []byte("killed"), 0), file.Flush(ctx))
+	},
+	"append": func(ctx context.Context, file *contents.File) error {
+		return errors.Join(file.Append(ctx, []byte("killed")), file.Flush(ctx))
+	},
+	"write-back": func(ctx context.Context, file *contents.File) error {
+		err := file.WriteChanges(ctx, []byte("killed"), nil, 0)
+		file.CommitChanges(ctx)
+		file.Release()
+		return errors.Join(err, ctx.Err())
+	},
+	"truncation": func(ctx context.Context, file *contents.File) error {
+		return getError(file.SetAttr(ctx, client.AttributeChange{Fields: client.FieldSize, Size: 1}))
+	},
+	"allocation": func(ctx context.Context, file *contents.File) error {
+		return getError(file.SetAttr(ctx, client.AttributeChange{Fields: client.FieldSize | client.FieldGrowOnly, Size: 100}))
+	},
+	"hole": func(ctx context.Context, file *contents.File) error { return file.PunchHole(ctx, 0, 2) },
+}
+
+// The first attempt is in transit when the job gives up, and arrives after the retry, ahead of its cancellation.
+func TestChangeInTransitDoesNotUndoTheRetry(t *testing.T) {
+	for name, change := range jobChanges {
+		for _, retryTruncates := range []bool{false, true} {
+			for _, isContended := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s, retry truncates %v, contended %v", name, retryTruncates, isContended), func(t *testing.T) {
+					runWithCluster(t, func(t *testing.T, f *fixture) {
+						m := f.addMachine(contents.Config{})
+						killed, retry := f.open(m), f.open(f.observer)
+						if isContended {
+							f.commit(retry, "f", 0)
+						}
+						f.commit(killed, "former", 0)
+						f.delayRequests(m, time.Second)
+						require.ErrorIs(t, change(f.withTimeout(10*time.Millisecond), killed), context.DeadlineExceeded)
+						expected := "output"
+						if retryTruncates {
+							f.truncate(retry, 0)
+						} else if name == "append" {
+							expected += "killed" // It replaces nothing.
+						}
+						f.commit(retry, "output", 0)
+						time.Sleep(10 * time.Second)
+						require.Equal(t, expected, f.readCommitted())
+						require.Zero(t, m.Statistics().BufferedBytes)
+					})
+				})
+			}
+		}
+	}
+}
+
+// A write-back has no close that could give up, so nothing but its Release abandons it.
+func TestWriteBackFollowsEarlierChangesThatItsViewLacks(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		file, other := f.open(f.addMachine(contents.Config{})), f.open(f.observer)
+		f.commit(file, "former", 0)
+		f.truncate(other, 10)
+		f.commit(other, "second", 0)
+		require.NoError(t, jobChanges["write-back"](f.ctx, file))
+		require.Equal(t, "killed\x00\x00\x00\x00", f.readCommitted())
+	})
+}
+
+func TestConcurrentWriteBacksShareCommits(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		const count = 100
+		m := f.addMachine(contents.Config{CommitDelay: time.Hour})
+		file := f.open(m)
+		f.truncate(file, count)
+		resume := f.blockStep(object.StepCreate)
+		var group sync.WaitGroup
+		for offset := range int64(count) {
+			group.Go(func() {
+				assert.NoError(t, file.WriteChanges(f.ctx, []byte("x"), nil, offset))
+				file.CommitChanges(f.ctx)
+			})
+			time.Sleep(time.Millisecond)
+		}
+		resume()
+		group.Wait()
+		require.Equal(t, strings.Repeat("x", count), f.readCommitted())
+		require.EqualValues(t, 3, m.Statistics().CommitCount)
+	})
+}
+
+func TestAbandonedWritesDoNotAffectOtherWritersOfTheirBatch(t *testing.T) {
+	for name, test := range map[string]struct {
+		write    func(ctx context.Context, file *contents.File, text string, offset int64) error
+		expected string
+	}{
+		"appends": {func(ctx context.Context, file *contents.File, text string, _ int64) error {
+			return file.Append(ctx, []byte(text))
+		}, "retry.aacc"},
+		"writes": {func(ctx context.Context, file *contents.File, text string, offset int64) error {
+			return file.WriteAt(ctx, []byte(text), offset)
+		}, "aatrcc"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, f *fixture) {
+				m := f.addMachine(contents.Config{})
+				daemon, killed := f.open(m), f.open(m)
+				f.dropRequests(m)
+				require.NoError(t, errors.Join(test.write(f.ctx, daemon, "aa", 0), test.write(f.ctx, killed, "KK", 2), test.write(f.ctx, daemon, "cc", 4)))
+				require.ErrorIs(t, killed.Flush(f.withTimeout(time.Second)), context.DeadlineExceeded)
+				require.NoError(t, f.observer.WriteFile(f.ctx, filePath, []byte("retry."), 0))
+				f.reconnect(m)
+				require.NoError(t, daemon.Sync(f.ctx))
+				require.NoError(t, m.TakeAllLosses())
+				require.ErrorContains(t, killed.Sync(f.ctx), "2 bytes were dropped")
+				require.Equal(t, test.expected, f.readCommitted())
+				require.Equal(t, test.expected, f.read(daemon, 0, 100))
+				require.EqualValues(t, 1, m.Statistics().FailedCommitCount)
+			})
+		})
+	}
+}
+
+func TestAbandonedExtensionsSurviveChangesElsewhere(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		m := f.addMachine(contents.Config{})
+		file, other := f.open(m), f.open(f.observer)
+		f.commit(file, "..", 0)
+		f.dropRequests(m)
+		f.write(file, "AA", 4)
+		require.NoError(t, file.Append(f.ctx, []byte("BB")))
+		require.ErrorIs(t, file.Flush(f.withTimeout(time.Second)), context.DeadlineExceeded)
+		require.NoError(t, errors.Join(other.Append(f.ctx, []byte("oo")), other.Sync(f.ctx)))
+		f.reconnect(m)
+		require.NoError(t, file.Sync(f.ctx))
+		require.Equal(t, "..ooAABB", f.readCommitted())
+	})
+}
+
+func TestAbandonedAppendThatHasSpilledIsDroppedAsAWhole(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		m := f.addMachine(contents.Config{})
+		file := f.open(m)
+		f.dropRequests(m)
+		require.NoError(t, file.Append(f.ctx, []byte(generateText(1, 9<<20))))
+		require.ErrorIs(t, file.Flush(f.withTimeout(time.Second)), context.DeadlineExceeded)
+		require.NoError(t, f.observer.WriteFile(f.ctx, filePath, []byte("retry"), 0))
+		f.reconnect(m)
+		require.ErrorContains(t, file.Sync(f.ctx), fmt.Sprint(9<<20, " bytes were dropped"))
+		require.Equal(t, "retry", f.readCommitted())
+	})
+}
+
+func TestBusyFileDoesNotStarveADistantClient(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		m := f.addMachine(contents.Config{})
+		distant, near := f.open(m), f.open(f.observer)
+		for _, server := range f.Servers() {
+			f.Network.SetLinkDelay(m.host, server.Name, 200*time.Millisecond, 200*time.Millisecond)
+		}
+		ctx, cancel := context.WithCancel(f.ctx)
+		var group sync.WaitGroup
+		defer group.Wait()
+		defer cancel()
+		group.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+				assert.NoError(t, errors.Join(near.WriteAt(f.ctx, []byte("near"), 0), near.Sync(f.ctx)))
+			}
+		})
+		for _, name := range []string{"write", "append", "truncation", "allocation", "hole"} {
+			require.NoError(t, jobChanges[name](f.withTimeout(5*time.Second), distant), name)
+		}
+	})
+}
+
+func TestAppendsOfTwoClientsDoNotRefuseEachOther(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		m := f.addMachine(contents.Config{})
+		file, other := f.open(m), f.open(f.observer)
+		require.NoError(t, jobChanges["append"](f.ctx, other))
+		require.EqualValues(t, 1, m.countRequests(func() { require.NoError(t, jobChanges["append"](f.ctx, file)) }))
+	})
+}
+
+func TestChangeUnderALostLockIsNotCommitted(t *testing.T) {
+	for name, change := range jobChanges {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, f *fixture) {
+				m := f.addMachine(contents.Config{})
+				holder, writer, next := f.open(m), f.open(m), f.open(f.observer)
+				f.commit(holder, "former", 0)
+				require.NoError(t, holder.BeginLock(f.ctx, false))
+				// The lock is lost between the second verification and its attempt.
+				results := []error{client.ErrUnavailable, nil, syscall.EIO}
+				holder.SetLockVerifier(func(context.Context) (err error) {
+					if err, results = results[0], results[1:]; err == nil {
+						assert.NoError(t, next.BeginLock(f.ctx, true))
+					}
+					return err
+				})
+				require.ErrorIs(t, errors.Join(change(f.ctx, writer), holder.Sync(f.ctx)), syscall.EIO)
+				require.Equal(t, "former", f.readCommitted())
+			})
+		})
+	}
+}
+
+func TestLossStaysUntilASyncReportsIt(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		m := f.addMachine(contents.Config{})
+		loseWrite := func(commit func(*contents.File, context.Context) error) (number uint64) {
+			file := f.open(m)
+			defer file.Release()
+			f.store.SetFault(func(object.Step, string) error { return syscall.ENOSPC })
+			defer f.store.SetFault(nil)
+			f.write(file, "lost", 0)
+			require.ErrorIs(t, commit(file, f.ctx), syscall.ENOSPC)
+			return file.Info().Inode
+		}
+		number := loseWrite((*contents.File).Close)
+		require.ErrorIs(t, m.TakeAllLosses(), syscall.ENOSPC)
+		require.NoError(t, m.TakeAllLosses())
+		require.ErrorIs(t, m.TakeLoss(number), syscall.ENOSPC)
+		require.NoError(t, m.TakeLoss(number))
+
+		loseWrite((*contents.File).Sync)
+		require.NoError(t, errors.Join(m.TakeAllLosses(), m.TakeLoss(number)))
+
+		loseWrite((*contents.File).Close)
+		require.NoError(t, getError(m.OpenFile(f.ctx, filePath, os.O_WRONLY|os.O_TRUNC, 0)))
+		require.NoError(t, errors.Join(m.TakeAllLosses(), m.TakeLoss(number)))
+	})
+}

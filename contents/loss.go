@@ -1,0 +1,86 @@
+package contents
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"syscall"
+)
+
+// maxUnreportedLosses bounds lossTable.inodes. Beyond it, one loss stands for those of all further inodes.
+const maxUnreportedLosses = 1 << 16
+
+// lossTable has the losses of writes that no sync has reported. They outlast the last File of their inode, since programs ignore
+// the error of a close.
+type lossTable struct {
+	mutex sync.Mutex
+	// inodes has the first loss of each inode, and overflow that of an inode for which it had no room.
+	inodes   map[uint64]error
+	overflow error
+	// unreportedToAll has the inodes whose losses follow the last TakeAllLosses.
+	unreportedToAll map[uint64]struct{}
+}
+
+func (t *lossTable) add(number uint64, err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.inodes == nil {
+		t.inodes, t.unreportedToAll = map[uint64]error{}, map[uint64]struct{}{}
+	}
+	if _, found := t.inodes[number]; !found && len(t.inodes) == maxUnreportedLosses {
+		t.overflow = err
+		return
+	} else if !found {
+		t.inodes[number] = err
+	}
+	t.unreportedToAll[number] = struct{}{}
+}
+
+// TakeLoss returns, once, the error of a commit that has lost writes to an inode, unless a [File.Sync] has reported it or the file
+// was emptied since. A caller that confirms those writes without their File, as by a rename, calls it after [FileSystem.Commit].
+func (s *FileSystem) TakeLoss(number uint64) error {
+	t := &s.losses
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	err := t.inodes[number]
+	delete(t.inodes, number)
+	delete(t.unreportedToAll, number)
+	return err
+}
+
+// TakeAllLosses returns one of the errors for [FileSystem.TakeLoss] that have occurred since its last call. They stay for TakeLoss.
+func (s *FileSystem) TakeAllLosses() error {
+	t := &s.losses
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	err := t.overflow
+	for number := range t.unreportedToAll {
+		err = fmt.Errorf("inode %d: %w", number, t.inodes[number])
+		break
+	}
+	t.overflow = nil
+	clear(t.unreportedToAll)
+	return err
+}
+
+// reportLoss logs and counts a commit that has lost writes, and gives their Files the error. It requires mutex.
+func (s *inodeState) reportLoss(cause error) {
+	err := fmt.Errorf("buffered writes were lost: %w", cause)
+	s.externalChangeCount++
+	s.fileSystem.counters.lastCommitError.Store(&err)
+	s.fileSystem.counters.failedCommits.Add(1)
+	s.fileSystem.config.Logger.Error("a commit has failed", "inode", s.number, "error", err)
+	handles := slices.Collect(maps.Keys(s.handles))
+	if superseded, isSuperseded := errors.AsType[*supersededError](cause); isSuperseded {
+		handles = superseded.handles // The file is complete for everyone else, such as the retry.
+	} else if !errors.Is(cause, syscall.ESTALE) { // A deleted file needs no writes.
+		s.fileSystem.losses.add(s.number, err)
+	}
+	for _, h := range handles {
+		if h.isWritable() {
+			h.writeError, h.syncError = err, err
+		}
+	}
+}
