@@ -102,6 +102,9 @@ type counters struct {
 
 // Client holds the connections to one cluster and the path cache of all its file systems.
 type Client struct {
+	// clusterVersion is a lower bound. Daemons of earlier releases state none.
+	clusterVersion atomic.Uint32
+
 	id      uint64
 	timeout time.Duration
 	// pathCacheEntries is zero if the path cache is disabled.
@@ -342,6 +345,7 @@ func (c *Client) OpenFileSystem(ctx context.Context, name string) (*FileSystem, 
 
 // attachFileSystem returns a handle on the one state that the client has for the file system. wholeRoute may be nil.
 func (c *Client) attachFileSystem(ctx context.Context, info *pb.FileSystemInfo, wholeRoute *pb.RouteDelta) (*FileSystem, error) {
+	c.observeClusterVersion(info.ClusterVersion)
 	c.mutex.Lock()
 	state := c.fileSystems[info.Id]
 	if state == nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/access/router"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
@@ -107,6 +108,7 @@ func (o *operation) send(x *exchange, isQueued bool) error {
 	x.entry, x.leader = entry, c.caller.GetLeader(entry)
 	x.request.FileSystemId, x.request.RouteVersion, x.request.Credentials = o.id, routeVersion, o.credentials
 	o.options.applyTo(x)
+	schema.OmitLaterFields(&x.mutation, c.getClusterVersion())
 	x.request.SkipsSlowParticipant = o.hasAbandonedDeferred
 	observed := x.conditionIndexes[entry.PartitionId]
 	x.condition.ObservedIndex, x.request.ObservedRecoveryCount = observed.index, observed.recoveryCount
@@ -231,6 +233,7 @@ func (o *operation) waitForSearch(x *exchange, deadline time.Duration) (router.O
 			c.observeRule(&x.response)
 		}
 		c.pinCluster(o.ctx, outcome.Address)
+		c.observeClusterVersion(x.response.ClusterVersion)
 		c.observeManagersHash(o.id, outcome.Address, x.response.ManagersHash)
 		o.observeResponse(x.entry.PartitionId, outcome.Address, &x.response, x.search.StartedAt())
 	}

@@ -123,7 +123,7 @@ func (m *manager) getFileSystem(_ context.Context, peer *rpc.Peer, request *pb.F
 		}
 		info = f.describe()
 		info.HasUncheckedRecovery, info.ClusterId, info.ColdStartId = f.uncheckedCount > 0, m.node.Store.ClusterID(), m.getColdStartID()
-		if request.IncludesRoute {
+		if info.ClusterVersion = c.state.Counters.ClusterVersion; request.IncludesRoute {
 			info.FirstReadReplicaIds = c.listFirstReadReplicas(f, peer)
 			info.EncodedRoute, err = c.encodeRoutePage(f, &pb.RouteRequest{FileSystemId: f.Record.Id})
 		}

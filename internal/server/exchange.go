@@ -9,6 +9,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
 	"github.com/mulberry-render-works/rangefs/internal/server/scheduling"
 	"github.com/mulberry-render-works/rangefs/internal/server/transaction"
@@ -215,6 +216,9 @@ func (e *exchange) queueReply() {
 		e.path.fillResponse(&e.response, e.request.RequestsEdgePermissions)
 		e.response.AppliedIndex, e.response.RecoveryCount = e.replica.getStatus().appliedIndex, e.replica.countRecoveries()
 		e.response.ManagersHash, e.response.UnconfirmedTerm = e.server.agent.GetManagersHash(), e.unconfirmedTerm
+		if version := e.server.node.GetClusterVersion(); version >= schema.Version4 {
+			e.response.ClusterVersion = uint32(version)
+		}
 		if version := e.replica.fileSystem.routes.GetRoute().Version(); version > e.request.RouteVersion {
 			e.response.RouteVersion = version
 		}

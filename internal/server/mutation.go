@@ -93,6 +93,7 @@ func (e *exchange) buildCommand(path checkedPath, command *pb.PartitionCommand) 
 		*mutation = pb.Mutation{Kind: pb.MutationKind_MUTATION_KIND_CANCEL, Inode: mutation.Inode}
 		path.term = 0
 	}
+	schema.OmitLaterFields(mutation, e.server.node.GetClusterVersion())
 	switch {
 	case target.exceedsSessionMemory(&e.session, mutation):
 		err = errTooManyResults

@@ -870,8 +870,10 @@ type FileSystemInfo struct {
 	// With encoded_route, while many TLS clients open the file system: the live voters of the root partition. The client sends its
 	// first reads to one of them. Cluster version 3.
 	FirstReadReplicaIds []uint64 `protobuf:"varint,90,rep,packed,name=first_read_replica_ids,json=firstReadReplicaIds,proto3" json:"first_read_replica_ids,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set only by GET_FILE_SYSTEM, and not by earlier releases.
+	ClusterVersion uint32 `protobuf:"varint,16,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FileSystemInfo) Reset() {
@@ -1000,6 +1002,13 @@ func (x *FileSystemInfo) GetFirstReadReplicaIds() []uint64 {
 		return x.FirstReadReplicaIds
 	}
 	return nil
+}
+
+func (x *FileSystemInfo) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 type FileSystemList struct {
@@ -2821,7 +2830,7 @@ const file_manager_proto_rawDesc = "" +
 	"\x06action\x18\x01 \x01(\x0e2\x13.rangefs.LoadActionR\x06action\x12;\n" +
 	"\vfile_system\x18\x02 \x01(\v2\x1a.rangefs.FileSystemRequestR\n" +
 	"fileSystem\x12!\n" +
-	"\frange_limits\x18\x03 \x03(\x04R\vrangeLimits\"\xb0\x04\n" +
+	"\frange_limits\x18\x03 \x03(\x04R\vrangeLimits\"\xd9\x04\n" +
 	"\x0eFileSystemInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x127\n" +
@@ -2839,7 +2848,8 @@ const file_manager_proto_rawDesc = "" +
 	"\x16has_unchecked_recovery\x18F \x01(\bR\x14hasUncheckedRecovery\x12\"\n" +
 	"\rcold_start_id\x18< \x01(\x06R\vcoldStartId\x12#\n" +
 	"\rencoded_route\x187 \x01(\fR\fencodedRoute\x123\n" +
-	"\x16first_read_replica_ids\x18Z \x03(\x04R\x13firstReadReplicaIds\"e\n" +
+	"\x16first_read_replica_ids\x18Z \x03(\x04R\x13firstReadReplicaIds\x12'\n" +
+	"\x0fcluster_version\x18\x10 \x01(\rR\x0eclusterVersion\"e\n" +
 	"\x0eFileSystemList\x12:\n" +
 	"\ffile_systems\x18\x01 \x03(\v2\x17.rangefs.FileSystemInfoR\vfileSystems\x12\x17\n" +
 	"\anext_id\x18\x02 \x01(\x04R\x06nextId\"[\n" +

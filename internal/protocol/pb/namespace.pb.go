@@ -484,9 +484,14 @@ type Mutation struct {
 	SnapshotControl       *SnapshotControl `protobuf:"bytes,73,opt,name=snapshot_control,json=snapshotControl,proto3" json:"snapshot_control,omitempty"`
 	LockSet               *LockSet         `protobuf:"bytes,100,opt,name=lock_set,json=lockSet,proto3" json:"lock_set,omitempty"`
 	// Set by the leader of a partition with quotas: its applied index when the request arrived. Cluster version 3.
-	ArrivalIndex  uint64 `protobuf:"varint,110,opt,name=arrival_index,json=arrivalIndex,proto3" json:"arrival_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ArrivalIndex uint64 `protobuf:"varint,110,opt,name=arrival_index,json=arrivalIndex,proto3" json:"arrival_index,omitempty"`
+	// For an unlink or rmdir: the fields of its TrashEntry. They are omitted below cluster version 4.
+	RemovalId         uint32 `protobuf:"fixed32,16,opt,name=removal_id,json=removalId,proto3" json:"removal_id,omitempty"`
+	InnerRemovalId    uint32 `protobuf:"fixed32,17,opt,name=inner_removal_id,json=innerRemovalId,proto3" json:"inner_removal_id,omitempty"`
+	InnerRemovalCount uint32 `protobuf:"varint,18,opt,name=inner_removal_count,json=innerRemovalCount,proto3" json:"inner_removal_count,omitempty"`
+	IsTemporary       bool   `protobuf:"varint,19,opt,name=is_temporary,json=isTemporary,proto3" json:"is_temporary,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -764,6 +769,34 @@ func (x *Mutation) GetArrivalIndex() uint64 {
 	return 0
 }
 
+func (x *Mutation) GetRemovalId() uint32 {
+	if x != nil {
+		return x.RemovalId
+	}
+	return 0
+}
+
+func (x *Mutation) GetInnerRemovalId() uint32 {
+	if x != nil {
+		return x.InnerRemovalId
+	}
+	return 0
+}
+
+func (x *Mutation) GetInnerRemovalCount() uint32 {
+	if x != nil {
+		return x.InnerRemovalCount
+	}
+	return 0
+}
+
+func (x *Mutation) GetIsTemporary() bool {
+	if x != nil {
+		return x.IsTemporary
+	}
+	return false
+}
+
 // NameCondition makes a request by inode number atomic with the lookup that returned the number. The status is
 // STATUS_INDIRECT if the inode may have lost the name after observed_index.
 type NameCondition struct {
@@ -836,7 +869,7 @@ type AttributeChange struct {
 	ExpectedChangeTime int64 `protobuf:"fixed64,9,opt,name=expected_change_time,json=expectedChangeTime,proto3" json:"expected_change_time,omitempty"`
 	// The same for the modification time. The removal of an extended attribute uses it too, and fails with ENODATA.
 	ExpectedModifyTime int64 `protobuf:"fixed64,10,opt,name=expected_modify_time,json=expectedModifyTime,proto3" json:"expected_modify_time,omitempty"`
-	// Cluster version 4. An earlier one ignores it, which only refuses more.
+	// It is omitted below cluster version 4, which only refuses more.
 	Tolerance     *ContentsTolerance `protobuf:"bytes,11,opt,name=tolerance,proto3" json:"tolerance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1258,7 +1291,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\vCredentials\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xc7\v\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xe3\f\n" +
 	"\bMutation\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.rangefs.MutationKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1299,7 +1332,12 @@ const file_namespace_proto_rawDesc = "" +
 	"\x05quota\x18H \x01(\v2\x17.rangefs.DirectoryQuotaR\x05quota\x12C\n" +
 	"\x10snapshot_control\x18I \x01(\v2\x18.rangefs.SnapshotControlR\x0fsnapshotControl\x12+\n" +
 	"\block_set\x18d \x01(\v2\x10.rangefs.LockSetR\alockSet\x12#\n" +
-	"\rarrival_index\x18n \x01(\x04R\farrivalIndex\"W\n" +
+	"\rarrival_index\x18n \x01(\x04R\farrivalIndex\x12\x1d\n" +
+	"\n" +
+	"removal_id\x18\x10 \x01(\aR\tremovalId\x12(\n" +
+	"\x10inner_removal_id\x18\x11 \x01(\aR\x0einnerRemovalId\x12.\n" +
+	"\x13inner_removal_count\x18\x12 \x01(\rR\x11innerRemovalCount\x12!\n" +
+	"\fis_temporary\x18\x13 \x01(\bR\visTemporary\"W\n" +
 	"\rNameCondition\x12%\n" +
 	"\x0eobserved_index\x18\x01 \x01(\x04R\robservedIndex\x12\x1f\n" +
 	"\vname_hashes\x18\x02 \x03(\aR\n" +

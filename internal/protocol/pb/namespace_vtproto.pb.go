@@ -78,6 +78,10 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.SnapshotControl = m.SnapshotControl.CloneVT()
 	r.LockSet = m.LockSet.CloneVT()
 	r.ArrivalIndex = m.ArrivalIndex
+	r.RemovalId = m.RemovalId
+	r.InnerRemovalId = m.InnerRemovalId
+	r.InnerRemovalCount = m.InnerRemovalCount
+	r.IsTemporary = m.IsTemporary
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -335,6 +339,18 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 		return false
 	}
 	if !this.ContentsControl.EqualVT(that.ContentsControl) {
+		return false
+	}
+	if this.RemovalId != that.RemovalId {
+		return false
+	}
+	if this.InnerRemovalId != that.InnerRemovalId {
+		return false
+	}
+	if this.InnerRemovalCount != that.InnerRemovalCount {
+		return false
+	}
+	if this.IsTemporary != that.IsTemporary {
 		return false
 	}
 	if this.NameHasTrailingSlash != that.NameHasTrailingSlash {
@@ -935,6 +951,41 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa8
 	}
+	if m.IsTemporary {
+		i--
+		if m.IsTemporary {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.InnerRemovalCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InnerRemovalCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.InnerRemovalId != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.InnerRemovalId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8d
+	}
+	if m.RemovalId != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.RemovalId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x85
+	}
 	if m.ContentsControl != nil {
 		size, err := m.ContentsControl.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1533,6 +1584,18 @@ func (m *Mutation) SizeVT() (n int) {
 	if m.ContentsControl != nil {
 		l = m.ContentsControl.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RemovalId != 0 {
+		n += 6
+	}
+	if m.InnerRemovalId != 0 {
+		n += 6
+	}
+	if m.InnerRemovalCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InnerRemovalCount))
+	}
+	if m.IsTemporary {
+		n += 3
 	}
 	if m.NameHasTrailingSlash {
 		n += 3
@@ -2353,6 +2416,65 @@ func (m *Mutation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovalId", wireType)
+			}
+			m.RemovalId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovalId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 17:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InnerRemovalId", wireType)
+			}
+			m.InnerRemovalId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InnerRemovalId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InnerRemovalCount", wireType)
+			}
+			m.InnerRemovalCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InnerRemovalCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTemporary", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTemporary = bool(v != 0)
 		case 21:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NameHasTrailingSlash", wireType)

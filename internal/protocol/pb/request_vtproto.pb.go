@@ -96,6 +96,7 @@ func (m *Response) CloneVT() *Response {
 	r.ReadIndex = m.ReadIndex.CloneVT()
 	r.UnconfirmedTerm = m.UnconfirmedTerm
 	r.ClientRule = m.ClientRule.CloneVT()
+	r.ClusterVersion = m.ClusterVersion
 	if rhs := m.Attributes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -418,6 +419,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		}
 	}
 	if !this.EdgeReply.EqualVT(that.EdgeReply) {
+		return false
+	}
+	if this.ClusterVersion != that.ClusterVersion {
 		return false
 	}
 	if this.IsHint != that.IsHint {
@@ -890,6 +894,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.ClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.EdgeReply != nil {
 		size, err := m.EdgeReply.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1354,6 +1365,9 @@ func (m *Response) SizeVT() (n int) {
 	if m.EdgeReply != nil {
 		l = m.EdgeReply.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClusterVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
 	if m.IsHint {
 		n += 3
@@ -2865,6 +2879,25 @@ func (m *Response) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
+			}
+			m.ClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsHint", wireType)

@@ -145,10 +145,15 @@ type Step struct {
 	RestoredModifyTime *int64 `protobuf:"fixed64,72,opt,name=restored_modify_time,json=restoredModifyTime,proto3,oneof" json:"restored_modify_time,omitempty"`
 	KeepsModifyTime    bool   `protobuf:"varint,73,opt,name=keeps_modify_time,json=keepsModifyTime,proto3" json:"keeps_modify_time,omitempty"`
 	// With STEP_KIND_CREATE_INODE and STEP_KIND_RELINK_INODE, unless zero: the directories in which the inode gets and loses a name.
-	NewParent     uint64 `protobuf:"varint,15,opt,name=new_parent,json=newParent,proto3" json:"new_parent,omitempty"`
-	FormerParent  uint64 `protobuf:"varint,16,opt,name=former_parent,json=formerParent,proto3" json:"former_parent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NewParent    uint64 `protobuf:"varint,15,opt,name=new_parent,json=newParent,proto3" json:"new_parent,omitempty"`
+	FormerParent uint64 `protobuf:"varint,16,opt,name=former_parent,json=formerParent,proto3" json:"former_parent,omitempty"`
+	// With fills_trash: those of the TrashEntry. Cluster version 4.
+	RemovalId         uint32 `protobuf:"fixed32,17,opt,name=removal_id,json=removalId,proto3" json:"removal_id,omitempty"`
+	InnerRemovalId    uint32 `protobuf:"fixed32,18,opt,name=inner_removal_id,json=innerRemovalId,proto3" json:"inner_removal_id,omitempty"`
+	InnerRemovalCount uint32 `protobuf:"varint,19,opt,name=inner_removal_count,json=innerRemovalCount,proto3" json:"inner_removal_count,omitempty"`
+	IsTemporary       bool   `protobuf:"varint,20,opt,name=is_temporary,json=isTemporary,proto3" json:"is_temporary,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
@@ -333,6 +338,34 @@ func (x *Step) GetFormerParent() uint64 {
 		return x.FormerParent
 	}
 	return 0
+}
+
+func (x *Step) GetRemovalId() uint32 {
+	if x != nil {
+		return x.RemovalId
+	}
+	return 0
+}
+
+func (x *Step) GetInnerRemovalId() uint32 {
+	if x != nil {
+		return x.InnerRemovalId
+	}
+	return 0
+}
+
+func (x *Step) GetInnerRemovalCount() uint32 {
+	if x != nil {
+		return x.InnerRemovalCount
+	}
+	return 0
+}
+
+func (x *Step) GetIsTemporary() bool {
+	if x != nil {
+		return x.IsTemporary
+	}
+	return false
 }
 
 type TransactionID struct {
@@ -1489,7 +1522,7 @@ var File_transaction_proto protoreflect.FileDescriptor
 const file_transaction_proto_rawDesc = "" +
 	"\n" +
 	"\x11transaction.proto\x12\arangefs\x1a\x0econtents.proto\x1a\n" +
-	"edge.proto\x1a\vlease.proto\x1a\vusage.proto\"\x86\x06\n" +
+	"edge.proto\x1a\vlease.proto\x1a\vusage.proto\"\xa2\a\n" +
 	"\x04Step\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.rangefs.StepKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1520,7 +1553,12 @@ const file_transaction_proto_rawDesc = "" +
 	"\x11keeps_modify_time\x18I \x01(\bR\x0fkeepsModifyTime\x12\x1d\n" +
 	"\n" +
 	"new_parent\x18\x0f \x01(\x04R\tnewParent\x12#\n" +
-	"\rformer_parent\x18\x10 \x01(\x04R\fformerParentB\x17\n" +
+	"\rformer_parent\x18\x10 \x01(\x04R\fformerParent\x12\x1d\n" +
+	"\n" +
+	"removal_id\x18\x11 \x01(\aR\tremovalId\x12(\n" +
+	"\x10inner_removal_id\x18\x12 \x01(\aR\x0einnerRemovalId\x12.\n" +
+	"\x13inner_removal_count\x18\x13 \x01(\rR\x11innerRemovalCount\x12!\n" +
+	"\fis_temporary\x18\x14 \x01(\bR\visTemporaryB\x17\n" +
 	"\x15_restored_modify_time\"_\n" +
 	"\rTransactionID\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\x04R\vcoordinator\x12\x12\n" +

@@ -43,6 +43,10 @@ func (m *Step) CloneVT() *Step {
 	r.KeepsModifyTime = m.KeepsModifyTime
 	r.NewParent = m.NewParent
 	r.FormerParent = m.FormerParent
+	r.RemovalId = m.RemovalId
+	r.InnerRemovalId = m.InnerRemovalId
+	r.InnerRemovalCount = m.InnerRemovalCount
+	r.IsTemporary = m.IsTemporary
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -519,6 +523,18 @@ func (this *Step) EqualVT(that *Step) bool {
 		return false
 	}
 	if this.FormerParent != that.FormerParent {
+		return false
+	}
+	if this.RemovalId != that.RemovalId {
+		return false
+	}
+	if this.InnerRemovalId != that.InnerRemovalId {
+		return false
+	}
+	if this.InnerRemovalCount != that.InnerRemovalCount {
+		return false
+	}
+	if this.IsTemporary != that.IsTemporary {
 		return false
 	}
 	if this.KeepsChangeTime != that.KeepsChangeTime {
@@ -1216,6 +1232,41 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.IsTemporary {
+		i--
+		if m.IsTemporary {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.InnerRemovalCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InnerRemovalCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.InnerRemovalId != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.InnerRemovalId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x95
+	}
+	if m.RemovalId != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.RemovalId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8d
 	}
 	if m.FormerParent != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormerParent))
@@ -2448,6 +2499,18 @@ func (m *Step) SizeVT() (n int) {
 	if m.FormerParent != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FormerParent))
 	}
+	if m.RemovalId != 0 {
+		n += 6
+	}
+	if m.InnerRemovalId != 0 {
+		n += 6
+	}
+	if m.InnerRemovalCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InnerRemovalCount))
+	}
+	if m.IsTemporary {
+		n += 3
+	}
 	if m.KeepsChangeTime {
 		n += 3
 	}
@@ -3296,6 +3359,65 @@ func (m *Step) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovalId", wireType)
+			}
+			m.RemovalId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovalId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 18:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InnerRemovalId", wireType)
+			}
+			m.InnerRemovalId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InnerRemovalId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InnerRemovalCount", wireType)
+			}
+			m.InnerRemovalCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InnerRemovalCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTemporary", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTemporary = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeepsChangeTime", wireType)

@@ -39,7 +39,15 @@ type TrashEntry struct {
 	// That of the directory just before the removal.
 	DirectoryModifyTime int64 `protobuf:"fixed64,8,opt,name=directory_modify_time,json=directoryModifyTime,proto3" json:"directory_modify_time,omitempty"`
 	// A restored entry stays until it expires, so that a repeated restore does not take an earlier version of its name.
-	IsRestored    bool `protobuf:"varint,9,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
+	IsRestored bool `protobuf:"varint,9,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
+	// The next four need cluster version 4. Unless it is zero, the id is shared by the names that one removal, such as an rm -r, has
+	// taken from the directory.
+	RemovalId uint32 `protobuf:"fixed32,10,opt,name=removal_id,json=removalId,proto3" json:"removal_id,omitempty"`
+	// For a directory with a removal_id: the removal that has emptied it, and a lower bound of its names. Zero if it was empty before.
+	InnerRemovalId    uint32 `protobuf:"fixed32,11,opt,name=inner_removal_id,json=innerRemovalId,proto3" json:"inner_removal_id,omitempty"`
+	InnerRemovalCount uint32 `protobuf:"varint,12,opt,name=inner_removal_count,json=innerRemovalCount,proto3" json:"inner_removal_count,omitempty"`
+	// The program that had created this file has removed it, as a journal or a lock file.
+	IsTemporary   bool `protobuf:"varint,13,opt,name=is_temporary,json=isTemporary,proto3" json:"is_temporary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +145,89 @@ func (x *TrashEntry) GetIsRestored() bool {
 	return false
 }
 
+func (x *TrashEntry) GetRemovalId() uint32 {
+	if x != nil {
+		return x.RemovalId
+	}
+	return 0
+}
+
+func (x *TrashEntry) GetInnerRemovalId() uint32 {
+	if x != nil {
+		return x.InnerRemovalId
+	}
+	return 0
+}
+
+func (x *TrashEntry) GetInnerRemovalCount() uint32 {
+	if x != nil {
+		return x.InnerRemovalCount
+	}
+	return 0
+}
+
+func (x *TrashEntry) GetIsTemporary() bool {
+	if x != nil {
+		return x.IsTemporary
+	}
+	return false
+}
+
+// HiddenTrashEntry is what a restore needs to know of an entry that its caller may not list.
+type HiddenTrashEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has only sequence, removal_time, is_restored, removal_id and is_temporary.
+	Entry *TrashEntry `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	// inode.HashName of the name.
+	NameHash      uint64 `protobuf:"fixed64,2,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HiddenTrashEntry) Reset() {
+	*x = HiddenTrashEntry{}
+	mi := &file_trash_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HiddenTrashEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HiddenTrashEntry) ProtoMessage() {}
+
+func (x *HiddenTrashEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_trash_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HiddenTrashEntry.ProtoReflect.Descriptor instead.
+func (*HiddenTrashEntry) Descriptor() ([]byte, []int) {
+	return file_trash_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HiddenTrashEntry) GetEntry() *TrashEntry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *HiddenTrashEntry) GetNameHash() uint64 {
+	if x != nil {
+		return x.NameHash
+	}
+	return 0
+}
+
 // TrashPage is the result of READ_KIND_LIST_TRASH.
 type TrashPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -145,14 +236,16 @@ type TrashPage struct {
 	// The entries of the page that the caller may not list.
 	HiddenCount uint32 `protobuf:"varint,2,opt,name=hidden_count,json=hiddenCount,proto3" json:"hidden_count,omitempty"`
 	// The start_offset of the next page, or zero after the last.
-	NextSequence  uint64 `protobuf:"varint,3,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
+	NextSequence uint64 `protobuf:"varint,3,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
+	// The entries of hidden_count, and the restored ones. Servers of earlier releases omit them.
+	HiddenEntries []*HiddenTrashEntry `protobuf:"bytes,4,rep,name=hidden_entries,json=hiddenEntries,proto3" json:"hidden_entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TrashPage) Reset() {
 	*x = TrashPage{}
-	mi := &file_trash_proto_msgTypes[1]
+	mi := &file_trash_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -164,7 +257,7 @@ func (x *TrashPage) String() string {
 func (*TrashPage) ProtoMessage() {}
 
 func (x *TrashPage) ProtoReflect() protoreflect.Message {
-	mi := &file_trash_proto_msgTypes[1]
+	mi := &file_trash_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -177,7 +270,7 @@ func (x *TrashPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashPage.ProtoReflect.Descriptor instead.
 func (*TrashPage) Descriptor() ([]byte, []int) {
-	return file_trash_proto_rawDescGZIP(), []int{1}
+	return file_trash_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TrashPage) GetEntries() []*TrashEntry {
@@ -201,11 +294,18 @@ func (x *TrashPage) GetNextSequence() uint64 {
 	return 0
 }
 
+func (x *TrashPage) GetHiddenEntries() []*HiddenTrashEntry {
+	if x != nil {
+		return x.HiddenEntries
+	}
+	return nil
+}
+
 var File_trash_proto protoreflect.FileDescriptor
 
 const file_trash_proto_rawDesc = "" +
 	"\n" +
-	"\vtrash.proto\x12\arangefs\"\xa4\x02\n" +
+	"\vtrash.proto\x12\arangefs\"\xc0\x03\n" +
 	"\n" +
 	"TrashEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
@@ -218,11 +318,21 @@ const file_trash_proto_rawDesc = "" +
 	"\rdirectory_uid\x18\a \x01(\rR\fdirectoryUid\x122\n" +
 	"\x15directory_modify_time\x18\b \x01(\x10R\x13directoryModifyTime\x12\x1f\n" +
 	"\vis_restored\x18\t \x01(\bR\n" +
-	"isRestored\"\x82\x01\n" +
+	"isRestored\x12\x1d\n" +
+	"\n" +
+	"removal_id\x18\n" +
+	" \x01(\aR\tremovalId\x12(\n" +
+	"\x10inner_removal_id\x18\v \x01(\aR\x0einnerRemovalId\x12.\n" +
+	"\x13inner_removal_count\x18\f \x01(\rR\x11innerRemovalCount\x12!\n" +
+	"\fis_temporary\x18\r \x01(\bR\visTemporary\"Z\n" +
+	"\x10HiddenTrashEntry\x12)\n" +
+	"\x05entry\x18\x01 \x01(\v2\x13.rangefs.TrashEntryR\x05entry\x12\x1b\n" +
+	"\tname_hash\x18\x02 \x01(\x06R\bnameHash\"\xc4\x01\n" +
 	"\tTrashPage\x12-\n" +
 	"\aentries\x18\x01 \x03(\v2\x13.rangefs.TrashEntryR\aentries\x12!\n" +
 	"\fhidden_count\x18\x02 \x01(\rR\vhiddenCount\x12#\n" +
-	"\rnext_sequence\x18\x03 \x01(\x04R\fnextSequenceB?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
+	"\rnext_sequence\x18\x03 \x01(\x04R\fnextSequence\x12@\n" +
+	"\x0ehidden_entries\x18\x04 \x03(\v2\x19.rangefs.HiddenTrashEntryR\rhiddenEntriesB?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
 
 var (
 	file_trash_proto_rawDescOnce sync.Once
@@ -236,18 +346,21 @@ func file_trash_proto_rawDescGZIP() []byte {
 	return file_trash_proto_rawDescData
 }
 
-var file_trash_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_trash_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_trash_proto_goTypes = []any{
-	(*TrashEntry)(nil), // 0: rangefs.TrashEntry
-	(*TrashPage)(nil),  // 1: rangefs.TrashPage
+	(*TrashEntry)(nil),       // 0: rangefs.TrashEntry
+	(*HiddenTrashEntry)(nil), // 1: rangefs.HiddenTrashEntry
+	(*TrashPage)(nil),        // 2: rangefs.TrashPage
 }
 var file_trash_proto_depIdxs = []int32{
-	0, // 0: rangefs.TrashPage.entries:type_name -> rangefs.TrashEntry
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	0, // 0: rangefs.HiddenTrashEntry.entry:type_name -> rangefs.TrashEntry
+	0, // 1: rangefs.TrashPage.entries:type_name -> rangefs.TrashEntry
+	1, // 2: rangefs.TrashPage.hidden_entries:type_name -> rangefs.HiddenTrashEntry
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_trash_proto_init() }
@@ -261,7 +374,7 @@ func file_trash_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_trash_proto_rawDesc), len(file_trash_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

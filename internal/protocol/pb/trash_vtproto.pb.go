@@ -33,6 +33,10 @@ func (m *TrashEntry) CloneVT() *TrashEntry {
 	r.DirectoryUid = m.DirectoryUid
 	r.DirectoryModifyTime = m.DirectoryModifyTime
 	r.IsRestored = m.IsRestored
+	r.RemovalId = m.RemovalId
+	r.InnerRemovalId = m.InnerRemovalId
+	r.InnerRemovalCount = m.InnerRemovalCount
+	r.IsTemporary = m.IsTemporary
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -49,6 +53,24 @@ func (m *TrashEntry) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *HiddenTrashEntry) CloneVT() *HiddenTrashEntry {
+	if m == nil {
+		return (*HiddenTrashEntry)(nil)
+	}
+	r := new(HiddenTrashEntry)
+	r.Entry = m.Entry.CloneVT()
+	r.NameHash = m.NameHash
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *HiddenTrashEntry) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *TrashPage) CloneVT() *TrashPage {
 	if m == nil {
 		return (*TrashPage)(nil)
@@ -62,6 +84,13 @@ func (m *TrashPage) CloneVT() *TrashPage {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Entries = tmpContainer
+	}
+	if rhs := m.HiddenEntries; rhs != nil {
+		tmpContainer := make([]*HiddenTrashEntry, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.HiddenEntries = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -107,11 +136,45 @@ func (this *TrashEntry) EqualVT(that *TrashEntry) bool {
 	if this.IsRestored != that.IsRestored {
 		return false
 	}
+	if this.RemovalId != that.RemovalId {
+		return false
+	}
+	if this.InnerRemovalId != that.InnerRemovalId {
+		return false
+	}
+	if this.InnerRemovalCount != that.InnerRemovalCount {
+		return false
+	}
+	if this.IsTemporary != that.IsTemporary {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *TrashEntry) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*TrashEntry)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *HiddenTrashEntry) EqualVT(that *HiddenTrashEntry) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !this.Entry.EqualVT(that.Entry) {
+		return false
+	}
+	if this.NameHash != that.NameHash {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *HiddenTrashEntry) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*HiddenTrashEntry)
 	if !ok {
 		return false
 	}
@@ -145,6 +208,23 @@ func (this *TrashPage) EqualVT(that *TrashPage) bool {
 	}
 	if this.NextSequence != that.NextSequence {
 		return false
+	}
+	if len(this.HiddenEntries) != len(that.HiddenEntries) {
+		return false
+	}
+	for i, vx := range this.HiddenEntries {
+		vy := that.HiddenEntries[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &HiddenTrashEntry{}
+			}
+			if q == nil {
+				q = &HiddenTrashEntry{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -185,6 +265,33 @@ func (m *TrashEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsTemporary {
+		i--
+		if m.IsTemporary {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.InnerRemovalCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InnerRemovalCount))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.InnerRemovalId != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.InnerRemovalId))
+		i--
+		dAtA[i] = 0x5d
+	}
+	if m.RemovalId != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.RemovalId))
+		i--
+		dAtA[i] = 0x55
 	}
 	if m.IsRestored {
 		i--
@@ -243,6 +350,55 @@ func (m *TrashEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *HiddenTrashEntry) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *HiddenTrashEntry) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *HiddenTrashEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NameHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NameHash))
+		i--
+		dAtA[i] = 0x11
+	}
+	if m.Entry != nil {
+		size, err := m.Entry.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *TrashPage) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -272,6 +428,18 @@ func (m *TrashPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.HiddenEntries) > 0 {
+		for iNdEx := len(m.HiddenEntries) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.HiddenEntries[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
+		}
 	}
 	if m.NextSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextSequence))
@@ -332,6 +500,35 @@ func (m *TrashEntry) SizeVT() (n int) {
 	if m.IsRestored {
 		n += 2
 	}
+	if m.RemovalId != 0 {
+		n += 5
+	}
+	if m.InnerRemovalId != 0 {
+		n += 5
+	}
+	if m.InnerRemovalCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InnerRemovalCount))
+	}
+	if m.IsTemporary {
+		n += 2
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *HiddenTrashEntry) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Entry != nil {
+		l = m.Entry.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NameHash != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -353,6 +550,12 @@ func (m *TrashPage) SizeVT() (n int) {
 	}
 	if m.NextSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextSequence))
+	}
+	if len(m.HiddenEntries) > 0 {
+		for _, e := range m.HiddenEntries {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -564,6 +767,170 @@ func (m *TrashEntry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsRestored = bool(v != 0)
+		case 10:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovalId", wireType)
+			}
+			m.RemovalId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovalId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 11:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InnerRemovalId", wireType)
+			}
+			m.InnerRemovalId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InnerRemovalId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InnerRemovalCount", wireType)
+			}
+			m.InnerRemovalCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InnerRemovalCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTemporary", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTemporary = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *HiddenTrashEntry) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *HiddenTrashEntry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: HiddenTrashEntry: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: HiddenTrashEntry: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Entry", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Entry == nil {
+				m.Entry = &TrashEntry{}
+			}
+			if err := m.Entry.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameHash", wireType)
+			}
+			m.NameHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NameHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -695,6 +1062,40 @@ func (m *TrashPage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HiddenEntries", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HiddenEntries = append(m.HiddenEntries, &HiddenTrashEntry{})
+			if err := m.HiddenEntries[len(m.HiddenEntries)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
