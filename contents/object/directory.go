@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +27,7 @@ const (
 	listingPageSize  = 1024
 )
 
-// ErrNoRoot means that the root of a [Directory] is absent, for example because its storage is not mounted. It does not match
+// ErrNoRoot means that the root of a [Directory], or an export below it, is absent, as when it is not mounted. It does not match
 // fs.ErrNotExist, since it says nothing about an object.
 var ErrNoRoot = errors.New("the directory of the store is absent")
 
@@ -39,8 +40,10 @@ type Directory struct {
 	// durableDirectories has the keys of the subdirectories whose names this process has synced. Another process may have
 	// created one without syncing it yet.
 	durableDirectories sync.Map
-	descriptors        descriptorCache
-	syncFile           func(*os.File) error
+	// markerKeys maps each objects/XX that this process has used to the key of its marker.
+	markerKeys  sync.Map
+	descriptors descriptorCache
+	syncFile    func(*os.File) error
 }
 
 // OpenDirectory returns the store in root, which must exist. The caller must call Close.
@@ -70,12 +73,13 @@ func checkKey(ctx context.Context, key string) error {
 	return ctx.Err()
 }
 
-// checkAbsence returns err, unless that reports an absent path because the root is absent.
-func (d *Directory) checkAbsence(err error) error {
+// checkAbsence returns err, unless that reports an absent key because the root or its export is absent.
+func (d *Directory) checkAbsence(key string, err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		if _, rootError := os.Stat(d.root); rootError != nil {
 			return fmt.Errorf("%w: %s", ErrNoRoot, rootError.Error())
 		}
+		return cmp.Or(d.checkExport(key), err)
 	}
 	return err
 }
@@ -98,6 +102,24 @@ func (d *Directory) PutObject(ctx context.Context, key string, parts ...[]byte) 
 	if err := checkKey(ctx, key); err != nil {
 		return err
 	}
+	exportKey := findExportKey(key)
+	if exportKey == "" {
+		return d.createObject(key, parts)
+	}
+	markerKey, err := d.prepareExport(exportKey)
+	if err != nil {
+		return d.checkAbsence(key, err)
+	}
+	if err := d.createObject(key, parts); err != nil {
+		return err
+	}
+	if isMarked, err := d.hasKey(markerKey); !isMarked {
+		return cmp.Or(err, fmt.Errorf("%w: %s was unmounted during a write", ErrNoRoot, d.getPath(exportKey)))
+	}
+	return nil
+}
+
+func (d *Directory) createObject(key string, parts [][]byte) error {
 	const flags = os.O_WRONLY | os.O_CREATE | os.O_EXCL
 	file, err := openFile(d.getPath(key), flags)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -106,7 +128,7 @@ func (d *Directory) PutObject(ctx context.Context, key string, parts ...[]byte) 
 		}
 	}
 	if err != nil {
-		return d.checkAbsence(err)
+		return d.checkAbsence(key, err)
 	}
 	if err = writeParts(file, parts); err == nil {
 		err = d.syncFile(file)
@@ -190,7 +212,7 @@ func (d *Directory) ReadObject(ctx context.Context, key string, offset int64, bu
 	}
 	file, err := openFile(d.getPath(key), os.O_RDONLY)
 	if err != nil {
-		return 0, d.checkAbsence(err)
+		return 0, d.checkAbsence(key, err)
 	}
 	count, err := file.ReadAt(buffer, offset)
 	if err != nil || !strings.HasPrefix(key, Prefix) || !d.descriptors.add(key, file) {
@@ -207,7 +229,7 @@ func (d *Directory) DeleteObject(ctx context.Context, key string) error {
 	if file := d.descriptors.find(key); file != nil {
 		d.descriptors.evict(key, file) // NFS would rename an open file, and not delete it.
 	}
-	if err := d.checkAbsence(unix.Unlink(d.getPath(key))); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := d.checkAbsence(key, unix.Unlink(d.getPath(key))); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return &fs.PathError{Op: "delete", Path: d.getPath(key), Err: err}
 	}
 	return nil
@@ -228,7 +250,7 @@ func (d *Directory) ListObjects(ctx context.Context, prefix string) iter.Seq2[In
 
 func (d *Directory) listDirectory(ctx context.Context, key string, yield func(Info, error) bool) (continues bool, err error) {
 	directory, err := openFile(d.getPath(key), os.O_RDONLY)
-	if err = d.checkAbsence(err); errors.Is(err, fs.ErrNotExist) {
+	if err = d.checkAbsence(key, err); errors.Is(err, fs.ErrNotExist) {
 		return true, nil
 	} else if err != nil {
 		return false, err

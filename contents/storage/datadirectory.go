@@ -78,9 +78,8 @@ func openDataDirectory(ctx context.Context, location string) (dataDirectory, err
 // localDirectory is a path on this machine.
 type localDirectory string
 
-func (localDirectory) Close() error                                { return nil }
-func (localDirectory) prepareWrites(context.Context, string) error { return nil }
-func (d localDirectory) formatLocation(name string) string         { return filepath.Join(string(d), name) }
+func (localDirectory) Close() error                        { return nil }
+func (d localDirectory) formatLocation(name string) string { return filepath.Join(string(d), name) }
 
 func (d localDirectory) listNames(_ context.Context, path string) (names []string, _ error) {
 	entries, err := os.ReadDir(d.formatLocation(path))
@@ -98,6 +97,14 @@ func (d localDirectory) createStore(_ context.Context, name string) error {
 		return err
 	}
 	return disk.System{}.SyncDirectory(string(d))
+}
+
+func (d localDirectory) prepareWrites(_ context.Context, name string) error {
+	objects, err := object.OpenDirectory(d.formatLocation(name))
+	if err != nil {
+		return err
+	}
+	return errors.Join(objects.MarkExports(), objects.Close())
 }
 
 func (d localDirectory) openStore(name string) (closableStore, error) {

@@ -3,6 +3,8 @@ package mount
 import (
 	"fmt"
 	"os"
+	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -58,4 +60,21 @@ func TestLocksLeaveDescriptorsForContents(t *testing.T) {
 	require.NotContains(t, m.ReadLog(), "too many open files")
 	require.NoError(t, tryFlock(locked[0], syscall.LOCK_UN))
 	require.NoError(t, tryFlock(openFile(t, m.Path("frame"), os.O_RDWR), syscall.LOCK_EX))
+}
+
+// The directory below the mount point has everything that the export had at first.
+func TestMountWithoutACopiedExportIsRefused(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startSerialFixture(t)
+	m := f.mount()
+	writeFile(t, m.Path("frame"), "pixels")
+	require.Zero(t, m.Stop(syscall.SIGTERM))
+	mountPoint, export := filepath.Dir(filepath.Dir(f.listObjects(0)[0])), t.TempDir()
+	require.NoError(t, os.CopyFS(export, os.DirFS(mountPoint)))
+	require.NoError(t, unix.Mount(export, mountPoint, "", unix.MS_BIND, ""))
+	unmount := sync.OnceFunc(func() { require.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH)) })
+	t.Cleanup(unmount)
+	requireText(t, "pixels", f.mount().Path("frame"))
+	unmount()
+	require.Contains(t, f.RequireMountFailure(fileSystemName, "--data-dir", f.dataDirectory), "mount its export")
 }
