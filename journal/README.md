@@ -101,6 +101,8 @@ of its time; the [manual](../README.md#documentation) describes the present. [`b
 - [Throughput of contents through the mount](data-throughput.md)
 - [Copying trees with their contents](sync.md)
 - [Contents in S3](s3-storage.md)
+- [One policy for the errors of the storage](storage-errors.md)
+- [Detecting an absent export](export-markers.md)
 - [Locks in the servers, for S3](server-locks.md)
 
 ## The mount
