@@ -56,9 +56,6 @@ func mountDirectly(source, mountPoint string, options []string) (descriptor int,
 	}
 	flags, data := convertOptions(options)
 	data = fmt.Sprintf("fd=%d,rootmode=%o,user_id=%d,group_id=%d", descriptor, unix.S_IFDIR, os.Geteuid(), os.Getegid()) + data
-	if mountOnBlockDevice(source, mountPoint, flags, data) == nil {
-		return descriptor, nil
-	}
 	if err := unix.Mount(source, mountPoint, "fuse.rangefs", flags, data); err != nil {
 		return 0, errors.Join(os.NewSyscallError("mount", err), unix.Close(descriptor))
 	}

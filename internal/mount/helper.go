@@ -91,7 +91,7 @@ func runWatchdog(device uint64, ended <-chan struct{}) error {
 
 // openAbortFile uses a detached mount of fusectl if that is not mounted, as in a container.
 func openAbortFile(device uint64) (*os.File, error) {
-	name := fmt.Sprint(unix.Major(device)<<20|unix.Minor(device), "/abort")
+	name := fmt.Sprint(unix.Minor(device), "/abort")
 	if file, err := os.OpenFile("/sys/fs/fuse/connections/"+name, os.O_WRONLY, 0); err == nil {
 		return file, nil
 	}

@@ -116,7 +116,7 @@ func hasMount(procDirectory string, matches func(threadMount) bool) bool {
 	text, _ := os.ReadFile(procDirectory + "/mountinfo")
 	for line := range strings.Lines(string(text)) {
 		if fields := strings.Split(line, " "); len(fields) > rootIndex &&
-			matches(threadMount{fields[0], fields[deviceIndex], fields[rootIndex], strings.Contains(line, " - fuse.rangefs ") || strings.Contains(line, " - fuseblk.rangefs ")}) {
+			matches(threadMount{fields[0], fields[deviceIndex], fields[rootIndex], strings.Contains(line, " - fuse.rangefs ")}) {
 			return true
 		}
 	}

@@ -69,7 +69,7 @@ func IsMounted(t testing.TB, directory string) bool {
 	t.Helper()
 	mounts, err := os.ReadFile("/proc/self/mounts")
 	require.NoError(t, err)
-	return strings.Contains(string(mounts), " "+directory+" fuse.rangefs ") || strings.Contains(string(mounts), " "+directory+" fuseblk.rangefs ")
+	return strings.Contains(string(mounts), " "+directory+" fuse.rangefs ")
 }
 
 // StartMount mounts a file system on a new directory until the test ends. flags are those of rangefs mount.

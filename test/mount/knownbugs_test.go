@@ -46,13 +46,12 @@ func TestKnownBugSendfileBesideSizeChanges(t *testing.T) {
 	knownbug.ExpectFailure(t, "sendfile-gets-zeros", violation)
 }
 
-func TestSyncfsCommitsBufferedWrites(t *testing.T) {
-	skipUnlessRoot(t)
+func TestKnownBugSyncfsCommitsNothing(t *testing.T) {
 	f := startFixture(t)
 	file, otherPath := openFile(t, f.mount().Path("file"), os.O_CREATE|os.O_WRONLY), f.mount().Path("file")
 	writeAt(t, file, "synced", 0)
 	require.NoError(t, unix.Syncfs(int(file.Fd())))
-	require.NoError(t, compareText(t, "synced", otherPath))
+	knownbug.ExpectFailure(t, "syncfs-commits-nothing", compareText(t, "synced", otherPath))
 }
 
 // findViolation repeats attempt for 3 s, and returns its first error.

@@ -66,7 +66,7 @@ func (d *localDirectory) close() { _ = unix.Close(d.descriptor) }
 func (d *localDirectory) getFileSystemName(e *entry) string {
 	mounts, _ := os.ReadFile("/proc/self/mountinfo")
 	for line := range strings.Lines(string(mounts)) {
-		_, source, isRangefs := strings.Cut(strings.Replace(line, " - fuseblk.", " - fuse.", 1), " - fuse.rangefs ")
+		_, source, isRangefs := strings.Cut(line, " - fuse.rangefs ")
 		if isRangefs && strings.Fields(line)[2] == fmt.Sprintf("%d:%d", unix.Major(e.Dev), unix.Minor(e.Dev)) {
 			name, _, _ := strings.Cut(strings.Fields(source)[0], ":")
 			return name
