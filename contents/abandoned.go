@@ -105,13 +105,14 @@ func (b *batch) listWrittenRanges(extents []client.Extent) (ranges []writtenRang
 
 // restrictAbandonedWrites removes from p each abandoned write that conflicts with a change after its writer's departure. After one
 // conflict it also removes those of that writer which would extend the file, since they would follow the output of the retry.
-func (c *commit) restrictAbandonedWrites(p *plan, departures map[*handle]*departure) error {
+func (c *commit) restrictAbandonedWrites(p *plan, current conditions) error {
+	departures := current.departures
 	ranges, isAppend := c.batch.listWrittenRanges(p.change.Extents), p.change.Kind == client.ExtentAppend
 	hasConflict := make([]bool, len(ranges))
 	for index, written := range ranges {
 		if d := departures[written.writer]; d != nil {
 			var err error
-			if hasConflict[index], err = c.findConflict(d.base, p.view, written.ByteRange); err != nil {
+			if hasConflict[index], err = c.findConflict(current.bases[d], p.view, written.ByteRange); err != nil {
 				return err
 			}
 			d.hasConflict = d.hasConflict || hasConflict[index]

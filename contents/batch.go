@@ -17,6 +17,8 @@ const (
 	maxSegmentCapacity = 256 << 10
 	// writeOverhead is the buffer space that a write takes besides its bytes.
 	writeOverhead = 64
+	// maxSmallBatches bounds the batches of an inode that the buffer space does not bound, and so the delay of a commit.
+	maxSmallBatches = 16
 )
 
 type batchKind int

@@ -16,6 +16,9 @@ import (
 // retryDelay separates the repetitions of a request on which the client has given up.
 const retryDelay = 100 * time.Millisecond
 
+// storageRetryDelay separates the attempts of a commit that cannot read the objects into which it merges.
+const storageRetryDelay = time.Second
+
 var (
 	// errRepeat means that an attempt had no effect, and that the next one can succeed.
 	errRepeat         = errors.New("the commit must be planned again")
@@ -37,8 +40,6 @@ type commit struct {
 	refusalCount int
 	// mayBeReferenced is set if a change that names uploads may have applied.
 	mayBeReferenced bool
-	// needsCompaction is set if the change has applied, and may have left something to compact.
-	needsCompaction, isExtension bool
 }
 
 // runCommitter commits the sealed batches in order, one at a time.
@@ -57,15 +58,14 @@ func (s *inodeState) runCommitter() {
 		}
 		c := commit{inodeState: s, batch: s.queue[0], uploads: slices.Clone(s.queue[0].uploads)}
 		s.mutex.Unlock()
-		if c.run(); c.needsCompaction {
-			s.compact(c.isExtension)
-		}
+		s.waitForExtentSpace()
+		c.run()
 	}
 }
 
 func (c *commit) run() {
 	err := errRepeat
-	for errors.Is(err, errRepeat) || isTemporary(err) && clock.Sleep(c.fileSystem.lifetime, retryDelay) == nil {
+	for c.waitForRepetition(err) {
 		err = c.attempt()
 	}
 	if err == nil {
@@ -77,6 +77,17 @@ func (c *commit) run() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.finishBatch(err)
+}
+
+// waitForRepetition reports whether the batch stays buffered after err.
+func (c *commit) waitForRepetition(err error) bool {
+	switch {
+	case isTemporary(err):
+		return clock.Sleep(c.fileSystem.lifetime, retryDelay) == nil
+	case errors.Is(err, errStorageOutage):
+		return clock.Sleep(c.fileSystem.lifetime, storageRetryDelay) == nil
+	}
+	return errors.Is(err, errRepeat)
 }
 
 // attempt plans and sends one change. It has finished the batch if it returns nil. After a temporary error nothing is in transit.
@@ -91,17 +102,15 @@ func (c *commit) attempt() error {
 	if isAbandoned || lifetime.Err() != nil {
 		return syscall.ECANCELED
 	}
-	p, err := c.planChange(conditions)
-	if err != nil {
-		return err
-	}
+	p, err := c.planChange(interrupted, conditions)
 	// The next holder of a lost lock replaces the version. So this check, after the read of that, covers the whole attempt.
-	if p.isConditional && conditions.isLocked && conditions.verifyLocks != nil {
-		if err := conditions.verifyLocks(interrupted); interrupted.Err() != nil {
-			return errRepeat
-		} else if err != nil {
-			return err
-		}
+	if err == nil && p.isConditional && conditions.isLocked && conditions.verifyLocks != nil {
+		err = conditions.verifyLocks(interrupted)
+	}
+	if interrupted.Err() != nil {
+		return errRepeat
+	} else if err != nil {
+		return err
 	}
 	if err := c.lockRequests(lifetime); err != nil {
 		return err
@@ -176,12 +185,14 @@ func (c *commit) applyResult(r request, p *plan, result client.FileInfo) {
 		if c.batch.kind == kindAttributes {
 			change = nil
 		}
-		c.isExtension = isExtension(c.view, change)
 		c.isContended = c.refusalCount > 0 || result.Contents.PreviousVersion != p.view.getVersion()
 		if c.batch.isAbandoned { // Its caller takes the file for unchanged.
 			c.externalChangeCount++
 		}
-		c.needsCompaction = c.advanceDepartures(change, result) == 0 && mayNeedCompaction(change, c.isExtension, result)
+		if isExtension := isExtension(c.view, change); c.advanceDepartures(change, result) == 0 && mayNeedCompaction(change, isExtension, result) {
+			c.startCompaction(isExtension)
+		}
+		c.compaction.committedBytes += c.batch.reservedBytes
 		c.setView(r, c.view.withChange(change, result), result.Contents.PreviousVersion)
 		c.hasCommitted = true
 	}

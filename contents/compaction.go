@@ -3,27 +3,73 @@ package contents
 import (
 	"errors"
 	"math"
+	"slices"
+	"sync"
 	"syscall"
+	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/contents/object"
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
 const (
 	// minMergedExtents is the count of extents that is worth one rewrite.
 	minMergedExtents = 8
-	// A file may have baseExtentLimit extents, and one more for each bytesPerExtent of its size.
+	// A file may have baseExtentLimit extents, and one more for each bytesPerExtent of its data. A write adds at most two
+	// extents, so it causes the rewrite of at most about twice bytesPerExtent.
 	baseExtentLimit = 64
-	bytesPerExtent  = 256 << 10
+	bytesPerExtent  = 32 << 10
+	// Above hardExtentLimit a commit could soon be refused. So it waits for a compaction, which may then fill holes.
+	hardExtentLimit = inode.MaxFileExtents - 4*inode.MaxChangedExtents
 	// minFreedBytes is the space that the rewrite of one extent of a mostly unreferenced object must free.
 	minFreedBytes = 64 << 10
 	// maxCompactionConflicts bounds the refusals after one commit. The client that has caused them compacts too.
 	maxCompactionConflicts = 3
+	// After a refusal, a compaction waits until this FileSystem has written a multiple of its bytes, or nothing for idlePeriod.
+	maxRefusedBytesPerByte = 2
+	idlePeriod             = 100 * time.Millisecond
+	// maxLostObjects bounds lostObjects.
+	maxLostObjects = 4096
 )
 
-func getExtentLimit(size uint64) int {
-	return int(min(baseExtentLimit+size/bytesPerExtent, inode.MaxFileExtents-4*inode.MaxChangedExtents))
+// compactionState belongs to the goroutine that compacts an inode beside its commits. inodeState.mutex guards it.
+type compactionState struct {
+	// done is closed when the goroutine ends. It is nil without one.
+	done chan struct{}
+	// isRequested is set by a commit since the start of the last pass, and mergesTail if that was an extension.
+	isRequested, mergesTail bool
+	committedBytes          int64
+}
+
+// lostObjects has the ids of objects that a compaction has found absent or damaged, which later ones leave in place.
+type lostObjects struct {
+	mutex sync.Mutex
+	ids   map[uint64]bool
+}
+
+func (l *lostObjects) add(id uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.ids == nil || len(l.ids) == maxLostObjects {
+		l.ids = map[uint64]bool{}
+	}
+	l.ids[id] = true
+}
+
+// removeFrom returns extents with holes in place of the lost objects.
+func (l *lostObjects) removeFrom(extents extentList) extentList {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.ids) == 0 {
+		return extents
+	}
+	return slices.DeleteFunc(slices.Clone(extents), func(extent client.Extent) bool { return l.ids[extent.ObjectID] })
+}
+
+func getExtentLimit(allocatedBytes uint64) int {
+	return int(min(baseExtentLimit+allocatedBytes/bytesPerExtent, hardExtentLimit))
 }
 
 // isExtension reports whether change writes only past the end of previous.
@@ -34,56 +80,129 @@ func isExtension(previous *view, change *client.ExtentChange) bool {
 // mayNeedCompaction reports whether the extents must be examined after a change.
 func mayNeedCompaction(change *client.ExtentChange, isExtension bool, result client.FileInfo) bool {
 	count := uint64(result.Contents.ExtentCount)
-	if count == 0 || change == nil || change.Kind == client.ExtentPunchHole || int(count) > getExtentLimit(result.Attributes.Size) {
+	if count == 0 || count > hardExtentLimit || change == nil || change.Kind == client.ExtentPunchHole {
 		return count > 0
 	}
 	// An examination takes time for each extent, so a large file gets one for a sample of its changes. The version is random.
-	return (count >= minMergedExtents || !isExtension) && result.Contents.Version%(count/baseExtentLimit+1) < uint64(len(change.Extents))
+	extentsPerSample := uint64(baseExtentLimit)
+	if int(count) > getExtentLimit(result.Contents.AllocatedBytes) {
+		extentsPerSample = inode.MaxChangedExtents
+	}
+	return (count >= minMergedExtents || !isExtension) && result.Contents.Version%(count/extentsPerSample+1) < uint64(len(change.Extents))
 }
 
-// compact rewrites ranges of the file until none qualifies. A failure loses nothing, and the next commit tries again. Only
-// an extension sets mergesTail: overwrites would fragment the tail again and again.
+// startCompaction requires mutex. Only an extension sets mergesTail: overwrites would fragment the tail again and again.
+func (s *inodeState) startCompaction(mergesTail bool) {
+	c := &s.compaction
+	if c.isRequested, c.mergesTail = true, c.mergesTail || mergesTail; c.done == nil {
+		c.done = make(chan struct{})
+		s.fileSystem.addReferences(s, 1)
+		go s.runCompactor()
+	}
+}
+
+func (s *inodeState) runCompactor() {
+	c := &s.compaction
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for c.isRequested {
+		mergesTail := c.mergesTail
+		c.isRequested, c.mergesTail = false, false
+		s.mutex.Unlock()
+		s.compact(mergesTail)
+		s.mutex.Lock()
+	}
+	close(c.done)
+	c.done = nil
+	s.fileSystem.addReferences(s, -1)
+}
+
+func (s *inodeState) getCompactorDone() <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.compaction.done
+}
+
+// waitForExtentSpace precedes a commit, so that a writer cannot outrun the compaction up to the limit of the servers.
+func (s *inodeState) waitForExtentSpace() {
+	if s.getView().info.Contents.ExtentCount > hardExtentLimit {
+		_ = waitForSignal(s.fileSystem.lifetime, s.getCompactorDone()) // The commit reports the end of the lifetime.
+	}
+}
+
+// waitAfterRefusal keeps a writer that hits each range during its rewrite from causing uploads without a bound.
+func (s *inodeState) waitAfterRefusal(refusedBytes int64) {
+	getCommittedBytes := func() int64 {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return s.compaction.committedBytes
+	}
+	for first, last := getCommittedBytes(), int64(-1); ; {
+		current := getCommittedBytes()
+		if current == last || (current-first)*maxRefusedBytesPerByte >= refusedBytes || clock.Sleep(s.fileSystem.lifetime, idlePeriod) != nil {
+			return
+		}
+		last = current
+	}
+}
+
+// compact rewrites ranges of the file until none qualifies. A failure loses nothing, and the next commit tries again.
 func (s *inodeState) compact(mergesTail bool) {
 	for conflictCount := 0; conflictCount < maxCompactionConflicts; {
-		isDone, err := s.compactOneRange(mergesTail)
+		v, err := s.loadAllExtents()
+		var replaced extentList
+		if err == nil {
+			if replaced = chooseCompaction(s.fileSystem.lostObjects.removeFrom(v.extents), v.info.Contents, mergesTail); len(replaced) == 0 {
+				return
+			}
+			if err = s.replaceExtents(v, replaced); errors.Is(err, errRepeat) {
+				s.waitAfterRefusal(int64(getSpan(replaced)))
+			}
+		}
 		if errors.Is(err, errRepeat) {
 			conflictCount++
-		} else if isDone || err != nil {
+		} else if err != nil {
 			return
 		}
 	}
 }
 
-func (s *inodeState) compactOneRange(mergesTail bool) (isDone bool, err error) {
+// findLostObjects follows a failed read of extents.
+func (s *inodeState) findLostObjects(extents extentList, buffer []byte) {
+	for _, extent := range extents {
+		err := object.Read(s.fileSystem.lifetime, s.fileSystem.config.Store, s.number, extent, buffer[:extent.Length])
+		if err != nil && !isOutage(err) {
+			s.fileSystem.lostObjects.add(extent.ObjectID)
+		}
+	}
+}
+
+// replaceExtents rewrites adjacent extents of v as one object.
+func (s *inodeState) replaceExtents(v *view, replaced extentList) (err error) {
 	lifetime := s.fileSystem.lifetime
-	v, err := s.loadAllExtents()
-	if err != nil {
-		return false, err
-	}
-	replaced := chooseCompaction(v.extents, v.getSize(), mergesTail)
-	if len(replaced) == 0 {
-		return true, nil
-	}
 	change := client.ExtentChange{
 		Kind: client.ExtentReplace, Start: replaced[0].Offset, End: replaced[len(replaced)-1].End(), ExpectedExtents: replaced,
 		UploadEpoch: v.info.Contents.UploadEpoch, Attributes: client.AttributeChange{Fields: client.FieldOpenForWrite},
 	}
 	if err := s.fileSystem.compactionSpace.Acquire(lifetime, int64(getSpan(replaced))); err != nil {
-		return false, err
+		return err
 	}
 	defer s.fileSystem.compactionSpace.Release(int64(getSpan(replaced)))
 	data := make([]byte, change.End-change.Start)
 	if isRead, err := s.readView(lifetime, v, data, change.Start); err != nil {
-		return false, err
+		if !errors.Is(err, errStorageOutage) && !isTemporary(err) {
+			s.findLostObjects(replaced, data)
+		}
+		return err
 	} else if !isRead {
-		return false, errRepeat
+		return errRepeat
 	}
 	uploads := []*upload{s.startUpload([]segment{{offset: change.Start, data: data}}, change.UploadEpoch, 0)}
-	if change.Extents, err = s.waitForUploads(uploads, change.UploadEpoch); err != nil {
-		return false, err
+	if change.Extents, err = s.waitForUploads(lifetime, uploads, change.UploadEpoch); err != nil {
+		return err
 	}
 	if err := s.lockRequests(lifetime); err != nil {
-		return false, err
+		return err
 	}
 	defer s.unlockRequests()
 	r := s.beginRequest()
@@ -96,7 +215,7 @@ func (s *inodeState) compactOneRange(mergesTail bool) (isDone bool, err error) {
 		}
 	}
 	if err != nil {
-		return false, err
+		return err
 	}
 	s.fileSystem.counters.compactions.Add(1)
 	s.fileSystem.counters.compactedBytes.Add(uint64(len(data)))
@@ -104,7 +223,7 @@ func (s *inodeState) compactOneRange(mergesTail bool) (isDone bool, err error) {
 	defer s.mutex.Unlock()
 	s.advanceDepartures(&change, result)
 	s.setView(r, s.view.withChange(&change, result), result.Contents.PreviousVersion)
-	return false, nil
+	return nil
 }
 
 // loadAllExtents fails with errRepeat if other clients change the file faster than its extents are read.
@@ -125,18 +244,22 @@ func (s *inodeState) loadAllExtents() (*view, error) {
 	return nil, errRepeat
 }
 
-// chooseCompaction returns adjacent extents that one new object is to replace, with the holes between them, or none.
-func chooseCompaction(extents extentList, size uint64, mergesTail bool) extentList {
+// chooseCompaction returns adjacent extents that one new object is to replace, or none.
+func chooseCompaction(extents extentList, contents *client.ContentsView, mergesTail bool) extentList {
 	if tail := findFragmentedTail(extents); mergesTail && len(tail) > 0 {
 		return tail
 	}
-	if excess := len(extents) - getExtentLimit(size); excess > 0 {
+	if excess := len(extents) - getExtentLimit(contents.AllocatedBytes); excess > 0 {
+		isUrgent := len(extents) > hardExtentLimit
 		// One rewrite of many extents saves requests, and has as many bytes per extent as several smaller ones.
-		for count := min(excess+1, inode.MaxChangedExtents); ; count /= 2 {
-			densest := findDensestExtents(extents, max(count, minMergedExtents))
-			if span := getSpan(densest); span <= objectLength || count <= minMergedExtents && span <= object.MaxLength {
+		for count := min(max(excess+1, minMergedExtents), inode.MaxChangedExtents); ; count = max(count/2, minMergedExtents) {
+			maxSpan := uint64(min(count*bytesPerExtent, objectLength))
+			if isUrgent && count == minMergedExtents {
+				maxSpan = object.MaxLength
+			}
+			if densest := findDensestExtents(extents, count, isUrgent); len(densest) > 0 && getSpan(densest) <= maxSpan {
 				return densest
-			} else if count <= minMergedExtents {
+			} else if count == minMergedExtents {
 				break
 			}
 		}
@@ -162,11 +285,15 @@ func findFragmentedTail(extents extentList) (tail extentList) {
 	return tail
 }
 
-func findDensestExtents(extents extentList, count int) extentList {
-	densest := extents[:count]
-	for first := range len(extents) - count + 1 {
-		if candidate := extents[first : first+count]; getSpan(candidate) < getSpan(densest) {
-			densest = candidate
+// findDensestExtents returns the count adjacent extents with the smallest span, or none if each choice has a forbidden hole.
+func findDensestExtents(extents extentList, count int, allowsHoles bool) (densest extentList) {
+	var runLength int
+	for last := range extents {
+		if runLength++; !allowsHoles && last > 0 && extents[last-1].End() != extents[last].Offset {
+			runLength = 1
+		}
+		if runLength >= count && (densest == nil || getSpan(extents[last+1-count:last+1]) < getSpan(densest)) {
+			densest = extents[last+1-count : last+1]
 		}
 	}
 	return densest

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/contents"
 	"github.com/mulberry-render-works/rangefs/contents/object"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
 func getReferencedBytes(extents []client.Extent) (total uint64) {
@@ -60,9 +63,9 @@ func TestRandomWritesKeepTheExtentsAndTheSpaceBounded(t *testing.T) {
 				}
 				require.NoError(t, m.Close(f.ctx))
 				extents := f.listExtents(file.Info().Inode)
-				require.LessOrEqual(t, len(extents), 64+size>>18)
+				require.LessOrEqual(t, len(extents), 64+size>>15)
 				require.Less(t, getReferencedBytes(extents), uint64(4*size))
-				require.Less(t, getAmplification(m), 80.0)
+				require.Less(t, getAmplification(m), 16.0)
 				require.NoError(t, f.sweep())
 				require.True(t, bytes.Equal(model, []byte(f.readCommitted())))
 			})
@@ -86,26 +89,74 @@ func TestMostlyUnreferencedObjectIsRewritten(t *testing.T) {
 	})
 }
 
-func TestWriteIntoAHoleSurvivesItsCompaction(t *testing.T) {
+func TestWriteDuringACompactionIsNeitherDelayedNorLost(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
 		m := f.addMachine(contents.Config{})
-		file, expected := f.open(m), bytes.Repeat([]byte("a\x00"), 65)
-		for offset := 0; offset < len(expected); offset += 2 {
-			f.write(file, "a", int64(offset))
+		file, resume := f.open(m), f.blockStep(object.StepRead)
+		for offset := range int64(8) {
+			f.commit(file, "a", offset)
 		}
-		resume := f.blockStep(object.StepRead)
-		require.NoError(t, file.Sync(f.ctx))
 		time.Sleep(time.Second)
-		info := file.Info()
-		id, err := object.Write(f.ctx, f.store, info.Inode, []byte("b"))
-		require.NoError(t, err)
-		require.NoError(t, getError(f.observer.metadata.ChangeExtents(f.ctx, info.Inode, client.ExtentChange{
-			Kind: client.ExtentWrite, UploadEpoch: info.Contents.UploadEpoch, Extents: []client.Extent{{Offset: 1, Length: 1, ObjectID: id, ObjectLength: 1}},
-		})))
-		expected[1] = 'b'
+		f.write(file, "b", 1)
+		require.NoError(t, file.Sync(f.withTimeout(time.Second)))
+		f.commit(f.open(f.observer), "c", 2)
 		resume()
 		require.NoError(t, m.Close(f.ctx))
 		require.NotZero(t, m.Statistics().CompactionCount)
-		require.Equal(t, string(expected[:len(expected)-1]), f.readCommitted())
+		require.Equal(t, "abcaaaaa", f.readCommitted())
+	})
+}
+
+func TestCompactionStoresNoHole(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		const count = 2000
+		m := f.addMachine(contents.Config{})
+		file := f.open(m)
+		for index := range int64(count) {
+			f.write(file, "a", index<<12)
+		}
+		require.NoError(t, m.Close(f.ctx))
+		require.EqualValues(t, count, f.open(f.observer).Info().Contents.AllocatedBytes)
+	})
+}
+
+// Only the compaction of holes lets such a file take further writes.
+func TestSparseFileCanHaveMoreRangesThanExtents(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		const count = inode.MaxFileExtents + 2*inode.MaxChangedExtents
+		file := f.open(f.observer)
+		for index := range int64(count) {
+			if err := file.WriteAt(f.ctx, []byte("a"), 2*index); err != nil {
+				t.Fatal(err)
+			}
+		}
+		require.NoError(t, file.Sync(f.ctx))
+		for _, offset := range []int64{0, count, 2*count - 2000} {
+			require.Equal(t, strings.Repeat("a\x00", 999), f.read(file, offset, 2*999))
+		}
+	})
+}
+
+func TestCompactionLeavesALostObjectInPlace(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		const count = 120
+		file := f.open(f.observer)
+		f.commit(file, "a", 0)
+		number := file.Info().Inode
+		require.NoError(t, f.store.DeleteObject(f.ctx, object.FormatKey(number, f.listExtents(number)[0].ObjectID)))
+		var readCount atomic.Int64
+		f.store.SetFault(func(step object.Step, _ string) error {
+			if step == object.StepRead {
+				readCount.Add(1)
+			}
+			return nil
+		})
+		for offset := range int64(count) {
+			f.commit(file, "b", 1+offset)
+		}
+		time.Sleep(time.Second)
+		require.Less(t, readCount.Load(), int64(3*count))
+		require.LessOrEqual(t, len(f.listExtents(number)), 24)
+		require.Equal(t, strings.Repeat("b", count), f.read(file, 1, count))
 	})
 }

@@ -57,6 +57,7 @@ type FileSystem struct {
 	compactionSpace *semaphore.Weighted
 	counters        counters
 	losses          lossTable
+	lostObjects     lostObjects
 	isReadOnly      atomic.Bool
 	// lifetime ends at Close.
 	lifetime    context.Context
@@ -101,7 +102,8 @@ func (s *FileSystem) Close(ctx context.Context) error {
 		return fmt.Errorf("%d buffered bytes were not committed: %w", s.counters.bufferedBytes.Load(), err)
 	}
 	for _, state := range s.listInodes() {
-		_ = waitForSignal(ctx, state.getCommitterDone()) // An interrupted compaction loses nothing.
+		_ = waitForSignal(ctx, state.getCommitterDone())
+		_ = waitForSignal(ctx, state.getCompactorDone()) // An interrupted compaction loses nothing.
 	}
 	if s.counters.failedCommits.Load() != failedCount {
 		return fmt.Errorf("buffered writes were not committed: %w", *s.counters.lastCommitError.Load())

@@ -26,7 +26,7 @@ type inodeState struct {
 	number, generation uint64
 	// metadata sends the generation.
 	metadata *client.FileSystem
-	// referenceCount, which fileSystem.mutex guards, counts the handles, the batches of queue and the committer.
+	// referenceCount, which fileSystem.mutex guards, counts the handles, the batches of queue, the committer and the compactor.
 	referenceCount int
 	// requestLock is held from the start of a request until its result is in view. Versions have no order, so only this
 	// keeps view from going back, and from containing a batch that is still in queue.
@@ -61,6 +61,7 @@ type inodeState struct {
 	record *batch
 	// committerDone is closed when the goroutine that commits queue ends. It is nil without one.
 	committerDone chan struct{}
+	compaction    compactionState
 }
 
 func newInodeState(fileSystem *FileSystem, number, generation uint64) *inodeState {

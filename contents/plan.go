@@ -20,8 +20,10 @@ const minTolerance, maxToleranceDoublings = 50 * time.Millisecond, 8
 
 // conditions are the variable fields on which the plan of a batch depends, as of one instant.
 type conditions struct {
-	view                *view
+	view *view
+	// departures has those of the batch, and bases their bases.
 	departures          map[*handle]*departure
+	bases               map[*departure]*view
 	isLocked            bool
 	verifyLocks         func(context.Context) error
 	externalChangeCount uint64
@@ -33,6 +35,12 @@ func (c *commit) getConditions() conditions {
 	current := conditions{
 		view: c.view, departures: maps.Clone(c.batch.departures), isLocked: c.batch.isLocked || c.lockCount > 0, verifyLocks: c.verifyLocks,
 		externalChangeCount: c.externalChangeCount,
+	}
+	for _, d := range current.departures {
+		if current.bases == nil {
+			current.bases = map[*departure]*view{}
+		}
+		current.bases[d] = d.base
 	}
 	if !current.isLocked {
 		current.tolerance = c.chooseTolerance()
@@ -69,7 +77,7 @@ type plan struct {
 }
 
 // planChange waits for the objects of the batch. It fails with errRepeat after it has read extents into the view.
-func (c *commit) planChange(current conditions) (*plan, error) {
+func (c *commit) planChange(ctx context.Context, current conditions) (*plan, error) {
 	b, v := c.batch, current.view
 	p := &plan{change: b.change, view: v}
 	if b.kind == kindAttributes {
@@ -90,17 +98,17 @@ func (c *commit) planChange(current conditions) (*plan, error) {
 	if b.expectedChangeCount != nil && *b.expectedChangeCount != current.externalChangeCount {
 		return nil, syscall.EUCLEAN
 	}
-	err := c.planWrites(p)
+	err := c.planWrites(ctx, p)
 	if err == nil && b.unusedStart != nil {
 		err = c.checkUnused(v, p.change.Extents, *b.unusedStart)
 	}
 	if err == nil && len(current.departures) > 0 {
-		err = c.restrictAbandonedWrites(p, current.departures)
+		err = c.restrictAbandonedWrites(p, current)
 	}
 	return p, err
 }
 
-func (c *commit) planWrites(p *plan) (err error) {
+func (c *commit) planWrites(ctx context.Context, p *plan) (err error) {
 	if p.change.Kind = client.ExtentWrite; c.batch.kind == kindAppend {
 		p.change.Kind = client.ExtentAppend
 	}
@@ -111,7 +119,7 @@ func (c *commit) planWrites(p *plan) (err error) {
 		}
 	}
 	p.change.UploadEpoch = p.view.info.Contents.UploadEpoch
-	p.change.Extents, err = c.waitForUploads(c.uploads, p.change.UploadEpoch)
+	p.change.Extents, err = c.waitForUploads(ctx, c.uploads, p.change.UploadEpoch)
 	return err
 }
 

@@ -1,6 +1,7 @@
 package contents
 
 import (
+	"context"
 	"math"
 	"slices"
 	"time"
@@ -32,12 +33,40 @@ func (s *inodeState) getOpenBatch(kind batchKind) *batch {
 		b.timer = time.AfterFunc(s.fileSystem.config.CommitDelay, func() {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			if s.getUnsealedBatch() == b {
-				s.sealQueue()
-			}
+			s.awaitBatch(b)
 		})
 	}
 	return b
+}
+
+// awaitBatch commits b as soon as possible. Until the former batches have ended, it can take further writes.
+func (s *inodeState) awaitBatch(b *batch) {
+	if b.isAwaited = true; s.committerDone == nil && s.getUnsealedBatch() == b {
+		s.sealQueue()
+	}
+}
+
+// waitForQueueSpace precedes a write. It keeps small batches from queueing faster than they are committed.
+func (s *inodeState) waitForQueueSpace(ctx context.Context, kind batchKind) error {
+	for {
+		s.mutex.Lock()
+		var smallCount int
+		var firstDone <-chan struct{}
+		if open := s.getUnsealedBatch(); len(s.queue) >= maxSmallBatches && (open == nil || open.kind != kind) {
+			firstDone = s.queue[0].done
+			for _, b := range s.queue {
+				if b.reservedBytes < objectLength/2 {
+					smallCount++
+				}
+			}
+		}
+		if s.mutex.Unlock(); smallCount < maxSmallBatches {
+			return nil
+		}
+		if err := waitForSignal(ctx, firstDone); err != nil {
+			return err
+		}
+	}
 }
 
 func (s *inodeState) enqueue(b *batch) {

@@ -128,8 +128,7 @@ func (s *inodeState) deleteFailedObject(id uint64) {
 }
 
 // waitForUploads returns the extents of uploads. It first repeats each upload that has another epoch.
-func (s *inodeState) waitForUploads(uploads []*upload, epoch uint64) (extents []client.Extent, err error) {
-	ctx := s.fileSystem.lifetime
+func (s *inodeState) waitForUploads(ctx context.Context, uploads []*upload, epoch uint64) (extents []client.Extent, err error) {
 	for index := 0; index < len(uploads); {
 		u := uploads[index]
 		if err := waitForSignal(ctx, u.done); err != nil {

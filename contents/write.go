@@ -96,9 +96,7 @@ func (f *File) CommitChanges(ctx context.Context) {
 		return
 	}
 	if last := s.queue[len(s.queue)-1]; !slices.ContainsFunc(s.queue, func(b *batch) bool { return b.isOverdue }) {
-		if last.isAwaited = true; s.committerDone == nil {
-			s.sealQueue()
-		}
+		s.awaitBatch(last)
 		s.mutex.Unlock()
 		err := waitForSignal(ctx, last.done)
 		if s.mutex.Lock(); err == nil {
@@ -183,6 +181,11 @@ func (f *File) bufferParts(ctx context.Context, w write) (err error) {
 
 func (f *File) bufferWrite(ctx context.Context, w write) error {
 	s, space := f.state, int64(len(w.data)+len(w.base)+writeOverhead)
+	if w.kind != kindMerge { // No signal ends the wait for a write-back.
+		if err := s.waitForQueueSpace(ctx, w.kind); err != nil {
+			return err
+		}
+	}
 	if err := s.fileSystem.reserveSpace(ctx, space); err != nil {
 		return err
 	}
