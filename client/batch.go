@@ -32,11 +32,13 @@ func (f *FileSystem) CreateBatch(ctx context.Context, directory uint64, requests
 // UnlinkBatch is [FileSystem.UnlinkAt] for each path, as a batch like [FileSystem.CreateBatch].
 func (f *FileSystem) UnlinkBatch(ctx context.Context, directory uint64, paths []string) []error {
 	o := f.newOperation(ctx)
-	results := make([]error, len(paths))
+	results, parents, removalIDs := make([]error, len(paths)), make([]uint64, len(paths)), make([]uint32, len(paths))
 	o.runBatchWithHints(o.runMutations, listIndexes(len(paths)), func(index int, x *exchange) error {
-		return o.prepareUnlink(x, directory, paths[index])
+		err := o.prepareUnlink(x, directory, paths[index])
+		parents[index], removalIDs[index] = x.mutation.Inode, x.mutation.RemovalId
+		return err
 	}, func(index int, _ *exchange, err error) {
-		results[index] = wrapPathError("unlink", paths[index], err)
+		results[index] = wrapPathError("unlink", paths[index], o.finishRemoval(parents[index], removalIDs[index], 0, err))
 	})
 	return results
 }

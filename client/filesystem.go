@@ -37,6 +37,9 @@ type fileSystemState struct {
 	indexSnapshot    atomic.Pointer[indexSnapshot]
 	hints            hintTable
 	lookups          lookupTable
+	removals         removalTable
+	// creations is nil before the first WithThreadID.
+	creations atomic.Pointer[creationTable]
 	// walkTurn is held by the one call that walks without hints because its edges could not be verified.
 	walkTurn chan struct{}
 	acls     atomic.Pointer[aclCache]

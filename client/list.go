@@ -101,6 +101,9 @@ var errListingOutdated = errors.New("a partition of the listed inodes removed to
 // readPage repeats the read with the indexes of the previous attempt. Those fail only if a partition has since changed its
 // leader, started its history of removals, or overflowed it.
 func (o *operation) readPage(directory resolvedInode, options ListOptions) (Page, error) {
+	if options.After == "" {
+		o.recordListing(directory.Inode)
+	}
 	var deadline time.Duration
 	for indexes := o.getIndexSnapshot(); ; {
 		page, err := o.tryReadPage(directory, options, &indexes)

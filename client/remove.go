@@ -35,7 +35,7 @@ func (f *FileSystem) UnlinkExpected(ctx context.Context, directory uint64, path 
 			return err
 		}
 		x.mutation.ExpectedRemovedInode = expectedNumber
-		return o.executeRetaining(x, retainedNumber)
+		return o.finishRemoval(x.mutation.Inode, x.mutation.RemovalId, 0, o.executeRetaining(x, retainedNumber))
 	}))
 }
 
@@ -54,6 +54,7 @@ func (o *operation) prepareUnlink(x *exchange, directory uint64, path string) er
 		return err
 	case last.isOrdinary():
 		x.setMutation(pb.MutationKind_MUTATION_KIND_UNLINK, last.directory, last.name).ProtectedInodes = o.protectedInodes
+		o.describeRemoval(&x.mutation, 0)
 		return nil
 	case last.isSpecial():
 		return o.failAfterParentSearch(last, syscall.EISDIR)
@@ -94,8 +95,14 @@ func (o *operation) removeDirectory(directory uint64, path string) error {
 	case !last.isOrdinary():
 		return o.failAfterSearch(last.directory, syscall.ENAMETOOLONG)
 	}
+	var removed DirEntry
+	if o.removals.isUsed.Load() { // The client may have emptied the directory.
+		if removed, err = o.lookupLast(last); err != nil {
+			return err
+		}
+	}
 	x := o.client.acquireExchange()
 	defer o.client.releaseExchange(x)
-	x.setMutation(pb.MutationKind_MUTATION_KIND_RMDIR, last.directory, last.name)
-	return o.execute(x)
+	o.describeRemoval(x.setMutation(pb.MutationKind_MUTATION_KIND_RMDIR, last.directory, last.name), removed.Inode)
+	return o.finishRemoval(last.directory, x.mutation.RemovalId, removed.Inode, o.execute(x))
 }

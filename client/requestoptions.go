@@ -12,6 +12,8 @@ type requestOptions struct {
 	generations                       [2]inodeGeneration
 	includesContents, includesRemoved bool
 	umask                             uint32
+	threadID                          uint32
+	hasThreadID                       bool
 }
 
 type inodeGeneration struct{ number, generation uint64 }

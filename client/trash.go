@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,27 @@ type TrashEntry struct {
 	RemoverUID  uint32
 	sequence    uint64
 	isRestored  bool
+	// These are those of pb.TrashEntry.
+	removalID, innerRemovalID, innerRemovalCount uint32
+	isTemporary                                  bool
+	// An entry with isHidden belongs to other users, and has nameHash in place of its name and its inode.
+	isHidden bool
+	nameHash uint64
+}
+
+func newTrashEntry(directory uint64, entry *pb.TrashEntry) TrashEntry {
+	return TrashEntry{
+		Directory: directory, Name: string(entry.Name), Inode: entry.Inode, Type: toFileMode(inode.Type(entry.Type).Mode()).Type(),
+		RemovalTime: time.Unix(0, entry.RemovalTime), RemoverUID: entry.RemoverUid, sequence: entry.Sequence, isRestored: entry.IsRestored,
+		removalID: entry.RemovalId, innerRemovalID: entry.InnerRemovalId, innerRemovalCount: entry.InnerRemovalCount, isTemporary: entry.IsTemporary,
+	}
+}
+
+func (e *TrashEntry) hasName(name string) bool {
+	if e.isHidden {
+		return e.nameHash == inode.HashName([]byte(name))
+	}
+	return e.Name == name
 }
 
 // TrashListing is the trash of one directory.
@@ -43,12 +65,21 @@ type TrashListing struct {
 // ListTrashAt returns the trash of a directory, which may be in the trash itself.
 func (f *FileSystem) ListTrashAt(ctx context.Context, directory uint64) (TrashListing, error) {
 	listing, err := f.listTrashWithRestored(ctx, directory)
-	listing.Entries = slices.DeleteFunc(listing.Entries, isRestored)
-	return listing, err
+	return TrashListing{Entries: getListedEntries(listing.Entries), HiddenCount: listing.HiddenCount}, err
 }
 
-func isRestored(entry TrashEntry) bool { return entry.isRestored }
+func isUnlisted(entry TrashEntry) bool { return entry.isRestored || entry.isHidden }
 
+func getListedEntries(entries []TrashEntry) (listed []TrashEntry) {
+	for _, entry := range entries {
+		if !isUnlisted(entry) {
+			listed = append(listed, entry)
+		}
+	}
+	return listed
+}
+
+// listTrashWithRestored includes the hidden entries.
 func (f *FileSystem) listTrashWithRestored(ctx context.Context, directory uint64) (listing TrashListing, err error) {
 	if f.SnapshotName() != "" {
 		return listing, wrapPathError("list trash", formatInode(directory), errNotInSnapshot)
@@ -73,12 +104,19 @@ func (o *operation) readTrashPage(directory, sequence uint64, listing *TrashList
 	if page == nil || page.NextSequence != 0 && page.NextSequence <= sequence {
 		return 0, errMalformedResponse
 	}
+	firstIndex := len(listing.Entries)
 	for _, entry := range page.Entries {
-		listing.Entries = append(listing.Entries, TrashEntry{
-			Directory: directory, Name: string(entry.Name), Inode: entry.Inode, Type: toFileMode(inode.Type(entry.Type).Mode()).Type(),
-			RemovalTime: time.Unix(0, entry.RemovalTime), RemoverUID: entry.RemoverUid, sequence: entry.Sequence, isRestored: entry.IsRestored,
-		})
+		listing.Entries = append(listing.Entries, newTrashEntry(directory, entry))
 	}
+	for _, hidden := range page.HiddenEntries {
+		if hidden.Entry == nil {
+			return 0, errMalformedResponse
+		}
+		entry := newTrashEntry(directory, hidden.Entry)
+		entry.isHidden, entry.nameHash = true, hidden.NameHash
+		listing.Entries = append(listing.Entries, entry)
+	}
+	slices.SortFunc(listing.Entries[firstIndex:], func(a, b TrashEntry) int { return cmp.Compare(a.sequence, b.sequence) })
 	listing.HiddenCount += int(page.HiddenCount)
 	return page.NextSequence, nil
 }

@@ -99,15 +99,17 @@ func describeTrashEntries(ctx context.Context, fileSystem *client.FileSystem, en
 
 type trashRestoreOptions struct {
 	client.RestoreOptions
-	maxAge                      time.Duration
-	isVerbose                   bool
-	restoredCount, skippedCount atomic.Uint64
+	maxAge                                    time.Duration
+	isVerbose                                 bool
+	restoredCount, skippedCount, omittedCount atomic.Uint64
 }
 
 type restoreDocument struct {
 	RestoredCount uint64 `json:"restored_count"`
 	// SkippedCount counts the files whose names newer files have.
 	SkippedCount uint64 `json:"skipped_count"`
+	// OmittedCount counts the names that only --all restores.
+	OmittedCount uint64 `json:"omitted_count"`
 }
 
 func newTrashRestoreCommand(options *globalOptions) *cobra.Command {
@@ -115,8 +117,9 @@ func newTrashRestoreCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore FS:/PATH...",
 		Short: "Restore a removed file or tree",
-		Long: `Restore the latest removed version of each path, and of every name below it. For a directory that exists, restore
-what was removed anywhere below it. Owners, modes, times, links and contents are as before.
+		Long: `Restore the latest removed version of each path. A directory returns as it was when its removal began. For a
+directory that exists, restore what was removed anywhere below it, except temporary files, such as journals and
+lock files. Owners, modes, times, links and contents are as before.
 
 Nothing is replaced. If the path's name or a directory's name is in use, the restored one gets the suffix
 ".restored-INODE". Other files whose names are in use stay in the trash. After an interruption, repeat the command.`,
@@ -137,9 +140,12 @@ Nothing is replaced. If the path's name or a directory's name is in use, the res
 		})
 		err := s.applyToPaths(ctx, "trash restore", arguments, func(target remotePath) error { return restore.restorePath(ctx, s, target) })
 		stopProgress()
-		document := restoreDocument{restore.restoredCount.Load(), restore.skippedCount.Load()}
+		document := restoreDocument{restore.restoredCount.Load(), restore.skippedCount.Load(), restore.omittedCount.Load()}
 		if err != nil || s.failure != nil && document.RestoredCount == 0 {
 			return err
+		}
+		if document.OmittedCount > 0 {
+			s.printNotice("%d names stay in the trash, since they were temporary, or were removed before their directory. Restore one by its path, or add --all.", document.OmittedCount)
 		}
 		verb := "Restored"
 		if restore.DryRun {
@@ -152,7 +158,8 @@ Nothing is replaced. If the path's name or a directory's name is in use, the res
 	})
 	flags := command.Flags()
 	flags.Uint64Var(&restore.Inode, "inode", 0, "restore the version with this inode `NUMBER`; see 'rangefs trash list'")
-	flags.DurationVar(&restore.maxAge, "since", 0, "restore only what was removed within this `DURATION`")
+	flags.DurationVar(&restore.maxAge, "since", 0, "restore what was removed within this `DURATION`, and nothing older")
+	flags.BoolVar(&restore.All, "all", false, "also restore temporary files, and names that were removed before their directory")
 	flags.BoolVarP(&restore.DryRun, "dry-run", "n", false, "print the paths, and change nothing")
 	flags.BoolVarP(&restore.isVerbose, "verbose", "v", false, "print each path")
 	return command
@@ -160,6 +167,7 @@ Nothing is replaced. If the path's name or a directory's name is in use, the res
 
 func (o *trashRestoreOptions) restorePath(ctx context.Context, s *session, target remotePath) error {
 	options := o.RestoreOptions
+	options.ReportOmitted = func(count int) { o.omittedCount.Add(uint64(count)) }
 	options.Report = func(outcome client.RestoreOutcome) {
 		restored := remotePath{fileSystemName: target.fileSystemName, path: outcome.Path}
 		switch {

@@ -91,7 +91,39 @@ func (m *manager) setFileSystem(ctx context.Context, peer *rpc.Peer, request *pb
 	if err := m.waitForCatalog(ctx, request.RequestId, audienceQuorum); err != nil {
 		return nil, err
 	}
+	if settings := request.Settings; settings != nil && cmp.Or(settings.TrashRetentionSeconds, settings.InodeQuota) != nil {
+		if err := m.waitForAssignments(ctx, request.Name); err != nil {
+			return nil, err
+		}
+	}
 	return m.getFileSystem(ctx, peer, request)
+}
+
+// waitForAssignments returns once every partition of a file system has applied its present assignment, which has the settings.
+func (m *manager) waitForAssignments(ctx context.Context, name string) error {
+	var pendingVersions map[uint64]uint64
+	return m.waitForController(ctx, func(c *controller) (string, error) {
+		stored, err := c.state.FindFileSystem(name)
+		if err != nil {
+			return "", err
+		}
+		if pendingVersions == nil {
+			pendingVersions = map[uint64]uint64{}
+			for _, entry := range stored.Route.Entries() {
+				pendingVersions[entry.PartitionId] = c.state.Partitions[entry.PartitionId].AssignmentVersion
+			}
+		}
+		maps.DeleteFunc(pendingVersions, func(id, version uint64) bool {
+			p := c.partitions[id]
+			return p == nil || p.report.GetAssignmentVersion() >= version
+		})
+		if len(pendingVersions) == 0 {
+			return "", nil
+		}
+		ids := slices.Sorted(maps.Keys(pendingVersions))
+		return fmt.Sprintf("the change is applied, but %d partitions still use the former settings, among them %v; each needs a leader that reaches the managers",
+			len(ids), ids[:min(len(ids), maxListedPartitions)]), nil
+	})
 }
 
 // checkSettingsVersion refuses a setting that a manager of an earlier release could not apply.

@@ -52,7 +52,7 @@ func (c *callerCache) getCaller(root *client.FileSystem, identity fuse.Caller) *
 			result.expiresAt = time.Now().Add(groupsLifetime)
 		}
 	}
-	result.FileSystem = root.WithCredentials(credentials)
+	result.FileSystem = root.WithCredentials(credentials).WithThreadID(identity.Pid)
 	slot.Store(result)
 	return result
 }

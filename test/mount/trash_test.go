@@ -3,6 +3,7 @@ package mount
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -53,4 +54,34 @@ func TestRestoredNamesWorkWhileTheRemovedOnesAreOpen(t *testing.T) {
 	writeFile(t, m.Path("shot/other"), "other")
 	requireText(t, "new", m.Path("shot/scene"))
 	require.EqualValues(t, 1, getStatus(t, m.Path("shot/scene")).Nlink)
+}
+
+// One thread creates and removes each journal, as in SQLite.
+func TestRestoreGivesARepositoryAsItWasBeforeItsRemoval(t *testing.T) {
+	f := startTinyFixture(t)
+	m := f.mount()
+	runScript(t, `cd "$1"; export GIT_CONFIG_GLOBAL=/dev/null; git init --quiet --template= shot; cd shot
+		git config user.name test; git config user.email test@example.com
+		for version in 1 2; do echo $version >scene.tmp; mv scene.tmp scene; git add scene; git commit --quiet -m $version; done
+		git branch draft; git branch --quiet -D draft; sleep 1`, m.Directory)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	const describe = `cd "$1"; find shot -printf '%p %i\n' | sort`
+	expected := runScript(t, describe, m.Directory)
+	for _, path := range []string{"journal", "shot/journal"} {
+		writeFile(t, m.Path(path), "pages")
+		require.NoError(t, os.Remove(m.Path(path)))
+	}
+	runScript(t, `rm -rf "$1"`, m.Path("shot"))
+
+	for _, path := range []string{"/shot", "/"} {
+		result := f.Run("trash", "restore", fileSystemName+":"+path)
+		require.Zero(t, result.ExitCode, result.Stderr)
+		require.Contains(t, result.Stderr, "add --all")
+		require.Equal(t, expected, runScript(t, describe, m.Directory))
+		requireAbsent(t, m.Path("journal"))
+	}
+	runScript(t, `cd "$1"; GIT_CONFIG_GLOBAL=/dev/null git commit --quiet --allow-empty -m 3`, m.Path("shot"))
+	f.RequireSuccess("trash", "restore", "--all", fileSystemName+":/")
+	requireText(t, "pages", m.Path("journal"))
 }

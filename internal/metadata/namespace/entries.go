@@ -108,6 +108,13 @@ func (p *Planner) planRemove(expectDirectory bool) syscall.Errno {
 		return errno
 	}
 	dentryStep := p.setDentry(removed.parentNumber, removed.name, inode.Reference{})
+	if p.operation.Version >= pb.CommandVersion_COMMAND_VERSION_4 {
+		if dentryStep.RemovalId = p.operation.RemovalId; expectDirectory {
+			dentryStep.InnerRemovalId, dentryStep.InnerRemovalCount = p.operation.InnerRemovalId, p.operation.InnerRemovalCount
+		} else {
+			dentryStep.IsTemporary = p.operation.IsTemporary
+		}
+	}
 	p.touchDirectory(removed.parentNumber, -countSubdirectory(removed.target.Type))
 	return p.dropLink(&removed, dentryStep)
 }

@@ -24,13 +24,20 @@ import (
 // The age of the trash advances in steps, so that an idle partition seldom commits. These are part of the log's semantics.
 const trashStepCount, minTrashStepSeconds = 256, 5
 
-// maxTrashEntrySize bounds an encoded pb.TrashEntry.
+// maxTrashEntrySize bounds an encoded pb.TrashEntry, of which only a file is temporary, and only a directory has an inner removal.
 const maxTrashEntrySize = inode.MaxNameLength + 64
 
 // SetTrashRetention turns the trash off for zero seconds. Before EnableExtents it is always off.
 func (t *Tables) SetTrashRetention(seconds uint64) { t.trashRetentionSeconds = seconds }
 
 func (t *Tables) keepsTrash() bool { return t.trashRetentionSeconds > 0 && t.contents != nil }
+
+// PurgeDisabledTrash selects every row for deletion if the trash is off, so that a later retention keeps none of them.
+func (t *Tables) PurgeDisabledTrash() {
+	if !t.keepsTrash() && t.TrashRowCount() > 0 {
+		t.editContentsState().PurgedTrashSequence = t.trashSequence
+	}
+}
 
 func (t *Tables) getTrashStepSeconds() uint64 {
 	return max(t.trashRetentionSeconds/trashStepCount, minTrashStepSeconds)
@@ -66,6 +73,7 @@ func (t *Tables) addTrashEntry(step *pb.Step, now int64) {
 	entry := pb.TrashEntry{
 		Name: step.Name, Inode: target.Number, Type: uint32(target.Type), RemovalTime: now,
 		RemoverUid: step.RemoverUid, DirectoryUid: directory.UID, DirectoryModifyTime: directory.ModifyTime,
+		RemovalId: step.RemovalId, InnerRemovalId: step.InnerRemovalId, InnerRemovalCount: step.InnerRemovalCount, IsTemporary: step.IsTemporary,
 	}
 	t.putTrashEntry(step.Inode, t.appendTrashOrder(tableTrashEntries, step.Inode), &entry)
 }
@@ -124,8 +132,13 @@ func (t *Tables) listTrash(view ReadView, caller *pb.Credentials, read *pb.Read)
 			return page
 		case mayRestore(caller, entry):
 			page.Entries = append(page.Entries, entry)
-		case !entry.IsRestored:
-			page.HiddenCount++
+		default:
+			if !entry.IsRestored {
+				page.HiddenCount++
+			}
+			page.HiddenEntries = append(page.HiddenEntries, &pb.HiddenTrashEntry{NameHash: inode.HashName(entry.Name), Entry: &pb.TrashEntry{
+				Sequence: entry.Sequence, RemovalTime: entry.RemovalTime, IsRestored: entry.IsRestored, RemovalId: entry.RemovalId, IsTemporary: entry.IsTemporary,
+			}})
 		}
 		cursor.Next()
 	}

@@ -153,6 +153,9 @@ func (p *Partition) applyAssignment(entry Entry, command *pb.PartitionCommand) {
 	p.assignment = assignment.CloneVT()
 	p.assignment.AllocationLimit = min(max(assignment.AllocationLimit, current.GetAllocationLimit()), inode.MaxNumber)
 	p.configureTables()
+	if p.version >= pb.CommandVersion_COMMAND_VERSION_4 && assignment.UncheckedRecoveryVersion == 0 {
+		p.tables.PurgeDisabledTrash()
+	}
 	if assignment.UncheckedRecoveryVersion > current.GetUncheckedRecoveryVersion() {
 		p.withheldAges = nil // The lost log may have released the keys.
 		p.tables.StartHistory(getRandom(entry, command))

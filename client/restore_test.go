@@ -1,0 +1,206 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/access/admin"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
+)
+
+func (f *fixture) createAll(fileSystem *client.FileSystem, paths ...string) {
+	for _, path := range paths {
+		if path[len(path)-1] == '/' {
+			f.check(fileSystem.Mkdir(f.ctx, path, 0o777))
+		} else {
+			f.check(fileSystem.Create(f.ctx, path, 0o666))
+		}
+	}
+}
+
+// restoreAndCount returns the count of omitted names.
+func (f *fixture) restoreAndCount(fileSystem *client.FileSystem, path string, options client.RestoreOptions) int {
+	var omittedCount atomic.Int64
+	options.ReportOmitted = func(count int) { omittedCount.Add(int64(count)) }
+	require.NoError(f.t, fileSystem.RestoreTrash(f.ctx, path, options))
+	return int(omittedCount.Load())
+}
+
+func TestRestoreOmitsWhatPrecededTheRemoval(t *testing.T) {
+	for name, usesOtherClient := range map[string]bool{"one client": false, "two clients": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, testcluster.Config{}, spreadOptions, func(t *testing.T, f *fixture) {
+				u := f.open(client.Config{})
+				remover := u
+				f.createAll(u.FileSystem, "shot/", "shot/db", "shot/journal", "shot/tmp/", "shot/tmp/lock", "shot/old/", "shot/old/frame", "shot/z/", "shot/z/frame")
+				require.NoError(t, u.Unlink(f.ctx, "shot/journal"))
+				require.NoError(t, u.Unlink(f.ctx, "shot/tmp/lock"))
+				f.removeTree(u, "shot/old")
+				expected := f.describeTree(u, "shot")
+				if usesOtherClient {
+					remover = f.open(client.Config{})
+				} else {
+					time.Sleep(time.Second)
+				}
+				f.removeTree(remover, "shot")
+				for _, path := range []string{"shot", "shot", "/"} {
+					require.Equal(t, 3, f.restoreAndCount(u.FileSystem, path, client.RestoreOptions{}))
+					require.Equal(t, expected, f.describeTree(u, "shot"), path)
+				}
+				require.Zero(t, f.restoreAndCount(u.FileSystem, "shot", client.RestoreOptions{All: true}))
+				require.Len(t, f.describeTree(u, "shot"), len(expected)+4)
+			})
+		})
+	}
+}
+
+func TestSlowRemovalBesideListingsIsOneRemoval(t *testing.T) {
+	runWithCluster(t, testcluster.Config{}, spreadOptions, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		f.createAll(u.FileSystem, "shot/", "shot/a", "shot/b", "shot/sub/", "shot/z")
+		for index := range 10 {
+			f.createAll(u.FileSystem, fmt.Sprint("shot/sub/", index))
+		}
+		expected := f.describeTree(u, "shot")
+		require.NoError(t, u.Unlink(f.ctx, "shot/a"))
+		time.Sleep(time.Minute)
+		require.NoError(t, u.Unlink(f.ctx, "shot/b"))
+		for index := range 10 {
+			require.NoError(t, u.Unlink(f.ctx, fmt.Sprint("shot/sub/", index)))
+			time.Sleep(200 * time.Millisecond)
+			f.describeTree(u, "shot")
+		}
+		require.NoError(t, u.Rmdir(f.ctx, "shot/sub"))
+		f.removeTree(u, "shot")
+		require.Zero(t, f.restoreAndCount(u.FileSystem, "shot", client.RestoreOptions{}))
+		require.Equal(t, expected, f.describeTree(u, "shot"))
+	})
+}
+
+func TestRestoreOfADirectoryOmitsTemporaryFiles(t *testing.T) {
+	runWithCluster(t, testcluster.Config{}, spreadOptions, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		first, second := u.WithThreadID(1), u.WithThreadID(2)
+		f.createAll(first, "shot/", "shot/listed")
+		require.NoError(t, getError(second.ReadDir(f.ctx, "shot")))
+		f.createAll(first, "shot/journal", "shot/other")
+		require.NoError(t, first.Unlink(f.ctx, "shot/listed"))
+		require.NoError(t, first.Unlink(f.ctx, "shot/journal"))
+		require.NoError(t, second.Unlink(f.ctx, "shot/other"))
+		require.Equal(t, 1, f.restoreAndCount(u.FileSystem, "/", client.RestoreOptions{Since: time.Now().Add(-time.Hour)}))
+		require.Equal(t, []string{"journal"}, f.listTrashNames(u.FileSystem, "shot"))
+		require.Zero(t, f.restoreAndCount(u.FileSystem, "shot/journal", client.RestoreOptions{}))
+		require.Empty(t, f.listTrashNames(u.FileSystem, "shot"))
+	})
+}
+
+func TestRestoreFailsIfNamesOfTheRemovalHaveLeftTheTrash(t *testing.T) {
+	runWithCluster(t, testcluster.Config{}, spreadOptions, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		f.createAll(u.FileSystem, "shot/", "shot/purged", "shot/kept")
+		require.NoError(t, u.Unlink(f.ctx, "shot/purged"))
+		require.NoError(t, u.PurgeTrash(f.ctx))
+		require.NoError(t, u.Unlink(f.ctx, "shot/kept"))
+		require.NoError(t, u.Rmdir(f.ctx, "shot"))
+		require.ErrorContains(t, u.RestoreTrash(f.ctx, "shot", client.RestoreOptions{}), "1 of its names have left the trash")
+		f.check(u.Stat(f.ctx, "shot/kept"))
+	})
+}
+
+func TestRestoreConsidersTheRemovalsOfOtherUsers(t *testing.T) {
+	runWithCluster(t, testcluster.Config{}, spreadOptions, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		artist, colleague := u.WithCredentials(client.Credentials{UID: 1}), u.WithCredentials(client.Credentials{UID: 2})
+		f.createAll(u.FileSystem, "shot/", "shot/lock", "shot/frame", "shot/scene", "shot/new")
+		require.NoError(t, colleague.Unlink(f.ctx, "shot/lock"))
+		time.Sleep(time.Minute)
+		since := time.Now()
+		require.NoError(t, artist.Unlink(f.ctx, "shot/frame"))
+		require.NoError(t, artist.RestoreTrash(f.ctx, "shot", client.RestoreOptions{Since: since}))
+		f.check(u.Stat(f.ctx, "shot/frame"))
+
+		earlier := f.check(u.Stat(f.ctx, "shot/scene"))
+		require.NoError(t, artist.Rename(f.ctx, "shot/new", "shot/scene"))
+		require.NoError(t, colleague.Unlink(f.ctx, "shot/scene"))
+		listing, err := artist.ListTrash(f.ctx, "shot/scene", 0)
+		require.NoError(t, err)
+		require.Len(t, listing.Entries, 1)
+		require.Equal(t, 1, listing.HiddenCount)
+		for _, path := range []string{"shot/scene", "shot"} {
+			require.ErrorIs(t, artist.RestoreTrash(f.ctx, path, client.RestoreOptions{Since: since}), syscall.EACCES, path)
+			require.ErrorIs(t, getError(u.Stat(f.ctx, "shot/scene")), syscall.ENOENT, path)
+		}
+		require.NoError(t, artist.RestoreTrash(f.ctx, "shot/scene", client.RestoreOptions{Inode: earlier.Inode}))
+	})
+}
+
+func TestEachOfTwoRestoresOnSlowDisksGivesTheWholeTree(t *testing.T) {
+	runWithCluster(t, testcluster.Config{}, spreadOptions, func(t *testing.T, f *fixture) {
+		u, other := f.open(client.Config{}), f.open(client.Config{})
+		f.createRandomTree(u, "shot", 100)
+		nameCount := len(f.describeTree(u, "shot"))
+		for _, node := range f.Servers() {
+			node.Disk.SetSyncLatency(30 * time.Millisecond)
+		}
+		for round := range 12 {
+			f.removeTree(u, "shot")
+			ctx, interrupt := context.WithCancel(f.ctx)
+			var running sync.WaitGroup
+			running.Go(func() {
+				if err := other.RestoreTrash(ctx, "shot", client.RestoreOptions{}); round%2 == 0 {
+					assert.NoError(t, err)
+				}
+			})
+			if time.Sleep(time.Duration(10+round*35) * time.Millisecond); round%2 == 1 {
+				interrupt()
+			}
+			require.NoError(t, u.RestoreTrash(f.ctx, "shot", client.RestoreOptions{}), round)
+			require.Len(t, f.describeTree(u, "shot"), nameCount, round)
+			running.Wait()
+			interrupt()
+		}
+	})
+}
+
+func (f *fixture) changeTrashRetention(seconds uint64) error {
+	ctx, cancel := context.WithTimeout(f.ctx, 20*time.Second)
+	defer cancel()
+	return getError(f.Admin.SetFileSystem(ctx, fileSystemName, &pb.FileSystemSettings{TrashRetentionSeconds: &seconds}, false))
+}
+
+func TestTrashRetentionIsConfirmedOnlyByEveryPartition(t *testing.T) {
+	runWithCluster(t, testcluster.Config{}, client.FileSystemOptions{OpenPartitions: 1}, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		f.createAll(u.FileSystem, "emptied", "kept")
+		require.NoError(t, u.Unlink(f.ctx, "emptied"))
+		require.NoError(t, f.changeTrashRetention(0))
+		require.NoError(t, f.changeTrashRetention(3600))
+		time.Sleep(time.Minute)
+		require.Empty(t, f.listTrashNames(u.FileSystem, "/"))
+
+		require.NoError(t, f.changeTrashRetention(0))
+		list, err := f.Admin.ListPartitions(f.ctx, fileSystemName)
+		require.NoError(t, err)
+		for _, manager := range f.Managers() {
+			f.Network.Cut(manager.Name, f.GetNode(list.Partitions[0].LeaderAddress).Name)
+		}
+		if err := f.changeTrashRetention(3600); err != nil {
+			require.ErrorIs(t, err, admin.ErrUnavailable)
+			require.ErrorContains(t, err, "still use the former settings")
+			f.Network.HealAll()
+			require.NoError(t, f.changeTrashRetention(3600))
+		}
+		require.NoError(t, u.Unlink(f.ctx, "kept"))
+		require.Equal(t, []string{"kept"}, f.listTrashNames(u.FileSystem, "/"))
+	})
+}
