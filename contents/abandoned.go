@@ -108,6 +108,14 @@ func (b *batch) listWrittenRanges(extents []client.Extent) (ranges []writtenRang
 func (c *commit) restrictAbandonedWrites(p *plan, current conditions) error {
 	departures := current.departures
 	ranges, isAppend := c.batch.listWrittenRanges(p.change.Extents), p.change.Kind == client.ExtentAppend
+	// A merge omits what a truncation has removed, so its ranges do not show that.
+	if d := departures[nil]; d != nil && current.bases[d].info.Contents.TruncationID != p.view.info.Contents.TruncationID {
+		dropped := &supersededError{handles: d.handles}
+		for _, written := range c.batch.segments {
+			dropped.byteCount += uint64(len(written.data))
+		}
+		return dropped
+	}
 	hasConflict := make([]bool, len(ranges))
 	for index, written := range ranges {
 		if d := departures[written.writer]; d != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/contents"
 	"github.com/mulberry-render-works/rangefs/contents/object"
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 )
 
 // jobChanges has each kind of change. It returns once that is committed, or ctx has ended.
@@ -248,5 +249,51 @@ func TestLossStaysUntilASyncReportsIt(t *testing.T) {
 		loseWrite((*contents.File).Close)
 		require.NoError(t, getError(m.OpenFile(f.ctx, filePath, os.O_WRONLY|os.O_TRUNC, 0)))
 		require.NoError(t, errors.Join(m.TakeAllLosses(), m.TakeLoss(number)))
+	})
+}
+
+func TestAbandonedWriteBackThatATruncationRemovesIsReported(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		m := f.addMachine(contents.Config{})
+		file := f.open(m)
+		f.commit(file, "old", 0)
+		f.dropRequests(m)
+		require.NoError(t, file.WriteChanges(f.ctx, []byte("olD"), []byte("old"), 0))
+		require.ErrorIs(t, file.Flush(f.withTimeout(time.Second)), context.DeadlineExceeded)
+		f.truncate(f.open(f.observer), 2)
+		f.reconnect(m)
+		require.ErrorIs(t, file.Sync(f.ctx), syscall.EIO)
+	})
+}
+
+func TestFailedWriteAtTheEndLosesNoWriteOfAnotherFile(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		m := f.addMachine(contents.Config{})
+		file, neighbor := f.open(m), f.open(m)
+		f.commit(file, "..", 0)
+		f.commit(f.open(f.observer), "other", 2)
+		f.write(neighbor, "a", 0)
+		require.NoError(t, file.WriteAtEnd(f.ctx, []byte("lost"), 2))
+		f.write(neighbor, "b", 1)
+		require.ErrorIs(t, file.Sync(f.ctx), syscall.EIO)
+		require.Equal(t, "abother", f.readCommitted())
+	})
+}
+
+func TestKnownBugAbandonedWriteIsDroppedAfterACompaction(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		m := f.addMachine(contents.Config{})
+		file, other := f.open(m), f.open(f.observer)
+		f.commit(file, ".", 0)
+		f.dropRequests(m)
+		f.write(file, "A", 0)
+		require.ErrorIs(t, file.Flush(f.withTimeout(time.Second)), context.DeadlineExceeded)
+		for offset := range int64(7) {
+			f.commit(other, "o", 1+offset)
+		}
+		time.Sleep(time.Second)
+		f.reconnect(m)
+		knownbug.RequireFailure(t, "abandoned-write-dropped-in-doubt", file.Sync(f.ctx))
+		require.Equal(t, "ooooooo", f.readCommitted()[1:])
 	})
 }

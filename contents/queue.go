@@ -47,12 +47,12 @@ func (s *inodeState) awaitBatch(b *batch) {
 }
 
 // waitForQueueSpace precedes a write. It keeps small batches from queueing faster than they are committed.
-func (s *inodeState) waitForQueueSpace(ctx context.Context, kind batchKind) error {
+func (s *inodeState) waitForQueueSpace(ctx context.Context) error {
 	for {
 		s.mutex.Lock()
 		var smallCount int
 		var firstDone <-chan struct{}
-		if open := s.getUnsealedBatch(); len(s.queue) >= maxSmallBatches && (open == nil || open.kind != kind) {
+		if len(s.queue) >= maxSmallBatches {
 			firstDone = s.queue[0].done
 			for _, b := range s.queue {
 				if b.reservedBytes < objectLength/2 {

@@ -182,7 +182,7 @@ func (f *File) bufferParts(ctx context.Context, w write) (err error) {
 func (f *File) bufferWrite(ctx context.Context, w write) error {
 	s, space := f.state, int64(len(w.data)+len(w.base)+writeOverhead)
 	if w.kind != kindMerge { // No signal ends the wait for a write-back.
-		if err := s.waitForQueueSpace(ctx, w.kind); err != nil {
+		if err := s.waitForQueueSpace(ctx); err != nil {
 			return err
 		}
 	}
@@ -208,6 +208,10 @@ func (f *File) bufferWrite(ctx context.Context, w write) error {
 	}
 	b := s.record
 	if !isRecord {
+		// The failure of a write at the end must not lose those of another File.
+		if open := s.getUnsealedBatch(); open != nil && (w.isAtEnd || open.unusedStart != nil) && !slices.Equal(open.writers, []*handle{f.handle}) {
+			s.sealQueue()
+		}
 		b = s.getOpenBatch(w.kind)
 	}
 	b.addWriter(f.handle, f.metadata)
