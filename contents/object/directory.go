@@ -25,6 +25,8 @@ const (
 	// maxPartsPerWrite is IOV_MAX.
 	maxPartsPerWrite = 1024
 	listingPageSize  = 1024
+	// temporaryMask has bits of an id that are random, and mean nothing.
+	temporaryMask = 0xffff << 16
 )
 
 // ErrNoRoot means that the root of a [Directory], or an export below it, is absent, as when it is not mounted. It does not match
@@ -121,23 +123,67 @@ func (d *Directory) PutObject(ctx context.Context, key string, parts ...[]byte) 
 
 func (d *Directory) createObject(key string, parts [][]byte) error {
 	const flags = os.O_WRONLY | os.O_CREATE | os.O_EXCL
-	file, err := openFile(d.getPath(key), flags)
+	name, finalName := d.getPath(getTemporaryKey(key)), d.getPath(key)
+	file, err := openFile(name, flags)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err = d.createDirectories(path.Dir(key)); err == nil {
-			file, err = openFile(d.getPath(key), flags)
+			file, err = openFile(name, flags)
 		}
 	}
 	if err != nil {
 		return d.checkAbsence(key, err)
 	}
-	if err = writeParts(file, parts); err == nil {
+	// The rename precedes the sync, so that one commit of a local journal covers both.
+	if err = writeParts(file, parts); err == nil && name != finalName {
+		if err = publishFile(file, finalName); err == nil {
+			name = finalName
+		}
+	}
+	if err == nil {
 		err = d.syncFile(file)
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
-		_ = os.Remove(file.Name()) // A sweep deletes what remains.
+		_ = os.Remove(name) // A sweep deletes what remains.
 		return err
 	}
 	return d.syncName(key)
+}
+
+// getTemporaryKey returns the name under which key is written, so that no copy of the directory has a part of an object under
+// its final name. It is the key of another object, which nothing references, so a sweep finds what a crash has left.
+func getTemporaryKey(key string) string {
+	if number, id, isObject := ParseKey(key); isObject && id != temporaryMask {
+		return FormatKey(number, id^temporaryMask)
+	}
+	return key
+}
+
+// publishFile renames file once other machines can read its bytes.
+func publishFile(file *os.File, name string) error {
+	err := FlushWrites(file)
+	if err == nil {
+		err = unix.Renameat2(unix.AT_FDCWD, file.Name(), unix.AT_FDCWD, name, unix.RENAME_NOREPLACE)
+	}
+	if errors.Is(err, syscall.EINVAL) { // NFS lacks that flag. No other writer draws the same id at the same time.
+		if _, err = os.Lstat(name); err == nil {
+			err = syscall.EEXIST
+		} else if errors.Is(err, fs.ErrNotExist) {
+			err = unix.Rename(file.Name(), name)
+		}
+	}
+	if err != nil {
+		return &fs.PathError{Op: "create", Path: name, Err: err}
+	}
+	return nil
+}
+
+// FlushWrites makes the writes to file visible to other machines. Close-to-open storage does that in each close(2).
+func FlushWrites(file *os.File) error {
+	duplicate, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	return unix.Close(duplicate)
 }
 
 func writeParts(file *os.File, parts [][]byte) error {

@@ -110,15 +110,6 @@ func (f *File) findConflict(lockType int16, start, length int64) (syscall.Flock_
 	return lock, err
 }
 
-// flushWrites makes the writes visible to other hosts. Close-to-open storage does that in each close(2).
-func (f *File) flushWrites() error {
-	duplicate, err := unix.FcntlInt(f.file.Fd(), unix.F_DUPFD_CLOEXEC, 0)
-	if err != nil {
-		return err
-	}
-	return unix.Close(duplicate)
-}
-
 func shiftOffset(offset uint64) int64 {
 	return int64(max(offset, min(offset+reservedLength, shiftLimit)))
 }

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"github.com/mulberry-render-works/rangefs/contents/object"
 )
 
 const waitersName = "waiters"
@@ -27,7 +29,7 @@ func (d Directory) PublishWaiter(record []byte) (*Waiter, error) {
 	if err = file.setLock(syscall.F_WRLCK, 0, 0); err == nil {
 		_, err = file.file.WriteAt(record, 0)
 	}
-	if err = errors.Join(err, file.flushWrites()); err != nil {
+	if err = errors.Join(err, object.FlushWrites(file.file)); err != nil {
 		waiter.Remove()
 		return nil, err
 	}

@@ -8,6 +8,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"syscall"
+
+	"github.com/mulberry-render-works/rangefs/contents/object"
 )
 
 // The commit of a mount that has crashed can arrive after the next grant of its lock. So a mount that may commit under a lock
@@ -32,7 +34,7 @@ func (f *File) readSlots() ([]byte, error) {
 
 func (f *File) writeSlot(offset int64, value byte) error {
 	_, err := f.file.WriteAt([]byte{value}, offset)
-	return errors.Join(err, f.flushWrites())
+	return errors.Join(err, object.FlushWrites(f.file))
 }
 
 // AcquireSlot takes a free slot. The result owns f, which is closed after a failure.
