@@ -14,6 +14,9 @@ import (
 // nextPartTimeout bounds the time for which an append waits for the next request of its system call.
 const nextPartTimeout = 5 * time.Second
 
+// unknownLengthDelay is the time after which an append of unknown length is committed, once its system call has returned.
+const unknownLengthDelay = time.Second
+
 // splitAppend is a system call that may send further requests. Its commit waits for them, so that no other mount appends in between.
 type splitAppend struct {
 	writer     *writer
@@ -69,7 +72,13 @@ func (f *fileSystem) appendPart(ctx context.Context, w *writer, target *contents
 	file := w.file
 	if next != nil {
 		next.writer = w
-		file.splitAppend.Store(next)
+		if previous := file.splitAppend.Swap(next); previous == nil && next.remainingLength == 0 {
+			time.AfterFunc(unknownLengthDelay, func() {
+				if f.endReturnedAppend(f.shutdown.aborted, file) {
+					_ = f.commitFile(f.shutdown.aborted, file) // The commit continues after a timeout.
+				}
+			})
+		}
 		if err = target.AppendPart(ctx, data); err == nil {
 			f.scheduleAppendTimeout(next, time.Until(next.expiresAt), false)
 			return nil
@@ -95,6 +104,22 @@ func (f *fileSystem) scheduleAppendTimeout(split *splitAppend, delay time.Durati
 			file.endSplitAppend(split)
 		}
 	})
+}
+
+// endReturnedAppend precedes a call that must see or commit every append that has returned. Only the kernel's lock of the inode shows
+// the end of a system call of unknown length, so the caller must not hold that. It reports whether there was such an append.
+func (f *fileSystem) endReturnedAppend(ctx context.Context, file *openFile) bool {
+	split := file.splitAppend.Load()
+	if split == nil || split.remainingLength > 0 {
+		return false
+	}
+	bounded, cancel := context.WithDeadline(ctx, split.expiresAt)
+	defer cancel()
+	// RemoveXAttr ends it under that lock, before a further system call can pass for its next part.
+	if f.waitForInodeLock(bounded, file.number, bounded.Done()); ctx.Err() == nil {
+		file.endSplitAppend(split)
+	}
+	return true
 }
 
 // isContinuing reports whether the thread of split is seen to be in its system call, or to run.

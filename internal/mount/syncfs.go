@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -27,7 +28,10 @@ func (f *fileSystem) FsyncDir(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.
 		var group errgroup.Group
 		group.SetLimit(closeConcurrency)
 		for _, file := range f.files.listValues() {
-			group.Go(func() error { return f.commitFile(c.ctx, file) })
+			group.Go(func() error {
+				f.endReturnedAppend(c.ctx, file)
+				return cmp.Or(f.commitFile(c.ctx, file), c.ctx.Err())
+			})
 		}
 		if err := group.Wait(); err != nil || f.contents == nil {
 			return err

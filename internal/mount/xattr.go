@@ -100,6 +100,9 @@ func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, na
 // RemoveXAttr implements fuse.RawFileSystem.
 func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	if !f.isXattrSupported(name) {
+		if file := f.files.find(header.NodeId); file != nil { // See endReturnedAppend.
+			file.endSplitAppend(file.splitAppend.Load())
+		}
 		return fuse.ENOTSUP
 	}
 	return f.serve(interrupt, header, func(c call) error {

@@ -77,6 +77,9 @@ func (p *Planner) planExtentChange(view LocalView) syscall.Errno {
 		errnoUnless(len(change.Extents) == 0 || change.UploadEpoch == tables.contents.UploadEpoch, syscall.EKEYEXPIRED)); errno != 0 {
 		return errno
 	}
+	if operation.Version >= pb.CommandVersion_COMMAND_VERSION_4 && tables.reusesObject(number, &contents, change) {
+		return syscall.EINVAL
+	}
 	if growth := getExtentGrowth(change); growth > 0 && int(contents.extentCount)+growth > inode.MaxFileExtents {
 		return syscall.ETOOMANYREFS
 	}
@@ -113,6 +116,36 @@ func (p *Planner) planExtentChange(view LocalView) syscall.Errno {
 	p.Result = Result{Inode: number, Attributes: attributes}
 	p.addInodeStep(pb.StepKind_STEP_KIND_SET_ATTRIBUTES, number)
 	return 0
+}
+
+// maxScannedExtents is the count of extents up to which each change of a file can afford a scan of all.
+const maxScannedExtents = 256
+
+// reusesObject reports whether change names an object that the file already has, whose count of extents it would corrupt. An object
+// with one extent has no row. So in a file with many extents, it finds that only if change names a part of an object, as a reuse
+// usually does, and a new object rarely.
+func (t *Tables) reusesObject(number uint64, contents *fileContents, change *pb.ExtentChange) bool {
+	if contents.extentCount == 0 {
+		return false
+	}
+	namedLengths, needsScan := map[uint64]uint64{}, contents.extentCount <= maxScannedExtents
+	for _, extent := range change.Extents {
+		namedLengths[extent.ObjectId] += extent.Length
+	}
+	for _, extent := range change.Extents {
+		if t.getExtentCount(number, extent.ObjectId) > 1 {
+			return true
+		}
+		needsScan = needsScan || namedLengths[extent.ObjectId] != extent.ObjectLength
+	}
+	if needsScan && len(namedLengths) > 0 {
+		for extent := range t.listStoredExtents(number, 0, math.MaxUint64) {
+			if namedLengths[extent.ObjectID] > 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // hasExpectedExtents reports whether exactly the expected extents of change intersect its range. So its gaps are

@@ -47,3 +47,16 @@ func TestToleranceAdmitsAFormerStateOnlyWithinItsBounds(t *testing.T) {
 		}
 	}
 }
+
+func TestChangeThatReusesAnObjectIsRefused(t *testing.T) {
+	f := newFixture(t, 100, 0)
+	number := f.createFile("file", nil)
+	require.Zero(t, f.writeObject(number, 0, 10, 1))
+	require.Equal(t, syscall.EINVAL, f.writeObject(number, 10, 10, 1))
+	for index := range uint64(300) {
+		require.Zero(t, f.writeObject(number, 10+index, 1, 2+index))
+	}
+	part := &pb.Extent{Offset: 1000, Length: 5, ObjectId: 1, ObjectLength: 10}
+	require.Equal(t, syscall.EINVAL, f.changeExtents(number, &pb.ExtentChange{Kind: extentWrite, Extents: []*pb.Extent{part}}).Result.Errno)
+	require.NoError(t, f.partition.tables.VerifyExtents(number))
+}
