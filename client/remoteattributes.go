@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
@@ -10,6 +11,24 @@ import (
 
 // maxInodesPerRead keeps one request from holding a partition's lock for more than about a millisecond.
 const maxInodesPerRead = 1024
+
+// StatInodes returns the attributes of inodes, without Contents. It sends one request for each partition and 1,024 inodes.
+func (f *FileSystem) StatInodes(ctx context.Context, numbers []uint64) []Result {
+	entries, results := make([]*DirEntry, len(numbers)), make([]Result, len(numbers))
+	for index, number := range numbers {
+		entries[index] = &DirEntry{Inode: number}
+	}
+	o := f.newOperation(ctx)
+	o.fetchAttributes(entries, func(*exchange, int) {}, func(*exchange, error) {}, func(index int, err error) {
+		results[index] = newResult("stat", "", DirEntry{}, err)
+	})
+	for index, entry := range entries {
+		if entry.HasAttributes {
+			results[index] = newResult("stat", "", *entry, nil)
+		}
+	}
+	return results
+}
 
 // fetchAttributes fills in the attributes of entries, with one request per partition, and reports each failure.
 // addCondition is called for each entry of each request, and observeResult for the result of each request.

@@ -145,13 +145,17 @@ func (s *FileSystem) OpenFile(ctx context.Context, path string, flag int, permis
 			return nil, wrapError("open", path, err)
 		}
 		options := OpenOptions{Flag: flag, Info: &info, IsAuthorized: isNew}
-		if err = checkRegularFile(&info); err != nil {
-			return nil, wrapError("open", path, err)
-		} else if isNew {
+		if isNew { // info has no Contents if the inode is in another partition than its name.
 			options.Flag &^= os.O_TRUNC
+		} else if err = checkRegularFile(&info); err != nil {
+			return nil, wrapError("open", path, err)
+		}
+		file, err := s.openInode(ctx, path, info.Inode, options)
+		if isNew && err != nil { // The cause stays out of the chain, since it would mean that the call had no effect.
+			err = fmt.Errorf("the file was created, but cannot be opened (%s): %w", err.Error(), client.ErrUnknownOutcome)
 		}
 		// ESTALE means that another client has deleted or replaced the file since its lookup.
-		if file, err := s.openInode(ctx, path, info.Inode, options); !errors.Is(err, syscall.ESTALE) {
+		if !errors.Is(err, syscall.ESTALE) {
 			return file, wrapError("open", path, err)
 		}
 	}

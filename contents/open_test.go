@@ -1,11 +1,13 @@
 package contents_test
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -85,5 +87,36 @@ func TestOpenWithEarlierAttributesSeesTheWritesOfItsMachine(t *testing.T) {
 		file, err := f.observer.OpenInode(f.ctx, info.Inode, contents.OpenOptions{Info: &info})
 		require.NoError(t, err)
 		require.EqualValues(t, 2, file.Info().Size())
+	})
+}
+
+// In a full partition, the result of a create has no contents, so the open needs a second request.
+func TestCreateInOtherPartitionOpensOrHasUnknownOutcome(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		_, err := f.observer.client.CreateFileSystem(f.ctx, "full", client.FileSystemOptions{PartitionThreshold: 8})
+		require.NoError(t, err)
+		dialed, host := f.Dial(client.Config{Timeout: 5 * time.Second})
+		metadata, err := dialed.OpenFileSystem(f.ctx, "full")
+		require.NoError(t, err)
+		m := &machine{contents.New(metadata, contents.Config{Store: f.store}), metadata, dialed, host}
+		defer m.Close(f.ctx)
+		for index, isFull := 0, false; !isFull; index++ {
+			info, err := metadata.Mknod(f.ctx, fmt.Sprint(index), client.Node{Mode: 0o644, Initial: client.AttributeChange{Fields: client.FieldExtents}})
+			require.NoError(t, err)
+			require.Less(t, index, 1000)
+			isFull = info.Contents == nil
+		}
+		require.NoError(t, m.WriteFile(f.ctx, "written", []byte("data"), 0o644))
+		const replyDelay = 200 * time.Millisecond
+		for _, server := range f.Servers() {
+			f.Network.Stall(server.Name, host, replyDelay)
+		}
+		time.AfterFunc(replyDelay/2, func() { f.dropRequests(m) })
+		_, err = m.OpenFile(f.ctx, "claim", os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+		require.ErrorIs(t, err, client.ErrUnknownOutcome)
+		require.ErrorContains(t, err, "was created")
+		require.NotErrorIs(t, err, client.ErrUnavailable)
+		f.reconnect(m)
+		require.NoError(t, getError(metadata.Stat(f.ctx, "claim")))
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,66 +27,132 @@ const maxParallelReads = 8
 // It refreshes the view if it reaches the end of the file, and tries to if the view is older than a second. Once the servers
 // have forgotten a deleted file, it reads the last view.
 func (f *File) ReadAt(ctx context.Context, buffer []byte, offset int64) (count int, err error) {
+	opened, err := f.OpenRange(ctx, offset, int64(len(buffer)))
+	if err != nil {
+		return 0, err
+	}
+	return opened.ReadAt(ctx, buffer, offset)
+}
+
+// Range is one version of a range of a file, with the writes that were buffered then. It serves one large read in several parts.
+// It is not safe for concurrent use, and needs no release.
+type Range struct {
+	file       *File
+	start, end uint64
+	view       *view
+	// size and segments include the buffered writes.
+	size     uint64
+	segments []segment
+	// externalChangeCount is at most that of view.
+	externalChangeCount uint64
+	hasReturnedBytes    bool
+}
+
+// OpenRange returns the version from which [File.ReadAt] would read length bytes at offset.
+func (f *File) OpenRange(ctx context.Context, offset, length int64) (*Range, error) {
+	r := &Range{file: f, start: uint64(offset), end: uint64(offset) + uint64(length)}
+	var err error
 	switch {
 	case f.flag&syscall.O_ACCMODE == os.O_WRONLY:
 		err = syscall.EBADF
-	case offset < 0:
-		err = fmt.Errorf("offset %d is negative: %w", offset, syscall.EINVAL)
-	case len(buffer) > 0:
-		count, err = f.read(ctx, buffer, uint64(offset))
+	case offset < 0 || length < 0:
+		err = fmt.Errorf("offset %d or length %d is negative: %w", offset, length, syscall.EINVAL)
+	case length > 0:
+		err = r.selectVersion(ctx)
 	}
-	if f.state.fileSystem.counters.readBytes.Add(uint64(count)); err == nil && count < len(buffer) {
-		return count, io.EOF
+	if err != nil {
+		return nil, wrapError("read", f.name, err)
 	}
-	return count, wrapError("read", f.name, err)
+	return r, nil
 }
 
-func (f *File) read(ctx context.Context, buffer []byte, offset uint64) (int, error) {
-	s, end := f.state, offset+uint64(len(buffer))
+// ExpireView makes the next read try to refresh the view, as if that were older than a second.
+func (f *File) ExpireView() {
+	f.state.mutex.Lock()
+	defer f.state.mutex.Unlock()
+	f.state.checkedAt = time.Time{}
+}
+
+// selectVersion sets a view that has all extents of the range.
+func (r *Range) selectVersion(ctx context.Context) error {
+	s := r.file.state
 	s.mutex.Lock()
-	isReleased, nextTicket, ticket := f.isReleased, s.lastTicket+1, s.requiredTicket
+	isReleased, nextTicket, ticket := r.file.isReleased, s.lastTicket+1, s.requiredTicket
 	// The offset of an append is known only after its commit.
-	needsCommit := end > s.view.getSize() && slices.ContainsFunc(s.queue, func(b *batch) bool { return b.kind == kindAppend })
+	needsCommit := r.end > s.view.getSize() && slices.ContainsFunc(s.queue, func(b *batch) bool { return b.kind == kindAppend })
+	r.externalChangeCount = s.externalChangeCount
 	s.mutex.Unlock()
 	if isReleased {
-		return 0, fs.ErrClosed
+		return fs.ErrClosed
 	}
 	if needsCommit {
 		if err := waitForSignal(ctx, s.startCommit()); err != nil {
-			return 0, err
+			return err
 		}
 	}
 	for mayRefresh, isFirst := true, true; ; isFirst = false {
-		v, size, segments, viewTicket := s.getSnapshot(offset, end)
-		if end > size {
+		var viewTicket uint64
+		if r.view, r.size, r.segments, viewTicket = s.getSnapshot(r.start, r.end); r.end > r.size {
 			ticket = max(ticket, nextTicket)
 		}
 		var err error
-		switch unknownOffset, found := v.extents.findUnknown(offset, end); {
+		switch unknownOffset, found := r.view.extents.findUnknown(r.start, r.end); {
 		case found:
 			err = s.fetchExtents(ctx, unknownOffset)
 		case mayRefresh && viewTicket < ticket:
 			err, mayRefresh = ignoreStale(s.refresh(ctx, ticket)), false
 		case isFirst && s.refreshIfOld(ctx):
-		case offset >= size:
-			return 0, nil
 		default:
-			data := buffer[:min(end, size)-offset]
-			isRead := s.readAhead(ctx, v, data, offset)
-			if !isRead {
-				isRead, err = s.readView(ctx, v, data, offset)
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// ReadAt is [File.ReadAt] for a part of the range. It fails with ESTALE if an earlier part had another client's former version,
+// whose objects have been collected since.
+func (r *Range) ReadAt(ctx context.Context, buffer []byte, offset int64) (count int, err error) {
+	switch end := uint64(offset) + uint64(len(buffer)); {
+	case offset < 0 || uint64(offset) < r.start || end > r.end:
+		err = fmt.Errorf("%d bytes at offset %d are outside the range from %d to %d: %w", len(buffer), offset, r.start, r.end, syscall.EINVAL)
+	case len(buffer) > 0:
+		count, err = r.read(ctx, buffer, uint64(offset))
+	}
+	if r.file.state.fileSystem.counters.readBytes.Add(uint64(count)); err == nil && count < len(buffer) {
+		return count, io.EOF
+	}
+	return count, wrapError("read", r.file.name, err)
+}
+
+func (r *Range) read(ctx context.Context, buffer []byte, offset uint64) (int, error) {
+	for s := r.file.state; offset < r.size; {
+		data := buffer[:min(uint64(len(buffer)), r.size-offset)]
+		isRead, err := s.readAhead(ctx, r.view, data, offset), error(nil)
+		if !isRead {
+			isRead, err = s.readView(ctx, r.view, data, offset)
+		}
+		if isRead {
+			for _, written := range r.segments {
+				written.applyTo(data, offset)
 			}
-			if isRead {
-				for _, written := range segments {
-					written.applyTo(data, offset)
-				}
-				return len(data), nil
-			}
+			r.hasReturnedBytes = true
+			return len(data), nil
+		}
+		next := *r
+		if err == nil {
+			err = next.selectVersion(ctx)
+		}
+		if err == nil && r.hasReturnedBytes && r.externalChangeCount != r.file.GetExternalChangeCount() {
+			err = fmt.Errorf("the objects of version %d were collected during its read: %w", r.view.getVersion(), syscall.ESTALE)
 		}
 		if err != nil {
 			return 0, err
 		}
+		*r = next
 	}
+	return 0, nil
 }
 
 func ignoreStale(err error) error {

@@ -2,6 +2,7 @@ package contents_test
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"math"
 	"os"
@@ -175,5 +176,26 @@ func TestContentFileAndImportedFile(t *testing.T) {
 		f.truncate(imported, 0)
 		f.commit(imported, "new", 0)
 		require.Equal(t, "new", f.read(imported, 0, 10))
+	})
+}
+
+func TestRangeKeepsItsVersionAndItsBufferedWrites(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		writer, reader := f.open(f.observer), f.open(f.addMachine(contents.Config{}))
+		f.commit(writer, "first version", 0)
+		f.write(reader, "V", 6)
+		opened, err := reader.OpenRange(f.ctx, 0, 100)
+		require.NoError(t, err)
+		buffer := make([]byte, 100)
+		require.NoError(t, getError(opened.ReadAt(f.ctx, buffer[:5], 0)))
+		require.NoError(t, reader.Sync(f.ctx))
+		f.commit(writer, "the second version", 0)
+		require.NoError(t, reader.Refresh(f.ctx))
+		count, err := opened.ReadAt(f.ctx, buffer[5:], 5)
+		require.Equal(t, io.EOF, err)
+		require.Equal(t, "first Version", string(buffer[:5+count]))
+		require.ErrorIs(t, getError(opened.ReadAt(f.ctx, buffer, 1)), syscall.EINVAL)
+		require.NoError(t, f.sweep())
+		require.ErrorIs(t, getError(opened.ReadAt(f.ctx, buffer[:2], 1)), syscall.ESTALE)
 	})
 }

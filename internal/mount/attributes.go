@@ -33,13 +33,13 @@ type createdFile struct {
 }
 
 // fillCreatedEntry is fillEntry for CREATE.
-func (f *fileSystem) fillCreatedEntry(c call, out *fuse.EntryOut, number uint64, attributes *nodeAttributes) {
+func (f *fileSystem) fillCreatedEntry(c call, name string, out *fuse.EntryOut, number uint64, attributes *nodeAttributes) {
 	if f.cacheTimeout == 0 {
 		f.created.put(number, createdFile{c.threadID, *attributes})
 		f.planCreatedFile(c, number, attributes)
 	}
 	f.fillEntry(out, number, attributes)
-	f.setCacheTimeouts(c, out, true, 0)
+	f.setCacheTimeouts(c, name, out, true, 0)
 }
 
 func (f *fileSystem) fillAttributes(out *fuse.Attr, nodeID uint64, attributes *nodeAttributes) {
@@ -257,6 +257,11 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 				return err
 			}
 		}
+		if in.Valid&(fuse.FATTR_SIZE|fuse.FATTR_FH) == fuse.FATTR_SIZE && !c.isRetryOf(in.NodeId) {
+			if err := f.checkCachedNames(c, c.nodeID, 0); err != nil {
+				return err
+			}
+		}
 		if in.Valid&fuse.FATTR_GID != 0 {
 			c.caller = c.caller.assumeGroups(append([]uint32{in.Gid}, c.caller.Credentials().Groups...)...)
 		}
@@ -279,6 +284,9 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 			err = nil // The kernel has permitted the change, which counts as the last before the deletion.
 		}
 		if err == nil {
+			if isTruncation && file != nil {
+				file.kernelSizes.truncationTime.Store(attributes.ChangeTime)
+			}
 			f.equalizeKernelSize(c, &attributes, isTruncation, mayShrink)
 			f.fillAttributes(&out.Attr, c.nodeID, &attributes)
 			out.SetTimeout(f.getAttributeTimeout(c.nodeID))

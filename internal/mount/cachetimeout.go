@@ -33,8 +33,12 @@ func (f *fileSystem) getAttributeTimeout(nodeID uint64) time.Duration {
 }
 
 // setCacheTimeouts lets the kernel cache a name in the directory of c that was read age ago, and with hasAttributes its attributes.
-func (f *fileSystem) setCacheTimeouts(c call, out *fuse.EntryOut, hasAttributes bool, age time.Duration) {
+func (f *fileSystem) setCacheTimeouts(c call, name string, out *fuse.EntryOut, hasAttributes bool, age time.Duration) {
 	if f.cacheTimeout <= age || out.NodeId&aliasMask != 0 || f.needsLookupForACL(c.nodeID) {
+		return
+	}
+	changeTime := time.Unix(int64(out.Ctime), int64(out.Ctimensec)).UnixNano()
+	if out.NodeId != 0 && !out.IsDir() && !f.isSnapshot && !f.cachedNames.record(nameKey{c.nodeID, name}, out.NodeId, changeTime, f.cacheTimeout-age) {
 		return
 	}
 	if out.SetEntryTimeout(f.cacheTimeout - age); hasAttributes {
@@ -42,11 +46,22 @@ func (f *fileSystem) setCacheTimeouts(c call, out *fuse.EntryOut, hasAttributes 
 	}
 }
 
+// ownChangeName is the name under which replyLog has this mount's changes of an inode, also those whose reply has no attributes.
+const ownChangeName = "/"
+
+// recordOwnChange precedes the reply to a mutation of the inode number, or of its entries.
+func (f *fileSystem) recordOwnChange(number uint64) {
+	if f.cacheTimeout > 0 {
+		f.replies.recordChange(number, ownChangeName)
+	}
+}
+
 // fillListedEntry gives the kernel an entry of a listing, unless it may have a newer state.
 func (f *fileSystem) fillListedEntry(c call, out *fuse.EntryOut, page *directoryPage, entry *client.DirEntry) {
 	parent, age := f.nodes.getNumber(c.nodeID), time.Since(page.readTime)
 	step := plannedStep{readMark: page.readMark, number: entry.Inode, attributes: newAttributes(entry.Attributes, nil)}
-	if !entry.HasAttributes || age >= f.cacheTimeout || !f.replies.isCurrent(parent, entry.Name(), entry.Inode, step.readAt) {
+	if !entry.HasAttributes || age >= f.cacheTimeout || !f.replies.isCurrent(parent, entry.Name(), entry.Inode, step.readAt) ||
+		!f.replies.isCurrent(entry.Inode, ownChangeName, 0, step.readAt) {
 		return
 	}
 	attributes, isUsable := f.getStepAttributes(&step, 0)
@@ -56,44 +71,53 @@ func (f *fileSystem) fillListedEntry(c call, out *fuse.EntryOut, page *directory
 	}
 	if isUsable {
 		f.fillEntry(out, reply.id, &attributes)
-		f.setCacheTimeouts(c, out, true, age)
+		// A listing has no allocated bytes, and a snapshot's attributes never expire. So the first stat(2) of a file that may have a hole asks.
+		f.setCacheTimeouts(c, entry.Name(), out, !f.isSnapshot || !out.IsRegular() || attributes.Size <= holeAlignment, age)
 	}
 }
 
-// checkCachedInode takes the result of the read of an OPEN. If the kernel has opened a former state of the file, it fails with
-// errCacheOutdated, once for each system call.
+// checkCachedInode takes the result of the read of an OPEN. If the kernel has opened a former state of the file, or has reached it
+// through a former name, it fails with errCacheOutdated, once for each system call.
 func (f *fileSystem) checkCachedInode(c call, attributes *nodeAttributes, err error) error {
 	isRemoved := errors.Is(err, syscall.ESTALE) || err == nil && attributes.LinkCount == 0
-	if f.cacheTimeout == 0 || !isRemoved && (err != nil || attributes.ChangeTime == f.inodes.get(c.nodeID).changeTime) {
+	if f.cacheTimeout == 0 || !isRemoved && err != nil {
 		return err
 	}
-	f.loop.invalidateInode(c.nodeID, false)
+	isChanged := isRemoved || attributes.ChangeTime != f.inodes.get(c.nodeID).changeTime
+	if isChanged || !f.isSnapshot && attributes.getAllocatedBytes() < attributes.Size { // A listing has counted the holes as data.
+		f.loop.invalidateInode(c.nodeID, false)
+	}
+	switch {
+	case c.isRetryOf(c.nodeID) && (c.threadID == 0 || !c.thread.lookup.isOpened):
+		return err
 	// The changes of a writer here need no retry, and that of a caller without a thread id cannot be recognized.
-	if c.thread.isRetrying() || !isRemoved && (c.threadID == 0 || f.files.find(c.nodeID).hadWriter.Load()) {
-		return err
+	case isRemoved, isChanged && c.threadID != 0 && !f.files.find(c.nodeID).hadWriter.Load():
+		return errCacheOutdated
 	}
-	return errCacheOutdated
+	return f.checkCachedNames(c, c.nodeID, attributes.ChangeTime)
 }
 
-// recordOpen reports whether the file is unchanged since its last open, so that the kernel may keep its pages.
-func (t *inodeTable) recordOpen(nodeID uint64, attributes *nodeAttributes) (isUnchanged bool) {
-	t.update(nodeID, func(known kernelInode, found bool) (kernelInode, bool) {
-		isUnchanged, known.openedChangeTime = known.openedChangeTime == attributes.ChangeTime, attributes.ChangeTime
+// keepsPages reports whether the file is unchanged since its last open, so that the kernel may keep its pages. Otherwise it drops
+// them before any other open can find the file unchanged.
+func (f *fileSystem) keepsPages(nodeID uint64, attributes *nodeAttributes) bool {
+	known := f.inodes.get(nodeID)
+	if known.openedChangeTime == attributes.ChangeTime {
+		return true
+	}
+	if known.hadPages {
+		f.loop.invalidateInode(nodeID, true)
+	}
+	f.inodes.update(nodeID, func(known kernelInode, found bool) (kernelInode, bool) {
+		known.openedChangeTime = attributes.ChangeTime
 		return known, found
 	})
-	return isUnchanged
+	return false
 }
 
-// findNode returns the node of a name of a mutation, or zero. The kernel sends no lookup for a name that it has cached.
-func (f *fileSystem) findNode(c call, parentID uint64, name string) uint64 {
+// findDirectoryNode returns the node of a directory that a mutation names, or zero. The kernel sends no lookup for a cached name.
+func (f *fileSystem) findDirectoryNode(c call, parentID uint64, name string) uint64 {
 	if f.cacheTimeout == 0 {
 		return f.threads.findNode(c, parentID, name)
 	}
-	if nodeID := f.nodes.findChild(parentID, name); nodeID != 0 {
-		return nodeID
-	}
-	if entry, _ := f.root.LookupAt(c.ctx, f.nodes.getNumber(parentID), name); !entry.IsDir() { // The mutation reports any failure.
-		return entry.Inode
-	}
-	return 0
+	return f.nodes.findChild(parentID, name)
 }

@@ -78,6 +78,16 @@ func isWalkRequest(opcode uint32) bool {
 	return opcode == opcodeLookup || opcode == opcodeGetAttr
 }
 
+// isMutation reports whether a request changes the attributes or the entries of its node. Writes are tracked by fileTable.
+func isMutation(opcode uint32) bool {
+	switch opcode {
+	case opcodeSetAttr, opcodeSymlink, opcodeMknod, opcodeMkdir, opcodeUnlink, opcodeRmdir, opcodeRename, opcodeRename2, opcodeLink, opcodeCreate,
+		opcodeSetXattr, opcodeRemoveXattr:
+		return true
+	}
+	return false
+}
+
 // interruptWatcher provides the context of a call. The kernel asks to interrupt a request for every
 // signal, timers and SIGCHLD included, and few programs expect EINTR from stat(2). So the context ends only
 // if the call is slow and a termination signal is pending. A watcher whose timer has not fired is reused.
@@ -145,6 +155,9 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, ope
 		c.caller = f.bindGeneration(c, c.nodeID, header.NodeId)
 	}
 	err := operation(c)
+	if isMutation(header.Opcode) {
+		f.recordOwnChange(header.NodeId)
+	}
 	if isWalk {
 		c.role.endRequest()
 	}

@@ -70,8 +70,9 @@ func (t *claimTable) setRepliedAt(number uint64, threadID uint32, repliedAt time
 // name is empty for a call on a descriptor. A claim does not expire while isLinking reports its thread.
 func (t *claimTable) isContended(number uint64, threadID uint32, lookup *lastLookup, isLinking func(threadID uint32) bool) bool {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return slices.ContainsFunc(t.byNumber[number], func(claim nameClaim) bool {
+	claims := slices.Clone(t.byNumber[number])
+	t.mutex.Unlock() // isLinking waits for an execve(2) of its thread, whose FLUSH needs the mutex.
+	return slices.ContainsFunc(claims, func(claim nameClaim) bool {
 		hasOtherName := lookup.name != "" && (claim.parent != lookup.parent || claim.name != lookup.name)
 		return claim.threadID != threadID && (hasOtherName || claim.removesOneOfSeveral) &&
 			(claim.repliedAt.IsZero() || time.Since(claim.repliedAt) < claimDuration || isLinking(claim.threadID)) &&

@@ -25,7 +25,7 @@ func (f *fileSystem) createNode(interrupt <-chan struct{}, header *fuse.InHeader
 				nodeID = f.nodes.acquire(nodeRequest{number: info.Inode, parent: c.nodeID, name: name, leavesNoReference: true}).id
 			}
 			f.fillEntry(out, nodeID, &attributes)
-			f.setCacheTimeouts(c, out, true, 0)
+			f.setCacheTimeouts(c, name, out, true, 0)
 		}
 		return err
 	})
@@ -97,6 +97,11 @@ func (f *fileSystem) readTarget(c call, number uint64) (target string, err error
 func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
 		number := in.Oldnodeid &^ aliasMask
+		if !c.thread.isRetrying() {
+			if err := f.checkCachedNames(c, in.Oldnodeid, 0); err != nil {
+				return err
+			}
+		}
 		attributes, err := f.addLink(c, number, in.NodeId, name)
 		if err == nil {
 			// The kernel adopts this size even after a later write, and has locked only the old node against writes.
@@ -104,7 +109,7 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 			linked.nodeID = in.Oldnodeid
 			f.equalizeKernelSize(linked, &attributes, false, false)
 			f.fillEntry(out, in.Oldnodeid, &attributes)
-			f.setCacheTimeouts(c, out, true, 0)
+			f.setCacheTimeouts(c, name, out, true, 0)
 		} else if errors.Is(err, syscall.ESTALE) && c.thread.isRetrying() {
 			return syscall.ENOENT // As on a local disk, when the source is deleted after its lookup.
 		}
@@ -127,7 +132,7 @@ func (f *fileSystem) Rmdir(interrupt <-chan struct{}, header *fuse.InHeader, nam
 		defer f.replies.recordChange(header.NodeId, name)
 		err := c.caller.RmdirAt(c.ctx, header.NodeId, name)
 		if err == nil {
-			f.nodes.recordRemoval(f.findNode(c, c.nodeID, name))
+			f.nodes.recordRemoval(f.findDirectoryNode(c, c.nodeID, name))
 		}
 		return err
 	})
@@ -137,9 +142,13 @@ func (f *fileSystem) Rmdir(interrupt <-chan struct{}, header *fuse.InHeader, nam
 func (f *fileSystem) Unlink(interrupt <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	return f.serve(interrupt, header, func(c call) error {
 		defer f.replies.recordChange(header.NodeId, name)
-		return f.removeName(c, header.NodeId, name, func(handle *client.FileSystem, expectedNumber, retainedNumber uint64) error {
+		err := f.removeName(c, header.NodeId, name, func(handle *client.FileSystem, expectedNumber, retainedNumber uint64) error {
 			return handle.UnlinkExpected(c.ctx, header.NodeId, name, expectedNumber, retainedNumber)
 		})
+		if err == nil {
+			f.cachedNames.recordUnlink(nameKey{c.nodeID, name})
+		}
+		return err
 	})
 }
 
@@ -150,15 +159,21 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	}
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
 		newParent := f.nodes.getNumber(in.Newdir)
-		source, target := f.findNode(c, c.nodeID, oldName), f.threads.findNode(c, in.Newdir, newName)
-		if in.Flags&unix.RENAME_EXCHANGE != 0 { // The kernel looks up any other target.
-			target = f.findNode(c, in.Newdir, newName)
+		source, err := f.findMovedNode(c, c.nodeID, oldName)
+		target := f.threads.findNode(c, in.Newdir, newName)
+		if err == nil && in.Flags&unix.RENAME_EXCHANGE != 0 { // The kernel looks up any other target.
+			target, err = f.findMovedNode(c, in.Newdir, newName)
+		}
+		if err != nil {
+			return err
 		}
 		if err := f.commitRenamed(c, source, target, in.Flags&unix.RENAME_EXCHANGE != 0); err != nil {
 			return err
 		}
 		defer f.replies.recordChange(in.NodeId, oldName)
 		defer f.replies.recordChange(newParent, newName)
+		defer f.recordOwnChange(newParent)
+		defer f.recordOwnChange(f.nodes.getNumber(source))
 		defer f.nodes.beginRename(source)()
 		defer f.nodes.beginRename(target)()
 		accesses := []inodeAccess{{in.NodeId, permissionChangeEntries}, {newParent, permissionChangeEntries}}
@@ -178,6 +193,7 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 				f.latestNames.remove(source &^ aliasMask)
 				f.latestNames.remove(target &^ aliasMask)
 				f.nodes.recordRename(source, in.Newdir, newName)
+				f.cachedNames.recordRename(nameKey{c.nodeID, oldName}, nameKey{in.Newdir, newName}, in.Flags&unix.RENAME_EXCHANGE != 0)
 				if in.Flags&unix.RENAME_EXCHANGE != 0 {
 					f.nodes.recordRename(target, c.nodeID, oldName)
 				} else {

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -38,12 +39,15 @@ type openFile struct {
 	cleanPages   cleanPages
 	pageVersion  pageVersion
 	refresh      refreshState
+	poll         pollState
 	reportedSize reportedSize
 	permissions  permissionState
 	kernelSizes  kernelSizes
 	truncations  ownTruncations
 	sizeLimit    sizeLimit
 	padding      paddingState
+	// splitReads holds the large reads in progress, by thread id.
+	splitReads nodeMap[*splitRead]
 	// fastTransferCount counts the latest reads and writes that did not wait.
 	fastTransferCount atomic.Uint32
 	// hadUnknownWrite is set once the flags of a write were unknown.
@@ -97,6 +101,7 @@ type fileTable struct {
 	mappings       mappingsTable
 	cleanPageCount atomic.Int64
 	commitCount    atomic.Uint64
+	firstPoll      sync.Once
 	// lastCommits holds commitCount as of the last commit of any inode in each slot.
 	lastCommits [commitSlotCount]atomic.Uint64
 }

@@ -46,7 +46,8 @@ func (r *reportedSize) getRaisedSize() uint64 {
 	return r.raised.size
 }
 
-// getStatAttributes is getNodeAttributes, after which the kernel's size of an open file is at least that of the result.
+// getStatAttributes is getNodeAttributes, after which the kernel's size of an open file is at least that of the result, and none of
+// its pages is older.
 func (f *fileSystem) getStatAttributes(c call, number uint64) (nodeAttributes, error) {
 	file := f.files.find(number)
 	if file == nil {
@@ -70,7 +71,16 @@ func (f *fileSystem) getStatAttributes(c call, number uint64) (nodeAttributes, e
 	if err == nil && file.wasWritable.Load() && r.getRaisedSize() < attributes.Size {
 		err = f.waitForAttributeChanges(c, file, attributes.Size, true)
 	}
-	version := sizeVersion{attributes.Size, attributes.ChangeTime}
+	if err != nil {
+		return attributes, err
+	}
+	f.raiseReportedSize(c.nodeID, file, &attributes, changeCount)
+	return attributes, f.adoptVersion(c, file, &attributes)
+}
+
+// raiseReportedSize takes attributes whose read has begun at changeCount.
+func (f *fileSystem) raiseReportedSize(nodeID uint64, file *openFile, attributes *nodeAttributes, changeCount uint64) {
+	r, version := &file.reportedSize, sizeVersion{attributes.Size, attributes.ChangeTime}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	// Any other reply during the read may have had a later, smaller size.
@@ -78,11 +88,10 @@ func (f *fileSystem) getStatAttributes(c call, number uint64) (nodeAttributes, e
 	if !isLatest {
 		version.size = min(version.size, file.sizeLimit.getNewestSize())
 	}
-	if err == nil && r.raised != version {
+	if r.raised != version {
 		r.raised = version
-		f.raiseKernelSize(c.nodeID, version.size)
+		f.raiseKernelSize(nodeID, version.size)
 	}
-	return attributes, err
 }
 
 func (f *fileSystem) raiseKernelSize(nodeID, size uint64) {

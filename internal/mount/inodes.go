@@ -63,6 +63,8 @@ type kernelInode struct {
 	// size and changeTime are those of the last reply, and openedChangeTime is that of the last open with a cache timeout.
 	size                         uint64
 	changeTime, openedChangeTime int64
+	// hadPages is set once the kernel may have cached a page, which can outlast the last close.
+	hadPages bool
 }
 
 // inodeTable holds each kernelInode by node id.
@@ -86,6 +88,13 @@ func (t *inodeTable) recordEntry(nodeID, generation uint64) (replacementCount ui
 func (t *inodeTable) recordAttributes(nodeID uint64, attributes *nodeAttributes) {
 	t.update(nodeID, func(known kernelInode, found bool) (kernelInode, bool) {
 		known.size, known.changeTime, known.generation = attributes.Size, attributes.ChangeTime, cmp.Or(known.generation, attributes.view.Generation)
+		return known, found
+	})
+}
+
+func (t *inodeTable) recordPages(nodeID uint64) {
+	t.update(nodeID, func(known kernelInode, found bool) (kernelInode, bool) {
+		known.hadPages = true
 		return known, found
 	})
 }

@@ -27,18 +27,18 @@ type kernelSizes struct {
 	replacedAt map[uint64]time.Time
 	// observerID is a thread that has received current, or zero.
 	observerID uint32
-	// commitTime is the change time after the last commit of this mount.
-	commitTime atomic.Int64
-	firstOpen  sync.Once
+	// commitTime is the change time after the last commit of this mount, and truncationTime that after its last truncation.
+	commitTime, truncationTime atomic.Int64
+	firstOpen                  sync.Once
 }
 
-// recordReply ignores a decrease in a reply that a write has overtaken, as the kernel does.
+// recordReply ignores a decrease in a reply that a write has overtaken, and any reply that a truncation has, as the kernel does.
 func (k *kernelSizes) recordReply(attributes *nodeAttributes, isDirty func() bool) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	size := attributes.Size
 	k.coveredSize = min(k.coveredSize, size)
-	if size == k.current || size < k.current && (isDirty() || attributes.ChangeTime < k.commitTime.Load()) {
+	if size == k.current || attributes.ChangeTime < k.truncationTime.Load() || size < k.current && (isDirty() || attributes.ChangeTime < k.commitTime.Load()) {
 		k.recordIntermediate(size)
 		return
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
@@ -62,7 +61,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 		}
 		if err = cmp.Or(f.checkRenameTarget(c, &lookup), err); err == nil {
 			f.fillEntry(out, lookup.node.id, &attributes)
-			f.setCacheTimeouts(c, out, !lookup.isPending && attributes.LinkCount == lookup.attributes.LinkCount, 0)
+			f.setCacheTimeouts(c, name, out, !lookup.isPending && attributes.LinkCount == lookup.attributes.LinkCount, 0)
 			if attributes.IsDirectory() {
 				f.grantCrossing(c, header, &lookup, out)
 			}
@@ -70,7 +69,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 			f.withdrawNode(&lookup)
 		}
 		if lookup.number == 0 && f.cacheTimeout > 0 && errors.Is(err, syscall.ENOENT) {
-			f.setCacheTimeouts(c, out, false, 0) // A reply without a node caches the absence.
+			f.setCacheTimeouts(c, name, out, false, 0) // A reply without a node caches the absence.
 			err = nil
 		}
 		f.replies.recordReply(lookup.parent, name, lookup.number)
@@ -107,6 +106,9 @@ func (f *fileSystem) chooseNode(c call, lookup *lastLookup) (attributes nodeAttr
 	} else {
 		lookup.node.id = f.chooseFileNode(c, lookup, isContended)
 	}
+	if lookup.node.id == lookup.number && f.mayBeTargetOfStaleName(c, lookup) {
+		lookup.node.id |= targetAlias
+	}
 	if isContended || kind == callLink {
 		attributes.LinkCount += linkCountMargin // No program receives the attributes of a lookup.
 	}
@@ -126,11 +128,14 @@ func (f *fileSystem) chooseDirectoryNode(c call, lookup *lastLookup) nodeReply {
 	// If another client moves the source of a rename to the target between their lookups, the kernel must not see
 	// one node under both names: it would report success without a request.
 	request.excludedID = c.thread.getOtherStep(lookup).nodeID
+	if f.cacheTimeout > 0 { // A cached source has no lookup.
+		request.excludedID = cmp.Or(f.nodes.findRenamed(request), request.excludedID)
+	}
 	if reply, isAcquired := f.nodes.acquireUnmoved(request); isAcquired {
 		return reply
 	}
 	current, err := c.readSystemCall()
-	if err == nil && current.kind != callRename {
+	if !current.mayBe32Bit() && current.kind != callRename {
 		request.excludedID = 0
 	}
 	// rename(2) itself holds the mutex that a move needs, and the kernel never repeats the lookup of a new name.
@@ -149,11 +154,11 @@ func (f *fileSystem) chooseFileNode(c call, lookup *lastLookup, isContended bool
 		return other.nodeID // For one node under both names, the kernel reports success before its permission check.
 	}
 	if isContended || nodeID == other.nodeID {
-		switch current, err := c.readSystemCall(); {
+		switch current, _ := c.readSystemCall(); {
 		case isContended && current.kind == callLink:
 			nodeID |= linkAlias
 		case nodeID != other.nodeID:
-		case current.kind == callRename || (err != nil || current.number == unix.SYS_IO_URING_ENTER) && !f.hasBothNames(c, lookup, other):
+		case current.kind == callRename || current.mayBe32Bit() && !f.hasBothNames(c, lookup, other):
 			nodeID |= targetAlias // See chooseDirectoryNode.
 		}
 	}
@@ -292,6 +297,7 @@ func (f *fileSystem) Forget(nodeID, lookupCount uint64) {
 		f.created.remove(nodeID)
 		f.removed.remove(nodeID)
 		f.acls.remove(nodeID)
+		f.cachedNames.forgetNode(nodeID)
 		f.loop.attributeChanges.recordWrite(nodeID)
 	}
 	f.latestNames.forgetNode(nodeID)

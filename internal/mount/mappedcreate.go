@@ -18,7 +18,7 @@ func (c call) mayOpenMappedFile() bool {
 
 // fillMappedEntry is fillCreatedEntry for an open file that may be mapped. After a success, the file stays locked until the
 // thread of c has handled the reply to the request requestID.
-func (f *fileSystem) fillMappedEntry(c call, requestID uint64, file *openFile, out *fuse.EntryOut) error {
+func (f *fileSystem) fillMappedEntry(c call, name string, requestID uint64, file *openFile, out *fuse.EntryOut) error {
 	creation := newResize(file.number, c.threadID)
 	result := make(chan error, 2)
 	go func() {
@@ -31,7 +31,7 @@ func (f *fileSystem) fillMappedEntry(c call, requestID uint64, file *openFile, o
 			defer file.sizeLimit.endCreation()
 			attributes.Size = file.sizeLimit.beginCreation(creation, &attributes)
 			f.raiseSizeBesideRead(file.number, attributes.Size)
-			f.fillCreatedEntry(c, out, file.number, &attributes)
+			f.fillCreatedEntry(c, name, out, file.number, &attributes)
 			f.loop.creations.put(requestID, creation)
 			result <- nil
 			<-creation.replied

@@ -118,6 +118,7 @@ type fileSystem struct {
 	hasACLs     bool
 	created     nodeMap[createdFile]
 	latestNames latestNameTable
+	cachedNames cachedNameTable
 	files       fileTable
 	// writers holds the writable handles, if the mount has a data directory.
 	writers        nodeMap[*writer]

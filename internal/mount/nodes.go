@@ -148,6 +148,16 @@ func (t *nodeTable) findChild(parentID uint64, name string) uint64 {
 	return 0
 }
 
+// findRenamed returns the node id under which the kernel has the directory of request with another name in the same parent, or zero.
+func (t *nodeTable) findRenamed(request nodeRequest) uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if node := t.findUnmoved(request, false); node != nil && node.name != request.name {
+		return node.id
+	}
+	return 0
+}
+
 // nodeRequest states which nodes a lookup may return.
 type nodeRequest struct {
 	number, parent uint64

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"syscall"
@@ -23,6 +24,8 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 		if opened := c.thread.lookup; opened.node.id == c.nodeID && opened.isRetry {
 			opened.isOpened = true
 			defer f.threads.recordLookup(c.threadID, &opened) // The retry continues with O_TRUNC.
+		} else if f.cacheTimeout > 0 && isWritable(in.Flags) && c.isRetryOf(in.NodeId) {
+			defer f.threads.recordStale(c.threadID)
 		}
 		var name string
 		if c.thread.lookup.number == in.NodeId {
@@ -98,7 +101,10 @@ func (f *fileSystem) openInode(c call, number uint64, name string, flags uint32,
 	// Without FOPEN_KEEP_CACHE the kernel drops its pages, which is the second half of close-to-open. It would do so only when
 	// the caller wakes, which may be after the first fault.
 	hasNoPages := file.wasWritable.Load() && f.loop.canMapDirectHandles.Load() && !file.hasCachedPages.Load()
-	isUnchanged := f.cacheTimeout > 0 && f.inodes.recordOpen(number, &attributes) && !file.hadWriter.Load()
+	isUnchanged := f.cacheTimeout > 0 && !file.hadWriter.Load() && f.keepsPages(number, &attributes)
+	if isUnchanged && f.inodes.get(number).hadPages || isWritable(flags) && out.OpenFlags&fuse.FOPEN_DIRECT_IO == 0 {
+		f.trackPages(file) // The kernel has these pages without a READ.
+	}
 	if hasNoPages || isUnchanged || f.dropStalePages(number, file) {
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
 	}
@@ -151,10 +157,22 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 			if err != nil {
 				return err
 			}
-			f.fillCreatedEntry(c, &out.EntryOut, info.Inode, &attributes)
-			return f.openInode(c, info.Inode, name, in.Flags, &out.OpenOut, func() (nodeAttributes, error) { return attributes, nil })
+			f.fillCreatedEntry(c, name, &out.EntryOut, info.Inode, &attributes)
+			if err = f.openInode(c, info.Inode, name, in.Flags, &out.OpenOut, func() (nodeAttributes, error) { return attributes, nil }); err != nil {
+				f.Forget(info.Inode, 1) // The kernel does not receive the entry.
+			}
+			return convertLaterError(err)
 		})
 	})
+}
+
+// convertLaterError takes the result of a step that follows an applied mutation. An errno such as ETIMEDOUT or EACCES would tell the
+// program that its call had no effect, and ESTALE would make the kernel repeat it.
+func convertLaterError(err error) error {
+	if err == nil || errors.Is(err, context.Canceled) {
+		return err
+	}
+	return fmt.Errorf("the file was created or truncated, but cannot be opened (%s): %w", err.Error(), syscall.EIO)
 }
 
 // openExisting completes a create without O_EXCL of a name that another client has created first.
@@ -179,6 +197,7 @@ func (f *fileSystem) openExisting(c call, in *fuse.CreateIn, name string, out *f
 	if parent, _ := f.lastSeen.get(in.NodeId); entry.Attributes.UID != in.Uid && (parent.Mode&syscall.S_ISVTX != 0 || c.caller.hasUnknownGroups) {
 		return syscall.ESTALE
 	}
+	isTruncated := false
 	err = f.openInode(c, entry.Inode, name, in.Flags, &out.OpenOut, func() (nodeAttributes, error) {
 		attributes, err := f.fetchAttributes(c.ctx, entry.Inode)
 		if err == nil {
@@ -186,17 +205,21 @@ func (f *fileSystem) openExisting(c call, in *fuse.CreateIn, name string, out *f
 		}
 		if err == nil && in.Flags&syscall.O_TRUNC != 0 {
 			attributes, err = f.setAttributes(c, entry.Inode, client.AttributeChange{Fields: client.FieldSize})
+			isTruncated = err == nil
 		}
 		if err == nil && !mayBeMapped {
-			f.fillCreatedEntry(c, &out.EntryOut, entry.Inode, &attributes)
+			f.fillCreatedEntry(c, name, &out.EntryOut, entry.Inode, &attributes)
 		}
 		return attributes, err
 	})
 	if err == nil && mayBeMapped {
-		if err = f.fillMappedEntry(c, in.Unique, f.files.find(entry.Inode), &out.EntryOut); err != nil {
+		if err = f.fillMappedEntry(c, name, in.Unique, f.files.find(entry.Inode), &out.EntryOut); err != nil {
 			go f.releaseHandle(f.files.find(entry.Inode), out.Fh)
 			out.OpenOut = fuse.OpenOut{}
 		}
+	}
+	if isTruncated && !errors.Is(err, syscall.ESTALE) { // The truncation of a deleted file has no visible effect.
+		return convertLaterError(err)
 	}
 	return convertStale(err)
 }

@@ -41,9 +41,6 @@ type paddingState struct {
 
 // completePaddedRead returns data, the start of buffer, with what this mount has appended since writeCount.
 func (f *fileSystem) completePaddedRead(c call, file *openFile, data, buffer []byte, offset, writeCount uint64) ([]byte, error) {
-	kernelSize := file.kernelSizes.getCurrent()
-	file.padding.mutex.Lock()
-	defer file.padding.mutex.Unlock()
 	readRest := func() (end uint64, err error) {
 		limited := buffer
 		if file.wasWritable.Load() { // coverCachedRead must not raise the kernel's size to bytes that limitToCommitted has not checked.
@@ -55,16 +52,29 @@ func (f *fileSystem) completePaddedRead(c call, file *openFile, data, buffer []b
 		}
 		return offset + uint64(len(data)), err
 	}
-	if file.padding.writeCount.Load() != writeCount {
-		if _, err := readRest(); err != nil {
-			return nil, err
+	var awaited *resize
+	var reader *pageReader
+	file.padding.mutex.Lock()
+	defer file.padding.mutex.Unlock()
+	for isComplete := false; !isComplete; {
+		var err error
+		if latest := file.padding.writeCount.Load(); latest != writeCount {
+			writeCount = latest
+			if _, err = readRest(); err != nil {
+				return nil, err
+			}
 		}
-	}
-	if time.Since(file.padding.appendedAt) < maxReplyDelay && kernelSize > file.contents.Load().Info().Attributes.Size {
-		file.padding.excessSizeSeenAt = time.Now()
-	}
-	if time.Since(file.padding.excessSizeSeenAt) < maxReplyDelay {
-		if err := f.lowerSizeBesideRead(c, file, readRest); err != nil {
+		hasExcessSize := file.kernelSizes.getCurrent() > file.contents.Load().Info().Attributes.Size
+		// Until the kernel has applied a truncation of this mount, it keeps its former size and ignores that of a short read.
+		if pending, _ := f.loop.resizes.get(c.nodeID); pending != nil && pending != awaited {
+			awaited = pending
+			file.padding.runUnlocked(func() { err = f.loop.resizes.waitForKernel(c) })
+		} else if isComplete = !file.padding.mayHaveExcessSize(hasExcessSize); !isComplete && reader == nil {
+			file.padding.runUnlocked(func() { reader = f.inspectPageReader(c, file) })
+		} else if !isComplete {
+			isComplete, err = true, f.lowerSizeBesideRead(file, reader, readRest)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -75,19 +85,47 @@ func (f *fileSystem) completePaddedRead(c call, file *openFile, data, buffer []b
 	return data, nil
 }
 
-// lowerSizeBesideRead returns once the kernel's size is at most the result of readRest, since the kernel ignores the size of a
-// short read that a write has overlapped. It requires padding.mutex, which delays the replies to writes.
-func (f *fileSystem) lowerSizeBesideRead(c call, file *openFile, readRest func() (end uint64, err error)) error {
+// runUnlocked requires the mutex. action may read /proc.
+func (p *paddingState) runUnlocked(action func()) {
+	p.mutex.Unlock()
+	defer p.mutex.Lock()
+	action()
+}
+
+// mayHaveExcessSize reports whether an append may have kept the kernel's size above that of the file. It requires the mutex.
+func (p *paddingState) mayHaveExcessSize(hasExcessSize bool) bool {
+	if hasExcessSize && time.Since(p.appendedAt) < maxReplyDelay {
+		p.excessSizeSeenAt = time.Now()
+	}
+	return time.Since(p.excessSizeSeenAt) < maxReplyDelay
+}
+
+// pageReader is the caller of a read into the page cache.
+type pageReader struct {
+	// isPageFault is set if the caller may get zeros past the end of the file. Otherwise descriptorPath leads to that file.
+	isPageFault    bool
+	descriptorPath string
+}
+
+func (f *fileSystem) inspectPageReader(c call, file *openFile) *pageReader {
 	var cancel context.CancelFunc
 	c.ctx, cancel = context.WithTimeout(c.ctx, maxReplyDelay) // The thread of a read-ahead does not wait for it.
 	defer cancel()
 	current, err := c.readSystemCall()
 	if !errors.Is(err, errThreadRunning) && !slices.Contains([]int{unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE}, current.number) &&
 		(!current.isRead() || f.hasOnlyDirectHandles()) {
-		return nil // A page fault, which may get zeros past the end of the file.
+		return &pageReader{isPageFault: true}
 	}
-	path := f.findDescriptorPath(c.threadID, file.number)
-	descriptor, err := openPath(path)
+	return &pageReader{descriptorPath: f.findDescriptorPath(c.threadID, file.number)}
+}
+
+// lowerSizeBesideRead returns once the kernel's size is at most the result of readRest, since the kernel ignores the size of a
+// short read that a write has overlapped. It requires padding.mutex, which delays the replies to writes.
+func (f *fileSystem) lowerSizeBesideRead(file *openFile, reader *pageReader, readRest func() (end uint64, err error)) error {
+	if reader.isPageFault {
+		return nil
+	}
+	descriptor, err := openPath(reader.descriptorPath)
 	if err != nil {
 		return errKernelSizeTooLarge
 	}
@@ -101,7 +139,7 @@ func (f *fileSystem) lowerSizeBesideRead(c call, file *openFile, readRest func()
 	})
 	// An append that holds the lock may have its reply, wait for this page, and then raise the size while the reader wakes.
 	for deadline := time.Now().Add(loweringTimeout); isUnlocked.Load() && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		size := readCachedStatus(path).Size
+		size := readCachedStatus(reader.descriptorPath).Size
 		if end, err := readRest(); err != nil || size <= end {
 			return err
 		}

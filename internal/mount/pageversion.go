@@ -1,21 +1,25 @@
 package mount
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 )
 
-// A direct read pins its buffer, which may be a mapping of another file. If the kernel drops a pinned page, the bytes
-// never reach that file. So pages are dropped only if they may be stale. See journal/bugs/read-into-mapping.md.
+// The kernel keeps a page until the mount drops it. A direct read pins its buffer, which may be a mapping of another file, and if
+// the kernel drops a pinned page, the bytes never reach that file. So pages are dropped only if they may be stale, but then at once.
+// See journal/mount-page-coherence.md.
 
-// pageVersion describes the kernel's pages of a file that may be mapped for writing.
+// pageVersion describes the kernel's pages of an open file.
 type pageVersion struct {
 	firstRead sync.Once
 	// mutex is held while the pages are dropped.
 	mutex sync.Mutex
 	// isTracked is set by the first read of a page, if the kernel has no page from before wasWritable.
 	isTracked, isStale atomic.Bool
-	// externalChangeCount is that of the view at that read or at the last drop.
+	// mayHavePages is set by trackPages.
+	mayHavePages atomic.Bool
+	// externalChangeCount is at most that of the view from which any page was read.
 	externalChangeCount atomic.Uint64
 }
 
@@ -26,25 +30,68 @@ func (f *fileSystem) recordPageRead(file *openFile) {
 			file.pageVersion.externalChangeCount.Store(file.contents.Load().GetExternalChangeCount())
 			file.pageVersion.isTracked.Store(true)
 		}
+		f.trackPages(file)
 	})
 	file.hasCachedPages.Store(true)
+}
+
+// trackPages precedes the first moment at which the kernel may have a page of file.
+func (f *fileSystem) trackPages(file *openFile) {
+	if !f.isSnapshot && file.contents.Load() != nil && !file.pageVersion.mayHavePages.Swap(true) {
+		f.inodes.recordPages(file.number)
+		f.startPolling()
+	}
 }
 
 // markStale follows a failed write-back or a shortened read, after which clean pages differ from the file.
 func (v *pageVersion) markStale() { v.isStale.Store(true) }
 
-// dropStalePages drops the pages of a file unless they are as new as its view. It returns false, and does nothing, if
-// their version is unknown.
-func (f *fileSystem) dropStalePages(nodeID uint64, file *openFile) bool {
-	version := &file.pageVersion
-	if !version.isTracked.Load() {
+// dropStalePages drops the pages of a file that may be older than its view. Its result is false if the kernel may also
+// have pages from before the first open, or pages that a write has filled.
+func (f *fileSystem) dropStalePages(nodeID uint64, file *openFile) (isTracked bool) {
+	version, shared := &file.pageVersion, file.contents.Load()
+	if shared == nil || !version.mayHavePages.Load() {
 		return false
 	}
 	version.mutex.Lock()
 	defer version.mutex.Unlock()
-	count := file.contents.Load().GetExternalChangeCount()
-	if isStale := version.isStale.Swap(false); version.externalChangeCount.Swap(count) != count || isStale {
+	if count := shared.GetExternalChangeCount(); version.isStale.Swap(false) || version.externalChangeCount.Load() != count {
 		f.loop.invalidateInode(nodeID, true)
+		version.externalChangeCount.Store(count) // Until here, adoptVersion must wait for the mutex.
 	}
-	return true
+	return version.isTracked.Load()
+}
+
+// adoptVersion precedes each reply that shows a program a version of file, which is that of its view if attributes is nil.
+// Afterwards the kernel has no page of an earlier version. The caller of c must hold the lock of no page.
+func (f *fileSystem) adoptVersion(c call, file *openFile, attributes *nodeAttributes) error {
+	shared := file.contents.Load()
+	if shared == nil || !file.pageVersion.mayHavePages.Load() {
+		return nil
+	}
+	isViewOutdated := attributes != nil && attributes.view.Generation != 0 && attributes.view.Version != shared.Info().Contents.Version
+	hasStalePages := func() bool { return file.pageVersion.externalChangeCount.Load() != shared.GetExternalChangeCount() }
+	if !isViewOutdated && !hasStalePages() {
+		return nil
+	}
+	var cancel context.CancelFunc
+	c.ctx, cancel = f.applyTimeout(c.ctx)
+	defer cancel()
+	if isViewOutdated {
+		if err := ignoreStale(shared.Refresh(c.ctx)); err != nil || !hasStalePages() {
+			return err
+		}
+	}
+	file.permissions.waitForRefresh(c)
+	dropped := make(chan struct{})
+	go func() { // The kernel waits for each page that is being read, and no signal ends that wait.
+		defer close(dropped)
+		f.dropStalePages(file.number, file)
+	}()
+	select {
+	case <-dropped:
+		return nil
+	case <-c.ctx.Done():
+		return c.ctx.Err()
+	}
 }

@@ -36,8 +36,8 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 		defer file.recordTransfer(time.Now())
 		if !isDirectRead(in) {
 			data, err = f.readPages(c, file, in, buffer[:in.Size])
-		} else if data, err = f.readContents(c.ctx, file, buffer[:in.Size], in.Offset, in.Flags&syscall.O_DIRECT != 0); err == nil {
-			err = f.fillMappedBuffer(c, in, data)
+		} else {
+			data, err = f.readDirectly(c, file, in, buffer[:in.Size])
 		}
 		if err == nil {
 			result = fuse.ReadResultData(data)
@@ -45,6 +45,21 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 		return err
 	})
 	return result, status
+}
+
+// readDirectly serves a read that bypasses the page cache.
+func (f *fileSystem) readDirectly(c call, file *openFile, in *fuse.ReadIn, buffer []byte) ([]byte, error) {
+	data, isSplit, err := f.readPart(c, file, in, buffer)
+	if !isSplit {
+		data, err = f.readContents(c.ctx, file, buffer, in.Offset, in.Flags&syscall.O_DIRECT != 0)
+	}
+	if err == nil {
+		err = f.adoptVersion(c, file, nil)
+	}
+	if err == nil {
+		err = f.fillMappedBuffer(c, in, data)
+	}
+	return data, err
 }
 
 // readPages serves a read into the page cache.

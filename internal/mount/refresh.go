@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/mulberry-render-works/rangefs/internal/mount/lockfile"
@@ -13,13 +14,13 @@ import (
 // The kernel uses its own size for lseek(2), splice(2) and the offset after an append. It discards the reply to a GETATTR
 // if an invalidation or another reply came after the request. See journal/bugs/kernel-keeps-stale-size.md.
 
-// refreshState orders the calls of refreshKernel for one file. The lock of the file cannot, since an invalidation waits
+// refreshState orders the calls of notifyKernel for one file. The lock of the file cannot, since an invalidation waits
 // for WRITE requests.
 type refreshState struct {
 	mutex sync.Mutex
 	// changeTime and externalChangeCount are those of the view at the last refresh.
 	changeTime          int64
-	externalChangeCount uint64
+	externalChangeCount atomic.Uint64
 	// writeGate delays the direct writes during lowerKernelSize, since each makes the kernel discard the reply.
 	writeGate sync.RWMutex
 }
@@ -32,37 +33,44 @@ func (r *refreshState) waitForWriteGate() {
 // refreshKernel makes the new holder of a lock see the writes of the last one. It does nothing for an unchanged file,
 // so the holders of a shared lock do not make the kernel discard each other's replies.
 func (f *fileSystem) refreshKernel(c call, file *openFile) {
-	ctx, nodeID := c.ctx, c.nodeID
 	// A truncation that ends after this wait was committed after the lock was granted.
 	_ = f.loop.resizes.waitForKernel(c)
 	truncationCount := file.truncations.count.Load()
-	err := f.refreshLockedView(ctx, file)
+	err := f.refreshLockedView(c.ctx, file)
 	file.refresh.mutex.Lock()
 	defer file.refresh.mutex.Unlock()
-	shared := file.contents.Load()
-	externalChangeCount := shared.GetExternalChangeCount()
-	attributes, _ := convertInfo(shared.Info(), nil)
-	if err != nil || attributes.ChangeTime != file.refresh.changeTime || externalChangeCount != file.refresh.externalChangeCount {
-		if f.waitForAttributeChanges(c, file, attributes.Size, false) != nil || f.waitForSizeLimit(c, file, &attributes, false) != nil {
-			return // Only a termination signal ends these waits early.
-		}
-		if file.hasPaddingBelow(attributes.Size) {
-			f.waitForPaddedReads(c, file, false)
-		}
-		file.refresh.changeTime, file.refresh.externalChangeCount = attributes.ChangeTime, externalChangeCount
-		f.loop.invalidateInode(nodeID, false) // An earlier reply must not lower the size again.
-		file.truncations.applyLimitedSize(truncationCount, attributes.Size, func(size uint64) {
-			file.kernelSizes.recordLock(size)
-			f.raiseSizeBesideRead(nodeID, size)
-		})
-		f.loop.invalidateInode(nodeID, err != nil || !f.dropStalePages(nodeID, file))
-	}
-	if err == nil {
+	if attributes, isNotified := f.notifyKernel(c, file, truncationCount, err != nil); isNotified && err == nil {
 		f.forgetFormerSizes(c, file, attributes.Size)
 		if file.kernelSizes.reduceUpperBound(attributes.Size) {
-			f.lowerKernelSize(ctx, c.threadID, file, &attributes)
+			f.lowerKernelSize(c.ctx, c.threadID, file, &attributes)
 		}
 	}
+}
+
+// notifyKernel raises the kernel's size to that of the view, which was read after truncationCount, and drops the stale pages. With
+// hasFailedRefresh it drops all. It requires refresh.mutex, and the caller of c must not hold the lock of the inode.
+func (f *fileSystem) notifyKernel(c call, file *openFile, truncationCount uint64, hasFailedRefresh bool) (attributes nodeAttributes, isNotified bool) {
+	shared := file.contents.Load()
+	externalChangeCount := shared.GetExternalChangeCount()
+	attributes, _ = convertInfo(shared.Info(), nil)
+	if !hasFailedRefresh && attributes.ChangeTime == file.refresh.changeTime && externalChangeCount == file.refresh.externalChangeCount.Load() {
+		return attributes, true
+	}
+	if f.waitForAttributeChanges(c, file, attributes.Size, false) != nil || f.waitForSizeLimit(c, file, &attributes, false) != nil {
+		return attributes, false // Only a termination signal ends these waits early.
+	}
+	if file.hasPaddingBelow(attributes.Size) {
+		f.waitForPaddedReads(c, file, false)
+	}
+	file.refresh.changeTime = attributes.ChangeTime
+	file.refresh.externalChangeCount.Store(externalChangeCount)
+	f.loop.invalidateInode(c.nodeID, false) // An earlier reply must not lower the size again.
+	file.truncations.applyLimitedSize(truncationCount, attributes.Size, func(size uint64) {
+		file.kernelSizes.recordLock(size)
+		f.raiseSizeBesideRead(c.nodeID, size)
+	})
+	f.loop.invalidateInode(c.nodeID, hasFailedRefresh || !f.dropStalePages(c.nodeID, file))
+	return attributes, true
 }
 
 // refreshLockedView follows each grant of a lock. If the last holder has crashed, its commits fail from now on.

@@ -193,6 +193,9 @@ func (f *fileSystem) replaceNode(c call, lookup *lastLookup, isTemporary bool) {
 // refuse it for their types, or else it takes the second for deleted. So if the name's last node was another, lookup
 // gets an alias of that node's inode, and the result is true.
 func (f *fileSystem) keepInodeOfSource(c call, lookup *lastLookup) bool {
+	if f.cacheTimeout > 0 {
+		return false // The kernel may have cached the source, so the name's last lookup can belong to an earlier system call.
+	}
 	var former walkStep
 	for _, step := range slices.Backward(c.thread.steps) {
 		if former.nodeID != 0 || step.parent != lookup.parent || step.name != lookup.name {

@@ -1,0 +1,179 @@
+package mount
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/test/harness"
+)
+
+// runWithCachedMounts calls test for a visible and for an invisible caller, each in a directory of its own.
+func runWithCachedMounts(t *testing.T, test func(cached, other string)) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	other := f.mount()
+	for index, cached := range []*harness.Mount{
+		f.mount("-o", "cache-timeout=1h"), f.StartMountInPIDNamespace(fileSystemName, "--data-dir", f.dataDirectory, "-o", "cache-timeout=1h"),
+	} {
+		name := fmt.Sprint(index)
+		require.NoError(t, os.Mkdir(other.Path(name), 0o755))
+		test(cached.Path(name)+"/", other.Path(name)+"/")
+	}
+}
+
+// rotateFile lets the other mount replace a cached name, whose file it keeps as NAME.bak.
+func rotateFile(t *testing.T, cached, other, name string) {
+	writeFile(t, other+name, "former")
+	requireText(t, "former", cached+name)
+	require.NoError(t, os.Rename(other+name, other+name+".bak"))
+	writeFile(t, other+name, "current")
+}
+
+func TestCachedOpenVerifiesItsName(t *testing.T) {
+	runWithCachedMounts(t, func(cached, other string) {
+		rotateFile(t, cached, other, "read")
+		getStatus(t, cached+"read.bak")
+		requireText(t, "current", cached+"read")
+		requireText(t, "former", cached+"read.bak")
+
+		writeFile(t, other+"saved", "")
+		writer := openFile(t, cached+"saved", os.O_WRONLY|os.O_APPEND)
+		rotateFile(t, cached, other, "saved")
+		writeFile(t, cached+"saved", "saved")
+		requireText(t, "saved", other+"saved")
+		requireText(t, "former", other+"saved.bak")
+		requireText(t, "former", fmt.Sprint("/proc/self/fd/", writer.Fd()))
+		writeFile(t, fmt.Sprint("/proc/self/fd/", writer.Fd()), "reopened")
+		requireText(t, "reopened", other+"saved.bak")
+
+		// The kernel moves the dentry of a rename, which keeps its timeout.
+		writeFile(t, cached+"new", "former")
+		require.NoError(t, errors.Join(os.Rename(cached+"new", cached+"moved"), os.Rename(other+"moved", other+"moved.bak")))
+		writeFile(t, other+"moved", "current")
+		getStatus(t, cached+"moved.bak")
+		requireText(t, "current", cached+"moved")
+	})
+}
+
+func TestCachedOpenVerifiesItsNameAfterFailedRetry(t *testing.T) {
+	f := startFixture(t)
+	cached, other := f.mount("-o", "cache-timeout=1h").Directory+"/", f.mount().Directory+"/"
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	writeFile(t, cached+"removed", "")
+	rotateFile(t, cached, other, "file")
+	require.NoError(t, os.Remove(other+"removed"))
+	getStatus(t, cached+"file")
+	require.ErrorIs(t, tryOpen(cached+"removed", os.O_RDONLY), unix.ENOENT)
+	requireText(t, "current", cached+"file")
+}
+
+func TestCachedLinkAndTruncationVerifyTheirName(t *testing.T) {
+	runWithCachedMounts(t, func(cached, other string) {
+		rotateFile(t, cached, other, "linked")
+		require.NoError(t, os.Link(cached+"linked", cached+"published"))
+		requireText(t, "current", other+"published")
+		rotateFile(t, cached, other, "truncated")
+		require.NoError(t, os.Truncate(cached+"truncated", 1))
+		requireText(t, "c", other+"truncated")
+		requireText(t, "former", other+"truncated.bak")
+		for index := range 20 { // This exceeds the names that the kernel may cache for one file.
+			require.NoError(t, os.Link(cached+"linked", fmt.Sprint(cached, index)))
+			requireText(t, "current", fmt.Sprint(cached, index))
+		}
+	})
+}
+
+func TestCachedRenameVerifiesItsSource(t *testing.T) {
+	runWithCachedMounts(t, func(cached, other string) {
+		runScript(t, `cd "$1"; touch file; mkdir directory`, other)
+		for _, name := range []string{"file", "directory"} {
+			getStatus(t, cached+name)
+			require.NoError(t, unix.Rename(other+name, other+name+".claimed"))
+			require.ErrorIs(t, unix.Rename(cached+name, cached+name+".claimed"), unix.ENOENT, name)
+		}
+		for _, target := range []string{"scene.bak", "absent"} {
+			rotateFile(t, cached, other, "scene")
+			require.NoError(t, unix.Rename(cached+"scene", cached+target))
+			requireAbsent(t, other+"scene")
+			require.Equal(t, getStatus(t, other+target).Ino, getStatus(t, cached+target).Ino)
+			requireText(t, "current", cached+target)
+			require.NoError(t, tryOpen(cached+"scene", os.O_CREATE|os.O_EXCL))
+		}
+	})
+}
+
+func TestCachedRenameIgnoresLookupsOfEarlierCalls(t *testing.T) {
+	m := startFixture(t).mount("-o", "cache-timeout=1h")
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	runScript(t, `touch "$1"`, m.Path("name"))
+	require.ErrorIs(t, unix.Mkdir(m.Path("name"), 0o755), unix.EEXIST) // The kernel looks up the name of a creation.
+	runScript(t, `rm "$1"; mkdir "$1"`, m.Path("name"))
+	require.NoError(t, unix.Rename(m.Path("name"), m.Path("name")))
+}
+
+func TestCachedListingKeepsOwnChanges(t *testing.T) {
+	f := startFixture(t)
+	m, other := f.mount("-o", "cache-timeout=1h"), f.mount()
+	runScript(t, `cd "$1"; touch $(seq -f %0100g 400) z-acl; mkdir z-parent z-times z-target z-source; touch z-source/file`, m.Directory)
+	directory := openFile(t, m.Directory, os.O_RDONLY)
+	_, err := directory.ReadDir(1)
+	require.NoError(t, err)
+	ownerOnlyACL := "\x02\x00\x00\x00" + "\x01\x00\x06\x00\xff\xff\xff\xff" + "\x04\x00\x00\x00\xff\xff\xff\xff" + "\x20\x00\x00\x00\xff\xff\xff\xff"
+	require.NoError(t, unix.Setxattr(m.Path("z-acl"), "system.posix_acl_access", []byte(ownerOnlyACL), 0))
+	runScript(t, `cd "$1"; mkdir z-parent/child; touch -d @5 z-times; mv z-source/file z-target`, m.Directory)
+	_, err = directory.ReadDir(-1)
+	require.NoError(t, err)
+	const script = `cd "$1"; stat -c '%n %a %h %y %z' z-acl z-parent z-times z-target z-source`
+	require.Equal(t, runScript(t, script, other.Directory), runScript(t, script, m.Directory))
+}
+
+func TestConcurrentCachedOpensSeeEarlierClose(t *testing.T) {
+	const size = 16 << 20
+	f := startFixture(t)
+	path, otherPath := f.mount("-o", "cache-timeout=1h,cache-reads").Path("texture"), f.mount().Path("texture")
+	writeFile(t, otherPath, strings.Repeat("0", size))
+	writer := openFile(t, otherPath, os.O_WRONLY|os.O_SYNC)
+	for version := byte('a'); version < 'k'; version++ {
+		_, err := os.ReadFile(path)
+		require.NoError(t, err)
+		writeAt(t, writer, string(version), size-1)
+		var readers errgroup.Group
+		for range 4 {
+			readers.Go(func() error {
+				file, err := os.Open(path)
+				if err != nil {
+					return err
+				}
+				defer file.Close()
+				var data [1]byte
+				if _, err = file.ReadAt(data[:], size-1); err == nil && data[0] != version {
+					err = fmt.Errorf("read %q; expected %q", data[0], version)
+				}
+				return err
+			})
+		}
+		require.NoError(t, readers.Wait())
+	}
+}
+
+func TestListedSparseFileKeepsItsHoles(t *testing.T) {
+	f := startFixture(t)
+	live := f.mount()
+	runScript(t, `cd "$1"; printf header >sparse; truncate -s 256M sparse`, live.Directory)
+	f.RequireSuccess("snapshot", "create", fileSystemName, "nightly")
+	snapshot, cached := f.StartMount(fileSystemName+"@nightly", "--data-dir", f.dataDirectory), f.mount("-o", "cache-timeout=1h")
+	expected := getStatus(t, live.Path("sparse")).Blocks
+	require.Equal(t, listNames(t, snapshot.Directory), listNames(t, cached.Directory))
+	require.Equal(t, expected, getStatus(t, snapshot.Path("sparse")).Blocks)
+	require.Equal(t, expected, getOpenStatus(t, openFile(t, cached.Path("sparse"), os.O_RDONLY)).Blocks)
+}
