@@ -110,6 +110,8 @@ of its time; the [manual](../README.md#documentation) describes the present. [`b
 - [The mount on immutable objects](mount-on-immutable-objects.md)
 - [One server request for each system call](mount-plans.md)
 - [`cache-timeout`](mount-cache-timeout.md)
+- [Verifying the names that the kernel has cached](mount-cached-names.md)
+- [Dropping the pages of a former version](mount-page-coherence.md)
 - [The mount: no kernel cache, and who checks permissions](mount-kernel-caching.md)
 - [The mount: results that the kernel decides](mount-kernel-races.md)
 - [The mount's request loop](mount-request-loop.md)
