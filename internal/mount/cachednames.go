@@ -31,8 +31,8 @@ type cachedName struct {
 	changeTime int64
 	// expiresAt is when the last path walk through the dentry has sent its request.
 	expiresAt time.Time
-	// isStale is set once the name is known to have left the inode.
-	isStale bool
+	// isStale is set once the name is known to have left the inode, and isRefused once that has failed a caller without a thread id.
+	isStale, isRefused bool
 }
 
 // cachedNameTable keeps a name in byNodeID after another node has replaced it in byKey, since a walk may still have the former.
@@ -149,7 +149,7 @@ func (t *cachedNameTable) updateName(name *cachedName, change func(*cachedName))
 // isRetryOf reports whether ESTALE for the inode number would reach the program. No request ends a retry that has failed in
 // another lookup, and a path through /proc has no lookup.
 func (c call) isRetryOf(number uint64) bool {
-	return c.thread.isRetrying() && (c.threadID == 0 || c.thread.retryLookupCount == 0 || c.thread.lookup.number == number)
+	return c.thread.isRetrying() && (c.threadID == 0 || c.thread.lookup.number == number || c.thread.retryLookupCount == 0 && c.thread.staleNodeID == number)
 }
 
 // checkCachedNames fails with errCacheOutdated if the kernel may have reached nodeID through a name that the inode has lost. The
@@ -163,8 +163,11 @@ func (f *fileSystem) checkCachedNames(c call, nodeID uint64, changeTime int64) (
 			} else if hasName {
 				continue
 			}
-		} else if c.threadID == 0 {
-			continue // The retry of such a caller is not always recognized, so only the first one fails.
+		}
+		if c.threadID == 0 { // The retry of such a caller is not always recognized, so only the first one fails.
+			if f.cachedNames.updateName(&name, func(known *cachedName) { known.isRefused = known.isStale }); name.isRefused {
+				continue
+			}
 		}
 		result = errCacheOutdated
 	}

@@ -169,7 +169,7 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, ope
 		}
 	}
 	if status == fuse.Status(syscall.ESTALE) {
-		f.threads.recordStale(header.Pid)
+		f.threads.recordStale(header.Pid, c.nodeID)
 	}
 	if w.timer.Stop() {
 		<-w.request
@@ -198,7 +198,7 @@ func (f *fileSystem) loadThread(c call, opcode uint32) {
 	// A retry starts with the GETATTR of its first directory. A lookup that is only repeated, after the kernel has
 	// discarded another dentry, has none.
 	if f.nodes.confirmReply(lookup.node, nextNodeID) && opcode == opcodeGetAttr {
-		f.threads.recordStale(c.threadID)
+		f.threads.recordStale(c.threadID, c.nodeID)
 		c.thread.staleAt, c.thread.retryLookupCount = time.Now(), 0
 	}
 }

@@ -25,7 +25,7 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 			opened.isOpened = true
 			defer f.threads.recordLookup(c.threadID, &opened) // The retry continues with O_TRUNC.
 		} else if f.cacheTimeout > 0 && isWritable(in.Flags) && c.isRetryOf(in.NodeId) {
-			defer f.threads.recordStale(c.threadID)
+			defer f.threads.recordLookup(c.threadID, &lastLookup{number: in.NodeId, isRetry: true, isOpened: true})
 		}
 		var name string
 		if c.thread.lookup.number == in.NodeId {

@@ -60,6 +60,8 @@ type threadState struct {
 	isWalking        bool
 	staleAt          time.Time
 	retryLookupCount int
+	// staleNodeID is the node of the request at staleAt.
+	staleNodeID uint64
 	// claimedNumber is the file of the thread's nameClaim, or zero.
 	claimedNumber uint64
 	moved         movedDirectory
@@ -227,6 +229,8 @@ func (t *threadTable) recordLookup(threadID uint32, lookup *lastLookup) {
 	})
 }
 
-func (t *threadTable) recordStale(threadID uint32) {
-	t.update(threadID, func(state *threadState) { state.staleAt, state.retryLookupCount = time.Now(), 0 })
+func (t *threadTable) recordStale(threadID uint32, nodeID uint64) {
+	t.update(threadID, func(state *threadState) {
+		state.staleAt, state.staleNodeID, state.retryLookupCount = time.Now(), nodeID, 0
+	})
 }
