@@ -59,33 +59,32 @@ var (
 // It replaces nothing. If the name of treePath or of a directory is in use, the restored one gets the suffix
 // ".restored-INODE". It is not atomic; after an interruption, repeat it.
 func (f *FileSystem) RestoreTrash(ctx context.Context, treePath string, options RestoreOptions) error {
-	location, err := f.locateInTrash(ctx, treePath, options.Inode)
+	locations, err := f.locateInTrash(ctx, treePath, options.Inode)
 	if err != nil {
 		return wrapPathError("restore", treePath, err)
 	}
 	r := &restorer{fileSystem: f, options: options, failures: make(chan error, 1)}
 	var latest TrashEntry
+	location := locations[len(locations)-1]
 	if count := len(location.versions); count > 0 && !r.isBeforeSince(&location.versions[count-1]) {
 		latest = location.versions[count-1]
 	}
-	switch {
-	case latest.sequence == 0 && len(location.liveDirectories) == 0:
+	if latest.sequence == 0 && len(locations[0].liveDirectories) == 0 {
 		return wrapPathError("restore", treePath, fmt.Errorf("it was removed before %s: %w", options.Since.Format(time.DateTime), syscall.ENOENT))
-	case location.hasHiddenAncestor && options.Inode == 0:
-		return wrapPathError("restore", treePath, errHiddenVersion)
 	}
 	err = forkjoin.Run(ctx, trashConcurrency, func(task *forkjoin.Task) error {
-		parent := restoredDirectory{path: location.parentPath}
-		origins := indexDirectories(location.versions)
-		for _, live := range location.liveDirectories {
-			r.forkLiveDirectory(task, parent, live, origins)
+		for _, location := range locations {
+			for _, live := range location.liveDirectories {
+				r.forkLiveDirectory(task, restoredDirectory{path: location.parentPath}, live, indexDirectories(location.versions))
+			}
 		}
 		switch {
 		case latest.sequence == 0 || latest.isRestored:
 			return nil
-		case latest.isHidden:
+		case latest.isHidden || location.hasHiddenAncestor && options.Inode == 0:
 			return r.reportOutcome(RestoreOutcome{Path: treePath, Err: errHiddenVersion})
 		}
+		parent := restoredDirectory{path: location.parentPath}
 		for _, ancestor := range location.ancestors {
 			if parent, err = r.restoreName(task.Context(), parent, ancestor, true); !parent.wasRemoved {
 				return err

@@ -117,6 +117,21 @@ func TestRestoreFailsIfNamesOfTheRemovalHaveLeftTheTrash(t *testing.T) {
 	})
 }
 
+func TestRestoreFindsADirectoryWhosePathWasCreatedAgain(t *testing.T) {
+	runWithCluster(t, testcluster.Config{}, spreadOptions, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		f.createAll(u.FileSystem, "shot/", "shot/frames/", "shot/frames/1")
+		shot := f.check(u.Stat(f.ctx, "shot"))
+		f.removeTree(u, "shot")
+		f.createAll(u.FileSystem, "shot/", "shot/frames/")
+		require.Equal(t, []string{"1"}, f.listTrashNames(u.FileSystem, "shot/frames"))
+		for range 2 {
+			require.NoError(t, u.RestoreTrash(f.ctx, "shot/frames", client.RestoreOptions{}))
+			f.check(u.Stat(f.ctx, fmt.Sprintf("shot.restored-%d/frames/1", shot.Inode)))
+		}
+	})
+}
+
 func TestRestoreConsidersTheRemovalsOfOtherUsers(t *testing.T) {
 	runWithCluster(t, testcluster.Config{}, spreadOptions, func(t *testing.T, f *fixture) {
 		u := f.open(client.Config{})

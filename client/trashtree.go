@@ -53,9 +53,10 @@ func (f *FileSystem) findLiveDirectories(ctx context.Context, directory uint64, 
 	return found, nil
 }
 
-// findInTrash resolves names from directory. Each is a directory that exists, or else the latest removed one in which the
-// rest is found. A number other than zero selects the version of the last name. The result is nil if there is no match.
-func (f *FileSystem) findInTrash(ctx context.Context, directory uint64, isLive bool, names []string, number uint64) (*trashLocation, error) {
+// findInTrash resolves names from directory. Each is a directory that exists, or else the latest removed one in which the rest is
+// found. A number other than zero selects the version of the last name. A job may have created the path again, so the search ends
+// only at a location with versions, which is then the last of the result.
+func (f *FileSystem) findInTrash(ctx context.Context, directory uint64, isLive bool, names []string, number uint64) (found []*trashLocation, err error) {
 	listing, err := f.listTrashWithRestored(ctx, directory)
 	if err != nil {
 		return nil, err
@@ -75,14 +76,16 @@ func (f *FileSystem) findInTrash(ctx context.Context, directory uint64, isLive b
 		if len(here.liveDirectories) == 0 && !slices.ContainsFunc(here.versions, func(entry TrashEntry) bool { return !entry.isHidden }) {
 			return nil, nil
 		}
-		return here, nil
+		return []*trashLocation{here}, nil
 	}
+	hasVersions := func() bool { return len(found) > 0 && len(found[len(found)-1].versions) > 0 }
 	for _, live := range here.liveDirectories {
-		if location, err := f.findInTrash(ctx, live.Inode, true, names[1:], number); err != nil {
-			return nil, err
-		} else if location != nil {
+		locations, err := f.findInTrash(ctx, live.Inode, true, names[1:], number)
+		for _, location := range locations {
 			location.parentPath = path.Join(live.name, location.parentPath)
-			return location, nil
+		}
+		if found = append(found, locations...); err != nil || hasVersions() {
+			return found, err
 		}
 	}
 	hasHiddenVersion := false
@@ -90,19 +93,20 @@ func (f *FileSystem) findInTrash(ctx context.Context, directory uint64, isLive b
 		if hasHiddenVersion = hasHiddenVersion || version.isHidden && !version.isRestored; isUnlisted(version) || !version.Type.IsDir() {
 			continue
 		}
-		if location, err := f.findInTrash(ctx, version.Inode, false, names[1:], number); err != nil {
-			return nil, err
-		} else if location != nil {
+		locations, err := f.findInTrash(ctx, version.Inode, false, names[1:], number)
+		for _, location := range locations {
 			location.ancestors, location.hasHiddenAncestor = slices.Insert(location.ancestors, 0, version), location.hasHiddenAncestor || hasHiddenVersion
-			return location, nil
+		}
+		if found = append(found, locations...); err != nil || hasVersions() {
+			return found, err
 		}
 	}
-	return nil, nil
+	return found, nil
 }
 
 var errNotInTrash = fmt.Errorf("the trash has no such name that this user has removed, or whose directory this user owned: %w", syscall.ENOENT)
 
-func (f *FileSystem) locateInTrash(ctx context.Context, treePath string, number uint64) (*trashLocation, error) {
+func (f *FileSystem) locateInTrash(ctx context.Context, treePath string, number uint64) ([]*trashLocation, error) {
 	if len(treePath) > inode.MaxPathLength {
 		return nil, syscall.ENAMETOOLONG
 	}
@@ -110,30 +114,44 @@ func (f *FileSystem) locateInTrash(ctx context.Context, treePath string, number 
 	if len(names) == 0 {
 		names = []string{"."}
 	}
-	location, err := f.findInTrash(ctx, RootInode, true, names, number)
-	if err == nil && location == nil {
+	locations, err := f.findInTrash(ctx, RootInode, true, names, number)
+	if err == nil && len(locations) == 0 {
 		return nil, errNotInTrash
-	} else if err == nil {
+	}
+	for _, location := range locations {
 		location.parentPath = path.Join("/", location.parentPath)
 	}
-	return location, err
+	return locations, err
 }
 
 // ListTrash returns the trash of the directory at treePath, which may be in the trash, like its ancestors. For the path of
 // a removed file it returns the versions of that name. A number other than zero selects a version of the last component.
-func (f *FileSystem) ListTrash(ctx context.Context, treePath string, number uint64) (TrashListing, error) {
-	location, err := f.locateInTrash(ctx, treePath, number)
+// Otherwise a directory whose trash is empty gives way to an earlier one of its path.
+func (f *FileSystem) ListTrash(ctx context.Context, treePath string, number uint64) (listing TrashListing, err error) {
+	locations, err := f.locateInTrash(ctx, treePath, number)
 	if err != nil {
-		return TrashListing{}, wrapPathError("list trash", treePath, err)
+		return listing, wrapPathError("list trash", treePath, err)
 	}
-	if len(location.liveDirectories) > 0 {
-		return f.ListTrashAt(ctx, location.liveDirectories[0].Inode)
+	var directories []uint64
+	for _, location := range locations {
+		for _, live := range location.liveDirectories {
+			directories = append(directories, live.Inode)
+		}
 	}
-	if latest := location.versions[len(location.versions)-1]; latest.Type.IsDir() {
-		return f.ListTrashAt(ctx, latest.Inode)
+	versions := locations[len(locations)-1].versions
+	if len(versions) > 0 && versions[len(versions)-1].Type.IsDir() {
+		directories = append(directories, versions[len(versions)-1].Inode)
 	}
-	listing := TrashListing{Entries: getListedEntries(location.versions)}
-	for _, version := range location.versions {
+	for _, directory := range directories {
+		if listing, err = f.ListTrashAt(ctx, directory); err != nil || len(listing.Entries)+listing.HiddenCount > 0 {
+			break
+		}
+	}
+	if len(directories) > 0 {
+		return listing, err
+	}
+	listing.Entries = getListedEntries(versions)
+	for _, version := range versions {
 		if version.isHidden && !version.isRestored {
 			listing.HiddenCount++
 		}

@@ -28,6 +28,9 @@ const (
 
 func (m *manager) createFileSystem(ctx context.Context, _ *rpc.Peer, request *pb.FileSystemRequest) (*pb.FileSystemInfo, error) {
 	request.Settings = state.MergeSettings(state.GetDefaultSettings(), request.Settings)
+	if err := m.waitForInitialVersion(ctx); err != nil {
+		return nil, err
+	}
 	isCommitted := false
 	err := m.withController(func(c *controller) error {
 		if isCommitted = c.state.IsRequestCompleted(request.RequestId); isCommitted {
@@ -36,7 +39,7 @@ func (m *manager) createFileSystem(ctx context.Context, _ *rpc.Peer, request *pb
 		if err := cmp.Or(c.state.CheckCreation(request), c.checkSettingsVersion(request.Settings)); err != nil {
 			return err
 		}
-		if c.liveServerCount == 0 {
+		if c.liveServerCount == 0 || c.needsInitialVersion() { // The first server may have registered since the wait.
 			return admin.NewError(pb.ManagerCode_MANAGER_CODE_RETRY, "file system %q cannot be created while no server is up", request.Name)
 		}
 		return nil

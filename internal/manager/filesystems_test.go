@@ -1,13 +1,16 @@
 package manager_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
@@ -61,5 +64,24 @@ func TestOpenReturnsTheRouteWithLeaderHints(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, expected.EqualVT(wholeRoute))
 		require.NotZero(t, wholeRoute.Entries[5].LeaderReplicaId)
+	})
+}
+
+// A root that is created below cluster version 3 counts as that of an earlier release.
+func TestFirstFileSystemOfANewClusterHasTheCurrentVersion(t *testing.T) {
+	var firstManager *testcluster.Node
+	config := testcluster.Config{PrepareNode: func(node *testcluster.Node) {
+		if firstManager = cmp.Or(firstManager, node); node.Name == "server-0" {
+			time.Sleep(5 * time.Second)
+			firstManager.Kill()
+			time.Sleep(10 * time.Second)
+		}
+	}}
+	runCluster(t, config, func(t *testing.T, c cluster) {
+		require.Less(t, c.getStatus().ClusterVersion, uint32(schema.CurrentVersion))
+		root, err := c.createFileSystem("show", client.FileSystemOptions{}).WithContents().Lstat(t.Context(), "/")
+		require.NoError(t, err)
+		require.NotEqualValues(t, inode.InitialGeneration, root.Contents.Generation)
+		require.EqualValues(t, schema.CurrentVersion, c.getStatus().ClusterVersion)
 	})
 }

@@ -1,6 +1,8 @@
 package manager
 
 import (
+	"context"
+	"fmt"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/access/admin"
@@ -24,6 +26,8 @@ type versionTracker struct {
 	planned schema.Version
 	// earliestRaiseTime is the end of the last versionRaiseDelay or leaseExpiryDelay.
 	earliestRaiseTime time.Duration
+	// isRaiseAwaited is set while the first file system waits for the raise.
+	isRaiseAwaited bool
 }
 
 // checkVersion refuses a daemon that is too old for the cluster, and records the version of any other. It runs
@@ -50,10 +54,36 @@ func (c *controller) checkVersion(storeID uint64, name string, supportedVersion 
 
 // planVersionRaise adds the command that raises the cluster version, if a raise is due. managers is the managers' group.
 func (c *controller) planVersionRaise(managers *pb.GroupDescriptor) {
-	if c.state.GetClusterVersion() < schema.CurrentVersion && c.areAllUpgraded(managers) {
+	if c.state.GetClusterVersion() < schema.CurrentVersion && (c.areAllUpgraded(managers) || c.versions.isRaiseAwaited && c.needsInitialVersion() && c.isRaiseDelayOver()) {
 		c.versions.planned = schema.CurrentVersion
 		c.addCommand(newVersionRaiseCommand(schema.CurrentVersion))
 	}
+}
+
+// needsInitialVersion reports whether the version is not current, although no file system has ever existed and no daemon has stated
+// an earlier one. A daemon that is down then holds nothing, so the raise need not wait for it.
+func (c *controller) needsInitialVersion() bool {
+	if c.state.GetClusterVersion() >= schema.CurrentVersion {
+		return false
+	}
+	for _, supported := range c.versions.supported {
+		if supported < schema.CurrentVersion {
+			return false
+		}
+	}
+	return c.state.Counters.FileSystemId == 0 && len(c.state.ServersByName) > 0
+}
+
+func (c *controller) isRaiseDelayOver() bool { return c.clock.Now() >= c.versions.earliestRaiseTime }
+
+// waitForInitialVersion precedes the creation of a file system, which at an earlier version would count as one of an earlier release.
+func (m *manager) waitForInitialVersion(ctx context.Context) error {
+	return m.waitForController(ctx, func(c *controller) (string, error) {
+		if c.versions.isRaiseAwaited = c.needsInitialVersion(); c.versions.isRaiseAwaited {
+			return fmt.Sprintf("the version of the new cluster is rising to %d", schema.CurrentVersion), nil
+		}
+		return "", nil
+	})
 }
 
 func newVersionRaiseCommand(version schema.Version) *pb.ManagerCommand {
@@ -85,5 +115,5 @@ func (c *controller) areAllUpgraded(managers *pb.GroupDescriptor) bool {
 		}
 	}
 	// A state without servers may be about to be replaced by a rebuilt one.
-	return len(c.state.ServersByName) > 0 && c.clock.Now() >= c.versions.earliestRaiseTime
+	return len(c.state.ServersByName) > 0 && c.isRaiseDelayOver()
 }

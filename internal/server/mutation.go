@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
@@ -93,7 +94,10 @@ func (e *exchange) buildCommand(path checkedPath, command *pb.PartitionCommand) 
 		*mutation = pb.Mutation{Kind: pb.MutationKind_MUTATION_KIND_CANCEL, Inode: mutation.Inode}
 		path.term = 0
 	}
-	schema.OmitLaterFields(mutation, e.server.node.GetClusterVersion())
+	version := e.server.node.GetClusterVersion()
+	if schema.OmitLaterFields(mutation, version); version < schema.Version3 && mutation.Generation|mutation.OperandGeneration == inode.InitialGeneration {
+		mutation.Generation, mutation.OperandGeneration = 0, 0 // Every inode has that generation until then.
+	}
 	switch {
 	case target.exceedsSessionMemory(&e.session, mutation):
 		err = errTooManyResults
@@ -102,7 +106,7 @@ func (e *exchange) buildCommand(path checkedPath, command *pb.PartitionCommand) 
 		err = syscall.EPERM
 	case mutation.Change.GetFields()&^knownAttributeFields != 0:
 		err = syscall.EINVAL
-	case namespace.GetRequiredVersion(mutation) > e.server.node.GetClusterVersion():
+	case namespace.GetRequiredVersion(mutation) > version:
 		err = newVersionError(namespace.GetRequiredVersion(mutation))
 	case target.defersRemoval(mutation):
 		err = errUncheckedRecovery

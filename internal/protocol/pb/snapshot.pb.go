@@ -94,8 +94,10 @@ type StoredSnapshot struct {
 	Intents []*SnapshotIntent `protobuf:"bytes,6,rep,name=intents,proto3" json:"intents,omitempty"`
 	// The session epochs that have ended while it was pending.
 	PendingEpochCount uint32 `protobuf:"varint,7,opt,name=pending_epoch_count,json=pendingEpochCount,proto3" json:"pending_epoch_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A deletion has begun, so it is never published again. Cluster version 4.
+	IsBeingDeleted bool `protobuf:"varint,8,opt,name=is_being_deleted,json=isBeingDeleted,proto3" json:"is_being_deleted,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoredSnapshot) Reset() {
@@ -175,6 +177,13 @@ func (x *StoredSnapshot) GetPendingEpochCount() uint32 {
 		return x.PendingEpochCount
 	}
 	return 0
+}
+
+func (x *StoredSnapshot) GetIsBeingDeleted() bool {
+	if x != nil {
+		return x.IsBeingDeleted
+	}
+	return false
 }
 
 type SnapshotIntent struct {
@@ -303,7 +312,7 @@ var File_snapshot_proto protoreflect.FileDescriptor
 
 const file_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x0esnapshot.proto\x12\arangefs\x1a\x11transaction.proto\"\xf8\x01\n" +
+	"\x0esnapshot.proto\x12\arangefs\x1a\x11transaction.proto\"\xa2\x02\n" +
 	"\x0eStoredSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.rangefs.SnapshotStateR\x05state\x12\x12\n" +
@@ -312,7 +321,8 @@ const file_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"next_inode\x18\x05 \x01(\x04R\tnextInode\x121\n" +
 	"\aintents\x18\x06 \x03(\v2\x17.rangefs.SnapshotIntentR\aintents\x12.\n" +
-	"\x13pending_epoch_count\x18\a \x01(\rR\x11pendingEpochCount\"R\n" +
+	"\x13pending_epoch_count\x18\a \x01(\rR\x11pendingEpochCount\x12(\n" +
+	"\x10is_being_deleted\x18\b \x01(\bR\x0eisBeingDeleted\"R\n" +
 	"\x0eSnapshotIntent\x12*\n" +
 	"\aprepare\x18\x01 \x01(\v2\x10.rangefs.PrepareR\aprepare\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x93\x01\n" +

@@ -30,6 +30,7 @@ func (m *StoredSnapshot) CloneVT() *StoredSnapshot {
 	r.Time = m.Time
 	r.NextInode = m.NextInode
 	r.PendingEpochCount = m.PendingEpochCount
+	r.IsBeingDeleted = m.IsBeingDeleted
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -142,6 +143,9 @@ func (this *StoredSnapshot) EqualVT(that *StoredSnapshot) bool {
 	if this.PendingEpochCount != that.PendingEpochCount {
 		return false
 	}
+	if this.IsBeingDeleted != that.IsBeingDeleted {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -245,6 +249,16 @@ func (m *StoredSnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsBeingDeleted {
+		i--
+		if m.IsBeingDeleted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.PendingEpochCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingEpochCount))
@@ -436,6 +450,9 @@ func (m *StoredSnapshot) SizeVT() (n int) {
 	}
 	if m.PendingEpochCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PendingEpochCount))
+	}
+	if m.IsBeingDeleted {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -666,6 +683,26 @@ func (m *StoredSnapshot) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBeingDeleted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBeingDeleted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
