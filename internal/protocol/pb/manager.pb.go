@@ -591,8 +591,11 @@ type FileSystemSettings struct {
 	ContentsRetentionSeconds *uint64 `protobuf:"varint,20,opt,name=contents_retention_seconds,json=contentsRetentionSeconds,proto3,oneof" json:"contents_retention_seconds,omitempty"`
 	// The same for the trash, which zero turns off.
 	TrashRetentionSeconds *uint64 `protobuf:"varint,70,opt,name=trash_retention_seconds,json=trashRetentionSeconds,proto3,oneof" json:"trash_retention_seconds,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The sorted names of the holds that stop all deletions of objects. Only FileSystemRequest.add_hold and release_hold change
+	// them, and a dump omits them. Cluster version 4.
+	Holds         [][]byte `protobuf:"bytes,21,rep,name=holds,proto3" json:"holds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileSystemSettings) Reset() {
@@ -688,6 +691,13 @@ func (x *FileSystemSettings) GetTrashRetentionSeconds() uint64 {
 	return 0
 }
 
+func (x *FileSystemSettings) GetHolds() [][]byte {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
 type FileSystemRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -700,6 +710,9 @@ type FileSystemRequest struct {
 	ExpectedId uint64 `protobuf:"varint,5,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
 	// In a delete: as in PartitionRecoveryRequest. Never in the log.
 	StoppedServers []string `protobuf:"bytes,6,rep,name=stopped_servers,json=stoppedServers,proto3" json:"stopped_servers,omitempty"`
+	// In a set: change FileSystemSettings.holds. Adding a hold twice, or releasing an absent one, is no error. Cluster version 4.
+	AddHold     []byte `protobuf:"bytes,20,opt,name=add_hold,json=addHold,proto3" json:"add_hold,omitempty"`
+	ReleaseHold []byte `protobuf:"bytes,21,opt,name=release_hold,json=releaseHold,proto3" json:"release_hold,omitempty"`
 	// In a get: sets FileSystemInfo.encoded_route.
 	IncludesRoute bool `protobuf:"varint,55,opt,name=includes_route,json=includesRoute,proto3" json:"includes_route,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -774,6 +787,20 @@ func (x *FileSystemRequest) GetExpectedId() uint64 {
 func (x *FileSystemRequest) GetStoppedServers() []string {
 	if x != nil {
 		return x.StoppedServers
+	}
+	return nil
+}
+
+func (x *FileSystemRequest) GetAddHold() []byte {
+	if x != nil {
+		return x.AddHold
+	}
+	return nil
+}
+
+func (x *FileSystemRequest) GetReleaseHold() []byte {
+	if x != nil {
+		return x.ReleaseHold
 	}
 	return nil
 }
@@ -2800,7 +2827,7 @@ const file_manager_proto_rawDesc = "" +
 	"\x0eleader_address\x18\x03 \x01(\tR\rleaderAddress\x12\x16\n" +
 	"\x06result\x18\x04 \x01(\fR\x06result\"(\n" +
 	"\vPageRequest\x12\x19\n" +
-	"\bfirst_id\x18\x01 \x01(\x04R\afirstId\"\xd7\x03\n" +
+	"\bfirst_id\x18\x01 \x01(\x04R\afirstId\"\xed\x03\n" +
 	"\x12FileSystemSettings\x12)\n" +
 	"\x10threshold_inodes\x18\x01 \x01(\x04R\x0fthresholdInodes\x12'\n" +
 	"\x0fthreshold_bytes\x18\x02 \x01(\x04R\x0ethresholdBytes\x12\x1d\n" +
@@ -2812,10 +2839,11 @@ const file_manager_proto_rawDesc = "" +
 	"\vinode_quota\x18\a \x01(\x04H\x00R\n" +
 	"inodeQuota\x88\x01\x01\x12A\n" +
 	"\x1acontents_retention_seconds\x18\x14 \x01(\x04H\x01R\x18contentsRetentionSeconds\x88\x01\x01\x12;\n" +
-	"\x17trash_retention_seconds\x18F \x01(\x04H\x02R\x15trashRetentionSeconds\x88\x01\x01B\x0e\n" +
+	"\x17trash_retention_seconds\x18F \x01(\x04H\x02R\x15trashRetentionSeconds\x88\x01\x01\x12\x14\n" +
+	"\x05holds\x18\x15 \x03(\fR\x05holdsB\x0e\n" +
 	"\f_inode_quotaB\x1d\n" +
 	"\x1b_contents_retention_secondsB\x1a\n" +
-	"\x18_trash_retention_seconds\"\xa4\x02\n" +
+	"\x18_trash_retention_seconds\"\xe2\x02\n" +
 	"\x11FileSystemRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1b.rangefs.FileSystemSettingsR\bsettings\x122\n" +
@@ -2824,7 +2852,9 @@ const file_manager_proto_rawDesc = "" +
 	"request_id\x18\x04 \x01(\x06R\trequestId\x12\x1f\n" +
 	"\vexpected_id\x18\x05 \x01(\x04R\n" +
 	"expectedId\x12'\n" +
-	"\x0fstopped_servers\x18\x06 \x03(\tR\x0estoppedServers\x12%\n" +
+	"\x0fstopped_servers\x18\x06 \x03(\tR\x0estoppedServers\x12\x19\n" +
+	"\badd_hold\x18\x14 \x01(\fR\aaddHold\x12!\n" +
+	"\frelease_hold\x18\x15 \x01(\fR\vreleaseHold\x12%\n" +
 	"\x0eincludes_route\x187 \x01(\bR\rincludesRoute\"\x9a\x01\n" +
 	"\vLoadRequest\x12+\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x13.rangefs.LoadActionR\x06action\x12;\n" +

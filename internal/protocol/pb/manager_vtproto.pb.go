@@ -85,6 +85,15 @@ func (m *FileSystemSettings) CloneVT() *FileSystemSettings {
 		tmpVal := *rhs
 		r.TrashRetentionSeconds = &tmpVal
 	}
+	if rhs := m.Holds; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Holds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -111,6 +120,16 @@ func (m *FileSystemRequest) CloneVT() *FileSystemRequest {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.StoppedServers = tmpContainer
+	}
+	if rhs := m.AddHold; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.AddHold = tmpBytes
+	}
+	if rhs := m.ReleaseHold; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ReleaseHold = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -816,6 +835,15 @@ func (this *FileSystemSettings) EqualVT(that *FileSystemSettings) bool {
 	if p, q := this.ContentsRetentionSeconds, that.ContentsRetentionSeconds; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if len(this.Holds) != len(that.Holds) {
+		return false
+	}
+	for i, vx := range this.Holds {
+		vy := that.Holds[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
 	if p, q := this.TrashRetentionSeconds, that.TrashRetentionSeconds; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
@@ -858,6 +886,12 @@ func (this *FileSystemRequest) EqualVT(that *FileSystemRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if string(this.AddHold) != string(that.AddHold) {
+		return false
+	}
+	if string(this.ReleaseHold) != string(that.ReleaseHold) {
+		return false
 	}
 	if this.IncludesRoute != that.IncludesRoute {
 		return false
@@ -2010,6 +2044,17 @@ func (m *FileSystemSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if len(m.Holds) > 0 {
+		for iNdEx := len(m.Holds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Holds[iNdEx])
+			copy(dAtA[i:], m.Holds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Holds[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
 	if m.ContentsRetentionSeconds != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ContentsRetentionSeconds))
 		i--
@@ -2096,6 +2141,24 @@ func (m *FileSystemRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xb8
+	}
+	if len(m.ReleaseHold) > 0 {
+		i -= len(m.ReleaseHold)
+		copy(dAtA[i:], m.ReleaseHold)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReleaseHold)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
+	if len(m.AddHold) > 0 {
+		i -= len(m.AddHold)
+		copy(dAtA[i:], m.AddHold)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AddHold)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if len(m.StoppedServers) > 0 {
 		for iNdEx := len(m.StoppedServers) - 1; iNdEx >= 0; iNdEx-- {
@@ -4023,6 +4086,12 @@ func (m *FileSystemSettings) SizeVT() (n int) {
 	if m.ContentsRetentionSeconds != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ContentsRetentionSeconds))
 	}
+	if len(m.Holds) > 0 {
+		for _, b := range m.Holds {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.TrashRetentionSeconds != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.TrashRetentionSeconds))
 	}
@@ -4058,6 +4127,14 @@ func (m *FileSystemRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.AddHold)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.ReleaseHold)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IncludesRoute {
 		n += 3
@@ -5260,6 +5337,38 @@ func (m *FileSystemSettings) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.ContentsRetentionSeconds = &v
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Holds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Holds = append(m.Holds, make([]byte, postIndex-iNdEx))
+			copy(m.Holds[len(m.Holds)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TrashRetentionSeconds", wireType)
@@ -5487,6 +5596,74 @@ func (m *FileSystemRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.StoppedServers = append(m.StoppedServers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddHold", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AddHold = append(m.AddHold[:0], dAtA[iNdEx:postIndex]...)
+			if m.AddHold == nil {
+				m.AddHold = []byte{}
+			}
+			iNdEx = postIndex
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseHold", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReleaseHold = append(m.ReleaseHold[:0], dAtA[iNdEx:postIndex]...)
+			if m.ReleaseHold == nil {
+				m.ReleaseHold = []byte{}
+			}
 			iNdEx = postIndex
 		case 55:
 			if wireType != 0 {
