@@ -321,26 +321,29 @@ func TestTrashIsOutsideTheInodeQuota(t *testing.T) {
 }
 
 func TestLackOfMemoryOnAFollowerPurgesTheOldestTrash(t *testing.T) {
-	const fileCount = 10_000
-	config := testcluster.Config{Server: server.Config{MemoryLimit: 100 << 30}}
+	const fileCount, percentBytes = 10_000, 512 << 10
+	config := testcluster.Config{Server: server.Config{MemoryLimit: 100 * percentBytes}}
 	runWithCluster(t, config, client.FileSystemOptions{OpenPartitions: 1}, func(t *testing.T, f *fixture) {
-		u, names := f.open(client.Config{}), generateNames("frame", fileCount)
-		f.requireCreated(u.CreateBatch(f.ctx, client.RootInode, getCreateRequests(names)))
-		u.UnlinkBatch(f.ctx, client.RootInode, names)
-		all := f.listTrashNames(u.FileSystem, "/")
-		require.Len(t, all, fileCount)
+		u := f.open(client.Config{})
 		for index, node := range f.Servers() {
-			node.MemoryUsage.Store(76 << 30)
-			time.Sleep(time.Second)
-			node.MemoryUsage.Store(60 << 30)
-			time.Sleep(time.Second)
-			remaining := f.listTrashNames(u.FileSystem, "/")
+			names := generateNames(fmt.Sprint("frame", index), fileCount)
+			f.requireCreated(u.CreateBatch(f.ctx, client.RootInode, getCreateRequests(names)))
+			u.UnlinkBatch(f.ctx, client.RootInode, names)
+			all := f.listTrashNames(u.FileSystem, "/")
+			listAtUsage := func(percent uint64) []string {
+				node.MemoryUsage.Store(percent * percentBytes)
+				time.Sleep(time.Second)
+				node.MemoryUsage.Store(0)
+				time.Sleep(time.Second)
+				return f.listTrashNames(u.FileSystem, "/")
+			}
+			require.Len(t, listAtUsage(84), len(all), "server %d", index)
+			remaining := listAtUsage(86)
 			require.Less(t, len(remaining), len(all), "server %d", index)
 			require.NotEmpty(t, remaining)
 			require.Equal(t, all[len(all)-len(remaining):], remaining)
-			all = remaining
 		}
-		f.Servers()[0].MemoryUsage.Store(91 << 30)
+		f.Servers()[0].MemoryUsage.Store(92 * percentBytes)
 		time.Sleep(time.Second)
 		require.Empty(t, f.listTrashNames(u.FileSystem, "/"))
 	})

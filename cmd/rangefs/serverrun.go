@@ -8,6 +8,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/daemon/node"
 	"github.com/mulberry-render-works/rangefs/internal/daemon/resources"
+	"github.com/mulberry-render-works/rangefs/internal/metadata/btree"
 	"github.com/mulberry-render-works/rangefs/internal/server"
 )
 
@@ -39,6 +40,7 @@ func newServerRunCommand(options *globalOptions) *cobra.Command {
 		}
 		tuneServerHeap(ctx, config.MemoryLimit)
 		config.GetMemoryUsage = resources.NewMemoryMeter(config.MemoryLimit).Measure
+		config.GetPageBytes = btree.GetResidentBytes
 		return server.Run(ctx, environment, config)
 	})
 }

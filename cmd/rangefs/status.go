@@ -15,26 +15,27 @@ import (
 )
 
 type statusDocument struct {
-	Health                        health.Level         `json:"health"`
-	Problems                      []health.Problem     `json:"problems"`
-	ClusterID                     string               `json:"cluster_id"`
-	ClusterVersion                schema.Version       `json:"cluster_version"`
-	Managers                      []managerDocument    `json:"managers"`
-	ServerCount                   uint64               `json:"server_count"`
-	LiveServerCount               uint64               `json:"live_server_count"`
-	DrainingServerCount           uint64               `json:"draining_server_count"`
-	FileSystemCount               uint64               `json:"file_system_count"`
-	PartitionCount                uint64               `json:"partition_count"`
-	CreatingPartitionCount        uint64               `json:"creating_partition_count"`
-	UnavailablePartitionCount     uint64               `json:"unavailable_partition_count"`
-	UnderReplicatedPartitionCount uint64               `json:"under_replicated_partition_count"`
-	MovingPartitionCount          uint64               `json:"moving_partition_count"`
-	DeletingReplicaCount          uint64               `json:"deleting_replica_count"`
-	InodeCount                    uint64               `json:"inode_count"`
-	MetadataBytes                 uint64               `json:"metadata_bytes"`
-	RequestsPerSecond             float64              `json:"requests_per_second"`
-	Holds                         []holdDocument       `json:"holds"`
-	ClientRules                   []clientRuleDocument `json:"client_rules"`
+	Health                        health.Level             `json:"health"`
+	Problems                      []health.Problem         `json:"problems"`
+	ClusterID                     string                   `json:"cluster_id"`
+	ClusterVersion                schema.Version           `json:"cluster_version"`
+	Managers                      []managerDocument        `json:"managers"`
+	ServerCount                   uint64                   `json:"server_count"`
+	LiveServerCount               uint64                   `json:"live_server_count"`
+	DrainingServerCount           uint64                   `json:"draining_server_count"`
+	FileSystemCount               uint64                   `json:"file_system_count"`
+	PartitionCount                uint64                   `json:"partition_count"`
+	CreatingPartitionCount        uint64                   `json:"creating_partition_count"`
+	UnavailablePartitionCount     uint64                   `json:"unavailable_partition_count"`
+	UnderReplicatedPartitionCount uint64                   `json:"under_replicated_partition_count"`
+	MovingPartitionCount          uint64                   `json:"moving_partition_count"`
+	DeletingReplicaCount          uint64                   `json:"deleting_replica_count"`
+	InodeCount                    uint64                   `json:"inode_count"`
+	MetadataBytes                 uint64                   `json:"metadata_bytes"`
+	RequestsPerSecond             float64                  `json:"requests_per_second"`
+	Holds                         []holdDocument           `json:"holds"`
+	ClientRules                   []clientRuleDocument     `json:"client_rules"`
+	ShortenedTrashes              []shortenedTrashDocument `json:"shortened_trashes"`
 }
 
 func newStatusCommand(options *globalOptions) *cobra.Command {
@@ -90,7 +91,7 @@ func readStatus(ctx context.Context, managers *admin.Client) (*statusDocument, e
 		UnderReplicatedPartitionCount: status.UnderReplicatedPartitionCount, MovingPartitionCount: status.MovingPartitionCount,
 		DeletingReplicaCount: status.DeletingReplicaCount, InodeCount: status.InodeCount, MetadataBytes: status.SizeBytes,
 		RequestsPerSecond: status.RequestsPerSecond, ClusterVersion: schema.DecodeVersion(status.ClusterVersion),
-		ClientRules: buildClientRuleDocuments(status.ClientRules.GetRules()),
+		ClientRules: buildClientRuleDocuments(status.ClientRules.GetRules()), ShortenedTrashes: buildShortenedTrashDocuments(servers.Servers),
 	}, nil
 }
 
@@ -122,7 +123,7 @@ func formatStatus(s *statusDocument) string {
 	for _, hold := range s.Holds {
 		fmt.Fprintf(&text, "Hold:          %q keeps all contents of %s until 'rangefs gc %[2]s --release NAME'\n", hold.Name, hold.FileSystem)
 	}
-	return text.String() + formatClientRules(s.ClientRules)
+	return text.String() + formatShortenedTrashes(s.ShortenedTrashes) + formatClientRules(s.ClientRules)
 }
 
 // formatID returns a random 64-bit id as a string, since a JSON number would lose its low bits.

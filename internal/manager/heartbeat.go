@@ -147,7 +147,7 @@ func (c *controller) processHeartbeat(conn connection, heartbeat *pb.ServerHeart
 	s.restarts.observeHeartbeat(s.heartbeatTime, !isSameRun, heartbeat.IsLoading)
 	s.requested = urgencyInstruction // this reply has everything, so no push is needed
 	c.updateLiveness(s)
-	s.memory.usage, s.memory.limit = heartbeat.MemoryUsageBytes, heartbeat.MemoryLimitBytes
+	s.memory.usage, s.memory.limit, s.memory.report = heartbeat.MemoryUsageBytes, heartbeat.MemoryLimitBytes, heartbeat.Memory
 	c.updateMemoryState(s, heartbeat.MemoryState)
 	s.isLoading, s.isDiskFull, s.lacksSnapshotMemory = heartbeat.IsLoading, heartbeat.IsDiskFull, heartbeat.LacksSnapshotMemory
 	s.catalogVersion, s.syncedCatalogVersion = heartbeat.CatalogVersion, heartbeat.SyncedCatalogVersion

@@ -9,9 +9,10 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
-// serverMemory holds bytes. usage and limit are those of the last heartbeat.
+// serverMemory holds bytes. usage, limit and report are those of the last heartbeat.
 type serverMemory struct {
 	usage, limit uint64
+	report       *pb.MemoryReport
 	// stored is the size of the partitions that have the server in their countedSet.
 	stored uint64
 }

@@ -59,7 +59,7 @@ func (m *manager) listServers(context.Context, *rpc.Peer, *pb.Empty) (*pb.Server
 			}
 			if s.isLive {
 				info.MemoryState, info.IsDiskFull, info.HasQuarantinedStore = s.memoryState, s.isDiskFull, s.hasQuarantinedStore
-				info.LacksSnapshotMemory, info.SlowCause = s.lacksSnapshotMemory, s.slowness.cause
+				info.LacksSnapshotMemory, info.SlowCause, info.Memory = s.lacksSnapshotMemory, s.slowness.cause, s.memory.report
 				info.ReplicaCount += uint64(len(s.Deletions))
 				info.LeaderCount, info.RequestsPerSecond = uint64(len(s.led)), float64(s.load)
 			} else if c.clock.Now() < s.stall.expiry {

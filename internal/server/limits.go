@@ -9,69 +9,9 @@ import (
 )
 
 const (
-	// The percentages of the memory limit at which a server takes no new replicas or directories, and at which
-	// its partitions stop growing. The rest is for requests, snapshots and checkpoints.
-	highMemoryPercent      = 80
-	exhaustedMemoryPercent = 90
-	// lowMemoryPercent is where the trash of a server's partitions shrinks.
-	lowMemoryPercent = 75
-	// criticalMemoryPercent is where the dentries of renames and mkdirs stop growing too.
-	criticalMemoryPercent = 95
-	// cutEvictionPercent is where a server drops the snapshots of dumps and checks.
-	cutEvictionPercent = 99
-	// memoryHysteresisPercent is how far the usage must fall below a level to leave it.
-	memoryHysteresisPercent = 3
 	// maxResultsWhenExhausted bounds the stored results of a partition that has stopped growing.
 	maxResultsWhenExhausted = 65536
 )
-
-// getMemoryState classifies usage, in bytes, given the previous state.
-func getMemoryState(usage, limit uint64, previous pb.MemoryState) pb.MemoryState {
-	reaches := func(state pb.MemoryState, percent float64) bool {
-		if previous >= state {
-			percent -= memoryHysteresisPercent
-		}
-		return float64(usage) >= float64(limit)*percent/100
-	}
-	switch {
-	case reaches(pb.MemoryState_MEMORY_STATE_EXHAUSTED, exhaustedMemoryPercent):
-		return pb.MemoryState_MEMORY_STATE_EXHAUSTED
-	case reaches(pb.MemoryState_MEMORY_STATE_HIGH, highMemoryPercent):
-		return pb.MemoryState_MEMORY_STATE_HIGH
-	default:
-		return pb.MemoryState_MEMORY_STATE_NORMAL
-	}
-}
-
-// checkMemory tells the peers and the managers when the server's memory state has changed, and then
-// renews the growth budget.
-func (s *server) checkMemory() {
-	if s.config.MemoryLimit == 0 {
-		return
-	}
-	usage, err := s.config.GetMemoryUsage()
-	defer s.admission.admittedBytes.Store(0)
-	if err != nil {
-		return
-	}
-	s.agent.SetMemoryUsage(usage, s.config.MemoryLimit)
-	exhaustedUsage := int64(s.config.MemoryLimit / 100 * exhaustedMemoryPercent)
-	s.host.SetAvailableMemory(exhaustedUsage-int64(usage), int64(s.config.MemoryLimit)-exhaustedUsage)
-	s.host.SetMemoryLow(usage >= s.config.MemoryLimit/100*lowMemoryPercent)
-	s.host.SetMemoryCritical(usage >= s.config.MemoryLimit/100*criticalMemoryPercent)
-	if count := s.cuts.evictAtUsage(usage, s.config.MemoryLimit/100*cutEvictionPercent); count > 0 {
-		s.node.Logger.Warn("dropped the snapshots of a dump or fsck at the memory limit", "snapshot_count", count, "usage_bytes", usage)
-	}
-	previous := s.agent.GetMemoryState()
-	state := getMemoryState(usage, s.config.MemoryLimit, previous)
-	if state == previous {
-		return
-	}
-	s.node.Logger.Warn("memory state changed", "state", state, "usage_bytes", usage, "limit_bytes", s.config.MemoryLimit)
-	s.host.SetMemoryExhausted(state == pb.MemoryState_MEMORY_STATE_EXHAUSTED)
-	s.admission.isMemoryHigh.Store(state >= pb.MemoryState_MEMORY_STATE_HIGH)
-	s.agent.SetMemoryState(state)
-}
 
 // exceedsSessionMemory reports whether the leader must refuse a mutation before it proposes it. ENOSPC does not
 // stop the growth of sessions, because it is a stored result too. The mutations that continue at the

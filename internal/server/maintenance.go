@@ -41,8 +41,7 @@ func (s *server) runMaintenance(ctx context.Context) {
 		}
 		now := s.clock.Now()
 		s.cuts.expire(now)
-		s.expireSnapshotReaders(now)
-		s.checkMemory()
+		s.checkMemory(now)
 		s.planReadSpreading(now)
 		btree.ReservePages()
 		s.mutex.Lock()
@@ -72,7 +71,7 @@ func (r *replica) maintain(now time.Duration) {
 	}
 	if r.getStatus().hasSessions || r.getStatus().trashStep != 0 {
 		r.ageTrash(now)
-		r.deleteExpiredInodes()
+		r.deleteExpiredInodes(r.getLegacyTrashCutoff())
 	}
 	if r.getStatus().hasUsageWork {
 		r.reportUsage(now)

@@ -32,6 +32,9 @@ func (s *server) handleTransaction(conn *rpc.ServerConn, requestID uint64, paylo
 		e.serveBlocking((*exchange).serveEdges)
 	case request.GetUsage() != nil:
 		e.serveBlocking((*exchange).serveUsage)
+	case request.GetTrashPurge() != nil:
+		e.setDisposition(e.replica.acceptPurge(request.TrashPurge))
+		e.reply()
 	case request.GetQuery() != nil:
 		e.serveBlocking(func(e *exchange, ctx context.Context) (err error) {
 			e.response.Participants, err = e.replica.executor.Query(ctx, request.Query)

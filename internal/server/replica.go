@@ -52,6 +52,9 @@ type replica struct {
 	sessionTimer      atomic.Pointer[sessionTimer]
 	requestCount      atomic.Uint64
 	isDeletingExpired atomic.Bool
+	// requestedPurge is the latest purge of the trash that this replica has accepted as a leader, or nil.
+	requestedPurge atomic.Pointer[pb.TrashPurge]
+	memory         replicaMemory
 	// trashTimer is nil until the first maintenance with trash.
 	trashTimer atomic.Pointer[trashTimer]
 	usage      usageReporter

@@ -40,7 +40,7 @@ func TestRestoreFreesTheOldStateBeforeItReadsTheSnapshot(t *testing.T) {
 	require.NoError(t, err)
 	snapshot.Release()
 
-	r := &replica{state: old}
+	r := &replica{server: &server{}, state: old}
 	r.status.Store(new(replicaStatus))
 	require.NoError(t, r.Restore(observedReader{&encoded, func() { require.Zero(t, old.AppliedIndex(), "the old state is not freed") }}))
 	require.EqualValues(t, appliedIndex, r.state.AppliedIndex())

@@ -50,6 +50,9 @@ type Config struct {
 	MemoryLimit uint64
 	// GetMemoryUsage measures what counts toward MemoryLimit. The default is the resident set of the process.
 	GetMemoryUsage func() (uint64, error)
+	// GetPageBytes returns the part of that which the pages of trees take, in use and free. It is nil if the process has the
+	// trees of other servers too. The old pages that cuts and checkpoints keep are then not known.
+	GetPageBytes func() (usedBytes, freeBytes int64)
 }
 
 // Run runs a server until ctx ends.
@@ -74,6 +77,7 @@ type server struct {
 	tasks            taskGroup
 	cuts             cutTable
 	snapshots        snapshotCache
+	memory           memoryLedger
 	spreadingPlanner spreadingPlanner
 	paths            *edge.PathCache
 	// forwardingPool keeps forwarded requests of clients off the connections that carry transactions.
@@ -114,6 +118,8 @@ func newServer(process *node.Node, config Config) *server {
 		fileSystems: map[uint64]*fileSystem{},
 		leaders:     map[*replica]struct{}{},
 	}
+	s.memory.holders, s.memory.purges = map[*replica]struct{}{}, map[*fileSystem]trashCutoff{}
+	s.snapshots.views, s.snapshots.builds = map[snapshotKey]*snapshotView{}, make(chan *snapshotView, maxQueuedViews)
 	s.scheduler = newScheduler(process.Transport, int(s.admission.fairWaiterCount))
 	s.limits = ratelimit.New(ratelimit.Config{Clock: s.clock, MaxWaitingCount: int(s.admission.fairWaiterCount), Spawn: s.tasks.spawn})
 	s.host = process.NewHost(s.newReplica)
@@ -131,10 +137,10 @@ func (s *server) serve(ctx context.Context) error {
 		s.host.Close()
 		s.tasks.wait()
 		s.cuts.expire(math.MaxInt64)
-		s.snapshots.evict(math.MaxInt64, math.MaxInt64)
+		s.snapshots.evict(func(*snapshotView) bool { return true })
 	}()
 	s.registerHandlers()
-	s.checkMemory() // The first snapshots arrive before the first maintenance.
+	s.checkMemory(s.clock.Now()) // The first snapshots arrive before the first maintenance.
 	if err := s.host.Start(); err != nil {
 		return err
 	}
@@ -145,6 +151,7 @@ func (s *server) serve(ctx context.Context) error {
 		})
 	})
 	s.tasks.spawn(s.runMaintenance)
+	s.tasks.spawn(s.runViewBuilds)
 	return s.agent.Run(ctx)
 }
 

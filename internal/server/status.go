@@ -57,6 +57,7 @@ func (r *replica) publishStatus(current leadership) {
 	}
 	status.clientRules = state.GetAssignment().GetClientRules()
 	status.hasUsageWork, status.hasQuotas, status.directUsageChangeCount = state.HasUsageWork(), state.HasQuotas(), state.CountDirectUsageChanges()
+	r.markMemoryChanged()
 	if delta := status.storedResultCount - r.status.Swap(status).storedResultCount; delta != 0 {
 		r.server.admission.storedResultCount.Add(int64(delta))
 	}

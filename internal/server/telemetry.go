@@ -31,5 +31,6 @@ func (s *server) collectMetrics(emitter monitor.Emitter) {
 	}
 	emitter.EmitGauge("waiting_requests", "Requests that wait for a transaction, a lock or the check of a path.", float64(s.clientWaiters.Load()+s.peerWaiters.Load()))
 	emitter.EmitGauge("memory_limit_bytes", "The server's memory limit, or 0.", float64(s.config.MemoryLimit))
+	s.collectMemoryMetrics(emitter)
 	emitter.EmitGauge("memory_state", "0: normal. 1: takes no new replicas or directories. 2: its partitions refuse growth.", float64(s.agent.GetMemoryState()))
 }

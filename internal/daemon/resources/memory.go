@@ -27,6 +27,9 @@ func GetMemoryLimit() uint64 {
 	return total
 }
 
+// GetBufferReserve returns the bytes that MemoryMeter adds to the resident size under limit.
+func GetBufferReserve(limit uint64) uint64 { return min(limit/4, maxReserve) }
+
 // MemoryMeter measures the memory of the process, and keeps garbage from counting toward its limit. It changes
 // a setting of the Go runtime, so a process has at most one. See journal/quota-and-memory-limit.md.
 type MemoryMeter struct {
@@ -51,7 +54,7 @@ func (m *MemoryMeter) Measure() (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	usage += min(m.limit/4, maxReserve)
+	usage += GetBufferReserve(m.limit)
 	metrics.Read(m.samples)
 	get := func(index int) int64 { return int64(m.samples[index].Value.Uint64()) }
 	goBytes, freeBytes, objectBytes, liveBytes := get(0)-get(1), get(2), get(3), get(4)

@@ -1,7 +1,10 @@
 package health
 
 import (
+	"fmt"
 	"slices"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
@@ -35,11 +38,27 @@ func (d *diagnosis) countRepairTargets() int {
 
 func (d *diagnosis) checkMemory() {
 	if names := d.listServers(func(server *pb.ServerInfo) bool { return server.MemoryState == pb.MemoryState_MEMORY_STATE_EXHAUSTED }); len(names) != 0 {
-		d.addProblem(LevelUnavailable, memoryAction, "Servers at their memory limit: %d%s. Creates in their partitions fail with ENOSPC.", len(names), formatNames(names))
+		d.addProblem(LevelUnavailable, d.getMemoryAction(names), "Servers at their memory limit: %d%s. Creates in their partitions fail with ENOSPC.", len(names), formatNames(names))
 	}
 	if names := d.listServers(func(server *pb.ServerInfo) bool { return server.MemoryState == pb.MemoryState_MEMORY_STATE_HIGH }); len(names) != 0 {
-		d.addProblem(LevelDegraded, memoryAction, "Servers near their memory limit: %d%s. They take no new replicas or directories.", len(names), formatNames(names))
+		d.addProblem(LevelDegraded, d.getMemoryAction(names), "Servers near their memory limit: %d%s. They take no new replicas or directories.", len(names), formatNames(names))
 	}
+}
+
+// getMemoryAction names the snapshot to delete, if undo rows take the memory of one of the servers.
+func (d *diagnosis) getMemoryAction(serverNames []string) action {
+	var largest *pb.MemoryReport
+	for _, server := range d.servers {
+		if len(server.Memory.GetOldestSnapshot()) > 0 && server.Memory.UndoBytes > largest.GetUndoBytes() && slices.Contains(serverNames, server.Name) {
+			largest = server.Memory
+		}
+	}
+	if largest == nil {
+		return memoryAction
+	}
+	return action{fmt.Sprintf("Snapshots take %s of a server, most of it those of %s. Changes and removals of their files add to that, and can fail with ENOSPC too. "+
+		"Add servers, raise --memory-limit, or delete snapshots. For the oldest, run", humanize.IBytes(largest.UndoBytes), largest.UndoFileSystem),
+		formatCommand("snapshot", "delete", largest.UndoFileSystem, string(largest.OldestSnapshot))}
 }
 
 // isDown is false for a drained server, which may be stopped.
@@ -84,7 +103,7 @@ func (d *diagnosis) checkServers() {
 			"Servers with a full disk: %d%s. They take no new replicas.", len(names), formatNames(names))
 	}
 	if names := d.listServers((*pb.ServerInfo).GetLacksSnapshotMemory); len(names) != 0 {
-		d.addProblem(LevelDegraded, memoryAction, "Servers without the memory for a snapshot: %d%s. Their replicas that need one lag.", len(names), formatNames(names))
+		d.addProblem(LevelDegraded, d.getMemoryAction(names), "Servers without the memory for a snapshot: %d%s. Their replicas that need one lag.", len(names), formatNames(names))
 	}
 }
 

@@ -48,6 +48,12 @@ func UsedBytes() int64 {
 	return int64(usedCount) * pageSize
 }
 
+// GetResidentBytes returns UsedBytes, and the memory of the free pages that the process keeps for reuse.
+func GetResidentBytes() (usedBytes, freeBytes int64) {
+	usedCount, freeCount := processAllocator.countPages()
+	return int64(usedCount) * pageSize, int64(freeCount) * pageSize
+}
+
 func (a *allocator) countPages() (usedCount, freeCount int) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

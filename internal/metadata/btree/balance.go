@@ -52,7 +52,7 @@ func (t *Tree) replaceBlocks(path *treePath, from, to int, replacement *page) {
 	window := selectWindow(path, level)
 	var sequence blockSequence
 	for index := window.from; index < window.to; index++ {
-		if sibling := window.page.unshareChild(index); sibling != p {
+		if sibling := t.unshareChild(window.page, index); sibling != p {
 			sequence.addRange(sibling.allBlocks())
 			continue
 		}
@@ -95,7 +95,7 @@ func (t *Tree) mergePage(path *treePath, level int) {
 	}
 	var sequence blockSequence
 	for index := window.from; index < window.to; index++ {
-		sequence.addRange(window.page.unshareChild(index).allBlocks())
+		sequence.addRange(t.unshareChild(window.page, index).allBlocks())
 	}
 	// With long blocks, the bytes may fit in fewer pages while the blocks do not.
 	if _, pageCount := sequence.packFromEnd(); pageCount <= mergedCount {

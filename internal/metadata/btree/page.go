@@ -60,10 +60,11 @@ func (p *page) unshare() *page {
 }
 
 // unshareChild returns child index of the private page p, copied first if it is shared.
-func (p *page) unshareChild(index int) *page {
+func (t *Tree) unshareChild(p *page, index int) *page {
 	child := p.child(index)
 	if child.isShared() {
 		child = child.unshare()
+		t.sharedCount--
 		binary.LittleEndian.PutUint64(p.childField(index), child.address())
 	}
 	return child

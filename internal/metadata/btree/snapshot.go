@@ -25,7 +25,7 @@ func (s *Snapshot) Fork() *Tree {
 	if root != nil {
 		root.references.Add(1)
 	}
-	return &Tree{root: root, entryCount: s.entryCount, pageCount: s.pageCount}
+	return &Tree{root: root, entryCount: s.entryCount, pageCount: s.pageCount, sharedCount: s.pageCount}
 }
 
 // Len returns the number of entries.

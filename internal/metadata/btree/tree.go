@@ -23,8 +23,10 @@ type Tree struct {
 	root       *page // nil if the tree is empty
 	entryCount int
 	pageCount  int
-	version    uint64     // incremented by each mutation, to invalidate cursors
-	recent     *fingerSet // nil before the writer's first search
+	// sharedCount is the number of the pages that a fork began with, less those that it has copied since.
+	sharedCount int
+	version     uint64     // incremented by each mutation, to invalidate cursors
+	recent      *fingerSet // nil before the writer's first search
 }
 
 // New returns an empty tree, which holds no page.
@@ -35,6 +37,9 @@ func (t *Tree) Len() int { return t.entryCount }
 
 // SizeBytes returns the memory of the tree's pages, including those that it shares with snapshots.
 func (t *Tree) SizeBytes() int64 { return int64(t.pageCount) * pageSize }
+
+// GetPrivateBytes returns the memory of the pages that a fork has copied or added.
+func (t *Tree) GetPrivateBytes() int64 { return int64(t.pageCount-t.sharedCount) * pageSize }
 
 // Free releases the pages and leaves the tree empty. Snapshots stay valid until they are released.
 func (t *Tree) Free() {
@@ -176,11 +181,12 @@ func (t *Tree) beginMutation(path *treePath) {
 	t.clearFingers()
 	if t.root.isShared() {
 		t.root = t.root.unshare()
+		t.sharedCount--
 		path.pages[t.root.level] = t.root
 	}
 	for level := int(t.root.level); level > 0; level-- {
 		if path.pages[level-1].isShared() {
-			path.pages[level-1] = path.pages[level].unshareChild(path.index(level))
+			path.pages[level-1] = t.unshareChild(path.pages[level], path.index(level))
 		}
 	}
 }

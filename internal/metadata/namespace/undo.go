@@ -154,11 +154,29 @@ func (t *Tables) visitSnapshotObjects(number uint64, visit func(objectID uint64)
 	}
 }
 
-// RevertToSnapshot gives a fork the rows of snapshot, which is one of its own, before its intents. The rows of inodes from
-// snapshot.NextInode on stay, without a dentry. It takes time for each dentry and each undo row.
-func (t *Tables) RevertToSnapshot(snapshot *pb.StoredSnapshot) {
-	snapshots := t.snapshots[slices.Index(t.snapshots, snapshot):]
-	t.snapshots = nil
+// rowsPerAdmission bounds the changes of a fork between two calls of an Admission.
+const rowsPerAdmission = 64
+
+// Admission reports whether a fork may go on changing, given the result of its GetPrivateBytes.
+type Admission func(privateBytes int64) bool
+
+// admitChange calls admit for every rowsPerAdmission-th changeCount.
+func (t *Tables) admitChange(admit Admission, changeCount *int) bool {
+	*changeCount++
+	return *changeCount%rowsPerAdmission != 0 || admit(t.GetPrivateBytes())
+}
+
+// RevertRows applies the undo rows of snapshot, which is one of the fork's own, and of the later ones. A fork of the result
+// can be reverted to an earlier snapshot. If admit refuses, it returns false, and the fork can only be freed.
+func (t *Tables) RevertRows(snapshot *pb.StoredSnapshot, admit Admission) bool {
+	index, changeCount := slices.Index(t.snapshots, snapshot), 0
+	snapshots := t.snapshots[index:]
+	t.snapshots = t.snapshots[:index:index]
+	for table, tree := range t.trees {
+		if !versionedTables[table] && table != tableQuotas && table != tableUndo {
+			tree.Free()
+		}
+	}
 	var cursor btree.Cursor
 	for _, later := range slices.Backward(snapshots) {
 		prefix := encodeNumber(later.Id)
@@ -168,20 +186,31 @@ func (t *Tables) RevertToSnapshot(snapshot *pb.StoredSnapshot) {
 			} else {
 				tree.Delete(key)
 			}
+			if !t.admitChange(admit, &changeCount) {
+				return false
+			}
 		}
 	}
-	dentries := t.trees[tableDentries].Snapshot()
+	return true
+}
+
+// RevertToSnapshot is RevertRows for a fork that is going to be read. It has the rows of snapshot before its intents. The rows of
+// inodes from snapshot.NextInode on stay, without a dentry. It takes time for each dentry and each undo row.
+func (t *Tables) RevertToSnapshot(snapshot *pb.StoredSnapshot, admit Admission) bool {
+	if !t.RevertRows(snapshot, admit) {
+		return false
+	}
+	t.snapshots = nil
+	t.trees[tableUndo].Free()
+	dentries, changeCount := t.trees[tableDentries].Snapshot(), 0
 	defer dentries.Release()
+	var cursor btree.Cursor
 	for cursor.SeekSnapshot(dentries, nil); cursor.Valid() && decodeNumber(cursor.Key()) < snapshot.NextInode; cursor.Next() {
-		if t.isNewDentry(snapshot, rowValue{cursor.Value(), true}) {
-			t.trees[tableDentries].Delete(cursor.Key())
+		if t.isNewDentry(snapshot, rowValue{cursor.Value(), true}) && t.trees[tableDentries].Delete(cursor.Key()) && !t.admitChange(admit, &changeCount) {
+			return false
 		}
 	}
-	for table, tree := range t.trees {
-		if !versionedTables[table] && table != tableQuotas {
-			tree.Free()
-		}
-	}
+	return true
 }
 
 // PruneSnapshot follows RevertToSnapshot and the snapshot's intents. It leaves only what the snapshot's names reach, with the

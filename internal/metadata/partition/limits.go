@@ -39,7 +39,7 @@ func (p *Partition) checkGrowth(command *pb.PartitionCommand, steps []*pb.Step) 
 	return 0
 }
 
-// admitDentries updates maxSizeBytes for a command, and reports whether it allows the dentries of steps.
+// admitDentries updates maxSizeBytes for a command, and reports whether it allows the dentries and the undo rows of steps.
 func (p *Partition) admitDentries(command *pb.PartitionCommand, steps []*pb.Step) bool {
 	if !command.BoundsDentryGrowth {
 		p.maxSizeBytes = 0
@@ -47,7 +47,11 @@ func (p *Partition) admitDentries(command *pb.PartitionCommand, steps []*pb.Step
 	}
 	size := p.tables.SizeBytes()
 	p.maxSizeBytes = cmp.Or(p.maxSizeBytes, size+size/dentryReserveDivisor+dentryReserveBytes)
-	return size < p.maxSizeBytes || p.tables.GetDentryGrowth(steps) <= int(command.Prepare.GetFreedDentryBytes())
+	if size < p.maxSizeBytes {
+		return true
+	}
+	return p.tables.GetDentryGrowth(steps) <= int(command.Prepare.GetFreedDentryBytes()) &&
+		(p.version < pb.CommandVersion_COMMAND_VERSION_4 || !p.tables.AddsUndoRows(steps))
 }
 
 // GetFreedDentryBytes returns the size by which steps would shrink the dentries, or zero.

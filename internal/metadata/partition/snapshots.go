@@ -121,33 +121,65 @@ func (p *Partition) listSnapshots() (described []*pb.StoredSnapshot) {
 	return described
 }
 
-// SnapshotReader answers the reads of one snapshot in one partition, concurrently.
+// snapshotsPerBase is the distance between the snapshots that FindBaseSnapshot returns.
+const snapshotsPerBase = 16
+
+// FindBaseSnapshot returns the id of a later snapshot than id, from whose base the readers of several snapshots can be forked.
+// It returns zero if there is none.
+func (p *Partition) FindBaseSnapshot(id uint64) uint64 {
+	snapshots, index := p.tables.GetSnapshots(), p.findSnapshotIndex(id)
+	if index < 0 || index == len(snapshots)-1 {
+		return 0
+	}
+	return snapshots[min((index/snapshotsPerBase+1)*snapshotsPerBase, len(snapshots)-1)].Id
+}
+
+// SnapshotReader answers the reads of one snapshot in one partition, concurrently. A base answers none: the readers of earlier
+// snapshots are forked from it, and so share the work and the memory for the later changes.
 type SnapshotReader struct {
 	snapshot *pb.StoredSnapshot
 	fork     *Partition
+	isBase   bool
 }
 
-// ForkSnapshot takes constant time, and needs exclusion. It returns nil unless the partition serves the snapshot. The caller
-// must call Build before the first read, and Free at the end.
-func (p *Partition) ForkSnapshot(id uint64) *SnapshotReader {
-	snapshot := p.FindSnapshot(id)
-	if snapshot == nil {
+// ForkSnapshot takes constant time, and needs exclusion. It returns nil unless the partition serves the snapshot, or for a base
+// has it. The caller must call Build before the first use, and Free at the end.
+func (p *Partition) ForkSnapshot(id uint64, isBase bool) *SnapshotReader {
+	index := p.findSnapshotIndex(id)
+	if index < 0 || !isBase && p.FindSnapshot(id) == nil {
 		return nil
 	}
-	tables := p.tables.Snapshot()
+	snapshot, tables := p.tables.GetSnapshots()[index], p.tables.Snapshot()
 	defer tables.Release()
 	fork := &Partition{tables: tables.Fork(), assignment: p.assignment, nextInode: snapshot.NextInode, version: p.version, generations: p.generations}
-	return &SnapshotReader{snapshot, fork}
+	return &SnapshotReader{snapshot, fork, isBase}
 }
 
-// Build takes time for each dentry and each change since the snapshot.
-func (r *SnapshotReader) Build() { revertToSnapshot(r.fork.tables, r.snapshot) }
+// ForkSnapshot is Partition.ForkSnapshot for a base.
+func (r *SnapshotReader) ForkSnapshot(id uint64, isBase bool) *SnapshotReader {
+	return r.fork.ForkSnapshot(id, isBase)
+}
 
-func revertToSnapshot(fork *namespace.Tables, snapshot *pb.StoredSnapshot) {
-	fork.RevertToSnapshot(snapshot)
+// Build takes time for each dentry and each change since the snapshot. If admit refuses, it returns false, and the reader can
+// only be freed.
+func (r *SnapshotReader) Build(admit namespace.Admission) bool {
+	if r.isBase {
+		return r.fork.tables.RevertRows(r.snapshot, admit)
+	}
+	return revertToSnapshot(r.fork.tables, r.snapshot, admit)
+}
+
+// GetPrivateBytes returns the memory that Build has added.
+func (r *SnapshotReader) GetPrivateBytes() int64 { return r.fork.tables.GetPrivateBytes() }
+
+func revertToSnapshot(fork *namespace.Tables, snapshot *pb.StoredSnapshot, admit namespace.Admission) bool {
+	if !fork.RevertToSnapshot(snapshot, admit) {
+		return false
+	}
 	for _, intent := range snapshot.Intents {
 		applyCommittedIntent(fork, intent.Prepare)
 	}
+	return true
 }
 
 func applyCommittedIntent(fork *namespace.Tables, prepare *pb.Prepare) {
@@ -162,7 +194,7 @@ func ExtractSnapshot(tables *namespace.Snapshot, id uint64) *namespace.Tables {
 	fork := tables.Fork()
 	for _, snapshot := range fork.GetSnapshots() {
 		if snapshot.Id == id && namespace.IsServed(snapshot) {
-			revertToSnapshot(fork, snapshot)
+			revertToSnapshot(fork, snapshot, func(int64) bool { return true })
 			fork.PruneSnapshot(snapshot)
 			return fork
 		}

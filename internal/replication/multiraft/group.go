@@ -57,6 +57,8 @@ type Group struct {
 	queuedProposalCount, queuedProposalBytes, queuedReadCount atomic.Int64
 	// refusedSnapshotSize is the size of the last snapshot, if it did not fit in memory.
 	refusedSnapshotSize, refusedSnapshotTime atomic.Int64
+	// hasReachedLeader is the part of IsUpToDate for a follower.
+	hasReachedLeader atomic.Bool
 	// diskFullTime is the time.Duration at which the disk last had no space for a snapshot, or 0.
 	diskFullTime atomic.Int64
 

@@ -98,8 +98,7 @@ type Host struct {
 	livenessSignal                                               chan struct{}
 	isDiskSlow                                                   atomic.Bool
 	isMemoryLow, isMemoryExhausted, isMemoryCritical, isStopping atomic.Bool
-	// availableMemory is what remains of the value of SetAvailableMemory.
-	availableMemory, reserveMemory atomic.Int64
+	snapshotMemory                                               snapshotMemory
 	// lacksMemoryUntil is the time.Duration at which LacksSnapshotMemory ends.
 	lacksMemoryUntil atomic.Int64
 	// exhaustedPeers holds the store ids of the live peers that are out of memory, or is nil.

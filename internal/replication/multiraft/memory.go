@@ -1,9 +1,13 @@
 package multiraft
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
@@ -14,6 +18,65 @@ const (
 	// memoryRefusalPeriod exceeds the interval between a leader's offers of a refused snapshot.
 	memoryRefusalPeriod = 30 * time.Second
 )
+
+// snapshotMemory accounts for the snapshots that arrive.
+type snapshotMemory struct {
+	mutex sync.Mutex
+	// availableBytes and voterBytes are the values of SetAvailableMemory, less the installations that have ended since.
+	availableBytes, voterBytes int64
+	// reservedBytes is for the installations in progress.
+	reservedBytes int64
+	// refusals has the latest refusal of each group that still lacks its snapshot.
+	refusals map[*Group]memoryRefusal
+}
+
+type memoryRefusal struct {
+	addedBytes          int64
+	isVoter             bool
+	firstTime, lastTime time.Duration
+}
+
+// SnapshotDemand describes a snapshot that waits for memory.
+type SnapshotDemand struct {
+	AddedBytes int64
+	IsVoter    bool
+	// Age is the time since its first refusal.
+	Age time.Duration
+}
+
+// GetSnapshotDemands returns the bytes that the installations in progress have reserved, and the snapshots that were refused
+// within the last memoryRefusalPeriod.
+func (h *Host) GetSnapshotDemands() (reservedBytes int64, demands []SnapshotDemand) {
+	m, now := &h.snapshotMemory, h.clock.Now()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for g, refusal := range m.refusals {
+		if now-refusal.lastTime > memoryRefusalPeriod || h.GetGroup(g.id) != g {
+			delete(m.refusals, g)
+		} else {
+			demands = append(demands, SnapshotDemand{refusal.addedBytes, refusal.isVoter, now - refusal.firstTime})
+		}
+	}
+	return m.reservedBytes, demands
+}
+
+// IsUpToDate reports whether the replica has a leader, and has reached the leader's log since it was loaded or was last
+// offered a snapshot.
+func (g *Group) IsUpToDate() bool {
+	status := g.Status()
+	return status.IsServing || status.Leader != nil && g.hasReachedLeader.Load()
+}
+
+// observeLeaderLog takes a message of the current leader.
+func (g *Group) observeLeaderLog(m *message) {
+	if g.hasReachedLeader.Load() {
+		return
+	}
+	isContiguous := m.kind == raftpb.MsgApp && m.index <= g.lastIndex
+	if m.flags&flagQuiesce != 0 || isContiguous && m.commit <= m.index+uint64(len(m.raft.Entries)) {
+		g.hasReachedLeader.Store(true)
+	}
+}
 
 // LacksSnapshotMemory reports whether a voter has refused a snapshot for its size within the last memoryRefusalPeriod.
 func (h *Host) LacksSnapshotMemory() bool {
@@ -28,7 +91,7 @@ func (g *Group) IsMemoryExhausted() bool {
 	return g.host.isMemoryExhausted.Load() || g.hasMemberOnStores(g.host.exhaustedPeers.Load())
 }
 
-// SetMemoryLow sets such a flag for memory that is nearly exhausted. See Group.IsMemoryLow.
+// SetMemoryLow sets such a flag for a trash above its budget, below cluster version 4. See Group.IsMemoryLow.
 func (h *Host) SetMemoryLow(isLow bool) { h.isMemoryLow.Store(isLow) }
 
 // IsMemoryLow reports whether the host of this replica, or of another live one, has set that flag.
@@ -62,8 +125,10 @@ func (g *Group) ListMemoryCriticalStores() (storeIDs []uint64) {
 // SetAvailableMemory bounds the bytes of the snapshots that are installed until the next call. Voters may also use
 // reserveByteCount. Without a call there is no bound.
 func (h *Host) SetAvailableMemory(byteCount, reserveByteCount int64) {
-	h.availableMemory.Store(byteCount)
-	h.reserveMemory.Store(reserveByteCount)
+	m := &h.snapshotMemory
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.availableBytes, m.voterBytes = byteCount, reserveByteCount
 }
 
 // hasQuorumWithout counts no voter that needs a snapshot too.
@@ -77,34 +142,59 @@ func (g *Group) hasQuorumWithout(excluded *member) bool {
 
 // checkSnapshotSize is called before a transfer, to which it applies the size of the last refused snapshot.
 func (g *Group) checkSnapshotSize(header *pb.RaftSnapshotHeader) error {
-	size, available := g.refusedSnapshotSize.Load(), g.host.availableMemory.Load()
+	size := g.refusedSnapshotSize.Load()
 	if g.host.clock.Now()-time.Duration(g.refusedSnapshotTime.Load()) > refusedSizeLifetime {
 		size = 0
 	}
-	if !findMemberByStore(header.Group, g.host.storeID).IsLearner {
-		// The snapshot replaces the current state, whose size is about that of its checkpoint.
-		if size -= g.replica.GetCheckpointSize(); size <= 0 || size-g.host.reserveMemory.Load() <= available {
-			return nil
-		}
-		g.host.lacksMemoryUntil.Store(int64(g.host.clock.Now() + memoryRefusalPeriod))
-	}
-	if size > available {
-		return fmt.Errorf("a snapshot that adds %d bytes exceeds the %d bytes that the memory limit leaves", size, available)
-	}
-	return nil
+	g.host.snapshotMemory.mutex.Lock()
+	defer g.host.snapshotMemory.mutex.Unlock()
+	_, err := g.admitSnapshotLocked(header, size)
+	return err
 }
 
-// reserveSnapshotMemory is called between the transfer of a snapshot of size bytes and its installation.
-func (g *Group) reserveSnapshotMemory(header *pb.RaftSnapshotHeader, size int64) error {
-	g.refusedSnapshotSize.Store(size)
-	g.refusedSnapshotTime.Store(int64(g.host.clock.Now()))
-	if err := g.checkSnapshotSize(header); err != nil {
+// admitSnapshotLocked returns the bytes that a snapshot of size bytes adds, or records its refusal.
+func (g *Group) admitSnapshotLocked(header *pb.RaftSnapshotHeader, size int64) (addedBytes int64, err error) {
+	m, now := &g.host.snapshotMemory, g.host.clock.Now()
+	available := m.availableBytes - m.reservedBytes
+	// The snapshot replaces the current state, whose size is about that of its checkpoint.
+	addedBytes = max(size-g.replica.GetCheckpointSize(), 0)
+	isVoter := !findMemberByStore(header.Group, g.host.storeID).IsLearner
+	if isVoter {
+		if addedBytes == 0 || addedBytes-m.voterBytes <= available {
+			return addedBytes, nil
+		}
+		g.host.lacksMemoryUntil.Store(int64(now + memoryRefusalPeriod))
+	} else if addedBytes <= available {
+		return addedBytes, nil
+	}
+	if m.refusals == nil {
+		m.refusals = map[*Group]memoryRefusal{}
+	}
+	m.refusals[g] = memoryRefusal{addedBytes, isVoter, cmp.Or(m.refusals[g].firstTime, now), now}
+	return 0, fmt.Errorf("a snapshot that adds %d bytes exceeds the %d bytes that the memory limit leaves", addedBytes, available)
+}
+
+// reserveSnapshotMemory is called between the transfer of a snapshot of size bytes and its installation. release must follow that.
+func (g *Group) reserveSnapshotMemory(header *pb.RaftSnapshotHeader, size int64) (release func(), err error) {
+	m := &g.host.snapshotMemory
+	m.mutex.Lock()
+	addedBytes, err := g.admitSnapshotLocked(header, size)
+	if m.reservedBytes += addedBytes; err == nil {
+		delete(m.refusals, g)
+	}
+	m.mutex.Unlock()
+	if err != nil {
+		g.refusedSnapshotSize.Store(size)
+		g.refusedSnapshotTime.Store(int64(g.host.clock.Now()))
 		g.host.logger.Warn("refused a snapshot", "group", g.id, "error", err)
-		return err
+		return nil, err
 	}
 	g.refusedSnapshotSize.Store(0)
-	g.host.availableMemory.Add(-max(size-g.replica.GetCheckpointSize(), 0))
-	return nil
+	return func() {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.reservedBytes, m.availableBytes = m.reservedBytes-addedBytes, m.availableBytes-addedBytes
+	}, nil
 }
 
 func (h *Host) publishExhaustedPeers(peers []*peer) {

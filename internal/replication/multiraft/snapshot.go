@@ -198,6 +198,7 @@ func (h *Host) receiveSnapshot(senderStoreID uint64, chunks *chunkStream) error 
 	if err != nil {
 		return err
 	}
+	g.hasReachedLeader.Store(false)
 	if err := errors.Join(g.checkSnapshotSize(header), g.checkSnapshotSpace(header)); err != nil {
 		return err
 	}
@@ -219,9 +220,11 @@ func (h *Host) receiveSnapshot(senderStoreID uint64, chunks *chunkStream) error 
 	}
 	defer file.Discard()
 	chunks.stopTimeout()
-	if err := g.reserveSnapshotMemory(header, file.Size()); err != nil {
+	releaseMemory, err := g.reserveSnapshotMemory(header, file.Size())
+	if err != nil {
 		return err
 	}
+	defer releaseMemory()
 	return g.execute(h.ctx, func(b *groupBatch) error {
 		// Entries that are already committed apply first; none may apply on top of the snapshot.
 		b.isInline = false

@@ -81,6 +81,7 @@ func (g *Group) stepFromLeader(b *groupBatch, m *message) {
 	if m.term >= g.term {
 		g.observeLeader(m.flags&flagQuiesce != 0)
 		g.ConfirmMembership()
+		g.observeLeaderLog(m)
 		if m.kind == raftpb.MsgHeartbeat && m.commit > g.lastIndex {
 			// The commit index of a heartbeat is at most what this replica has acknowledged as durable.
 			g.host.store.ReportOldDisk(fmt.Sprintf("replica %d of group %d acknowledged log index %d, but its log ends at %d",

@@ -54,9 +54,10 @@ type Agent struct {
 	refreshes chan *FileSystem
 	tasks     sync.WaitGroup
 	// term and addressVersion are the highest that the managers have stated.
-	term, addressVersion     atomic.Uint64
-	memoryState              atomic.Int32
-	memoryUsage, memoryLimit atomic.Uint64
+	term, addressVersion atomic.Uint64
+	memoryState          atomic.Int32
+	memoryUsage          atomic.Uint64
+	memoryReport         atomic.Pointer[pb.MemoryReport]
 	// managerContactTime is the time.Duration at which the last accepted heartbeat was sent, or 0.
 	managerContactTime atomic.Int64
 	managersHash       atomic.Uint32

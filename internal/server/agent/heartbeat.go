@@ -150,7 +150,10 @@ func (l *heartbeatLoop) sendHeartbeat(ctx context.Context, heartbeat *pb.ServerH
 	heartbeat.IsReset, l.isReset = l.isReset, false
 	heartbeat.AddressVersion, heartbeat.QuarantinedStoreIds = l.addressVersion.Load(), l.quarantinedIDs
 	heartbeat.MemoryState, heartbeat.SupportedVersion = l.GetMemoryState(), uint32(schema.CurrentVersion)
-	heartbeat.MemoryUsageBytes, heartbeat.MemoryLimitBytes = l.memoryUsage.Load(), l.memoryLimit.Load()
+	heartbeat.MemoryUsageBytes, heartbeat.MemoryLimitBytes = l.memoryUsage.Load(), l.GetMemoryReport().GetLimitBytes()
+	if l.Node.GetClusterVersion() >= schema.Version4 {
+		heartbeat.Memory = l.GetMemoryReport()
+	}
 	heartbeat.IsLoading, heartbeat.IsDiskFull, heartbeat.LacksSnapshotMemory = l.Host.IsLoading(), l.Host.IsDiskFull(), l.Host.LacksSnapshotMemory()
 	heartbeat.Term, heartbeat.CatalogVersion, heartbeat.SyncedCatalogVersion = l.term.Load(), l.catalog.Load().GetVersion(), l.syncedCatalogVersion.Load()
 	heartbeat.Subscriptions, heartbeat.AllowsForwarding = l.reporter.listSubscriptions(), l.allowsForwarding.Load()

@@ -36,11 +36,14 @@ func (r *reporter) applyQuotas(updates []*pb.FileSystemUpdate) {
 // GetMemoryState returns the last value of SetMemoryState.
 func (a *Agent) GetMemoryState() pb.MemoryState { return pb.MemoryState(a.memoryState.Load()) }
 
-// SetMemoryUsage sets the bytes that the next heartbeat reports.
-func (a *Agent) SetMemoryUsage(usage, limit uint64) {
+// SetMemoryUsage sets what the next heartbeat reports. report must not change afterwards.
+func (a *Agent) SetMemoryUsage(usage uint64, report *pb.MemoryReport) {
 	a.memoryUsage.Store(usage)
-	a.memoryLimit.Store(limit)
+	a.memoryReport.Store(report)
 }
+
+// GetMemoryReport returns the last report of SetMemoryUsage, or nil.
+func (a *Agent) GetMemoryReport() *pb.MemoryReport { return a.memoryReport.Load() }
 
 // SetMemoryState reports the server's memory state to the managers.
 func (a *Agent) SetMemoryState(state pb.MemoryState) {

@@ -1,0 +1,169 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
+	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
+)
+
+// Each server decides from its own replicas which rows exceed its budget, and asks their leaders to purge up to a sequence. A
+// repeated or late request purges nothing more.
+
+const (
+	// A purge ends 1/trashHysteresisDivisor below the budget, so that it takes few requests.
+	trashHysteresisDivisor = 64
+	// purgeStepCount is the number of parts in which the excess is assigned to replicas.
+	purgeStepCount = 64
+	// A replica whose purge makes no progress for purgeStallTimeout is left out for as long.
+	purgeStallTimeout = 5 * time.Second
+)
+
+// purgeProgress follows the purges that the server has requested for a replica.
+type purgeProgress struct {
+	isRequesting atomic.Bool
+	// oldestSequence was the oldest row at the requests from firstTime to lastTime.
+	oldestSequence      uint64
+	firstTime, lastTime time.Duration
+}
+
+func (r *replica) isPurgeable(now time.Duration) bool {
+	progress := &r.memory.purge
+	isStalled := progress.lastTime-progress.firstTime >= purgeStallTimeout && now-progress.lastTime < purgeStallTimeout
+	return !isStalled && r.group.IsUpToDate()
+}
+
+// trashCutoff describes the newest row of a purge.
+type trashCutoff struct {
+	removalTime int64
+	replica     *replica
+}
+
+// purgeCursor walks the trash of a replica from its oldest row, in steps of stepRowCount sequences.
+type purgeCursor struct {
+	replica        *replica
+	rowBytes       float64
+	stepRowCount   uint64
+	oldestSequence uint64
+	// last is the newest row that is selected. The next step would select stepBytes more, up to next.
+	last, next namespace.TrashPosition
+	stepBytes  int64
+}
+
+func newPurgeCursor(r *replica, stepBytes int64) *purgeCursor {
+	c := &purgeCursor{replica: r}
+	r.Inspect(func(state *partition.Partition) {
+		c.oldestSequence, c.rowBytes = state.SeekTrash(0).Sequence, float64(r.memory.rows.Trash)/float64(max(state.TrashRowCount(), 1))
+	})
+	c.stepRowCount = uint64(max(float64(stepBytes)/c.rowBytes, 1))
+	c.advance()
+	return c
+}
+
+// advance selects the rows up to next, and finds the end of the following step.
+func (c *purgeCursor) advance() {
+	c.last = c.next
+	c.replica.Inspect(func(state *partition.Partition) {
+		if c.next = state.SeekTrash(c.last.Sequence + 1); c.next.Sequence == 0 {
+			return
+		}
+		first := c.next.Sequence
+		end := min(first+c.stepRowCount-1, state.GetTrashSequence())
+		// A restored inode leaves a gap, so the time may be that of a later row.
+		c.next = namespace.TrashPosition{Sequence: end, RemovalTime: max(state.SeekTrash(end).RemovalTime, c.next.RemovalTime)}
+		c.stepBytes = int64(float64(end-first+1)*c.rowBytes) + 1
+	})
+}
+
+// fileSystemTrash is the trash of one file system on the server that a purge has not selected.
+type fileSystemTrash struct {
+	byteCount int64
+	replicas  []*replica
+	// cursors is nil until the purge reaches the file system. It omits those that have reached their end.
+	cursors []*purgeCursor
+}
+
+// planPurge selects excessBytes of the trash of replicas: from the file systems that hold most, and in each the oldest rows.
+func planPurge(replicas []*replica, excessBytes int64) (cursors []*purgeCursor) {
+	var trashes []*fileSystemTrash
+	byFileSystem := map[*fileSystem]*fileSystemTrash{}
+	slices.SortFunc(replicas, func(a, b *replica) int { return cmp.Compare(a.group.ID(), b.group.ID()) })
+	for _, r := range replicas {
+		trash := byFileSystem[r.fileSystem]
+		if trash == nil {
+			trash = &fileSystemTrash{}
+			byFileSystem[r.fileSystem], trashes = trash, append(trashes, trash)
+		}
+		trash.byteCount, trash.replicas = trash.byteCount+r.memory.rows.Trash, append(trash.replicas, r)
+	}
+	for stepBytes := excessBytes/purgeStepCount + 1; excessBytes > 0 && len(trashes) > 0; {
+		trash := slices.MaxFunc(trashes, func(a, b *fileSystemTrash) int { return cmp.Compare(a.byteCount, b.byteCount) })
+		if trash.cursors == nil {
+			for _, r := range trash.replicas {
+				trash.cursors = append(trash.cursors, newPurgeCursor(r, stepBytes))
+			}
+			cursors = append(cursors, trash.cursors...)
+		}
+		if trash.cursors = slices.DeleteFunc(trash.cursors, func(c *purgeCursor) bool { return c.next.Sequence == 0 }); len(trash.cursors) == 0 {
+			trashes = slices.DeleteFunc(trashes, func(other *fileSystemTrash) bool { return other == trash })
+			continue
+		}
+		// Steps are ordered by their newest row, so that none takes a recent removal along with old ones.
+		oldest := slices.MinFunc(trash.cursors, func(a, b *purgeCursor) int { return cmp.Compare(a.next.RemovalTime, b.next.RemovalTime) })
+		trash.byteCount, excessBytes = trash.byteCount-oldest.stepBytes, excessBytes-oldest.stepBytes
+		oldest.advance()
+	}
+	return slices.DeleteFunc(cursors, func(c *purgeCursor) bool { return c.last.Sequence == 0 })
+}
+
+// limitTrash has the excess of trashBytes over budget purged. It does not block.
+func (s *server) limitTrash(now time.Duration, replicas []*replica, trashBytes, budget int64) {
+	isLegacy := s.node.GetClusterVersion() < schema.Version4
+	if s.host.SetMemoryLow(isLegacy && trashBytes > budget); isLegacy || trashBytes <= budget {
+		return
+	}
+	for _, cursor := range planPurge(replicas, trashBytes-budget+budget/trashHysteresisDivisor) {
+		r := cursor.replica
+		if progress := &r.memory.purge; progress.oldestSequence != cursor.oldestSequence || now-progress.lastTime >= purgeStallTimeout {
+			progress.oldestSequence, progress.firstTime = cursor.oldestSequence, now
+		}
+		r.memory.purge.lastTime = now
+		r.requestPurge(&pb.TrashPurge{Term: r.group.Status().Term, Sequence: cursor.last.Sequence})
+		s.memory.purges[r.fileSystem] = trashCutoff{max(s.memory.purges[r.fileSystem].removalTime, cursor.last.RemovalTime), r}
+	}
+}
+
+// requestPurge does not block. The next check of the memory repeats a request that has failed.
+func (r *replica) requestPurge(purge *pb.TrashPurge) {
+	if r.acceptPurge(purge) != partition.NotServing || r.memory.purge.isRequesting.Swap(true) {
+		return
+	}
+	r.server.tasks.spawn(func(ctx context.Context) {
+		defer r.memory.purge.isRequesting.Store(false)
+		ctx, cancel := context.WithTimeout(ctx, waitTimeout)
+		defer cancel()
+		_, _ = r.fileSystem.Call(ctx, r.group.ID(), &pb.TransactionRequest{TrashPurge: purge})
+	})
+}
+
+// listShortenedTrashes also forgets the purges of rows that would have expired by now.
+func (s *server) listShortenedTrashes() (trashes []*pb.ShortenedTrash) {
+	for purged, cutoff := range s.memory.purges {
+		keptSeconds := uint64(max(s.clock.WallTime().Sub(time.Unix(0, cutoff.removalTime)), 0) / time.Second)
+		var retentionSeconds uint64 // It is zero for a replica that was deleted.
+		cutoff.replica.Inspect(func(state *partition.Partition) { retentionSeconds = state.GetTrashRetentionSeconds() })
+		if keptSeconds >= retentionSeconds {
+			delete(s.memory.purges, purged)
+			continue
+		}
+		trashes = append(trashes, &pb.ShortenedTrash{FileSystem: purged.name, KeptSeconds: keptSeconds, RetentionSeconds: retentionSeconds})
+	}
+	slices.SortFunc(trashes, func(a, b *pb.ShortenedTrash) int { return cmp.Compare(a.FileSystem, b.FileSystem) })
+	return trashes
+}
