@@ -37,6 +37,9 @@ func splitMutations(encoded []byte, mutation *pb.Mutation, visit func()) error {
 		if mutation.Kind == pb.MutationKind_MUTATION_KIND_UNSPECIFIED {
 			return fmt.Errorf("mutation %d has no kind", count)
 		}
+		if needsAdministrator(mutation) {
+			return fmt.Errorf("mutation %d changes a snapshot or a hold, which needs a request of its own", count)
+		}
 		if change.Fields == 0 {
 			mutation.Change = nil
 		}

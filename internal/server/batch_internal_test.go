@@ -11,6 +11,17 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
+func TestBatchCannotChangeASnapshotOrAHold(t *testing.T) {
+	for _, mutation := range []*pb.Mutation{
+		{Kind: pb.MutationKind_MUTATION_KIND_CONTROL_SNAPSHOT},
+		{Kind: pb.MutationKind_MUTATION_KIND_CONTROL_CONTENTS, ContentsControl: &pb.ContentsControl{ReleaseHold: []byte("nightly")}},
+	} {
+		encoded, err := mutation.MarshalVT()
+		require.NoError(t, err)
+		require.ErrorContains(t, splitMutations(protowire.AppendBytes(nil, encoded), new(pb.Mutation), func() {}), "request of its own")
+	}
+}
+
 // FuzzSplitMutations checks that whatever a batch may put in the log is a command that every replica accepts.
 func FuzzSplitMutations(f *testing.F) {
 	encoded, err := (&pb.Mutation{Kind: pb.MutationKind_MUTATION_KIND_CREATE, Name: []byte("a"), Change: &pb.AttributeChange{Fields: 1}}).MarshalVT()

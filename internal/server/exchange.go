@@ -95,6 +95,8 @@ func (s *server) acceptOnReplica(conn *rpc.ServerConn, requestID uint64, payload
 	case target.fileSystem.id != e.request.FileSystemId || !conn.Peer().CanAccessFileSystem(target.fileSystem.name):
 		e.refuse(pb.Status_STATUS_INVALID, fmt.Sprintf(
 			"partition %d is not part of file system %d, or the certificate does not cover it", e.request.PartitionId, e.request.FileSystemId))
+	case !isRead && e.lacksAdministrator():
+		e.refuse(pb.Status_STATUS_INVALID, "permission denied: a change of a snapshot or a hold needs a certificate with the role admin")
 	default:
 		e.replica = target
 		return e
