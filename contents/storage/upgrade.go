@@ -31,8 +31,12 @@ const (
 	openLockName = "open.lock"
 )
 
-// closeTimeout bounds the wait for mounts and files that are being closed.
-const closeTimeout = 5 * time.Second
+const (
+	// closeTimeout bounds the wait for mounts and files that are being closed.
+	closeTimeout = 5 * time.Second
+	// reclaimTakeoverDelay exceeds the 2 s after which a mount of release d5f92b9 tries to lock reclaimLockName.
+	reclaimTakeoverDelay = 3 * time.Second
+)
 
 // ErrUnverified means that content files may not match the metadata, which nothing can decide.
 var ErrUnverified = errors.New("to use them as they are, run 'rangefs fs upgrade-contents' with --accept-unverified-contents")
@@ -130,6 +134,13 @@ func Upgrade(ctx context.Context, cluster *client.Client, fileSystem *client.Fil
 		return err
 	}
 	if err := s.waitForFormerMounts(ctx); err != nil {
+		return err
+	}
+	// Only one mount of release d5f92b9 shows itself at a time, and none in its first seconds.
+	if err := clock.Sleep(ctx, reclaimTakeoverDelay); err != nil {
+		return err
+	}
+	if err := s.findFormerMount(); err != nil {
 		return err
 	}
 	// Another upgrade may have had the lock.

@@ -54,6 +54,8 @@ func (p *Planner) planSetAttributes(view LocalView) syscall.Errno {
 	isManaged, errno := p.planResize(view.GetTables(), number, &previous, &attributes)
 	if !isManaged && errno == 0 {
 		errno = p.planLayerRecords(view.GetTables(), number, &attributes, previous.Size)
+	} else if errno == 0 && operation.Version >= pb.CommandVersion_COMMAND_VERSION_4 && hasField(operation.Change, layerWriteFields) {
+		errno = syscall.EROFS // The written bytes are in no extent, and would read as zeros.
 	}
 	if errno != 0 {
 		return errno
@@ -62,6 +64,9 @@ func (p *Planner) planSetAttributes(view LocalView) syscall.Errno {
 	p.addInodeStep(pb.StepKind_STEP_KIND_SET_ATTRIBUTES, number)
 	return 0
 }
+
+// layerWriteFields mark the commit of a data layer that stores its bytes by itself, such as a mount of release d5f92b9.
+const layerWriteFields = pb.AttributeField_ATTRIBUTE_FIELD_REQUIRE_NO_DISCARDED | pb.AttributeField_ATTRIBUTE_FIELD_ABANDONED_ERASED
 
 // ApplyAttributeChange changes attributes at the time now, if caller may. After a failure they are invalid.
 func ApplyAttributeChange(attributes *inode.Attributes, change *pb.AttributeChange, caller *pb.Credentials, now int64) syscall.Errno {

@@ -258,3 +258,30 @@ func FuzzDecodeCommit(f *testing.F) {
 		}
 	})
 }
+
+func TestMountThatTakesTheReclaimLockLateIsFound(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		lock, err := os.Create(f.getPath("reclaim.lock"))
+		require.NoError(t, err)
+		defer lock.Close()
+		// A mount of release d5f92b9 tries the lock every 2 s.
+		defer time.AfterFunc(2*time.Second, func() { _ = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) }).Stop()
+		_, err = f.upgrade()
+		require.ErrorContains(t, err, "a writable mount uses")
+		require.NotContains(t, err.Error(), "incomplete")
+	})
+}
+
+func TestCommitOfAMissedMountIsRefused(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		commit := client.AttributeChange{Fields: client.FieldSize | client.FieldGrowOnly | client.FieldOpenForWrite | client.FieldRequireNoDiscarded, Size: 6}
+		_, err := f.fileSystem.SetAttr(t.Context(), "stored", commit)
+		require.NoError(t, err)
+		f.requireUpgrade(Summary{})
+		for _, commit.Size = range []uint64{3, 12} {
+			_, err = f.fileSystem.SetAttr(t.Context(), "stored", commit)
+			require.ErrorIs(t, err, syscall.EROFS)
+		}
+		f.requireFiles(map[string]string{"stored": "former"})
+	})
+}
