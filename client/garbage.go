@@ -126,8 +126,8 @@ func (f *FileSystem) ListGarbage(ctx context.Context, partition uint64, after *O
 }
 
 // CheckReferences returns those of objects that belong to the partition which owns the inode number partition, and that no
-// linked, retained, trashed or just deleted inode names. The rest of the report is that of its first request. It fails with EBUSY
-// during a hold, and with EUCLEAN while a recovery is unchecked. The caller must have uid 0.
+// snapshot and no linked, retained, trashed or just deleted inode names. LeaderTime is that of its last request, and the rest of the
+// report that of its first. It fails with EBUSY during a hold, and with EUCLEAN while a recovery is unchecked. The caller must have uid 0.
 func (f *FileSystem) CheckReferences(ctx context.Context, partition uint64, objects []ObjectReference) (result GarbageReport, err error) {
 	o := f.newOperation(ctx)
 	for isFirst := true; isFirst || len(objects) > 0; isFirst = false {
@@ -142,7 +142,7 @@ func (f *FileSystem) CheckReferences(ctx context.Context, partition uint64, obje
 		if objects = objects[checkedCount:]; isFirst {
 			result = report
 		} else {
-			result.Objects = append(result.Objects, report.Objects...)
+			result.Objects, result.LeaderTime = append(result.Objects, report.Objects...), report.LeaderTime
 		}
 	}
 	return result, nil

@@ -86,6 +86,19 @@ func (t *Tables) ControlContents(operation Operation) syscall.Errno {
 	return 0
 }
 
+// HasObjects reports whether a file, the trash or a snapshot has an extent.
+func (t *Tables) HasObjects() bool {
+	for range t.ListKeptExtents() {
+		return true
+	}
+	for number := range t.Inodes() {
+		for range t.Extents(number) {
+			return true
+		}
+	}
+	return false
+}
+
 func (t *Tables) readGarbage(view ReadView, caller *pb.Credentials, read *pb.Read, response *pb.Response) syscall.Errno {
 	if errno := getFirstErrno(errnoUnless(isRoot(caller), syscall.EPERM), errnoUnless(len(read.Objects) <= inode.MaxObjectsPerRequest, syscall.E2BIG)); errno != 0 {
 		return errno
@@ -129,6 +142,11 @@ func (t *Tables) checkReferences(view ReadView, objects []*pb.ObjectReference, r
 			isRead[number] = true
 			// Before the upgrade, a mount of version 2 may be about to commit a content file.
 			isReferenced[[2]uint64{number, 0}] = !t.contents.GetIsUpgraded() || t.DescribeContents(number).Format == pb.LayoutFormat_LAYOUT_FORMAT_CONTENT_FILE
+			// A snapshot may have the layout of an inode in the queue of deleted inodes. Only the acknowledgement saves an undo row.
+			key := encodeNumber(number)
+			if _, isQueued := t.trees[tableDeleted].Get(key[:]); isQueued && len(t.snapshots) > 0 {
+				isReferenced[[2]uint64{number, 0}] = true
+			}
 			for extent := range t.Extents(number) {
 				isReferenced[[2]uint64{number, extent.ObjectID}] = true
 				extentCount++

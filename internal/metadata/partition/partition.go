@@ -159,6 +159,8 @@ func (p *Partition) applyAssignment(entry Entry, command *pb.PartitionCommand) {
 	if assignment.UncheckedRecoveryVersion > current.GetUncheckedRecoveryVersion() {
 		p.withheldAges = nil // The lost log may have released the keys.
 		p.tables.StartHistory(getRandom(entry, command))
+	} else if current == nil && assignment.AllocationFloor > assignment.Start && p.version >= pb.CommandVersion_COMMAND_VERSION_4 {
+		p.tables.StartHistory(getRandom(entry, command)) // The partition restarts empty, and the storage has the objects of its files.
 	}
 	// The survivor of a recovery never receives the rest of a load, and its inodes may lack their values.
 	isLoadLost := p.isLoading && assignment.UncheckedRecoveryVersion != 0

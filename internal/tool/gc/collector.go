@@ -1,7 +1,8 @@
 // Package gc deletes the objects that no file references. See journal/garbage-collection.md.
 //
-// A partition queues each object that loses its last reference. A collector moves the queue to lists on the storage, and after
-// the retention it checks the references again and deletes. Every step can be repeated, and any number of collectors can run.
+// A partition queues each object that loses its last reference. A collector moves the objects that nothing else references
+// to lists on the storage, and after the retention it checks again and deletes. Every step can be repeated, and any number of
+// collectors can run.
 package gc
 
 import (
@@ -17,7 +18,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/contents/object"
 	"github.com/mulberry-render-works/rangefs/contents/storage"
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
@@ -74,6 +74,8 @@ type pass struct {
 	// getStorageTime returns a time that the storage's clock has had during the pass.
 	getStorageTime func() (time.Time, error)
 	coldStartID    uint64
+	// partitions is newer than the objects that are being checked, or those wait for a sweep.
+	partitions []client.Partition
 
 	mutex   sync.Mutex
 	summary Summary
@@ -101,7 +103,13 @@ func startPass(ctx context.Context, store *storage.Store) (*pass, error) {
 	}
 	p.retention, p.summary.HasUncheckedRecovery, p.coldStartID = GetRetention(info.Settings), info.HasUncheckedRecovery, info.ColdStartId
 	p.getStorageTime = sync.OnceValues(func() (time.Time, error) { return readStorageTime(ctx, store) })
-	return p, nil
+	return p, p.refreshPartitions(ctx)
+}
+
+// refreshPartitions must not run beside a visit of the partitions.
+func (p *pass) refreshPartitions(ctx context.Context) (err error) {
+	p.partitions, err = callWithTimeout(ctx, p.fileSystem.ListPartitions)
+	return err
 }
 
 // Collect makes one pass over all partitions. It continues after the failure of one, and returns the first error.
@@ -113,20 +121,16 @@ func Collect(ctx context.Context, store *storage.Store, options Options) (Summar
 	if options.Retention != nil {
 		p.retention = *options.Retention
 	}
-	partitions, err := callWithTimeout(ctx, p.fileSystem.ListPartitions)
-	if err != nil {
-		return Summary{}, err
-	}
 	var expiryError error
 	if options.ExpiresRemovedFiles {
-		expiryError = visitPartitions(ctx, partitions, deletionParallelism, p.expireRemovedFiles)
+		expiryError = visitPartitions(ctx, p.partitions, deletionParallelism, p.expireRemovedFiles)
 	}
 	if options.Sweeps {
-		if err := p.sweep(ctx, partitions, options.DeletesLostContents); err != nil {
+		if err := p.sweep(ctx, p.partitions, options.DeletesLostContents); err != nil {
 			return p.summary, err
 		}
 	}
-	err = visitPartitions(ctx, partitions, partitionParallelism, func(ctx context.Context, start uint64) error { return p.collectPartition(ctx, start, true) })
+	err = visitPartitions(ctx, p.partitions, partitionParallelism, func(ctx context.Context, start uint64) error { return p.collectPartition(ctx, start, true) })
 	return p.summary, cmp.Or(err, expiryError)
 }
 
@@ -166,7 +170,10 @@ func (p *pass) verifyOwner(ctx context.Context) error {
 // expireRemovedFiles returns once the objects of the files that are deleted by now are in the queue.
 func (p *pass) expireRemovedFiles(ctx context.Context, start uint64) error {
 	report, err := p.listGarbage(ctx, start, nil, 1)
-	if err != nil || report.RemovedInodeCount == 0 || len(report.Holds) > 0 {
+	if err != nil || report.RemovedInodeCount == 0 {
+		return err
+	}
+	if holds, err := p.listHolds(ctx); err != nil || len(holds)+len(report.Holds) > 0 {
 		return err
 	}
 	if err := p.controlContents(ctx, start, client.ContentsControl{ExpireRemovedInodes: true}); err != nil {
@@ -192,9 +199,7 @@ func (p *pass) collectPartition(ctx context.Context, start uint64, readsLists bo
 	if err != nil {
 		return err
 	}
-	p.updateSummary(func(summary *Summary) {
-		summary.Holds = slices.Compact(slices.Sorted(slices.Values(append(summary.Holds, state.Holds...))))
-	})
+	p.reportHolds(state.Holds)
 	// If full storage prevents a new list, the earlier ones must still free space.
 	err = errors.Join(p.drainQueue(ctx, start, state.QueuedObjectCount), p.drainDeletedInodes(ctx, start))
 	if readsLists {
@@ -209,10 +214,6 @@ func (p *pass) updateSummary(update func(*Summary)) {
 	update(&p.summary)
 }
 
-func (p *pass) mayDelete(state client.GarbageReport) bool {
-	return len(state.Holds) == 0 && !p.summary.HasUncheckedRecovery
-}
-
 // drainQueue takes about count objects from the queue, so that a busy partition does not keep the collector from the others.
 func (p *pass) drainQueue(ctx context.Context, start, count uint64) error {
 	for takenCount := uint64(0); takenCount < count; {
@@ -225,13 +226,15 @@ func (p *pass) drainQueue(ctx context.Context, start, count uint64) error {
 		if err != nil || len(batch.Objects) == 0 {
 			return err
 		}
-		if err := p.retireObjects(ctx, start, batch); err != nil {
-			return err
-		}
-		for acknowledged := range slices.Chunk(batch.Objects, inode.MaxObjectsPerRequest) {
-			if err := p.controlContents(ctx, start, client.ContentsControl{Acknowledged: acknowledged}); err != nil {
-				return err
+		if err := p.retireQueued(ctx, start, batch, func() error {
+			for acknowledged := range slices.Chunk(batch.Objects, inode.MaxObjectsPerRequest) {
+				if err := p.controlContents(ctx, start, client.ContentsControl{Acknowledged: acknowledged}); err != nil {
+					return err
+				}
 			}
+			return nil
+		}); err != nil {
+			return err
 		}
 		takenCount += uint64(len(batch.Objects))
 	}
@@ -270,59 +273,43 @@ func (p *pass) retireDeletedInodes(ctx context.Context, start uint64, objects []
 	if err == nil && !batch.IsUpgraded { // The partition is newer than the upgrade, or a recovery has undone that.
 		err = p.controlContents(ctx, start, client.ContentsControl{Upgrade: true})
 	}
-	if batch.Objects = objects; err == nil {
-		err = p.retireObjects(ctx, start, batch)
-	}
-	if err != nil {
+	if batch.Objects = objects; err != nil {
 		return err
 	}
-	return visitObjects(objects, func(reference client.ObjectReference) error {
-		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-		defer cancel()
-		return p.fileSystem.AcknowledgeDeleted(ctx, reference.Inode)
-	})
-}
-
-// retireObjects starts the retention of the objects of batch. Without a retention it needs no space on the storage.
-func (p *pass) retireObjects(ctx context.Context, start uint64, batch client.GarbageReport) error {
-	if p.retention == 0 && p.mayDelete(batch) {
-		if isDone, err := p.deleteUnreferenced(ctx, start, batch.HistoryID, batch.Objects); isDone || err != nil {
-			return err
-		}
-	}
-	for objects := range slices.Chunk(batch.Objects, maxListLength) {
-		if err := p.store.PutObject(ctx, newListName(start, batch).formatKey(), encodeList(objects)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// deleteUnreferenced deletes those of objects that are still unreferenced. It returns false if a hold or a recovery prevents that.
-func (p *pass) deleteUnreferenced(ctx context.Context, start, historyID uint64, objects []client.ObjectReference) (isDone bool, _ error) {
-	checked, err := p.checkReferences(ctx, start, objects)
-	if errors.Is(err, syscall.EBUSY) || errors.Is(err, syscall.EUCLEAN) || err == nil && checked.HistoryID != historyID {
-		return false, nil
-	}
-	if err == nil {
-		err = p.verifyOwner(ctx)
-	}
-	if err == nil {
-		err = visitObjects(checked.Objects, func(reference client.ObjectReference) error {
-			return p.store.DeleteObject(ctx, object.FormatKey(reference.Inode, reference.ObjectID))
+	return p.retireQueued(ctx, start, batch, func() error {
+		return visitObjects(objects, func(reference client.ObjectReference) error {
+			ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+			defer cancel()
+			return p.fileSystem.AcknowledgeDeleted(ctx, reference.Inode)
 		})
-	}
-	if err != nil {
-		return false, err
-	}
-	p.updateSummary(func(summary *Summary) { summary.DeletedObjectCount += uint64(len(checked.Objects)) })
-	return true, nil
+	})
 }
 
-func (p *pass) checkReferences(ctx context.Context, start uint64, objects []client.ObjectReference) (client.GarbageReport, error) {
-	return callWithTimeout(ctx, func(ctx context.Context) (client.GarbageReport, error) {
-		return p.fileSystem.CheckReferences(ctx, start, objects)
-	})
+// retireQueued is retireObjects for the entries of a queue, which acknowledge removes.
+func (p *pass) retireQueued(ctx context.Context, start uint64, batch client.GarbageReport, acknowledge func() error) (err error) {
+	if batch.Objects, err = p.retireObjects(ctx, start, batch); err == nil {
+		err = acknowledge()
+	}
+	// The end of a reference queues its object again, but the acknowledgement may have removed that entry too.
+	if err == nil && len(batch.Objects) > 0 {
+		_, err = p.retireObjects(ctx, start, batch)
+	}
+	return err
+}
+
+// retireObjects starts the retention of the unreferenced objects of batch, and returns the others. Without a retention it needs
+// no space on the storage. If it cannot check the objects, it lists all of them for a later check.
+func (p *pass) retireObjects(ctx context.Context, start uint64, batch client.GarbageReport) (referenced []client.ObjectReference, err error) {
+	var checked client.GarbageReport
+	if p.retention == 0 {
+		checked.Objects, err = p.deleteUnreferenced(ctx, start, batch.HistoryID, batch.Objects)
+	} else if checked, err = p.findUnreferenced(ctx, start, batch.HistoryID, batch.Objects); err == nil {
+		err = p.putLists(ctx, start, checked, checkedSuffix)
+	}
+	if errors.Is(err, errDeletionsStopped) {
+		return nil, p.putLists(ctx, start, batch, "")
+	}
+	return subtractObjects(batch.Objects, checked.Objects), err
 }
 
 // visitObjects calls visit concurrently. It continues after a failure, so that one object cannot keep the others.

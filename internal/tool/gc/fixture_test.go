@@ -8,6 +8,7 @@ import (
 	"iter"
 	"log/slog"
 	"os"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -118,7 +119,7 @@ func createDirectory(t *testing.T) string {
 func TestWithS3(t *testing.T) {
 	harness.RunWithS3(t, TestNoObjectRemainsAfterItsLastReference, TestCrashAtEachStepLosesNoEntry, TestRetentionNeedsBothClocks, TestFormerOwnerDeletesNothing,
 		TestListsOfTheFormerOwnerAreDiscarded, TestStoppedCollectorsAreReplaced, TestSweepBesideAWriterPausedAtEachStep,
-		TestSweepKeepsEachKindOfReference, TestSweepAfterALoadNeedsConsent)
+		TestSweepKeepsEachKindOfReference, TestSweepAfterALoadNeedsConsent, testRandomOperationsInABucket)
 }
 
 func runWithFixture(t *testing.T, run func(*testing.T, *fixture)) {
@@ -136,10 +137,16 @@ func runWithFixture(t *testing.T, run func(*testing.T, *fixture)) {
 	})
 }
 
+var copyRefusalPattern = regexp.MustCompile(`unless it is a copy.*--adopt-data-dir (\S+)`)
+
+// openVolume adopts a copy of the store of a file system that may still exist.
 func (f *fixture) openVolume(connection *client.Client, fileSystem *client.FileSystem, directory string) volume {
-	store, err := storage.Open(f.t.Context(), connection, fileSystem, storage.Config{
-		DataDirectory: directory, WrapObjects: func(store object.Store) object.Store { return hookedStore{store, f} },
-	})
+	config := storage.Config{DataDirectory: directory, WrapObjects: func(store object.Store) object.Store { return hookedStore{store, f} }}
+	store, err := storage.Open(f.t.Context(), connection, fileSystem, config)
+	if match := copyRefusalPattern.FindStringSubmatch(fmt.Sprint(err)); match != nil {
+		config.AdoptionToken = match[1]
+		store, err = storage.Open(f.t.Context(), connection, fileSystem, config)
+	}
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() {
 		f.hook.Store(nil)
@@ -344,7 +351,7 @@ func (f *fixture) listPartitions() []client.Partition {
 
 // addPartitions returns once the file system has count partitions.
 func (f *fixture) addPartitions(count int) {
-	_, err := f.Admin.SetFileSystem(f.t.Context(), fileSystemName, &pb.FileSystemSettings{OpenPartitions: uint32(count)}, false)
+	_, err := f.Admin.SetFileSystem(f.t.Context(), f.fileSystem.Name(), &pb.FileSystemSettings{OpenPartitions: uint32(count)}, false)
 	require.NoError(f.t, err)
 	testcluster.WaitUntil(f.t, time.Minute, "the partitions exist", func() bool { return len(f.listPartitions()) >= count })
 }

@@ -10,7 +10,8 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 )
 
-// The root's partition gets a hold first and releases it last, so it lists every hold that any partition has.
+// The root's partition gets a hold first and releases it last, so it lists the holds of the file system. The copies in the other
+// partitions stop the collectors of release 65ef5a25, and outlast a recovery of the root's partition.
 
 // ErrNoHold means that no partition has the hold to release.
 var ErrNoHold = errors.New("no hold")
@@ -37,6 +38,27 @@ func AddHold(ctx context.Context, fileSystem *client.FileSystem, name string) ([
 		return nil, fmt.Errorf("add hold %q: %w", name, err)
 	}
 	return partitions, nil
+}
+
+// RestoreHolds follows a recovery. It gives the root's partition the holds that only others have.
+func RestoreHolds(ctx context.Context, fileSystem *client.FileSystem) error {
+	partitions, err := fileSystem.ListPartitions(ctx)
+	if err != nil {
+		return err
+	}
+	holds, err := ListHolds(ctx, fileSystem)
+	if err != nil {
+		return err
+	}
+	return visitPartitions(ctx, partitions[1:], deletionParallelism, func(ctx context.Context, start uint64) error {
+		state, err := fileSystem.ListGarbage(ctx, start, nil, 1)
+		for _, name := range state.Holds {
+			if err == nil && !slices.Contains(holds, name) {
+				err = fileSystem.ControlContents(ctx, client.RootInode, client.ContentsControl{AddHold: name})
+			}
+		}
+		return err
+	})
 }
 
 // ReleaseHold releases the hold in every partition, or fails with ErrNoHold.

@@ -10,6 +10,8 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
@@ -25,6 +27,9 @@ const (
 	listPrefix = "garbage/"
 	// clockPrefix holds the objects whose modification time is a reading of the storage's clock.
 	clockPrefix = listPrefix + "clock/"
+
+	// checkedSuffix ends the key of a list whose objects nothing referenced at its time. The retention of any other has not begun.
+	checkedSuffix = "-checked"
 
 	maxListLength = 16384
 	listEntrySize = 16
@@ -60,7 +65,7 @@ type listName struct {
 	// start is the first inode number of the partition.
 	start     uint64
 	historyID uint64
-	// leaderTime is a time of the partition's leader, in Unix nanoseconds, at which all the objects were unreferenced.
+	// leaderTime is a time of the partition's leader, in Unix nanoseconds, that follows the listing or the check of the objects.
 	leaderTime int64
 	suffix     string
 }
@@ -78,6 +83,15 @@ func (n listName) formatKey() string {
 func parseListKey(key string) (n listName, isValid bool) {
 	_, err := fmt.Sscanf(key, listKeyFormat, &n.start, &n.historyID, &n.leaderTime, &n.suffix)
 	return n, err == nil && n.formatKey() == key
+}
+
+func (p *pass) putLists(ctx context.Context, start uint64, batch client.GarbageReport, suffix string) error {
+	for objects := range slices.Chunk(batch.Objects, maxListLength) {
+		if err := p.store.PutObject(ctx, newListName(start, batch).formatKey()+suffix, encodeList(objects)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // collectLists continues after the failure of a list, and returns the first error.
@@ -117,7 +131,7 @@ func (p *pass) collectLists(ctx context.Context, start uint64) (failure error) {
 
 // collectList returns true if the list is no longer needed.
 func (p *pass) collectList(ctx context.Context, info object.Info, name listName, state client.GarbageReport) (isDone bool, _ error) {
-	if !p.mayDelete(state) {
+	if p.isStopped(state) {
 		return false, nil
 	}
 	// The present metadata may have referenced these objects after the list was written, so its time proves nothing.
@@ -126,7 +140,8 @@ func (p *pass) collectList(ctx context.Context, info object.Info, name listName,
 		return err == nil, err
 	}
 	leaderAge := state.LeaderTime.Sub(time.Unix(0, name.leaderTime))
-	if p.retention > 0 {
+	startsRetention := p.retention > 0 && !strings.HasSuffix(name.suffix, checkedSuffix)
+	if p.retention > 0 && !startsRetention {
 		if leaderAge < p.retention {
 			return false, nil
 		}
@@ -147,7 +162,18 @@ func (p *pass) collectList(ctx context.Context, info object.Info, name listName,
 		// Its writer has not acknowledged the objects, and may still be running. After damage, a sweep finds them.
 		return leaderAge > abandonmentAge, nil //nolint:nilerr // See above.
 	}
-	return p.deleteUnreferenced(ctx, name.start, name.historyID, objects)
+	if startsRetention {
+		state.Objects = objects
+		referenced, err := p.retireObjects(ctx, name.start, state)
+		if err == nil {
+			p.updateSummary(func(summary *Summary) { summary.WaitingObjectCount += uint64(len(objects) - len(referenced)) })
+		}
+		return err == nil, err
+	}
+	if _, err = p.deleteUnreferenced(ctx, name.start, name.historyID, objects); errors.Is(err, errDeletionsStopped) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // readStorageTime returns the modification time of a new object.

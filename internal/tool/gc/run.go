@@ -66,10 +66,7 @@ func (r *runner) runRound(ctx context.Context) error {
 		return err
 	}
 	isFirst := len(r.partitions) == 0
-	if r.partitions, err = callWithTimeout(ctx, p.fileSystem.ListPartitions); err != nil {
-		return err
-	}
-	if r.retention = p.retention; isFirst && !r.acquireSlot(ctx) {
+	if r.partitions, r.retention = p.partitions, p.retention; isFirst && !r.acquireSlot(ctx) {
 		return nil
 	}
 	share := r.selectPartitions(ctx)

@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"path"
 	"slices"
-	"sort"
 	"strconv"
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/contents/object"
@@ -23,6 +23,8 @@ const (
 	maxSweptObjects = 1 << 20
 	// lockPrefix holds the mounts' lock files, whose names start with the inode number.
 	lockPrefix = "locks/"
+	// spillLifetime is the time for which a writer may need an uncommitted object that has the only copy of its bytes.
+	spillLifetime = 24 * time.Hour
 )
 
 var (
@@ -39,10 +41,12 @@ type sweeper struct {
 	historyIDs map[uint64]uint64
 	// listed have not been checked. candidates were unreferenced once, but a writer may still commit them.
 	listed, candidates []client.ObjectReference
+	// spillTimes has the modification time of the spilled objects among listed.
+	spillTimes map[client.ObjectReference]time.Time
 }
 
 func (p *pass) sweep(ctx context.Context, partitions []client.Partition, deletesLostContents bool) error {
-	s := &sweeper{pass: p, historyIDs: map[uint64]uint64{}}
+	s := &sweeper{pass: p, historyIDs: map[uint64]uint64{}, spillTimes: map[client.ObjectReference]time.Time{}}
 	if p.summary.HasUncheckedRecovery {
 		return fmt.Errorf("file system %q has an unchecked recovery; run 'rangefs fsck %[1]s --link-orphans' first", p.fileSystem.Name())
 	}
@@ -114,7 +118,10 @@ func (s *sweeper) listObjects(ctx context.Context, prefix string) error {
 		}
 		_, id, _ := object.ParseKey(info.Key)
 		if number, isValid := parseInodeNumber(info.Key); isValid && object.FormatKey(number, id) == info.Key {
-			s.listed = append(s.listed, client.ObjectReference{Inode: number, ObjectID: id})
+			reference := client.ObjectReference{Inode: number, ObjectID: id}
+			if s.listed = append(s.listed, reference); object.IsSpilled(id) {
+				s.spillTimes[reference] = info.ModifyTime
+			}
 		}
 		if len(s.listed) == maxSweptObjects {
 			err = s.checkListed(ctx)
@@ -132,17 +139,11 @@ func (s *sweeper) listObjects(ctx context.Context, prefix string) error {
 // visitByPartition calls visit concurrently, with those of objects that belong to each partition. The route is newer than the
 // objects, so it has the partition that allocated each inode.
 func (s *sweeper) visitByPartition(ctx context.Context, objects []client.ObjectReference, visit func(context.Context, uint64, []client.ObjectReference) error) error {
-	partitions, err := callWithTimeout(ctx, s.fileSystem.ListPartitions)
-	if err != nil {
+	if err := s.refreshPartitions(ctx); err != nil {
 		return err
 	}
-	sort.Slice(objects, func(a, b int) bool { return objects[a].Inode < objects[b].Inode })
-	objectsByStart := map[uint64][]client.ObjectReference{}
-	for _, partition := range slices.Backward(partitions) {
-		index := sort.Search(len(objects), func(index int) bool { return objects[index].Inode >= partition.Start })
-		objects, objectsByStart[partition.Start] = objects[:index], objects[index:]
-	}
-	return visitPartitions(ctx, partitions, partitionParallelism, func(ctx context.Context, start uint64) error {
+	objectsByStart := groupByPartition(s.partitions, objects)
+	return visitPartitions(ctx, s.partitions, partitionParallelism, func(ctx context.Context, start uint64) error {
 		if len(objectsByStart[start]) == 0 {
 			return nil
 		}
@@ -154,18 +155,39 @@ func (s *sweeper) visitByPartition(ctx context.Context, objects []client.ObjectR
 func (s *sweeper) checkListed(ctx context.Context) error {
 	var mutex sync.Mutex
 	defer func() { s.listed = s.listed[:0] }()
+	defer clear(s.spillTimes)
 	return s.visitByPartition(ctx, s.listed, func(ctx context.Context, start uint64, objects []client.ObjectReference) error {
 		for batch := range slices.Chunk(objects, maxListLength) {
 			checked, err := s.checkReferences(ctx, start, batch)
 			if err != nil {
 				return err
 			}
+			abandoned := slices.DeleteFunc(checked.Objects, func(reference client.ObjectReference) bool { return s.mayWriterNeed(ctx, reference) })
+			s.updateSummary(func(summary *Summary) { summary.WaitingObjectCount += uint64(len(checked.Objects) - len(abandoned)) })
 			mutex.Lock()
-			s.candidates = append(s.candidates, checked.Objects...)
+			s.candidates = append(s.candidates, abandoned...)
 			mutex.Unlock()
 		}
 		return nil
 	})
+}
+
+// mayWriterNeed reports whether a running append may have to read an unreferenced object back. Any failure counts as yes.
+func (s *sweeper) mayWriterNeed(ctx context.Context, reference client.ObjectReference) bool {
+	spillTime, isSpilled := s.spillTimes[reference]
+	if !isSpilled || errors.Is(s.statInode(ctx, reference.Inode), syscall.ESTALE) {
+		return false
+	}
+	storageTime, err := s.getStorageTime()
+	return err != nil || storageTime.Sub(spillTime) < spillLifetime
+}
+
+// statInode fails with ESTALE if no client can have the inode open.
+func (s *sweeper) statInode(ctx context.Context, number uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	_, err := s.fileSystem.WithRemovedInodes().LstatAt(ctx, number, "")
+	return err
 }
 
 // retireCandidates first makes the candidates impossible to commit, so that one that is unreferenced afterwards stays so.
@@ -188,7 +210,7 @@ func (s *sweeper) retireCandidates(ctx context.Context) error {
 				err = errors.New("the partition was recovered during the sweep")
 			}
 			if err == nil && len(checked.Objects) > 0 {
-				err = s.retireObjects(ctx, start, checked)
+				_, err = s.retireObjects(ctx, start, checked)
 			}
 			if err != nil {
 				return err
@@ -200,11 +222,9 @@ func (s *sweeper) retireCandidates(ctx context.Context) error {
 
 // deleteLockFiles deletes the lock files of the inodes that no mount can have open.
 func (s *sweeper) deleteLockFiles(ctx context.Context) error {
-	readable := s.fileSystem.WithRemovedInodes()
 	for info, err := range s.store.ListObjects(ctx, lockPrefix) {
 		if number, isValid := parseInodeNumber(info.Key); err == nil && isValid {
-			_, err = callWithTimeout(ctx, func(ctx context.Context) (client.FileInfo, error) { return readable.LstatAt(ctx, number, "") })
-			if errors.Is(err, syscall.ESTALE) {
+			if err = s.statInode(ctx, number); errors.Is(err, syscall.ESTALE) {
 				if err = s.verifyOwner(ctx); err == nil { // A deleted file system gives the same error.
 					err = s.store.DeleteObject(ctx, info.Key)
 				}

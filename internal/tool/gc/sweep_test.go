@@ -21,6 +21,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/contents/object"
 	"github.com/mulberry-render-works/rangefs/contents/storage"
+	"github.com/mulberry-render-works/rangefs/internal/access/admin"
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/tool/dump"
 )
@@ -301,5 +302,29 @@ func TestWritersAndABackupBesideCollectorsAndFaults(t *testing.T) {
 			require.NoError(t, err)
 			require.True(t, earliest[index] <= restored && restored < versions[index], "version %s is not from %s up to %s", restored, earliest[index], versions[index])
 		}
+	})
+}
+
+func TestSweepNeedsConsentAfterAPartitionRestartsEmpty(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.createFile(t, "lost", "first")
+		f.addPartitions(3)
+		time.Sleep(5 * time.Second)
+		partitions := f.listPartitions()
+		var names []string
+		for _, server := range f.Servers() {
+			server.Kill()
+			f.AddServer()
+			names = append(names, server.Name)
+		}
+		time.Sleep(15 * time.Second)
+		for _, partition := range partitions {
+			_, err := f.Admin.RecoverPartition(t.Context(), fileSystemName, partition.ID, admin.RecoveryOptions{AcceptDataLoss: true, ErasedServers: names})
+			require.NoError(t, err)
+		}
+		time.Sleep(10 * time.Second)
+		_, err := Collect(t.Context(), f.store, withSweep(immediately))
+		require.ErrorIs(t, err, ErrLostContents)
+		require.EqualValues(t, 1, f.collect(t, sweepOfLostContents).DeletedObjectCount)
 	})
 }
