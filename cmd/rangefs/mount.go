@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/contents/storage"
 	"github.com/mulberry-render-works/rangefs/internal/access/admin"
 	"github.com/mulberry-render-works/rangefs/internal/daemon/monitor"
 	"github.com/mulberry-render-works/rangefs/internal/daemon/node"
@@ -191,6 +192,9 @@ func runMount(ctx context.Context, options *globalOptions, mounting mountOptions
 // startMount gives each attempt timeout.
 func startMount(ctx context.Context, timeout time.Duration, waitsForCluster bool, config mount.Config) (*mount.Mount, error) {
 	const retryDelay = time.Second
+	if config.AdoptionToken != "" && storage.IsURL(config.DataDirectory) {
+		timeout = max(timeout, timeout+storage.ProbeTimeout) // The sum may overflow.
+	}
 	for {
 		attemptContext, cancel := context.WithTimeout(ctx, timeout)
 		mounted, err := mount.Start(attemptContext, config)

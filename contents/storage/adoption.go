@@ -79,15 +79,19 @@ func (s *Store) findConflict(ctx context.Context, i *inspection) (string, error)
 	case i.record.Owner == ownerID{}:
 		return "its owner record is absent or damaged", nil
 	case i.record.Owner != s.identity:
-		if isCurrent, err := s.hasLaterMarker(ctx, i.published); !isCurrent {
+		if isCurrent, err := s.hasReachedClaim(ctx, i.published); !isCurrent {
 			return "it is a copy from before the dump, and may lack contents", err
 		}
 	}
 	// Objects never change, so a reader does no harm to their owner.
-	if i.record.Owner == s.identity || i.isCopy() || s.config.IsReadOnly && s.id.isUpgraded {
+	if i.record.Owner == s.identity || s.config.IsReadOnly && (s.id.isUpgraded || i.isCopy()) {
 		return "", nil
 	}
-	return findExistingOwner(ctx, s.cluster, s.identity.ClusterID, i.record.Owner)
+	conflict, err := findExistingOwner(ctx, s.cluster, s.identity.ClusterID, i.record.Owner)
+	if conflict != "" && i.isCopy() {
+		conflict += ", unless it is a copy; nothing tells a copy from the same storage under another name or protocol"
+	}
+	return conflict, err
 }
 
 // findOwnConflict is findConflict for a file system that has owned its store.
@@ -128,7 +132,9 @@ func (s *Store) claimStore(ctx context.Context) (err error) {
 		return err
 	}
 	for attempt := 1; ; attempt++ {
-		if err = s.tryClaim(ctx); !errors.Is(err, errConcurrentClaim) || attempt == maxClaimAttempts || clock.Sleep(ctx, claimRetryDelay) != nil {
+		if err = s.tryClaim(ctx); err == nil {
+			return s.registerWriter(ctx)
+		} else if !errors.Is(err, errConcurrentClaim) || attempt == maxClaimAttempts || clock.Sleep(ctx, claimRetryDelay) != nil {
 			return err
 		}
 	}
@@ -146,10 +152,9 @@ func (s *Store) tryClaim(ctx context.Context) error {
 		return err
 	}
 	if i.isOverridden {
-		if errors.Is(s.tryMountLock(syscall.LOCK_EX), syscall.EAGAIN) {
-			return fmt.Errorf("cannot adopt data directory %q while other mounts use it", s.config.DataDirectory)
+		if err := s.checkNoWriters(ctx); err != nil {
+			return err
 		}
-		_ = s.tryMountLock(syscall.LOCK_SH)
 	}
 	if err := s.becomeOwner(ctx, &i); err != nil {
 		return err
@@ -163,6 +168,12 @@ func (s *Store) tryClaim(ctx context.Context) error {
 			return fmt.Errorf("adopt data directory %q: %w", s.config.DataDirectory, err)
 		}
 	}
+	// The former owner has continued after the dump or the state to which a recovery has returned.
+	_, highest, err := s.findGenerationRange(ctx)
+	if err != nil {
+		return err
+	}
+	i.published.Generation = max(i.published.Generation, highest)
 	return s.publishClaim(ctx, i.published, i.record.sequence, true)
 }
 

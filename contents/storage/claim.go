@@ -6,6 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
+	"slices"
 	"syscall"
 	"time"
 
@@ -122,14 +125,29 @@ func (s *Store) hasMarker(ctx context.Context, published claim) (bool, error) {
 	return hasObject(ctx, s.objects, published.Marker)
 }
 
-// hasLaterMarker reports whether the directory has reached the generation of published. Its own marker may have expired.
-func (s *Store) hasLaterMarker(ctx context.Context, published claim) (bool, error) {
+// hasReachedClaim is hasMarker for the claim in a dump, whose marker may have expired. All earlier ones have then expired too. A
+// later marker alone proves nothing, since another file system may have written it.
+func (s *Store) hasReachedClaim(ctx context.Context, published claim) (bool, error) {
+	if isCurrent, err := s.hasMarker(ctx, published); isCurrent || err != nil {
+		return isCurrent, err
+	}
+	lowest, highest, err := s.findGenerationRange(ctx)
+	return err == nil && highest > 0 && lowest > published.Generation, err
+}
+
+// findGenerationRange returns the lowest and the highest generation of the markers. highest is zero if there is none.
+func (s *Store) findGenerationRange(ctx context.Context) (lowest, highest uint64, _ error) {
+	lowest = math.MaxUint64
 	for info, err := range s.objects.ListObjects(ctx, markerPrefix) {
-		if err != nil || info.Key >= fmt.Sprintf("%s%016x", markerPrefix, published.Generation) {
-			return err == nil, err
+		if err != nil {
+			return 0, 0, err
+		}
+		var generation uint64
+		if _, err := fmt.Sscanf(info.Key, markerPrefix+"%x-", &generation); err == nil {
+			lowest, highest = min(lowest, generation), max(highest, generation)
 		}
 	}
-	return published.Marker == "", nil
+	return lowest, highest, nil
 }
 
 // DeleteExpiredMarkers deletes the small objects that record former generations of the store.
@@ -144,11 +162,13 @@ func (s *Store) DeleteExpiredMarkers(ctx context.Context) error {
 		}
 		modifyTimes[info.Key] = info.ModifyTime
 	}
-	for key, modifyTime := range modifyTimes {
-		if key < current && modifyTimes[current].Sub(modifyTime) > markerLifetime {
-			if err := s.DeleteObject(ctx, key); err != nil {
-				return err
-			}
+	// They expire in the order of their generations, for hasReachedClaim.
+	for _, key := range slices.Sorted(maps.Keys(modifyTimes)) {
+		if key >= current || modifyTimes[current].Sub(modifyTimes[key]) <= markerLifetime {
+			break
+		}
+		if err := s.DeleteObject(ctx, key); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -178,6 +198,7 @@ func (s *Store) verifyDirectory(ctx context.Context, published claim) error {
 	} else if known := s.published.Load(); known != nil {
 		published = *known // A recovery has lost the claim.
 	}
+	startTime := time.Now()
 	record, err := readOwnerRecord(ctx, s.objects)
 	conflict := ""
 	switch {
@@ -191,6 +212,12 @@ func (s *Store) verifyDirectory(ctx context.Context, published claim) error {
 	}
 	if conflict != "" {
 		err = fmt.Errorf("data directory %q %w file system %q any more: %s", s.config.DataDirectory, ErrRefused, s.fileSystem.Name(), conflict)
+	}
+	if err == nil {
+		err = s.answerProbes(ctx, record.probeKeys)
+	}
+	if err == nil {
+		s.verificationTime.Store(&startTime)
 	}
 	if ctx.Err() == nil {
 		s.failure.Store(&err)

@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // DeleteStore deletes all contents of a deleted file system of cluster, and returns the directory that held them. name is the
@@ -18,9 +19,6 @@ func DeleteStore(ctx context.Context, cluster *client.Client, location, name str
 	status, err := cluster.Admin().GetStatus(ctx)
 	if err != nil {
 		return "", err
-	}
-	if len(status.UnverifiedFileSystems) > 0 {
-		return "", fmt.Errorf("the unverified file system %q may need the store; run 'rangefs fs accept' or 'rangefs fs delete' first", status.UnverifiedFileSystems[0])
 	}
 	if location, err = ResolveDataDirectory(location); err != nil {
 		return "", err
@@ -97,11 +95,36 @@ func findDeletedStore(ctx context.Context, cluster *client.Client, clusterID uin
 	return listedStore{}, fmt.Errorf("several deleted file systems were called %q; pass one of their store ids: %s", name, strings.Join(deletedNames, ", "))
 }
 
-// checkUnused fails if a file system that was loaded from a dump may still adopt the store at path.
-func checkUnused(ctx context.Context, cluster *client.Client, stored listedStore, path string) error {
-	infos, err := cluster.Admin().ListFileSystems(ctx)
+// listAllFileSystems fails with EBUSY if the cluster has one that it does not list, and whose store is therefore unknown.
+func listAllFileSystems(ctx context.Context, cluster *client.Client) ([]*pb.FileSystemInfo, error) {
+	earlier, err := cluster.Admin().ListFileSystems(ctx)
 	if err != nil {
-		return err
+		return nil, err
+	}
+	status, err := cluster.Admin().GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	later, err := cluster.Admin().ListFileSystems(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(status.UnverifiedFileSystems) > 0:
+		return nil, fmt.Errorf("the unverified file system %q may need it; run 'rangefs fs accept' or 'rangefs fs delete' first: %w", status.UnverifiedFileSystems[0], syscall.EBUSY)
+	case !slices.EqualFunc(earlier, later, func(a, b *pb.FileSystemInfo) bool { return a.Id == b.Id }):
+		return nil, fmt.Errorf("a file system was added or deleted during the check; repeat this command: %w", syscall.EBUSY)
+	case status.FileSystemCount != uint64(len(later)):
+		return nil, fmt.Errorf("a running 'rangefs load', or a file system that the certificate does not cover, may need it: %w", syscall.EBUSY)
+	}
+	return later, nil
+}
+
+// checkUnused decides whether the store at path, whose owner was deleted, may be deleted. It fails unless it has checked that no
+// file system may still adopt the store.
+func checkUnused(ctx context.Context, cluster *client.Client, stored listedStore, path string) error {
+	infos, err := listAllFileSystems(ctx, cluster)
+	if err != nil {
+		return fmt.Errorf("store %q is kept: %w", path, err)
 	}
 	for _, info := range infos {
 		fileSystem, err := cluster.OpenFileSystem(ctx, info.Name)

@@ -56,6 +56,8 @@ type ownerRecord struct {
 	Generation uint64 `json:"generation,omitempty"`
 	IsMounted  bool   `json:"is_mounted,omitempty"`
 	sequence   uint64
+	// probeKeys were listed with the record.
+	probeKeys []string
 }
 
 func (r ownerRecord) getLastOwner() ownerID { return cmp.Or(r.Owner, r.DeletedOwner) }
@@ -74,9 +76,13 @@ func putOwnerRecord(ctx context.Context, objects object.Store, record ownerRecor
 // readOwnerRecord returns the record with the highest sequence. It lists the records, since NFS caches the absence of a name.
 func readOwnerRecord(ctx context.Context, objects object.Store) (record ownerRecord, _ error) {
 	key, size, sequence := formerOwnerKey, int64(maxOwnerRecordSize), uint64(0)
+	var probeKeys []string
 	for info, err := range objects.ListObjects(ctx, ownerPrefix) {
 		if err != nil {
 			return record, err
+		}
+		if strings.HasPrefix(info.Key, probePrefix) {
+			probeKeys = append(probeKeys, info.Key)
 		}
 		if listed, err := strconv.ParseUint(strings.TrimPrefix(info.Key, ownerPrefix), 16, 64); err == nil && listed > sequence {
 			key, size, sequence = info.Key, min(info.Size, maxOwnerRecordSize), listed
@@ -90,7 +96,7 @@ func readOwnerRecord(ctx context.Context, objects object.Store) (record ownerRec
 	if json.Unmarshal(buffer[:count], &record) != nil {
 		record = ownerRecord{}
 	}
-	record.sequence = sequence
+	record.sequence, record.probeKeys = sequence, probeKeys
 	return record, nil
 }
 

@@ -60,6 +60,10 @@ type Store struct {
 	unwrapped closableStore
 	// mountLock is locked in shared mode by each writable store. It is nil in a bucket.
 	mountLock *os.File
+	// writerKey is empty unless the store is writable and in a bucket.
+	writerKey string
+	// verificationTime is the start of the last check of the owner that has succeeded.
+	verificationTime atomic.Pointer[time.Time]
 	// published is the last claim that the store has read or written.
 	published atomic.Pointer[claim]
 	// failure is the result of the last check by the monitor.
@@ -75,6 +79,7 @@ func Open(ctx context.Context, cluster *client.Client, fileSystem *client.FileSy
 	if err != nil {
 		return nil, err
 	}
+	s.verificationTime.Store(new(time.Now()))
 	if s.id.isUpgraded {
 		err = s.claimStore(ctx)
 	} else {
@@ -155,6 +160,7 @@ func (s *Store) endClaim(ctx context.Context) (err error) {
 			err = s.renewClaim(ctx, false)
 		}
 	}
+	_ = s.unregisterWriter(ctx) // After a failure, the next adoption waits as after a crash.
 	return errors.Join(err, s.releaseResources())
 }
 
@@ -202,7 +208,7 @@ func (s *Store) checkWritable(ctx context.Context) error {
 	switch {
 	case s.config.IsReadOnly:
 		return fmt.Errorf("a read-only store %w a write: %w", ErrRefused, syscall.EROFS)
-	case s.Check() != nil:
+	case s.Check() != nil || s.isLeaseExpired():
 		return s.verifyDirectory(ctx, claim{})
 	}
 	return nil

@@ -157,6 +157,13 @@ func (f *fixture) requireRefusal(fileSystem *client.FileSystem, config storage.C
 	return regexp.MustCompile(`--adopt-data-dir (\S+)`).FindStringSubmatch(err.Error())[1]
 }
 
+// addToken returns config with the token that lets a loaded file system adopt a copy of the store of one that may still exist.
+func (f *fixture) addToken(loaded *client.FileSystem, config storage.Config) storage.Config {
+	f.t.Helper()
+	config.AdoptionToken = f.requireRefusal(loaded, config, "unless it is a copy")
+	return config
+}
+
 func (f *fixture) getConfig() storage.Config { return storage.Config{DataDirectory: f.directory} }
 
 func (f *fixture) copyDirectory() storage.Config {
@@ -292,7 +299,7 @@ func TestLoadedFileSystemAdoptsACopy(t *testing.T) {
 		f.requireRefusal(loaded, f.getConfig(), "still exists")
 		f.openAndClose(loaded, storage.Config{DataDirectory: f.directory, IsReadOnly: true})
 		historyID := f.getHistoryID(loaded)
-		f.open(loaded, copied)
+		f.open(loaded, f.addToken(loaded, copied))
 		require.NotEqual(t, historyID, f.getHistoryID(loaded))
 		require.NoError(t, original.VerifyOwner(t.Context()))
 		f.requireRefusal(f.load("second", dumped), copied, "still exists")
@@ -348,7 +355,7 @@ func TestInterruptedAdoptionIsCompleted(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.openAndClose(f.original, f.getConfig())
 		loaded, copied := f.load("loaded", f.writeDump()), f.copyDirectory()
-		_, err := storage.Open(t.Context(), f.client, loaded, failPuts(copied, "generations/", io.ErrClosedPipe))
+		_, err := storage.Open(t.Context(), f.client, loaded, failPuts(f.addToken(loaded, copied), "generations/", io.ErrClosedPipe))
 		require.ErrorIs(t, err, io.ErrClosedPipe)
 		historyID := f.getHistoryID(loaded)
 		f.openAndClose(loaded, copied)

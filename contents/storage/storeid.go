@@ -85,6 +85,9 @@ func (s *Store) registerStore(ctx context.Context, isUpgrade bool) (storeID, err
 		return storeID{}, err
 	}
 	if !isUpgrade {
+		if err := s.checkNoLostStore(ctx); err != nil {
+			return storeID{}, err
+		}
 		if err := CheckNoFormerImports(ctx, s.fileSystem); err != nil {
 			return storeID{}, err
 		}
@@ -99,6 +102,16 @@ func (s *Store) registerStore(ctx context.Context, isUpgrade bool) (storeID, err
 		err = s.directory.deleteAll(ctx, created.name)
 	}
 	return registered, err
+}
+
+// checkNoLostStore fails if a new store could hide the contents of files that have outlasted the root's partition.
+func (s *Store) checkNoLostStore(ctx context.Context) error {
+	state, err := s.fileSystem.ListGarbage(ctx, client.RootInode, nil, 1)
+	if err != nil || state.HistoryID == 0 {
+		return err
+	}
+	return fmt.Errorf("data directory %q has no store of file system %q, which was loaded or recovered and may have lost the id of its store; pass the data "+
+		"directory of its mounts. If it has had none, run 'rangefs fs upgrade-contents %[2]s --data-dir DIRECTORY' once", s.config.DataDirectory, s.fileSystem.Name())
 }
 
 func (s *Store) publishStoreID(ctx context.Context, id storeID) (storeID, error) {

@@ -214,6 +214,10 @@ func TestStoredContentsOpenAfterALoad(t *testing.T) {
 		cluster := harness.StartCluster(t, localcluster.Config{})
 		cluster.RequireSuccess("load", fileSystemName, fixture.getPath(dumpName))
 		if fixture.hasObjects(t) {
+			// The file system of the other cluster may still exist, so the first writer needs a token.
+			arguments := []string{"gc", fileSystemName, "--data-dir", fixture.getPath(storageName)}
+			refusal := cluster.RequireFailure(1, "may still exist", arguments...).Stderr
+			cluster.RequireSuccess(append(arguments, "--adopt-data-dir", adoptionTokenPattern.FindStringSubmatch(refusal)[1])...)
 			fixture.requireContents(t, cluster)
 			return
 		}

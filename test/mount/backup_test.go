@@ -85,7 +85,7 @@ func TestBackupBesideWritersRestoresCommittedVersions(t *testing.T) {
 	f.RequireSuccess("load", "restored", dumpPath)
 	require.Contains(t, f.RequireSuccess("fsck", "restored", "--data-dir", backup), "0 problems")
 	f.RequireFailure(1, fmt.Sprint("found ", fileCount, " problems"), "fsck", "restored", "--data-dir", f.dataDirectory)
-	restored := f.StartMount("restored", "--data-dir", backup)
+	restored := f.StartMount("restored", "--data-dir", backup, "--adopt-data-dir", findAdoptionToken(t, f.RequireMountFailure("restored", "--data-dir", backup)))
 	for index := range versions {
 		data, err := os.ReadFile(restored.Path(fmt.Sprint(index)))
 		require.NoError(t, err)
