@@ -61,6 +61,9 @@ With --hold, no object is deleted until 'rangefs gc FS --release NAME', however 
 		var summary dump.Summary
 		err := options.runAsRoot(ctx, name, func(connection *client.Client, fileSystem *client.FileSystem) error {
 			transferOptions.SnapshotID, fileSystem = fileSystem.SnapshotID(), fileSystem.WithoutSnapshot()
+			if err := checkStoreID(ctx, cluster, connection, fileSystem); err != nil {
+				return err
+			}
 			write := func(output io.Writer) (err error) {
 				summary, err = dump.Write(ctx, cluster, fileSystem.Name(), output, transferOptions)
 				return err

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/contents/storage"
 	"github.com/mulberry-render-works/rangefs/internal/tool/cut"
 	"github.com/mulberry-render-works/rangefs/internal/tool/fsck"
 )
@@ -32,13 +33,13 @@ and stray replicas.
 Each file system is checked on one consistent cut, for which its mutations pause for two commits, and for
 at most 900 ms unless the commits of their own partition are slow. The exit code is 1 if the cut has a problem.
 A file system that is unavailable is reported, with exit code 75 and in "errors" of --json, and the others are checked.
-All contents are read and verified next, those of the trash and of snapshots too, if the metadata is intact and
-this machine has their data directory.
+All contents are read and verified next, those of the trash and of snapshots too, if the metadata is intact.
+The exit code is also 1 if this machine lacks their data directory; pass --data-dir '' to check only the metadata.
 
 Nothing is changed without --link-orphans. With it, each inode that lacks a name, as after
 'partition recover', gets one in /lost+found. A file with more names than links gets another
-link, a directory with two names loses one, and a wrong ".." is corrected.
-Run fsck again to see what remains.`,
+link, a directory with two names loses one, and a wrong ".." is corrected. Usage is then
+counted again, and with --data-dir a lost id of the store is restored. Run fsck again to see what remains.`,
 		Example: `  rangefs fsck
   rangefs fsck show1 --json`,
 		Args: cobra.MaximumNArgs(1),
@@ -58,6 +59,10 @@ Run fsck again to see what remains.`,
 				options.reportError(printFsckReport(options.console, report))
 				if linksOrphans {
 					options.reportError(linkOrphans(ctx, options, cluster, report))
+					options.reportError(restoreStoreIDs(ctx, options, dataDirectory, report))
+				} else if len(report.UncheckedRecoveries) > 0 && report.ProblemCount == 0 {
+					options.reportError(fmt.Errorf("the usage and the snapshots of file system %q were not checked, since it has an unchecked recovery; "+
+						"run 'rangefs fsck %[1]s --link-orphans'", report.UncheckedRecoveries[0].FileSystem))
 				}
 			}
 			return err
@@ -122,7 +127,36 @@ func linkOrphans(ctx context.Context, options *globalOptions, cluster cut.Cluste
 			return fmt.Errorf("file system %q: %w", name, err)
 		}
 	}
+	// The repair of a name cannot tell which totals include its inode, and neither can an operator's removal of one.
+	var names []string
+	for _, problem := range report.Problems {
+		if problem.FileSystem != "" && problem.Kind != fsck.KindContents && !slices.Contains(names, problem.FileSystem) {
+			names = append(names, problem.FileSystem)
+			options.reportError(repairDerivedState(ctx, connection, problem.FileSystem))
+		}
+	}
 	return nil
+}
+
+// restoreStoreIDs finds the stores whose ids the recovery of a root's partition has lost.
+func restoreStoreIDs(ctx context.Context, options *globalOptions, dataDirectory string, report *fsck.Report) (failure error) {
+	for _, name := range report.FileSystemsWithObjects {
+		failure = errors.Join(failure, options.runAsRoot(ctx, name, func(connection *client.Client, fileSystem *client.FileSystem) error {
+			if location, err := storage.FetchLocation(ctx, connection, fileSystem); err != nil || location.StoreID != "" {
+				return err
+			} else if dataDirectory == "" {
+				return fsck.NewLostStoreError(name)
+			}
+			// A reader publishes the id, and does not make a copy of the data directory the current one.
+			store, err := storage.Open(ctx, connection, fileSystem, storage.Config{DataDirectory: dataDirectory, IsReadOnly: true})
+			if err != nil {
+				return err
+			}
+			options.printNotice("Restored the id of the store %s of %s.", store.Directory(), name)
+			return store.Close(ctx)
+		}))
+	}
+	return failure
 }
 
 func repairSurplusNames(ctx context.Context, options *globalOptions, connection *client.Client, names []fsck.SurplusName) error {
@@ -160,6 +194,8 @@ func printFsckReport(console *console, report *fsck.Report) error {
 		report.ProblemCount, scope, report.FileSystemCount, report.PartitionCount, report.InodeCount, report.DentryCount, math.Ceil(report.PauseMilliseconds))
 	if err == nil && report.ProblemCount > 0 {
 		err = fmt.Errorf("found %d problems", report.ProblemCount)
+	} else if err == nil && len(report.UncheckedContents) > 0 {
+		err = fmt.Errorf("the contents of %q were not checked; pass their data directory with --data-dir, or --data-dir '' to check only the metadata", report.UncheckedContents)
 	}
 	return err
 }

@@ -6,13 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/contents/storage"
+	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
 	"github.com/mulberry-render-works/rangefs/internal/tool/cut"
+	"github.com/mulberry-render-works/rangefs/internal/tool/fsck"
 	"github.com/mulberry-render-works/rangefs/internal/tool/gc"
 )
 
@@ -96,6 +99,9 @@ func collectGarbage(ctx context.Context, options *globalOptions, cluster cut.Clu
 	case err != nil:
 		return err
 	case location.StoreID == "":
+		if err := checkStoreID(ctx, cluster, connection, fileSystem); err != nil {
+			return err
+		}
 		return options.printResult(document, "File system %s has no contents.", name)
 	case !location.IsUpgraded:
 		return fmt.Errorf("file system %q: %w", name, storage.ErrNotUpgraded)
@@ -123,6 +129,25 @@ func collectGarbage(ctx context.Context, options *globalOptions, cluster cut.Clu
 		options.printNotice("A recovery stops all deletions until 'rangefs fsck %s --link-orphans'.", name)
 	}
 	return options.printResult(document, "Deleted %d objects of %s; %d unreferenced objects are still kept.", document.DeletedObjectCount, name, document.WaitingObjectCount)
+}
+
+// checkStoreID fails if files have objects although the root names no store. Only after a recovery or a load does it read all metadata.
+func checkStoreID(ctx context.Context, cluster cut.Cluster, connection *client.Client, fileSystem *client.FileSystem) error {
+	if location, err := storage.FetchLocation(ctx, connection, fileSystem); err != nil || location.StoreID != "" {
+		return err
+	}
+	state, err := fileSystem.ListGarbage(ctx, client.RootInode, nil, 1)
+	if errors.Is(err, syscall.ENOTSUP) { // Below cluster version 3, nothing records a recovery.
+		return nil
+	} else if err != nil || state.HistoryID == 0 {
+		return err
+	}
+	return cut.VisitTables(ctx, cluster, fileSystem.ID(), func(_ context.Context, tables *namespace.Tables) error {
+		if tables.HasObjects() {
+			return fsck.NewLostStoreError(fileSystem.Name())
+		}
+		return nil
+	})
 }
 
 type deletedStoreDocument struct {

@@ -11,6 +11,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/tool/cut"
 	"github.com/mulberry-render-works/rangefs/internal/tool/fsck"
+	"github.com/mulberry-render-works/rangefs/internal/tool/gc"
 )
 
 // checkAfterRecovery calls finishRecoveries, unless another partition of the file system has yet to be recovered.
@@ -59,7 +60,7 @@ func finishRecoveries(ctx context.Context, options *globalOptions, cluster cut.C
 	return resumeRemovals(ctx, options, cluster, report.UncheckedRecoveries)
 }
 
-// repairDerivedState handles the reports of usage and the names of snapshots that a recovery has lost. There are none below
+// repairDerivedState handles the reports of usage, the names of snapshots and the holds that a recovery has lost. There are none below
 // cluster version 3.
 func repairDerivedState(ctx context.Context, connection *client.Client, fileSystemName string) error {
 	fileSystem, err := connection.OpenFileSystem(ctx, fileSystemName)
@@ -70,7 +71,7 @@ func repairDerivedState(ctx context.Context, connection *client.Client, fileSyst
 	if _, err := fileSystem.GetUsageAt(ctx, client.RootInode); errors.Is(err, syscall.EOPNOTSUPP) {
 		return nil
 	}
-	return errors.Join(fileSystem.RecountUsage(ctx), fileSystem.DeleteLostSnapshots(ctx))
+	return errors.Join(fileSystem.RecountUsage(ctx), fileSystem.DeleteLostSnapshots(ctx), gc.RestoreHolds(ctx, fileSystem))
 }
 
 // repairUntilStable returns a report without surplus names, or with only those of directories that neither a repair nor a

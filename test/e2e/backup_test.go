@@ -8,7 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/tool/localcluster"
+	"github.com/mulberry-render-works/rangefs/snapshots"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
@@ -118,4 +121,53 @@ func TestDumpOutput(t *testing.T) {
 		require.Contains(t, result.Stderr, "pass /dev/null as FILE")
 		c.RequireSuccess("dump", "show", os.DevNull)
 	})
+}
+
+func TestSnapshotsAndHoldsNeedAnAdministrator(t *testing.T) {
+	t.Parallel()
+	c, certificate := harness.StartCluster(t, localcluster.Config{TLS: true}), t.TempDir()
+	c.RequireSuccess("fs", "create", "show")
+	c.RequireSuccess("cert", "issue", "--ca", c.AuthorityDirectory(), "--role", "client", "--fs", "show", certificate)
+	c.RequireSuccess("dump", "show", os.DevNull, "--hold", "nightly")
+	config := client.Config{Managers: c.Managers(), TLSDirectory: c.AdminTLSDirectory(), Credentials: &client.Credentials{}}
+	_, err := snapshots.Create(t.Context(), config, "show", "delivery")
+	require.NoError(t, err)
+
+	fileSystem, err := c.Dial(client.Config{TLSDirectory: certificate, Credentials: &client.Credentials{}}).OpenFileSystem(t.Context(), "show")
+	require.NoError(t, err)
+	require.ErrorContains(t, fileSystem.DeleteSnapshot(t.Context(), "delivery"), "role admin")
+	require.ErrorContains(t, fileSystem.ControlContents(t.Context(), client.RootInode, client.ContentsControl{AddHold: "other"}), "role admin")
+	require.NoError(t, fileSystem.ControlContents(t.Context(), client.RootInode, client.ContentsControl{ReplaceUploadEpoch: true}))
+	c.WithEnvironment("RANGEFS_TLS_DIR="+certificate).RequireFailure(1, "role admin", "gc", "show", "--release", "nightly")
+	c.RequireSuccess("ls", "show@delivery:/")
+
+	c.RequireSuccess("gc", "show", "--release", "nightly")
+	fileSystem, err = c.Dial(config).OpenFileSystem(t.Context(), "show")
+	require.NoError(t, err)
+	require.NoError(t, fileSystem.DeleteSnapshot(t.Context(), "delivery"))
+}
+
+func TestLostStoreIDFailsChecksUntilItIsRestored(t *testing.T) {
+	t.Parallel()
+	c, source, dataDirectory := harness.StartCluster(t, localcluster.Config{}), t.TempDir(), t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(source, "frame"), []byte("pixels"), 0o644))
+	c.RequireSuccess("fs", "create", "show")
+	fileSystem, err := c.Dial(client.Config{Credentials: &client.Credentials{}}).OpenFileSystem(t.Context(), "show")
+	require.NoError(t, err)
+	require.NoError(t, fileSystem.Chmod(t.Context(), "/", 0o777))
+	c.RequireSuccess("sync", source, "show:/shot", "--data-dir", dataDirectory)
+	// A root's partition that restarts empty has a new history and no attribute.
+	require.NoError(t, fileSystem.ControlContents(t.Context(), client.RootInode, client.ContentsControl{StartHistory: true}))
+	for _, name := range []string{"trusted.rangefs.store", inode.ClaimXattr} {
+		require.NoError(t, fileSystem.RemoveXattr(t.Context(), "/", name))
+	}
+
+	require.Contains(t, c.RequireFailure(1, "found 1 problems", "fsck", "show", "--data-dir", dataDirectory).Stdout, "lost the id")
+	for _, arguments := range [][]string{{"dump", "show", os.DevNull}, {"gc", "show"}, {"fsck", "show", "--link-orphans"}} {
+		c.RequireFailure(1, "lost the id", arguments...)
+	}
+	c.RequireFailure(1, "has no store", "sync", source, "show:/other", "--data-dir", t.TempDir())
+	c.RequireFailure(1, "Restored the id", "fsck", "show", "--link-orphans", "--data-dir", dataDirectory)
+	c.RequireSuccess("fsck", "show", "--data-dir", dataDirectory)
+	c.RequireSuccess("dump", "show", os.DevNull)
 }

@@ -54,7 +54,8 @@ func TestFsckSaysThatUnreachableContentsAreUnchecked(t *testing.T) {
 	writeFile(t, m.Path("file"), "text")
 	require.Zero(t, m.Stop(syscall.SIGTERM))
 	require.NoError(t, os.Rename(f.dataDirectory, filepath.Join(t.TempDir(), "moved")))
-	output := f.RequireSuccess("fsck")
+	f.RequireSuccess("fsck", "--data-dir", "")
+	output := f.RequireFailure(1, "were not checked", "fsck").Stdout
 	require.Contains(t, output, "unchecked contents")
 	require.NotContains(t, output, "0 problems")
 	f.RequireFailure(1, "does not hold the contents", "fsck", "--data-dir", t.TempDir())

@@ -43,7 +43,10 @@ func CheckContents(ctx context.Context, connection *client.Client, fileSystem *c
 	if err != nil {
 		return err
 	}
-	if location.StoreID != "" {
+	hasObjects := slices.Contains(report.FileSystemsWithObjects, name)
+	if location.StoreID == "" && hasObjects {
+		findings.addProblem(KindContents, "%v", NewLostStoreError(name))
+	} else if location.StoreID != "" {
 		err = errors.New("it has not recorded its data directory; pass --data-dir")
 		if directory := cmp.Or(dataDirectory, location.DataDirectory); directory != "" {
 			checker.store, err = storage.Open(ctx, connection, fileSystem, storage.Config{DataDirectory: directory, IsReadOnly: true})
@@ -55,7 +58,7 @@ func CheckContents(ctx context.Context, connection *client.Client, fileSystem *c
 			findings.addProblem(KindContents, "%v", err)
 		case dataDirectory != "":
 			return err
-		default:
+		case hasObjects:
 			report.UncheckedContents = append(report.UncheckedContents, name)
 			report.Warnings = append(report.Warnings, fmt.Sprintf("the contents of file system %q were not checked: %v", name, err))
 		}
@@ -89,6 +92,12 @@ func CheckContents(ctx context.Context, connection *client.Client, fileSystem *c
 		return nil
 	})
 	return cmp.Or(err, failure)
+}
+
+// NewLostStoreError describes a file system whose files have objects, and whose root names no store.
+func NewLostStoreError(name string) error {
+	return fmt.Errorf("file system %q has files with contents but has lost the id of their store, as after a recovery of the root's partition; "+
+		"run 'rangefs fsck %[1]s --link-orphans --data-dir DIRECTORY' with the data directory of its mounts", name)
 }
 
 // findDamage returns why a file cannot be read, or an empty string.
@@ -149,10 +158,10 @@ func (c contentsChecker) checkKeptExtents(ctx context.Context, extents []keptExt
 			for _, kept := range batch {
 				damage, _, err := c.findExtentDamage(ctx, kept.number, kept.Extent, buffer)
 				if damage != "" {
-					// A collector may have deleted the object since the cut, unless there is a hold.
+					// A collector may have deleted the object since the cut, unless there is a hold or an unchecked recovery.
 					var checked client.GarbageReport
 					checked, err = c.fileSystem.CheckReferences(ctx, kept.number, []client.ObjectReference{{Inode: kept.number, ObjectID: kept.ObjectID}})
-					if errors.Is(err, syscall.EBUSY) || err == nil && len(checked.Objects) == 0 {
+					if errors.Is(err, syscall.EBUSY) || errors.Is(err, syscall.EUCLEAN) || err == nil && len(checked.Objects) == 0 {
 						findings.addProblem(KindContents, "inode %d, in the trash or in a snapshot: %s", kept.number, damage)
 						continue
 					}

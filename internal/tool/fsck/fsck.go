@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/tool/cut"
@@ -24,6 +25,8 @@ const (
 	partitionParallelism = 16
 	// fileSystemParallelism bounds the cuts that are held at a time.
 	fileSystemParallelism = 4
+	// strayTimeout exceeds the silence after which a server counts as down, and its replicas are no longer listed.
+	strayTimeout, strayPollInterval = 5 * time.Second, 250 * time.Millisecond
 )
 
 // Kind classifies a problem.
@@ -65,10 +68,12 @@ type Report struct {
 	DentryCount     uint64   `json:"dentry_count"`
 	// PauseMilliseconds is the highest cut.Cut.Pause of the file systems.
 	PauseMilliseconds float64 `json:"pause_ms"`
-	// UncheckedContents names the file systems whose data directory could not be opened.
+	// UncheckedContents names the file systems with objects whose data directory could not be opened.
 	UncheckedContents []string `json:"unchecked_contents,omitempty"`
 	// IntactFileSystems have no problem in their metadata. They are the arguments for CheckContents.
 	IntactFileSystems []string `json:"-"`
+	// FileSystemsWithObjects are those in which a file, the trash or a snapshot has an extent.
+	FileSystemsWithObjects []string `json:"-"`
 	// Orphans are the arguments for LinkOrphan.
 	Orphans []Orphan `json:"-"`
 	// SurplusNames are the arguments for RepairSurplusName.
@@ -150,7 +155,7 @@ func Check(ctx context.Context, cluster cut.Cluster, options Options) (*Report, 
 	for index, fileSystem := range fileSystems {
 		if err := checkErrors[index]; err != nil {
 			recordFailure(fmt.Errorf("check file system %q: %w", fileSystem.Name, err))
-		} else if report.FileSystemCount++; allFindings[index].listedCount == 0 && !fileSystem.HasUncheckedRecovery {
+		} else if report.FileSystemCount++; allFindings[index].listedCount == 0 {
 			report.IntactFileSystems = append(report.IntactFileSystems, fileSystem.Name)
 		}
 	}
@@ -164,9 +169,11 @@ func Check(ctx context.Context, cluster cut.Cluster, options Options) (*Report, 
 }
 
 func checkStrayReplicas(ctx context.Context, cluster cut.Cluster, report *Report, options Options) error {
-	ctx, cancel := context.WithTimeout(ctx, options.getTimeout())
-	defer cancel()
-	strays, err := cluster.Admin.ListStrayReplicas(ctx)
+	strays, err := listPersistentStrays(ctx, func() ([]*pb.StrayReplica, error) {
+		ctx, cancel := context.WithTimeout(ctx, options.getTimeout())
+		defer cancel()
+		return cluster.Admin.ListStrayReplicas(ctx)
+	})
 	if err != nil {
 		return err
 	}
@@ -176,6 +183,24 @@ func checkStrayReplicas(ctx context.Context, cluster cut.Cluster, report *Report
 			stray.ServerName, stray.ReplicaId, stray.PartitionId)
 	}
 	return nil
+}
+
+// listPersistentStrays returns the replicas that each call of list returns for strayTimeout. The managers know a server's replicas
+// from its last heartbeat, which can name one that it has deleted since, and they delete the replicas that a group has excluded.
+func listPersistentStrays(ctx context.Context, list func() ([]*pb.StrayReplica, error)) ([]*pb.StrayReplica, error) {
+	strays, err := list()
+	for deadline := time.Now().Add(strayTimeout); err == nil && len(strays) > 0 && time.Now().Before(deadline); {
+		var later []*pb.StrayReplica
+		if err = clock.Sleep(ctx, strayPollInterval); err == nil {
+			later, err = list()
+		}
+		isListed := map[[2]uint64]bool{}
+		for _, stray := range later {
+			isListed[[2]uint64{stray.PartitionId, stray.ReplicaId}] = true
+		}
+		strays = slices.DeleteFunc(strays, func(stray *pb.StrayReplica) bool { return !isListed[[2]uint64{stray.PartitionId, stray.ReplicaId}] })
+	}
+	return strays, err
 }
 
 func listFileSystems(ctx context.Context, cluster cut.Cluster, options Options) ([]*pb.FileSystemInfo, error) {
@@ -215,7 +240,11 @@ func checkFileSystem(ctx context.Context, cluster cut.Cluster, findings *finding
 			defer content.Tables.Free()
 			hasLayouts := checker.checkPartition(part.Entry, content)
 			accounting.checkPartition(part.Entry, content)
+			hasObjects := content.Tables.HasObjects()
 			findings.update(func(report *Report) {
+				if hasObjects && !slices.Contains(report.FileSystemsWithObjects, findings.fileSystem) {
+					report.FileSystemsWithObjects = append(report.FileSystemsWithObjects, findings.fileSystem)
+				}
 				report.PartitionCount++
 				report.hasLayouts[findings.fileSystem] = report.hasLayouts[findings.fileSystem] || hasLayouts
 				if version := content.Assignment.GetUncheckedRecoveryVersion(); version != 0 {
