@@ -349,7 +349,7 @@ func (c *Client) attachFileSystem(ctx context.Context, info *pb.FileSystemInfo, 
 	c.mutex.Lock()
 	state := c.fileSystems[info.Id]
 	if state == nil {
-		state = &fileSystemState{client: c, id: info.Id, name: info.Name, hints: hintTable{generationSize: (c.pathCacheEntries + 1) / 2},
+		state = &fileSystemState{client: c, clusterID: info.ClusterId, id: info.Id, name: info.Name, hints: hintTable{generationSize: (c.pathCacheEntries + 1) / 2},
 			walkTurn: make(chan struct{}, 1)}
 		c.fileSystems[info.Id] = state
 		state.scheduleIdlePoll(new(idlePoller))

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -25,8 +27,9 @@ type FileSystem struct {
 // fileSystemState is shared by all handles that one client has on a file system.
 type fileSystemState struct {
 	client *Client
-	id     uint64
-	name   string
+	// clusterID is zero in the state of a snapshot.
+	clusterID, id uint64
+	name          string
 	// snapshot and live are set only in the state of a snapshot, which has no hints and no sessions.
 	snapshot  Snapshot
 	live      *fileSystemState
@@ -66,6 +69,12 @@ func (f *FileSystem) Name() string { return f.state.name }
 
 // ID returns the id of the file system, which its cluster never reuses.
 func (f *FileSystem) ID() uint64 { return f.state.id }
+
+// VolumeID returns a text without spaces that is equal for two handles of [Client.OpenFileSystem] only if they have the same cluster,
+// file system and snapshot, and so the same inodes.
+func (f *FileSystem) VolumeID() string {
+	return fmt.Sprintf("%x/%x/%x", cmp.Or(f.state.live, f.state).clusterID, f.state.id, f.SnapshotID())
+}
 
 // RouteVersion returns the version of the client's route. It never decreases.
 func (f *FileSystem) RouteVersion() uint64 { return f.state.route.Load().Version() }

@@ -27,8 +27,12 @@ several commits and for the storage. Restoring one directory from a snapshot or 
 - **An imported file has the size and the time of its source, but no contents.** Such a file has a layout, so `sync` asks for the format of each equal file
   that has one.
 - **A set-user-ID bit and an NFSv4 ACL follow the rules of `import`,** with the same code.
-- **An overlap is refused** from the paths where they are comparable. Through a mount, the walk recognizes the other root by its inode number, its
-  change time and the name in `/proc/self/mountinfo`, and skips it. Without the name, it took a snapshot for the live directory. By then it may have changed other entries of the destination.
+- **A directory is identified by its volume and its inode number.** The volume is a device, or the cluster, the file system and the snapshot, which a mount states in
+  `system.rangefs.volume`. Each root has the identities of its ancestors, so an overlap is refused before any change, and the walk stops at the other root and at the data directory.
+  The first version compared paths, and through a mount the name of the file system and change times. It took a loaded copy in another cluster for the original, and with a cached
+  mount the original for another directory, which it then deleted. A mount of an earlier release has no such attribute, so there an equal name and number count as an overlap.
+- **A local name is checked at each use.** After an open or a read of attributes, the inode must be the one that was listed.
+- **A local destination ends with one `syncfs` per device.** An `fsync` of each directory would miss the attributes of its entries on some file systems.
 
 ## Figures
 
@@ -36,7 +40,8 @@ several commits and for the storage. Restoring one directory from a snapshot or 
 
 ## Tests
 
-`test/e2e/sync_test.go` compares trees after copies in each direction, after changes, after a SIGKILL and without privileges. By hand, a copy
+`test/e2e/sync_test.go` compares trees after copies in each direction, after changes, after a SIGKILL and without privileges. `TestSyncEqualsRsync` compares chains of
+interrupted copies of a changing tree with `rsync -aHAXS`. By hand, a copy
 of 51,237 entries continued when one of three servers was killed, and `--verify` then found no difference. With all three killed, it exited with 75.
 
 ## Open

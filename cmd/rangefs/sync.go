@@ -69,6 +69,8 @@ a machine that has their data directory.`,
 				return err
 			}
 			defer closeDestination()
+			// A restore from a backup follows a loss of objects, which changes neither sizes nor times.
+			config.Verifies = config.Verifies || sourceDataDirectory != "" && config.Destination.IsInRangeFS()
 			config.OnError, config.OnChange = s.reportError, func(action treesync.Action, path string) {
 				if isVerbose || config.IsDryRun {
 					s.printSyncChange(action, path)
@@ -82,7 +84,7 @@ a machine that has their data directory.`,
 	flags.BoolVarP(&config.IsDryRun, "dry-run", "n", false, "list the changes, and make none")
 	flags.BoolVar(&config.Deletes, "delete", false, "delete what SRC lacks")
 	flags.BoolVar(&config.Verifies, "verify", false, "compare the bytes of every file, also of each new copy")
-	flags.BoolVarP(&config.OneFileSystem, "one-file-system", "x", false, "do not enter the mount points below SRC")
+	flags.BoolVarP(&config.OneFileSystem, "one-file-system", "x", false, "do not enter the mount points below SRC and DST")
 	flags.BoolVarP(&isVerbose, "verbose", "v", false, "list the changes")
 	flags.StringVar(&sourceDataDirectory, "source-data-dir", "", "the data directory `DIR` of SRC, or a backup of it (default: the mounts' own path)")
 	addStorageFlags(command, &destinationStorage)
@@ -117,7 +119,11 @@ func (s *session) openSyncLocation(ctx context.Context, argument string, config 
 			}
 		}
 	}
-	location, err := treesync.OpenRemote(ctx, target.fileSystem, files, target.fileSystemName, target.path)
+	var storeDirectory string
+	if store != nil && !store.IsBucket() {
+		storeDirectory = store.Directory()
+	}
+	location, err := treesync.OpenRemote(ctx, target.fileSystem, files, storeDirectory, target.fileSystemName, target.path)
 	if err != nil {
 		release()
 	}

@@ -32,6 +32,10 @@ func copyValue(destination, value []byte) (uint32, error) {
 
 // GetXAttr implements fuse.RawFileSystem.
 func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (size uint32, status fuse.Status) {
+	if name == inode.VolumeXattr {
+		size, err := copyValue(destination, []byte(f.root.VolumeID()+" "+f.directory))
+		return size, f.convertError(err)
+	}
 	if !f.isXattrSupported(name) && name != enableWritesXattr {
 		f.recordCapabilityProbe(header.NodeId, name, len(destination))
 		return 0, fuse.ENOTSUP

@@ -91,8 +91,10 @@ func (s *syncer) copyData(ctx context.Context, source, created *entry) error {
 	if err == nil {
 		err = output.finish(ctx, source.Size)
 	}
-	if err == nil && s.Verifies {
-		err = compareData(ctx, input, source.Size, created)
+	if err == nil && (s.Verifies || input.changesUnnoticed()) {
+		if err = compareData(ctx, input, source.Size, created); errors.Is(err, errDifferent) && input.changesUnnoticed() {
+			return errChanged
+		}
 	}
 	if isUnchanged, statusError := input.isUnchanged(ctx); !isUnchanged {
 		return cmp.Or(statusError, errChanged)

@@ -3,12 +3,27 @@ package treesync
 import (
 	"context"
 	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
+// sourceKey identifies an inode of the source. A file system can give the number of a deleted inode to a new one during the run.
+type sourceKey struct {
+	inodeKey
+	fileType   uint32
+	size       int64
+	modifyTime unix.Timespec
+	birthTime  unix.StatxTimestamp
+}
+
+func (e *entry) getSourceKey() sourceKey {
+	return sourceKey{e.getKey(), e.getType(), e.Size, e.Mtim, e.birthTime}
+}
+
 // linkTable holds a value for each inode with several names, until all of them were met.
-type linkTable[Value any] struct {
+type linkTable[Key comparable, Value any] struct {
 	mutex  sync.Mutex
-	inodes map[inodeKey]*linkRecord[Value]
+	inodes map[Key]*linkRecord[Value]
 }
 
 type linkRecord[Value any] struct {
@@ -16,23 +31,23 @@ type linkRecord[Value any] struct {
 	value          Value
 }
 
-// recordName returns the value that came with the first name of the inode of e.
-func (t *linkTable[Value]) recordName(e *entry, value Value) Value {
+// recordName returns the value that came with the first name of an inode.
+func (t *linkTable[Key, Value]) recordName(key Key, linkCount uint64, value Value) Value {
+	if linkCount <= 1 {
+		return value
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	record := t.inodes[e.getKey()]
+	record := t.inodes[key]
 	if record == nil {
-		if e.linkCount <= 1 {
-			return value
-		}
 		if t.inodes == nil {
-			t.inodes = map[inodeKey]*linkRecord[Value]{}
+			t.inodes = map[Key]*linkRecord[Value]{}
 		}
-		record = &linkRecord[Value]{e.linkCount, value}
-		t.inodes[e.getKey()] = record
+		record = &linkRecord[Value]{linkCount, value}
+		t.inodes[key] = record
 	}
 	if record.remainingCount--; record.remainingCount == 0 {
-		delete(t.inodes, e.getKey())
+		delete(t.inodes, key)
 	}
 	return record.value
 }

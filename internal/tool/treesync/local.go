@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"iter"
 	"os"
@@ -40,13 +41,17 @@ func OpenLocal(path string) (*Location, error) {
 	if err != nil {
 		return nil, treewalk.ReplacePath("open", path, err)
 	}
-	l := &Location{root: &entry{parent: &localDirectory{descriptor, parent}, name: cmp.Or(name, ".")}, path: resolved}
+	directory := &localDirectory{descriptor, parent, new(localTree)}
+	l := &Location{root: &entry{parent: directory, name: cmp.Or(name, ".")}, local: directory.tree}
 	l.credentials = client.Credentials{UID: uint32(os.Geteuid()), GID: uint32(os.Getegid())}
 	groups, _ := os.Getgroups() // Without them, fewer groups are kept.
 	for _, group := range groups {
 		l.credentials.Groups = append(l.credentials.Groups, uint32(group))
 	}
-	if err := l.root.parent.loadStatus(context.Background(), l.root); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err = directory.loadStatus(context.Background(), l.root); err == nil || errors.Is(err, fs.ErrNotExist) {
+		l.lineage, err = directory.listLineage(l.root)
+	}
+	if err != nil {
 		l.Close()
 		return nil, treewalk.ReplacePath("stat", path, err)
 	}
@@ -57,29 +62,20 @@ func OpenLocal(path string) (*Location, error) {
 type localDirectory struct {
 	descriptor int
 	path       string
+	tree       *localTree
 }
 
 func (d *localDirectory) getPath(name string) string { return treewalk.JoinPath(d.path, name) }
 
 func (d *localDirectory) close() { _ = unix.Close(d.descriptor) }
 
-func (d *localDirectory) getFileSystemName(e *entry) string {
-	mounts, _ := os.ReadFile("/proc/self/mountinfo")
-	for line := range strings.Lines(string(mounts)) {
-		_, source, isRangefs := strings.Cut(line, " - fuse.rangefs ")
-		if isRangefs && strings.Fields(line)[2] == fmt.Sprintf("%d:%d", unix.Major(e.Dev), unix.Minor(e.Dev)) {
-			name, _, _ := strings.Cut(strings.Fields(source)[0], ":")
-			return name
-		}
-	}
-	return ""
-}
-
 var hasProc = sync.OnceValue(func() bool { return unix.Access("/proc/self/fd", unix.X_OK) == nil })
 
 // getShortPath is for the calls on extended attributes, which take no directory before Linux 6.13.
 func (d *localDirectory) getShortPath(name string) string {
-	if hasProc() {
+	if filepath.IsAbs(name) {
+		return name
+	} else if hasProc() {
 		return fmt.Sprintf("/proc/self/fd/%d/%s", d.descriptor, name)
 	}
 	return d.getPath(name)
@@ -115,14 +111,40 @@ func (d *localDirectory) listEntries(context.Context) iter.Seq2[*entry, error] {
 }
 
 func (d *localDirectory) loadStatus(_ context.Context, e *entry) error {
-	err := unix.Fstatat(d.descriptor, e.name, &e.Stat_t, unix.AT_SYMLINK_NOFOLLOW)
-	e.linkCount = uint64(e.Nlink) //nolint:unconvert // Nlink has 32 bits on arm64.
-	return err
+	var status unix.Statx_t
+	if err := unix.Statx(d.descriptor, e.name, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &status); err != nil {
+		return err
+	}
+	convertTime := func(instant unix.StatxTimestamp) unix.Timespec {
+		return unix.Timespec{Sec: instant.Sec, Nsec: int64(instant.Nsec)}
+	}
+	e.Stat_t = unix.Stat_t{
+		Dev: unix.Mkdev(status.Dev_major, status.Dev_minor), Ino: status.Ino, Mode: uint32(status.Mode), Uid: status.Uid, Gid: status.Gid,
+		Rdev: unix.Mkdev(status.Rdev_major, status.Rdev_minor), Size: int64(status.Size),
+		Atim: convertTime(status.Atime), Mtim: convertTime(status.Mtime), Ctim: convertTime(status.Ctime),
+	}
+	e.linkCount, e.birthTime, e.isMountPoint = uint64(status.Nlink), status.Btime, status.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0
+	return nil
 }
 
 func (d *localDirectory) openDirectory(_ context.Context, e *entry) (directory, error) {
 	descriptor, err := unix.Openat(d.descriptor, e.name, unix.O_PATH|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
-	return &localDirectory{descriptor, d.getPath(e.name)}, err
+	if err != nil {
+		return nil, err
+	}
+	opened := &localDirectory{descriptor, d.getPath(e.name), d.tree}
+	var status unix.Stat_t
+	if err = unix.Fstat(descriptor, &status); err == nil && (inodeKey{status.Dev, status.Ino}) != e.getKey() {
+		err = errChanged
+	}
+	if err == nil {
+		err = d.tree.recordDevice(opened, e.Dev)
+	}
+	if err != nil {
+		opened.close()
+		return nil, err
+	}
+	return opened, nil
 }
 
 func (d *localDirectory) openFile(_ context.Context, e *entry) (readableFile, error) {
@@ -131,7 +153,13 @@ func (d *localDirectory) openFile(_ context.Context, e *entry) (readableFile, er
 	if errors.Is(err, unix.EPERM) {
 		file, err = d.openName(e.name, unix.O_NONBLOCK, 0)
 	}
-	return wrapLocalFile(e, file, err)
+	key := e.getKey()
+	opened, err := wrapLocalFile(e, file, err)
+	if err == nil && e.getKey() != key {
+		opened.Release()
+		return nil, errChanged
+	}
+	return opened, err
 }
 
 func (d *localDirectory) createFile(_ context.Context, e *entry) (writableFile, error) {
@@ -139,7 +167,21 @@ func (d *localDirectory) createFile(_ context.Context, e *entry) (writableFile, 
 	return wrapLocalFile(e, file, err)
 }
 
-func (d *localDirectory) hasContents(context.Context, *entry) (bool, error) { return true, nil }
+// hasContents reads one byte of a file in a mount, which gives EIO without them.
+func (d *localDirectory) hasContents(_ context.Context, e *entry) (bool, error) {
+	if found, err := d.getVolume(e); err != nil || found.name == "" || e.Size == 0 {
+		return true, err
+	}
+	file, err := d.openName(e.name, unix.O_NONBLOCK, 0)
+	if err == nil {
+		_, err = file.Read(make([]byte, 1))
+		file.Close()
+	}
+	if errors.Is(err, unix.EIO) || errors.Is(err, io.EOF) {
+		return false, nil
+	}
+	return true, err
+}
 
 func (d *localDirectory) readLink(_ context.Context, e *entry) (string, error) {
 	var target [unix.PathMax]byte
@@ -159,18 +201,18 @@ func readValue(read func(buffer []byte) (int, error)) ([]byte, error) {
 	return buffer[:max(size, 0)], err
 }
 
-func (d *localDirectory) readXattrs(_ context.Context, e *entry) (map[string][]byte, error) {
+func (d *localDirectory) readXattrs(ctx context.Context, e *entry) (map[string][]byte, error) {
 	path, values := d.getShortPath(e.name), map[string][]byte{}
 	names, err := readValue(func(buffer []byte) (int, error) { return unix.Llistxattr(path, buffer) })
 	if errors.Is(err, unix.EOPNOTSUPP) {
-		return values, nil
+		err = nil
 	}
 	for name := range strings.SplitSeq(string(names), "\x00") {
 		if err == nil && name != "" {
 			values[name], err = readValue(func(buffer []byte) (int, error) { return unix.Lgetxattr(path, name, buffer) })
 		}
 	}
-	return values, err
+	return values, cmp.Or(err, reloadStatus(ctx, new(*e)))
 }
 
 func (d *localDirectory) createNode(ctx context.Context, e *entry, linkTarget string) (err error) {
@@ -279,6 +321,8 @@ func (f *localFile) WriteAt(_ context.Context, data []byte, offset int64) error 
 func (f *localFile) Release() { f.file.Close() }
 
 func (f *localFile) hasHoles() bool { return f.status.Blocks*512 < f.status.Size }
+
+func (f *localFile) changesUnnoticed() bool { return false }
 
 func (f *localFile) isUnchanged(context.Context) (bool, error) {
 	var status unix.Stat_t

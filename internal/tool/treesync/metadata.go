@@ -3,6 +3,7 @@ package treesync
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -97,7 +98,10 @@ func (s *syncer) copyMetadata(ctx context.Context, source, existing *entry, isNe
 			break
 		}
 		// Without its ACL, the mode would give the rights of the mask to the group.
-		if err = tree.setXattr(ctx, existing, name, changes[name]); err != nil && !inode.IsACLXattr(name) {
+		if err = tree.setXattr(ctx, existing, name, changes[name]); errors.Is(err, unix.ENOSPC) {
+			err = fmt.Errorf("no space for the attribute %s of %d bytes: %w", name, len(changes[name]), unix.E2BIG) // Each inode has its own limit.
+		}
+		if err != nil && !inode.IsACLXattr(name) {
 			err = s.reportError("copy attribute "+name+" of", source, err)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -19,32 +20,31 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/tool/treewalk"
 )
 
-// OpenRemote follows a symbolic link at treePath. Only its parent must exist. files has the contents of fileSystem, and name
-// is the FS of its paths in messages.
-func OpenRemote(ctx context.Context, fileSystem *client.FileSystem, files *contents.FileSystem, name, treePath string) (*Location, error) {
-	parent := &remoteDirectory{fileSystem: fileSystem, files: files, path: name + ":"}
-	l := &Location{root: &entry{parent: parent}, credentials: fileSystem.Credentials(), volume: name}
+// OpenRemote follows a symbolic link at treePath. Only its parent must exist. files has the contents of fileSystem, which are in
+// storeDirectory unless that is empty. name is the FS of its paths in messages.
+func OpenRemote(ctx context.Context, fileSystem *client.FileSystem, files *contents.FileSystem, storeDirectory, name, treePath string) (*Location, error) {
+	parent := &remoteDirectory{fileSystem: fileSystem, files: files, path: name + ":", volume: volume{fileSystem.VolumeID(), name, storeDirectory}}
+	l := &Location{root: &entry{parent: parent}, credentials: fileSystem.Credentials()}
 	info, err := fileSystem.Stat(ctx, treePath)
-	if err == nil && info.IsDir() {
-		parent.path += treePath
-		l.root.setInode(info.Inode, &info.Attributes)
-		l.path, _ = fileSystem.FindDirectoryPath(ctx, info.Inode) // The walk finds an overlap too.
-		return l, nil
-	}
 	if err == nil {
 		l.root.setInode(info.Inode, &info.Attributes)
 	}
-	if err == nil || errors.Is(err, syscall.ENOENT) {
+	if l.root.isDirectory() {
+		parent.path += treePath
+	} else if err == nil || errors.Is(err, syscall.ENOENT) {
 		var parentPath string
 		parentPath, l.root.name = path.Split(strings.TrimRight(treePath, "/"))
 		info, err = fileSystem.Stat(ctx, parentPath)
 		parent.number, parent.path = info.Inode, parent.path+parentPath
 	}
+	// Concurrent moves can show a cycle.
+	for err == nil && !slices.Contains(l.lineage, identity{parent.volume, info.Inode}) {
+		if l.lineage = append(l.lineage, identity{parent.volume, info.Inode}); info.Inode != client.RootInode {
+			info, err = fileSystem.LstatAt(ctx, info.Attributes.Parent, "")
+		}
+	}
 	if err != nil {
 		return nil, treewalk.ReplacePath("open", name+":"+treePath, err)
-	}
-	if parentPath, err := fileSystem.FindDirectoryPath(ctx, parent.number); err == nil {
-		l.path = path.Join(parentPath, l.root.name)
 	}
 	return l, nil
 }
@@ -67,16 +67,14 @@ type remoteDirectory struct {
 	files      *contents.FileSystem
 	number     uint64
 	path       string
+	volume     volume
 }
 
 func (d *remoteDirectory) getPath(name string) string { return treewalk.JoinPath(d.path, name) }
 
 func (d *remoteDirectory) close() {}
 
-func (d *remoteDirectory) getFileSystemName(*entry) string {
-	name, _, _ := strings.Cut(d.path, ":")
-	return name
-}
+func (d *remoteDirectory) getVolume(*entry) (volume, error) { return d.volume, nil }
 
 func (d *remoteDirectory) listEntries(ctx context.Context) iter.Seq2[*entry, error] {
 	return func(yield func(*entry, error) bool) {
@@ -104,7 +102,7 @@ func (d *remoteDirectory) loadStatus(ctx context.Context, e *entry) error {
 }
 
 func (d *remoteDirectory) openDirectory(_ context.Context, e *entry) (directory, error) {
-	return &remoteDirectory{d.fileSystem, d.files, e.Ino, d.getPath(e.name)}, nil
+	return &remoteDirectory{d.fileSystem, d.files, e.Ino, d.getPath(e.name), d.volume}, nil
 }
 
 func (d *remoteDirectory) openFile(ctx context.Context, e *entry) (readableFile, error) {
@@ -208,7 +206,12 @@ func (f *remoteFile) hasHoles() bool {
 	return f.info.Contents.Format != client.FormatForeign && f.info.Contents.AllocatedBytes < f.info.Attributes.Size
 }
 
-// isUnchanged needs no request, since every read has the bytes of the view.
+// changesUnnoticed holds for a content file, which a mount of an earlier release overwrites in place.
+func (f *remoteFile) changesUnnoticed() bool {
+	return f.info.Contents.Format == client.FormatContentFile
+}
+
+// isUnchanged needs no request, since every read of objects has the bytes of the view.
 func (f *remoteFile) isUnchanged(context.Context) (bool, error) {
 	return f.Info().Contents.Version == f.info.Contents.Version, nil
 }

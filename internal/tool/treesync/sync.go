@@ -12,24 +12,28 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/internal/platform/forkjoin"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/tool/treewalk"
 )
 
 const (
 	// concurrency bounds the entries in progress.
 	concurrency = 256
-	// A file is written under temporaryPrefix, a random id of the run and a number, and then renamed.
+	// A file is written under temporaryPrefix, a random id of the run and a hash of its name, and then renamed.
 	temporaryPrefix = ".rangefs-sync."
+	// cleanupTimeout bounds the removal of a temporary file after an interruption.
+	cleanupTimeout = 5 * time.Second
 )
 
 var (
 	temporaryPattern = regexp.MustCompile(`^` + regexp.QuoteMeta(temporaryPrefix) + `[A-Z2-7]{26}\.\d+$`)
 
-	errOverlap     = fmt.Errorf("the source and the destination overlap: %w", syscall.EINVAL)
+	errMountPoint  = fmt.Errorf("the destination has a mount point here, which --one-file-system leaves alone: %w", syscall.EXDEV)
 	errIsDirectory = fmt.Errorf("only --delete replaces a directory of the destination: %w", syscall.EISDIR)
 )
 
@@ -58,7 +62,8 @@ type Config struct {
 	Deletes bool
 	// Verifies compares the bytes of each new copy, and of files whose sizes and modification times are equal.
 	Verifies bool
-	// OneFileSystem takes a mount point in a local source for a directory whose entries are left alone.
+	// OneFileSystem takes a mount point in a local source for a directory whose entries are left alone, and changes nothing
+	// in one of the destination.
 	OneFileSystem bool
 	// OnChange precedes each change. OnError receives the failures of single entries, after which the run continues. Both are
 	// required, and are called concurrently.
@@ -68,7 +73,7 @@ type Config struct {
 
 // Statistics may be read during the run.
 type Statistics struct {
-	// EntryCount counts the entries of the source, and ActionCounts the changes that have begun.
+	// EntryCount counts the entries of the source, and ActionCounts the changes that have begun and not failed.
 	EntryCount, CopiedBytes atomic.Uint64
 	ActionCounts            [actionCount]atomic.Uint64
 }
@@ -76,35 +81,56 @@ type Statistics struct {
 type syncer struct {
 	Config
 	statistics *Statistics
-	// sourceRoot and destinationRoot are immutable copies. The latter is set before the walk reaches a second entry.
-	sourceRoot, destinationRoot entry
-	ownPrefix                   string
-	temporaryCount              atomic.Uint64
-	copies                      linkTable[*firstCopy]
+	// The walk of each tree stops at its guards. sourceGuards and destinationDevice are set before it reaches a second entry.
+	sourceGuards, destinationGuards []guard
+	sourceDevice, destinationDevice uint64
+	ownPrefix                       string
+	copies                          linkTable[sourceKey, *firstCopy]
 	// sources has the source inode for which each inode of the destination is kept.
-	sources linkTable[inodeKey]
+	sources linkTable[inodeKey, sourceKey]
 }
 
 // Run makes the destination a copy of the source. It can be repeated after any failure.
-func Run(ctx context.Context, config Config, statistics *Statistics) error {
-	source, destination := config.Source, config.Destination
-	isInside := func(inner, outer string) bool {
-		return outer != "" && inner != "" && strings.HasPrefix(inner+"/", strings.TrimSuffix(outer, "/")+"/")
+func Run(ctx context.Context, config Config, statistics *Statistics) (err error) {
+	source, destination := config.Source.root, config.Destination.root
+	if source.Mode == 0 {
+		return treewalk.ReplacePath("stat", source.getPath(), syscall.ENOENT)
 	}
-	var err error
-	switch {
-	case source.root.Mode == 0:
-		return treewalk.ReplacePath("stat", source.root.getPath(), syscall.ENOENT)
-	case source.volume == destination.volume && (isInside(source.path, destination.path) || isInside(destination.path, source.path)):
-		err = errOverlap
-	case destination.root.Mode != 0 && source.root.isDirectory() != destination.root.isDirectory():
+	s := &syncer{Config: config, statistics: statistics, sourceDevice: source.Dev, ownPrefix: temporaryPrefix + rand.Text() + "."}
+	if s.destinationGuards, err = checkOverlap(&config); err == nil && destination.Mode != 0 && source.isDirectory() != destination.isDirectory() {
 		err = fmt.Errorf("only one of them is a directory: %w", syscall.EINVAL)
 	}
-	if err != nil {
-		return fmt.Errorf("sync %s to %s: %w", source.root.getPath(), destination.root.getPath(), err)
+	local := config.Destination.local
+	if err == nil && local != nil && !s.IsDryRun {
+		err = local.beginChanges(destination.parent.(*localDirectory), destination)
 	}
-	s := &syncer{Config: config, statistics: statistics, sourceRoot: *source.root, ownPrefix: temporaryPrefix + rand.Text() + "."}
-	return forkjoin.Run(ctx, concurrency, func(task *forkjoin.Task) error { return s.syncEntry(task, source.root, destination.root, false) })
+	if err != nil {
+		return fmt.Errorf("sync %s to %s: %w", source.getPath(), destination.getPath(), err)
+	}
+	err = forkjoin.Run(ctx, concurrency, func(task *forkjoin.Task) error {
+		if !source.isDirectory() {
+			s.deleteFormerTemporaries(task, destination)
+		}
+		return s.syncEntry(task, source, destination, false)
+	})
+	if err == nil && local != nil {
+		err = local.syncDevices()
+	}
+	return err
+}
+
+func getTemporarySuffix(name string) string { return fmt.Sprint(inode.HashName([]byte(name))) }
+
+// deleteFormerTemporaries deletes what interrupted copies of one file have left beside it. Its directory may be unreadable.
+func (s *syncer) deleteFormerTemporaries(task *forkjoin.Task, file *entry) {
+	for sibling, err := range file.parent.listEntries(task.Context()) {
+		if err != nil || sibling.name > temporaryPrefix+"\xff" {
+			return
+		}
+		if temporaryPattern.MatchString(sibling.name) && strings.HasSuffix(sibling.name, "."+getTemporarySuffix(file.name)) {
+			task.Fork(func(task *forkjoin.Task) error { return s.reportError("delete", sibling, s.deleteEntry(task, sibling)) })
+		}
+	}
 }
 
 // reportError returns err if it must end the run, because other entries would fail too.
@@ -125,6 +151,14 @@ func (s *syncer) recordChange(action Action, e *entry) bool {
 	s.statistics.ActionCounts[action].Add(1)
 	s.OnChange(action, e.getPath())
 	return !s.IsDryRun
+}
+
+// countFailure returns err, which is the result of a recorded change.
+func (s *syncer) countFailure(action Action, err error) error {
+	if err != nil {
+		s.statistics.ActionCounts[action].Add(^uint64(0))
+	}
+	return err
 }
 
 func loadListedStatus(ctx context.Context, e *entry) error {
@@ -159,44 +193,48 @@ func (s *syncer) syncEntry(task *forkjoin.Task, source, destination *entry, isLi
 	return s.reportError("sync", source, err)
 }
 
-// isRoot reports whether the directory e of one tree is root, that of the other. Through a mount, the name of the file
-// system, the number and the change time show that.
-func (s *syncer) isRoot(ctx context.Context, e *entry, root entry) bool {
-	isSameVolume := s.Source.volume == s.Destination.volume
-	if e.Ino != root.Ino || isSameVolume && e.Dev == root.Dev {
-		return e.Ino == root.Ino
+// checkDestination fails for an existing directory of the destination that the walk must not change.
+func (s *syncer) checkDestination(e *entry) error {
+	if s.OneFileSystem && e != s.Destination.root && (e.isMountPoint || e.Dev != s.destinationDevice) {
+		return errMountPoint
 	}
-	// A snapshot and a loaded dump have the numbers and the times of their original. A mount through NFS has no name.
-	name, rootName := e.parent.getFileSystemName(e), root.parent.getFileSystemName(&root)
-	if name != "" && rootName != "" && name != rootName || name == "" && rootName == "" {
-		return false
-	}
-	before, other := root, *e
-	return cmp.Or(root.parent.loadStatus(ctx, &before), e.parent.loadStatus(ctx, &other), root.parent.loadStatus(ctx, &root)) == nil &&
-		before.Ctim.Nano() <= other.Ctim.Nano() && other.Ctim.Nano() <= root.Ctim.Nano()
+	return checkGuards(e, s.destinationGuards)
 }
 
-func (s *syncer) syncDirectory(task *forkjoin.Task, source, destination *entry) (err error) {
-	ctx, isNew := task.Context(), destination.Mode == 0
-	if !isNew && s.isRoot(ctx, destination, s.sourceRoot) || s.destinationRoot.Ino != 0 && s.isRoot(ctx, source, s.destinationRoot) {
-		return errOverlap
+// reloadStatus fails with errChanged if the name of e has come to mean another inode, as after an unmount.
+func reloadStatus(ctx context.Context, e *entry) error {
+	key := e.getKey()
+	if err := e.parent.loadStatus(ctx, e); err != nil || e.getKey() == key {
+		return err
 	}
-	if !isNew {
-		err = s.makeWritable(ctx, destination)
-	} else if s.recordChange(ActionCopy, destination) {
+	return errChanged
+}
+
+func (s *syncer) syncDirectory(task *forkjoin.Task, source, destination *entry) error {
+	ctx, isNew, isEntered := task.Context(), destination.Mode == 0, !s.OneFileSystem || source.Dev == s.sourceDevice
+	err := checkGuards(source, s.sourceGuards)
+	if err == nil && !isNew {
+		if err = s.checkDestination(destination); errors.Is(err, errMountPoint) && !isEntered {
+			return nil
+		} else if err == nil {
+			err = s.makeWritable(ctx, destination)
+		}
+	} else if err == nil && s.recordChange(ActionCopy, destination) {
 		destination.Mode = unix.S_IFDIR | unix.S_IRWXU
-		err = destination.parent.createNode(ctx, destination, "")
+		err = s.countFailure(ActionCopy, destination.parent.createNode(ctx, destination, ""))
 	}
-	if destination == s.Destination.root {
-		s.destinationRoot = *destination
+	if err == nil && destination == s.Destination.root && destination.Mode != 0 {
+		var found volume
+		found, err = destination.parent.getVolume(destination)
+		s.sourceGuards, s.destinationDevice = []guard{{identity{found, destination.Ino}, errOverlap}}, destination.Dev
 	}
-	if err == nil && (!s.OneFileSystem || source.Dev == s.sourceRoot.Dev) {
+	if err == nil && isEntered {
 		err = s.syncEntries(task, source, destination, isNew)
 	}
 	if err != nil || isNew && s.IsDryRun {
 		return err
 	}
-	if err := destination.parent.loadStatus(ctx, destination); err != nil {
+	if err := reloadStatus(ctx, destination); err != nil {
 		return err
 	}
 	return s.copyMetadata(ctx, source, destination, isNew)
@@ -269,13 +307,13 @@ func (s *syncer) deleteEntry(task *forkjoin.Task, e *entry) error {
 	if err != nil || !s.recordChange(ActionDelete, e) {
 		return err
 	}
-	return e.parent.removeEntry(ctx, e)
+	return s.countFailure(ActionDelete, e.parent.removeEntry(ctx, e))
 }
 
 func (s *syncer) deleteEntries(task *forkjoin.Task, e *entry) error {
 	ctx := task.Context()
-	if s.isRoot(ctx, e, s.sourceRoot) {
-		return errOverlap
+	if err := s.checkDestination(e); err != nil {
+		return err
 	}
 	if err := s.makeWritable(ctx, e); err != nil {
 		return err
@@ -299,8 +337,9 @@ func (s *syncer) syncName(ctx context.Context, source, destination *entry) error
 	own := &firstCopy{done: make(chan struct{})}
 	defer close(own.done)
 	// An inode of the destination is kept for only one of the source.
-	isReusable := destination.getType() == source.getType() && s.sources.recordName(destination, source.getKey()) == source.getKey()
-	if first := s.copies.recordName(source, own); first != own {
+	key := source.getSourceKey()
+	isReusable := destination.getType() == source.getType() && s.sources.recordName(destination.getKey(), destination.linkCount, key) == key
+	if first := s.copies.recordName(key, source.linkCount, own); first != own {
 		copied, err := first.waitForEntry(ctx)
 		if err != nil || copied != nil && copied.Ino != 0 && copied.getKey() == destination.getKey() {
 			return err
@@ -326,13 +365,15 @@ func (s *syncer) syncName(ctx context.Context, source, destination *entry) error
 
 // replaceEntry calls create with a temporary name, and renames the result to destination, which gets its status.
 func (s *syncer) replaceEntry(ctx context.Context, action Action, destination *entry, create func(created *entry) error) (err error) {
-	created := &entry{parent: destination.parent, name: fmt.Sprint(s.ownPrefix, s.temporaryCount.Add(1))}
+	created := &entry{parent: destination.parent, name: s.ownPrefix + getTemporarySuffix(destination.name)}
 	if s.recordChange(action, destination) {
 		if err = create(created); err == nil {
 			err = created.parent.renameEntry(ctx, created.name, destination.name)
 		}
 	}
-	if err != nil {
+	if s.countFailure(action, err) != nil {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+		defer cancel()
 		_ = created.parent.removeEntry(ctx, created) // The next run deletes what remains.
 	}
 	destination.Stat_t = created.Stat_t

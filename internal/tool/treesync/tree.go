@@ -16,6 +16,9 @@ type entry struct {
 	parent    directory
 	name      string
 	linkCount uint64
+	// birthTime and isMountPoint are zero if the file system does not state them.
+	birthTime    unix.StatxTimestamp
+	isMountPoint bool
 	// remote is zero in a local tree.
 	remote client.Attributes
 }
@@ -34,11 +37,11 @@ func (e *entry) getKey() inodeKey { return inodeKey{e.Dev, e.Ino} }
 type directory interface {
 	getPath(name string) string
 	close()
-	// getFileSystemName returns FS or FS@SNAPSHOT, or "" if e is not known to be in rangefs.
-	getFileSystemName(e *entry) string
+	getVolume(e *entry) (volume, error)
 	// listEntries iterates in the order of the names. An entry may need loadStatus, which its zero Mode shows.
 	listEntries(ctx context.Context) iter.Seq2[*entry, error]
 	loadStatus(ctx context.Context, e *entry) error
+	// openDirectory, openFile and readXattrs fail with errChanged if the name of e has come to mean another inode.
 	openDirectory(ctx context.Context, e *entry) (directory, error)
 	// openFile also loads the status of e.
 	openFile(ctx context.Context, e *entry) (readableFile, error)
@@ -68,6 +71,8 @@ type readableFile interface {
 	SeekHole(ctx context.Context, offset int64) (int64, error)
 	Release()
 	hasHoles() bool
+	// changesUnnoticed reports whether a writer may change the bytes without changing the attributes.
+	changesUnnoticed() bool
 	// isUnchanged reports whether the bytes are still those of the open.
 	isUnchanged(ctx context.Context) (bool, error)
 }
@@ -84,11 +89,18 @@ type Location struct {
 	// root has a zero Mode if it does not exist.
 	root        *entry
 	credentials client.Credentials
-	// volume is equal for two locations whose inode keys are comparable.
-	volume string
-	// path is absolute within volume, and has no symbolic link. It is empty if that is not known.
-	path string
+	// lineage is that of root if it is a directory, and otherwise that of its parent. It is never empty.
+	lineage lineage
+	// local is nil for a tree in rangefs.
+	local *localTree
 }
 
+// IsInRangeFS reports whether the location is in a file system of rangefs, directly or through a mount.
+func (l *Location) IsInRangeFS() bool { return l.lineage[0].name != "" }
+
 // Close releases the location.
-func (l *Location) Close() { l.root.parent.close() }
+func (l *Location) Close() {
+	if l.root.parent.close(); l.local != nil {
+		l.local.close()
+	}
+}
