@@ -75,6 +75,29 @@ func TestChangeInTransitDoesNotUndoTheRetry(t *testing.T) {
 	}
 }
 
+// No caller waits for the end of a tolerance of such an attempt.
+func TestAbandonedWriteThatIsPlannedAgainToleratesNoChange(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		m := f.addMachine(contents.Config{})
+		file, retry := f.open(m), f.open(f.observer)
+		for _, server := range f.Servers() {
+			f.Network.SetLinkDelay(m.host, server.Name, 30*time.Millisecond, 30*time.Millisecond)
+		}
+		for delay := time.Duration(0); delay < 150*time.Millisecond; delay += 10 * time.Millisecond {
+			f.truncate(file, 0)
+			resume := f.blockStep(object.StepCreate)
+			f.write(file, "killed", 0)
+			require.ErrorIs(t, file.Flush(f.withTimeout(time.Millisecond)), context.DeadlineExceeded)
+			f.commit(retry, ".", 6)
+			resume()
+			time.Sleep(delay)
+			f.commit(retry, "output", 0)
+			_ = file.Sync(f.ctx) // It fails unless the write has preceded that of the retry.
+			require.Equal(t, "output.", f.readCommitted(), delay)
+		}
+	})
+}
+
 // A write-back has no close that could give up, so nothing but its Release abandons it.
 func TestWriteBackFollowsEarlierChangesThatItsViewLacks(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {

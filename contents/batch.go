@@ -19,6 +19,9 @@ const (
 	writeOverhead = 64
 	// maxSmallBatches bounds the batches of an inode that the buffer space does not bound, and so the delay of a commit.
 	maxSmallBatches = 16
+	// maxSmallSpills bounds the objects of one append that other writers' need for space cuts short. A commit names at most
+	// inode.MaxChangedExtents objects.
+	maxSmallSpills = 120
 )
 
 type batchKind int
@@ -87,6 +90,8 @@ type batch struct {
 	// metadata has the credentials of a writer, who is root only if all are.
 	metadata *client.FileSystem
 	writers  []*handle
+	// isIncomplete is set while inodeState.record has only a part of one call, which alone may end or discard it.
+	isIncomplete bool
 	// isLocked is set if a write was made under a lock.
 	isLocked bool
 	// unusedStart, unless it is nil, is the offset from which on the segments must not replace any extent.

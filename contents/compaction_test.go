@@ -125,6 +125,7 @@ func TestSparseFileCanHaveMoreRangesThanExtents(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
 		const count = inode.MaxFileExtents + 2*inode.MaxChangedExtents
 		file := f.open(f.observer)
+		time.AfterFunc(time.Minute, f.blockStep(object.StepRead)) // The writer outruns the first compaction.
 		for index := range int64(count) {
 			if err := file.WriteAt(f.ctx, []byte("a"), 2*index); err != nil {
 				t.Fatal(err)

@@ -204,8 +204,11 @@ func (s *FileSystem) reserveSpace(ctx context.Context, count int64) error {
 		return fs.ErrClosed
 	}
 	for hasSpace := s.bufferSpace.TryAcquire(count); !hasSpace; {
-		for _, state := range s.listInodes() {
-			state.freeSpace()
+		if !s.freeSpace(false) {
+			if s.bufferSpace.TryAcquire(count) { // It has returned meanwhile.
+				break
+			}
+			s.freeSpace(true)
 		}
 		// A write that had its space before may start an append after that call, and no timer commits an unfinished append.
 		bounded, cancel := context.WithTimeout(ctx, s.config.CommitDelay)
@@ -216,6 +219,14 @@ func (s *FileSystem) reserveSpace(ctx context.Context, count int64) error {
 	}
 	s.counters.bufferedBytes.Add(count)
 	return nil
+}
+
+// freeSpace is that of inodeState for all inodes.
+func (s *FileSystem) freeSpace(isLastResort bool) (isReturning bool) {
+	for _, state := range s.listInodes() {
+		isReturning = state.freeSpace(isLastResort) || isReturning
+	}
+	return isReturning
 }
 
 func (s *FileSystem) releaseSpace(count int64) {

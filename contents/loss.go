@@ -9,14 +9,14 @@ import (
 	"syscall"
 )
 
-// maxUnreportedLosses bounds lossTable.inodes. Beyond it, one loss stands for those of all further inodes.
+// maxUnreportedLosses bounds lossTable.inodes. Beyond it, a new loss replaces another, which only TakeAllLosses reports.
 const maxUnreportedLosses = 1 << 16
 
 // lossTable has the losses of writes that no sync has reported. They outlast the last File of their inode, since programs ignore
 // the error of a close.
 type lossTable struct {
 	mutex sync.Mutex
-	// inodes has the first loss of each inode, and overflow that of an inode for which it had no room.
+	// inodes has the first loss of each inode, and overflow one that has been replaced.
 	inodes   map[uint64]error
 	overflow error
 	// unreportedToAll has the inodes whose losses follow the last TakeAllLosses.
@@ -29,11 +29,17 @@ func (t *lossTable) add(number uint64, err error) {
 	if t.inodes == nil {
 		t.inodes, t.unreportedToAll = map[uint64]error{}, map[uint64]struct{}{}
 	}
-	if _, found := t.inodes[number]; !found && len(t.inodes) == maxUnreportedLosses {
-		t.overflow = err
-		return
-	} else if !found {
+	if t.inodes[number] == nil {
 		t.inodes[number] = err
+	}
+	for other, otherError := range t.inodes {
+		if len(t.inodes) <= maxUnreportedLosses {
+			break
+		} else if other != number {
+			t.overflow = otherError
+			delete(t.inodes, other)
+			delete(t.unreportedToAll, other)
+		}
 	}
 	t.unreportedToAll[number] = struct{}{}
 }

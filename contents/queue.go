@@ -111,13 +111,22 @@ func (s *inodeState) getCommitterDone() <-chan struct{} {
 	return s.committerDone
 }
 
-// freeSpace starts whatever returns the buffer space of the inode.
-func (s *inodeState) freeSpace() {
+// freeSpace starts whatever returns the buffer space of the inode, and reports whether some is about to return. Only isLastResort
+// exceeds maxSmallSpills.
+func (s *inodeState) freeSpace(isLastResort bool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.sealQueue(); s.record != nil {
+	if s.sealQueue(); s.record != nil && (isLastResort || len(s.record.uploads) < maxSmallSpills) {
 		s.spillRecord()
 	}
+	return len(s.queue) > 0 || s.record != nil && slices.ContainsFunc(s.record.uploads, func(u *upload) bool {
+		select {
+		case <-u.done:
+			return false
+		default:
+			return true
+		}
+	})
 }
 
 // spillRecord moves the segments of record to an object, so that an append may exceed the buffer space.
@@ -134,7 +143,7 @@ func (s *inodeState) spillRecord() {
 func (s *inodeState) endRecord() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.record != nil {
+	if s.record != nil && !s.record.isIncomplete {
 		s.enqueueRecord()
 	}
 }

@@ -1,8 +1,11 @@
 package contents_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -59,5 +62,42 @@ func TestWriteBackStaysBufferedWhileItsBaseCannotBeRead(t *testing.T) {
 		f.store.SetFault(nil)
 		require.NoError(t, <-result)
 		require.Equal(t, "cake", f.readCommitted())
+	})
+}
+
+func TestCloseBesideALargeAppendCommitsNoPartOfIt(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		m := f.addMachine(contents.Config{MaxBufferedBytes: 16 << 20})
+		file, resume, result := f.open(m), f.blockStep(object.StepCreate), make(chan error, 1)
+		go func() { result <- file.Append(f.ctx, make([]byte, 20<<20)) }()
+		time.Sleep(time.Second)
+		file.Release()
+		resume()
+		require.ErrorIs(t, <-result, fs.ErrClosed)
+		require.NoError(t, m.Close(f.ctx))
+		require.Zero(t, len(f.readCommitted()))
+		require.Zero(t, m.Statistics().BufferedBytes)
+	})
+}
+
+// Each write that lacks space asks the append for its own.
+func TestFullBufferDoesNotSplitAnAppend(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		const partCount = 1100
+		m := f.addMachine(contents.Config{MaxBufferedBytes: 16 << 20})
+		log, data := f.open(m), make([]byte, 8<<20)
+		frame, err := m.OpenFile(f.ctx, "/frame", os.O_WRONLY|os.O_CREATE, 0o644)
+		require.NoError(t, err)
+		f.blockStep(object.StepCreate)
+		require.NoError(t, frame.WriteAt(f.ctx, data, 0))
+		time.Sleep(time.Second)
+		for range partCount {
+			require.NoError(t, log.AppendPart(f.ctx, []byte("a")))
+			require.ErrorIs(t, frame.WriteAt(f.withTimeout(time.Millisecond), data, 0), context.DeadlineExceeded)
+		}
+		time.Sleep(time.Second)
+		require.Empty(t, f.readCommitted())
+		require.NoError(t, log.Close(f.ctx))
+		require.Len(t, f.readCommitted(), partCount)
 	})
 }

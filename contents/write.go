@@ -26,8 +26,8 @@ type write struct {
 	kind       batchKind
 	offset     int64
 	data, base []byte
-	// isAtEnd is for batch.unusedStart, and hasNextPart for inodeState.record.
-	isAtEnd, hasNextPart bool
+	// isAtEnd is for batch.unusedStart, hasNextPart for inodeState.record, and isIncomplete for batch.isIncomplete.
+	isAtEnd, hasNextPart, isIncomplete bool
 }
 
 // WriteAt buffers a copy of data. Up to 8 MiB are committed atomically. It fails, once, if earlier writes were lost.
@@ -47,17 +47,17 @@ func (f *File) Append(ctx context.Context, data []byte) error {
 }
 
 // AppendPart starts or continues an append that the next Append or EndAppend ends. Until then no call commits or reads it. An
-// inode has at most one such append, and one of more than 8 GiB is split.
+// inode has at most one such append, and one of more than 7 GiB can be split.
 func (f *File) AppendPart(ctx context.Context, data []byte) error {
 	return f.write(ctx, write{kind: kindAppend, data: data, hasNextPart: true})
 }
 
-// EndAppend ends the append to which f has added a part, if any. It does not wait.
+// EndAppend ends the append to which f has added a part, if any. It does not wait, and leaves a call in progress to itself.
 func (f *File) EndAppend() {
 	s := f.state
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.record != nil && slices.Contains(s.record.writers, f.handle) {
+	if s.record != nil && !s.record.isIncomplete && slices.Contains(s.record.writers, f.handle) {
 		s.enqueueRecord()
 	}
 }
@@ -166,7 +166,8 @@ func (f *File) bufferParts(ctx context.Context, w write) (err error) {
 			part.base, rest.base = rest.base[:length], rest.base[length:]
 		}
 		part.data, rest.data, rest.offset = rest.data[:length], rest.data[length:], rest.offset+int64(length)
-		part.hasNextPart = w.kind == kindAppend && (w.hasNextPart || len(rest.data) > 0)
+		part.isIncomplete = w.kind == kindAppend && len(rest.data) > 0
+		part.hasNextPart = w.hasNextPart || part.isIncomplete
 		err = f.bufferWrite(ctx, part)
 	}
 	if w.kind == kindAppend && len(w.data) == 0 && !w.hasNextPart {
@@ -216,7 +217,7 @@ func (f *File) bufferWrite(ctx context.Context, w write) error {
 	}
 	b.addWriter(f.handle, f.metadata)
 	b.addSegment(f.handle, uint64(w.offset), w.data, w.base)
-	b.reservedBytes += space
+	b.reservedBytes, b.isIncomplete = b.reservedBytes+space, w.isIncomplete
 	if w.isAtEnd && (b.unusedStart == nil || uint64(w.offset) < *b.unusedStart) {
 		b.unusedStart = new(uint64(w.offset))
 	}

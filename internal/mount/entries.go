@@ -119,7 +119,7 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 
 func (f *fileSystem) addLink(c call, number, parent uint64, name string) (attributes nodeAttributes, err error) {
 	// The kernel adopts the size in the reply.
-	if err := f.commitInode(c.ctx, number); err != nil {
+	if err := f.syncInode(c.ctx, number); err != nil {
 		return attributes, err
 	}
 	defer f.replies.recordChange(parent, name)

@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -52,19 +55,53 @@ func newViolation(format string, arguments ...any) error {
 // modelRun is three mounts with one goroutine for each workload.
 type modelRun struct {
 	fixture
+	// Either storage or bucket is nil.
 	storage *volatileStorage
+	bucket  *harness.S3
+	store   *storage.Store
+	links   [modelMountCount]*link
 	mounts  [modelMountCount]atomic.Pointer[modelMount]
+	// expectedTexts has the files that the faults have written.
+	expectedTexts map[string]string
 	// stepCounts has the successful steps of each goroutine, and the runs of the collector.
 	stepCounts []*atomic.Int64
 	group      sync.WaitGroup
 }
 
-// TestMountsEqualAModelUnderFaults runs each fault once, or as often as RANGEFS_MODEL_ROUNDS says.
+// Each run has its own process, since a child of another test would wait for the descriptors of a mount whose link is cut.
 func TestMountsEqualAModelUnderFaults(t *testing.T) {
-	skipUnlessRoot(t)
-	r := &modelRun{fixture: startFixture(t, "--trash-retention", "0")} // The trash would keep objects from the collector.
-	r.storage = mountVolatileStorage(t, r.dataDirectory)
+	if skipUnlessRoot(t); !runInChildProcess(t) {
+		r := &modelRun{fixture: startFixture(t)}
+		r.storage = mountVolatileStorage(t, r.dataDirectory)
+		r.runFaults(t, r.losePower)
+		require.NotZero(t, r.storage.deletedCount.Load(), "the collector has deleted no object")
+	}
+}
+
+func TestMountsEqualAModelUnderFaultsWithS3(t *testing.T) {
+	if _, err := exec.LookPath("weed"); err != nil {
+		t.Skipf("S3 tests need SeaweedFS: %v", err)
+	}
+	if skipUnlessRoot(t); !runInChildProcess(t) {
+		r := &modelRun{fixture: startFixture(t), bucket: harness.StartS3(t)}
+		r.dataDirectory = r.bucket.URL
+		r.runFaults(t)
+	}
+}
+
+// runFaults runs each fault once, or as often as RANGEFS_MODEL_ROUNDS says.
+func (r *modelRun) runFaults(t *testing.T, storageFaults ...func(*rand.Rand)) {
+	harness.SkipWithoutNamespace(t, "--net")
+	var nodeAddresses, storageAddresses []string
+	for _, node := range r.Nodes() {
+		nodeAddresses = append(nodeAddresses, node.Address)
+	}
+	if r.bucket != nil {
+		storageAddresses = []string{strings.TrimPrefix(os.Getenv("AWS_ENDPOINT_URL"), "http://")}
+	}
+	r.expectedTexts = map[string]string{}
 	for index := range r.mounts {
+		r.links[index] = startLink(t, nodeAddresses, storageAddresses)
 		r.startMount(index)
 	}
 	first := r.mounts[0].Load()
@@ -86,7 +123,8 @@ func TestMountsEqualAModelUnderFaults(t *testing.T) {
 	roundCount, random := 1, rand.New(rand.NewPCG(1, 1))
 	_, _ = fmt.Sscan(os.Getenv("RANGEFS_MODEL_ROUNDS"), &roundCount) // An unset variable keeps the default.
 	for range roundCount {
-		for _, injectFault := range []func(*rand.Rand){r.killMount, r.pauseMount, r.interruptServers, r.killMountInOutage, r.killServer, r.losePower} {
+		for _, injectFault := range slices.Concat([]func(*rand.Rand){r.killMount, r.pauseMount, r.interruptServers, r.killMountInOutage, r.killServer},
+			storageFaults, []func(*rand.Rand){r.retryKilledJobs, r.cutLink, r.delayLink, r.failUploads, r.loseLock, r.renameOpenFile}) {
 			r.waitForProgress()
 			injectFault(random)
 		}
@@ -96,17 +134,21 @@ func TestMountsEqualAModelUnderFaults(t *testing.T) {
 	r.group.Wait()
 
 	r.RequireSuccess("gc", fileSystemName, "--data-dir", r.dataDirectory, "--retention", "0", "--sweep")
-	r.storage.losePower()
+	if r.storage != nil {
+		r.storage.losePower()
+	}
 	for _, m := range []*modelMount{r.mounts[0].Load(), r.mounts[1].Load(), r.mounts[2].Load(), {Mount: r.mount()}} {
 		for _, w := range workloads {
 			require.NoError(t, w.checkFiles(m))
 		}
+		for name, expected := range r.expectedTexts {
+			requireText(t, expected, m.Path(name))
+		}
 	}
-	require.NotZero(t, r.storage.deletedCount.Load(), "the collector has deleted no object")
 }
 
 func (r *modelRun) startMount(index int) {
-	r.mounts[index].Store(&modelMount{Mount: r.mount(), index: index})
+	r.links[index].runInside(func() { r.mounts[index].Store(&modelMount{Mount: r.mount(), index: index}) })
 }
 
 // startCollector deletes garbage at once. Unlike "gc --retention 0", it leaves deleted files readable for their two minutes.
@@ -114,17 +156,18 @@ func (r *modelRun) startCollector(ctx context.Context) {
 	connection := r.Dial(client.Config{})
 	fileSystem, err := connection.OpenFileSystem(ctx, fileSystemName)
 	require.NoError(r.T, err)
-	store, err := storage.Open(ctx, connection, fileSystem, storage.Config{DataDirectory: r.dataDirectory})
+	r.store, err = storage.Open(ctx, connection, fileSystem, storage.Config{DataDirectory: r.dataDirectory})
 	require.NoError(r.T, err)
-	r.T.Cleanup(func() { assert.NoError(r.T, store.Close(context.Background())) })
-	collect := func(sweeps bool) bool {
-		_, err := gc.Collect(ctx, store, gc.Options{Retention: new(time.Duration), Sweeps: sweeps})
-		return err == nil
-	}
+	r.T.Cleanup(func() { assert.NoError(r.T, r.store.Close(context.Background())) })
 	// The faults do not wait for sweeps, whose duration grows with the count of objects.
-	r.startLoop(ctx, func() bool { return collect(true) })
+	r.startLoop(ctx, func() bool { return r.collect(ctx, true) == nil })
 	r.stepCounts = r.stepCounts[:len(r.stepCounts)-1]
-	r.startLoop(ctx, func() bool { return collect(false) })
+	r.startLoop(ctx, func() bool { return r.collect(ctx, false) == nil })
+}
+
+func (r *modelRun) collect(ctx context.Context, sweeps bool) error {
+	_, err := gc.Collect(ctx, r.store, gc.Options{Retention: new(time.Duration), Sweeps: sweeps})
+	return err
 }
 
 func (r *modelRun) startLoop(ctx context.Context, runStep func() (isSuccess bool)) {
@@ -223,6 +266,7 @@ type volatileStorage struct {
 	// isLost maps the path of each unsynced object to whether a power loss has emptied it.
 	isLost       sync.Map
 	deletedCount atomic.Int64
+	failsSyncs   atomic.Bool
 }
 
 type volatileNode struct {
@@ -266,7 +310,7 @@ func (n *volatileNode) Create(ctx context.Context, name string, flags, mode uint
 func (n *volatileNode) Fsync(context.Context, gofuse.FileHandle, uint32) syscall.Errno {
 	n.storage.syncGate.RLock()
 	defer n.storage.syncGate.RUnlock()
-	if isLost, _ := n.storage.isLost.LoadAndDelete(n.getPath("")); isLost == true {
+	if isLost, _ := n.storage.isLost.LoadAndDelete(n.getPath("")); isLost == true || n.storage.failsSyncs.Load() {
 		return syscall.EIO
 	}
 	return 0
